@@ -11,8 +11,14 @@ pub use messages::Messages;
 pub use stage::{Stage, Use};
 
 use libc::{c_int, c_void};
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+
+thread_local! {
+    /// Whether this thread's system calls are trapped, and given private copies there if the kernel is to see them.
+    pub static IS_STAGED_BELOW: Cell<bool> = const { Cell::new(false) };
+}
 
 /// libc's own function of that name, as a pointer: `next!(fn close(c_int) -> c_int)`.
 ///
@@ -50,6 +56,9 @@ macro_rules! staged {
             let mut stage = $crate::interpose::Stage::default();
             // SAFETY: the caller owes libc's function pointers that are good for these uses.
             unsafe {
+                if $crate::interpose::IS_STAGED_BELOW.get() {
+                    return real($($parameter),*);
+                }
                 let result = real($({
                     $(let $parameter = stage.lend($parameter as *mut u8, $use) as $type;)?
                     $parameter

@@ -1,11 +1,17 @@
 //! A system call as a value, and the instruction that makes it.
 
 use libc::{c_int, iovec};
+use lockclock::interpose::Use;
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 use std::arch::asm;
+use std::ffi::CStr;
+
+/// The most that Linux moves in one call.
+const MAX_TRANSFER: usize = 0x7FFF_F000;
 
 /// A system call that is about to be made.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct SystemCall {
     pub number: i64,
     pub arguments: [usize; 6],
@@ -41,4 +47,26 @@ impl SystemCall {
 pub unsafe fn vectors(list: usize, count: usize) -> impl Iterator<Item = iovec> {
     // SAFETY: the caller's promise.
     (0..count.min(libc::UIO_MAXIOV as usize)).map(move |index| unsafe { *(list as *const iovec).add(index) })
+}
+
+/// The memory that a pointer stands for.
+///
+/// # Safety
+/// It must be good for that use, for as long as the result is.
+pub unsafe fn places(pointer: usize, usage: Use) -> Vec<&'static mut [u8]> {
+    let bytes = |start: usize, length: usize| match length {
+        0 => &mut [],
+        // SAFETY: the caller's promise.
+        _ => unsafe { std::slice::from_raw_parts_mut(start as *mut u8, length.min(MAX_TRANSFER)) },
+    };
+    // SAFETY: as above.
+    unsafe {
+        match usage {
+            Use::Text => vec![bytes(pointer, CStr::from_ptr(pointer as _).count_bytes() + 1)],
+            Use::Reads(length) | Use::Fills(length) | Use::Updates(length) => vec![bytes(pointer, length)],
+            Use::Gathers(count) | Use::Scatters(count) => {
+                vectors(pointer, count).map(|piece| bytes(piece.iov_base.addr(), piece.iov_len)).collect()
+            }
+        }
+    }
 }

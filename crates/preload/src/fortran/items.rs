@@ -1,6 +1,6 @@
 //! The items of a `READ` or `WRITE`: where each lies in the caller, and its copy in `main`.
 
-use super::library;
+use super::library::Reference;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -51,7 +51,7 @@ pub struct Place {
 /// A call that transfers an item, with a copy of that.
 #[derive(Serialize, Deserialize)]
 pub struct Item {
-    function: String,
+    function: Reference,
     numbers: [usize; 2],
     elements: Option<(u8, usize, usize)>,
     pub bytes: ByteBuf,
@@ -112,11 +112,11 @@ impl Place {
     ///
     /// # Safety
     /// The item must still be there.
-    pub unsafe fn copy(&self, function: &str, numbers: [usize; 2]) -> Item {
+    pub unsafe fn copy(&self, function: Reference, numbers: [usize; 2]) -> Item {
         let mut bytes = ByteBuf::with_capacity(self.starts.len() * self.run_bytes);
         // SAFETY: the caller's promise.
         unsafe { self.runs() }.for_each(|run| bytes.extend_from_slice(run));
-        Item { function: function.into(), numbers, elements: self.elements, bytes }
+        Item { function, numbers, elements: self.elements, bytes }
     }
 
     /// # Safety
@@ -151,7 +151,7 @@ impl Item {
         });
         let item = array.as_ref().map_or(start.addr(), |array| std::ptr::from_ref(array).addr());
         // SAFETY: the caller's promise, and the copy is as large as the item.
-        unsafe { library::find(&self.function)?(block, item, first, second) };
+        unsafe { self.function.find()?(block, item, first, second) };
         Some(())
     }
 }

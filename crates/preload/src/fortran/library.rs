@@ -4,8 +4,11 @@ use crate::base::context::is_deputy;
 use crate::base::stand_ins::stand_ins;
 use crate::base::{image, program};
 use crate::heap::malloc;
+use libc::c_void;
 use libc::{c_char, c_int, locale_t};
+use lockclock::interpose::Next;
 use lockclock::{next, runtime};
+use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, CString};
 use std::sync::OnceLock;
 
@@ -13,17 +16,52 @@ use std::sync::OnceLock;
 pub type Real = unsafe extern "C" fn(usize, usize, usize, usize) -> usize;
 
 /// One of libgfortran's functions.
-pub struct Function {
-    pub name: &'static str,
-    real: OnceLock<Real>,
+pub struct Function(Next);
+
+/// How an errand names one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Reference(usize);
+
+/// The [`Function`] of this name.
+macro_rules! function {
+    ($name:ident) => {{
+        static FUNCTION: $crate::fortran::library::Function =
+            $crate::fortran::library::Function::named(concat!(stringify!($name), "\0"));
+        &FUNCTION
+    }};
 }
+pub(super) use function;
+
+/// Stands in for the library's functions. A line gives some names, their result, and what is done with the [`Function`] and
+/// its arguments. That is unsafe code, and may rely on just what the function asks of its caller.
+macro_rules! procedures {
+    ($([$($name:ident),+ $(,)?] -> $result:ty = $serve:expr;)*) => {$($(
+        #[unsafe(no_mangle)]
+        #[allow(unused_unsafe, clippy::macro_metavars_in_unsafe, reason = "a line uses what it needs")]
+        unsafe extern "C" fn $name(first: usize, second: usize, third: usize, fourth: usize) -> $result {
+            // SAFETY: our caller has promised what libgfortran's function asks.
+            let serve: fn(&'static Function, [usize; 4]) -> $result = unsafe { $serve };
+            serve($crate::fortran::library::function!($name), [first, second, third, fourth])
+        }
+    )+)*};
+}
+pub(super) use procedures;
 
 /// The library's name, once it is loaded. A wheel's copy has another, and is not in the loader's global scope.
 static LIBRARY: OnceLock<CString> = OnceLock::new();
 
 impl Function {
+    /// `name` ends with a zero byte.
     pub const fn named(name: &'static str) -> Self {
-        Self { name, real: OnceLock::new() }
+        Self(Next::new(name))
+    }
+
+    pub fn name(&self) -> &'static CStr {
+        self.0.name()
+    }
+
+    pub fn reference(&'static self) -> Reference {
+        Reference(std::ptr::from_ref(self).expose_provenance())
     }
 
     /// Calls it so that what it allocates, such as a unit, is private to the process.
@@ -45,10 +83,22 @@ impl Function {
     }
 
     pub fn get(&self) -> Real {
-        *self.real.get_or_init(|| {
-            runtime::privately(|| look_up(self.name))
-                .unwrap_or_else(|| runtime::fatal(format_args!("libgfortran has no {}", self.name)))
-        })
+        self.find().unwrap_or_else(|| runtime::fatal(format_args!("libgfortran has no {:?}", self.name())))
+    }
+
+    fn find(&self) -> Option<Real> {
+        let address = self.0.found_by(|name| runtime::privately(|| look_up(name)).unwrap_or_default());
+        // SAFETY: it is null, or that of such a function.
+        unsafe { std::mem::transmute::<*mut c_void, Option<Real>>(address) }
+    }
+}
+
+impl Reference {
+    /// For a deputy. `None` unless the library is of the version whose parameters are known.
+    pub fn find(self) -> Option<Real> {
+        library().filter(|library| library.to_string_lossy().contains(".so.5"))?;
+        // SAFETY: it is a static's address, which is the same in every worker.
+        unsafe { &*(self.0 as *const Function) }.find()
     }
 }
 
@@ -58,32 +108,18 @@ fn library() -> Option<&'static CStr> {
     LIBRARY.get().or_else(|| find().map(|name| LIBRARY.get_or_init(|| name))).map(CString::as_c_str)
 }
 
-fn look_up(name: &str) -> Option<Real> {
-    let name = CString::new(name).ok()?;
+fn look_up(name: &CStr) -> Option<*mut c_void> {
     // SAFETY: both are C strings, and the library is loaded already.
     unsafe {
-        let open = next!(fn dlopen(*const c_char, c_int) -> *mut libc::c_void);
+        let open = next!(fn dlopen(*const c_char, c_int) -> *mut c_void);
         let library = open(library()?.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD).as_mut()?;
-        std::mem::transmute::<*mut libc::c_void, Option<Real>>(libc::dlsym(library, name.as_ptr()))
+        Some(libc::dlsym(library, name.as_ptr()))
     }
-}
-
-/// For a deputy. `None` unless the library is of the version whose parameters are known.
-pub fn find(name: &str) -> Option<Real> {
-    thread_local! {
-        static FOUND: std::cell::RefCell<Vec<(String, Real)>> = const { std::cell::RefCell::new(Vec::new()) };
-    }
-    FOUND.with_borrow_mut(|found| {
-        found.iter().find(|(known, _)| known == name).map(|&(_, real)| real).or_else(|| {
-            library().filter(|library| library.to_string_lossy().contains(".so.5"))?;
-            look_up(name).inspect(|&real| found.push((name.into(), real)))
-        })
-    })
 }
 
 /// Flushes every unit, as the library would have done had this process called `exit`.
 pub fn flush_units() {
-    if let Some(flush) = LIBRARY.get().and_then(|_| look_up("_gfortran_flush_i4")) {
+    if let Some(flush) = LIBRARY.get().and_then(|_| function!(_gfortran_flush_i4).find()) {
         // SAFETY: no unit stands for all of them.
         unsafe { flush(0, 0, 0, 0) };
     }

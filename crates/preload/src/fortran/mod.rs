@@ -19,33 +19,23 @@ use crate::base::commons::{Place, Record};
 use crate::base::context::{MAIN, in_program, me};
 use crate::base::stop;
 use crate::remote::mapped;
-use crate::remote::{self, Errand};
+use crate::remote::{self, Carried};
 use libc::c_int;
-use library::Function;
+use library::{Function, Reference, function, procedures};
 use parameters::{Block, Common, Form, Parameters, Results};
-use serde::{Deserialize, Serialize};
+use std::ptr::from_mut;
 
 const STANDARD_UNITS: [c_int; 2] = [0, 6];
 
 // SAFETY: zeroes mean that neither unit has been opened or closed.
 static IS_REDIRECTED: Record<[bool; 2]> = unsafe { Record::at(Place::StandardUnits) };
 
-/// A statement without items.
-#[derive(Serialize, Deserialize)]
-struct Statement {
-    function: String,
-    parameters: Parameters,
-}
-
-impl Errand for Statement {
-    type Outcome = Option<Results>;
-
-    fn run(self) -> Self::Outcome {
-        let (function, mut block) = (library::find(&self.function)?, Block::of(self.parameters));
-        // SAFETY: the block is as the program made it, with copies of all that it points to.
-        unsafe { function(block.address(), 0, 0, 0) };
-        Some(block.results())
-    }
+/// For a deputy: makes a statement without items.
+fn run_statement((function, parameters): (Reference, Parameters)) -> Option<Results> {
+    let (function, mut block) = (function.find()?, Block::of(parameters));
+    // SAFETY: the block is as the program made it, with copies of all that it points to.
+    unsafe { function(block.address(), 0, 0, 0) };
+    Some(block.results())
 }
 
 fn is_thread() -> bool {
@@ -58,8 +48,8 @@ fn is_remote(unit: c_int) -> bool {
     is_thread() && standard.is_none_or(|index| IS_REDIRECTED.glance()[index])
 }
 
-fn ask<E: Errand<Outcome = Option<T>>, T>(errand: &E) -> T {
-    remote::ask(MAIN, errand).flatten().unwrap_or_else(|| {
+fn ask<A: Carried, R: Carried>(work: fn(A) -> Option<R>, argument: A) -> R {
+    remote::ask(MAIN, work, argument).flatten().unwrap_or_else(|| {
         stop(format_args!(
             "used a Fortran unit, but main has not loaded libgfortran 5; link the program with it"
         ))
@@ -69,12 +59,15 @@ fn ask<E: Errand<Outcome = Option<T>>, T>(errand: &E) -> T {
 /// To be called before a statement on this unit is made in `main`.
 fn refuse_if_mapped(unit: c_int, may_write: bool) {
     if mapped::are_any() {
-        let errand = Intrinsic { function: "_gfortran_fnum_i4".into(), arguments: vec![Some(unit as u64)] };
-        mapped::refuse_deputy(ask(&errand).0 as c_int, may_write, "main's Fortran unit");
+        let (descriptor, _) = ask(
+            run_intrinsic,
+            (function!(_gfortran_fnum_i4).reference(), [Some(unit as u64), None, None, None]),
+        );
+        mapped::refuse_deputy(descriptor as c_int, may_write, "main's Fortran unit");
     }
 }
 
-unsafe fn execute(function: &Function, form: Form, block: *mut Common) {
+unsafe fn execute(function: &'static Function, form: Form, block: *mut Common) {
     // SAFETY: the program has made such a block.
     unsafe {
         if form == Form::Open && in_program() && parameters::is_asynchronous(block) {
@@ -97,135 +90,65 @@ unsafe fn execute(function: &Function, form: Form, block: *mut Common) {
         if matches!(form, Form::Position | Form::Close) {
             refuse_if_mapped((*block).unit, true);
         }
-        ask(&Statement { function: function.name.into(), parameters: Parameters::of(block, form) })
-            .store(block, form);
+        ask(run_statement, (function.reference(), Parameters::of(block, form))).store(block, form);
     }
 }
 
-macro_rules! statements {
-    ($($name:ident: $form:ident;)*) => {$(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name(block: *mut Common) {
-            static REAL: Function = Function::named(stringify!($name));
-            // SAFETY: our caller has promised what libgfortran's function asks.
-            unsafe { execute(&REAL, Form::$form, block) }
-        }
-    )*};
-}
+/// The arguments of one of GNU Fortran's own procedures on units. Each is absent, or points to a few bytes.
+type Values = [Option<u64>; 4];
 
-statements! {
-    _gfortran_st_open: Open;
-    _gfortran_st_close: Close;
-    _gfortran_st_inquire: Inquire;
-    _gfortran_st_backspace: Position;
-    _gfortran_st_endfile: Position;
-    _gfortran_st_flush: Position;
-    _gfortran_st_rewind: Position;
-    _gfortran_st_wait_async: Wait;
-}
-
-/// A call of one of GNU Fortran's own procedures on units. Each argument is absent, or points to a few bytes.
-#[derive(Serialize, Deserialize)]
-struct Intrinsic {
-    function: String,
-    arguments: Vec<Option<u64>>,
-}
-
-impl Errand for Intrinsic {
-    /// What it returned, and its arguments.
-    type Outcome = Option<(usize, Vec<Option<u64>>)>;
-
-    fn run(mut self) -> Self::Outcome {
-        let mut at = |index: usize| {
-            self.arguments
-                .get_mut(index)
-                .and_then(Option::as_mut)
-                .map_or(0, |value| std::ptr::from_mut(value).addr())
-        };
-        // SAFETY: each pointer is null where the program's was, and otherwise leads to enough bytes.
-        let result = unsafe { library::find(&self.function)?(at(0), at(1), at(2), at(3)) };
-        Some((result, self.arguments))
-    }
+/// For a deputy: gives what such a procedure returned, and what it has made of its arguments.
+fn run_intrinsic((function, mut values): (Reference, Values)) -> Option<(usize, Values)> {
+    let [first, second, third, fourth] =
+        values.each_mut().map(|it| it.as_mut().map_or(0, |value| from_mut(value).expose_provenance()));
+    // SAFETY: each pointer is null where the program's was, and otherwise leads to enough bytes.
+    Some((unsafe { function.find()?(first, second, third, fourth) }, values))
 }
 
 /// `sizes` are those of what the arguments point to.
-unsafe fn call_intrinsic(function: &Function, sizes: &[usize], pointers: [usize; 4]) -> usize {
+unsafe fn call_intrinsic(function: &'static Function, sizes: &[usize], pointers: [usize; 4]) -> usize {
     // SAFETY: the caller's promise.
     unsafe {
         if !is_thread() {
             return function.call(pointers);
         }
-        let load = |(&size, pointer): (&usize, usize)| {
-            if pointer == 0 {
-                return None;
-            }
-            let mut value = 0u64;
-            (&raw mut value).cast::<u8>().copy_from(pointer as _, size);
-            Some(value)
-        };
-        let errand = Intrinsic {
-            function: function.name.into(),
-            arguments: sizes.iter().zip(pointers).map(load).collect(),
-        };
-        let (result, values) = ask(&errand);
-        for (index, value) in
-            values.iter().enumerate().filter(|&(index, value)| *value != errand.arguments[index])
-        {
-            (pointers[index] as *mut u8).copy_from(value.unwrap_or(0).to_le_bytes().as_ptr(), sizes[index]);
+        let mut given = Values::default();
+        for (index, &size) in sizes.iter().enumerate().filter(|&(index, _)| pointers[index] != 0) {
+            from_mut(given[index].insert(0)).cast::<u8>().copy_from(pointers[index] as _, size);
+        }
+        let (result, values) = ask(run_intrinsic, (function.reference(), given));
+        for index in (0..sizes.len()).filter(|&index| values[index] != given[index]) {
+            (pointers[index] as *mut u8)
+                .copy_from(values[index].unwrap_or(0).to_le_bytes().as_ptr(), sizes[index]);
         }
         result
     }
 }
 
-macro_rules! intrinsics {
-    ($($name:ident $sizes:tt;)*) => {$(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name(first: usize, second: usize, third: usize, fourth: usize) -> usize {
-            static REAL: Function = Function::named(stringify!($name));
-            // SAFETY: our caller has promised what libgfortran's function asks.
-            unsafe { call_intrinsic(&REAL, &$sizes, [first, second, third, fourth]) }
+procedures! {
+    [_gfortran_st_open] -> () = |real, [block, ..]| execute(real, Form::Open, block as _);
+    [_gfortran_st_close] -> () = |real, [block, ..]| execute(real, Form::Close, block as _);
+    [_gfortran_st_inquire] -> () = |real, [block, ..]| execute(real, Form::Inquire, block as _);
+    [_gfortran_st_wait_async] -> () = |real, [block, ..]| execute(real, Form::Wait, block as _);
+    [_gfortran_st_backspace, _gfortran_st_endfile, _gfortran_st_flush, _gfortran_st_rewind] -> ()
+        = |real, [block, ..]| execute(real, Form::Position, block as _);
+
+    [_gfortran_flush_i4, _gfortran_ftell, _gfortran_fnum_i4, _gfortran_isatty_l4] -> usize
+        = |real, pointers| call_intrinsic(real, &[4], pointers);
+    [_gfortran_flush_i8] -> usize = |real, pointers| call_intrinsic(real, &[8], pointers);
+    [_gfortran_fseek_sub] -> usize = |real, pointers| call_intrinsic(real, &[4, 8, 4, 4], pointers);
+    [_gfortran_ftell_i4_sub] -> usize = |real, pointers| call_intrinsic(real, &[4, 4], pointers);
+    [_gfortran_ftell_i8_sub] -> usize = |real, pointers| call_intrinsic(real, &[4, 8], pointers);
+
+    // In a thread, these would find no unit open, and say nothing of it.
+    [
+        _gfortran_fget, _gfortran_fget_i4_sub, _gfortran_fgetc, _gfortran_fgetc_i4_sub, _gfortran_fgetc_i8_sub, _gfortran_fputc,
+        _gfortran_fputc_i4_sub, _gfortran_fputc_i8_sub, _gfortran_fnum_i8, _gfortran_isatty_l8, _gfortran_fstat_i4,
+        _gfortran_fstat_i4_sub, _gfortran_fstat_i8, _gfortran_fstat_i8_sub,
+    ] -> usize = |real, arguments| {
+        if is_thread() {
+            stop(format_args!("called {}, which works only in main; use READ, WRITE or INQUIRE", real.name().to_string_lossy()));
         }
-    )*};
+        real.call(arguments)
+    };
 }
-
-intrinsics! {
-    _gfortran_flush_i4 [4];
-    _gfortran_flush_i8 [8];
-    _gfortran_fseek_sub [4, 8, 4, 4];
-    _gfortran_ftell [4];
-    _gfortran_ftell_i4_sub [4, 4];
-    _gfortran_ftell_i8_sub [4, 8];
-    _gfortran_fnum_i4 [4];
-    _gfortran_isatty_l4 [4];
-}
-
-/// In a thread, these would find no unit open, and say nothing of it.
-macro_rules! only_in_main {
-    ($($name:ident),*) => {$(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name(first: usize, second: usize, third: usize, fourth: usize) -> usize {
-            static REAL: Function = Function::named(stringify!($name));
-            if is_thread() {
-                stop(format_args!("called {}, which works only in main; use READ, WRITE or INQUIRE", REAL.name));
-            }
-            // SAFETY: our caller has promised what libgfortran's function asks.
-            unsafe { REAL.call([first, second, third, fourth]) }
-        }
-    )*};
-}
-
-only_in_main!(
-    _gfortran_fget,
-    _gfortran_fget_i4_sub,
-    _gfortran_fgetc,
-    _gfortran_fgetc_i4_sub,
-    _gfortran_fgetc_i8_sub
-);
-only_in_main!(
-    _gfortran_fputc,
-    _gfortran_fputc_i4_sub,
-    _gfortran_fputc_i8_sub,
-    _gfortran_fnum_i8,
-    _gfortran_isatty_l8
-);
-only_in_main!(_gfortran_fstat_i4, _gfortran_fstat_i4_sub, _gfortran_fstat_i8, _gfortran_fstat_i8_sub);

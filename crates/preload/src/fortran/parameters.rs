@@ -2,7 +2,7 @@
 //!
 //! A block has a field for each specifier that the statement could have, and a flag that says whether it does.
 
-use super::library::Function;
+use super::library::function;
 use Field::{Count, Integer, Length, Text, Value};
 use libc::c_int;
 use serde::{Deserialize, Serialize};
@@ -229,7 +229,6 @@ impl Results {
     /// # Safety
     /// It must be the block whose copy had these results.
     pub unsafe fn store(self, block: *mut Common, form: Form) {
-        static GENERATE_ERROR: Function = Function::named("_gfortran_generate_error");
         // SAFETY: the caller's promise.
         unsafe {
             let words = words_of(block, form);
@@ -238,7 +237,12 @@ impl Results {
             }
             (*block).flags &= !ENDING;
             if let Some((status, message)) = self.error {
-                GENERATE_ERROR.get()(block.addr(), status as usize, message.as_ptr().addr(), 0);
+                function!(_gfortran_generate_error).get()(
+                    block.addr(),
+                    status as usize,
+                    message.as_ptr().addr(),
+                    0,
+                );
             }
         }
     }

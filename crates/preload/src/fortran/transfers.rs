@@ -3,12 +3,11 @@
 //! A `WRITE` is gathered, and goes in one errand. Each item of a `READ` is an errand, since the next may depend on it.
 
 use super::items::{Item, Place, Shape};
-use super::library::{self, Function};
+use super::library::{self, Function, function, procedures};
 use super::parameters::{Block, Common, Form, Parameters, Results};
 use super::{ask, is_remote, is_thread, refuse_if_mapped};
 use crate::base::context::Solo;
 use crate::base::stop;
-use crate::remote::Errand;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::cell::RefCell;
@@ -74,17 +73,19 @@ thread_local! {
     static BEGUN: RefCell<BTreeMap<usize, Begun>> = const { RefCell::new(BTreeMap::new()) };
 }
 
-impl Errand for Part {
-    type Outcome = Option<Progress>;
-
-    fn run(mut self) -> Self::Outcome {
-        let name = if self.reads { "_gfortran_st_read" } else { "_gfortran_st_write" };
+impl Part {
+    /// For a deputy.
+    fn run(mut self) -> Option<Progress> {
+        let [begin, end] = match self.reads {
+            true => [function!(_gfortran_st_read), function!(_gfortran_st_read_done)],
+            false => [function!(_gfortran_st_write), function!(_gfortran_st_write_done)],
+        };
         let mut begun = match self.begins {
             None => BEGUN.with_borrow_mut(|begun| begun.remove(&self.statement))?,
             Some(parameters) => {
-                let (mut block, end) = (Block::of(parameters), library::find(&format!("{name}_done")));
+                let (mut block, end) = (Block::of(parameters), end.reference().find());
                 // SAFETY: the block is as the program made it, with copies of all that it points to.
-                unsafe { library::find(name)?(block.address(), 0, 0, 0) };
+                unsafe { begin.reference().find()?(block.address(), 0, 0, 0) };
                 Begun { block, end }
             }
         };
@@ -110,7 +111,7 @@ unsafe fn send(block: *mut Common, place: Option<&Place>) {
         let next = Part { statement: block.addr(), reads: remote.next.reads, ..Part::default() };
         std::mem::replace(&mut remote.next, next)
     });
-    let Progress { read, results } = ask(&part.expect("the statement has begun"));
+    let Progress { read, results } = ask(Part::run, part.expect("the statement has begun"));
     // SAFETY: the caller's promise.
     unsafe {
         place.inspect(|place| place.store(&read));
@@ -142,20 +143,19 @@ unsafe fn begin(function: &Function, reads: bool, block: *mut Common) {
 }
 
 unsafe fn transfer(
-    function: &Function,
+    function: &'static Function,
     shape: Shape,
-    block: *mut Common,
-    item: *mut u8,
-    numbers: [usize; 2],
+    arguments @ [block, item, first, second]: [usize; 4],
 ) {
+    let (block, numbers) = (block as *mut Common, [first, second]);
     // SAFETY: the program has passed such an item.
     unsafe {
         match with_remote(block, |remote| (remote.is_over, remote.next.reads)) {
-            None => _ = function.call([block.addr(), item.addr(), numbers[0], numbers[1]]),
+            None => _ = function.call(arguments),
             Some((true, _)) => {}
             Some((false, reads)) => {
-                let place = Place::of(shape, item, numbers);
-                let item = place.copy(function.name, numbers);
+                let place = Place::of(shape, item as _, numbers);
+                let item = place.copy(function.reference(), numbers);
                 let gathered = with_remote(block, |remote| {
                     remote.gathered_bytes += size_of::<Item>() + item.bytes.len();
                     remote.next.items.push(item);
@@ -193,44 +193,25 @@ fn refuse(what: &str) -> ! {
     ))
 }
 
-macro_rules! stand_ins {
-    ($([$($name:ident),+] $parameters:tt => $call:expr;)*) => { $($(stand_ins!(@one $name $parameters $call);)+)* };
-    (@one $name:ident ($real:ident, $($parameter:ident: $type:ty),+) $call:expr) => {
-        #[unsafe(no_mangle)]
-        #[allow(clippy::macro_metavars_in_unsafe, reason = "each passes on what its caller has promised")]
-        unsafe extern "C" fn $name($($parameter: $type),+) {
-            static REAL: Function = Function::named(stringify!($name));
-            let $real = &REAL;
-            // SAFETY: our caller has promised what libgfortran's function asks.
-            unsafe { $call }
-        }
-    };
-}
-
-stand_ins! {
-    [_gfortran_st_read] (real, block: *mut Common) => begin(real, true, block);
-    [_gfortran_st_write] (real, block: *mut Common) => begin(real, false, block);
-    [_gfortran_st_read_done, _gfortran_st_write_done] (real, block: *mut Common) => end(real, block);
+procedures! {
+    [_gfortran_st_read] -> () = |real, [block, ..]| begin(real, true, block as _);
+    [_gfortran_st_write] -> () = |real, [block, ..]| begin(real, false, block as _);
+    [_gfortran_st_read_done, _gfortran_st_write_done] -> () = |real, [block, ..]| end(real, block as _);
     [
         _gfortran_transfer_integer, _gfortran_transfer_integer_write, _gfortran_transfer_logical,
         _gfortran_transfer_logical_write, _gfortran_transfer_real, _gfortran_transfer_real_write,
         _gfortran_transfer_real128, _gfortran_transfer_real128_write, _gfortran_transfer_unsigned,
         _gfortran_transfer_unsigned_write
-    ] (real, block: *mut Common, item: *mut u8, kind: usize) => transfer(real, Shape::Number, block, item, [kind, 0]);
+    ] -> () = |real, arguments| transfer(real, Shape::Number, arguments);
     [
         _gfortran_transfer_complex, _gfortran_transfer_complex_write, _gfortran_transfer_complex128,
         _gfortran_transfer_complex128_write
-    ] (real, block: *mut Common, item: *mut u8, kind: usize) => transfer(real, Shape::Complex, block, item, [kind, 0]);
-    [_gfortran_transfer_character, _gfortran_transfer_character_write]
-        (real, block: *mut Common, item: *mut u8, length: usize) => transfer(real, Shape::Text, block, item, [length, 0]);
-    [_gfortran_transfer_character_wide, _gfortran_transfer_character_wide_write]
-        (real, block: *mut Common, item: *mut u8, length: usize, kind: usize)
-        => transfer(real, Shape::WideText, block, item, [length, kind]);
-    [_gfortran_transfer_array, _gfortran_transfer_array_write]
-        (real, block: *mut Common, item: *mut u8, kind: usize, length: usize)
-        => transfer(real, Shape::Array, block, item, [kind, length]);
-    [_gfortran_transfer_derived] (real, block: *mut Common, item: usize, procedure: usize)
-        => transfer_derived(real, block, item, procedure);
+    ] -> () = |real, arguments| transfer(real, Shape::Complex, arguments);
+    [_gfortran_transfer_character, _gfortran_transfer_character_write] -> () = |real, arguments| transfer(real, Shape::Text, arguments);
+    [_gfortran_transfer_character_wide, _gfortran_transfer_character_wide_write] -> ()
+        = |real, arguments| transfer(real, Shape::WideText, arguments);
+    [_gfortran_transfer_array, _gfortran_transfer_array_write] -> () = |real, arguments| transfer(real, Shape::Array, arguments);
+    [_gfortran_transfer_derived] -> () = |real, [block, item, procedure, _]| transfer_derived(real, block as _, item, procedure);
 }
 
 /// The library calls the program's procedure, which could not run in a deputy.

@@ -8,7 +8,7 @@ use crate::base::context::IS_DEPUTY;
 use crate::base::signals;
 use crate::remote::descriptors;
 use crate::remote::pieces::{Kind, Line};
-use crate::remote::{INTERRUPT, Runner};
+use crate::remote::{self, INTERRUPT};
 use crate::trap::dispatch;
 use lockclock::runtime::{self, mail};
 use lockclock_protocol::wire::{Mail, Peer};
@@ -105,14 +105,9 @@ impl Line for ToCaller {
 fn serve(mut line: ToCaller) {
     while let Some(request) = line.receive_whole() {
         BUSY.fetch_add(1, SeqCst);
-        line.send_whole(&run(&request));
+        let response = remote::run(request);
+        line.send_whole(&response.head, &[&response.bulk]);
         BUSY.fetch_sub(1, SeqCst);
         descriptors::end_if_all_closed();
     }
-}
-
-fn run(request: &[u8]) -> Vec<u8> {
-    let (runner, errand) = request.split_first_chunk().expect("the same library wrote it");
-    // SAFETY: a worker of this job took that address from this library, which lies at the same place here.
-    unsafe { std::mem::transmute::<usize, Runner>(usize::from_ne_bytes(*runner))(errand) }
 }

@@ -16,6 +16,7 @@ use crate::threads::{handles, join};
 use crate::trap::dispatch;
 use crate::{atomics, duties, heap, restart};
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
+use lockclock::interpose::IS_STAGED_BELOW;
 use lockclock::{next, runtime};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Call, Question, Refusal};
@@ -111,6 +112,7 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
 /// Makes the calling thread the program's.
 fn adopt_thread() {
     IS_PROGRAMS.set(true);
+    IS_STAGED_BELOW.set(true);
     if let Err(error) = runtime::adopt_thread().and_then(|()| dispatch::start()) {
         stop(format_args!(
             "cannot watch its system calls ({error}); threads programs need Linux 5.11 or later, but ranks do not"
@@ -121,6 +123,7 @@ fn adopt_thread() {
 /// Makes the calling thread the runtime's again.
 pub fn disown_thread() {
     IS_PROGRAMS.set(false);
+    IS_STAGED_BELOW.set(false);
     dispatch::stop_watching();
     dispatch::watch_thread();
 }

@@ -12,12 +12,11 @@ use crate::base::stop;
 use libc::c_int;
 use lockclock::runtime::{self, pause};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::wire::Peer;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// Small writes count as this large, which bounds their number.
+/// Each write counts as so much larger, which bounds the number of small ones.
 const LEAST_BYTES: usize = 1 << 10;
 
 struct Ahead {
@@ -26,6 +25,8 @@ struct Ahead {
     sizes: VecDeque<usize>,
     bytes: usize,
     failure: Option<Failure>,
+    /// The descriptors that the answers have given up.
+    released: Vec<c_int>,
 }
 
 enum Failure {
@@ -33,7 +34,8 @@ enum Failure {
     Gone(WorkerId),
 }
 
-static AHEAD: Solo<Ahead> = Solo::new(Ahead { to: None, sizes: VecDeque::new(), bytes: 0, failure: None });
+static AHEAD: Solo<Ahead> =
+    Solo::new(Ahead { to: None, sizes: VecDeque::new(), bytes: 0, failure: None, released: Vec::new() });
 /// False only if there is nothing to wait for or to report. Every call and system call asks.
 static MAY_HAVE_ANY: AtomicBool = AtomicBool::new(false);
 
@@ -46,15 +48,15 @@ fn with_ahead<R>(work: impl FnOnce(&mut Ahead) -> R) -> R {
 }
 
 /// Sends an encoded errand, whose outcome is a `Result<(), c_int>`.
-pub(super) fn send(worker: WorkerId, request: &[u8]) {
+pub(super) fn send(worker: WorkerId, head: &[u8], bulk: &[&[u8]]) {
     let peer = locate(worker);
     let has_failed = with_ahead(|ahead| {
         MAY_HAVE_ANY.store(true, Relaxed);
-        let size = request.len().max(LEAST_BYTES);
+        let size = bulk.iter().fold(head.len() + LEAST_BYTES, |size, part| size + part.len());
         // The acknowledgements of one that is longer than the window would come after the answers to earlier ones.
         ahead.wait_until(if ahead.to == peer && size <= WINDOW_BYTES { WINDOW_BYTES } else { 0 });
         match peer {
-            Some(peer) if Caller::new(peer, &|| false).send_whole(request).is_some() => {
+            Some(peer) if Caller::new(peer, &|| false).send_whole(head, bulk).is_some() => {
                 ahead.sizes.push_back(size);
                 (ahead.to, ahead.bytes) = (Some(peer), ahead.bytes + size);
             }
@@ -79,19 +81,16 @@ pub fn finish() {
     if !MAY_HAVE_ANY.load(Relaxed) {
         return;
     }
-    let failure = with_ahead(|ahead| {
+    let (failure, released) = with_ahead(|ahead| {
         MAY_HAVE_ANY.store(false, Relaxed);
         ahead.wait_until(0);
-        ahead.failure.take()
+        (ahead.failure.take(), std::mem::take(&mut ahead.released))
     });
+    super::descriptors::release(&released);
     let error = match failure {
         None => return,
         Some(Failure::Error(error)) => error,
-        Some(Failure::Gone(worker)) => {
-            // If that end is the job's, this must not be reported as the cause.
-            let _ = runtime::call(Call::Ask(Question::Join(worker)));
-            libc::EIO
-        }
+        Some(Failure::Gone(worker)) => super::await_end(worker).unwrap_or(libc::EIO),
     };
     stop(format_args!(
         "could not write to another thread's file ({}), and had already gone on as if it had",
@@ -110,7 +109,10 @@ impl Ahead {
                     (0, VecDeque::new(), Some(Failure::Gone(peer.worker)));
                 return;
             };
-            if let Err::<(), _>(error) = postcard::from_bytes(&response).expect("the same library wrote it") {
+            let (result, released): (Result<(), _>, Vec<c_int>) =
+                postcard::from_bytes(&response.head).expect("the same library wrote it");
+            self.released.extend(released);
+            if let Err(error) = result {
                 self.failure.get_or_insert(Failure::Error(error));
             }
         }

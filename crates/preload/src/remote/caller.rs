@@ -58,7 +58,7 @@ impl Line for Caller<'_> {
                 Some(Mail::Response(mail)) => return Some(mail),
                 Some(_) => return None,
                 None if runtime::deferred().any(|signal| signal == JOB_ENDED) => return None,
-                None if (self.interrupts)() => self.send(Kind::Interrupt.with(&[])),
+                None if (self.interrupts)() => self.send(Kind::Interrupt.with(Vec::new())),
                 None => {}
             }
         }

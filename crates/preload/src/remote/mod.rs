@@ -3,7 +3,8 @@
 //! The caller sleeps until its errand is done, unless it is a write that goes [`ahead`].
 //! In the other process a [`deputy`] thread does it, so it does not matter
 //! whether that process's own thread is computing, blocked or gone. A deputy never touches shared memory: an errand
-//! carries all that it needs. Every worker has this library at one address, so an errand names its code by a pointer.
+//! carries all that it needs. Every worker has this library at one address, so an errand is just a function, named by
+//! its pointer, and an argument.
 
 pub mod ahead;
 mod caller;
@@ -16,6 +17,7 @@ pub mod renumbering;
 
 pub use caller::forget_nodes;
 
+use crate::base::context::me;
 use crate::base::signal_set::Signals;
 use crate::synchronisation;
 use caller::{Caller, locate};
@@ -23,62 +25,79 @@ use libc::c_int;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Call, Question};
-use pieces::Line;
+use pieces::{Line, Message};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::mem::transmute;
 
-/// Something to be done in another worker's process.
-pub trait Errand: Serialize + DeserializeOwned {
-    type Outcome: Serialize + DeserializeOwned;
+/// What can go with an errand, or come back from one.
+pub trait Carried: Serialize + DeserializeOwned {}
 
-    /// Runs in the deputy.
-    fn run(self) -> Self::Outcome;
+impl<T: Serialize + DeserializeOwned> Carried for T {}
+
+/// An errand that is given some [bulk](Message), and leaves in its place what is to come back.
+pub type Bulky<A, R> = fn(A, &mut Vec<u8>) -> R;
+/// Runs such a function on its encoded argument, and gives its encoded result.
+type Runner = fn(usize, &[u8], &mut Vec<u8>) -> Vec<u8>;
+
+fn encode<A: Carried, R: Carried>(work: Bulky<A, R>, argument: A) -> Vec<u8> {
+    let runner: Runner = |work, argument, bulk| {
+        // SAFETY: it is the function that was encoded with this runner.
+        let work = unsafe { transmute::<usize, Bulky<A, R>>(work) };
+        let result = work(postcard::from_bytes(argument).expect("the same library wrote it"), bulk);
+        postcard::to_stdvec(&(result, descriptors::take_released())).expect("a result can be encoded")
+    };
+    postcard::to_stdvec(&(runner as usize, work as usize, argument)).expect("an argument can be encoded")
 }
 
-/// Turns an encoded errand into its encoded outcome.
-pub type Runner = fn(&[u8]) -> Vec<u8>;
-
-fn run_encoded<E: Errand>(errand: &[u8]) -> Vec<u8> {
-    let outcome = postcard::from_bytes::<E>(errand).expect("the same library wrote it").run();
-    postcard::to_stdvec(&(outcome, descriptors::take_released())).expect("an outcome can be encoded")
+/// For a deputy: does an errand, and gives the response.
+pub fn run(Message { head, mut bulk }: Message) -> Message {
+    let ((runner, work), argument) = postcard::take_from_bytes(&head).expect("the same library wrote it");
+    // SAFETY: a worker of this job took that address from this library, which lies at the same place here.
+    Message { head: unsafe { transmute::<usize, Runner>(runner) }(work, argument, &mut bulk), bulk }
 }
 
-fn encode(runner: Runner, errand: &impl Errand) -> Vec<u8> {
-    postcard::to_extend(errand, (runner as usize).to_ne_bytes().to_vec()).expect("an errand can be encoded")
+/// Has `worker`, which may be this one, call `work`. `None` if its process has ended, and the job goes on without it.
+pub fn ask<A: Carried, R: Carried>(worker: WorkerId, work: fn(A) -> R, argument: A) -> Option<R> {
+    try_ask(worker, work, argument).or_else(|| await_end(worker))
+}
+
+/// The same, for a caller that need not know why `worker` has ended.
+pub fn try_ask<A: Carried, R: Carried>(worker: WorkerId, work: fn(A) -> R, argument: A) -> Option<R> {
+    if worker == me() {
+        return Some(runtime::privately(|| work(argument)));
+    }
+    // SAFETY: as in `run`.
+    let call: Bulky<_, R> = |(work, argument), _| unsafe { transmute::<usize, fn(A) -> R>(work)(argument) };
+    Some(exchange(worker, &encode(call, (work as usize, argument)), &[], &|| false)?.0)
+}
+
+/// Like [`ask`], with bulk each way. An errand that [sleeps](interruptibly) fails with `EINTR` once `interrupts` says so.
+pub fn ask_with<A: Carried, R: Carried>(
+    worker: WorkerId,
+    work: Bulky<A, R>,
+    argument: A,
+    bulk: &[&[u8]],
+    interrupts: impl Fn() -> bool,
+) -> Option<(R, Vec<u8>)> {
+    exchange(worker, &encode(work, argument), bulk, &interrupts).or_else(|| await_end(worker))
 }
 
 /// Has `worker` do a write, and does not wait for that. It must be [allowed](ahead::is_allowed).
-pub fn send_ahead<E: Errand<Outcome = Result<(), c_int>>>(worker: WorkerId, errand: &E) {
-    let runner: Runner = |errand| {
-        let outcome = postcard::from_bytes::<E>(errand).expect("the same library wrote it").run();
-        postcard::to_stdvec(&outcome).expect("an outcome can be encoded")
-    };
-    synchronisation::before_errand();
-    runtime::privately(|| ahead::send(worker, &encode(runner, errand)));
-}
-
-/// Has `worker` do the errand. `None` if its process has ended, and the job goes on without it.
-pub fn ask<E: Errand>(worker: WorkerId, errand: &E) -> Option<E::Outcome> {
-    ask_until(worker, errand, || false)
-}
-
-/// The same, but an errand that [sleeps](deputy::interruptibly) fails with `EINTR` once `interrupts` says so.
-pub fn ask_until<E: Errand>(
+pub fn send_ahead<A: Carried>(
     worker: WorkerId,
-    errand: &E,
-    interrupts: impl Fn() -> bool,
-) -> Option<E::Outcome> {
-    let outcome = exchange(worker, errand, &interrupts);
-    if outcome.is_none() {
-        // If that end is the job's, the program must not see an error and report it as the cause.
-        let _ = runtime::call(Call::Ask(Question::Join(worker)));
-    }
-    outcome
+    work: Bulky<A, Result<(), c_int>>,
+    argument: A,
+    bulk: &[&[u8]],
+) {
+    synchronisation::before_errand();
+    runtime::privately(|| ahead::send(worker, &encode(work, argument), bulk));
 }
 
-/// Like [`ask`], for a caller that need not know why `worker` has ended.
-pub fn try_ask<E: Errand>(worker: WorkerId, errand: &E) -> Option<E::Outcome> {
-    exchange(worker, errand, &|| false)
+/// If a worker's end is the job's, the program must not see an error and report it as the cause.
+fn await_end<R>(worker: WorkerId) -> Option<R> {
+    let _ = runtime::call(Call::Ask(Question::Join(worker)));
+    None
 }
 
 /// Whether a signal's handler is waiting for the errand in progress to end.
@@ -91,17 +110,22 @@ pub fn is_restarted() -> bool {
     runtime::deferred().all(|signal| runtime::action_of(signal).sa_flags & libc::SA_RESTART != 0)
 }
 
-fn exchange<E: Errand>(worker: WorkerId, errand: &E, interrupts: &dyn Fn() -> bool) -> Option<E::Outcome> {
+fn exchange<R: Carried>(
+    worker: WorkerId,
+    head: &[u8],
+    bulk: &[&[u8]],
+    interrupts: &dyn Fn() -> bool,
+) -> Option<(R, Vec<u8>)> {
     synchronisation::before_errand();
     let exchange = || {
         ahead::wait();
         let mut caller = Caller::new(locate(worker)?, interrupts);
-        caller.send_whole(&encode(run_encoded::<E>, errand))?;
-        let response = caller.receive_whole()?;
-        let (outcome, released): (_, Vec<c_int>) =
-            postcard::from_bytes(&response).expect("the same library wrote it");
+        caller.send_whole(head, bulk)?;
+        let Message { head, bulk } = caller.receive_whole()?;
+        let (result, released): (_, Vec<c_int>) =
+            postcard::from_bytes(&head).expect("the same library wrote it");
         descriptors::release(&released);
-        Some(outcome)
+        Some((result, bulk))
     };
     // A checkpoint has no mail in it.
     runtime::pause::forbidden(|| runtime::privately(exchange))
@@ -112,9 +136,8 @@ pub const INTERRUPT: libc::c_int = libc::SIGSYS;
 
 /// Makes a call that may sleep for long, so that its caller can interrupt it.
 pub fn interruptibly<R>(call: impl FnOnce() -> R) -> R {
-    let blocked = Signals::blocked();
-    blocked.without(INTERRUPT).block();
+    let blocked = Signals(0).with(INTERRUPT).change_mask(libc::SIG_UNBLOCK);
     let result = call();
-    blocked.block();
+    blocked.block_exactly();
     result
 }

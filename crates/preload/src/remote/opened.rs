@@ -3,16 +3,13 @@
 use super::descriptors;
 use super::identity::{Identity, status};
 use crate::base::stop;
-use crate::remote::{self, Errand};
+use crate::remote;
 use libc::c_int;
 use lockclock::runtime;
 use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, readlink, stat, tell};
 use serde::{Deserialize, Serialize};
 use std::ffi::CString;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-
-#[derive(Serialize, Deserialize)]
-struct Describe(c_int);
 
 /// A regular file, as a descriptor of it was.
 #[derive(Serialize, Deserialize)]
@@ -39,32 +36,21 @@ impl Drop for Reopened {
     }
 }
 
-impl Errand for Describe {
-    /// `None` if the number is not this worker's.
-    type Outcome = Option<Option<Opened>>;
-
-    fn run(self) -> Self::Outcome {
-        descriptors::is_own(self.0).then(|| {
-            // SAFETY: a descriptor that is closed only makes the calls fail.
-            let file = unsafe { BorrowedFd::borrow_raw(self.0) };
-            status(file).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?;
-            let link = CString::new(format!("/proc/{}/fd/{}", std::process::id(), self.0)).ok()?;
-            let (path, mode) =
-                (readlink(&link, Vec::new()).ok()?, (fcntl_getfl(file).ok()? & OFlags::RWMODE).bits());
-            Some(Opened {
-                identity: Identity::of(file).ok()?,
-                offset: tell(file).ok()?,
-                mode,
-                names: [link, path],
-            })
-        })
-    }
-}
-
 impl Opened {
     /// `None` unless it is another thread's descriptor of a regular file.
     pub fn of(descriptor: c_int) -> Option<Self> {
-        descriptors::with_owners(|| remote::ask(descriptors::owner_of(descriptor)?, &Describe(descriptor))?)?
+        let describe = |descriptor| descriptors::is_own(descriptor).then(|| Self::here(descriptor));
+        descriptors::with_owners(|| remote::ask(descriptors::owner_of(descriptor)?, describe, descriptor)?)?
+    }
+
+    fn here(descriptor: c_int) -> Option<Self> {
+        // SAFETY: a descriptor that is closed only makes the calls fail.
+        let file = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        status(file).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?;
+        let link = CString::new(format!("/proc/{}/fd/{descriptor}", std::process::id())).ok()?;
+        let (path, mode) =
+            (readlink(&link, Vec::new()).ok()?, (fcntl_getfl(file).ok()? & OFlags::RWMODE).bits());
+        Some(Self { identity: Identity::of(file).ok()?, offset: tell(file).ok()?, mode, names: [link, path] })
     }
 
     pub fn reopen(self) -> Reopened {

@@ -3,6 +3,7 @@
 //! A piece is acknowledged only if a later one waits for that. So no mail is left over when an errand ends.
 
 use serde_bytes::ByteBuf;
+use std::collections::VecDeque;
 
 const PIECE_BYTES: usize = 256 << 10;
 /// How many pieces may be unacknowledged.
@@ -28,9 +29,16 @@ impl Kind {
         Self::ALL[usize::from(*mail.last().expect("the same library wrote it"))]
     }
 
-    pub fn with(self, bytes: &[u8]) -> ByteBuf {
-        [bytes, &[self as u8]].concat().into()
+    pub fn with(self, mut bytes: Vec<u8>) -> ByteBuf {
+        bytes.push(self as u8);
+        bytes.into()
     }
+}
+
+/// A request or a response. Its `head` is encoded, and its `bulk` is any bytes that are too many to be worth copying into that.
+pub struct Message {
+    pub head: Vec<u8>,
+    pub bulk: Vec<u8>,
 }
 
 /// The way to the other of the two, which keeps the order of mail.
@@ -40,10 +48,23 @@ pub trait Line {
     /// `None` if the other has ended.
     fn receive(&mut self) -> Option<ByteBuf>;
 
-    /// `whole` is not empty.
-    fn send_whole(&mut self, whole: &[u8]) -> Option<()> {
-        let count = whole.len().div_ceil(PIECE_BYTES);
-        for (index, bytes) in whole.chunks(PIECE_BYTES).enumerate() {
+    /// The bulk goes first, so that it can stay where it arrives. It is read only as its turn comes.
+    fn send_whole(&mut self, head: &[u8], bulk: &[&[u8]]) -> Option<()> {
+        let head_bytes = head.len().to_ne_bytes();
+        let mut parts: VecDeque<_> = bulk.iter().copied().chain([head, &head_bytes]).collect();
+        let bytes: usize = parts.iter().map(|part| part.len()).sum();
+        let count = bytes.div_ceil(PIECE_BYTES);
+        for index in 0..count {
+            let mut piece = Vec::with_capacity(bytes.min(PIECE_BYTES) + 1);
+            while piece.len() < PIECE_BYTES
+                && let Some(part) = parts.pop_front()
+            {
+                let (now, later) = part.split_at(part.len().min(PIECE_BYTES - piece.len()));
+                piece.extend_from_slice(now);
+                if !later.is_empty() {
+                    parts.push_front(later);
+                }
+            }
             if index >= WINDOW {
                 assert_eq!(Kind::of(&self.receive()?), Kind::Acknowledgement);
             }
@@ -52,22 +73,26 @@ pub trait Line {
                 ..=WINDOW => Kind::Part,
                 _ => Kind::Paced,
             };
-            self.send(kind.with(bytes));
+            self.send(kind.with(piece));
         }
         Some(())
     }
 
-    fn receive_whole(&mut self) -> Option<Vec<u8>> {
-        let mut whole = Vec::new();
+    fn receive_whole(&mut self) -> Option<Message> {
+        let mut bulk = Vec::new();
         loop {
             let mail = self.receive()?;
-            whole.extend_from_slice(&mail[..mail.len() - 1]);
+            bulk.extend_from_slice(&mail[..mail.len() - 1]);
             match Kind::of(&mail) {
-                Kind::Last => return Some(whole),
-                Kind::Paced => self.send(Kind::Acknowledgement.with(&[])),
+                Kind::Last => break,
+                Kind::Paced => self.send(Kind::Acknowledgement.with(Vec::new())),
                 _ => {}
             }
         }
+        let (rest, &head_bytes) = bulk.split_last_chunk().expect("the same library wrote it");
+        let head = rest[rest.len() - usize::from_ne_bytes(head_bytes)..].to_vec();
+        bulk.truncate(rest.len() - head.len());
+        Some(Message { head, bulk })
     }
 }
 
@@ -90,14 +115,16 @@ mod tests {
 
     #[test]
     fn a_whole_of_any_length_arrives_within_the_window_and_leaves_no_mail() {
-        for length in [1, PIECE_BYTES, PIECE_BYTES + 1, WINDOW_BYTES, WINDOW_BYTES + 1, 3 * WINDOW_BYTES] {
+        for length in [9, PIECE_BYTES, PIECE_BYTES + 1, WINDOW_BYTES, WINDOW_BYTES + 1, 3 * WINDOW_BYTES] {
             let (there, back) = (sync_channel(WINDOW), sync_channel(WINDOW));
             let (mut sender, mut receiver) = (End(there.0, back.1), End(back.0, there.1));
-            let whole: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
+            let whole: Vec<u8> = (size_of::<usize>()..length).map(|index| (index % 251) as u8).collect();
             std::thread::scope(|scope| {
-                let (sender, whole) = (&mut sender, &whole);
-                scope.spawn(move || sender.send_whole(whole));
-                assert!(receiver.receive_whole().as_ref() == Some(whole));
+                let (sender, (bulk, head)) = (&mut sender, whole.split_at(whole.len() / 2));
+                scope.spawn(move || {
+                    sender.send_whole(head, &[&bulk[..bulk.len() / 3], &[], &bulk[bulk.len() / 3..]])
+                });
+                assert!(receiver.receive_whole().is_some_and(|it| it.head == head && it.bulk == bulk));
             });
             assert!(sender.1.try_recv().is_err() && receiver.1.try_recv().is_err());
         }

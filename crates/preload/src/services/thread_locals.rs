@@ -8,7 +8,7 @@
 
 use crate::base::context::{Solo, me};
 use crate::base::stack;
-use crate::remote::{self, Errand};
+use crate::remote;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
@@ -34,13 +34,9 @@ pub fn own() -> ThreadLocals {
     ThreadLocals { owner: me().0, start: pages.start, bytes: pages.len() }
 }
 
-impl Errand for ThreadLocals {
-    type Outcome = ByteBuf;
-
-    fn run(self) -> ByteBuf {
-        // SAFETY: the pages are this process's, and stay for as long as it does.
-        ByteBuf::from(unsafe { std::slice::from_raw_parts(self.start as *const u8, self.bytes) })
-    }
+fn copy(ThreadLocals { start, bytes, .. }: ThreadLocals) -> ByteBuf {
+    // SAFETY: the pages are this process's, and stay for as long as it does.
+    ByteBuf::from(unsafe { std::slice::from_raw_parts(start as *const u8, bytes) })
 }
 
 /// Serves a fault at `address`, if it is the first on the leader's thread-local data. A store faults again.
@@ -57,7 +53,7 @@ pub fn borrow(leaders: ThreadLocals, address: usize) -> bool {
             else {
                 return false;
             };
-            let copy = remote::ask(WorkerId(owner), &leaders).expect("a leader outlives its region");
+            let copy = remote::ask(WorkerId(owner), copy, leaders).expect("a leader outlives its region");
             place.copy_from_nonoverlapping(copy.as_ptr().cast(), bytes);
             mprotect(place, bytes, MprotectFlags::READ).expect("it has just been mapped");
         }

@@ -13,7 +13,7 @@ use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::signals::{Sent, mains_process, own_process, own_thread, programs_thread, raise};
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::remote::{self, Errand};
+use crate::remote;
 use crate::{restart, synchronisation};
 use libc::{c_int, pid_t};
 use lockclock::runtime;
@@ -21,26 +21,12 @@ use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
-use serde::{Deserialize, Serialize};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 /// The signals that are worth an errand when this thread next unblocks them. If every handler's return took one, a fast
 /// timer would leave no time for the program.
 static MAY_BE_PENDING: AtomicU64 = AtomicU64::new(0);
-
-#[derive(Serialize, Deserialize)]
-enum Delivery {
-    ToThread(Sent, Disposition),
-    /// Answered by whether it is still pending, and blocked by the program's thread there.
-    ToProcess(Sent, Disposition),
-    /// Answered by whether the program's thread there would take it.
-    Offer(c_int),
-}
-
-/// Takes one of these from those that are pending for the whole program.
-#[derive(Serialize, Deserialize)]
-struct Take(Signals);
 
 /// Makes a call that names the program by `getpid` on this process. Here that number may well be a stranger's.
 ///
@@ -60,44 +46,44 @@ pub fn send_to(thread: WorkerId, sent: Sent) {
     if thread != me() {
         synchronisation::publish_in_passing();
     }
-    deliver(thread, Delivery::ToThread(sent, Disposition::of(sent.signal)));
+    deliver(thread, sent);
 }
 
-impl Errand for Delivery {
-    type Outcome = bool;
-
-    fn run(self) -> bool {
-        match self {
-            Self::ToThread(sent, disposition) => {
-                disposition.adopt();
-                sent.deliver(Some(programs_thread()));
-            }
-            Self::ToProcess(sent, disposition) => {
-                disposition.adopt();
-                sent.deliver(None);
-                return Signals::pending().has(sent.signal) && !Self::Offer(sent.signal).run();
-            }
-            Self::Offer(signal) => {
-                look_again_for(Signals(0).with(signal));
-                return blocked_by_program().is_some_and(|blocked| !blocked.has(signal));
-            }
-        }
-        false
-    }
+fn deliver(thread: WorkerId, sent: Sent) {
+    let to_thread = |(sent, disposition): (Sent, Disposition)| {
+        disposition.adopt();
+        sent.deliver(Some(programs_thread()));
+    };
+    remote::try_ask(thread, to_thread, (sent, Disposition::of(sent.signal)));
 }
 
-impl Errand for Take {
-    type Outcome = Option<Sent>;
+/// In `main`'s process: makes a signal pending for the program. True if it still is, and `main` will not take it.
+fn make_pending((sent, disposition): (Sent, Disposition)) -> bool {
+    disposition.adopt();
+    sent.deliver(None);
+    Signals::pending().has(sent.signal) && !accepts(sent.signal)
+}
 
-    fn run(self) -> Option<Sent> {
-        // SAFETY: all three are whole, and zeroes are valid information and no time.
-        unsafe {
-            let mut info: libc::siginfo_t = std::mem::zeroed();
-            let signal = libc::sigtimedwait(&self.0.into(), &mut info, &std::mem::zeroed());
-            let value = (info.si_code == libc::SI_QUEUE).then(|| info.si_value().sival_ptr.addr());
-            if signal > 0 { Some(Sent { signal, value }) } else { None }
-        }
-    }
+/// Whether the program's thread in this process would take a signal now. If it has ended, it would not.
+fn accepts(signal: c_int) -> bool {
+    look_again_for(Signals(0).with(signal));
+    let status =
+        std::fs::read_to_string(format!("/proc/self/task/{}/status", programs_thread())).unwrap_or_default();
+    let blocked =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigBlk:")?.trim(), 16).ok());
+    blocked.is_some_and(|blocked| !Signals(blocked).has(signal))
+}
+
+/// Takes one of these from those that are pending for the whole program.
+fn take_one(wanted: Signals) -> Option<Sent> {
+    // SAFETY: all three are whole, and zeroes are valid information and no time.
+    let take = |wanted: Signals| unsafe {
+        let mut info: libc::siginfo_t = std::mem::zeroed();
+        let signal = libc::sigtimedwait(&wanted.into(), &mut info, &std::mem::zeroed());
+        let value = (info.si_code == libc::SI_QUEUE).then(|| info.si_value().sival_ptr.addr());
+        if signal > 0 { Some(Sent { signal, value }) } else { None }
+    };
+    remote::try_ask(MAIN, take, wanted)?
 }
 
 /// Does a `kill` or `sigqueue` that is meant for the program itself. Any thread's process stands for the whole.
@@ -121,18 +107,12 @@ pub unsafe fn send_to_program(call: SystemCall) -> Emulated {
     }
     synchronisation::publish_in_passing();
     look_again_for(Signals(0).with(signal));
-    if deliver(MAIN, Delivery::ToProcess(sent, Disposition::of(signal))) && !runtime::in_handler() {
+    if remote::try_ask(MAIN, make_pending, (sent, Disposition::of(signal))) == Some(true)
+        && !runtime::in_handler()
+    {
         offer_round(signal);
     }
     Some(Ok(0))
-}
-
-fn deliver(worker: WorkerId, delivery: Delivery) -> bool {
-    if worker == me() {
-        runtime::privately(|| delivery.run())
-    } else {
-        remote::try_ask(worker, &delivery) == Some(true)
-    }
 }
 
 /// Looks for a thread that has not blocked a signal which is pending for the program.
@@ -140,16 +120,10 @@ fn offer_round(signal: c_int) {
     let exists = |&thread: &WorkerId| runtime::call(Call::Ask(Question::Locate(thread))).is_ok();
     let is_alive = |&thread: &WorkerId| runtime::call(Call::Alive(thread)) == Ok(Answer::Alive(true));
     let mut others = (1..).map(WorkerId).filter(is_alive).take_while(exists).filter(|&thread| thread != me());
-    if let Some(taker) = others.find(|&thread| deliver(thread, Delivery::Offer(signal))) {
-        let take = Take(Signals(0).with(signal));
-        let taken = if me() == MAIN {
-            runtime::privately(|| take.run())
-        } else {
-            remote::try_ask(MAIN, &take).flatten()
-        };
-        if let Some(sent) = taken {
-            deliver(taker, Delivery::ToThread(sent, Disposition::of(signal)));
-        }
+    if let Some(taker) = others.find(|&thread| remote::try_ask(thread, accepts, signal) == Some(true))
+        && let Some(sent) = take_one(Signals(0).with(signal))
+    {
+        deliver(taker, sent);
     }
 }
 
@@ -174,7 +148,7 @@ pub fn wanted_of(signals: Signals) -> Signals {
 pub fn take_pending(wanted: Signals) -> Signals {
     let mut taken = Signals(0);
     while MAY_BE_PENDING.fetch_and(!wanted.0, SeqCst) & wanted.0 != 0 {
-        while let Some(Some(sent)) = remote::try_ask(MAIN, &Take(wanted)) {
+        while let Some(sent) = take_one(wanted) {
             taken = taken.with(sent.signal);
             taken.change_mask(libc::SIG_BLOCK);
             sent.deliver(Some(own_thread()));
@@ -200,7 +174,7 @@ pub unsafe fn wait_in_main(call: SystemCall) -> Emulated {
             let requests = restart::REQUESTS.load(Relaxed);
             let is_asked_to_pause = || restart::REQUESTS.load(Relaxed) != requests;
             let interrupts = || has_own() || remote::is_signalled() || is_asked_to_pause();
-            let result = Forwarded::pack(call, signature).send(MAIN, call, signature, interrupts);
+            let result = Forwarded::pack(call, signature, Vec::new()).send(MAIN, interrupts);
             if is_asked_to_pause() {
                 raise(PAUSE_SIGNAL);
             }
@@ -210,11 +184,4 @@ pub unsafe fn wait_in_main(call: SystemCall) -> Emulated {
         synchronisation::refresh();
         result.filter(|&result| result != Err(Errno::INTR) || !has_own())
     }
-}
-
-/// Those that the program's thread has blocked, as another thread can see them. `None` once it has ended.
-fn blocked_by_program() -> Option<Signals> {
-    let status = std::fs::read_to_string(format!("/proc/self/task/{}/status", programs_thread())).ok()?;
-    let blocked = status.lines().find_map(|line| line.strip_prefix("SigBlk:"))?;
-    u64::from_str_radix(blocked.trim(), 16).ok().map(Signals)
 }

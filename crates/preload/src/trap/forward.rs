@@ -2,11 +2,11 @@
 //!
 //! There is one open file, so its offset, its locks and the order of its writes are what they would be in one process.
 
-use super::forwarded::{Forwarded, descriptors_of};
+use super::forwarded::Forwarded;
 use super::opens::Opens;
 use super::{channels, polling, series};
 use crate::base::signals;
-use crate::base::signature::Signature;
+use crate::base::signature::{Argument, Signature};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::{self, descriptors};
 use crate::services::mappings::transfers;
@@ -32,6 +32,12 @@ pub unsafe fn if_foreign(call: SystemCall, signature: Signature) -> Emulated {
         }
     };
     descriptors::with_owners(&mut attempt).unwrap_or(Some(Err(Errno::BADF)))
+}
+
+fn descriptors_of(call: SystemCall, signature: Signature) -> impl Iterator<Item = c_int> {
+    let arguments = signature.into_iter().zip(call.arguments);
+    let numbers = arguments.filter(|(kind, _)| matches!(kind, Argument::Descriptor));
+    numbers.map(|(_, number)| number as c_int).filter(|&number| number >= 0)
 }
 
 /// The other worker that has all of the call's descriptors, if any has one.
@@ -85,16 +91,14 @@ pub unsafe fn make_in(
     call: SystemCall,
     signature: Signature,
 ) -> Option<Result<usize, Errno>> {
-    // SAFETY: the caller's promise.
-    unsafe {
-        let errand = Forwarded::pack(call, signature);
-        loop {
-            let (result, is_restarted) = runtime::privately(|| {
-                Some((errand.send(worker, call, signature, remote::is_signalled)?, remote::is_restarted()))
-            })?;
-            if result != Err(Errno::INTR) || !is_restarted || polling::is_never_restarted(call) {
-                return Some(result);
-            }
+    loop {
+        // SAFETY: the caller's promise.
+        let errand = unsafe { Forwarded::pack(call, signature, descriptors_of(call, signature).collect()) };
+        let (result, is_restarted) = runtime::privately(|| {
+            Some((errand.send(worker, remote::is_signalled)?, remote::is_restarted()))
+        })?;
+        if result != Err(Errno::INTR) || !is_restarted || polling::is_never_restarted(call) {
+            return Some(result);
         }
     }
 }

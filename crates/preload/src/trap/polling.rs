@@ -142,6 +142,7 @@ impl Wait {
         mask: usize,
     ) -> Option<Result<usize, Errno>> {
         let mut entries: Vec<_> = indices.iter().map(|&index| self.entries[index]).collect();
+        let numbers = entries.iter().map(|entry| entry.fd).collect();
         let mut time = timespec { tv_sec: 0, tv_nsec: span.subsec_nanos().into() };
         let arguments = [entries.as_mut_ptr() as usize, entries.len(), &raw mut time as usize, mask, 8, 0];
         let call = SystemCall { number: SYS_ppoll, arguments };
@@ -150,11 +151,7 @@ impl Wait {
             let signature = call.signature();
             match owner {
                 None => super::pointers::make(call, signature),
-                Some(owner) => {
-                    let mut errand = Forwarded::pack(call, signature);
-                    errand.descriptors = entries.iter().map(|entry| entry.fd).collect();
-                    errand.send(owner, call, signature, || false)?
-                }
+                Some(owner) => Forwarded::pack(call, signature, numbers).send(owner, || false)?,
             }
         };
         indices.iter().zip(entries).for_each(|(&index, entry)| self.entries[index] = entry);

@@ -7,13 +7,12 @@ use super::forwarded::Forwarded;
 use crate::base::context::Solo;
 use crate::base::signature::Signature;
 use crate::base::system_call::{Emulated, SystemCall};
+use crate::remote::ahead;
 use crate::remote::opened::Opened;
-use crate::remote::{self, Errand, ahead};
 use crate::services::mappings::transfers;
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -29,18 +28,6 @@ enum Progress {
 static SERIES: Solo<BTreeMap<c_int, Progress>> = Solo::new(BTreeMap::new());
 /// False only if there is none. Every call and system call asks.
 static MAY_HAVE_ANY: AtomicBool = AtomicBool::new(false);
-
-/// A write, which must take so many bytes.
-#[derive(Serialize, Deserialize)]
-struct Whole(Forwarded, usize);
-
-impl Errand for Whole {
-    type Outcome = Result<(), c_int>;
-
-    fn run(self) -> Self::Outcome {
-        if self.0.run().ok_or(libc::EBADF)?.result? == self.1 { Ok(()) } else { Err(libc::ENOSPC) }
-    }
-}
 
 fn may_be_part(call: SystemCall) -> bool {
     [libc::SYS_write, libc::SYS_pwrite64, libc::SYS_writev, libc::SYS_pwritev].contains(&call.number)
@@ -82,10 +69,7 @@ pub unsafe fn go_on(call: SystemCall, signature: Signature) -> Emulated {
         return None;
     };
     // SAFETY: the caller's promise.
-    let write = unsafe { Forwarded::pack(call, signature) };
-    let length = write.carried_bytes();
-    remote::send_ahead(owner, &Whole(write, length));
-    Some(Ok(length))
+    Some(Ok(unsafe { Forwarded::pack(call, signature, vec![call.arguments[0] as c_int]) }.send_ahead(owner)))
 }
 
 /// Waits for all that has been sent ahead.

@@ -7,11 +7,10 @@
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{is_alone, me};
 use crate::base::stop;
+use crate::remote;
 use crate::remote::mapped;
-use crate::remote::{self, Errand};
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
-use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// Threads that have ended stay until the next mapping is made.
@@ -26,17 +25,6 @@ struct Writers {
 // SAFETY: zeroes are false, and an empty list.
 static WRITERS: Record<Writers> = unsafe { Record::at(Place::FileWriters) };
 static IS_ENROLLED: AtomicBool = AtomicBool::new(false);
-
-#[derive(Serialize, Deserialize)]
-struct StrikeOff;
-
-impl Errand for StrikeOff {
-    type Outcome = ();
-
-    fn run(self) {
-        IS_ENROLLED.store(false, SeqCst);
-    }
-}
 
 /// A signal handler may not be able to take a lock.
 pub fn may_enrol() -> bool {
@@ -64,7 +52,7 @@ pub fn enrol() -> bool {
 pub fn strike_off_all() -> bool {
     let strike_off = |writers: &mut Writers| {
         while let Some(writer) = writers.enrolled.pop() {
-            if writer == me() { StrikeOff.run() } else { _ = remote::try_ask(writer, &StrikeOff) }
+            remote::try_ask(writer, |()| IS_ENROLLED.store(false, SeqCst), ());
         }
         writers.have_been_any
     };

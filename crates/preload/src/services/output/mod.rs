@@ -13,18 +13,18 @@ use crate::base::context::ProcessWide;
 use crate::base::context::{MAIN, in_program, is_alone, is_rank, me};
 use crate::base::signals;
 use crate::base::stream_fields::{__fpending, buffered, note_failure, stderr, stdout};
-use crate::base::system_call::{Emulated, SystemCall, vectors};
+use crate::base::system_call::{Emulated, SystemCall, places};
 use crate::base::{iostreams, stop};
-use crate::remote::{self, Errand};
+use crate::remote;
 use crate::restart::files;
 use held::Held;
-use libc::{FILE, c_int, c_void};
+use libc::{FILE, c_int};
+use lockclock::interpose::Use;
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
 use rustix::io::Errno;
-use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use std::os::fd::BorrowedFd;
+use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
@@ -177,7 +177,7 @@ pub fn flush_own() {
 pub fn flush_all() {
     LINES.with(|lines| {
         for (index, line) in lines.iter_mut().enumerate() {
-            _ = Print { index, text: line.take(line.len()).into() }.write();
+            _ = write_all(index, &line.take(line.len()));
         }
     });
     if IS_SENDING.load(Relaxed) {
@@ -210,7 +210,7 @@ pub fn before_spawn() {
     static HAS_WARNED: AtomicBool = AtomicBool::new(false);
     flush_own();
     remote::ahead::finish();
-    if me() != MAIN && remote::try_ask(MAIN, &IsRedirected) == Some(true) && !HAS_WARNED.swap(true, Relaxed) {
+    if me() != MAIN && is_redirected() && !HAS_WARNED.swap(true, Relaxed) {
         runtime::warn(format_args!(
             "the program has redirected its output, but what a thread starts still writes to the job's; start it in main"
         ));
@@ -221,16 +221,21 @@ fn index_of(descriptor: c_int) -> Option<usize> {
     [libc::STDOUT_FILENO, libc::STDERR_FILENO].iter().position(|&standard| standard == descriptor)
 }
 
-/// Does the program's `write`, if it is to the job's output and other threads may be writing too.
-pub fn write<'a>(descriptor: c_int, pieces: impl Iterator<Item = &'a [u8]>) -> Option<Result<usize, Errno>> {
-    let index = index_of(descriptor)?;
+/// Does the program's `write` or `writev`, if it is to the job's output and other threads may be writing too.
+///
+/// # Safety
+/// The call's pointers must be good.
+pub unsafe fn write_output(call: SystemCall) -> Emulated {
+    let [descriptor, start, count, ..] = call.arguments;
+    let index = index_of(descriptor as c_int)?;
     let is_in_call = index == 0 && CALLS.load(Relaxed) > 0;
     let goes_to_file = || LINES.with(|lines| lines[index].may_be_passed());
     if is_alone() && !is_rank() || !is_in_call && goes_to_file() {
         return None;
     }
-    // Reading the pieces may fault, which must not happen under the lock that the job's end needs.
-    let bytes = pieces.collect::<Vec<_>>().concat();
+    let usage = if call.number == libc::SYS_write { Use::Reads(count) } else { Use::Gathers(count) };
+    // SAFETY: the caller's promise. Reading them may fault, which must not happen under the lock that the job's end needs.
+    let bytes = unsafe { places(start, usage) }.concat();
     let sent = send(index, |line| {
         line.add(&bytes);
         if index != 0 || is_rank() {
@@ -251,15 +256,14 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
             let length = choose(&mut lines[index]);
             lines[index].take(length)
         });
-        let print = Print { index, text: text.into() };
-        let is_tagged = || streams().is_tagged && remote::try_ask(MAIN, &IsRedirected) != Some(true);
-        let outcome = if print.text.is_empty() || is_rank() {
-            print.write()
+        let is_tagged = || streams().is_tagged && !is_redirected();
+        let outcome = if text.is_empty() || is_rank() {
+            write_all(index, &text)
         } else if is_printer() || is_tagged() {
-            print.run()
+            print((index, text.into()))
         } else {
             IS_SENDING.store(index == 0, Relaxed);
-            let outcome = remote::try_ask(MAIN, &print).unwrap_or(Ok(()));
+            let outcome = remote::try_ask(MAIN, print, (index, text.into())).unwrap_or(Ok(()));
             IS_SENDING.store(false, Relaxed);
             if outcome == Err(libc::EPIPE) {
                 signals::raise(libc::SIGPIPE);
@@ -270,70 +274,31 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
     })
 }
 
-/// Writes to the standard output or error.
-#[derive(Serialize, Deserialize)]
-struct Print {
-    index: usize,
-    text: ByteBuf,
+/// Writes to this process's standard output or error.
+fn print((index, text): (usize, ByteBuf)) -> Result<(), c_int> {
+    /// The kernel splits a long write, and another could come between its parts.
+    static TURNS: [Mutex<()>; 2] = [const { Mutex::new(()) }; 2];
+    // Deputies could not finish their errands while a thread stood still with the turn.
+    runtime::pause::forbidden(|| {
+        let _turn = TURNS[index].lock().expect("never poisoned");
+        write_all(index, &text)
+    })
 }
 
-impl Errand for Print {
-    type Outcome = Result<(), c_int>;
-
-    fn run(self) -> Self::Outcome {
-        /// The kernel splits a long write, and another could come between its parts.
-        static TURNS: [Mutex<()>; 2] = [const { Mutex::new(()) }; 2];
-        // Deputies could not finish their errands while a thread stood still with the turn.
-        runtime::pause::forbidden(|| {
-            let _turn = TURNS[self.index].lock().expect("never poisoned");
-            self.write()
-        })
-    }
-}
-
-impl Print {
-    fn write(&self) -> Result<(), c_int> {
-        // SAFETY: a write to a descriptor that is closed only fails.
-        let stream = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO + self.index as c_int) };
-        let mut rest = &self.text[..];
-        while !rest.is_empty() {
-            files::before_write(libc::STDOUT_FILENO + self.index as c_int, None, rest.len());
-            match rustix::io::write(stream, rest) {
-                Ok(count) => rest = &rest[count..],
-                Err(Errno::INTR) => {}
-                Err(error) => return Err(error.raw_os_error()),
-            }
+fn write_all(index: usize, mut rest: &[u8]) -> Result<(), c_int> {
+    let stream = [rustix::stdio::stdout(), rustix::stdio::stderr()][index];
+    while !rest.is_empty() {
+        files::before_write(stream.as_raw_fd(), None, rest.len());
+        match rustix::io::write(stream, rest) {
+            Ok(count) => rest = &rest[count..],
+            Err(Errno::INTR) => {}
+            Err(error) => return Err(error.raw_os_error()),
         }
-        Ok(())
     }
+    Ok(())
 }
 
-#[derive(Serialize, Deserialize)]
-struct IsRedirected;
-
-impl Errand for IsRedirected {
-    type Outcome = bool;
-
-    fn run(self) -> bool {
-        inodes() != streams().inodes
-    }
-}
-
-/// Does a `write` or a `writev`, if it is to the job's output and must be held back.
-///
-/// # Safety
-/// The call's pointers must be good.
-pub unsafe fn write_output(call: SystemCall) -> Emulated {
-    let [first, second, third, ..] = call.arguments;
-    let bytes = |start: *mut c_void, length| match length {
-        0 => &[][..],
-        // SAFETY: the caller's pointers are good.
-        _ => unsafe { std::slice::from_raw_parts(start.cast::<u8>(), length) },
-    };
-    if call.number == libc::SYS_write {
-        return write(first as c_int, std::iter::once_with(|| bytes(second as _, third)));
-    }
-    // SAFETY: as above.
-    let pieces = unsafe { vectors(second, third) };
-    write(first as c_int, pieces.map(|piece| bytes(piece.iov_base, piece.iov_len)))
+/// Whether `main` has put something else in the place of either of the job's streams.
+fn is_redirected() -> bool {
+    remote::try_ask(MAIN, |()| inodes() != streams().inodes, ()) == Some(true)
 }

@@ -1,7 +1,7 @@
 //! The functions of libc that a proxy alone would not serve: those that open, lock, flush or close a stream.
 
 use super::proxy::{self, is_foreign};
-use super::visit::{FlushAll, Open, Operation};
+use super::visit::{Operation, open};
 use super::{AT_END, FAILED, fields, standard_input};
 use crate::base::context::{in_program, is_deputy, me};
 use crate::base::stand_ins::stand_ins;
@@ -91,7 +91,7 @@ pub unsafe fn read_foreign(stream: *mut FILE, buffer: *mut u8, count: usize) -> 
 }
 
 pub(super) fn visit(stream: *mut FILE, operation: Operation) -> Result<i64, c_int> {
-    proxy::with(stream.addr(), |proxy| (proxy.drain(), proxy.visit(operation).result).1)
+    proxy::with(stream.addr(), |proxy| (proxy.drain(), proxy.visit(operation).0).1)
 }
 
 fn apply(stream: *mut FILE, operation: Operation) -> c_int {
@@ -121,8 +121,8 @@ stand_ins! {
             return opening(|| real(descriptor, mode));
         };
         // A deputy could not write to a descriptor that is elsewhere, so the stream is opened where that is.
-        let errand = Open(descriptor, CStr::from_ptr(mode).into());
-        remote::ask(owner, &errand).unwrap_or(Err(libc::EBADF)).map_err(fail).unwrap_or(0) as _
+        let opened = remote::ask(owner, open, (descriptor, CStr::from_ptr(mode).into()));
+        opened.unwrap_or(Err(libc::EBADF)).map_err(fail).unwrap_or(0) as _
     };
     fn [tmpfile, tmpfile64]() -> *mut FILE as real => opening(|| real());
     fn [fflush, fflush_unlocked](stream: *mut FILE) -> c_int as real => {
@@ -140,6 +140,6 @@ fn flush_others() {
     let outputs = proxy::streams().into_iter().filter(|&stream| stream != standard_input());
     outputs.for_each(|stream| _ = flush(stream as _));
     for owner in descriptors::owners().into_iter().filter(|&owner| owner != me()) {
-        remote::try_ask(owner, &FlushAll);
+        remote::try_ask(owner, |()| super::flush_own(), ());
     }
 }

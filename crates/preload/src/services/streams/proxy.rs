@@ -1,6 +1,6 @@
 //! A stream that stands for another thread's, at the same address.
 
-use super::visit::{Describe, Description, Operation, Report, Unawaited, Visit};
+use super::visit::{Description, Operation, Report, Visit, describe};
 use super::*;
 use crate::base::context::{MAIN, Solo, in_program, me};
 use crate::base::signals;
@@ -89,7 +89,7 @@ fn build(stream: usize) {
         is_file: false,
         is_read_ahead_by_cin: false,
     };
-    let Some(real) = remote::ask(owner, &Describe(stream)).unwrap_or(Some(lost)) else {
+    let Some(real) = remote::ask(owner, describe, stream).unwrap_or(Some(lost)) else {
         stop(format_args!("used a FILE at {stream:#x}, which has been closed"));
     };
     mapped::refuse_deputy(real.descriptor, real.flags & NO_WRITES == 0, "another thread's FILE");
@@ -171,7 +171,8 @@ pub(super) fn discard(stream: usize) {
         let mut proxy = PROXIES.with(|proxies| proxies.remove(&stream)).expect("it has been built");
         if !proxy.held_back.is_empty() {
             // Only a proxy that `setlinebuf` has given a buffer writes as it is closed.
-            _ = remote::ask(proxy.owner, &proxy.pack(Operation::Nothing, proxy.real.flags));
+            let visit = proxy.pack(Operation::Nothing, proxy.real.flags);
+            remote::ask_with(proxy.owner, Visit::run, visit, &[&proxy.held_back], || false);
         }
     });
 }
@@ -217,21 +218,20 @@ impl Proxy {
     fn pack(&mut self, operation: Operation, flags: c_int) -> Visit {
         let (cleared, raised) = (self.real.flags & !flags & STATUS, flags & !self.real.flags & STATUS);
         let unread = Vec::from(std::mem::take(&mut self.ahead)).into();
-        let written = std::mem::take(&mut self.held_back).into();
         self.is_locked = self.depth > 0;
-        Visit { stream: self.stream, cleared, raised, unread, written, operation, keeps_lock: self.is_locked }
+        Visit { stream: self.stream, cleared, raised, unread, operation, keeps_lock: self.is_locked }
     }
 
-    /// Has the real stream catch up with this one, and then do `operation`.
-    pub fn visit(&mut self, operation: Operation) -> Report {
+    /// Has the real stream catch up with this one, and then do `operation`. Gives its result, and what it has read.
+    pub fn visit(&mut self, operation: Operation) -> (Result<i64, c_int>, Vec<u8>) {
         let reads = matches!(operation, Operation::Read(_) | Operation::ReadAhead);
         if self.real.is_channel && !reads {
             synchronisation::publish_in_passing();
         }
-        let visit = self.pack(operation, *self.flags());
-        let report = remote::ask_until(self.owner, &visit, remote::is_signalled);
-        let lost = || Report { result: Err(libc::EIO), read: Default::default(), flags: FAILED };
-        let report = report.unwrap_or_else(lost);
+        let (visit, written) = (self.pack(operation, *self.flags()), std::mem::take(&mut self.held_back));
+        let (report, read) =
+            remote::ask_with(self.owner, Visit::run, visit, &[&written], remote::is_signalled)
+                .unwrap_or((Report { result: Err(libc::EIO), flags: FAILED }, Vec::new()));
         self.real.flags = self.real.flags & !STATUS | report.flags & STATUS;
         *self.flags() = *self.flags() & !STATUS | report.flags & STATUS;
         if report.result == Err(libc::EPIPE) {
@@ -240,7 +240,7 @@ impl Proxy {
         if self.real.is_channel && reads {
             synchronisation::refresh();
         }
-        report
+        (report.result, read)
     }
 
     /// Reads up to `count` bytes. An error is `None` if the read is to be made again once the handlers have run.
@@ -250,11 +250,11 @@ impl Proxy {
         }
         let operation =
             if count == 1 && self.depth > 0 { Operation::ReadAhead } else { Operation::Read(count) };
-        let Report { result, mut read, .. } = self.visit(operation);
+        let (result, mut read) = self.visit(operation);
         let wanted = count.min(read.len());
         self.ahead = read.split_off(wanted).into();
         let is_final = |&error: &c_int| error != libc::EINTR || !remote::is_restarted();
-        (read.into_vec(), result.map(drop).map_err(|error| Some(error).filter(is_final)))
+        (read, result.map(drop).map_err(|error| Some(error).filter(is_final)))
     }
 
     fn write(&mut self, bytes: &[u8]) -> Result<i64, c_int> {
@@ -262,7 +262,7 @@ impl Proxy {
         let ends_line = bytes.ends_with(b"\n");
         HAS_HELD_BACK.store(true, Relaxed);
         if self.real.flags & UNBUFFERED != 0 || ends_line && self.real.flags & LINE_BUFFERED != 0 {
-            self.visit(Operation::Nothing).result
+            self.visit(Operation::Nothing).0
         } else if ends_line && self.held_back.len() >= BATCH_BYTES || self.held_back.len() >= LARGEST_BATCH {
             self.catch_up()
         } else {
@@ -273,11 +273,12 @@ impl Proxy {
     /// Has the real stream catch up with this one. It need not wait for a regular file.
     fn catch_up(&mut self) -> Result<i64, c_int> {
         if !(self.real.is_file && ahead::is_allowed()) {
-            return self.visit(Operation::Nothing).result;
+            return self.visit(Operation::Nothing).0;
         }
         let visit = self.pack(Operation::Nothing, *self.flags());
         self.real.flags = self.real.flags & !STATUS | *self.flags() & STATUS;
-        remote::send_ahead(self.owner, &Unawaited(visit));
+        let run = |visit: Visit, bulk: &mut _| visit.run(bulk).result.map(drop);
+        remote::send_ahead(self.owner, run, visit, &[&std::mem::take(&mut self.held_back)]);
         Ok(0)
     }
 }
@@ -322,7 +323,7 @@ unsafe extern "C" fn write(stream: usize, bytes: *const u8, count: usize) -> isi
 unsafe extern "C" fn seek(stream: usize, position: *mut off_t, from: c_int) -> c_int {
     // SAFETY: libc passes a good pointer.
     let position = unsafe { &mut *position };
-    let result = with(stream, |proxy| proxy.visit(Operation::Seek(*position, from)).result);
+    let result = with(stream, |proxy| proxy.visit(Operation::Seek(*position, from)).0);
     result.map_or_else(fail, |found| {
         *position = found;
         0

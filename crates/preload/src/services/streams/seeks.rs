@@ -6,16 +6,15 @@
 use super::functions::visit;
 use super::visit::Operation;
 use super::{is_foreign, standard_input};
-use crate::base::context::{MAIN, in_program, me};
+use crate::base::context::{MAIN, in_program};
 use crate::base::stand_ins::stand_ins;
 use crate::base::stop;
-use crate::remote::{self, Errand};
+use crate::remote;
+use crate::remote::descriptors::kind_of;
 use libc::{FILE, SEEK_CUR, SEEK_END, SEEK_SET, STDIN_FILENO, STDOUT_FILENO, c_int, off_t};
 use lockclock::interpose::fail;
 use lockclock_sys::process::FILES_VARIABLE;
-use rustix::fs::{FileType, fstat};
-use serde::{Deserialize, Serialize};
-use std::io;
+use rustix::fs::FileType;
 use std::sync::OnceLock;
 
 /// Whether the command's standard input and output are files.
@@ -26,25 +25,15 @@ pub fn note_jobs_files() {
     ARE_FILES.get_or_init(|| ['0', '1'].map(|digit| digits.contains(digit)));
 }
 
-/// Asks whether the standard input or output is a pipe or a socket in `main`.
-#[derive(Serialize, Deserialize)]
-struct IsCarried(c_int);
-
-impl Errand for IsCarried {
-    type Outcome = bool;
-
-    fn run(self) -> bool {
-        let status = if self.0 == STDIN_FILENO { fstat(io::stdin()) } else { fstat(io::stdout()) };
-        let kind = status.map(|status| FileType::from_raw_mode(status.st_mode));
-        matches!(kind, Ok(FileType::Fifo | FileType::Socket))
-    }
+/// Whether this process's standard input or output is a pipe or a socket.
+fn is_carried(descriptor: c_int) -> bool {
+    matches!(kind_of(descriptor), Some(FileType::Fifo | FileType::Socket))
 }
 
 /// Stops the job if this descriptor could seek without lockclock, and cannot here.
 fn refuse_if_carried(descriptor: c_int) {
     let is_file = ARE_FILES.get().and_then(|are_files| are_files.get(descriptor as usize)) == Some(&true);
-    let errand = IsCarried(descriptor);
-    if !(is_file && if me() == MAIN { errand.run() } else { remote::try_ask(MAIN, &errand) == Some(true) }) {
+    if !(is_file && remote::try_ask(MAIN, is_carried, descriptor) == Some(true)) {
         return;
     } else if descriptor == STDOUT_FILENO {
         stop(format_args!(

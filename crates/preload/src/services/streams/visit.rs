@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::base::iostreams;
+use crate::remote;
 use crate::remote::descriptors;
-use crate::remote::{self, Errand};
 use lockclock::interpose::fail;
 use rustix::fs::FileType;
 use rustix::io::Errno;
@@ -13,7 +13,8 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ffi::CString;
 
-/// One turn at a stream, under its lock. Its parts are done in the order of the fields.
+/// One turn at a stream, under its lock. Its parts are done in the order of the fields, and what is written
+/// comes before the operation.
 #[derive(Serialize, Deserialize)]
 pub struct Visit {
     pub stream: usize,
@@ -22,7 +23,6 @@ pub struct Visit {
     pub raised: c_int,
     /// Bytes that were read ahead or pushed back, and are to be read again.
     pub unread: ByteBuf,
-    pub written: ByteBuf,
     pub operation: Operation,
     /// Whether to go on holding the lock.
     pub keeps_lock: bool,
@@ -42,23 +42,14 @@ pub enum Operation {
     ClosePipe,
 }
 
-/// A visit that is sent ahead.
-#[derive(Serialize, Deserialize)]
-pub struct Unawaited(pub Visit);
-
 /// How a visit went.
 #[derive(Serialize, Deserialize)]
 pub struct Report {
     /// What the operation returned, or the first `errno`.
     pub result: Result<i64, c_int>,
-    pub read: ByteBuf,
     /// The stream's flags afterwards.
     pub flags: c_int,
 }
-
-/// Asks what a stream is like. The answer is `None` if there is no such stream.
-#[derive(Serialize, Deserialize)]
-pub struct Describe(pub usize);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Description {
@@ -69,14 +60,6 @@ pub struct Description {
     pub is_file: bool,
     pub is_read_ahead_by_cin: bool,
 }
-
-/// `fdopen`.
-#[derive(Serialize, Deserialize)]
-pub struct Open(pub c_int, pub CString);
-
-/// `fflush(NULL)`.
-#[derive(Serialize, Deserialize)]
-pub struct FlushAll;
 
 /// The streams whose locks a deputy holds. It lets go of them if its caller dies.
 struct Locked(BTreeSet<usize>);
@@ -100,46 +83,30 @@ fn errno() -> c_int {
     std::io::Error::last_os_error().raw_os_error().unwrap_or(libc::EIO)
 }
 
-impl Errand for Describe {
-    type Outcome = Option<Description>;
-
-    fn run(self) -> Self::Outcome {
-        // SAFETY: it is open, and these words are only read.
-        let &mut Fields { flags, descriptor, orientation, .. } =
-            exists(self.0).then(|| unsafe { fields(self.0) })?;
-        let is_read_ahead_by_cin = self.0 == standard_input() && iostreams::is_input_private();
-        let is_channel = descriptors::is_channel(descriptor);
-        let is_file = descriptors::kind_of(descriptor) == Some(FileType::RegularFile);
-        Some(Description { flags, descriptor, orientation, is_channel, is_file, is_read_ahead_by_cin })
-    }
+/// `None` if there is no such stream.
+pub fn describe(stream: usize) -> Option<Description> {
+    // SAFETY: it is open, and these words are only read.
+    let &mut Fields { flags, descriptor, orientation, .. } =
+        exists(stream).then(|| unsafe { fields(stream) })?;
+    let is_read_ahead_by_cin = stream == standard_input() && iostreams::is_input_private();
+    let is_channel = descriptors::is_channel(descriptor);
+    let is_file = descriptors::kind_of(descriptor) == Some(FileType::RegularFile);
+    Some(Description { flags, descriptor, orientation, is_channel, is_file, is_read_ahead_by_cin })
 }
 
-impl Errand for Open {
-    type Outcome = Result<usize, c_int>;
-
-    fn run(self) -> Self::Outcome {
-        // SAFETY: the mode is a C string.
-        Some(unsafe { libc::fdopen(self.0, self.1.as_ptr()) }.addr())
-            .filter(|&stream| stream != 0)
-            .ok_or_else(errno)
-    }
+/// `fdopen`.
+pub fn open((descriptor, mode): (c_int, CString)) -> Result<usize, c_int> {
+    // SAFETY: the mode is a C string.
+    let stream = unsafe { libc::fdopen(descriptor, mode.as_ptr()) };
+    if stream.is_null() { Err(errno()) } else { Ok(stream.addr()) }
 }
 
-impl Errand for FlushAll {
-    type Outcome = ();
-
-    fn run(self) {
-        flush_own();
-    }
-}
-
-impl Errand for Visit {
-    type Outcome = Report;
-
-    fn run(self) -> Report {
-        let (stream, mut read) = (self.stream as *mut FILE, ByteBuf::new());
+impl Visit {
+    /// `bulk` is what is to be written, and then what has been read.
+    pub fn run(self, bulk: &mut Vec<u8>) -> Report {
+        let (stream, written) = (self.stream as *mut FILE, std::mem::take(bulk));
         if !exists(self.stream) {
-            return Report { result: Err(libc::EBADF), read, flags: FAILED };
+            return Report { result: Err(libc::EBADF), flags: FAILED };
         }
         // SAFETY: it is open, and the program does not close a stream that another thread is using.
         unsafe {
@@ -148,29 +115,21 @@ impl Errand for Visit {
             }
             fields(self.stream).flags = fields(self.stream).flags & !self.cleared | self.raised;
             self.unread.iter().rev().for_each(|&byte| _ = libc::ungetc(byte.into(), stream));
-            let count = libc::fwrite(self.written.as_ptr().cast(), 1, self.written.len(), stream);
-            let written = if count == self.written.len() { Ok(()) } else { Err(errno()) };
+            let count = libc::fwrite(written.as_ptr().cast(), 1, written.len(), stream);
+            let written = if count == written.len() { Ok(()) } else { Err(errno()) };
             let closes = matches!(self.operation, Operation::Close | Operation::ClosePipe);
             if closes {
                 funlockfile(stream);
             }
-            let result = self.operation.apply(stream, &mut read);
+            let result = self.operation.apply(stream, bulk);
             let flags = if closes { 0 } else { fields(self.stream).flags };
             if self.keeps_lock && !closes {
                 LOCKED.with_borrow_mut(|locked| locked.0.insert(self.stream));
             } else if !closes {
                 funlockfile(stream);
             }
-            Report { result: written.and(result), read, flags }
+            Report { result: written.and(result), flags }
         }
-    }
-}
-
-impl Errand for Unawaited {
-    type Outcome = Result<(), c_int>;
-
-    fn run(self) -> Self::Outcome {
-        self.0.run().result.map(drop)
     }
 }
 
