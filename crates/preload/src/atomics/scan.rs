@@ -51,9 +51,7 @@ fn functions(object: &Object) -> Option<Vec<Range<usize>>> {
     let index = EhFrameHdr::new(unsafe { bytes(index) }, LittleEndian);
     let start = index.parse(&bases, size_of::<usize>() as u8).ok()?.eh_frame_ptr().direct().ok()? as usize;
     // Nothing that is loaded says how long the tables are, but they end with a mark.
-    let (_, segment) = object.segments(libc::PT_LOAD).find(|(_, range)| range.contains(&start))?;
-    // SAFETY: the segment is loaded.
-    let tables = EhFrame::new(unsafe { bytes(start..segment.end) }, LittleEndian);
+    let tables = EhFrame::new(object.loaded_from(start)?, LittleEndian);
 
     let bases = bases.set_eh_frame(start as u64);
     let (mut entries, mut functions) = (tables.entries(&bases), Vec::new());

@@ -221,6 +221,6 @@ fn place_of(site: usize) -> String {
 }
 
 fn source_of(site: usize) -> Option<String> {
-    let object = image::objects().into_iter().find(|object| object.extent().contains(&site))?;
+    let object = image::around(site)?;
     Lines::of(object.path())?.at((site - object.base()) as u64)
 }

@@ -78,10 +78,10 @@ impl<T> Record<T> {
         unsafe { (self.address().0 as *const T).read_volatile() }
     }
 
-    /// One field of it, likewise.
-    pub fn glance_at<F: Copy>(&self, field: impl FnOnce(&T) -> &F) -> F {
-        // SAFETY: the place is this record's.
-        unsafe { std::ptr::read_volatile(field(&*(self.address().0 as *const T))) }
+    /// What `look` finds in it, likewise. A part that is being changed must only give a wrong answer.
+    pub fn glance_at<R>(&self, look: impl FnOnce(&T) -> R) -> R {
+        // SAFETY: the place is this record's. The compiler cannot know that it is the same as last time.
+        look(unsafe { &*std::hint::black_box(self.address().0 as *const T) })
     }
 
     /// For a record that all its users guard with some other lock than its own.
@@ -148,92 +148,9 @@ pub fn locked<R>(name: usize, work: impl FnOnce() -> R) -> R {
     })
 }
 
-impl<T, const LIMIT: usize> Record<List<T, LIMIT>> {
-    /// Whether the list was empty as of what has been published to this worker.
-    pub fn seems_empty(&self) -> bool {
-        self.seeming_length() == 0
-    }
-
-    /// How long it was, likewise.
-    pub fn seeming_length(&self) -> usize {
-        // SAFETY: the record starts with the list's length.
-        unsafe { (self.address().0 as *const usize).read_volatile() }
-    }
-
-    /// The last such item that the list had, likewise.
-    pub fn seems_to_have(&self, is_wanted: impl Fn(&T) -> bool) -> Option<T>
-    where
-        T: Copy,
-    {
-        // SAFETY: the place is this record's. An item that is being changed only gives a wrong answer.
-        let list = unsafe { &*(self.address().0 as *const List<T, LIMIT>) };
-        list.items.iter().take(list.length).copied().rfind(is_wanted)
-    }
-}
-
 fn call(call: Call) {
     runtime::call(call).expect("a record's lock is taken and given up in turn");
 }
 
-/// A stack with room for `LIMIT` items, for use in a record.
-#[repr(C)]
-pub struct List<T, const LIMIT: usize> {
-    length: usize,
-    items: [T; LIMIT],
-}
-
-impl<T: Copy, const LIMIT: usize> List<T, LIMIT> {
-    /// Gives the item's index, or `None` if there is no room.
-    pub fn push(&mut self, item: T) -> Option<usize> {
-        *self.items.get_mut(self.length)? = item;
-        self.length += 1;
-        Some(self.length - 1)
-    }
-
-    pub fn clear(&mut self) {
-        self.length = 0;
-    }
-
-    pub fn pop(&mut self) -> Option<T> {
-        self.length = self.length.checked_sub(1)?;
-        Some(self.items[self.length])
-    }
-
-    /// Puts the last item in the place of `item`. False if there is none such.
-    pub fn remove(&mut self, item: &T) -> bool
-    where
-        T: PartialEq,
-    {
-        let Some(index) = self.items().iter().position(|found| found == item) else { return false };
-        self.items[index] = self.items[self.length - 1];
-        self.pop().is_some()
-    }
-
-    /// Removes the items that are not `wanted`, and may reorder the others.
-    pub fn retain(&mut self, mut wanted: impl FnMut(&T) -> bool) {
-        for index in (0..self.length).rev() {
-            if !wanted(&self.items[index]) {
-                self.length -= 1;
-                self.items[index] = self.items[self.length];
-            }
-        }
-    }
-
-    pub fn items(&mut self) -> &mut [T] {
-        &mut self.items[..self.length]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_list_refuses_what_it_has_no_room_for_and_closes_its_gaps() {
-        let mut list = List { length: 0, items: [0; 4] };
-        assert_eq!([5, 6, 7, 8, 9].map(|item| list.push(item)), [Some(0), Some(1), Some(2), Some(3), None]);
-        assert!(list.remove(&5) && !list.remove(&5));
-        list.retain(|&item| item != 6);
-        assert_eq!(list.items(), [8, 7]);
-    }
-}
+/// A list with room for `LIMIT` items, for use in a record. Zeroes are an empty one.
+pub type List<T, const LIMIT: usize> = arrayvec::ArrayVec<T, LIMIT>;

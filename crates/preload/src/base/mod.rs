@@ -18,6 +18,7 @@ pub mod signal_set;
 pub mod signals;
 pub mod signature;
 pub mod solitude;
+pub mod spans;
 pub mod stack;
 pub mod stand_ins;
 mod stop;

@@ -1,23 +1,29 @@
-//! Addresses that only one worker ever maps, so that another's use of them faults, and can be explained.
+//! Addresses that are dealt once in a job's life. A worker that has not mapped them faults there, which can be served or explained.
 
 use super::commons::{Place, Record};
-use super::layout::ATTACHMENTS;
+use super::layout::{ATTACHMENTS, LIBRARIES};
 use super::stop;
+use std::ops::Range;
 
-/// Attachments start at multiples of this, as huge pages need to.
+/// Each range starts at a multiple of this, which is what huge pages need and the most that linkers ask for.
 const ALIGNMENT: usize = 2 << 20;
 
-// SAFETY: zero bytes have been dealt at first.
-static DEALT: Record<usize> = unsafe { Record::at(Place::Attachments) };
+/// The start of some for one worker alone. `None` for a size that is absurd, which the kernel is left to refuse.
+pub fn for_attachment(bytes: usize) -> Option<usize> {
+    let what = "System V segments, named semaphores and devices; keep them attached";
+    (bytes <= ATTACHMENTS.len()).then(|| deal(Place::Attachments, ATTACHMENTS, bytes, what).start)
+}
 
-/// `None` for a size that is absurd, which the kernel is left to refuse.
-pub fn deal(bytes: usize) -> Option<usize> {
-    let bytes = bytes.checked_next_multiple_of(ALIGNMENT).filter(|&bytes| bytes <= ATTACHMENTS.len())?;
-    let start = ATTACHMENTS.start + DEALT.with(|dealt| std::mem::replace(dealt, *dealt + bytes));
-    if start + bytes > ATTACHMENTS.end {
-        stop(format_args!(
-            "has used up the addresses for System V segments, named semaphores and devices; keep them attached"
-        ));
+pub fn for_library(bytes: usize) -> Range<usize> {
+    deal(Place::LibraryPlaces, LIBRARIES, bytes, "libraries")
+}
+
+fn deal(place: Place, area: Range<usize>, bytes: usize, what: &str) -> Range<usize> {
+    // SAFETY: zero bytes have been dealt at first.
+    let (dealt, room) = (unsafe { Record::<usize>::at(place) }, bytes.next_multiple_of(ALIGNMENT));
+    let start = area.start + dealt.with(|dealt| std::mem::replace(dealt, *dealt + room));
+    if start + room > area.end {
+        stop(format_args!("has used up the addresses for {what}"));
     }
-    Some(start)
+    start..start + room
 }

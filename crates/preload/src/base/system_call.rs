@@ -1,17 +1,19 @@
 //! A system call as a value, and the instruction that makes it.
 
-use libc::{c_int, iovec};
+use libc::*;
 use lockclock::interpose::Use;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::arch::asm;
 use std::ffi::CStr;
+use std::os::fd::BorrowedFd;
 
 /// The most that Linux moves in one call.
 const MAX_TRANSFER: usize = 0x7FFF_F000;
 
 /// A system call that is about to be made.
 #[derive(Clone, Copy, Serialize, Deserialize)]
+#[repr(C)]
 pub struct SystemCall {
     pub number: i64,
     pub arguments: [usize; 6],
@@ -20,7 +22,40 @@ pub struct SystemCall {
 /// What a system call gives, if it was done here and the kernel is not to see it.
 pub type Emulated = Option<Result<usize, Errno>>;
 
+#[allow(non_upper_case_globals)]
 impl SystemCall {
+    /// The arguments that are not given are zero.
+    pub fn new<const N: usize>(number: i64, given: [usize; N]) -> Self {
+        Self { number, arguments: std::array::from_fn(|index| given.get(index).copied().unwrap_or(0)) }
+    }
+
+    /// Whether it waits for descriptors or for a signal. The kernel makes no such call again after a handler.
+    pub fn awaits_event(self) -> bool {
+        matches!(self.number, SYS_poll | SYS_ppoll | SYS_select | SYS_pselect6)
+            || matches!(self.number, SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2)
+            || matches!(self.number, SYS_pause | SYS_rt_sigsuspend | SYS_rt_sigtimedwait)
+    }
+
+    /// Whether it does that, or waits for a time or a futex.
+    pub fn sleeps(self) -> bool {
+        self.awaits_event() || matches!(self.number, SYS_nanosleep | SYS_clock_nanosleep | SYS_futex)
+    }
+
+    /// What a new process or thread is to share, if it makes one.
+    ///
+    /// # Safety
+    /// The call's pointers must be good.
+    pub unsafe fn clone_flags(self) -> Option<c_int> {
+        match self.number {
+            SYS_fork => Some(0),
+            SYS_vfork => Some(CLONE_VM | CLONE_VFORK),
+            SYS_clone => Some(self.arguments[0] as c_int),
+            // SAFETY: the flags are the first word of its arguments.
+            SYS_clone3 => Some(unsafe { *(self.arguments[0] as *const c_int) }),
+            _ => None,
+        }
+    }
+
     /// Makes it without a word to the warden of a job that restarts.
     ///
     /// # Safety
@@ -40,13 +75,15 @@ impl SystemCall {
     }
 }
 
-/// The entries of a list of `iovec`s.
+/// The entries of a list of `iovec`s. One that the kernel would refuse unread has none.
 ///
 /// # Safety
 /// There must be such a list, when the result is used.
 pub unsafe fn vectors(list: usize, count: usize) -> impl Iterator<Item = iovec> {
+    let count =
+        if list == 0 || count as c_uint > UIO_MAXIOV as c_uint { 0 } else { count as c_uint as usize };
     // SAFETY: the caller's promise.
-    (0..count.min(libc::UIO_MAXIOV as usize)).map(move |index| unsafe { *(list as *const iovec).add(index) })
+    (0..count).map(move |index| unsafe { *(list as *const iovec).add(index) })
 }
 
 /// The memory that a pointer stands for.
@@ -69,4 +106,10 @@ pub unsafe fn places(pointer: usize, usage: Use) -> Vec<&'static mut [u8]> {
             }
         }
     }
+}
+
+/// A descriptor to make calls on. Any number will do, since a call on one that is not open only fails.
+pub fn borrow(descriptor: c_int) -> BorrowedFd<'static> {
+    // SAFETY: as above. No descriptor has the largest number.
+    unsafe { BorrowedFd::borrow_raw(if descriptor < 0 { c_int::MAX } else { descriptor }) }
 }

@@ -76,7 +76,7 @@ pub fn give_back(runs: &[Range<usize>]) {
     DEPOT.with(|depot| {
         for run in runs {
             let class = Class::at(run.start).expect("it came from a class");
-            depot.spare[class.0].push([run.start, run.end]);
+            _ = depot.spare[class.0].try_push([run.start, run.end]);
             depot.held = depot.held.saturating_sub(run.len());
         }
     });
@@ -86,7 +86,7 @@ pub fn give_back(runs: &[Range<usize>]) {
 pub fn take_vast(size: usize) -> Option<usize> {
     DEPOT.with(|depot| {
         let (mut index, mut place) = (0, VAST.start);
-        for &[start, taken] in &*depot.vast.items() {
+        for &[start, taken] in &depot.vast {
             if place + size <= start {
                 break;
             }
@@ -96,8 +96,7 @@ pub fn take_vast(size: usize) -> Option<usize> {
             return None;
         }
         depot.held += size;
-        depot.vast.push([place, size]).expect("each has a granule or more");
-        depot.vast.items()[index..].rotate_right(1);
+        depot.vast.insert(index, [place, size]);
         Some(place)
     })
 }
@@ -105,21 +104,14 @@ pub fn take_vast(size: usize) -> Option<usize> {
 /// The vast block that holds `address`.
 pub fn vast_around(address: usize) -> Option<Range<usize>> {
     DEPOT.with(|depot| {
-        depot
-            .vast
-            .items()
-            .iter()
-            .map(|&[start, size]| start..start + size)
-            .find(|block| block.contains(&address))
+        depot.vast.iter().map(|&[start, size]| start..start + size).find(|block| block.contains(&address))
     })
 }
 
 pub fn free_vast(block: usize) {
     DEPOT.with(|depot| {
-        let blocks = depot.vast.items();
-        if let Ok(index) = blocks.binary_search_by_key(&block, |&[start, _]| start) {
-            blocks[index..].rotate_left(1);
-            depot.held -= depot.vast.pop().map_or(0, |[_, size]| size);
+        if let Ok(index) = depot.vast.binary_search_by_key(&block, |&[start, _]| start) {
+            depot.held -= depot.vast.remove(index)[1];
         }
     });
 }

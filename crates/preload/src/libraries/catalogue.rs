@@ -2,7 +2,7 @@
 
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::Solo;
-use crate::base::{layout, stop};
+use crate::base::stop;
 use crate::heap;
 use crate::synchronisation;
 use lockclock::runtime;
@@ -12,8 +12,6 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 
 const MAX_LOADS: usize = 1 << 20;
-/// Each file's addresses start at a multiple of this, which is the most that linkers ask for.
-const PLACE_ALIGNMENT: usize = 2 << 20;
 
 /// The loads that this worker has added to the catalogue.
 static MADE_HERE: Solo<Vec<usize>> = Solo::new(Vec::new());
@@ -70,26 +68,13 @@ impl Stored {
 
 // SAFETY: zeroes are an empty list.
 static LOADS: Record<List<Stored, MAX_LOADS>> = unsafe { Record::at(Place::Loads) };
-// SAFETY: zero means that none of the addresses for libraries has been given out.
-static BYTES_PLACED: Record<usize> = unsafe { Record::at(Place::LibraryPlaces) };
 static KNOWN: Solo<Vec<Load>> = Solo::new(Vec::new());
-
-/// Addresses that no other file will ever have.
-pub fn new_place(bytes: usize) -> Range<usize> {
-    let room = bytes.next_multiple_of(PLACE_ALIGNMENT);
-    let start =
-        layout::LIBRARIES.start + BYTES_PLACED.with(|placed| std::mem::replace(placed, *placed + room));
-    if start + room > layout::LIBRARIES.end {
-        stop(format_args!("has loaded more libraries than there are addresses for"));
-    }
-    start..start + room
-}
 
 /// Lists a load, and gives its index.
 pub fn add(load: &Load) -> usize {
     let stored = Stored::copy_of(&postcard::to_stdvec(load).expect("a load can be encoded"));
     synchronisation::publish();
-    let Some(index) = LOADS.with(|loads| loads.push(stored)) else {
+    let Ok(index) = LOADS.with(|loads| loads.try_push(stored).map(|()| loads.len() - 1)) else {
         stop(format_args!("has loaded more than {MAX_LOADS} libraries"));
     };
     refresh();
@@ -99,7 +84,7 @@ pub fn add(load: &Load) -> usize {
 /// Reads what has been listed since the last time.
 fn refresh() {
     KNOWN.with(|known| {
-        let news = LOADS.with(|loads| loads.items()[known.len()..].to_vec());
+        let news = LOADS.with(|loads| loads[known.len()..].to_vec());
         let decode = |stored: Stored| postcard::from_bytes::<Load>(stored.bytes());
         known.extend(news.into_iter().map(|stored| decode(stored).expect("the same library wrote it")));
     });
@@ -107,7 +92,7 @@ fn refresh() {
 
 /// Takes no lock unless a load has been published that this worker has not read.
 pub fn refresh_if_outgrown() {
-    if LOADS.seeming_length() > KNOWN.with(|known| known.len()) {
+    if LOADS.glance_at(List::len) > KNOWN.with(|known| known.len()) {
         refresh();
     }
 }

@@ -7,6 +7,7 @@ use super::catalogue::{self, File, Request, Stored};
 use super::is_private;
 use crate::base::context::Solo;
 use crate::base::image::{self, Object, Withheld};
+use crate::base::own_addresses::for_library;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use libc::{c_char, c_int, c_void};
@@ -87,8 +88,7 @@ pub fn complaint() -> String {
 
 /// A `ret` instruction in the file that holds `caller`, or else in the executable.
 fn ret_near(caller: usize) -> usize {
-    let objects = image::objects();
-    let object = objects.iter().find(|object| object.extent().contains(&caller)).unwrap_or(&objects[0]);
+    let object = image::around(caller).unwrap_or_else(|| image::objects().swap_remove(0));
     // SAFETY: code can be read.
     let is_ret = |&address: &usize| unsafe { *(address as *const u8) } == RET;
     object.span(libc::PF_X).find(is_ret).expect("all code returns somewhere")
@@ -198,8 +198,7 @@ impl Opened {
         let [_, bytes, access, flags, ..] = call.arguments;
         let is_of_library = flags as c_int & libc::MAP_DENYWRITE != 0;
         if self.place.is_none() && (is_of_library || access as c_int == libc::PROT_NONE) {
-            let place =
-                self.listed.as_ref().map_or_else(|| catalogue::new_place(bytes), |it| it.place.clone());
+            let place = self.listed.as_ref().map_or_else(|| for_library(bytes), |it| it.place.clone());
             call.arguments[0] = self.place.insert(place).start;
             call.arguments[3] |= libc::MAP_FIXED_NOREPLACE as usize;
         }

@@ -53,16 +53,12 @@ pub fn is_programs(address: usize) -> bool {
 /// Stops the job if a new thread could not do the work of `routine`. TBB's threads steal tasks from each other's stacks,
 /// and hand them over with plain stores, so sooner or later one would run half a task.
 pub fn refuse_thread(routine: usize) {
-    if library_around(routine).is_some_and(|library| library.file_name().starts_with(b"libtbb")) {
+    if image::around(routine).is_some_and(|library| library.file_name().starts_with(b"libtbb")) {
         stop(format_args!(
             "had TBB start threads, which cannot work across machines; use OpenMP, or threads of your own"
         ));
     }
     refuse_private_routine(routine);
-}
-
-fn library_around(address: usize) -> Option<Object> {
-    image::objects().into_iter().find(|object| object.extent().contains(&address))
 }
 
 /// Stops the job if `routine`, which other threads are about to run, would look for its work in private globals.
@@ -71,7 +67,7 @@ pub fn refuse_private_routine(routine: usize) {
     if is_programs(routine) {
         return;
     }
-    if let Some(library) = library_around(routine).filter(|library| !is_runtime(library.file_name())) {
+    if let Some(library) = image::around(routine).filter(|library| !is_runtime(library.file_name())) {
         stop(format_args!(
             "had {} start threads, which cannot work, since each thread has its own globals of that library. Call it \
              from your own threads instead, and leave it with one: for OpenBLAS, link its pthread or serial build, \

@@ -3,9 +3,8 @@
 //! The loader keeps it in libc's own heap, which lies at the same addresses in every process. Another thread that was
 //! given a pointer to it, as `copyin` does, would silently use something of its own. So it is moved to where that faults.
 
-use crate::base::image::Object;
+use crate::base::image::{self, Object};
 use crate::base::{layout, own_addresses, stop};
-use libc::{c_int, c_void, dl_phdr_info};
 use lockclock_memory::PAGE_SIZE;
 use std::arch::asm;
 
@@ -26,7 +25,7 @@ pub unsafe fn set_apart(library: &Object) {
     let Some((_, segment)) = library.segments(libc::PT_TLS).find(|(_, segment)| !segment.is_empty()) else {
         return;
     };
-    let module = module_of(library);
+    let module = image::around(library.extent().start).expect("it has been loaded").module;
     // SAFETY: the call makes this thread's entry, and the second word of its control block leads to the vector.
     unsafe {
         let (data, vector): (_, *mut Entry);
@@ -39,7 +38,7 @@ pub unsafe fn set_apart(library: &Object) {
         let entry = &mut *vector.add(module);
         // It keeps its place within a page, and so its alignment.
         let bytes = data.addr() % PAGE_SIZE + segment.len();
-        match own_addresses::deal(bytes).map(|start| start..start + bytes) {
+        match own_addresses::for_attachment(bytes).map(|start| start..start + bytes) {
             Some(place) if entry.data == data && layout::map_private(&place).is_ok() => {
                 entry.data = (place.end - segment.len()) as *mut u8;
                 entry.data.copy_from_nonoverlapping(data, segment.len());
@@ -47,14 +46,4 @@ pub unsafe fn set_apart(library: &Object) {
             _ => stop(format_args!("cannot keep the thread-local data of {:?} to itself", library.path())),
         }
     }
-}
-
-fn module_of(library: &Object) -> usize {
-    unsafe extern "C" fn look(info: *mut dl_phdr_info, _: usize, base: *mut c_void) -> c_int {
-        // SAFETY: the loader describes one of its objects.
-        let info = unsafe { &*info };
-        if info.dlpi_addr as usize == base.addr() { info.dlpi_tls_modid as c_int } else { 0 }
-    }
-    // SAFETY: `look` does not follow the pointer. The walk ends at its first answer that is not 0, and gives that.
-    unsafe { libc::dl_iterate_phdr(Some(look), library.base() as *mut c_void) as usize }
 }

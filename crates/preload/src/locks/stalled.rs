@@ -23,16 +23,20 @@ pub fn note_held() {
             runtime::welcome().job.name_of(me()),
             lock.0.0
         ));
-        STALLED.with(|stalled| stalled.push(lock));
+        STALLED.with(|stalled| _ = stalled.try_push(lock));
     }
 }
 
 /// Takes no lock until there is such a mutex in the job.
 pub fn is_stalled(lock: LockId) -> bool {
-    in_program() && !STALLED.seems_empty() && STALLED.with(|stalled| stalled.items().contains(&lock))
+    in_program() && !STALLED.glance_at(List::is_empty) && STALLED.with(|stalled| stalled.contains(&lock))
 }
 
 /// Makes a mutex an ordinary one again. False if it was one already.
 pub fn revive(lock: LockId) -> bool {
-    is_stalled(lock) && STALLED.with(|stalled| stalled.remove(&lock))
+    let was_stalled = is_stalled(lock);
+    if was_stalled {
+        STALLED.with(|stalled| stalled.retain(|other| *other != lock));
+    }
+    was_stalled
 }

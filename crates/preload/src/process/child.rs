@@ -8,11 +8,10 @@ use crate::base::context::IS_CHILD;
 use crate::base::program::strings;
 use crate::base::signature::Argument;
 use crate::base::stop;
-use crate::base::system_call::{Emulated, SystemCall, vectors};
+use crate::base::system_call::{Emulated, SystemCall, places};
 use crate::remote::descriptors;
 use crate::trap::dispatch;
 use libc::{c_char, c_int, c_void};
-use lockclock::interpose::Use;
 use lockclock::runtime;
 use lockclock_memory::{PAGE_SIZE, PageBytes};
 use rustix::io::retry_on_intr;
@@ -128,13 +127,9 @@ impl Child {
             for (argument, value) in call.signature().into_iter().zip(call.arguments) {
                 match argument {
                     Argument::Number | Argument::Descriptor => {}
-                    Argument::Pointer(Use::Reads(length) | Use::Fills(length) | Use::Updates(length)) => {
-                        self.touch(value, length)
-                    }
-                    Argument::Pointer(Use::Gathers(count) | Use::Scatters(count)) if value != 0 => {
-                        vectors(value, count)
-                            .for_each(|piece| self.touch(piece.iov_base.addr(), piece.iov_len))
-                    }
+                    Argument::Pointer(usage) if value != 0 => places(value, usage)
+                        .into_iter()
+                        .for_each(|place| self.touch(place.as_ptr().addr(), place.len())),
                     _ => self.touch(value, libc::PATH_MAX as usize),
                 }
             }
@@ -146,7 +141,7 @@ impl Child {
         let ([first, last, flags, ..], spared) = (call.arguments, self.parent.as_raw_fd() as u32);
         let (first, last) = (first as u32, last as u32);
         for (first, last) in [(first, last.min(spared - 1)), (first.max(spared + 1), last)] {
-            let part = SystemCall { arguments: [first as usize, last as usize, flags, 0, 0, 0], ..call };
+            let part = SystemCall::new(call.number, [first as usize, last as usize, flags]);
             if first <= last {
                 // SAFETY: the program has asked for these to be closed.
                 if let Err(error) = unsafe { part.make() } {

@@ -135,8 +135,7 @@ pub unsafe fn signal(call: SystemCall) -> Emulated {
     if is_alone() || runtime::in_handler() {
         return None;
     }
-    let (_, parent) =
-        PARENTS.seems_to_have(|&(started, _)| started == child).filter(|&(_, parent)| parent != me())?;
+    let (_, parent) = latest(|&(started, _)| started == child).filter(|&(_, parent)| parent != me())?;
     // SAFETY: the caller's promise.
     unsafe { forward::make_in(parent, call, call.signature()) }.or(Some(Err(Errno::SRCH)))
 }
@@ -154,7 +153,7 @@ pub unsafe fn wait(call: SystemCall) -> Emulated {
         let (signature, mut tried) = (call.signature(), vec![me()]);
         let mut result = pointers::make(call, signature);
         while result == Err(Errno::CHILD)
-            && let Some((_, parent)) = PARENTS.seems_to_have(|(_, parent)| !tried.contains(parent))
+            && let Some((_, parent)) = latest(|(_, parent)| !tried.contains(parent))
         {
             tried.push(parent);
             result = forward::make_in(parent, call, signature).unwrap_or(result);
@@ -163,8 +162,13 @@ pub unsafe fn wait(call: SystemCall) -> Emulated {
     }
 }
 
+/// The last such child that has been published to this worker, and its parent.
+fn latest(is_wanted: impl Fn(&(pid_t, WorkerId)) -> bool) -> Option<(pid_t, WorkerId)> {
+    PARENTS.glance_at(|parents| parents.iter().copied().rfind(is_wanted))
+}
+
 fn list(child: pid_t) {
     if child > 0 && in_program() {
-        PARENTS.with(|parents| parents.push((child, me())));
+        PARENTS.with(|parents| _ = parents.try_push((child, me())));
     }
 }

@@ -111,7 +111,7 @@ unsafe extern "C" fn run_handlers(status: c_int, _: *mut c_void) {
 
 /// Adds a handler that any thread can run. It gives 0, or -1 if there is no room.
 fn add(handler: Handler) -> c_int {
-    HANDLERS.with(|handlers| handlers.push(handler)).map_or(-1, |_| 0)
+    HANDLERS.with(|handlers| handlers.try_push(handler)).map_or(-1, |()| 0)
 }
 
 stand_ins! {

@@ -19,7 +19,7 @@ use crate::services::output::{self, write_output};
 use crate::services::{mappings, settings, streams};
 use crate::synchronisation;
 use crate::trap::dispatch::is_watched;
-use crate::trap::opens::Opens;
+use crate::trap::sequel::Sequel;
 use crate::trap::{attachments, channels, delivery, forward, numbers, pointers, series};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, ucontext_t};
 use lockclock::runtime;
@@ -97,8 +97,9 @@ unsafe fn make_for_program(call: SystemCall, signature: Signature) -> Emulated {
 }
 
 /// Whether a stub will not do, whoever makes the call.
-fn needs_making(call: SystemCall, signature: Signature) -> bool {
-    files::concerns(call) || pointers::may_be_shared(call, signature)
+unsafe fn needs_making(call: SystemCall, signature: Signature) -> bool {
+    // SAFETY: the caller's pointers are good.
+    pointers::may_be_shared(call, signature) || unsafe { files::concerns(call) }
 }
 
 /// libc makes these in the middle of a `fprintf`, which must not be cut in two.
@@ -110,39 +111,30 @@ fn only_allocates(call: SystemCall) -> bool {
 unsafe fn make_here(call: SystemCall, signature: Signature) -> Emulated {
     // SAFETY: the caller's pointers are good.
     unsafe {
-        let (opens, mapped) = (Opens::of(call), mappings::transfers::before(call));
+        let sequel = Sequel::of(call);
         let hears = channels::before(call);
         // In a stub, another thread's interrupt would end the wait.
         let may_wait = || !is_alone() && channels::may_wait(call);
-        if !(opens.is_some() || mapped.is_some() || hears || needs_making(call, signature) || may_wait()) {
+        if !(sequel.is_needed() || hears || needs_making(call, signature) || may_wait()) {
             return None;
         }
         let result = pointers::make(call, signature);
         if hears {
             synchronisation::refresh();
         }
-        Some(result.and_then(|result| {
-            if let Some(mapped) = mapped {
-                mappings::transfers::after(call, mapped, result);
-            }
-            opens.map_or(Ok(result), |opens| opens.renumber(me(), result))
-        }))
+        Some(sequel.follow(me(), result))
     }
 }
 
 unsafe fn refuse_impossible(call: SystemCall) {
-    let [first, ..] = call.arguments;
-    let clone_flags = match call.number {
-        libc::SYS_fork => 0,
-        libc::SYS_clone => first,
-        // SAFETY: the flags are the first word of its arguments.
-        libc::SYS_clone3 => unsafe { *(first as *const usize) },
-        libc::SYS_execve | libc::SYS_execveat => stop(format_args!(
+    if matches!(call.number, libc::SYS_execve | libc::SYS_execveat) {
+        stop(format_args!(
             "called exec without fork, which would take it out of the job; give `lockclock run` the threads \
              program itself, not one that starts it"
-        )),
-        _ => return,
-    } as c_int;
+        ));
+    }
+    // SAFETY: the caller's pointers are good.
+    let Some(clone_flags) = (unsafe { call.clone_flags() }) else { return };
     if clone_flags & libc::CLONE_THREAD != 0 {
         stop(format_args!(
             "started a thread without pthread_create, as aio and SIGEV_THREAD timers do; use pthread_create"
@@ -153,53 +145,45 @@ unsafe fn refuse_impossible(call: SystemCall) {
     output::before_spawn();
 }
 
+#[allow(non_upper_case_globals)]
 unsafe fn emulate(call: SystemCall) -> Emulated {
+    use libc::*;
     let [first, second, third, ..] = call.arguments;
-    match call.number {
-        // SAFETY: the caller's pointers are good.
-        libc::SYS_write | libc::SYS_writev => unsafe { write_output(call) },
-        // SAFETY: as above.
-        libc::SYS_futex => unsafe { atomics::futex::emulate(call) },
-        libc::SYS_read if first == 0 => {
-            // The unfinished line may be a prompt.
-            output::flush_own();
-            streams::read_input(second)
-        }
-        libc::SYS_lseek => {
-            streams::before_seek(first as c_int, second as i64, third as c_int);
-            None
-        }
-        // SAFETY: as above.
-        libc::SYS_kill | libc::SYS_rt_sigqueueinfo => unsafe {
-            delivery::send_to_program(call)
+    // SAFETY: the caller's pointers are good, and the program has mapped any range that it gives advice on.
+    unsafe {
+        match call.number {
+            SYS_write | SYS_writev => write_output(call),
+            SYS_futex => atomics::futex::emulate(call),
+            SYS_read if first == 0 => {
+                // The unfinished line may be a prompt.
+                output::flush_own();
+                streams::read_input(second)
+            }
+            SYS_lseek => {
+                streams::before_seek(first as c_int, second as i64, third as c_int);
+                None
+            }
+            SYS_kill | SYS_rt_sigqueueinfo => delivery::send_to_program(call)
                 .or_else(|| delivery::make_on_own_process(call))
-                .or_else(|| children::signal(call))
-        },
-        libc::SYS_tgkill
-        | libc::SYS_rt_tgsigqueueinfo
-        | libc::SYS_prlimit64
-        | libc::SYS_getpgid
-        | libc::SYS_getsid
-        | libc::SYS_sched_getaffinity
-        | libc::SYS_sched_setaffinity => {
-            // SAFETY: as above.
-            unsafe { delivery::make_on_own_process(call) }
+                .or_else(|| children::signal(call)),
+            SYS_tgkill
+            | SYS_rt_tgsigqueueinfo
+            | SYS_prlimit64
+            | SYS_getpgid
+            | SYS_getsid
+            | SYS_sched_getaffinity
+            | SYS_sched_setaffinity => delivery::make_on_own_process(call),
+            SYS_rt_sigtimedwait => delivery::wait_in_main(call),
+            SYS_wait4 | SYS_waitid => children::wait(call),
+            SYS_nanosleep | SYS_clock_nanosleep | SYS_sched_yield => {
+                spinning::rest();
+                None
+            }
+            SYS_mprotect | SYS_madvise | SYS_mlock | SYS_munlock | SYS_msync if runtime::is_shared(first) => {
+                mappings::advise(call.number, first..first + second, third as c_int);
+                Some(Ok(0))
+            }
+            _ => None,
         }
-        // SAFETY: as above.
-        libc::SYS_rt_sigtimedwait => unsafe { delivery::wait_in_main(call) },
-        // SAFETY: as above.
-        libc::SYS_wait4 | libc::SYS_waitid => unsafe { children::wait(call) },
-        libc::SYS_nanosleep | libc::SYS_clock_nanosleep | libc::SYS_sched_yield => {
-            spinning::rest();
-            None
-        }
-        libc::SYS_mprotect | libc::SYS_madvise | libc::SYS_mlock | libc::SYS_munlock | libc::SYS_msync
-            if runtime::is_shared(first) =>
-        {
-            // SAFETY: the program has mapped that range.
-            unsafe { mappings::advise(call.number, first..first + second, third as c_int) };
-            Some(Ok(0))
-        }
-        _ => None,
     }
 }

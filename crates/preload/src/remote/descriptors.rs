@@ -7,17 +7,19 @@
 //!
 //! A worker whose thread has ended stays until the last of its descriptors is closed.
 
+use super::identity::status;
 use crate::base::commons::{Place, Record};
 use crate::base::context::{MAIN, Solo, me};
 use crate::base::stop;
 use crate::base::system_call::SystemCall;
+use crate::base::system_call::borrow;
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
-use rustix::fs::{FileType, fstat};
-use rustix::io::{Errno, FdFlags, fcntl_getfd};
+use rustix::fs::FileType;
+use rustix::fs::Stat;
+use rustix::io::{Errno, fcntl_getfd};
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::fd::BorrowedFd;
 use std::sync::{Condvar, Mutex};
 
 /// The numbers below this are `main`'s.
@@ -65,13 +67,8 @@ pub fn is_own(number: c_int) -> bool {
     }
 }
 
-pub(super) fn flags_of(number: c_int) -> Result<FdFlags, Errno> {
-    // SAFETY: asking about a descriptor that is closed only fails.
-    fcntl_getfd(unsafe { BorrowedFd::borrow_raw(number) })
-}
-
 pub fn is_open(number: c_int) -> bool {
-    number >= 0 && flags_of(number).is_ok()
+    fcntl_getfd(borrow(number)).is_ok()
 }
 
 /// The worker that has this number, if that is another.
@@ -177,9 +174,12 @@ pub fn end_if_all_closed() {
 
 /// `None` unless the descriptor is open in this worker.
 pub fn kind_of(descriptor: c_int) -> Option<FileType> {
-    // SAFETY: asking about a descriptor that is closed only fails.
-    let status = move || fstat(unsafe { BorrowedFd::borrow_raw(descriptor) });
-    Some(FileType::from_raw_mode(runtime::on_private_stack(status).ok()?.st_mode))
+    Some(FileType::from_raw_mode(status(borrow(descriptor)).ok()?.st_mode))
+}
+
+/// `None` unless it is open in this worker, and of a regular file.
+pub fn regular(descriptor: c_int) -> Option<Stat> {
+    status(borrow(descriptor)).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())
 }
 
 /// Whether another thread could be waiting at the other end.
@@ -190,9 +190,8 @@ pub fn is_channel(descriptor: c_int) -> bool {
 
 /// Makes a call that takes no pointer.
 pub fn plain_call(number: i64, arguments: [c_int; 3]) -> Result<usize, Errno> {
-    let [first, second, third] = arguments.map(|argument| argument as usize);
     // SAFETY: the callers close and copy only the program's descriptors, on its behalf.
-    unsafe { SystemCall { number, arguments: [first, second, third, 0, 0, 0] }.make() }
+    unsafe { SystemCall::new(number, arguments.map(|argument| argument as usize)).make() }
 }
 
 /// The numbers that may be this worker's.

@@ -29,11 +29,11 @@ pub fn with_list_locked<R>(work: impl FnOnce() -> R) -> R {
 
 /// Whether the program has a shared mapping of any file.
 pub fn are_any() -> bool {
-    !MAPPED.seems_empty()
+    !MAPPED.glance_at(List::is_empty)
 }
 
 pub fn seems_mapped(inode: u64) -> bool {
-    MAPPED.seems_to_have(|mapped| mapped.file.inode == inode).is_some()
+    MAPPED.glance_at(|list| list.iter().any(|mapped| mapped.file.inode == inode))
 }
 
 /// The file of another thread's descriptor, if it has shared mappings.
@@ -41,15 +41,15 @@ pub fn foreign(descriptor: c_int) -> Option<Opened> {
     if runtime::in_handler() || !are_any() {
         return None;
     }
-    Opened::of(descriptor).filter(|opened| seems_mapped(opened.identity.inode))
+    Opened::of(descriptor).filter(|opened| seems_mapped(opened.trail.identity.inode))
 }
 
 /// Stops the job if a mapping and another thread's descriptor could disagree, once a deputy has used that for `what`.
 /// A deputy cannot look at the mapping.
 pub fn refuse_deputy(descriptor: c_int, may_write: bool, what: &str) {
     let is_at_odds = |opened: Opened| {
-        let is_its = |mapped: &Mapped| mapped.file.inode == opened.identity.inode;
-        MAPPED.seems_to_have(|mapped| is_its(mapped) && (may_write || mapped.is_writable)).is_some()
+        let is_its = |mapped: &Mapped| mapped.file.inode == opened.trail.identity.inode;
+        MAPPED.glance_at(|list| list.iter().any(|mapped| is_its(mapped) && (may_write || mapped.is_writable)))
     };
     if foreign(descriptor).is_some_and(is_at_odds) {
         stop(format_args!(

@@ -1,24 +1,33 @@
 //! A file that another thread has open. To map it, a thread must open it again for itself.
 
 use super::descriptors;
-use super::identity::{Identity, status};
+use super::identity::Identity;
 use crate::base::stop;
+use crate::base::system_call::borrow;
 use crate::remote;
 use libc::c_int;
 use lockclock::runtime;
-use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, readlink, stat, tell};
+use rustix::fs::{Mode, OFlags, fcntl_getfl, readlink, stat, tell};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::ffi::CString;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
+/// The ways by which a thread on any machine may find a file.
+#[derive(Serialize, Deserialize)]
+pub struct Trail {
+    pub identity: Identity,
+    /// The name of a descriptor, for workers on its machine, and the file's own.
+    link: CString,
+    pub path: CString,
+}
+
 /// A regular file, as a descriptor of it was.
 #[derive(Serialize, Deserialize)]
 pub struct Opened {
-    pub identity: Identity,
+    pub trail: Trail,
     pub offset: u64,
     mode: u32,
-    /// The name of the descriptor, for workers on its machine, and the file's own.
-    names: [CString; 2],
 }
 
 /// A descriptor of the runtime's. Its number is not this worker's, so the trap must not see it closed.
@@ -44,32 +53,40 @@ impl Opened {
     }
 
     fn here(descriptor: c_int) -> Option<Self> {
-        // SAFETY: a descriptor that is closed only makes the calls fail.
-        let file = unsafe { BorrowedFd::borrow_raw(descriptor) };
-        status(file).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?;
-        let link = CString::new(format!("/proc/{}/fd/{descriptor}", std::process::id())).ok()?;
-        let (path, mode) =
-            (readlink(&link, Vec::new()).ok()?, (fcntl_getfl(file).ok()? & OFlags::RWMODE).bits());
-        Some(Self { identity: Identity::of(file).ok()?, offset: tell(file).ok()?, mode, names: [link, path] })
+        descriptors::regular(descriptor)?;
+        let file = borrow(descriptor);
+        let mode = (fcntl_getfl(file).ok()? & OFlags::RWMODE).bits();
+        Some(Self { trail: Trail::of(file).ok()?, offset: tell(file).ok()?, mode })
     }
 
     pub fn reopen(self) -> Reopened {
-        let flags = OFlags::from_bits_retain(self.mode) | OFlags::CLOEXEC;
-        let found = self.names.iter().find_map(|name| find(name.clone(), self.identity, flags));
+        let found = self.trail.follow(OFlags::from_bits_retain(self.mode));
         found.map(|file| Reopened(Some(file))).unwrap_or_else(|| {
             stop(format_args!(
                 "needs to map {:?}, which another thread opened, and cannot find it; every machine needs that file",
-                self.names[1]
+                self.trail.path
             ))
         })
     }
 }
 
-/// Opens a file by a name, and makes sure that this is still the file's.
-pub fn find(name: CString, identity: Identity, flags: OFlags) -> Option<OwnedFd> {
-    let open = move || {
-        stat(&name).ok().filter(|found| found.st_ino == identity.inode)?;
-        rustix::fs::open(&name, flags, Mode::empty()).ok()
-    };
-    runtime::on_private_stack(open).filter(|file| Identity::of(file.as_fd()) == Ok(identity))
+impl Trail {
+    pub fn of(file: BorrowedFd) -> Result<Self, Errno> {
+        let link = CString::new(format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()))
+            .expect("it has no zero");
+        let path = runtime::on_private_stack(|| readlink(&link, Vec::new())).unwrap_or_default();
+        Ok(Self { identity: Identity::of(file)?, link, path })
+    }
+
+    /// Opens the file by a name that is still its own.
+    pub fn follow(&self, flags: OFlags) -> Option<OwnedFd> {
+        let identity = self.identity;
+        [self.link.clone(), self.path.clone()].into_iter().find_map(|name| {
+            let open = move || {
+                stat(&name).ok().filter(|found| found.st_ino == identity.inode)?;
+                rustix::fs::open(&name, flags | OFlags::CLOEXEC, Mode::empty()).ok()
+            };
+            runtime::on_private_stack(open).filter(|file| Identity::of(file.as_fd()) == Ok(identity))
+        })
+    }
 }

@@ -1,10 +1,12 @@
 //! The kernel gives a new descriptor the lowest number that its process has free, which may be another worker's.
 
 use super::ask;
-use super::descriptors::{flags_of, is_open, is_own, lease_lowest, plain_call, with_own_leases};
+use super::descriptors::{is_open, is_own, lease_lowest, plain_call, with_own_leases};
 use crate::base::context::me;
+use crate::base::system_call::borrow;
 use libc::c_int;
 use lockclock_protocol::WorkerId;
+use rustix::io::fcntl_getfd;
 use rustix::io::{Errno, FdFlags};
 
 /// Moves a descriptor that has just been `opened` to a number that this worker has leased, and gives that, or -1. `None` if
@@ -13,7 +15,7 @@ fn move_to_lease((opened, least, leased): (c_int, c_int, Option<c_int>)) -> Opti
     if leased.is_none() && is_own(opened) {
         return Some(opened);
     }
-    let is_closed_at_exec = flags_of(opened).is_ok_and(|flags| flags.contains(FdFlags::CLOEXEC));
+    let is_closed_at_exec = fcntl_getfd(borrow(opened)).is_ok_and(|flags| flags.contains(FdFlags::CLOEXEC));
     let duplicate = if is_closed_at_exec { libc::F_DUPFD_CLOEXEC } else { libc::F_DUPFD };
     let moved = with_own_leases(|numbers| {
         // The runtime's own descriptors are open, and must not become the program's.

@@ -2,10 +2,12 @@
 //!
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
-use super::{REQUESTS, ask, borrow, connect, inherited, is_active, or_wait};
+use super::{REQUESTS, ask, connect, inherited, is_active, or_wait};
 use crate::base::context::is_child;
 use crate::base::signal_set::Signals;
-use crate::base::system_call::{Emulated, SystemCall, vectors};
+use crate::base::spans::{Span, TO_END};
+use crate::base::system_call::borrow;
+use crate::base::system_call::{Emulated, SystemCall};
 use libc::*;
 use lockclock::runtime::{self, pause};
 use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL, ToWorker, encode};
@@ -18,17 +20,8 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-const CHANGES: [i64; 32] = [
-    SYS_write,
-    SYS_writev,
-    SYS_pwrite64,
-    SYS_pwritev,
-    SYS_pwritev2,
-    SYS_sendfile,
-    SYS_copy_file_range,
-    SYS_splice,
-    SYS_ftruncate,
-    SYS_fallocate,
+/// The calls that may change something besides the bytes of an open file.
+const CHANGES: [i64; 22] = [
     SYS_truncate,
     SYS_open,
     SYS_openat,
@@ -72,22 +65,6 @@ const LIBCS_SERVICES: [&str; 5] =
 /// These matter only on standard input, and on what else the program has inherited.
 const TRANSFERS: [i64; 7] =
     [SYS_read, SYS_readv, SYS_lseek, SYS_recvfrom, SYS_recvmsg, SYS_sendto, SYS_sendmsg];
-/// The kernel makes none of these again after a handler.
-const SLEEPS: [i64; 13] = [
-    SYS_nanosleep,
-    SYS_clock_nanosleep,
-    SYS_poll,
-    SYS_ppoll,
-    SYS_select,
-    SYS_pselect6,
-    SYS_epoll_wait,
-    SYS_epoll_pwait,
-    SYS_epoll_pwait2,
-    SYS_pause,
-    SYS_rt_sigsuspend,
-    SYS_rt_sigtimedwait,
-    SYS_futex,
-];
 
 /// The connection on which any thread tells of changes, once there is one.
 static SOCKET: Mutex<RawFd> = Mutex::new(-1);
@@ -110,25 +87,33 @@ impl SystemCall {
     /// As the kernel asks.
     pub unsafe fn make(self) -> Result<usize, Errno> {
         // SAFETY: the caller's promise.
-        unsafe { if concerns(self) || SLEEPS.contains(&self.number) { make(self) } else { self.make_raw() } }
+        unsafe { if concerns(self) || self.sleeps() { make(self) } else { self.make_raw() } }
     }
 }
 
 /// Whether a call must be made by [`make`].
-pub fn concerns(call: SystemCall) -> bool {
+///
+/// # Safety
+/// The call's pointers must be null or good.
+pub unsafe fn concerns(call: SystemCall) -> bool {
     let may_be_extra = || inherited::has_extras() && TRANSFERS.contains(&call.number);
     let is_timed = || call.number != SYS_futex || call.arguments[3] != 0;
     is_active()
-        && (is_change(call)
-            || SLEEPS.contains(&call.number) && is_timed()
+        // SAFETY: the caller's promise.
+        && (unsafe { is_change(call) }
+            || call.sleeps() && is_timed()
             || is_input(call)
             || may_be_extra())
         && !is_child()
 }
 
-fn is_change(call: SystemCall) -> bool {
+unsafe fn is_change(call: SystemCall) -> bool {
     let is_addressed = call.number == SYS_sendto && call.arguments[4] != 0;
-    CHANGES.contains(&call.number) || is_addressed || irreversible(call).is_some()
+    // SAFETY: the caller's promise.
+    unsafe { call.target() }.is_some()
+        || CHANGES.contains(&call.number)
+        || is_addressed
+        || irreversible(call).is_some()
 }
 
 fn irreversible(call: SystemCall) -> Option<&'static str> {
@@ -157,7 +142,7 @@ unsafe fn read_input(call: SystemCall) -> Result<usize, Errno> {
 pub unsafe fn make(call: SystemCall) -> Result<usize, Errno> {
     // SAFETY: the caller's promise.
     unsafe {
-        if SLEEPS.contains(&call.number) {
+        if call.sleeps() {
             return outlast_pauses(call, |call| Some(call.make_raw())).expect("it is made here");
         } else if !is_change(call) && runtime::privately(|| use_of_extras(call).next().is_none()) {
             return if is_input(call) { read_input(call) } else { call.make_raw() };
@@ -186,14 +171,18 @@ fn undisturbed<T>(work: impl FnOnce() -> T) -> T {
 /// To be told before the runtime itself stores these bytes of a file, or at its offset. No pause may come between.
 pub fn before_write(file: RawFd, offset: Option<u64>, length: usize) {
     if is_active() {
-        let tell = move || runtime::privately(|| bytes(file, offset, length as u64).map(announce));
+        let tell = move || {
+            runtime::privately(|| {
+                bytes(Span { descriptor: file, offset, length: length as u64 }).map(announce)
+            })
+        };
         if runtime::on_private_stack(tell).is_some() {
             hold_lease();
         }
     }
 }
 
-/// To be told before the program makes a change that is no call of [`CHANGES`].
+/// To be told before the program makes a change that is no such call.
 pub fn before(change: Change) {
     if is_active() {
         runtime::privately(|| announce(change));
@@ -317,30 +306,29 @@ unsafe fn talk(address: usize, length: usize) -> Option<Change> {
     Some(Change::Irreversible("talked to a local service".into()))
 }
 
-/// The change that writing so many bytes makes, if the descriptor is that of a file with a name.
-fn bytes(file: RawFd, offset: Option<u64>, length: u64) -> Option<Change> {
-    let status = fstat(borrow(Some(file).filter(|&file| file >= 0)?)).ok()?;
+/// The change that writing these bytes makes, if the descriptor is that of a file with a name.
+fn bytes(Span { descriptor: file, offset, length }: Span) -> Option<Change> {
+    let status = fstat(borrow(file)).ok()?;
     if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile || status.st_nlink == 0 {
         return None;
     }
-    let appends = fcntl_getfl(borrow(file)).ok()?.contains(OFlags::APPEND) && length != u64::MAX;
+    let appends = fcntl_getfl(borrow(file)).ok()?.contains(OFlags::APPEND) && length != TO_END;
     let start = if appends { status.st_size as u64 } else { offset.or_else(|| tell(borrow(file)).ok())? };
     Some(Change::Bytes(file, start..start.saturating_add(length)))
 }
 
 #[allow(non_upper_case_globals)]
 unsafe fn change_of(call: SystemCall) -> Option<Change> {
+    // SAFETY: the caller's pointers are null or good.
+    if let Some(span) = unsafe { call.target() } {
+        return bytes(span);
+    }
     let [a, b, c, d, e, f] = call.arguments;
     // SAFETY: the caller's pointers are null or good.
     let name = |directory: usize, path: usize, follows| unsafe {
         let path = OsStr::from_bytes(CStr::from_ptr((path as *const c_char).as_ref()?).to_bytes()).into();
         Some(Name { directory: directory as RawFd, path, follows })
     };
-    // SAFETY: as above.
-    let (total, word) = (
-        || unsafe { vectors(b, c) }.map(|it| it.iov_len as u64).sum(),
-        |at: usize| unsafe { (at as *const u64).as_ref().copied() },
-    );
     let open = |name: Option<Name>, flags: usize| match flags as c_int {
         _ if name.as_ref().is_some_and(is_pipe) => {
             name.map(|it| Change::Irreversible(format!("opened the pipe {}", it.path.display())))
@@ -349,27 +337,13 @@ unsafe fn change_of(call: SystemCall) -> Option<Change> {
         flags if flags & O_CREAT != 0 => name.map(Change::Creation),
         _ => None,
     };
-    let (here, file) = (AT_FDCWD as usize, a as RawFd);
+    let (here, own_link) = (AT_FDCWD as usize, || format!("/proc/self/fd/{}", a as RawFd).into());
     match call.number {
-        SYS_write => bytes(file, None, c as u64),
-        SYS_writev => bytes(file, None, total()),
-        SYS_pwrite64 => bytes(file, Some(d as u64), c as u64),
-        SYS_pwritev | SYS_pwritev2 => {
-            bytes(file, if d == usize::MAX { None } else { Some(d as u64) }, total())
-        }
-        SYS_sendfile => bytes(file, None, d as u64),
-        SYS_copy_file_range | SYS_splice => bytes(c as RawFd, word(d), e as u64),
-        SYS_ftruncate => bytes(file, Some(b as u64), u64::MAX),
-        SYS_fallocate if b as c_int & !FALLOC_FL_KEEP_SIZE != 0 => bytes(file, Some(c as u64), u64::MAX),
-        SYS_fallocate => bytes(file, Some(0), 0),
-        SYS_fchmod => Some(Change::Mode(Name {
-            directory: AT_FDCWD,
-            path: format!("/proc/self/fd/{file}").into(),
-            follows: true,
-        })),
+        SYS_fchmod => Some(Change::Mode(Name { directory: AT_FDCWD, path: own_link(), follows: true })),
         SYS_open => open(name(here, a, true), b),
         SYS_openat => open(name(a, b, true), c),
-        SYS_openat2 => open(name(a, b, true), word(c)? as usize),
+        // SAFETY: the flags are the first word of its arguments.
+        SYS_openat2 => open(name(a, b, true), *unsafe { (c as *const usize).as_ref() }?),
         SYS_creat => open(name(here, a, true), O_TRUNC as usize),
         SYS_truncate => name(here, a, true).map(Change::Removal),
         SYS_unlink | SYS_rmdir => name(here, a, false).map(Change::Removal),

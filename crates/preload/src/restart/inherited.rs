@@ -1,6 +1,6 @@
 //! The descriptors that a worker had from its start. Their other ends, or their offsets, lie outside the job.
 
-use super::borrow;
+use crate::base::system_call::borrow;
 use rustix::fs::{FileType, Stat, fstat};
 use rustix::io::{FdFlags, fcntl_getfd};
 use std::os::fd::RawFd;
@@ -56,7 +56,7 @@ pub fn has_extras() -> bool {
 
 /// The kind of what is open as `file`, if it is one of those.
 pub fn kind_of_extra(file: RawFd) -> Option<FileType> {
-    let status = fstat(borrow(Some(file).filter(|&file| file >= 0 && has_extras())?)).ok()?;
+    let status = has_extras().then(|| fstat(borrow(file)))?.ok()?;
     let is_extra = EXTRAS.lock().expect("never poisoned").contains(&identity(&status));
     is_extra.then(|| FileType::from_raw_mode(status.st_mode))
 }

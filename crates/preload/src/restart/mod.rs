@@ -5,12 +5,13 @@ pub mod files;
 pub mod inherited;
 pub mod owners;
 
+use crate::base::system_call::borrow;
 use lockclock::runtime::{self};
 use lockclock_sys::descriptor::out_of_the_way;
 use lockclock_sys::warden::{self, FromWorker, ToWorker, encode};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use std::io;
-use std::os::fd::{BorrowedFd, IntoRawFd, RawFd};
+use std::os::fd::{IntoRawFd, RawFd};
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
@@ -46,11 +47,6 @@ pub fn connect() -> RawFd {
         .unwrap_or_else(|error: io::Error| runtime::fatal(format_args!("cannot reach the warden: {error}")));
     or_wait(rustix::io::retry_on_intr(|| net::connect(&socket, &address)).map_err(Into::into));
     socket.into_raw_fd()
-}
-
-pub fn borrow(socket: RawFd) -> BorrowedFd<'static> {
-    // SAFETY: the callers' descriptors are open, or else the call on them only fails.
-    unsafe { BorrowedFd::borrow_raw(socket) }
 }
 
 /// Sends a message that has been encoded, and waits for the answer.

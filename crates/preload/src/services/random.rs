@@ -113,7 +113,8 @@ impl<T> Sequence<T> {
             taken.batch = 1;
             if !taken.numbers.is_empty() {
                 let numbers = taken.numbers.drain(..).rev();
-                self.generator.with(|generator| numbers.for_each(|number| _ = generator.spare.push(number)));
+                self.generator
+                    .with(|generator| numbers.for_each(|number| _ = generator.spare.try_push(number)));
             }
         });
     }

@@ -232,7 +232,7 @@ pub fn post_changes() {
 /// To be called after it has synchronised.
 pub fn follow() {
     if is_time() && !IS_PUT_OFF.load(Relaxed) {
-        let posts = BOARD.glance_at(|board| &board.posts);
+        let posts = BOARD.glance_at(|board| board.posts);
         KNOWN.with(|known| match known {
             Some(known) if known.posts < posts => known.follow(),
             _ => {}

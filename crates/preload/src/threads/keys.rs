@@ -24,7 +24,7 @@ fn is_ours(key: pthread_key_t) -> bool {
 }
 
 fn with_destructor<R>(key: pthread_key_t, work: impl FnOnce(&mut Destructor) -> R) -> Option<R> {
-    DESTRUCTORS.with(|list| list.items().get_mut((key - FIRST_KEY) as usize).map(work))
+    DESTRUCTORS.with(|list| list.get_mut((key - FIRST_KEY) as usize).map(work))
 }
 
 /// Has libc call [`destroy_values`] when the thread ends, or once more if it is ending.
@@ -58,7 +58,7 @@ unsafe extern "C" fn destroy_values(_: *mut c_void) {
 stand_ins! {
     fn [pthread_key_create](key: *mut pthread_key_t, destructor: Destructor) -> c_int
         where in_program() && runtime::is_shared(key.addr()) => {
-        let Some(index) = DESTRUCTORS.with(|list| list.push(destructor)) else { return libc::EAGAIN };
+        let Ok(index) = DESTRUCTORS.with(|list| list.try_push(destructor).map(|()| list.len() - 1)) else { return libc::EAGAIN };
         key.write(FIRST_KEY + index as pthread_key_t);
         0
     };

@@ -5,7 +5,7 @@
 //! no other worker ever maps. Another thread's use of it is then a fault that can be explained, and not a store
 //! into whatever that thread happens to have there.
 
-use crate::base::own_addresses::deal;
+use crate::base::own_addresses::for_attachment;
 use crate::base::system_call::{Emulated, SystemCall};
 use libc::c_int;
 
@@ -15,10 +15,10 @@ pub fn attach(mut call: SystemCall) -> Emulated {
     let is_attachment = flags as c_int & libc::MAP_SHARED != 0 || access as c_int & libc::PROT_EXEC != 0;
     match call.number {
         libc::SYS_mmap if first == 0 && is_attachment => {
-            call.arguments[0] = deal(second)?;
+            call.arguments[0] = for_attachment(second)?;
             call.arguments[3] |= libc::MAP_FIXED_NOREPLACE as usize;
         }
-        libc::SYS_shmat if second == 0 => call.arguments[1] = deal(segment_bytes(first)?)?,
+        libc::SYS_shmat if second == 0 => call.arguments[1] = for_attachment(segment_bytes(first)?)?,
         _ => return None,
     }
     // SAFETY: neither call replaces anything.

@@ -3,32 +3,16 @@
 
 use crate::base::context::is_alone;
 use crate::base::system_call::SystemCall;
-use crate::remote::descriptors::{is_channel, kind_of};
+use crate::remote::descriptors::{is_channel, regular};
 use crate::synchronisation::publish_in_passing;
 use libc::*;
-use rustix::fs::FileType;
 
 const TELLS: [i64; 8] =
     [SYS_write, SYS_writev, SYS_sendto, SYS_sendmsg, SYS_sendmmsg, SYS_close, SYS_shutdown, SYS_connect];
 const READS: [i64; 7] =
     [SYS_read, SYS_readv, SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg, SYS_accept, SYS_accept4];
-const WAITS: [i64; 10] = [
-    SYS_poll,
-    SYS_ppoll,
-    SYS_select,
-    SYS_pselect6,
-    SYS_epoll_wait,
-    SYS_epoll_pwait,
-    SYS_epoll_pwait2,
-    SYS_rt_sigtimedwait,
-    SYS_rt_sigsuspend,
-    SYS_pause,
-];
-const SLEEPS: [i64; 13] = [
-    SYS_nanosleep,
-    SYS_clock_nanosleep,
+const QUEUES: [i64; 10] = [
     SYS_sched_yield,
-    SYS_futex,
     SYS_wait4,
     SYS_waitid,
     SYS_flock,
@@ -44,10 +28,10 @@ const SLEEPS: [i64; 13] = [
 pub fn may_wait(call: SystemCall) -> bool {
     let (descriptor, command) = (call.arguments[0] as c_int, call.arguments[1] as c_int);
     let is = |kinds: &[i64]| kinds.contains(&call.number);
-    let is_no_file = || descriptor >= 0 && kind_of(descriptor) != Some(FileType::RegularFile);
+    let is_no_file = || descriptor >= 0 && regular(descriptor).is_none();
     let is_transfer = is(&READS) || is(&TELLS) && descriptor > STDERR_FILENO;
     let locks_file = call.number == SYS_fcntl && [F_SETLKW, F_OFD_SETLKW].contains(&command);
-    is(&WAITS) || is(&SLEEPS) || locks_file || is_transfer && is_no_file()
+    call.sleeps() || is(&QUEUES) || locks_file || is_transfer && is_no_file()
 }
 
 /// To be told of a call that is made here. True if it must be followed by a [refresh](crate::synchronisation::refresh).
@@ -58,7 +42,7 @@ pub fn before(call: SystemCall) -> bool {
     } else if is(&TELLS) {
         publish_in_passing();
     }
-    WAITS.contains(&call.number) || is(&READS)
+    call.awaits_event() || is(&READS)
 }
 
 /// The same for a call on another thread's descriptor, of which it is not known whether it is a channel.

@@ -39,10 +39,7 @@ pub fn start() -> io::Result<()> {
 /// Lets the calling thread's system calls through again.
 pub fn stop_watching() {
     // SAFETY: it takes no pointer.
-    _ = unsafe {
-        SystemCall { number: libc::SYS_prctl, arguments: [PR_SET_SYSCALL_USER_DISPATCH, 0, 0, 0, 0, 0] }
-            .make()
-    };
+    _ = unsafe { SystemCall::new(libc::SYS_prctl, [PR_SET_SYSCALL_USER_DISPATCH]).make() };
 }
 
 thread_local! {

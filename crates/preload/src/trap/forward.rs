@@ -3,13 +3,12 @@
 //! There is one open file, so its offset, its locks and the order of its writes are what they would be in one process.
 
 use super::forwarded::Forwarded;
-use super::opens::Opens;
+use super::sequel::Sequel;
 use super::{channels, polling, series};
 use crate::base::signals;
 use crate::base::signature::{Argument, Signature};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::{self, descriptors};
-use crate::services::mappings::transfers;
 use crate::services::output;
 use crate::synchronisation;
 use libc::c_int;
@@ -66,19 +65,13 @@ unsafe fn make_for_program(
     unsafe {
         descriptors_of(call, signature).for_each(output::before_use);
         channels::before_foreign(call);
-        let mapped = transfers::before(call);
+        let sequel = Sequel::of(call);
         let result = make_in(owner, call, signature)?;
         if result == Err(Errno::PIPE) && raises_on_broken_pipe(call) {
             signals::raise(libc::SIGPIPE);
         }
         synchronisation::refresh();
-        Some(result.and_then(|result| {
-            if let Some(mapped) = mapped {
-                transfers::after(call, mapped, result);
-            }
-            series::note(owner, call);
-            Opens::of(call).map_or(Ok(result), |opens| opens.renumber(owner, result))
-        }))
+        Some(sequel.follow(owner, result).inspect(|_| series::note(owner, call)))
     }
 }
 
@@ -97,7 +90,7 @@ pub unsafe fn make_in(
         let (result, is_restarted) = runtime::privately(|| {
             Some((errand.send(worker, remote::is_signalled)?, remote::is_restarted()))
         })?;
-        if result != Err(Errno::INTR) || !is_restarted || polling::is_never_restarted(call) {
+        if result != Err(Errno::INTR) || !is_restarted || call.awaits_event() {
             return Some(result);
         }
     }

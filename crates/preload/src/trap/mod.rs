@@ -8,7 +8,7 @@ pub mod dispatch;
 pub mod forward;
 mod forwarded;
 pub mod numbers;
-pub mod opens;
 pub mod pointers;
 mod polling;
+pub mod sequel;
 pub mod series;

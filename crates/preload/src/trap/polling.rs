@@ -27,11 +27,6 @@ struct Wait {
     mask: usize,
 }
 
-/// Whether a handler always makes this call fail with `EINTR`.
-pub fn is_never_restarted(call: SystemCall) -> bool {
-    [SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2].contains(&call.number)
-}
-
 /// Does the call, if it waits for another thread's descriptor. The outer `None` is for an owner that has changed.
 ///
 /// # Safety

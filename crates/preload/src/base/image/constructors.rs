@@ -3,11 +3,8 @@
 use super::{Object, WORD};
 use libc::{c_char, c_int};
 use lockclock_memory::PAGE_SIZE;
+use object::elf::{DT_INIT, DT_INIT_ARRAY, DT_INIT_ARRAYSZ};
 use rustix::mm::{MprotectFlags, mprotect};
-
-const DT_INIT: u64 = 12;
-const DT_INIT_ARRAY: u64 = 25;
-const DT_INIT_ARRAYSZ: u64 = 27;
 
 /// It is given the arguments of `main`.
 pub type Constructor = unsafe extern "C" fn(c_int, *mut *mut c_char, *mut *mut c_char);
@@ -45,7 +42,7 @@ impl Object {
         for (tag, value) in
             [(DT_INIT, (nothing as *const ()).addr().wrapping_sub(self.base)), (DT_INIT_ARRAYSZ, 0)]
         {
-            if let Some(index) = self.entries().iter().position(|[found, _]| *found == tag) {
+            if let Some(index) = self.entries().iter().position(|[found, _]| *found == tag.into()) {
                 // SAFETY: the caller's promise.
                 unsafe { (table.start as *mut usize).add(2 * index + 1).write_volatile(value) };
             }

@@ -1,23 +1,11 @@
 //! Which bytes of a loaded file are its global variables.
 
-use super::{DT_GNU_HASH, DT_STRTAB, DT_SYMTAB, Object, WORD};
+use super::{Object, WORD};
 use libc::Elf64_Sym;
 use lockclock_memory::PAGE_SIZE;
+use object::elf::*;
 use std::ffi::CStr;
 use std::ops::Range;
-
-const DT_PLTRELSZ: u64 = 2;
-const DT_PLTGOT: u64 = 3;
-const DT_RELA: u64 = 7;
-const DT_RELASZ: u64 = 8;
-const DT_JMPREL: u64 = 23;
-const R_X86_64_COPY: u32 = 5;
-const R_X86_64_GLOB_DAT: u32 = 6;
-const R_X86_64_JUMP_SLOT: u32 = 7;
-const R_X86_64_DTPMOD64: u32 = 16;
-const R_X86_64_TPOFF64: u32 = 18;
-const R_X86_64_TLSDESC: u32 = 36;
-const R_X86_64_IRELATIVE: u32 = 37;
 
 #[repr(C)]
 struct Relocation {

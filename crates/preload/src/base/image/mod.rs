@@ -9,6 +9,9 @@ pub use stubs::bypass_stubs;
 
 use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Sym, c_int, c_void, dl_phdr_info};
 use lockclock_memory::PAGE_SIZE;
+use object::NativeEndian;
+use object::elf::*;
+use object::read::elf::{GnuHashTable, HashTable, NoteIterator};
 use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, OsStr};
 use std::hash::{DefaultHasher, Hasher};
@@ -16,21 +19,17 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-const DT_NEEDED: u64 = 1;
-const DT_HASH: u64 = 4;
-const DT_STRTAB: u64 = 5;
-const DT_SYMTAB: u64 = 6;
-const DT_SONAME: u64 = 14;
-const DT_GNU_HASH: u64 = 0x6FFF_FEF5;
+type Elf = FileHeader64<NativeEndian>;
+
 const WORD: usize = size_of::<usize>();
-/// How a build id's note goes on after its two lengths: its type, and its owner's name.
-const BUILD_ID_NOTE: &[u8] = b"\x03\0\0\0GNU\0";
 
 /// One loaded file. Those loaded at the start stay for the life of the process.
 pub struct Object {
     name: &'static CStr,
     base: usize,
     headers: &'static [Elf64_Phdr],
+    /// The number of its thread-local data.
+    pub module: usize,
 }
 
 /// What must be the same of a loaded file in all workers.
@@ -47,11 +46,12 @@ pub fn objects() -> Vec<Object> {
     unsafe extern "C" fn add(info: *mut dl_phdr_info, _: usize, objects: *mut c_void) -> c_int {
         // SAFETY: the loader describes one of its objects, and passes on our vector.
         unsafe {
-            let dl_phdr_info { dlpi_name, dlpi_addr, dlpi_phdr, dlpi_phnum, .. } = *info;
+            let dl_phdr_info { dlpi_name, dlpi_addr, dlpi_phdr, dlpi_phnum, dlpi_tls_modid, .. } = *info;
             (*objects.cast::<Vec<Object>>()).push(Object {
                 name: CStr::from_ptr(dlpi_name),
                 base: dlpi_addr as usize,
                 headers: std::slice::from_raw_parts(dlpi_phdr, dlpi_phnum.into()),
+                module: dlpi_tls_modid,
             });
         }
         0
@@ -62,10 +62,14 @@ pub fn objects() -> Vec<Object> {
     objects
 }
 
-/// All the code of the file that holds `address`.
+/// The file that holds `address`.
+pub fn around(address: usize) -> Option<Object> {
+    objects().into_iter().find(|object| object.extent().contains(&address))
+}
+
+/// All its code.
 pub fn code_around(address: usize) -> Range<usize> {
-    let object = objects().into_iter().find(|object| object.extent().contains(&address));
-    object.map_or(0..0, |object| object.span(libc::PF_X))
+    around(address).map_or(0..0, |object| object.span(libc::PF_X))
 }
 
 /// All the code of the system's loader.
@@ -124,11 +128,7 @@ impl Object {
 
     /// `None` for the kernel's own, which is no file.
     pub fn identity(&self) -> Option<Identity> {
-        let notes = self.segments(libc::PT_NOTE).map(|(_, range)| {
-            // SAFETY: notes lie in a loaded segment.
-            unsafe { std::slice::from_raw_parts(range.start as *const u8, range.len()) }
-        });
-        let build = notes.filter_map(build_id).next().map(<[u8]>::to_vec);
+        let build = self.build_id().map(<[u8]>::to_vec);
         let hash = || {
             let mut hasher = DefaultHasher::new();
             hasher.write(&std::fs::read(self.path()).unwrap_or_default());
@@ -167,7 +167,7 @@ impl Object {
                 table.chunks(size).map(|header| header.as_ptr().cast::<Elf64_Phdr>().read_unaligned());
             headers.collect::<Vec<_>>().leak()
         };
-        let unmoved = Self { name: Box::leak(name.into()), base: 0, headers };
+        let unmoved = Self { name: Box::leak(name.into()), base: 0, headers, module: 0 };
         Self { base: start - unmoved.extent().start / PAGE_SIZE * PAGE_SIZE, ..unmoved }
     }
 
@@ -183,7 +183,7 @@ impl Object {
 
     /// The [`Self::link_name`]s of the libraries that it needs.
     pub fn needed(&self) -> impl Iterator<Item = &[u8]> {
-        let entries = self.entries().iter().filter(|[tag, _]| *tag == DT_NEEDED);
+        let entries = self.entries().iter().filter(|[tag, _]| *tag == DT_NEEDED.into());
         entries.map(|&[_, offset]| file_name(self.text(offset as usize).to_bytes()))
     }
 
@@ -196,18 +196,35 @@ impl Object {
         symbols.iter().find(is_it).map(|symbol| self.base + symbol.st_value as usize)
     }
 
-    /// Only the hash tables tell. In GNU's, the last symbol is the one that ends the last bucket's chain.
+    /// Only the hash tables tell.
     fn symbol_count(&self) -> Option<usize> {
-        // SAFETY: each word that is read lies in the table, whose start says how long its parts are.
-        let word = |table: usize, index: usize| unsafe { *(table as *const u32).add(index) } as usize;
-        let Some(table) = self.address(DT_GNU_HASH) else { return Some(word(self.address(DT_HASH)?, 1)) };
-        let (first_hashed, buckets) = (word(table, 1), 4 + 2 * word(table, 2));
-        let chains = buckets + word(table, 0);
-        let last_chain =
-            (buckets..chains).map(|index| word(table, index)).max().filter(|&start| start != 0)?;
-        (last_chain..)
-            .find(|symbol| word(table, chains + symbol - first_hashed) & 1 == 1)
-            .map(|last| last + 1)
+        let table = |tag| self.loaded_from(self.address(tag)?);
+        let count = match table(DT_GNU_HASH) {
+            Some(table) => {
+                GnuHashTable::<Elf>::parse(NativeEndian, table).ok()?.symbol_table_length(NativeEndian)?
+            }
+            None => HashTable::<Elf>::parse(NativeEndian, table(DT_HASH)?).ok()?.symbol_table_length(),
+        };
+        Some(count as usize)
+    }
+
+    fn build_id(&self) -> Option<&'static [u8]> {
+        self.segments(PT_NOTE).find_map(|(header, place)| {
+            let notes = self.loaded_from(place.start)?.get(..place.len())?;
+            let mut notes = NoteIterator::<Elf>::new(NativeEndian, header.p_align, notes).ok()?.flatten();
+            Some(
+                notes
+                    .find(|it| it.name() == ELF_NOTE_GNU && it.n_type(NativeEndian) == NT_GNU_BUILD_ID)?
+                    .desc(),
+            )
+        })
+    }
+
+    /// Its bytes from `start` to the end of that segment.
+    pub fn loaded_from(&self, start: usize) -> Option<&'static [u8]> {
+        let (_, segment) = self.segments(PT_LOAD).find(|(_, range)| range.contains(&start))?;
+        // SAFETY: the segment is loaded.
+        Some(unsafe { std::slice::from_raw_parts(start as *const u8, segment.end - start) })
     }
 
     fn text(&self, offset: usize) -> &'static CStr {
@@ -221,24 +238,18 @@ impl Object {
         unsafe { std::slice::from_raw_parts(range.start as *const [u64; 2], range.len() / (2 * WORD)) }
     }
 
-    fn entry(&self, tag: u64) -> Option<usize> {
-        self.entries().iter().find(|[found, _]| *found == tag).map(|&[_, value]| value as usize)
+    fn entry(&self, tag: u32) -> Option<usize> {
+        self.entries().iter().find(|[found, _]| *found == tag.into()).map(|&[_, value]| value as usize)
     }
 
     /// The loader has relocated some entries, and not others.
-    fn address(&self, tag: u64) -> Option<usize> {
+    fn address(&self, tag: u32) -> Option<usize> {
         self.entry(tag).map(|value| if value < self.base { self.base + value } else { value })
     }
 
-    fn table<T>(&self, start: u64, bytes: u64) -> &'static [T] {
+    fn table<T>(&self, start: u32, bytes: u32) -> &'static [T] {
         let Some((start, bytes)) = self.address(start).zip(self.entry(bytes)) else { return &[] };
         // SAFETY: the two entries describe a loaded table of `T`.
         unsafe { std::slice::from_raw_parts(start as *const T, bytes / size_of::<T>()) }
     }
-}
-
-fn build_id(notes: &[u8]) -> Option<&[u8]> {
-    let at = notes.windows(BUILD_ID_NOTE.len()).position(|window| window == BUILD_ID_NOTE)?;
-    let length = notes[at.checked_sub(size_of::<u32>())?];
-    notes[at + BUILD_ID_NOTE.len()..].get(..length.into())
 }

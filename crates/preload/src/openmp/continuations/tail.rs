@@ -261,7 +261,5 @@ fn callee_of(branch: &Instruction) -> Option<&'static CStr> {
         return None;
     }
     let slot = indirect.ip_rel_memory_address() as usize;
-    let object =
-        runtime::privately(image::objects).into_iter().find(|object| object.extent().contains(&slot))?;
-    object.name_in_slot(slot)
+    runtime::privately(|| image::around(slot))?.name_in_slot(slot)
 }

@@ -1,9 +1,9 @@
 //! A worker's open files, as a copy of it opens them again. Their contents have been put back by then.
 
 use crate::base::context::is_rank;
+use crate::base::system_call::borrow;
 use crate::remote::descriptors;
 use crate::remote::identity::Identity;
-use crate::restart::borrow;
 use crate::restart::inherited::{self, identity, open_files};
 use lockclock_sys::descriptor::FIRST_PRIVATE;
 use lockclock_sys::warden::NODES_FILES;

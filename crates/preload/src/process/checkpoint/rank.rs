@@ -8,8 +8,9 @@ use crate::base::program::{Routine, Strings, environ, hide_from_children, progra
 use crate::base::signal_set::Signals;
 use crate::base::signals;
 use crate::base::stop;
+use crate::base::system_call::borrow;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::restart::{borrow, files};
+use crate::restart::files;
 use crate::services::output;
 use crate::trap::dispatch;
 use libc::*;
@@ -127,9 +128,7 @@ pub unsafe fn consider(mut call: SystemCall) -> Emulated {
             }
             SYS_close if first == output => output::before_redirect(STDOUT_FILENO),
             SYS_dup2 | SYS_dup3 if second == output => output::before_redirect(STDOUT_FILENO),
-            SYS_fork | SYS_vfork => before_clone(0),
-            SYS_clone => before_clone(first),
-            SYS_clone3 => before_clone(*(first as *const usize)),
+            SYS_fork | SYS_vfork | SYS_clone | SYS_clone3 => before_clone(call.clone_flags()?),
             SYS_execve | SYS_execveat => stop(format_args!(
                 "called exec without fork, which would take it out of the job; with --on-failure restart, give \
                  `lockclock run` the program itself, not one that starts it"
@@ -151,11 +150,11 @@ pub unsafe fn consider(mut call: SystemCall) -> Emulated {
 }
 
 fn may_write(file: c_int) -> bool {
-    file >= 0 && fcntl_getfl(borrow(file)).is_ok_and(|flags| flags.contains(OFlags::RDWR))
+    fcntl_getfl(borrow(file)).is_ok_and(|flags| flags.contains(OFlags::RDWR))
 }
 
-fn before_clone(flags: usize) {
-    if flags as c_int & CLONE_THREAD == 0 {
+fn before_clone(flags: c_int) {
+    if flags & CLONE_THREAD == 0 {
         output::flush_own();
         files::before(Change::Spawn);
     } else if !IS_CREATING.get() {

@@ -7,8 +7,9 @@
 use super::threads;
 use crate::base::layout;
 use crate::base::signal_set::Signals;
+use crate::base::system_call::SystemCall;
 use libc::*;
-use lockclock_sys::warden::{Backing, Blueprint};
+use lockclock_sys::warden::{Backing, Blueprint, Mapping};
 use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 use std::arch::naked_asm;
@@ -22,24 +23,20 @@ const STACK_TOP: usize = layout::SCRIPT.start + (1 << 20);
 /// The most that one call is asked to receive.
 const MAX_RECEIVE: usize = 1 << 30;
 
-/// A call's number, its arguments, and the result that it must have.
-type Step = [usize; 8];
+/// A call, and the result that it must have.
+#[repr(C)]
+struct Step(SystemCall, usize);
 
-fn step(number: i64, arguments: [usize; 6], result: usize) -> Step {
-    let [a, b, c, d, e, f] = arguments;
-    [number as usize, a, b, c, d, e, f, result]
+fn step<const N: usize>(number: i64, arguments: [usize; N], result: usize) -> Step {
+    Step(SystemCall::new(number, arguments), result)
 }
 
 /// Becomes the blueprint's process, whose bytes come from `socket`. `handover` is a message for that process.
 pub fn run(blueprint: &Blueprint, socket: RawFd, handover: &[u8]) -> io::Result<Infallible> {
     // SAFETY: it takes no pointer.
     let vdso = unsafe { getauxval(AT_SYSINFO_EHDR) } as usize;
-    if vdso != 0
-        && !blueprint
-            .mappings
-            .iter()
-            .any(|it| matches!(it.backing, Backing::Kernel(_)) && it.range.start == vdso)
-    {
+    let is_vdso = |it: &Mapping| matches!(it.backing, Backing::Kernel(_)) && it.range.start == vdso;
+    if vdso != 0 && !blueprint.mappings.iter().any(is_vdso) {
         return Err(io::Error::other(
             "this machine lays processes out differently; use the same kernel and `ulimit -s`",
         ));
@@ -79,35 +76,20 @@ fn write(blueprint: &Blueprint, socket: usize) -> io::Result<Vec<Step>> {
             (mapping.range.start, mapping.range.len(), mapping.protection as usize);
         let filling = if mapping.runs.is_empty() { protection } else { (PROT_READ | PROT_WRITE) as usize };
         let map = |flags: c_int, file, offset| {
-            step(
-                SYS_mmap,
-                [
-                    start,
-                    length,
-                    filling,
-                    (MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE | flags) as usize,
-                    file,
-                    offset,
-                ],
-                start,
-            )
+            let flags = (MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE | flags) as usize;
+            step(SYS_mmap, [start, length, filling, flags, file, offset], start)
         };
         match &mapping.backing {
             Backing::Kernel(_) => continue,
             Backing::Stack => {}
             Backing::Nothing => steps.push(map(MAP_ANONYMOUS, 0, 0)),
             Backing::Break => {
-                steps.extend([
-                    step(SYS_brk, [start + length, 0, 0, 0, 0, 0], start + length),
-                    map(MAP_ANONYMOUS, 0, 0),
-                ]);
+                steps.extend([step(SYS_brk, [start + length], start + length), map(MAP_ANONYMOUS, 0, 0)]);
             }
             Backing::File(path, offset, _) => {
                 if !files.contains_key(path) {
-                    files.insert(
-                        path,
-                        rustix::fs::open(path, OFlags::RDONLY, Mode::empty())?.into_raw_fd() as usize,
-                    );
+                    let file = rustix::fs::open(path, OFlags::RDONLY, Mode::empty())?;
+                    files.insert(path, file.into_raw_fd() as usize);
                 }
                 steps.push(map(0, files[path], *offset as usize));
             }
@@ -116,13 +98,13 @@ fn write(blueprint: &Blueprint, socket: usize) -> io::Result<Vec<Step>> {
             mapping.runs.iter().flat_map(|run| run.clone().step_by(MAX_RECEIVE).map(|at| (at, run.end)))
         {
             let count = MAX_RECEIVE.min(end - at);
-            steps.push(step(SYS_recvfrom, [socket, at, count, MSG_WAITALL as usize, 0, 0], count));
+            steps.push(step(SYS_recvfrom, [socket, at, count, MSG_WAITALL as usize], count));
         }
         if filling != protection && mapping.backing != Backing::Stack {
-            steps.push(step(SYS_mprotect, [start, length, protection, 0, 0, 0], 0));
+            steps.push(step(SYS_mprotect, [start, length, protection], 0));
         }
     }
-    steps.extend(files.into_values().map(|file| step(SYS_close, [file, 0, 0, 0, 0, 0], 0)));
+    steps.extend(files.into_values().map(|file| step(SYS_close, [file], 0)));
     Ok(steps)
 }
 

@@ -23,9 +23,9 @@ pub struct Surroundings {
     creation_mask: Mode,
 }
 
-fn call(number: i64, [a, b, c, d]: [usize; 4]) {
+fn call(number: i64, arguments: [usize; 4]) {
     // SAFETY: the callers' pointers are null, or lead to as many words as the kernel uses.
-    let _ = unsafe { SystemCall { number, arguments: [a, b, c, d, 0, 0] }.make_raw() };
+    let _ = unsafe { SystemCall::new(number, arguments).make_raw() };
 }
 
 fn read(get: impl FnOnce(usize)) -> Words {

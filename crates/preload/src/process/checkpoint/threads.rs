@@ -67,8 +67,7 @@ pub fn find_id_word() {
 
 /// Notes where the system's loader keeps its locks.
 pub fn find_loaders_data() {
-    let code = image::loaders_code();
-    let loader = image::objects().into_iter().find(|object| object.extent().contains(&code.start));
+    let loader = image::around(image::loaders_code().start);
     LOADERS_DATA.get_or_init(|| loader.map_or(0..0, |it| it.span(libc::PF_W)));
 }
 

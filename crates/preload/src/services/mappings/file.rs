@@ -8,18 +8,20 @@
 //! A store that its thread has not synced may reach the file early, through a neighbour on its node, and go back to the
 //! last synced value, through a worker that lacks it. So every call that uses those bytes of the file syncs them first.
 
-use super::header::Header;
+use super::header::{Header, SharedFile};
 use super::unsaved::{self, Foreign};
 use super::{PIECE_BYTES, bytes, copy_changed, read_in, status};
 use crate::base::context::{Solo, is_alone, me};
 use crate::base::{commons, stop};
 use crate::remote::identity::Identity;
+use crate::remote::opened::Trail;
 use crate::restart;
 use crate::synchronisation::synchronise;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
 use lockclock_sys::descriptor::out_of_the_way;
+use rustix::fs::OFlags;
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use std::collections::BTreeMap;
@@ -44,6 +46,22 @@ pub enum Occasion {
     Exiting,
 }
 
+impl SharedFile {
+    fn note_trail(&mut self, kept: BorrowedFd) -> Result<(), Errno> {
+        let mut trail = Trail::of(kept)?;
+        // A path for which there is no room is left out.
+        while postcard::to_slice(&trail, &mut self.trail).is_err() {
+            trail.path = Default::default();
+        }
+        self.is_linked = status(kept)?.st_nlink > 0;
+        Ok(())
+    }
+
+    fn trail(&self) -> Trail {
+        postcard::from_bytes(&self.trail).expect("the same library wrote it")
+    }
+}
+
 impl Header {
     /// Makes a new mapping, into which the file has been read, a view of that file.
     pub fn tie_to(&mut self, file: BorrowedFd, offset: u64) -> Result<(), Errno> {
@@ -55,7 +73,7 @@ impl Header {
         unsafe { copy_changed(&bytes(self.range())[..within_file], bytes(twin)) };
         KEPT.with(|kept| {
             let copy = out_of_the_way(fcntl_dupfd_cloexec(file, 0)?);
-            self.file.note_names(copy.as_fd())?;
+            self.file.note_trail(copy.as_fd())?;
             kept.insert(self.range().start, copy);
             Ok(())
         })
@@ -121,15 +139,17 @@ impl Header {
             };
             KEPT.with(|kept| match kept.get(&header.range().start) {
                 Some(file) if header.file.opener == me() => write(file.as_fd()),
-                _ if is_needed => write(header.file.find().ok_or(Errno::NOENT)?.as_fd()),
-                _ => header.file.find().map_or(Ok(()), |file| write(file.as_fd())),
+                _ if is_needed => {
+                    write(header.file.trail().follow(OFlags::RDWR).ok_or(Errno::NOENT)?.as_fd())
+                }
+                _ => header.file.trail().follow(OFlags::RDWR).map_or(Ok(()), |file| write(file.as_fd())),
             })
         });
         if let Err(error) = written {
             stop(format_args!(
                 "cannot write a mapping back to {:?} ({error}). Every machine needs that file, and once it is renamed \
                  or deleted only the thread that mapped it can reach it; call msync before that",
-                self.file.path()
+                self.file.trail().path
             ));
         }
     }
@@ -190,25 +210,6 @@ impl Header {
         }
         Ok(())
     }
-
-    /// Makes `part` show what a system call has just written to the file.
-    pub fn read_again(&mut self, part: Range<usize>, file: BorrowedFd) -> Result<(), Errno> {
-        if part.is_empty() {
-            return Ok(());
-        }
-        self.locked(|header| {
-            // SAFETY: both are the mapping's.
-            unsafe {
-                let read = read_in(file, header.offset_of(part.start), bytes(part.clone()))?;
-                super::clear(bytes(part.start + read..part.end));
-                header
-                    .twin_of(part.clone())
-                    .into_iter()
-                    .for_each(|twin| copy_changed(bytes(part.clone()), bytes(twin)));
-            }
-            Ok(())
-        })
-    }
 }
 
 /// A thread that ends takes its descriptors with it. So it writes back what it can, and leaves the files' latest names.
@@ -217,6 +218,6 @@ pub fn before_leaving() {
         let is_kept = |header: &&mut Header| header.twin_of(0..0).is_some() && header.file.opener == me();
         let Some(header) = Header::around(start).filter(is_kept) else { continue };
         header.write_back(header.range(), Occasion::Reading);
-        header.locked(|header| _ = KEPT.with(|kept| header.file.note_names(kept[&start].as_fd())));
+        header.locked(|header| _ = KEPT.with(|kept| header.file.note_trail(kept[&start].as_fd())));
     }
 }

@@ -1,10 +1,11 @@
 //! How a mapping lies in its block of the shared heap: a page that describes it, its contents, a count for each
 //! page of how many times it is mapped, and last a twin, if stores are to reach a file.
 
-use super::shared_file::SharedFile;
 use crate::base::{commons, layout};
 use crate::heap;
+use crate::remote::identity::Identity;
 use lockclock_memory::PAGE_SIZE;
+use lockclock_protocol::WorkerId;
 use rustix::io::Errno;
 use std::ops::Range;
 
@@ -33,6 +34,19 @@ pub struct Header {
     unmapped_pages: usize,
     pub kind: Kind,
     pub file: SharedFile,
+}
+
+/// Which file a shared mapping shows.
+#[repr(C)]
+pub struct SharedFile {
+    pub offset: u64,
+    pub identity: Identity,
+    /// The worker that made the mapping.
+    pub opener: WorkerId,
+    /// Whether the file had a name, when the opener last looked.
+    pub is_linked: bool,
+    /// Its [`Trail`](crate::remote::opened::Trail) then, encoded.
+    pub trail: [u8; PAGE_SIZE - 128],
 }
 
 const _: () = assert!(size_of::<Header>() <= PAGE_SIZE);

@@ -6,7 +6,6 @@
 
 mod file;
 mod header;
-mod shared_file;
 pub mod transfers;
 pub mod unsaved;
 mod writers;
@@ -16,6 +15,7 @@ pub use file::before_leaving;
 use crate::base::context::{in_program, is_alone};
 use crate::base::program::program;
 use crate::base::stand_ins::stand_ins;
+use crate::base::system_call::borrow;
 use crate::base::{commons, layout, stop};
 use crate::heap;
 use crate::remote::ahead;
@@ -221,11 +221,7 @@ fn map_for_program(
         if reopened.is_none() {
             descriptors::refuse_others(descriptor, "mapped something that is no regular file, through");
         }
-        if descriptor < 0 {
-            return Some(Err(Errno::BADF));
-        }
-        // SAFETY: a descriptor that is closed only makes the calls fail.
-        let opened = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        let opened = borrow(descriptor);
         match status(opened) {
             Ok(status) if FileType::from_raw_mode(status.st_mode).is_file() => {
                 file = Some((opened, offset as u64))

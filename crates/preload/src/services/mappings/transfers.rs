@@ -3,26 +3,27 @@
 
 use super::file::Occasion;
 use super::header::Header;
-use super::{Source, status, writers};
+use super::{Source, writers};
 use crate::base::commons;
 use crate::base::context::{Solo, is_alone};
+use crate::base::spans::Span;
 use crate::base::stop;
-use crate::base::system_call::{SystemCall, vectors};
+use crate::base::system_call::SystemCall;
+use crate::base::system_call::borrow;
 use crate::remote::descriptors;
+use crate::remote::descriptors::regular;
 use crate::remote::identity::Identity;
-use crate::remote::mapped::{MAPPED, Mapped, foreign, seems_mapped, with_list_locked};
+use crate::remote::mapped::{MAPPED, Mapped, are_any, foreign, seems_mapped, with_list_locked};
 use crate::remote::opened::{Opened, Reopened};
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
-use rustix::fs::{FileType, Mode, OFlags, Stat, tell};
+use rustix::fs::{Mode, OFlags, tell};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
-const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
 /// The inodes of files that signal handlers have written to, without being sure that they were not mapped.
 static HANDLERS_FILES: Solo<BTreeSet<u64>> = Solo::new(BTreeSet::new());
@@ -32,14 +33,11 @@ static HAS_HANDLERS_FILES: AtomicBool = AtomicBool::new(false);
 pub fn list(header: &Header) -> Result<(), Errno> {
     let (start, is_writable) = (header.range().start, header.twin_of(0..0).is_some());
     let mapped = Mapped { file: header.file.identity, start, is_writable, is_joinable: false };
-    MAPPED.with(|list| list.push(mapped)).map(drop).ok_or(Errno::NOMEM)
+    MAPPED.with(|list| list.try_push(mapped)).or(Err(Errno::NOMEM))
 }
 
 pub fn unlist(header: &Header) {
-    MAPPED.with(|list| {
-        let mapped = list.items().iter().copied().find(|mapped| mapped.start == header.range().start);
-        mapped.inspect(|mapped| _ = list.remove(mapped));
-    });
+    MAPPED.with(|list| list.retain(|mapped| mapped.start != header.range().start));
 }
 
 /// Maps a part of a file once more, in an earlier mapping that has all of it, and gives its address there. If there is
@@ -58,16 +56,15 @@ pub fn join_earlier((file, offset): Source, length: usize, own: Option<&Header>)
         })
     };
     MAPPED.with(|list| {
-        let mut joinable = list.items().iter().filter(|mapped| mapped.file == identity && mapped.is_joinable);
+        let mut joinable = list.iter().filter(|mapped| mapped.file == identity && mapped.is_joinable);
         let earlier = joinable.find_map(|mapped| Header::around(mapped.start)?.locked(join));
         if let (Some(own), None) = (own, earlier) {
             let (start, is_writable) = (own.range().start, own.twin_of(0..0).is_some());
-            let mut others =
-                list.items().iter().filter(|mapped| mapped.file == identity && mapped.start != start);
+            let mut others = list.iter().filter(|mapped| mapped.file == identity && mapped.start != start);
             if others.any(|other| is_rival(other, &offsets, is_writable)) {
                 warn_of_rivals();
             }
-            let listed = list.items().iter_mut().filter(|mapped| mapped.start == start);
+            let listed = list.iter_mut().filter(|mapped| mapped.start == start);
             listed.for_each(|mapped| mapped.is_joinable = is_writable && may_offer);
         }
         earlier
@@ -96,21 +93,21 @@ fn warn_of_rivals() {
 /// Runs `work` on each listed mapping that is `wanted`. Holding the list's lock keeps it from being released meanwhile.
 fn for_each(wanted: impl Fn(&Mapped) -> bool, work: impl Fn(&mut Header)) {
     MAPPED.with(|list| {
-        let starts = list.items().iter().filter(|mapped| wanted(mapped)).map(|mapped| mapped.start);
+        let starts = list.iter().filter(|mapped| wanted(mapped)).map(|mapped| mapped.start);
         starts.filter_map(Header::around).for_each(&work);
     });
 }
 
 /// Writes back all mappings, as the program exits.
 pub fn before_exit() {
-    if !MAPPED.seems_empty() {
+    if are_any() {
         for_each(|_| true, |header| header.write_back(header.range(), Occasion::Exiting));
     }
 }
 
 /// Writes them back for another program that is about to be started, and may read their files.
 pub fn before_spawn() {
-    if !MAPPED.seems_empty() && !runtime::in_handler() {
+    if are_any() && !runtime::in_handler() {
         for_each(|mapped| mapped.is_writable, |header| header.write_back(header.range(), Occasion::Reading));
     }
 }
@@ -124,13 +121,6 @@ pub struct MappedFile {
     size: u64,
 }
 
-/// `None` unless the descriptor is of a regular file, and open in this process.
-fn regular(descriptor: c_int) -> Option<(BorrowedFd<'static>, Stat)> {
-    // SAFETY: a descriptor that is closed only makes the calls fail.
-    let file = (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) })?;
-    Some((file, status(file).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?))
-}
-
 impl MappedFile {
     /// Takes no lock. For a pipe or a socket, to which signal handlers write, it touches no shared memory either.
     pub fn of(descriptor: c_int) -> Option<Self> {
@@ -142,7 +132,7 @@ impl MappedFile {
 
     /// The same for a descriptor that is open in this process.
     pub fn here(descriptor: c_int) -> Option<Self> {
-        let (file, status) = regular(descriptor)?;
+        let (file, status) = (borrow(descriptor), regular(descriptor)?);
         if !seems_mapped(status.st_ino) {
             return None;
         }
@@ -160,21 +150,15 @@ impl MappedFile {
         for_each(is_its, |header| header.write_back(header.showing(&offsets), Occasion::Reading));
     }
 
-    fn catch_up(&self) {
-        self.refresh(WHOLE_FILE, |header, part, file| header.locked(|header| header.catch_up(part, file)));
-    }
-
-    fn read_again(&self, offsets: Range<u64>) {
-        self.refresh(offsets, Header::read_again);
-    }
-
-    fn refresh(
-        &self,
-        offsets: Range<u64>,
-        read: fn(&mut Header, Range<usize>, BorrowedFd) -> Result<(), Errno>,
-    ) {
+    /// Has its mappings show what has changed at these offsets.
+    fn catch_up(&self, offsets: Range<u64>) {
+        let read =
+            |header: &mut Header, part, file: BorrowedFd| header.locked(|header| header.catch_up(part, file));
         let refresh = |header: &mut Header| {
             let (part, link) = (header.showing(&offsets), format!("/proc/self/fd/{}", self.file.as_raw_fd()));
+            if part.is_empty() {
+                return;
+            }
             // The program's descriptor may be for writing only.
             let outcome = read(header, part.clone(), self.file).or_else(|_| {
                 let open = move || rustix::fs::open(link, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
@@ -188,38 +172,71 @@ impl MappedFile {
     }
 }
 
-/// The file that a call writes to, if it is known to be mapped.
-pub struct Target(Option<MappedFile>);
+/// What a call writes to, with that file if it is known to be mapped.
+pub struct Target {
+    span: Span,
+    mapped: Option<MappedFile>,
+    truncates: bool,
+}
 
 /// Writes back what a call is about to read, or to overwrite: another thread could write those stores back just after it.
-/// If it will write to a file that is mapped, or may be by then, gives that for [`after`].
+/// Gives its target, if that is a file that is mapped, or may be by then.
 ///
 /// # Safety
-/// The call's pointers must be good.
+/// The call's pointers must be null or good.
 pub unsafe fn before(call: SystemCall) -> Option<Target> {
-    let may_be_file = |descriptor| !descriptors::is_own(descriptor) || regular(descriptor).is_some();
-    let is_watched = target_of(call).is_some_and(|target| writers::may_enrol() && may_be_file(target));
+    // SAFETY: the caller's promise.
+    let (source, target) = unsafe { (call.source(), call.target()) };
+    source.and_then(write_back);
+    let span @ Span { descriptor, .. } = target?;
+    let is_watched =
+        writers::may_enrol() && (!descriptors::is_own(descriptor) || regular(descriptor).is_some());
     if is_watched {
         writers::enrol();
     }
-    // SAFETY: the caller's promise.
-    let mapped = unsafe { write_back_for(call) };
-    if let Some(target) = target_of(call)
-        && mapped.is_none()
-        && runtime::in_handler()
-        && !is_alone()
-    {
-        note_handlers_write(target);
+    let mapped = write_back(span);
+    if mapped.is_none() && runtime::in_handler() && !is_alone() {
+        note_handlers_write(descriptor);
     }
-    if is_watched || mapped.is_some() { Some(Target(mapped)) } else { None }
+    let truncates = call.number == libc::SYS_ftruncate;
+    if is_watched || mapped.is_some() { Some(Target { span, mapped, truncates }) } else { None }
+}
+
+/// Gives the file, if it is mapped.
+fn write_back(Span { descriptor, offset, length }: Span) -> Option<MappedFile> {
+    let mapped = MappedFile::of(descriptor)?;
+    let start = offset.or_else(|| mapped.offset(descriptor))?;
+    mapped.write_back(start..start.saturating_add(length));
+    Some(mapped)
+}
+
+impl Target {
+    /// Has the mappings show what the call has written, given its result.
+    pub fn show(self, result: usize) {
+        let Span { descriptor, offset, length } = self.span;
+        // Its size before the call is not known then.
+        let mapped_meanwhile = || Some(MappedFile { size: u64::MAX, ..MappedFile::of(descriptor)? });
+        let Some(mapped) = self.mapped.or_else(|| if writers::enrol() { mapped_meanwhile() } else { None })
+        else {
+            return;
+        };
+        match offset {
+            Some(start) if self.truncates => mapped.catch_up(start..mapped.size.max(start)),
+            Some(start) => mapped.catch_up(start..start.saturating_add(length)),
+            None => mapped
+                .offset(descriptor)
+                .into_iter()
+                .for_each(|end| mapped.catch_up(end.saturating_sub(result as u64)..end)),
+        }
+    }
 }
 
 /// A handler cannot take the lock that would tell it of a new mapping.
 fn note_handlers_write(descriptor: c_int) {
     let inode = if descriptors::is_own(descriptor) {
-        regular(descriptor).map(|(_, status)| status.st_ino)
+        regular(descriptor).map(|status| status.st_ino)
     } else {
-        Opened::of(descriptor).map(|opened| opened.identity.inode)
+        Opened::of(descriptor).map(|opened| opened.trail.identity.inode)
     };
     if let Some(inode) = inode {
         HANDLERS_FILES.with(|files| files.insert(inode));
@@ -240,94 +257,15 @@ pub fn refuse_handlers_writes() {
     }
 }
 
-/// Gives the mapped file that the call writes to.
-unsafe fn write_back_for(call: SystemCall) -> Option<MappedFile> {
-    use libc::*;
-    let [first, second, third, fourth, ..] = call.arguments;
-    let write_back_transferred = || {
-        let mapped = MappedFile::of(first as c_int)?;
-        let start = if is_positioned(call) { fourth as u64 } else { mapped.offset(first as c_int)? };
-        let length = if [SYS_read, SYS_pread64, SYS_write, SYS_pwrite64].contains(&call.number) {
-            third
-        } else {
-            // SAFETY: the caller's promise.
-            unsafe { vectors(second, third) }.map(|piece| piece.iov_len).sum()
-        };
-        mapped.write_back(start..start.saturating_add(length as u64));
-        Some(mapped)
-    };
-    #[allow(non_upper_case_globals)]
-    match call.number {
-        SYS_read | SYS_readv | SYS_pread64 | SYS_preadv | SYS_preadv2 => _ = write_back_transferred(),
-        SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 => {
-            return write_back_transferred();
-        }
-        SYS_fsync | SYS_fdatasync => MappedFile::of(first as c_int)?.write_back(WHOLE_FILE),
-        SYS_ftruncate => {
-            return MappedFile::of(first as c_int)
-                .inspect(|mapped| mapped.write_back(second as u64..u64::MAX));
-        }
-        SYS_splice | SYS_copy_file_range | SYS_sendfile | SYS_fallocate => {
-            let source = if call.number == SYS_sendfile { second } else { first };
-            MappedFile::of(source as c_int).inspect(|source| source.write_back(WHOLE_FILE));
-            // What the call changes is then all that differs from the twin.
-            return MappedFile::of(target_of_copy(call)?).inspect(|target| target.write_back(WHOLE_FILE));
-        }
-        _ => {}
-    }
-    None
-}
-
-/// Whether a read or a write names its own offset.
-fn is_positioned(call: SystemCall) -> bool {
-    let streams = [libc::SYS_read, libc::SYS_readv, libc::SYS_write, libc::SYS_writev];
-    !streams.contains(&call.number) && call.arguments[3] as i64 >= 0
-}
-
-/// The descriptor that a call writes to.
-fn target_of(call: SystemCall) -> Option<c_int> {
-    use libc::*;
-    let writes = [SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_ftruncate];
-    if writes.contains(&call.number) { Some(call.arguments[0] as c_int) } else { target_of_copy(call) }
-}
-
-/// The same, if the kernel itself finds the bytes.
-fn target_of_copy(call: SystemCall) -> Option<c_int> {
-    match call.number {
-        libc::SYS_sendfile | libc::SYS_fallocate => Some(call.arguments[0] as c_int),
-        libc::SYS_splice | libc::SYS_copy_file_range => Some(call.arguments[2] as c_int),
-        _ => None,
-    }
-}
-
 /// Whether this thread can write to files with no look at their mappings, until it calls [`after_unwatched_writes`].
 pub fn are_surely_none() -> bool {
-    writers::is_enrolled() && MAPPED.seems_empty()
+    writers::is_enrolled() && !are_any()
 }
 
 /// Has the mappings that were made meanwhile show what has been written through these descriptors.
 pub fn after_unwatched_writes(descriptors: impl Iterator<Item = c_int>) {
     if !are_surely_none() {
         writers::enrol();
-        descriptors.filter_map(MappedFile::of).for_each(|mapped| mapped.catch_up());
-    }
-}
-
-/// Has the mappings show what a call that gave `result` has written.
-pub fn after(call: SystemCall, Target(known): Target, result: usize) {
-    let [first, second, _, fourth, ..] = call.arguments;
-    // Its size before the call is not known then.
-    let mapped_meanwhile = || Some(MappedFile { size: u64::MAX, ..MappedFile::of(target_of(call)?)? });
-    let Some(mapped) = known.or_else(|| if writers::enrol() { mapped_meanwhile() } else { None }) else {
-        return;
-    };
-    if target_of_copy(call).is_some() {
-        mapped.catch_up();
-    } else if call.number == libc::SYS_ftruncate {
-        mapped.read_again(second as u64..mapped.size.max(second as u64));
-    } else if is_positioned(call) {
-        mapped.read_again(fourth as u64..(fourth + result) as u64);
-    } else if let Some(end) = mapped.offset(first as c_int) {
-        mapped.read_again(end.saturating_sub(result as u64)..end);
+        descriptors.filter_map(MappedFile::of).for_each(|mapped| mapped.catch_up(0..u64::MAX));
     }
 }

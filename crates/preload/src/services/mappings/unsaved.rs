@@ -89,7 +89,7 @@ pub fn foreign(part: &Range<usize>) -> Foreign {
         let pages = page_of(part.start)..part.end;
         let entries: Vec<Entry> = UNSAVED.with(|list| {
             list.retain(|entry| runtime::call(Call::Alive(entry.writer)) != Ok(Answer::Alive(false)));
-            let others = list.items().iter().filter(|entry| entry.writer != me());
+            let others = list.iter().filter(|entry| entry.writer != me());
             others.filter(|entry| pages.contains(&entry.page)).copied().collect()
         });
         for Entry { page, bytes, .. } in entries {
@@ -115,7 +115,7 @@ pub fn list(pieces: &[Range<usize>]) {
         let pages: BTreeSet<_> = entries.iter().map(|entry| entry.page).collect();
         let fits = UNSAVED.with(|list| {
             list.retain(|entry| entry.writer != me() || !pages.contains(&entry.page));
-            entries.iter().all(|&entry| list.push(entry).is_some())
+            entries.iter().all(|&entry| list.try_push(entry).is_ok())
         });
         if !fits {
             stop(format_args!("has written more than {MAX_PAGES} mapped pages back within open sections"));
@@ -142,11 +142,11 @@ pub fn before(call: &Call) {
     };
     if runtime::call(publication).is_ok() {
         UNSAVED.with(|list| {
-            for entry in list.items().iter_mut().filter(|entry| entry.writer == me()) {
+            for entry in list.iter_mut().filter(|entry| entry.writer == me()) {
                 entry.bytes = entry.bytes.combine(Bytes::own(entry.page), |listed, own| listed & own);
             }
             list.retain(|entry| !entry.bytes.is_empty());
-            HAS_LISTED.store(list.items().iter().any(|entry| entry.writer == me()), Relaxed);
+            HAS_LISTED.store(list.iter().any(|entry| entry.writer == me()), Relaxed);
         });
     }
 }

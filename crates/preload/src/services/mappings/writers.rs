@@ -40,9 +40,9 @@ pub fn enrol() -> bool {
     let is_new = may_enrol() && !IS_ENROLLED.swap(true, SeqCst);
     let add = |writers: &mut Writers| {
         writers.have_been_any = true;
-        writers.enrolled.push(me())
+        writers.enrolled.try_push(me())
     };
-    if is_new && mapped::with_list_locked(|| WRITERS.with(add)).is_none() {
+    if is_new && mapped::with_list_locked(|| WRITERS.with(add)).is_err() {
         stop(format_args!("is one of more than {MAX_WRITERS} threads that have written to files"));
     }
     is_new

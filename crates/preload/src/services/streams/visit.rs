@@ -5,7 +5,6 @@ use crate::base::iostreams;
 use crate::remote;
 use crate::remote::descriptors;
 use lockclock::interpose::fail;
-use rustix::fs::FileType;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -90,7 +89,7 @@ pub fn describe(stream: usize) -> Option<Description> {
         exists(stream).then(|| unsafe { fields(stream) })?;
     let is_read_ahead_by_cin = stream == standard_input() && iostreams::is_input_private();
     let is_channel = descriptors::is_channel(descriptor);
-    let is_file = descriptors::kind_of(descriptor) == Some(FileType::RegularFile);
+    let is_file = descriptors::regular(descriptor).is_some();
     Some(Description { flags, descriptor, orientation, is_channel, is_file, is_read_ahead_by_cin })
 }
 

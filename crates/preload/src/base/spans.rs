@@ -1,0 +1,74 @@
+//! Which bytes of which open file a system call reads, and which it changes.
+
+use super::system_call::{SystemCall, vectors};
+use libc::*;
+
+/// Some bytes of an open file.
+#[derive(Clone, Copy)]
+pub struct Span {
+    pub descriptor: c_int,
+    /// `None` for the descriptor's own.
+    pub offset: Option<u64>,
+    /// The most that there are, or [`TO_END`].
+    pub length: u64,
+}
+
+pub const TO_END: u64 = u64::MAX;
+
+fn span(descriptor: usize, offset: Option<u64>, length: u64) -> Option<Span> {
+    Some(Span { descriptor: descriptor as c_int, offset, length })
+}
+
+#[allow(non_upper_case_globals)]
+impl SystemCall {
+    /// What it reads, or puts on the disk.
+    ///
+    /// # Safety
+    /// The call's pointers must be null or good.
+    pub unsafe fn source(self) -> Option<Span> {
+        let [a, b, c, d, e, _] = self.arguments;
+        // SAFETY: the caller's promise.
+        unsafe {
+            match self.number {
+                SYS_read | SYS_readv | SYS_pread64 | SYS_preadv | SYS_preadv2 => self.transferred(),
+                SYS_sendfile => span(b, (c as *const u64).as_ref().copied(), d as u64),
+                SYS_copy_file_range | SYS_splice => span(a, (b as *const u64).as_ref().copied(), e as u64),
+                SYS_fsync | SYS_fdatasync => span(a, Some(0), TO_END),
+                _ => None,
+            }
+        }
+    }
+
+    /// What it changes.
+    ///
+    /// # Safety
+    /// The call's pointers must be null or good.
+    pub unsafe fn target(self) -> Option<Span> {
+        let [a, b, c, d, e, _] = self.arguments;
+        // SAFETY: the caller's promise.
+        unsafe {
+            match self.number {
+                SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 => self.transferred(),
+                SYS_sendfile => span(a, None, d as u64),
+                SYS_copy_file_range | SYS_splice => span(c, (d as *const u64).as_ref().copied(), e as u64),
+                SYS_ftruncate => span(a, Some(b as u64), TO_END),
+                SYS_fallocate if b as c_int & !FALLOC_FL_KEEP_SIZE != 0 => span(a, Some(c as u64), TO_END),
+                // It may make the file longer.
+                SYS_fallocate => span(a, Some(0), 0),
+                _ => None,
+            }
+        }
+    }
+
+    unsafe fn transferred(self) -> Option<Span> {
+        let [descriptor, buffer, count, offset, ..] = self.arguments;
+        let is_positioned =
+            ![SYS_read, SYS_readv, SYS_write, SYS_writev].contains(&self.number) && offset as i64 >= 0;
+        let length = match self.number {
+            SYS_read | SYS_write | SYS_pread64 | SYS_pwrite64 => count,
+            // SAFETY: the caller's promise.
+            _ => unsafe { vectors(buffer, count) }.map(|piece| piece.iov_len).sum(),
+        };
+        span(descriptor, if is_positioned { Some(offset as u64) } else { None }, length as u64)
+    }
+}

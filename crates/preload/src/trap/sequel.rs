@@ -1,0 +1,83 @@
+//! What must follow a system call, wherever it is made: a descriptor that it has opened gets a number of its worker's, and
+//! mappings show what it has written to their file.
+
+use crate::base::system_call::SystemCall;
+use crate::remote::renumbering::renumber;
+use crate::services::mappings::transfers::{self, Target};
+use libc::c_int;
+use lockclock_protocol::WorkerId;
+use rustix::io::Errno;
+
+pub struct Sequel {
+    opens: Option<Opens>,
+    target: Option<Target>,
+}
+
+impl Sequel {
+    /// To be called just before the call.
+    ///
+    /// # Safety
+    /// Its pointers must be null or good, until it has been followed.
+    pub unsafe fn of(call: SystemCall) -> Self {
+        // SAFETY: the caller's promise.
+        Self { opens: Opens::of(call), target: unsafe { transfers::before(call) } }
+    }
+
+    pub fn is_needed(&self) -> bool {
+        self.opens.is_some() || self.target.is_some()
+    }
+
+    /// Takes the result that the call had in `owner`'s process, and gives the one that the program is to see.
+    pub fn follow(self, owner: WorkerId, result: Result<usize, Errno>) -> Result<usize, Errno> {
+        let result = result?;
+        if let Some(target) = self.target {
+            target.show(result);
+        }
+        match self.opens {
+            None => Ok(result),
+            Some(Opens::Result(least)) => {
+                renumber(owner, result as c_int, least).map(|number| number as usize)
+            }
+            Some(Opens::Pair(address)) => {
+                // SAFETY: the kernel has just written both.
+                let pair = unsafe { &mut *(address as *mut [c_int; 2]) };
+                let moved = pair.map(|number| renumber(owner, number, 0));
+                if let [Ok(number), Err(_)] | [Err(_), Ok(number)] = moved {
+                    // SAFETY: the program has not seen it. A pair is always opened in the calling process.
+                    unsafe { rustix::io::close(number) };
+                }
+                *pair = [moved[0]?, moved[1]?];
+                Ok(result)
+            }
+        }
+    }
+}
+
+/// Where a call puts the descriptors that it opens.
+enum Opens {
+    /// In its result, which must be at least this.
+    Result(c_int),
+    /// In two `int`s at this address.
+    Pair(usize),
+}
+
+impl Opens {
+    fn of(call: SystemCall) -> Option<Self> {
+        use libc::*;
+        let [first, second, third, fourth, ..] = call.arguments;
+        #[allow(non_upper_case_globals)]
+        match call.number {
+            SYS_open | SYS_openat | SYS_openat2 | SYS_creat | SYS_dup | SYS_socket | SYS_accept
+            | SYS_accept4 | SYS_eventfd | SYS_eventfd2 | SYS_epoll_create | SYS_epoll_create1
+            | SYS_timerfd_create | SYS_inotify_init | SYS_inotify_init1 | SYS_memfd_create | SYS_mq_open
+            | SYS_pidfd_open | SYS_perf_event_open | SYS_io_uring_setup => Some(Self::Result(0)),
+            SYS_signalfd | SYS_signalfd4 if first as c_int == -1 => Some(Self::Result(0)),
+            SYS_fcntl if [F_DUPFD, F_DUPFD_CLOEXEC].contains(&(second as c_int)) => {
+                Some(Self::Result(third as c_int))
+            }
+            SYS_pipe | SYS_pipe2 => Some(Self::Pair(first)),
+            SYS_socketpair => Some(Self::Pair(fourth)),
+            _ => None,
+        }
+    }
+}
