@@ -4,12 +4,15 @@
 //! `chaos` has libc's, like any other program: there are thousands of them, and each needs little.
 
 mod prefaulter;
+mod recent;
 
 pub use prefaulter::start_prefaulter;
+pub use recent::keep_recent_blocks;
 
 use crate::shortage::EXHAUSTED;
 use lockclock_sys::channel::has_line;
 use mimalloc::MiMalloc;
+use recent::rounded;
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::LazyLock;
 
@@ -37,26 +40,28 @@ fn given(block: *mut u8, size: usize) -> *mut u8 {
     block
 }
 
-// SAFETY: an allocator cannot be written without it. Each call passes its caller's promises on unchanged,
-// and always to the same heap.
+// SAFETY: an allocator cannot be written without it. Each call passes its caller's promises on, always to the same heap
+// and with layouts that are rounded alike. A block that is kept has been freed, and fits all layouts of its class.
 unsafe impl GlobalAlloc for ExitingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
-        given(unsafe { heap().alloc(layout) }, layout.size())
+        recent::take(layout).unwrap_or_else(|| given(unsafe { heap().alloc(rounded(layout)) }, layout.size()))
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
-        given(unsafe { heap().alloc_zeroed(layout) }, layout.size())
+        given(unsafe { heap().alloc_zeroed(rounded(layout)) }, layout.size())
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         // SAFETY: as above.
-        given(unsafe { heap().realloc(block, layout, size) }, size)
+        given(unsafe { heap().realloc(block, rounded(layout), size.next_multiple_of(recent::GRAIN)) }, size)
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        // SAFETY: as above.
-        unsafe { heap().dealloc(block, layout) }
+        if !recent::keep(block, layout) {
+            // SAFETY: as above.
+            unsafe { heap().dealloc(block, rounded(layout)) }
+        }
     }
 }

@@ -55,6 +55,7 @@ impl NodeOptions {
             }?;
         }
         crate::heap::start_prefaulter();
+        crate::heap::keep_recent_blocks();
         lockclock_node::serve(Slot(self.slot), connection, &self.program)?;
         Ok(0)
     }
