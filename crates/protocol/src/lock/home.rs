@@ -297,6 +297,9 @@ impl Line {
         if since < least {
             cx.tell_lock_user(node, lock, ToLockUser::CatchUp(lock_state.lock_update(since, &cx.job.limits)));
             since = saved;
+        } else if lock_state.is_all_after(since) {
+            // That brings no more bytes, and spares the nodes that follow a catch-up which their tokens would overwrite.
+            since = least;
         }
         if let Some(last) = last {
             debug!(%lock, node = node.0, after = last.node.0, "a node is queued to get the token directly");

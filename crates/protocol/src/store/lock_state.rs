@@ -98,6 +98,12 @@ impl LockState {
         self.recent.retain(|&(clock, _)| clock > self.written_back && self.changes.page_count() > 1);
     }
 
+    /// Whether none of its bytes is as old as this clock, so that the changes since then are all that there are.
+    pub(crate) fn is_all_after(&self, clock: Clock) -> bool {
+        self.recent.first().is_none_or(|&(first, _)| first > clock)
+            && self.changes.len_since(clock) == self.changes.len()
+    }
+
     /// What changed after `since`: the bytes if they are few, else only where they are.
     pub(crate) fn lock_update(&self, since: Clock, limits: &Limits) -> LockUpdate {
         let mut lock_update =
