@@ -5,15 +5,15 @@ use serde::de::{SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::{BTreeMap, btree_map};
-use std::iter::Chain;
-use std::{fmt, option};
+use std::fmt;
 
 /// A diff for each of some pages, in page order. None of them is empty.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Changes {
     /// The lowest page. Most changes touch only one page, and so need no map.
     first: Option<(Page, PageDiff)>,
-    rest: BTreeMap<Page, PageDiff>,
+    /// Never empty. Even an empty map takes a while to walk and to drop.
+    rest: Option<BTreeMap<Page, PageDiff>>,
 }
 
 impl Changes {
@@ -29,28 +29,31 @@ impl Changes {
 
     /// How many pages have a diff.
     pub fn page_count(&self) -> usize {
-        usize::from(self.first.is_some()) + self.rest.len()
+        usize::from(self.first.is_some()) + self.rest.as_ref().map_or(0, BTreeMap::len)
     }
 
     /// One page's diff.
     pub fn get(&self, page: Page) -> Option<&PageDiff> {
         match &self.first {
             Some((first, diff)) if *first == page => Some(diff),
-            _ => self.rest.get(&page),
+            _ => self.rest.as_ref()?.get(&page),
         }
     }
 
     fn get_mut(&mut self, page: Page) -> Option<&mut PageDiff> {
         match &mut self.first {
             Some((first, diff)) if *first == page => Some(diff),
-            _ => self.rest.get_mut(&page),
+            _ => self.rest.as_mut()?.get_mut(&page),
         }
     }
 
     /// Each page with its diff.
     pub fn iter(&self) -> impl Iterator<Item = (Page, &PageDiff)> {
-        let first = self.first.iter().map(|(page, diff)| (*page, diff));
-        first.chain(self.rest.iter().map(|(&page, diff)| (page, diff)))
+        let mut first = self.first.as_ref().map(|(page, diff)| (*page, diff));
+        let mut rest = self.rest.as_ref().map(BTreeMap::iter);
+        std::iter::from_fn(move || {
+            first.take().or_else(|| rest.as_mut()?.next().map(|(&page, diff)| (page, diff)))
+        })
     }
 
     /// The pages that have a diff.
@@ -62,17 +65,33 @@ impl Changes {
         self.iter().map(|(_, diff)| diff)
     }
 
-    fn diffs_mut(&mut self) -> impl Iterator<Item = &mut PageDiff> {
-        self.first.iter_mut().map(|(_, diff)| diff).chain(self.rest.values_mut())
+    /// Changes every diff, and drops those that this leaves empty.
+    fn change_all(&mut self, change: impl Fn(&mut PageDiff)) {
+        let is_left = |diff: &mut PageDiff| {
+            change(diff);
+            !diff.is_empty()
+        };
+        if let Some(rest) = &mut self.rest {
+            rest.retain(|_, diff| is_left(diff));
+        }
+        self.first.take_if(|(_, diff)| !is_left(diff));
+        self.close_up();
+    }
+
+    /// Restores the invariants after a removal.
+    fn close_up(&mut self) {
+        if let Some(rest) = &mut self.rest {
+            self.first = self.first.take().or_else(|| rest.pop_first());
+            self.rest.take_if(|rest| rest.is_empty());
+        }
     }
 
     /// Takes one page's diff out.
     pub fn remove(&mut self, page: Page) -> Option<PageDiff> {
-        let Some((_, diff)) = self.first.take_if(|(first, _)| *first == page) else {
-            return self.rest.remove(&page);
-        };
-        self.first = self.rest.pop_first();
-        Some(diff)
+        let first = self.first.take_if(|(first, _)| *first == page).map(|(_, diff)| diff);
+        let diff = first.or_else(|| self.rest.as_mut()?.remove(&page));
+        self.close_up();
+        diff
     }
 
     /// Merges `diff` into the page's.
@@ -95,8 +114,9 @@ impl Changes {
         if diff.is_empty() {
             return;
         }
-        let is_lowest = self.first.as_ref().is_none_or(|(first, _)| page < *first);
-        self.rest.extend(if is_lowest { self.first.replace((page, diff)) } else { Some((page, diff)) });
+        let Some(first) = &mut self.first else { return self.first = Some((page, diff)) };
+        let (page, diff) = if page < first.0 { std::mem::replace(first, (page, diff)) } else { (page, diff) };
+        self.rest.get_or_insert_default().insert(page, diff);
     }
 
     /// Merges page by page, as [`PageDiff::merge`] does.
@@ -116,7 +136,7 @@ impl Changes {
 
     /// Gives every byte this clock.
     pub fn set_clock(&mut self, clock: Clock) {
-        self.diffs_mut().for_each(|diff| diff.set_clock(clock));
+        self.change_all(|diff| diff.set_clock(clock));
     }
 
     /// The bytes whose clock is greater than `clock`.
@@ -133,9 +153,7 @@ impl Changes {
 
     /// Drops the bytes whose clock is `clock` or less.
     pub fn forget_through(&mut self, clock: Clock) {
-        self.diffs_mut().for_each(|diff| diff.forget_through(clock));
-        self.rest.retain(|_, diff| !diff.is_empty());
-        self.first = self.first.take().filter(|(_, diff)| !diff.is_empty()).or_else(|| self.rest.pop_first());
+        self.change_all(|diff| diff.forget_through(clock));
     }
 
     /// The greatest stamp, or zero.
@@ -151,10 +169,24 @@ impl Changes {
 
 impl IntoIterator for Changes {
     type Item = (Page, PageDiff);
-    type IntoIter = Chain<option::IntoIter<(Page, PageDiff)>, btree_map::IntoIter<Page, PageDiff>>;
+    type IntoIter = IntoDiffs;
 
-    fn into_iter(self) -> Self::IntoIter {
-        self.first.into_iter().chain(self.rest)
+    fn into_iter(self) -> IntoDiffs {
+        IntoDiffs { first: self.first, rest: self.rest.map(BTreeMap::into_iter) }
+    }
+}
+
+/// The diffs of some [`Changes`], in page order.
+pub struct IntoDiffs {
+    first: Option<(Page, PageDiff)>,
+    rest: Option<btree_map::IntoIter<Page, PageDiff>>,
+}
+
+impl Iterator for IntoDiffs {
+    type Item = (Page, PageDiff);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.first.take().or_else(|| self.rest.as_mut()?.next())
     }
 }
 

@@ -185,7 +185,11 @@ impl PageDiff {
             return Self::default();
         }
         let newer = || self.layers.iter().filter(|layer| layer.clock > clock);
-        let mut layers = Vec::with_capacity(newer().count());
+        let count = newer().count();
+        if count == self.layers.len() {
+            return self.clone();
+        }
+        let mut layers = Vec::with_capacity(count);
         newer().for_each(|layer| layers.push(layer.clone()));
         self.part(layers)
     }
@@ -327,19 +331,27 @@ impl PageDiff {
         self.layers.iter().map(|layer| &layer.mask)
     }
 
-    /// A diff of `layers`, which cover only bytes that this one has values for.
-    fn part(&self, layers: Vec<Layer>) -> Self {
+    /// A diff of `layers`, which are in order, and cover only bytes that this one has values for.
+    fn part(&self, mut layers: Vec<Layer>) -> Self {
+        layers.retain(|layer| !layer.mask.is_empty());
         let mut values = Values::blank(hull(layers.iter().map(|layer| layer.mask.span())));
         layers.iter().for_each(|layer| values.take(&self.values, &layer.mask));
-        let mut part = Self { layers, values, clock: Clock::ZERO };
-        part.tidy();
-        part
+        let clock = layers.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max);
+        Self { layers, values, clock }
     }
 
     /// Restores the order of the layers, and the greatest clock.
     fn tidy(&mut self) {
-        self.layers.retain(|layer| !layer.mask.is_empty());
-        if !self.layers.is_sorted_by(|a, b| a.order() < b.order()) {
+        let (mut last, mut is_sorted) = (None, true);
+        self.clock = Clock::ZERO;
+        self.layers.retain(|layer| {
+            if !layer.mask.is_empty() {
+                is_sorted &= last.replace(layer.order()) < Some(layer.order());
+                self.clock = self.clock.max(layer.clock);
+            }
+            !layer.mask.is_empty()
+        });
+        if !is_sorted {
             self.layers.sort_by_key(Layer::order);
             self.layers.dedup_by(|next, kept| {
                 let alike = next.order() == kept.order();
@@ -349,7 +361,6 @@ impl PageDiff {
                 alike
             });
         }
-        self.clock = self.layers.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max);
     }
 }
 

@@ -148,6 +148,7 @@ impl<'de> Visitor<'de> for Inspection {
         }
         encoded_diff.bytes.reserve_exact(diffs.iter().map(|(_, bytes)| bytes.len()).sum());
         encoded_diff.index.reserve_exact(diffs.len());
+        let mut layers = Vec::new();
         for (distance, bytes) in diffs {
             let last = encoded_diff.pages().next_back();
             let page = last
@@ -156,7 +157,7 @@ impl<'de> Visitor<'de> for Inspection {
                 .map(Page)
                 .filter(|&page| Some(page) > last);
             let (page, (len, latest)) = page
-                .zip(wire::inspect(bytes))
+                .zip(wire::inspect(bytes, &mut layers))
                 .ok_or(A::Error::custom("these bytes are not an encoded diff"))?;
             encoded_diff.bytes.extend_from_slice(bytes);
             encoded_diff.note(page, len, latest);

@@ -19,7 +19,7 @@ mod values;
 mod wire;
 
 pub use address::{Address, BLOCK_PAGES, Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageSet, runs};
-pub use changes::Changes;
+pub use changes::{Changes, IntoDiffs};
 pub use diff::PageDiff;
 pub use encoded_diff::EncodedDiff;
 pub use excerpts::Excerpts;

@@ -32,12 +32,12 @@ impl Mask {
     pub fn new(first: usize, bits: &[u64]) -> Self {
         let Some(start) = bits.iter().position(|&word| word != 0) else { return Self::default() };
         let end = bits.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);
-        let bits = &bits[start..end];
-        Self {
-            first: (first + start) as u32,
-            len: line::count(bits) as u32,
-            bits: SmallVec::from_slice(bits),
-        }
+        Self::counted(first + start, &bits[start..end], line::count(&bits[start..end]))
+    }
+
+    /// The same, where neither the first word nor the last is zero, and `len` bits are set.
+    pub fn counted(first: usize, bits: &[u64], len: usize) -> Self {
+        Self { first: first as u32, len: len as u32, bits: SmallVec::from_slice(bits) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -83,12 +83,15 @@ impl Mask {
 
     /// Gives up the members that `claimed` has, and adds the others to it.
     pub fn claim(&mut self, claimed: &mut Bitmap) {
-        let (span, mut lost) = (self.span(), 0);
+        let (span, mut lost, mut left) = (self.span(), 0, 0);
         for (claimed, word) in claimed.0[span].iter_mut().zip(&mut self.bits) {
             lost |= *word & *claimed;
             (*word, *claimed) = (*word & !*claimed, *claimed | *word);
+            left |= *word;
         }
-        if lost != 0 {
+        if left == 0 {
+            *self = Self::default();
+        } else if lost != 0 {
             *self = Self::new(self.span().start, &self.bits);
         }
     }
@@ -122,6 +125,7 @@ impl Bitmap {
     }
 
     /// Adds bytes, of which there must be some.
+    #[inline(always)]
     pub fn add_run(&mut self, bytes: Range<usize>) {
         let (last, words) = self.0[lines_of(&bytes)].split_last_mut().expect("a run is not empty");
         let mut bits = u64::MAX << (bytes.start % LINE_SIZE);

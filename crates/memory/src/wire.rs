@@ -15,7 +15,6 @@ use crate::{Clock, PAGE_SIZE, PageDiff, Stamp};
 use serde::de::{Error, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
-use std::ops::Range;
 
 /// Room to reserve for a layer's header. A layer of many short runs takes more.
 const USUAL_LAYER_BYTES: usize = 24;
@@ -33,47 +32,60 @@ pub(crate) fn usual_size(diff: &PageDiff) -> usize {
 pub(crate) fn encode(diff: &PageDiff, wanted: impl Fn(&Layer) -> bool, out: &mut Vec<u8>) -> (usize, Stamp) {
     let layers = || diff.layers.iter().filter(|layer| wanted(layer));
     put(out, layers().count() as u64);
-    let (mut last, mut present) = ((Stamp::ZERO, Clock::ZERO), Bitmap::EMPTY);
+    let mut last = (Stamp::ZERO, Clock::ZERO);
     for layer in layers() {
         put(out, layer.stamp.0 - last.0.0);
         put(out, zigzag(layer.clock.0.wrapping_sub(last.1.0)));
         put_mask(out, &layer.mask);
-        present.add(&layer.mask);
         last = layer.order();
     }
     let header = out.len();
-    line::pack(&diff.values.lines, &present.0[diff.values.span()], out);
+    match &diff.layers[..] {
+        [only] if wanted(only) => line::pack(&diff.values.lines, only.mask.bits(), out),
+        _ => {
+            let mut present = Bitmap::EMPTY;
+            layers().for_each(|layer| present.add(&layer.mask));
+            line::pack(&diff.values.lines, &present.0[diff.values.span()], out);
+        }
+    }
     (out.len() - header, last.0)
 }
 
 /// Decodes into `diff`, reusing its memory. After a failure `diff` is inconsistent, and must be dropped.
 pub(crate) fn decode(bytes: &[u8], diff: &mut PageDiff) -> Option<()> {
-    let (mut input, mut present) = (Input(bytes), Bitmap::EMPTY);
-    let count = input.at_most(PAGE_SIZE.min(bytes.len()))?;
-    if diff.layers.capacity() < count {
-        diff.layers = Vec::with_capacity(count);
-    }
-    diff.layers.clear();
-    diff.clock = Clock::ZERO;
-    input.layers(count, &mut present, |(stamp, clock), first, bits| {
-        diff.clock = diff.clock.max(clock);
-        diff.layers.push_mut(Layer { stamp, clock, mask: Mask::new(first, bits) }).mask.len()
-    })?;
-    let span = hull(diff.masks().map(Mask::span));
-    diff.values.first = span.start;
-    line::unpack(input.0, &present.0[span], &mut diff.values.lines);
-    Some(())
+    let mut input = Input(bytes);
+    diff.clock = input.layers(&mut diff.layers)?;
+    let (first, lines) = (&mut diff.values.first, &mut diff.values.lines);
+    with_union(&diff.layers, |start, present| {
+        *first = start;
+        line::unpack(input.0, present, lines);
+    })
 }
 
 /// The length and the greatest stamp of the diff that these bytes would decode to, unless it is empty.
-pub(crate) fn inspect(bytes: &[u8]) -> Option<(usize, Stamp)> {
-    let (mut input, mut present, mut latest) = (Input(bytes), Bitmap::EMPTY, None);
-    let count = input.at_most(PAGE_SIZE)?;
-    input.layers(count, &mut present, |(stamp, _), _, bits| {
-        latest = Some(stamp);
-        line::count(bits)
-    })?;
-    Some((input.0.len(), latest?))
+pub(crate) fn inspect(bytes: &[u8], layers: &mut Vec<Layer>) -> Option<(usize, Stamp)> {
+    let mut input = Input(bytes);
+    input.layers(layers)?;
+    with_union(layers, |_, _| ())?;
+    Some((input.0.len(), layers.last()?.stamp))
+}
+
+/// Shows `visit` the first line and the bits of all the layers' bytes, unless two have one in common.
+fn with_union(layers: &[Layer], visit: impl FnOnce(usize, &[u64])) -> Option<()> {
+    if let [Layer { mask, .. }] = layers {
+        visit(mask.span().start, mask.bits());
+        return Some(());
+    }
+    let mut union = Bitmap::EMPTY;
+    for Layer { mask, .. } in layers {
+        if mask.meets(&union) {
+            return None;
+        }
+        union.add(mask);
+    }
+    let span = hull(layers.iter().map(|layer| layer.mask.span()));
+    visit(span.start, &union.0[span]);
+    Some(())
 }
 
 impl Serialize for PageDiff {
@@ -147,60 +159,52 @@ impl<'a> Input<'a> {
         usize::try_from(self.number()?).ok().filter(|&number| number <= limit)
     }
 
-    /// Reads a mask into `scratch`, which is empty, and gives the lines that it may have changed.
-    fn mask(&mut self, scratch: &mut Bitmap) -> Option<Range<usize>> {
-        let header = self.at_most(2 * PAGE_SIZE)?;
+    /// Reads a mask that is not empty.
+    #[inline(always)]
+    fn mask(&mut self) -> Option<Mask> {
+        let (header, mut bitmap) = (self.at_most(2 * PAGE_SIZE)?, Bitmap::EMPTY);
         let count = header / 2;
         if header % 2 == 1 {
             let first = self.at_most(LINES.checked_sub(count)?)?;
             let words = self.bytes(count * size_of::<u64>())?.as_chunks().0;
-            scratch.0[first..]
-                .iter_mut()
-                .zip(words)
-                .for_each(|(bits, word)| *bits = u64::from_le_bytes(*word));
-            return Some(first..first + count);
+            bitmap.0.iter_mut().zip(words).for_each(|(bits, word)| *bits = u64::from_le_bytes(*word));
+            return Some(Mask::new(first, &bitmap.0[..count])).filter(|mask| !mask.is_empty());
         }
         if count % 2 != 0 {
             return None;
         }
-        let (mut first, mut end) = (None, 0);
+        let (mut first, mut end, mut len) = (None, 0, 0);
         for _ in 0..count / 2 {
             let start = end + self.at_most(PAGE_SIZE - end)?;
-            end = start + self.at_most(PAGE_SIZE - start).filter(|&length| length > 0)?;
-            scratch.add_run(start..end);
+            let length = self.at_most(PAGE_SIZE - start).filter(|&length| length > 0)?;
+            (end, len) = (start + length, len + length);
+            bitmap.add_run(start..end);
             first.get_or_insert(start);
         }
-        Some(lines_of(&(first?..end)))
+        let lines = lines_of(&(first?..end));
+        Some(Mask::counted(lines.start, &bitmap.0[lines], len))
     }
 
-    /// Reads so many layers, and leaves only their values. Adds their masks to `present`, and shows each to `visit`
-    /// with its first line and its bits, which that counts.
-    fn layers(
-        &mut self,
-        count: usize,
-        present: &mut Bitmap,
-        mut visit: impl FnMut((Stamp, Clock), usize, &[u64]) -> usize,
-    ) -> Option<()> {
-        let (mut last, mut len, mut scratch) = (None::<(Stamp, Clock)>, 0, Bitmap::EMPTY);
+    /// Reads a diff's layers in place of `layers`, and leaves a value for each of their bytes. Gives their greatest clock.
+    fn layers(&mut self, layers: &mut Vec<Layer>) -> Option<Clock> {
+        let count = self.at_most(PAGE_SIZE.min(self.0.len()))?;
+        if layers.capacity() < count {
+            // A diff is often merged with the next.
+            *layers = Vec::with_capacity(count + 1);
+        }
+        layers.clear();
+        let (mut last, mut greatest, mut len) = (None::<(Stamp, Clock)>, Clock::ZERO, 0);
         for _ in 0..count {
             let (stamp, clock) = last.unwrap_or_default();
-            let order = (
-                Stamp(stamp.0.checked_add(self.number()?)?),
-                Clock(clock.0.wrapping_add(unzigzag(self.number()?))),
-            );
-            let lines = self.mask(&mut scratch)?;
-            let members = visit(order, lines.start, &scratch.0[lines.clone()]);
-            let mut overlap = 0;
-            for (present, bits) in present.0[lines.clone()].iter_mut().zip(&mut scratch.0[lines]) {
-                overlap |= *present & *bits;
-                *present |= std::mem::take(bits);
-            }
-            if overlap != 0 || members == 0 || Some(order) <= last {
+            let stamp = Stamp(stamp.0.checked_add(self.number()?)?);
+            let clock = Clock(clock.0.wrapping_add(unzigzag(self.number()?)));
+            if last.replace((stamp, clock)) >= Some((stamp, clock)) {
                 return None;
             }
-            (last, len) = (Some(order), len + members);
+            greatest = greatest.max(clock);
+            len += layers.push_mut(Layer { stamp, clock, mask: self.mask()? }).mask.len();
         }
-        (len == self.0.len()).then_some(())
+        (len == self.0.len()).then_some(greatest)
     }
 }
 

@@ -96,7 +96,7 @@ impl Epoch {
 impl Time {
     /// The earlier of two timers, which need not be set.
     pub fn earlier(one: Option<Self>, other: Option<Self>) -> Option<Self> {
-        one.min(other).or(one).or(other)
+        if let (Some(one), Some(other)) = (one, other) { Some(one.min(other)) } else { one.or(other) }
     }
 }
 

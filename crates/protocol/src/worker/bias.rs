@@ -66,7 +66,7 @@ impl Worker {
         if bias.word.rest(bias.posted, memory.image()) {
             bias.posted += 1;
         } else {
-            self.steps.push_front(Step::Send(Request::Refresh));
+            self.steps.push_front(Step::Send(Request::Refresh.into()));
         }
     }
 }

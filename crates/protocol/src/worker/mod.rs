@@ -291,7 +291,7 @@ impl Worker {
                 return Some(Request::Ask { question: question.clone(), oldest: self.writes.oldest() });
             }
             Step::Abandon => self.writes.abandon(),
-            Step::Send(ref request) => return Some(request.clone()),
+            Step::Send(ref request) => return Some(Request::clone(request)),
         }
         None
     }

@@ -60,7 +60,7 @@ pub(super) enum Step {
     Ask(Question),
     /// Forgets the open sections, with their writes.
     Abandon,
-    Send(Request),
+    Send(Box<Request>),
 }
 
 /// What a release does to its section.
@@ -77,23 +77,19 @@ pub(super) enum Ending {
 impl Step {
     /// Whether the program may rely on seeing other workers' writes once this is answered.
     pub fn shows_writes(&self) -> bool {
-        matches!(
-            self,
-            Self::Acquire { .. }
-                | Self::LeaveSeat(_)
-                | Self::Arrive(_)
-                | Self::Spawn(_)
-                | Self::Ask(_)
-                | Self::Rewrite { .. }
-                | Self::Send(Request::Alive(_) | Request::AwaitSpawns)
-        )
+        match self {
+            Self::Acquire { .. } | Self::Rewrite { .. } => true,
+            Self::LeaveSeat(_) | Self::Arrive(_) | Self::Spawn(_) | Self::Ask(_) => true,
+            Self::Send(request) => matches!(**request, Request::Alive(_) | Request::AwaitSpawns),
+            _ => false,
+        }
     }
 }
 
 impl Worker {
     pub(super) fn plan(&mut self, call: Call) -> Result<(), Refusal> {
         if self.may_be_heard(&call) && std::mem::take(&mut self.has_spawned) {
-            self.then(Step::Send(Request::AwaitSpawns));
+            self.then(Step::Send(Request::AwaitSpawns.into()));
         }
         match call {
             Call::Touch { page, access } => {
@@ -132,7 +128,7 @@ impl Worker {
                 self.plan_comparison();
                 self.steps.extend([Step::Release { lock, ending: Ending::Keep }, Step::Publish(None)]);
             }
-            Call::Alive(worker) => self.then(Step::Send(Request::Alive(worker))),
+            Call::Alive(worker) => self.then(Step::Send(Request::Alive(worker).into())),
             Call::Ask(question) => self.plan_question(question),
         }
         Ok(())
@@ -191,7 +187,7 @@ impl Worker {
         if begins {
             self.then(Step::Ask(Question::Publishing(lock)));
         }
-        self.then(Step::Send(Request::Enqueue(cond)));
+        self.then(Step::Send(Request::Enqueue(cond).into()));
         self.plan_unlock(lock, publishing, publishes);
         self.then(Step::Sleep);
         self.plan_comparison();
@@ -211,7 +207,7 @@ impl Worker {
                 self.steps.extend([Step::SaveOuter(lock), Step::Publish(Some(lock))]);
             }
         }
-        self.steps.extend([Step::PayDebt, Step::Send(Request::Signal { cond, all })]);
+        self.steps.extend([Step::PayDebt, Step::Send(Request::Signal { cond, all }.into())]);
     }
 
     fn plan_publication(&mut self, last: Step) {

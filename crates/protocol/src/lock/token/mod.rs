@@ -13,7 +13,6 @@ use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock, Page, PageMap};
 use releases::{Demand, Releases};
 use smallvec::SmallVec;
-use std::collections::VecDeque;
 use whereabouts::{Errand, Request, Stay, Usage, Whereabouts};
 
 /// Local waiters that are woken ahead of their turn.
@@ -31,7 +30,7 @@ pub(crate) enum NewBytes<'a> {
 pub(super) struct Token {
     pub releases: Releases,
     whereabouts: Whereabouts,
-    waiters: VecDeque<WorkerId>,
+    waiters: SmallVec<[WorkerId; 4]>,
     tries: Tries,
     /// Probes that wait for the token to come, or for its bias to end.
     probes: Vec<Probe>,
@@ -68,7 +67,7 @@ impl Token {
     /// Queues a worker. False if it will not `wait`, and another worker here holds the lock or waits for it.
     pub fn enqueue(&mut self, worker: WorkerId, wait: bool) -> bool {
         if wait {
-            self.waiters.push_back(worker);
+            self.waiters.push(worker);
         } else if self.is_in_demand() && !self.is_biased() {
             return false;
         } else {
@@ -78,7 +77,7 @@ impl Token {
     }
 
     pub fn withdraw(&mut self, worker: WorkerId) {
-        self.waiters.retain(|&waiter| waiter != worker);
+        self.waiters.retain(|waiter| *waiter != worker);
         self.tries.withdraw(worker);
     }
 
@@ -149,7 +148,7 @@ impl Token {
 
     fn predict(&mut self, changes: &Changes) {
         self.predicted.clear();
-        self.predicted.extend(changes.pages());
+        changes.pages().for_each(|page| self.predicted.push(page));
     }
 
     /// Makes the holder's changes the lock's next release, and gives the clock that must be saved.
@@ -233,7 +232,10 @@ impl Token {
         if !stays && stay.turns >= cx.job.limits.turns_per_visit {
             return None;
         }
-        let holder = self.tries.take_winner().or_else(|| self.waiters.pop_front())?;
+        let holder = self
+            .tries
+            .take_winner()
+            .or_else(|| (!self.waiters.is_empty()).then(|| self.waiters.remove(0)))?;
         (stay.usage, stay.turns) = (Usage::Held(holder), stay.turns.saturating_add(1));
         Some(holder)
     }

@@ -4,7 +4,7 @@
 //! is taken back still counts until the worker's next request.
 
 use super::PageUser;
-use super::block::CachedBlock;
+use super::block::{CachedBlock, Reader};
 use super::predictor::Predictor;
 use super::publish::Publication;
 use crate::WorkerId;
@@ -34,7 +34,7 @@ pub(super) struct Account {
     is_pressed: bool,
     /// Pages that its next answer is to close, and the blocks of which earlier answers took pages back.
     pub closing: Vec<(Block, PageSet)>,
-    revoked: Vec<Block>,
+    revoked: SmallVec<[Block; 2]>,
     /// Pages that have been discarded since it was granted them.
     discarded: Vec<(Block, PageSet)>,
     pub publication: Option<Publication>,
@@ -259,6 +259,10 @@ impl PageUser {
                 *self.loose.entry(block).or_default() |= retiring;
             }
             self.free_zeroes(block, cx);
+        }
+        // Every worker would otherwise be listed for good in each block that it has had a glimpse of.
+        if self.block(block).readers.extract_if(.., |reader| *reader == Reader::new(worker)).count() > 0 {
+            self.accounts.of(worker).blocks.remove(&block);
         }
         self.tidy(block, cx);
     }

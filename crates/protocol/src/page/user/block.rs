@@ -48,6 +48,7 @@ pub(super) struct Gap {
 }
 
 /// What one worker has of one block.
+#[derive(PartialEq)]
 pub(super) struct Reader {
     pub worker: WorkerId,
     /// The pages that it may read, and those that it may write outside sections.
@@ -72,7 +73,7 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    fn new(worker: WorkerId) -> Self {
+    pub fn new(worker: WorkerId) -> Self {
         let none = PageSet::NONE;
         Self {
             worker,

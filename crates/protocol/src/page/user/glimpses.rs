@@ -19,11 +19,13 @@ impl PageUser {
         let (block, cached) = (page.block(), self.blocks.entry(page.block()).or_default());
         let is_in_image = (cached.imaged | cached.plain()).contains(page);
         let asks_again = cached.find_reader(worker).is_some_and(|reader| reader.lingering.contains(page));
-        if is_in_image || asks_again || self.glimpsed.iter().any(|other| other.0.abs_diff(page.0) <= 1) {
+        let place = |page: u64| page as usize % cx.job.limits.recent_glimpses;
+        self.glimpsed.resize(cx.job.limits.recent_glimpses, Page::END);
+        let is_near = (page.0.saturating_sub(1)..page.0 + 2).any(|near| self.glimpsed[place(near)].0 == near);
+        if is_in_image || asks_again || is_near {
             return false;
         }
-        self.glimpsed.truncate(cx.job.limits.recent_glimpses - 1);
-        self.glimpsed.push_front(page);
+        self.glimpsed[place(page.0)] = page;
 
         let (offset, bytes) = cached.frames.get(&page).map_or((0, &[][..]), |frame| frame.bytes.span());
         done.glimpses.push(Glimpse { page, offset: offset as u16, bytes: bytes.to_vec() });

@@ -73,8 +73,8 @@ pub(crate) struct PageUser {
     pub scratch: scratch::Scratch,
     /// The pages that it has cleared, here or at its home, since a checkpoint last asked.
     discarded: PageMap,
-    /// The last few pages of which workers were given glimpses.
-    glimpsed: VecDeque<Page>,
+    /// Some pages of which workers have lately been given glimpses. One displaces another that has the same place here.
+    glimpsed: Vec<Page>,
     /// Whether the node is sealed at a barrier, and the diffs of contested pages that have come since.
     is_sealed: bool,
     recent_diffs: BTreeMap<Page, PageDiff>,
