@@ -19,6 +19,8 @@ pub(super) struct SharedMemory {
     pages: Pages,
     pub image: ImageFile,
     pub holes: Holes,
+    /// Whether copies may keep their memory, which `--cache` would not count.
+    may_keep: bool,
     /// In a job that takes checkpoints.
     tally: Option<Written>,
 }
@@ -39,7 +41,7 @@ impl SharedMemory {
         pages.reserve(pages_of(&range))?;
         space::add(&range);
         let tally = std::env::var_os(lockclock_sys::warden::VARIABLE).map(|_| Written::default());
-        Ok(Self { pages, image, holes: Holes::default(), tally })
+        Ok(Self { pages, image, holes: Holes::default(), may_keep: job.cache.is_none(), tally })
     }
 
     pub fn is_tallied(&self) -> bool {
@@ -68,7 +70,13 @@ impl SharedMemory {
     pub fn remake(&mut self, image: ImageFile) -> io::Result<Self> {
         // SAFETY: the copy has nothing of the shared ranges.
         let pages = unsafe { self.pages.remake() }?;
-        Ok(Self { pages, image, holes: std::mem::take(&mut self.holes), tally: Some(Written::default()) })
+        Ok(Self {
+            pages,
+            image,
+            holes: std::mem::take(&mut self.holes),
+            may_keep: self.may_keep,
+            tally: Some(Written::default()),
+        })
     }
 
     fn covers(&self, pages: &Range<Page>) -> bool {
@@ -143,7 +151,9 @@ impl Memory for SharedMemory {
         self.note(&pages, false);
         unsafe {
             self.holes.save(pages.clone());
-            self.pages.discard(pages, around);
+            if !(self.may_keep && self.pages.keep(pages.clone())) {
+                self.pages.discard(pages, around);
+            }
         }
     }
 

@@ -156,11 +156,14 @@ impl Copies {
         self.copies.get(&page).map_or(0, |copy| PageDiff::len_of_diff(&copy.twin, memory.bytes(page)))
     }
 
+    /// Those bytes.
+    pub fn changes_of(&self, page: Page, memory: &impl Memory) -> Option<PageDiff> {
+        Some(PageDiff::diff(&self.copies.get(&page)?.twin, memory.bytes(page), Stamp::ZERO))
+    }
+
     /// What comparing each copy would give.
     pub fn changes(&self, memory: &impl Memory) -> impl Iterator<Item = (Page, PageDiff)> {
-        self.copies
-            .iter()
-            .map(|(&page, copy)| (page, PageDiff::diff(&copy.twin, memory.bytes(page), Stamp::ZERO)))
+        self.iter().filter_map(|page| Some((page, self.changes_of(page, memory)?)))
     }
 
     /// Takes into a copy the bytes in which `fresh` differs from its twin. What the program has stored since the last

@@ -26,12 +26,13 @@ impl Worker {
         let is_shareable = |page: &Page| memory.unshareable().all(|other| other != *page);
         let opened: BTreeSet<Page> =
             self.copies.iter().chain(self.writes.pages()).filter(is_shareable).collect();
-        let mut pages: PageMap = opened.iter().copied().filter(|&page| expected.contains(page)).collect();
-        let is_large = pages.len() >= least || self.is_dense(&opened, memory);
-        if !is_large {
+        // A release would take the pages of the lock's large sections home, for good.
+        let is_expected = opened.iter().any(|&page| expected.contains(page));
+        if !is_expected && !self.is_dense(&opened, memory) {
             return None;
         }
         // A run of copies reaches beyond what the section has used. Within it, a page that has not changed probably will.
+        let mut pages = PageMap::default();
         for run in runs(opened) {
             let has_changed = |&page: &u64| self.changed_bytes(Page(page), memory) > 0;
             let mut changed = (run.start.0..run.end.0).filter(has_changed);
@@ -39,7 +40,7 @@ impl Worker {
                 pages.add_run(Page(first)..Page(changed.next_back().unwrap_or(first) + 1));
             }
         }
-        Some(Request::Store(pages))
+        (!pages.is_empty()).then_some(Request::Store(pages))
     }
 
     /// Whether enough of these pages have changed, and not sparsely.
@@ -59,8 +60,7 @@ impl Worker {
             if let Some(earlier) = self.writes.unbind(page) {
                 memory.image().store(page, &earlier);
             }
-            if self.copies.has(page) {
-                let diff = self.copies.compare(page, self.time, true, memory);
+            if let Some(diff) = self.copies.changes_of(page, memory) {
                 memory.image().store(page, &diff);
             }
         }

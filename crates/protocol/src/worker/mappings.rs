@@ -63,6 +63,10 @@ impl Mappings {
         !self.open_blocks.is_empty()
     }
 
+    pub fn readable_in(&self, block: Block) -> PageSet {
+        self.sets(block).readable
+    }
+
     pub fn open_in(&self, block: Block) -> PageSet {
         self.sets(block).open
     }

@@ -6,6 +6,7 @@ use super::plan::Step;
 use crate::types::call::{Access, Memory};
 use crate::wire::request::{Done, Glimpse, Request};
 use lockclock_memory::{Address, Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, runs};
+use smallvec::SmallVec;
 use std::hint::black_box;
 use std::ops::Range;
 
@@ -91,19 +92,11 @@ impl Worker {
 
     /// Makes private copies of those of these pages that the worker may read. A run takes no more system calls than one.
     pub(super) fn copy(&mut self, block: Block, pages: PageSet, access: Access, memory: &mut impl Memory) {
-        let is_wanted = |page: &Page| {
-            let is_covered = memory.ranges().any(|range| range.contains(page));
-            is_covered && !self.copies.has(*page) && self.mappings.allows(*page, Access::Read)
-        };
-        let wanted: PageSet = block.pages(pages).filter(is_wanted).collect();
+        let covered = memory.ranges().fold(PageSet::NONE, |all, range| all | block.part_of(&range));
+        let wanted = pages & covered & self.mappings.readable_in(block) & !self.copies.in_block(block);
         for run in runs(block.pages(wanted)) {
-            if run.end == run.start.next() {
-                self.make_copies(run.start, &mut [memory.image().busy_page(run.start)], access, memory);
-            } else {
-                let mut pages = vec![[0; PAGE_SIZE]; (run.end.0 - run.start.0) as usize];
-                memory.image().read(run.start, &mut pages);
-                self.make_copies(run.start, &mut pages, access, memory);
-            }
+            let pages = (run.start.0..run.end.0).map(|page| memory.image().busy_page(Page(page)));
+            self.make_copies(run.start, &mut SmallVec::<[_; 1]>::from_iter(pages), access, memory);
         }
     }
 

@@ -7,7 +7,7 @@
 mod runs;
 mod userfault;
 
-use lockclock_memory::{Block, PAGE_SIZE, Page, PageBytes, PageSet};
+use lockclock_memory::{Block, PAGE_SIZE, Page, PageBytes, PageMap, PageSet};
 use runs::{Kind, Runs};
 use rustix::mm::{Advice, MapFlags, MprotectFlags, ProtFlags, madvise, mmap, mmap_anonymous, mprotect};
 use std::ffi::c_void;
@@ -18,6 +18,11 @@ use userfault::Userfault;
 
 /// The kernel's limit on a process's mappings, where `/proc` does not tell.
 const USUAL_MAPPING_LIMIT: usize = 65_530;
+
+/// A run of at least so many copies keeps its memory when it is discarded, up to a number of pages in all. A section that
+/// is that large will probably come again, and the kernel takes longer to free and find a page than we do to fill it.
+const LEAST_KEPT_RUN: u64 = 16;
+const MOST_KEPT_PAGES: usize = 8192;
 
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
@@ -39,6 +44,8 @@ pub struct Pages {
     is_inherited: bool,
     ranges: Vec<Range<Page>>,
     runs: Runs,
+    /// The absent pages that still have memory.
+    kept: PageMap,
     /// Half the kernel's limit on mappings. The rest is for the program, and for splits made between two checks.
     most_runs: usize,
 }
@@ -49,7 +56,14 @@ impl Pages {
         let userfault = (mechanism == Mechanism::Userfaultfd).then(Userfault::new).transpose()?;
         let limit = std::fs::read_to_string("/proc/sys/vm/max_map_count").ok();
         let limit = limit.and_then(|text| text.trim().parse().ok()).unwrap_or(USUAL_MAPPING_LIMIT);
-        Ok(Self { userfault, is_inherited, ranges: Vec::new(), runs: Runs::default(), most_runs: limit / 2 })
+        Ok(Self {
+            userfault,
+            is_inherited,
+            ranges: Vec::new(),
+            runs: Runs::default(),
+            kept: PageMap::default(),
+            most_runs: limit / 2,
+        })
     }
 
     /// In a copy of this process: the same ranges, in place of whatever is mapped there, with every page absent.
@@ -135,6 +149,7 @@ impl Pages {
             // SAFETY: the caller's promise.
             unsafe { protect(&pages, MprotectFlags::from_bits_retain(access.bits())) };
         }
+        self.kept.remove(Block::covering(pages.clone()));
         self.runs.set(pages, if writable { Kind::Writable } else { Kind::Readable });
     }
 
@@ -151,6 +166,7 @@ impl Pages {
                 .and_then(|_| madvise(start, length, Advice::LinuxDontFork))
         };
         mapped.expect("cannot map zeroes; is memory exhausted?");
+        self.kept.remove(Block::covering(pages.clone()));
         self.runs.set(pages, Kind::Zeroes);
     }
 
@@ -178,13 +194,18 @@ impl Pages {
     /// See [`Self::map`].
     pub unsafe fn install(&mut self, first: Page, bytes: &[PageBytes]) {
         let pages = first..Page(first.0 + bytes.len() as u64);
-        let is_of_image = |(block, among): (Block, PageSet)| !(self.runs.of_image(block) & among).is_empty();
-        if Block::covering(pages.clone()).any(is_of_image) {
+        let is_kept =
+            Block::covering(pages.clone()).all(|(block, among)| (among & !self.kept.of(block)).is_empty());
+        let is_in_the_way = |(block, among): (Block, PageSet)| {
+            !((self.runs.of_image(block) | self.kept.of(block)) & among).is_empty()
+        };
+        if !is_kept && Block::covering(pages.clone()).any(is_in_the_way) {
             // SAFETY: the caller's promise, and the pages are absent.
             unsafe { self.make_absent(&pages, MapFlags::FIXED) }.expect("cannot replace a shared page");
             self.runs.set(pages.clone(), Kind::Replaced);
         }
-        if let Some(userfault) = &self.userfault {
+        self.kept.remove(Block::covering(pages.clone()));
+        if let Some(userfault) = self.userfault.as_ref().filter(|_| !is_kept) {
             // One request fills only one mapping, and the kernel does not always join those that could be one.
             let one_by_one = |_| {
                 (first.0..)
@@ -205,11 +226,29 @@ impl Pages {
         self.runs.set(pages, Kind::Copy);
     }
 
+    /// Makes copies absent, and tells whether it has. Their memory stays, if they are worth that.
+    ///
+    /// # Safety
+    /// See [`Self::map`].
+    pub unsafe fn keep(&mut self, pages: Range<Page>) -> bool {
+        let count = pages.end.0 - pages.start.0;
+        if count < LEAST_KEPT_RUN || self.kept.len() + count as usize > MOST_KEPT_PAGES {
+            return false;
+        }
+        // SAFETY: the caller's promise.
+        unsafe { protect(&pages, MprotectFlags::empty()) };
+        self.kept.add_run(pages.clone());
+        self.runs.set(pages, Kind::Kept);
+        true
+    }
+
     /// Makes copies absent, and frees their memory, with what is kept for the absent pages `around` them.
     ///
     /// # Safety
     /// See [`Self::map`].
     pub unsafe fn discard(&mut self, pages: Range<Page>, around: Range<Page>) {
+        let has_kept = Block::covering(around.clone()).any(|(block, _)| !self.kept.of(block).is_empty());
+        let around = if has_kept { pages.clone() } else { around };
         // SAFETY: the caller's promise.
         unsafe {
             if self.userfault.is_none() {
@@ -220,7 +259,7 @@ impl Pages {
         }
     }
 
-    /// Frees what the process keeps for pages that are absent. Linux frees a page table when given all its pages at once.
+    /// Frees what the process has for pages that are absent and not [kept](Self::keep). Linux frees a page table when given all its pages at once.
     ///
     /// # Safety
     /// See [`Self::map`].
@@ -244,7 +283,7 @@ impl Pages {
             // SAFETY: the caller's promise.
             unsafe { self.make_absent(range, MapFlags::FIXED) }.expect("cannot drop shared pages");
         }
-        self.runs = Runs::default();
+        (self.runs, self.kept) = Default::default();
     }
 }
 

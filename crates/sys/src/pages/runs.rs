@@ -16,30 +16,33 @@ pub(super) enum Kind {
     Replaced,
     /// Anonymous memory that can only be read.
     Zeroes,
+    /// Anonymous memory that allows nothing, and is still filled.
+    Kept,
     /// The image's pages, with each of three protections.
     Hidden,
     Readable,
     Writable,
 }
 
-/// Each page's [`Kind`], as three bits, and the number of places where it changes.
+/// Each page's [`Kind`], as four bits, and the number of places where it changes.
 #[derive(Default)]
 pub(super) struct Runs {
-    blocks: FxHashMap<Block, [u64; 3]>,
+    blocks: FxHashMap<Block, [u64; 4]>,
     edges: usize,
 }
 
 impl Kind {
     /// The last says whether it is the image's.
-    fn bits(self) -> [bool; 3] {
+    fn bits(self) -> [bool; 4] {
         match self {
-            Self::Absent => [false, false, false],
-            Self::Copy => [true, false, false],
-            Self::Replaced => [false, true, false],
-            Self::Zeroes => [true, true, false],
-            Self::Hidden => [false, false, true],
-            Self::Readable => [true, false, true],
-            Self::Writable => [true, true, true],
+            Self::Absent => [false, false, false, false],
+            Self::Copy => [true, false, false, false],
+            Self::Replaced => [false, true, false, false],
+            Self::Zeroes => [true, true, false, false],
+            Self::Kept => [false, false, true, false],
+            Self::Hidden => [false, false, false, true],
+            Self::Readable => [true, false, false, true],
+            Self::Writable => [true, true, false, true],
         }
     }
 }
@@ -49,13 +52,13 @@ impl Runs {
         self.edges
     }
 
-    fn block(&self, block: Block) -> [u64; 3] {
+    fn block(&self, block: Block) -> [u64; 4] {
         self.blocks.get(&block).copied().unwrap_or_default()
     }
 
     /// The pages of a block at which the image is mapped, whatever they allow.
     pub fn of_image(&self, block: Block) -> PageSet {
-        PageSet(self.block(block)[2])
+        PageSet(self.block(block)[3])
     }
 
     pub fn set(&mut self, pages: Range<Page>, kind: Kind) {
@@ -66,7 +69,7 @@ impl Runs {
                 std::array::from_fn(|bit| if kind.bits()[bit] { old[bit] | mask } else { old[bit] & !mask });
             self.edges += edges(new, before) + edges(after, new);
             self.edges -= edges(old, before) + edges(after, old);
-            if new == [0; 3] {
+            if new == [0; 4] {
                 self.blocks.remove(&block);
             } else {
                 self.blocks.insert(block, new);
@@ -76,7 +79,7 @@ impl Runs {
 }
 
 /// The pages of a block that differ from the one below them.
-fn edges(block: [u64; 3], below: [u64; 3]) -> usize {
+fn edges(block: [u64; 4], below: [u64; 4]) -> usize {
     let changes = block.into_iter().zip(below).map(|(bits, below)| bits ^ (bits << 1 | below >> 63));
     changes.fold(0, |all, bits| all | bits).count_ones() as usize
 }
@@ -86,11 +89,12 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
 
-    const KINDS: [Kind; 7] = [
+    const KINDS: [Kind; 8] = [
         Kind::Absent,
         Kind::Copy,
         Kind::Replaced,
         Kind::Zeroes,
+        Kind::Kept,
         Kind::Hidden,
         Kind::Readable,
         Kind::Writable,

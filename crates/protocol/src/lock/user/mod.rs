@@ -232,7 +232,8 @@ impl LockUser {
 
     /// Notes what a section has written, and what it has `stored` itself.
     pub fn note_release(&mut self, lock: LockId, changes: &Changes, stored: PageMap, cx: &mut Context) {
-        self.token(lock).large = stored;
+        self.token(lock).large =
+            if stored.len() >= cx.job.limits.large_pages { stored } else { PageMap::default() };
         cx.counters.changed_bytes += changes.len() as u64;
         self.mutex_page_writes.note(changes.get(lock.0.page()).is_some());
     }

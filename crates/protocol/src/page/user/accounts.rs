@@ -11,7 +11,7 @@ use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
 use crate::wire::request::{Done, Grant};
-use lockclock_memory::{Block, Page, PageSet};
+use lockclock_memory::{Block, Page, PageMap, PageSet};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -40,6 +40,8 @@ pub(super) struct Account {
     pub publication: Option<Publication>,
     /// The first few pages that its latest section changed.
     pub latest_section: SmallVec<[Page; 4]>,
+    /// The pages that its large section has sent for, and that it has yet to be granted.
+    pub coming: PageMap,
     pub predictor: Predictor,
     /// Its last load was of blank pages, so memory for those that follow would be wasted.
     pub reads_blanks: bool,

@@ -62,6 +62,9 @@ impl PageUser {
             let done = self.take_back(worker, false, cx);
             return (!done.stale.is_empty() || !done.closed.is_empty()).then_some(done);
         }
+        if matches!(fault.need, Need::InSection(_)) && self.accounts.of(worker).coming.contains(fault.page) {
+            return self.await_large(worker, cx);
+        }
         let mut done = self.take_back(worker, false, cx);
         let history = self.history(worker, fault);
         let forecast = self.forecast(worker, fault, history, cx);

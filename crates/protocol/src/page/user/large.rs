@@ -26,10 +26,33 @@ impl PageUser {
                 self.request(block, PageSet::NONE, pages, true, cx);
             }
             self.claim_for_section(block, pages, cx);
-            let ready = pages & self.block(block).ready();
-            self.grant(worker, (block, ready, Access::Read), done, cx);
         }
+        self.accounts.of(worker).coming = large.clone();
+        self.grant_arrived(worker, done, cx);
         (done.predicted, done.is_large) = (large, true);
+    }
+
+    /// The answer to a fault on one of those that were still on their way. They come in any order, and the worker copies
+    /// each as it does.
+    pub(super) fn await_large(&mut self, worker: WorkerId, cx: &mut Context) -> Option<Done> {
+        let coming = &self.accounts.of(worker).coming;
+        if coming.blocks().all(|(block, pages)| (pages & !self.blocks[&block].states[Fetching]).is_empty()) {
+            coming.blocks().for_each(|(block, _)| self.blocks.entry(block).or_default().add_waiter(worker));
+            return None;
+        }
+        let mut done = self.take_back(worker, false, cx);
+        self.grant_arrived(worker, &mut done, cx);
+        Some(done)
+    }
+
+    fn grant_arrived(&mut self, worker: WorkerId, done: &mut Done, cx: &mut Context) {
+        for (block, pages) in std::mem::take(&mut self.accounts.of(worker).coming).blocks() {
+            let (fetching, ready) =
+                (pages & self.block(block).states[Fetching], pages & self.block(block).ready());
+            self.accounts.of(worker).coming.add([(block, fetching)]);
+            self.grant(worker, (block, ready, Access::Read), done, cx);
+            done.predicted.add([(block, ready)]);
+        }
     }
 
     /// Claims the pages that a section is about to store to. Owned pages need neither twins nor stamps.
