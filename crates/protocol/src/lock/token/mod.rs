@@ -10,7 +10,7 @@ use super::tries::Tries;
 use crate::context::Context;
 use crate::wire::{Extent, LockUpdate, Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Changes, Clock, Page, PageMap};
+use lockclock_memory::{Changes, Clock, Page, PageMap, runs};
 use releases::{Demand, Releases};
 use smallvec::SmallVec;
 use whereabouts::{Errand, Request, Stay, Usage, Whereabouts};
@@ -144,6 +144,16 @@ impl Token {
             self.predicted.extend(first);
         }
         &self.predicted
+    }
+
+    /// A section has `stored` to these pages itself. A lone one is more likely a frame of its worker's than the lock's.
+    pub fn expect_large(&mut self, stored: &PageMap, cx: &Context) {
+        self.large = PageMap::default();
+        if stored.len() >= cx.job.limits.large_pages {
+            runs(stored.pages())
+                .filter(|run| run.end > run.start.next())
+                .for_each(|run| self.large.add_run(run));
+        }
     }
 
     fn predict(&mut self, changes: &Changes) {

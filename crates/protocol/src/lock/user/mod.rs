@@ -232,8 +232,7 @@ impl LockUser {
 
     /// Notes what a section has written, and what it has `stored` itself.
     pub fn note_release(&mut self, lock: LockId, changes: &Changes, stored: PageMap, cx: &mut Context) {
-        self.token(lock).large =
-            if stored.len() >= cx.job.limits.large_pages { stored } else { PageMap::default() };
+        self.token(lock).expect_large(&stored, cx);
         cx.counters.changed_bytes += changes.len() as u64;
         self.mutex_page_writes.note(changes.get(lock.0.page()).is_some());
     }
