@@ -12,6 +12,10 @@ use crate::types::call::Memory;
 use crate::wire::request::Request;
 use lockclock_memory::{Page, PageMap, runs};
 use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// The pages that a section has changed are taken with a margin of one part in so many, which spares the next its faults.
+const MARGIN_SHARE: u64 = 4;
 
 impl Worker {
     /// Asks for leave to store the section that is about to end, if it is large.
@@ -31,16 +35,22 @@ impl Worker {
         if !is_expected && !self.is_dense(&opened, memory) {
             return None;
         }
-        // A run of copies reaches beyond what the section has used. Within it, a page that has not changed probably will.
-        let mut pages = PageMap::default();
-        for run in runs(opened) {
-            let has_changed = |&page: &u64| self.changed_bytes(Page(page), memory) > 0;
-            let mut changed = (run.start.0..run.end.0).filter(has_changed);
-            if let Some(first) = changed.next() {
-                pages.add_run(Page(first)..Page(changed.next_back().unwrap_or(first) + 1));
-            }
-        }
+        let pages: PageMap = runs(opened).flat_map(|run| self.used_part(run, &expected, memory)).collect();
         (!pages.is_empty()).then_some(Request::Store(pages))
+    }
+
+    /// The pages of a run that this section has changed, or that the next probably will: those between, and some on either
+    /// side. But the run's last block may have been copied ahead, beyond the end of the lock's data.
+    fn used_part(&self, run: Range<Page>, expected: &PageMap, memory: &impl Memory) -> Vec<Page> {
+        let mut changed = (run.start.0..run.end.0).filter(|&page| self.changed_bytes(Page(page), memory) > 0);
+        let Some(first) = changed.next() else { return Vec::new() };
+        let last = changed.next_back().unwrap_or(first);
+        let margin = (last - first) / MARGIN_SHARE;
+        let near = first.saturating_sub(margin).max(run.start.0)..(last + 1 + margin).min(run.end.0);
+        let last_block = Page(run.end.0 - 1).block();
+        near.map(Page)
+            .filter(|&page| page.0 <= last || page.block() < last_block || expected.contains(page))
+            .collect()
     }
 
     /// Whether enough of these pages have changed, and not sparsely.
