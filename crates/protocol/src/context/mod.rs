@@ -9,16 +9,15 @@ pub use output::{Event, Output};
 use crate::disk::LogWriter;
 use crate::registry::Ask;
 use crate::store::BYGONE;
-use crate::types::bias::BiasWord;
 use crate::types::job::Job;
 use crate::types::view::View;
 use crate::wire::{Message, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer, Visit};
-use crate::{LockId, NodeId, ShardId, WorkerId};
+use crate::{LockId, NodeId, ShardId};
 use dead_bytes::DeadBytes;
 use lockclock_memory::{Block, Image, Page, Stamp};
 use pending_requests::PendingRequests;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The engine's one unit of time, for all that waits in the hope of company.
@@ -103,8 +102,6 @@ pub(crate) struct Context {
     /// From the start of an epoch until the job is settled, if it has witnesses.
     pub unreported_fills: Option<Vec<ShardId>>,
     pub pending: PendingRequests,
-    /// A worker keeps its bias word for life, since it may look there at any time.
-    pub bias_words: BTreeMap<WorkerId, BiasWord>,
 }
 
 impl Context {
@@ -125,7 +122,6 @@ impl Context {
             loopback: VecDeque::new(),
             unreported_fills: None,
             pending: PendingRequests::default(),
-            bias_words: BTreeMap::new(),
         }
     }
 
@@ -138,11 +134,6 @@ impl Context {
     pub fn next_stamp(&mut self) -> Stamp {
         self.time = self.time.next(!self.me.0);
         self.time
-    }
-
-    /// Some pages are about to stop being owned here. Whoever writes them after that must have the node stamp it.
-    pub fn freeze_biases(&self) {
-        self.bias_words.values().for_each(|word| word.freeze(&*self.image));
     }
 
     pub fn emit(&mut self, event: Event) {

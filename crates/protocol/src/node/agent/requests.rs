@@ -13,6 +13,8 @@ use crate::{CondId, WorkerId};
 
 /// The signal that a worker counts as killed by, if it breaks the protocol.
 const SIGSYS: i32 = 31;
+/// A worker that has no answer can send one request, a warning and a cancelling.
+const LONGEST_BACKLOG: usize = 3;
 
 impl Agent {
     pub fn handle_request(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
@@ -23,12 +25,11 @@ impl Agent {
             return;
         }
         let client = self.clients.of(worker);
-        if !client.is_behind() {
+        if !client.is_kept_waiting() {
             return self.take_request(worker, request, cx);
         }
         client.backlog.push_back(request);
-        // After the posted releases can come one request, a warning and a cancelling.
-        if client.backlog.len() > cx.job.limits.posted_releases as usize + 3 {
+        if client.backlog.len() > LONGEST_BACKLOG {
             self.expel(worker, cx);
         }
     }
@@ -39,7 +40,6 @@ impl Agent {
     }
 
     pub(super) fn take_request(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
-        self.locks.reconcile_bias(worker, &request, cx);
         if !self.may_send(worker, &request, cx) {
             return self.expel(worker, cx);
         }
@@ -77,9 +77,7 @@ impl Agent {
             Request::Acquire { lock, wait, written, .. } if !self.pages.stamp_writes(&written, cx) => {
                 client.task = publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });
             }
-            Request::Acquire { lock, wait, written, unlocked } => {
-                client.wrote_in =
-                    written.iter().map(|&(block, _)| block).take(cx.job.limits.kept_copies).collect();
+            Request::Acquire { lock, wait, unlocked, .. } => {
                 self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
                 self.pages.pass_on(worker, unlocked, cx);
                 self.acquire(worker, lock, wait, cx);
@@ -88,7 +86,7 @@ impl Agent {
                 self.pages.claim_large(&pages, cx);
                 client.task = Task::Store(pages);
             }
-            Request::Release { lock, changes, opened, keep, unlocked, is_posted, joined } => {
+            Request::Release { lock, changes, opened, keep, unlocked } => {
                 let passes_on = matches!(unlocked, Unlocked::PassedOn(_));
                 match unlocked {
                     Unlocked::Ignored => {}
@@ -102,11 +100,7 @@ impl Agent {
                     Unlocked::PassedOn(within) => self.pages.pass_on(worker, within, cx),
                 }
                 let after = Default::default();
-                self.release(
-                    worker,
-                    Release { lock, changes, opened, keep, passes_on, is_posted, joined, after },
-                    cx,
-                );
+                self.release(worker, Release { lock, changes, opened, keep, passes_on, after }, cx);
             }
             Request::Enqueue(cond) => {
                 self.condvars.begin_wait(worker, cond);
@@ -198,7 +192,6 @@ impl Agent {
             _ if self.spawns.unregistered(worker) > 0 => false,
             Request::Ask { question: Question::Spawn { .. } | Question::Barrier(_), .. } => false,
             Request::Acquire { lock, .. } => !holds(*lock),
-            Request::Release { is_posted: true, keep, .. } if *keep || !cx.job.runs_ahead() => false,
             Request::Release { lock, .. } => holds(*lock),
             Request::Store(_) => cx.job.runs_ahead() && self.locks.holds_any(worker),
             Request::Enqueue(_) => !self.condvars.is_waiting(worker),
