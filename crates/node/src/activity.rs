@@ -87,7 +87,9 @@ impl Activity {
             Request::Fetch { .. } | Request::Rewrite { .. } | Request::Discard(_) | Request::Refresh => {
                 Wait::Page
             }
-            Request::Publish { .. } | Request::Store(_) | Request::Spawn { .. } => Wait::Publication,
+            Request::Publish { .. }
+            | Request::Store(_)
+            | Request::Ask { question: Question::Spawn { .. }, .. } => Wait::Publication,
             Request::Arrive { .. } => Wait::Barrier,
             Request::Ask { question: Question::Join(thread), .. } => Wait::Join(thread),
             Request::Ask { question: Question::Leave { .. } | Question::End { .. }, .. } => Wait::Leave,

@@ -58,8 +58,6 @@ pub enum Bug {
     WitnessSubmitsOnce,
     /// Publications and rounds do not wait for witnessed releases.
     FlushMissesWitnessed,
-    /// A new epoch does not ask again for the threads that the registry has yet to number.
-    SpawnsNotAskedAgain,
     /// Messages of earlier epochs are handled like any other.
     FenceRemoved,
     /// A barrier's round writes back only the locks that have nested releases.

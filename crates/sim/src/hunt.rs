@@ -20,7 +20,6 @@ const NEED_FAULTS: &[Bug] = &[
     Bug::LeaseIgnored,
     Bug::ReleaseBeforeItsCauses,
     Bug::SavedPageNotPinned,
-    Bug::SpawnsNotAskedAgain,
     Bug::TwinOutlivesItsSharers,
     Bug::UnmarkedPageOwned,
     Bug::UnsavedBytesPublished,

@@ -14,13 +14,10 @@ use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 /// `main`'s handle, and the first of all. No real one can look like them, since they are no addresses.
 pub const MAINS: pthread_t = 1 << 63;
 const INDEX_BITS: u32 = 32;
-/// How often the registry is asked again for a thread that it does not have yet.
-const REGISTRY_POLL: Duration = Duration::from_millis(1);
 
 static OWN: AtomicU64 = AtomicU64::new(MAINS);
 /// How many threads this one has created.
@@ -62,14 +59,9 @@ pub fn worker(thread: pthread_t) -> Option<WorkerId> {
     }
     let number = thread.checked_sub(MAINS + 1)?;
     let (parent, index) = (WorkerId((number >> INDEX_BITS) as u32), number as u32);
-    // Word of a thread can come through a pipe or a file, before its creator's node has had it registered.
-    loop {
-        let may_come = parent != me() && runtime::call(Call::Alive(parent)) == Ok(Answer::Alive(true));
-        match runtime::call(Call::Ask(Question::Child(parent, index))) {
-            Ok(Answer::Spawned(worker)) => return Some(worker),
-            _ if may_come => runtime::Deadline::after(REGISTRY_POLL).sleep(),
-            _ => return None,
-        }
+    match runtime::call(Call::Ask(Question::Child(parent, index))) {
+        Ok(Answer::Spawned(worker)) => Some(worker),
+        _ => None,
     }
 }
 

@@ -8,7 +8,7 @@
 use crate::barrier::Founder;
 use crate::context::{Context, TICK};
 use crate::registry::{Ask, Life, Registry};
-use crate::types::call::{Answer, Barrier, Outcome, Question, Start};
+use crate::types::call::{Answer, Barrier, Outcome, Question};
 use crate::types::job::Exit;
 use crate::wire::{Arrival, FromCoordinator, MeshId, Message, ToCoordinator};
 use crate::{NodeId, WorkerId};
@@ -94,7 +94,6 @@ impl Coordinator {
             ToCoordinator::Arrival(arrival) => registry.knows(&arrival.worker),
             ToCoordinator::Flushed => self.round.as_ref().is_some_and(|round| round.unflushed > 0),
             ToCoordinator::RoundDone { .. } => self.round.as_ref().is_some_and(|round| round.unflushed == 0),
-            ToCoordinator::Spawns { creator, .. } => registry.knows(creator),
             ToCoordinator::Heard => self.farewells.is_some_and(|outstanding| outstanding > 0),
             _ => true,
         }
@@ -102,12 +101,8 @@ impl Coordinator {
 
     pub fn handle_message(&mut self, message: ToCoordinator, registry: &Registry, cx: &mut Context) {
         match message {
-            ToCoordinator::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, cx)),
+            ToCoordinator::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, registry, cx)),
             ToCoordinator::Arrival(arrival) => self.arrive(arrival, cx),
-            ToCoordinator::Spawns { creator, number, starts } => {
-                let threads = starts.into_iter().map(|start| self.place(start, registry, cx)).collect();
-                self.asks.push(Ask::Spawn(creator, number, threads));
-            }
             ToCoordinator::RoundDone { floor, time } => {
                 cx.time = cx.time.max(time);
                 self.handle_round_done(floor, cx);
@@ -196,16 +191,15 @@ impl Coordinator {
         self.asks.push(Ask::Question(worker, number, Question::Barrier(barrier)));
     }
 
-    fn place(&mut self, start: Start, registry: &Registry, cx: &Context) -> (Vec<u8>, NodeId) {
-        self.spawned = registry.workers.len().max(self.spawned + 1);
-        let place = start.place.unwrap_or(cx.job.place_of(WorkerId(self.spawned as u32)));
-        (start.bytes, cx.view.node_for(place, &cx.job))
-    }
-
-    fn admit(&mut self, ask: Ask, cx: &mut Context) {
+    fn admit(&mut self, ask: Ask, registry: &Registry, cx: &mut Context) {
         match ask {
             Ask::Question(worker, number, Question::Barrier(barrier)) => {
                 self.arrive(Arrival { worker, number, barrier, needs_round: true }, cx)
+            }
+            Ask::Question(creator, number, Question::Spawn { start }) => {
+                self.spawned = registry.workers.len().max(self.spawned + 1);
+                let place = start.place.unwrap_or(cx.job.place_of(WorkerId(self.spawned as u32)));
+                self.asks.push(Ask::Spawn(creator, number, start.bytes, cx.view.node_for(place, &cx.job)));
             }
             Ask::Exit(worker, exit) if exit != Exit::Status(0) && cx.job.death_ends_job(worker) => {
                 self.asks.push(ask)
@@ -222,7 +216,7 @@ impl Coordinator {
         self.tell_facts(registry, cx);
         for (index, record) in registry.workers.iter().enumerate() {
             if record.life == Life::Living && !cx.view.has(record.node) {
-                self.admit(Ask::Exit(WorkerId(index as u32), Exit::MachineLost), cx);
+                self.admit(Ask::Exit(WorkerId(index as u32), Exit::MachineLost), registry, cx);
             }
         }
         // This follows the deaths, so that the job's end names a worker if it can.

@@ -28,9 +28,8 @@ const HUGE_PAGE_BYTES: u64 = 2 << 20;
 pub enum Ask {
     /// A worker's question, with its number.
     Question(WorkerId, u64, Question),
-    /// The same for some new threads, each with what it is handed and the node that the coordinator has chosen.
-    /// The answer names the first.
-    Spawn(WorkerId, u64, Vec<(Vec<u8>, NodeId)>),
+    /// The same for a new thread, with what it is handed and the node that the coordinator has chosen.
+    Spawn(WorkerId, u64, Vec<u8>, NodeId),
     /// A worker's process ended without leaving, and it is settled which of its writes were saved.
     Exit(WorkerId, Exit),
     /// The job cannot go on.
@@ -168,10 +167,9 @@ impl Registry {
         std::mem::take(&mut self.answered)
     }
 
-    /// Whether every worker that an ask would change exists, and every new one has a node.
+    /// Whether every worker that an ask would change exists.
     pub(crate) fn knows_workers_of(&self, ask: &Ask) -> bool {
         match ask {
-            Ask::Question(.., Question::Spawn { .. }) => false,
             Ask::Question(worker, ..) | Ask::Spawn(worker, ..) | Ask::Exit(worker, _) => self.knows(worker),
             Ask::Stop(_) | Ask::GiveUp(_) | Ask::Reinstate(_) => true,
         }
@@ -215,9 +213,9 @@ impl Registry {
                     self.consider(*worker, question, job);
                 }
             }
-            Ask::Spawn(worker, number, threads) => {
+            Ask::Spawn(worker, number, start, node) => {
                 if self.is_new(*worker, *number) {
-                    self.spawn(*worker, threads);
+                    self.spawn(*worker, start, *node);
                 }
             }
             Ask::Reinstate(roster) => self.reinstate(roster),
@@ -227,15 +225,12 @@ impl Registry {
         }
     }
 
-    fn spawn(&mut self, creator: WorkerId, threads: &[(Vec<u8>, NodeId)]) {
-        let first = WorkerId(self.workers.len() as u32);
-        for (start, node) in threads {
-            let thread = self.add_worker(*node);
-            self.record(creator).children.push(thread);
-            debug!(thread = thread.0, creator = creator.0, node = node.0, "placed a thread");
-            self.facts.push(Fact::Spawned(thread, *node, start.clone()));
-        }
-        self.answer(creator, Ok(Answer::Spawned(first)), false);
+    fn spawn(&mut self, creator: WorkerId, start: &[u8], node: NodeId) {
+        let thread = self.add_worker(node);
+        self.record(creator).children.push(thread);
+        debug!(thread = thread.0, creator = creator.0, node = node.0, "placed a thread");
+        self.facts.push(Fact::Spawned(thread, node, start.to_vec()));
+        self.answer(creator, Ok(Answer::Done), false);
     }
 
     fn record(&mut self, worker: WorkerId) -> &mut Record {

@@ -34,8 +34,6 @@ pub enum Chore {
 pub struct Findings {
     /// The job's workers, if this node is the one that knows.
     pub roster: Option<Roster>,
-    /// Whether a thread that was created here may be missing from that.
-    pub has_unregistered_threads: bool,
     /// What [`Chore::Locate`] has found.
     pub masters: Masters,
     /// The pages that it has found discarded since the last time.
@@ -100,10 +98,6 @@ impl Chores {
         }
         self.0 = None;
         let engine = node.engine()?;
-        Some(Findings {
-            roster: engine.roster(),
-            has_unregistered_threads: engine.has_unregistered_threads(),
-            ..Findings::default()
-        })
+        Some(Findings { roster: engine.roster(), ..Findings::default() })
     }
 }

@@ -47,8 +47,6 @@ pub struct Census {
     laps: BTreeSet<u32>,
     /// What the registry says, as read during this census.
     pub roster: Option<Roster>,
-    /// Whether a worker has created a thread that may be missing there.
-    pub has_unregistered_threads: bool,
 }
 
 impl Census {
@@ -78,7 +76,6 @@ impl Census {
     #[must_use]
     pub fn join(mut self, other: Self) -> Self {
         self.add_passes(&other.passes);
-        self.has_unregistered_threads |= other.has_unregistered_threads;
         self.standing.extend(other.standing);
         self.laps.extend(other.laps);
         Self { roster: self.roster.or(other.roster), ..self }
@@ -91,8 +88,7 @@ impl Census {
     }
 
     fn is_complete(&self) -> bool {
-        !self.has_unregistered_threads
-            && self.straggler().is_none()
+        self.straggler().is_none()
             && self.roster.as_ref().is_some_and(|it| it.living().count() == self.standing.len())
     }
 }

@@ -204,7 +204,6 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     async fn pause(&mut self, report: &mut Report) -> Result<(), Failure> {
         report.census = self.host.pause().await?;
         let findings = self.host.do_chore(Which::All, Chore::ReadRoster).await?;
-        report.census.has_unregistered_threads = findings.iter().any(|it| it.has_unregistered_threads);
         report.census.roster = findings.into_iter().find_map(|it| it.roster);
         Ok(())
     }

@@ -94,10 +94,6 @@ limits! {
     kept_copies: usize = 16, 3;
     /// With so many private copies, a section maps the pages that it reads.
     copies_for_loads: usize = 64, 2;
-    /// Threads that a worker may have created and the registry not yet numbered. With more, it waits.
-    unregistered_threads: usize = 256, 2;
-    /// A worker that creates more threads than this in a tick is in a burst, and they are started when it ends.
-    burst_threads: usize = 16, 1;
     /// Places for threads' stacks, after which they are dealt again. The address space holds no more than the usual.
     thread_plots: usize = 34_800, 200;
 

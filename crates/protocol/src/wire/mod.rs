@@ -128,15 +128,6 @@ pub enum ToCoordinator {
     Asks(Vec<Ask>),
     /// A worker of the sender has come to a barrier, and what it published has reached every sharer.
     Arrival(Arrival),
-    /// A worker of the sender has created threads.
-    Spawns {
-        /// The worker.
-        creator: WorkerId,
-        /// The number that this has among its questions.
-        number: u64,
-        /// The threads, in order.
-        starts: Vec<crate::types::call::Start>,
-    },
     /// The sender has done its part of the round.
     RoundDone {
         /// No write that it has yet to save or publish is earlier than this.

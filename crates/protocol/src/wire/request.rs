@@ -4,7 +4,7 @@
 //! exceptions are marked: they are never answered, and may be sent at any time. Both have the image, so a page
 //! travels this way only as a [`Glimpse`].
 
-use crate::types::call::{Access, Answer, Barrier, Outcome, Question, Start};
+use crate::types::call::{Access, Answer, Barrier, Outcome, Question};
 use crate::types::ids::Seat;
 use crate::wire::{Mail, Peer};
 use crate::{CondId, LockId, WorkerId};
@@ -91,16 +91,7 @@ pub enum Request {
         /// As in [`Request::Ask`].
         oldest: Option<Stamp>,
     },
-    /// Publish, and then start a thread.
-    Spawn {
-        /// What to hand to the thread.
-        start: Start,
-        /// As in [`Request::Ask`].
-        oldest: Option<Stamp>,
-    },
-    /// Answer when the registry has all the threads that I have started. Until then I only fault, and start more.
-    AwaitSpawns,
-    /// Put this question to the registry.
+    /// Put this question to the registry. Publish first, if it is to start a thread or to leave.
     Ask {
         /// The question.
         question: Question,
@@ -134,7 +125,10 @@ impl Request {
 
     /// Whether it leaves the worker with no unlocked write that is still unpublished.
     pub(crate) fn ends_publication(&self) -> bool {
-        matches!(self, Self::Publish { .. } | Self::Arrive { .. } | Self::Spawn { .. })
+        matches!(
+            self,
+            Self::Publish { .. } | Self::Arrive { .. } | Self::Ask { question: Question::Spawn { .. }, .. }
+        )
     }
 
     /// Whether its pages and stamps are such as a real worker could have, so that no sum with them overflows.

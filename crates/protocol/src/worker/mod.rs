@@ -56,8 +56,6 @@ pub struct Worker {
     has_stored: bool,
     /// The pages that the last section under its latest lock stored in that way.
     expected: PageMap,
-    /// Whether it may have created threads that the registry does not have yet.
-    has_spawned: bool,
     time: Stamp,
     /// Its time at its last release that had any bytes.
     last_release: Stamp,
@@ -98,7 +96,6 @@ impl Worker {
             may_store: job.runs_ahead() && job.cache.is_none(),
             has_stored: false,
             expected: PageMap::default(),
-            has_spawned: false,
             time: Stamp::ZERO,
             last_release: Stamp::ZERO,
             mappings: Mappings::default(),
@@ -277,13 +274,11 @@ impl Worker {
                 });
             }
             Step::HasPassed => self.outcome = Some(Ok(Answer::Passed { serial: false })),
-            Step::Spawn(ref start) => {
-                self.note_publication(Used::None, memory);
-                self.has_spawned = true;
-                return Some(Request::Spawn { start: start.clone(), oldest: self.writes.oldest() });
-            }
             Step::Sleep => return Some(Request::Sleep),
             Step::Ask(ref question) => {
+                if let Question::Spawn { .. } = question {
+                    self.note_publication(Used::None, memory);
+                }
                 return Some(Request::Ask { question: question.clone(), oldest: self.writes.oldest() });
             }
             Step::Abandon => self.writes.abandon(),

@@ -1,7 +1,7 @@
 //! Each call as a list of steps. This is where the memory model's rules on publication are kept.
 
 use super::{Used, Worker};
-use crate::types::call::{Access, Barrier, Call, Question, Refusal, Start};
+use crate::types::call::{Access, Barrier, Call, Question, Refusal};
 use crate::types::job::Consistency;
 use crate::wire::request::Request;
 use crate::{CondId, LockId};
@@ -53,7 +53,6 @@ pub(super) enum Step {
     Arrive(Barrier),
     /// The answer to the last barrier was for this one too.
     HasPassed,
-    Spawn(Start),
     Sleep,
     Ask(Question),
     /// Forgets the open sections, with their writes.
@@ -77,8 +76,8 @@ impl Step {
     pub fn shows_writes(&self) -> bool {
         match self {
             Self::Acquire { .. } | Self::Rewrite { .. } => true,
-            Self::LeaveSeat(_) | Self::Arrive(_) | Self::Spawn(_) | Self::Ask(_) => true,
-            Self::Send(request) => matches!(**request, Request::Alive(_) | Request::AwaitSpawns),
+            Self::LeaveSeat(_) | Self::Arrive(_) | Self::Ask(_) => true,
+            Self::Send(request) => matches!(**request, Request::Alive(_)),
             _ => false,
         }
     }
@@ -86,9 +85,6 @@ impl Step {
 
 impl Worker {
     pub(super) fn plan(&mut self, call: Call) -> Result<(), Refusal> {
-        if self.may_be_heard(&call) && std::mem::take(&mut self.has_spawned) {
-            self.then(Step::Send(Request::AwaitSpawns.into()));
-        }
         match call {
             Call::Touch { page, access } => {
                 let access = if self.mappings.is_mapped(page) { Access::Write } else { access };
@@ -130,16 +126,6 @@ impl Worker {
             Call::Ask(question) => self.plan_question(question),
         }
         Ok(())
-    }
-
-    /// Whether another worker could learn through this call of the threads that this one has created.
-    fn may_be_heard(&self, call: &Call) -> bool {
-        match call {
-            Call::Touch { .. } | Call::Rewrite { .. } | Call::Discard(_) | Call::Undo(_) => false,
-            Call::Stay => false,
-            Call::Ask(Question::Spawn { .. }) => self.writes.in_section(),
-            _ => true,
-        }
     }
 
     fn then(&mut self, step: Step) {
@@ -223,7 +209,7 @@ impl Worker {
                 return self.then(Step::HasPassed);
             }
             Question::Barrier(barrier) => return self.plan_publication(Step::Meet(barrier)),
-            Question::Spawn { start } => return self.plan_publication(Step::Spawn(start)),
+            Question::Spawn { .. } => return self.plan_publication(Step::Ask(question)),
             Question::Leave { .. } => {
                 self.steps.extend([Step::Compare, Step::Abandon, Step::StoreUnlocked]);
             }

@@ -1,7 +1,7 @@
 //! Threads that are created while the registry cannot answer, because its backup has just died.
 
 use crate::story::Story;
-use lockclock_protocol::call::{Answer, Call, Question, Refusal, Start};
+use lockclock_protocol::call::{Answer, Question, Refusal, Start};
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::{ShardId, WorkerId};
 use lockclock_sim::program::Thread;
@@ -23,16 +23,14 @@ async fn create(creator: &Thread, count: u32) {
     }
 }
 
+/// The first thread is placed on the machine that has died, so the program must handle deaths.
 #[test]
-fn main_runs_on_and_each_of_its_threads_is_made_once() {
+fn each_thread_is_made_once() {
     let mut story = threads_program();
+    story.does(0, async |t| t.ask(Question::HandlesDeaths).await).unwrap();
     stall_registry(&mut story);
-    let burst = story.starts(0, async |t| create(&t, 12).await);
-    story.settle();
-    assert!(story.is_done(&burst));
-
-    let next_call = story.blocks(0, async |t| t.just(Call::Publish).await);
-    story.finishes(next_call);
+    let creation = story.blocks(0, async |t| create(&t, 12).await);
+    story.finishes(creation);
     story.does(0, async |t| create(&t, 1).await);
     let last = story.does(0, async |t| t.ask(Question::Child(MAIN, 12)).await);
     assert_eq!(last, Ok(Answer::Spawned(WorkerId(13))));
@@ -61,14 +59,6 @@ fn a_thread_that_has_left_is_joined_without_the_registry() {
     story.settle();
     assert!(story.is_done(&join));
     assert_eq!(story.finishes(join), Ok(Answer::Joined(7)));
-}
-
-#[test]
-fn a_burst_is_held_back_but_starts_though_its_creator_makes_no_further_call() {
-    let mut story = threads_program();
-    story.does(0, async |t| create(&t, 40).await);
-    assert!(story.world.workers().count() <= 17);
-    story.until("all have started", |world| world.workers().count() == 41);
 }
 
 #[test]

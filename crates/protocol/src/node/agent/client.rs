@@ -3,7 +3,7 @@
 use crate::LockId;
 use crate::barrier::Wishes;
 use crate::page::Fault;
-use crate::types::call::{Barrier, Outcome, Question, Start};
+use crate::types::call::{Barrier, Outcome, Question};
 use crate::types::job::Exit;
 use crate::wire::RequestId;
 use crate::wire::request::Request;
@@ -40,10 +40,6 @@ pub(crate) enum Task {
     Dequeue,
     /// For its pending requests, before this goes to the registry.
     Question(Question),
-    /// For the registry to have all but so many of the threads that it has created.
-    Spawns {
-        most: usize,
-    },
     /// For the registry, or for a mesh.
     Answer(Question),
     /// For its node not to be sealed. It is then given the registry's answer or, if it is new, is listened to.
@@ -80,7 +76,6 @@ pub(crate) enum Sequel {
     TimeOut,
     Arrive(Barrier, Wishes),
     Ask(Question),
-    Spawn(Start),
     /// The worker has ended, and the registry is to be told.
     Burial,
 }
@@ -108,12 +103,6 @@ impl Client {
     /// Whether its next request must wait for a seal.
     pub fn is_kept_waiting(&self) -> bool {
         matches!(self.task, Task::Wake(_))
-    }
-
-    /// Gives the number of its next question to the registry.
-    pub fn next_question(&mut self) -> u64 {
-        self.asked += 1;
-        self.asked
     }
 
     /// The entry of a worker that [has departed](super::clients). How it ended no longer matters.

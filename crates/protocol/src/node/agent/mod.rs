@@ -16,7 +16,6 @@ mod messages;
 mod pages;
 mod questions;
 mod requests;
-mod spawns;
 mod sweep;
 mod warnings;
 
@@ -45,7 +44,6 @@ pub(crate) struct Agent {
     barriers: BarrierUser,
     meshes: Meshes,
     sweep: sweep::Sweep,
-    pub spawns: spawns::Spawns,
     /// How many of the registry's facts have come.
     pub facts: u32,
     warnings: Warnings,
@@ -69,7 +67,6 @@ impl Agent {
         for worker in self.clients.take_departed(cx) {
             self.locks.forget_worker(worker);
             self.condvars.forget_worker(worker);
-            self.spawns.forget_worker(worker);
         }
     }
 
@@ -84,11 +81,10 @@ impl Agent {
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.locks.wants_tick() || self.spawns.wants_tick()
+        self.locks.wants_tick()
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
-        self.spawns.handle_tick(&mut self.clients, cx);
         self.locks.submit_held_back(cx);
     }
 
@@ -136,7 +132,6 @@ impl Agent {
         self.discards.enter(cx);
         cx.resend_requests();
         self.meshes.enter(cx);
-        self.spawns.ask_again(&mut self.clients, cx);
         self.clients.ask_again(|worker| !self.barriers.is_unsent(worker), cx);
         self.barriers.send_due(self.pages.unacknowledged_updates(), cx);
         self.locks.enter(cx);
@@ -179,7 +174,6 @@ impl Agent {
         cx: &mut Context,
     ) -> ControlFlow<Option<Task>, Task> {
         let Client { exit, exit_sent, .. } = *self.clients.of(worker);
-        let unregistered = self.spawns.unregistered(worker);
         let is_answered = cx.pending.count(worker) == 0;
         if let Task::Release(release) = &mut task
             && !self.may_commit(worker, release, cx)
@@ -241,12 +235,7 @@ impl Agent {
                 self.ask(worker, question, cx);
                 return Break(None);
             }
-            Task::Spawns { most } if unregistered <= most => {
-                (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
-            }
-            Task::Idle
-                if exit.is_some() && !exit_sent && unregistered == 0 && self.meshes.release(worker) =>
-            {
+            Task::Idle if exit.is_some() && !exit_sent && self.meshes.release(worker) => {
                 self.abandon(worker, cx);
                 planted::bug!(DebtDiesWithItsWorker => return self.follow_publication(worker, Sequel::Burial, cx));
                 let (occasion, write_back) = (Occasion::Other, WriteBack::Nothing);
@@ -278,7 +267,6 @@ impl Agent {
             Sequel::Answer => return Continue(Task::PendingRequests),
             Sequel::Arrive(barrier, wishes) => self.arrive(worker, barrier, wishes, cx),
             Sequel::Ask(question) => return Continue(Task::Question(question)),
-            Sequel::Spawn(start) => return Continue(self.spawns.add(worker, start, &mut self.clients, cx)),
             Sequel::Acquire { lock, wait } => self.acquire(worker, lock, wait, cx),
             Sequel::TimeOut => self.reply(worker, Err(Refusal::TimedOut), Done::default(), cx),
             Sequel::Burial => self.bury(worker, cx),

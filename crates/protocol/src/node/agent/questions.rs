@@ -48,13 +48,13 @@ impl Agent {
         }
         let client = self.clients.of(worker);
         client.task = Task::Answer(question);
-        client.next_question()
+        client.asked += 1;
+        client.asked
     }
 
     /// The answer to a question, if the registry could never give another than this node knows.
     fn recall(&self, question: &Question, cx: &Context) -> Option<Answer> {
         match *question {
-            Question::Child(parent, index) => self.spawns.child(parent, index).map(Answer::Spawned),
             Question::MarkScratch(ref pages) if pages.is_empty() || !cx.job.outlives_workers() => {
                 Some(Answer::Done)
             }
@@ -68,12 +68,6 @@ impl Agent {
         for (worker, number, outcome) in answers {
             match *self.clients.of(worker) {
                 Client { asked, .. } if asked != number => {}
-                _ if self.spawns.unregistered(worker) > 0 => {
-                    if let Ok(Answer::Spawned(first)) = outcome {
-                        self.spawns.handle_answer(worker, first, &mut self.clients, cx);
-                        self.advance(worker, cx);
-                    }
-                }
                 Client { task: Task::Answer(Question::Barrier(barrier)), .. } => {
                     self.clients.of(worker).task = Task::Idle;
                     teams.entry(barrier).or_default().push((worker, outcome));

@@ -122,13 +122,10 @@ impl Agent {
                 let (occasion, write_back) = (Occasion::Barrier, WriteBack::Nothing);
                 client.task = Task::Publish(Publication { occasion, write_back, within, sequel });
             }
-            Request::Spawn { start, oldest } => {
+            Request::Ask { question: question @ Question::Spawn { .. }, oldest } => {
                 client.oldest = oldest;
                 client.task =
-                    publish(Occasion::Spawn, WriteBack::Used { except: None }, Sequel::Spawn(start));
-            }
-            Request::AwaitSpawns => {
-                self.clients.of(worker).task = self.spawns.await_all(worker, &mut self.clients, cx)
+                    publish(Occasion::Spawn, WriteBack::Used { except: None }, Sequel::Ask(question));
             }
             Request::Ask { question: question @ Question::Leave { .. }, .. } => {
                 client.oldest = None;
@@ -185,12 +182,7 @@ impl Agent {
             _ if !matches!(self.clients.get(worker), Some(Client { task: Task::Idle, .. })) => false,
             // A job that resumes this one would have no tombstones.
             Request::Discard(_) => cx.log_writer.is_none(),
-            Request::Fetch { .. }
-            | Request::Rewrite { .. }
-            | Request::Spawn { .. }
-            | Request::AwaitSpawns => true,
-            _ if self.spawns.unregistered(worker) > 0 => false,
-            Request::Ask { question: Question::Spawn { .. } | Question::Barrier(_), .. } => false,
+            Request::Ask { question: Question::Barrier(_), .. } => false,
             Request::Acquire { lock, .. } => !holds(*lock),
             Request::Release { lock, .. } => holds(*lock),
             Request::Store(_) => cx.job.runs_ahead() && self.locks.holds_any(worker),

@@ -138,14 +138,8 @@ impl Engine {
         masters
     }
 
-    /// Whether a worker here has created a thread that the registry may not know yet.
-    pub fn has_unregistered_threads(&self) -> bool {
-        self.agent.spawns.has_unregistered()
-    }
-
-    /// Has a job that has just been formed go on with the threads of a checkpoint. Every node must be told.
+    /// Has a job that has just been formed go on with the threads of a checkpoint.
     pub fn reinstate(&mut self, roster: Roster) {
-        self.agent.spawns.reinstate();
         if self.cx.is_primary(ShardId::REGISTRY) {
             self.cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Reinstate(roster)]));
         }
