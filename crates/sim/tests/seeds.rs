@@ -51,7 +51,10 @@ fn large_sections_are_right_whatever_else_is_done_with_their_pages() {
 #[test]
 fn teams_on_a_node_each_see_all_that_happened_before() {
     let tally = run_all(1000, Trial::Teams);
-    assert!(tally.finished > 500 && tally.meetings > tally.barriers / 2 && tally.views > 0, "{tally:?}");
+    assert!(tally.finished > 500 && tally.views > 0, "{tally:?}");
+    // A team leaves its seat whenever a member has used a lock, so both ways to meet must be common.
+    let at_the_registry = tally.barriers - tally.meetings;
+    assert!(tally.meetings.min(at_the_registry) > tally.barriers / 4, "{tally:?}");
 }
 
 #[test]
