@@ -97,6 +97,30 @@ fn a_lost_machines_threads_go_to_all_the_others() {
     assert!(job.finish().success().contains("\"ok\":true"));
 }
 
+/// The job has a mount namespace of its own, in which the kernel's release is a file of the test's.
+#[test]
+fn threads_go_on_under_another_kernel_and_are_saved_again_there() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/clocks.c", &[]);
+    let run = format!("./lockclock run --nodes 5 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+    let mount = "touch release && mount --bind release /proc/sys/kernel/osrelease";
+    let job =
+        sandbox.shell(&format!("exec unshare -cm --keep-caps sh -c '{mount} && exec {run} -- ./clocks'"));
+    let mut checkpoints = 0;
+    for restarts in 0..2 {
+        let status = await_status(&sandbox, "more checkpoints", |it| {
+            it["restarts"] == restarts && it["checkpoints"].as_u64() >= Some(checkpoints + 3)
+        });
+        checkpoints = status["restart"]["checkpoints"].as_u64().unwrap();
+        signal(parent(status["nodes"][0]["pid"].as_u64().unwrap() as u32), Signal::STOP);
+        fs::write(sandbox.path("release"), format!("release {restarts}")).unwrap();
+        kill_mains_machine(&status);
+    }
+    await_status(&sandbox, "the last restart", |it| it["restarts"] == 2);
+    fs::write(sandbox.path("enough"), "").unwrap();
+    assert_eq!(job.finish().success(), "every clock went on\n");
+}
+
 #[test]
 fn a_crash_of_the_programs_own_ends_the_job_with_all_its_output() {
     let sandbox = Sandbox::new();

@@ -4,6 +4,7 @@
 //! the worker speaks first.
 
 use lockclock_memory::PageMap;
+use rustix::mm::ProtFlags;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -147,6 +148,13 @@ pub struct Mapping {
     pub runs: Vec<Range<usize>>,
 }
 
+impl Mapping {
+    /// One of zeroes.
+    pub fn blank(range: Range<usize>, protection: ProtFlags) -> Self {
+        Self { range, protection: protection.bits() as c_int, backing: Backing::Nothing, runs: Vec::new() }
+    }
+}
+
 /// What lies behind a mapping.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Backing {
@@ -158,8 +166,13 @@ pub enum Backing {
     Break,
     /// The first thread's stack, which grows by itself.
     Stack,
-    /// The own code of the kernel that has this release, which cannot be moved.
-    Kernel(String),
+    /// The kernel's vDSO, or the data that goes with it.
+    Kernel {
+        /// Which kernel.
+        build: String,
+        /// The vDSO's bytes, or none for data.
+        code: Vec<u8>,
+    },
 }
 
 /// A message as it is sent.

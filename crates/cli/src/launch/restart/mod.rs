@@ -9,6 +9,7 @@
 //! | `network` | the connections to other wardens |
 //! | `host`, `nodes`, `workers` | the running of this machine's nodes, and the talk with their workers |
 //! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
+//! | `vdso` | the bringing back of a worker under another kernel |
 //! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |
 //! | `folder`, `label` | with `--data`, this machine's part of the checkpoint on disk, and which job's that is |
 
@@ -25,6 +26,7 @@ mod process;
 mod run;
 mod state;
 pub mod streams;
+mod vdso;
 pub mod warden;
 mod workers;
 

@@ -1,6 +1,7 @@
 //! Reading the private memory of a worker that stands still, as a debugger would: its warden is its ancestor.
 
 use super::budget::Budget;
+use super::vdso;
 use lockclock_memory::{Address, PAGE_SIZE, Page, PageBytes, runs};
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::WorkerId;
@@ -34,9 +35,57 @@ pub fn hash_of(path: &std::ffi::OsStr) -> io::Result<[u8; 32]> {
     Ok(hash)
 }
 
-/// The release of the running kernel. A process has the addresses of functions in that.
-pub fn kernel() -> String {
-    fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default()
+/// One line of `/proc/PID/maps`.
+struct Area {
+    range: Range<usize>,
+    access: String,
+    offset: usize,
+    name: String,
+}
+
+impl Area {
+    /// All of a process's, but for the page of old system calls, which is outside its address space.
+    fn all_of(pid: u32) -> io::Result<Vec<Self>> {
+        let parse = |line: &str| {
+            let fields: Vec<&str> = line.splitn(6, ' ').map(str::trim).collect();
+            let number = |text: &str| usize::from_str_radix(text, 16).map_err(io::Error::other);
+            let (start, end) = fields[0].split_once('-').ok_or(io::ErrorKind::InvalidData)?;
+            let (access, name) = (fields[1].into(), fields.get(5).copied().unwrap_or_default().into());
+            Ok(Self { range: number(start)?..number(end)?, access, offset: number(fields[2])?, name })
+        };
+        let maps = fs::read_to_string(format!("/proc/{pid}/maps"))?;
+        maps.lines().filter(|line| !line.ends_with("[vsyscall]")).map(parse).collect()
+    }
+
+    fn is_kernels(&self) -> bool {
+        self.name.starts_with("[vdso") || self.name.starts_with("[vvar")
+    }
+
+    /// Of the part that begins at `start`.
+    fn backing(&self, start: usize, memory: &File) -> io::Result<Backing> {
+        let (name, access) = (&*self.name, &self.access);
+        let refusal = |what| Err(io::Error::other(format!("it has mapped {name}, which {what}")));
+        let offset = (self.offset + start - self.range.start) as u64;
+        match name {
+            _ if access.contains('s') && access.contains('w') => refusal("other processes may write"),
+            _ if name.starts_with(MEMORY_FILES) && access.contains('p') => Ok(Backing::Nothing),
+            _ if name.ends_with(" (deleted)") => refusal("has been replaced or removed"),
+            _ if name.starts_with('/') => Ok(Backing::File(name.into(), offset, hash_of(name.as_ref())?)),
+            _ if self.is_kernels() => {
+                let mut code = vec![0; if access.contains('x') { self.range.len() } else { 0 }];
+                memory.read_exact_at(&mut code, start as u64)?;
+                Ok(Backing::Kernel { build: vdso::kernel(), code })
+            }
+            "[heap]" => Ok(Backing::Break),
+            "[stack]" => Ok(Backing::Stack),
+            _ => Ok(Backing::Nothing),
+        }
+    }
+}
+
+/// Where a process has its vDSO, and the data of that.
+pub fn kernels_ranges(pid: u32) -> io::Result<Vec<Range<usize>>> {
+    Ok(Area::all_of(pid)?.into_iter().filter(Area::is_kernels).map(|area| area.range).collect())
 }
 
 /// Adds a worker's process to a share. Its `shared` ranges are left out.
@@ -50,20 +99,17 @@ pub fn read(
 ) -> io::Result<()> {
     let open = |name| File::open(format!("/proc/{pid}/{name}"));
     let (pagemap, memory, mut mappings) = (open("pagemap")?, open("mem")?, Vec::new());
-    for line in fs::read_to_string(format!("/proc/{pid}/maps"))?.lines() {
-        let fields: Vec<&str> = line.splitn(6, ' ').map(str::trim).collect();
-        let number = |text: &str| usize::from_str_radix(text, 16).map_err(io::Error::other);
-        let (start, end) = fields[0].split_once('-').ok_or(io::ErrorKind::InvalidData)?;
-        let (whole, access, name) = (number(start)?..number(end)?, fields[1], *fields.get(5).unwrap_or(&""));
-        for range in outside(whole.clone(), shared) {
+    for area in Area::all_of(pid)? {
+        let (access, name) = (&area.access, &area.name);
+        for range in outside(area.range.clone(), shared) {
             if name.starts_with(NODES_FILES) {
                 // A thread may be asleep on a word there. It must find that the word has changed.
-                mappings.push(blank(range, ProtFlags::READ | ProtFlags::WRITE));
+                mappings.push(Mapping::blank(range, ProtFlags::READ | ProtFlags::WRITE));
                 continue;
             }
-            let backing = backing(name, access, (number(fields[2])? + range.start - whole.start) as u64)?;
+            let backing = area.backing(range.start, &memory)?;
             let written = match backing {
-                Backing::Kernel(_) => Vec::new(),
+                Backing::Kernel { .. } => Vec::new(),
                 _ if name.starts_with(MEMORY_FILES) && access.contains('r') => vec![pages_in(&range)],
                 _ => written(&range, &pagemap)?,
             };
@@ -78,7 +124,7 @@ pub fn read(
             mappings.push(Mapping { range, protection, backing, runs });
         }
     }
-    mappings.extend(shared.iter().map(|range| blank(range.clone(), ProtFlags::empty())));
+    mappings.extend(shared.iter().map(|range| Mapping::blank(range.clone(), ProtFlags::empty())));
     share
         .processes
         .insert(worker, postcard::to_stdvec(&Blueprint { mappings }).map_err(io::Error::other)?.into());
@@ -95,24 +141,6 @@ pub fn pages_of(file: &File, budget: &Budget) -> impl Fn(Page, &mut [PageBytes])
     |first, pages| {
         budget.spend(pages.len())?;
         file.read_exact_at(pages.as_flattened_mut(), first.start().0)
-    }
-}
-
-fn blank(range: Range<usize>, protection: ProtFlags) -> Mapping {
-    Mapping { range, protection: protection.bits() as i32, backing: Backing::Nothing, runs: Vec::new() }
-}
-
-fn backing(name: &str, access: &str, offset: u64) -> io::Result<Backing> {
-    let refusal = |what| Err(io::Error::other(format!("it has mapped {name}, which {what}")));
-    match name {
-        _ if access.contains('s') && access.contains('w') => refusal("other processes may write"),
-        _ if name.starts_with(MEMORY_FILES) && access.contains('p') => Ok(Backing::Nothing),
-        _ if name.ends_with(" (deleted)") => refusal("has been replaced or removed"),
-        _ if name.starts_with('/') => Ok(Backing::File(name.into(), offset, hash_of(name.as_ref())?)),
-        "[heap]" => Ok(Backing::Break),
-        "[stack]" => Ok(Backing::Stack),
-        _ if name.is_empty() || name.starts_with("[anon") => Ok(Backing::Nothing),
-        _ => Ok(Backing::Kernel(kernel())),
     }
 }
 

@@ -3,6 +3,7 @@
 use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
 use super::state::{Term, complete};
+use super::vdso;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Driver, Over};
@@ -102,20 +103,20 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
     })?;
     let send = |bytes: &[u8]| warden::send(socket, bytes).map_err(|_| Over);
     let Some(share) = share else { return send(&encode(&ToWorker::Go)) };
-    let blueprint = process::blueprint(id, &share);
+    let (mut blueprint, host) = (process::blueprint(id, &share), term.host(term.warden.me));
+    let stop = |what| term.stop(format!("the job cannot go back to its checkpoint: {what} on {host}"));
     for mapping in &blueprint.mappings {
-        let what = match &mapping.backing {
-            Backing::File(path, _, hash) if hash_of(path).ok() != Some(*hash) => path.to_string_lossy(),
-            Backing::Kernel(release) if *release != process::kernel() => "the kernel".into(),
-            _ => continue,
-        };
-        let host = term.host(term.warden.me);
-        return Err(
-            term.stop(format!("the job cannot go back to its checkpoint: {what} has changed on {host}"))
-        );
+        if let Backing::File(path, _, hash) = &mapping.backing
+            && hash_of(path).ok() != Some(*hash)
+        {
+            return Err(stop(format!("{} has changed", path.display())));
+        }
     }
+    let vdso = vdso::transplant(&mut blueprint, process::kernels_ranges(pid).map_err(|_| Over)?)
+        .map_err(|error| stop(format!("another kernel's vDSO cannot be read ({error})")))?;
     send(&encode(&ToWorker::Become(blueprint)))?;
-    share.of(Some(id)).try_for_each(|(_, bytes)| send(&bytes[..]))
+    share.of(Some(id)).try_for_each(|(_, bytes)| send(&bytes[..]))?;
+    send(&vdso)
 }
 
 /// Returns once every member could undo a change.

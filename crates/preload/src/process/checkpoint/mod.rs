@@ -6,11 +6,11 @@
 //! on from the middle of [`stand_still`]. Meanwhile, the warden hears of each change to [`files`] before it is made.
 //! All this holds for a `rank` too.
 
-use crate::base::actions;
 use crate::base::context::{in_program, is_rank};
 use crate::base::signal_set::Signals;
 use crate::base::signals;
 use crate::base::system_call::borrow;
+use crate::base::{actions, image};
 use crate::restart::{CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, connect, files, is_active};
 use crate::trap::dispatch;
 use crate::{atomics, remote};
@@ -25,11 +25,15 @@ use rustix::{net, process};
 use std::env;
 use std::ops::Range;
 use std::os::fd::RawFd;
+use std::sync::LazyLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use surroundings::Surroundings;
 
 static ADJOURNS: AtomicBool = AtomicBool::new(false);
+// SAFETY: it takes no pointer.
+static VDSO: LazyLock<Range<usize>> =
+    LazyLock::new(|| image::code_around(unsafe { libc::getauxval(libc::AT_SYSINFO_EHDR) } as usize));
 
 /// To be called before the process joins the job. It does not return if it is to be a worker of a checkpoint.
 pub fn greet() {
@@ -42,6 +46,7 @@ pub fn greet() {
         runtime::fatal(format_args!("cannot become a worker of the checkpoint: {error}"));
     }
     crate::restart::inherited::note();
+    LazyLock::force(&VDSO);
     threads::find_id_word();
     threads::find_loaders_data();
     crate::restart::owners::start_counting();
@@ -71,9 +76,11 @@ pub fn leave() {
     }
 }
 
-extern "C" fn handle(_: c_int, _: &siginfo_t, _: &mut ucontext_t) {
+extern "C" fn handle(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
     REQUESTS.fetch_add(1, Relaxed);
     match signals::is_programs_thread() {
+        // It might go on under another kernel. It will be asked again.
+        _ if VDSO.contains(&(context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize)) => {}
         // A rank's other threads go on last in a copy, so they must hold nothing of the runtime's.
         false if is_rank() && pause::is_busy() => {}
         false => threads::halt(),

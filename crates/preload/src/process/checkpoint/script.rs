@@ -5,6 +5,7 @@
 //! from the same file at the same address.
 
 use super::threads;
+use crate::base::image::{self, Object};
 use crate::base::layout;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::SystemCall;
@@ -33,12 +34,11 @@ fn step<const N: usize>(number: i64, arguments: [usize; N], result: usize) -> St
 
 /// Becomes the blueprint's process, whose bytes come from `socket`. `handover` is a message for that process.
 pub fn run(blueprint: &Blueprint, socket: RawFd, handover: &[u8]) -> io::Result<Infallible> {
-    // SAFETY: it takes no pointer.
-    let vdso = unsafe { getauxval(AT_SYSINFO_EHDR) } as usize;
-    let is_vdso = |it: &Mapping| matches!(it.backing, Backing::Kernel(_)) && it.range.start == vdso;
-    if vdso != 0 && !blueprint.mappings.iter().any(is_vdso) {
+    let own = image::objects().into_iter().find(Object::is_this_library).map(|it| it.base());
+    let is_own = |it: &Mapping| matches!(it.backing, Backing::File(_, 0, _)) && Some(it.range.start) == own;
+    if !blueprint.mappings.iter().any(is_own) {
         return Err(io::Error::other(
-            "this machine lays processes out differently; use the same kernel and `ulimit -s`",
+            "this machine lays processes out differently; use the same `ulimit -s`",
         ));
     }
     let steps = write(blueprint, socket as usize)?;
@@ -80,7 +80,7 @@ fn write(blueprint: &Blueprint, socket: usize) -> io::Result<Vec<Step>> {
             step(SYS_mmap, [start, length, filling, flags, file, offset], start)
         };
         match &mapping.backing {
-            Backing::Kernel(_) => continue,
+            Backing::Kernel { .. } => continue,
             Backing::Stack => {}
             Backing::Nothing => steps.push(map(MAP_ANONYMOUS, 0, 0)),
             Backing::Break => {
