@@ -538,6 +538,38 @@ fn survivors_with_too_little_memory_stop_the_job_with_the_reason() {
     assert!(!finished.stderr.contains("restart 2"), "{finished:?}");
 }
 
+#[test]
+fn a_job_that_gives_up_pages_all_the_time_goes_back_to_its_checkpoints() {
+    let sandbox = Sandbox::new();
+    let job =
+        start_unwary(&sandbox, &format!("{CHECKPOINTS} --cache 64K --keep-free 1000T --shrunk-limits"), "30");
+    kill_mains_machine(&await_status(&sandbox, "checkpoints", |it| it["checkpoints"].as_u64() >= Some(2)));
+    let said = assert_as_native(&sandbox, job, 3);
+    assert!(said.contains("going back to checkpoint"), "{said}");
+}
+
+/// Every machine seems to have 64 MB, and almost none of it free.
+#[test]
+fn a_job_that_does_not_fit_stops_once_and_says_what_it_needs() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("benchmarks/hoard.c", &["-lm"]);
+    let meminfo = |free: u64| format!("MemTotal: 65536 kB\nMemAvailable: {free:12} kB\n");
+    for (on_failure, machines) in [("stop", 13), ("continue", 13), ("restart", 19)] {
+        fs::write(sandbox.path("meminfo"), meminfo(60_000)).unwrap();
+        let run = format!("./lockclock run --name {} --on-failure {on_failure}", sandbox.job_name());
+        let hoard = "./hoard --megabytes 384 --steps 1000 --rest-ms 100";
+        let job = sandbox.shell(&format!(
+            "exec unshare -cm --keep-caps sh -c 'mount --bind meminfo /proc/meminfo && exec {run} -- {hoard}'"
+        ));
+        eventually("a thread", || sandbox.status().filter(|it| it["nodes"][1]["workers"][0].is_u64()));
+        let file = fs::File::options().write(true).open(sandbox.path("meminfo")).unwrap();
+        file.write_all_at(meminfo(100).as_bytes(), 0).unwrap();
+        let finished = job.finish();
+        assert_eq!((finished.status.code(), finished.stderr.lines().count()), (Some(70), 1), "{finished:?}");
+        assert!(finished.stderr.contains(&format!("would fill {machines} such machines")), "{finished:?}");
+    }
+}
+
 fn weathers(sandbox: &Sandbox, options: &str) {
     let report = sandbox.run(&format!("chaos restart --failure-timeout 2s --machines 5 {options}")).success();
     assert!(report.contains("PASSED"), "{report}");

@@ -3,6 +3,7 @@
 use crate::units::{parse_duration, parse_link, parse_size};
 use anyhow::ensure;
 use clap::{Args, ValueEnum, value_parser};
+use lockclock_memory::{BLOCK_PAGES, PAGE_SIZE};
 use lockclock_node::emulation::LinkSpeed;
 use lockclock_protocol::Limits;
 use lockclock_protocol::job::{self, Job, Mode, Regime};
@@ -73,7 +74,7 @@ pub struct RunOptions {
     /// The most that a node and its workers keep of pages stored elsewhere
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub cache: Option<u64>,
-    /// With less of a machine's memory free, its node passes pages on to others [default: a sixteenth]
+    /// With less of a machine's memory free, its node passes pages on to others [default: a sixteenth; more with restart]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub keep_free: Option<u64>,
     /// Machines that hold each saved write
@@ -159,17 +160,20 @@ impl RunOptions {
         self.summary || (!self.quiet && std::io::stderr().is_terminal())
     }
 
+    fn limits(&self) -> Limits {
+        /// What is fetched ahead of a fault may take one part in this many of `--cache`, or it would evict itself.
+        const AHEAD_SHARE: u64 = 32;
+        let limits = if self.shrunk_limits { Limits::SHRUNK } else { Limits::USUAL };
+        let room =
+            self.cache.map_or(u64::MAX, |cache| (cache / AHEAD_SHARE / PAGE_SIZE as u64).max(BLOCK_PAGES));
+        Limits { read_ahead_pages: limits.read_ahead_pages.min(room), ..limits }
+    }
+
     fn check_restart(&self) -> anyhow::Result<()> {
         let restarts = self.on_failure == OnFailure::Restart;
         ensure!(restarts || self.checkpoint_every.is_none(), "--checkpoint-every needs --on-failure restart");
         ensure!(restarts || !self.rerun_children, "--rerun-children needs --on-failure restart");
-        let given = [("--cache", self.cache.is_some()), ("--keep-free", self.keep_free.is_some())];
-        match given.into_iter().find(|&(_, is_given)| is_given && restarts) {
-            Some((option, _)) => {
-                anyhow::bail!("--on-failure restart does not work with {option}; leave one of them out")
-            }
-            None => Ok(()),
-        }
+        Ok(())
     }
 
     /// Refuses the combinations of options that belong to none of the regimes.
@@ -233,7 +237,7 @@ impl RunOptions {
             failure_timeout,
             memory: self.memory.next_multiple_of(4096),
             cache: self.cache,
-            limits: if self.shrunk_limits { Limits::SHRUNK } else { Limits::USUAL },
+            limits: self.limits(),
         })
     }
 }

@@ -3,7 +3,7 @@
 /// The exit status of this command, in any of its roles, when it cannot allocate: `EX_OSERR`.
 pub const EXHAUSTED: i32 = 71;
 /// What to do about it.
-pub const REMEDY: &str = "use more machines, set --cache, or raise the memory limit";
+pub const REMEDY: &str = "use more machines, or raise the memory limit";
 
 /// How many processes the kernel has killed on this machine for want of memory.
 pub fn kills() -> u64 {

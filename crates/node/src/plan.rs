@@ -30,6 +30,8 @@ pub struct Plan {
     pub random_addresses: bool,
     /// The bytes of each machine's memory that are to stay free, if the user has said.
     pub keep_free: Option<u64>,
+    /// The machines that hold each part of a checkpoint, or 0 if the job takes none.
+    pub checkpoint_copies: u8,
     /// Whether each machine has a launcher of its own, so that no launcher hears from every node.
     pub apart: bool,
     /// Whether the launcher wants samples for `--trace`.

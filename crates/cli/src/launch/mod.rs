@@ -5,6 +5,7 @@
 //! and perhaps a `profile` and a `trace`.
 
 pub mod cluster;
+mod ends;
 mod event;
 mod names;
 pub mod nodes;

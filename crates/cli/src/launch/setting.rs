@@ -1,7 +1,7 @@
 //! All that is settled about a job before any process is started.
 
 use super::cluster::{Cluster, Role};
-use super::restart::streams::Ends;
+use super::ends::Ends;
 use crate::options::{OnFailure, RunOptions};
 use anyhow::{Context, ensure};
 use lockclock_node::emulation::EmulatedNetwork;
@@ -56,6 +56,7 @@ pub struct Setting {
     bind: Option<bool>,
     random_addresses: bool,
     keep_free: Option<u64>,
+    checkpoint_copies: u8,
     trace: bool,
     profile: bool,
     pub data: Option<Data>,
@@ -109,8 +110,8 @@ impl Setting {
             link: link.transpose().context("cannot set up --link")?,
             bind: options.bind,
             random_addresses: options.random_addresses,
-            // A checkpoint counts on its pages staying in the image.
-            keep_free: if options.on_failure == OnFailure::Restart { Some(0) } else { options.keep_free },
+            keep_free: options.keep_free,
+            checkpoint_copies: if options.on_failure == OnFailure::Restart { options.copies } else { 0 },
             trace: options.trace.is_some(),
             profile: options.profile,
             data,
@@ -152,6 +153,7 @@ impl Setting {
             bind: self.bind,
             random_addresses: self.random_addresses,
             keep_free: self.keep_free,
+            checkpoint_copies: self.checkpoint_copies,
             apart: self.is_apart(),
             trace: self.trace,
             profile: self.profile,

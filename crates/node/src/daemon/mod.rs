@@ -105,7 +105,7 @@ impl<'a> Daemon<'a> {
             slot,
             profiler: plan.profile.then(|| Profiler::new(slot, &plan, boot)),
             last_update: None,
-            gauge: Gauge::new(plan.keep_free),
+            gauge: Gauge::of_node(&plan),
             plan,
             node,
             network,
@@ -158,7 +158,7 @@ impl<'a> Daemon<'a> {
             turned = now();
             self.workers.sweep_if_due(turned);
             self.disk.iter_mut().for_each(|disk| disk.report(&mut self.node, turned));
-            self.gauge.poll(turned).inspect(|&pages| self.node.handle_shortage(pages, turned));
+            self.gauge.poll(turned).inspect(|&shortage| self.node.handle_shortage(shortage, turned));
             if self.node.poll_timeout().is_some_and(|due| due <= turned) {
                 self.node.handle_timeout(turned);
             }

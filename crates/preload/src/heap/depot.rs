@@ -7,6 +7,7 @@ use super::class::{self, Class};
 use crate::base::commons::{List, Place, Record};
 use crate::base::layout::{CLASS_BYTES, VAST};
 use lockclock::runtime;
+use lockclock_protocol::call::{Call, Question};
 use std::ops::Range;
 
 /// Separate runs of spare blocks that a class keeps. Any more are never used again.
@@ -14,11 +15,16 @@ const MAX_RUNS: usize = 1 << 22;
 /// Vast blocks start at multiples of this.
 const GRANULE: usize = class::LARGEST;
 const GRANULES: usize = (VAST.end - VAST.start) / GRANULE;
+/// Growth is notable if it is of so many bytes, and by one part in this many.
+const NOTABLE_BYTES: usize = 256 << 20;
+const NOTABLE_SHARE: usize = 16;
 
 #[repr(C)]
 struct Depot {
     /// Bytes that workers hold. `--memory` is its limit.
     held: usize,
+    /// What the registry was last told of that.
+    told: usize,
     /// Bytes of each class's area that have ever been dealt.
     dealt: [usize; class::COUNT],
     /// The start and the size of each vast block, in order.
@@ -43,10 +49,27 @@ impl Depot {
     }
 }
 
+/// Has `take` take from the depot. The registry hears when the heap has grown much, so that it can tell a job which does
+/// not fit how much it needs.
+fn draw<T>(take: impl FnOnce(&mut Depot) -> T) -> T {
+    let mut news = None;
+    let taken = DEPOT.with(|depot| {
+        let taken = take(depot);
+        if depot.held > depot.told + NOTABLE_BYTES.max(depot.told / NOTABLE_SHARE) {
+            (depot.told, news) = (depot.held, Some(depot.held as u64));
+        }
+        taken
+    });
+    if let Some(bytes) = news {
+        runtime::call(Call::Ask(Question::Allocated(bytes))).expect("any program may say so");
+    }
+    taken
+}
+
 /// At least one block and at most `count`, used ones first. Nothing if memory is exhausted. The taker has given
 /// up `written_off` bytes of blocks for good.
 pub fn take(class: Class, count: usize, written_off: usize) -> Vec<Batch> {
-    DEPOT.with(|depot| {
+    draw(|depot| {
         depot.held = depot.held.saturating_sub(written_off);
         let wanted = count.min(depot.room() / class.size()) * class.size();
         let (mut batches, mut taken) = (Vec::new(), 0);
@@ -84,7 +107,7 @@ pub fn give_back(runs: &[Range<usize>]) {
 
 /// A block at the first addresses that have room for it. It is all zeroes, since freed ones are discarded.
 pub fn take_vast(size: usize) -> Option<usize> {
-    DEPOT.with(|depot| {
+    draw(|depot| {
         let (mut index, mut place) = (0, VAST.start);
         for &[start, taken] in &depot.vast {
             if place + size <= start {

@@ -23,7 +23,7 @@ pub use status::{NodeState, NodeStatus, Status, Traffic};
 
 use crate::membership::{Membership, Turn};
 use crate::transport::Refusal;
-use crate::types::job::{Ending, Exit, Job};
+use crate::types::job::{Ending, Exit, Job, Shortage};
 use crate::types::view::{Member, View};
 use crate::wire::Peer;
 use crate::wire::request::Request;
@@ -168,13 +168,13 @@ impl Node {
         }
     }
 
-    /// Learns how many pages of memory the machine would like back.
-    pub fn handle_shortage(&mut self, pages: usize, now: Time) {
+    /// Learns what the machine lacks of memory.
+    pub fn handle_shortage(&mut self, shortage: Shortage, now: Time) {
         self.now = now;
         if let Some(service) = self.service.as_mut()
             && self.membership.is_leased(now)
         {
-            service.engine.handle_shortage(pages);
+            service.engine.handle_shortage(shortage);
         }
     }
 

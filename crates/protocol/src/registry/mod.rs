@@ -16,6 +16,7 @@ use barriers::Barriers;
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE, Page};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use tracing::{debug, info};
 
@@ -34,6 +35,8 @@ pub enum Ask {
     Exit(WorkerId, Exit),
     /// The job cannot go on.
     Stop(String),
+    /// It cannot, since this node's machine is out of memory. One like it holds so many bytes of a program's.
+    OutOfMemory(NodeId, NonZeroU64),
     /// A barrier that a death has broken has waited long enough for the survivors.
     GiveUp(Barrier),
     /// The job goes on from a checkpoint.
@@ -116,6 +119,8 @@ pub struct Registry {
     regions: BTreeMap<(Term, String), (Address, u64)>,
     /// Bytes of the shared address space that have been dealt.
     dealt: u64,
+    /// The most that a threads program's heap has had, roughly.
+    heap: u64,
     barriers: Barriers,
     /// Who waits for whom to finish.
     pub(crate) joining: BTreeMap<WorkerId, WorkerId>,
@@ -171,7 +176,7 @@ impl Registry {
     pub(crate) fn knows_workers_of(&self, ask: &Ask) -> bool {
         match ask {
             Ask::Question(worker, ..) | Ask::Spawn(worker, ..) | Ask::Exit(worker, _) => self.knows(worker),
-            Ask::Stop(_) | Ask::GiveUp(_) | Ask::Reinstate(_) => true,
+            Ask::Stop(_) | Ask::OutOfMemory(..) | Ask::GiveUp(_) | Ask::Reinstate(_) => true,
         }
     }
 
@@ -222,6 +227,17 @@ impl Registry {
             Ask::GiveUp(barrier) => self.give_up_on(*barrier),
             Ask::Exit(worker, exit) => self.exit(*worker, *exit, job),
             Ask::Stop(reason) => self.end(Ending { status: Ending::FAILED, reason: Some(reason.clone()) }),
+            Ask::OutOfMemory(NodeId(node), capacity) => {
+                let bytes = self.dealt.saturating_add(self.heap);
+                let reason = format!(
+                    "node {node}'s machine is out of memory. The program has allocated {:.1} GB so far, which would fill {} such \
+                     machines, and the job has {}",
+                    bytes as f64 / 1e9,
+                    bytes.div_ceil(capacity.get()),
+                    job.machines
+                );
+                self.end(Ending { status: Ending::FAILED, reason: Some(reason) });
+            }
         }
     }
 
@@ -265,6 +281,10 @@ impl Registry {
             Question::Region { ref name, bytes } => self.region((Term::Lasting, name.clone()), bytes, job),
             Question::Scratch { ref name, bytes } => self.region((Term::Scratch, name.clone()), bytes, job),
             Question::Frontier => Ok(Answer::Address(Address(SHARED_BASE.0 + self.dealt))),
+            Question::Allocated(bytes) => {
+                self.heap = self.heap.max(bytes);
+                Ok(Answer::Done)
+            }
             Question::HandlesDeaths => {
                 self.handles_deaths = true;
                 Ok(Answer::Done)

@@ -34,6 +34,7 @@ impl Registry {
             handles_deaths: self.handles_deaths,
             regions: self.regions.clone(),
             dealt: self.dealt,
+            heap: self.heap,
             publishing: self.publishing.clone(),
             facts: lasting.cloned().collect(),
             ..Self::default()

@@ -4,9 +4,9 @@
 //! member. Its output is shown only when every member has taken the commit, so no later incarnation can begin earlier.
 //! The program's end is a checkpoint too, so what it printed last is not lost with the conductor.
 
-use super::HAS_ENDED;
 use super::cut::{deal_pages, is_consistent};
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
+use super::{HAS_ENDED, IS_TOO_LARGE};
 use crate::job::Ending;
 use lockclock_memory::PAGE_SIZE;
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,7 +66,7 @@ impl<D: Driver> Conductor<'_, D> {
             (state.run.reports.len() == count).then(|| std::mem::take(&mut state.run.reports))
         };
         let reports = self.term.until(all).await?.into_values();
-        debug!(order = order.name(), took = ?(self.term.now() - start), "every member has reported");
+        debug!(order = <&str>::from(&order), took = ?(self.term.now() - start), "every member has reported");
         Ok(reports.map(|mut report| report.obstacle.take().map_or(Ok(report), Err)).collect())
     }
 
@@ -266,14 +266,22 @@ impl<D: Driver> Conductor<'_, D> {
     /// Has the shares made and sent, and completes their manifest. Some holder may have no room, or the program may end.
     async fn store(&self, manifest: Manifest, pause: Duration) -> Result<Outcome<Manifest>, Over> {
         let reports = self.ask(Order::Compose).await?.map_err(|what| self.term.stop(what))?;
-        let bytes_for = Vec::from_iter(reports.iter().flat_map(|it| it.bytes_for.clone()));
+        let deliveries = || reports.iter().flat_map(|it| &it.bytes_for);
+        let bytes_for = |member| deliveries().filter(|it| it.0 == member).map(|it| it.1).sum::<u64>();
+        if self
+            .term
+            .incarnation()
+            .members
+            .iter()
+            .zip(&reports)
+            .any(|(&member, it)| bytes_for(member) > it.room)
+        {
+            return Ok(Err(IS_TOO_LARGE.into()));
+        }
         let (bytes_sent, bytes_kept) =
-            (bytes_for.iter().map(|it| it.1).sum(), reports.iter().map(|it| it.bytes_kept).sum());
+            (deliveries().map(|it| it.1).sum(), reports.iter().map(|it| it.bytes_kept).sum());
         let cost =
             Cost { count: self.manifest.cost.count + 1, pause, bytes_sent, bytes_kept, ..manifest.cost };
-        if let Err(what) = self.ask(Order::Admit(bytes_for)).await? {
-            return Ok(Err(what));
-        }
         let workers = reports.into_iter().flat_map(|it| it.workers).collect();
         match self.ask(Order::Store).await? {
             Ok(_) => Ok(Ok(Manifest { cost, workers, ..manifest })),
@@ -294,7 +302,8 @@ impl<D: Driver> Conductor<'_, D> {
             Err(what) => return Ok(Err(what)),
         };
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
-        let (dealt, cost) = (deal_pages(&reports), Cost { taken, ..Cost::default() });
+        let (dealt, cost) =
+            (deal_pages(&reports, self.term.rules().job.copies), Cost { taken, ..Cost::default() });
         let files = reports.into_iter().flat_map(|it| it.files).collect();
         let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0].machine).collect();
         let manifest = Manifest { id, savers, roster, input_read, files, cost, ..Manifest::default() };

@@ -10,7 +10,7 @@ use super::Report;
 use crate::call::{Barrier, Call, Question};
 use crate::registry::Roster;
 use crate::{Machine, WorkerId};
-use lockclock_memory::{Block, Page, PageMap};
+use lockclock_memory::{Block, PAGE_SIZE, Page, PageMap, PageSet};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -139,20 +139,42 @@ impl Written {
 /// member's place.
 pub type Masters = BTreeMap<Machine, PageMap>;
 
+/// The pages that one member is to read, by the place of the member that is to save them.
+pub type Deal = BTreeMap<usize, PageMap>;
+
 /// Deals each page that may have been written to one member, given what each has reported.
 ///
-/// Any member can read any page, so `masters` may be out of date. Following them only spares the pages a journey, and
-/// keeps one machine from being dealt all that its workers have filled.
-pub(super) fn deal_pages(reports: &[Report]) -> Vec<PageMap> {
-    let (mut left, mut dealt) = (PageMap::default(), vec![PageMap::default(); reports.len()]);
+/// Any member can read any page, so `masters` may be out of date. Following them only spares the pages a journey.
+/// What does not fit there, as on a machine that `main` has filled, is saved by the members that have most room.
+pub(super) fn deal_pages(reports: &[Report], copies: u8) -> Vec<Deal> {
+    let (mut left, mut deals) = (PageMap::default(), vec![Deal::new(); reports.len()]);
     reports.iter().for_each(|report| left.add(report.written.blocks()));
+    // A member will also be sent copies of others' pages, and must not be left with nothing to spare.
+    let mut room = Vec::from_iter(reports.iter().map(|it| it.room / (u64::from(copies) + 1)));
+    let mut overflow = Vec::new();
     let masters = reports.iter().flat_map(|it| &it.masters).map(|(machine, pages)| (machine.0.into(), pages));
     let writers = reports.iter().map(|it| &it.written).enumerate();
     for (place, pages) in masters.chain(writers) {
-        dealt[place].add(pages.blocks().map(|(block, pages)| (block, pages & left.of(block))));
+        for (block, pages) in pages.blocks().map(|(block, pages)| (block, pages & left.of(block))) {
+            if take(&mut room[place], pages) {
+                deals[place].entry(place).or_default().add([(block, pages)]);
+            } else {
+                overflow.push((place, block, pages));
+            }
+        }
         left.remove(pages.blocks());
     }
-    dealt
+    for (place, block, pages) in overflow {
+        let roomiest = (0..room.len()).max_by_key(|&place| room[place]).expect("there are members");
+        let saver = if take(&mut room[roomiest], pages) { roomiest } else { place };
+        deals[place].entry(saver).or_default().add([(block, pages)]);
+    }
+    deals
+}
+
+/// Takes these pages' bytes from `room`, if it has that many.
+fn take(room: &mut u64, pages: PageSet) -> bool {
+    room.checked_sub((pages.len() * PAGE_SIZE) as u64).map(|rest| *room = rest).is_some()
 }
 
 #[cfg(test)]
@@ -164,6 +186,14 @@ mod tests {
         let pages = |numbers: &[u64]| PageMap::from_iter(numbers.iter().copied().map(Page));
         let main = Report { written: pages(&[1, 2, 3]), ..Report::default() };
         let home = Report { masters: [(Machine(1), pages(&[2, 4]))].into(), ..Report::default() };
-        assert_eq!(deal_pages(&[main, home]), [pages(&[1, 3]), pages(&[2])]);
+        assert_eq!(deal_pages(&[main, home], 2), [[(0, pages(&[1, 3]))].into(), [(1, pages(&[2]))].into()]);
+    }
+
+    #[test]
+    fn what_a_machine_has_no_room_for_is_saved_by_others() {
+        let member = |pages: u64| Report { room: 3 * pages * PAGE_SIZE as u64, ..Report::default() };
+        let main = Report { written: (0..4 * 64).map(Page).collect(), ..member(64) };
+        let dealt = deal_pages(&[main, member(128), member(100), member(0)], 2);
+        assert_eq!(Vec::from_iter(dealt[0].values().map(|it| it.pages().count())), [64, 128, 64]);
     }
 }

@@ -180,7 +180,10 @@ pub trait Host {
     /// Whether `--data` holds an earlier job.
     fn has_earlier_job(&self) -> bool;
 
-    /// Says so if this machine has no room for so many more bytes.
+    /// The bytes that this machine has to spare.
+    fn room(&self) -> u64;
+
+    /// Says so if it has no room for so many more bytes.
     fn afford(&self, bytes: u64) -> Result<(), String>;
 
     /// Gives the machine back the memory that the warden has freed, and will not soon need again.
@@ -221,8 +224,11 @@ pub trait Host {
     /// Returns once all that the workers have written to standard output has been sent to the conductor.
     async fn flush_output(&mut self) -> Result<(), Over>;
 
-    /// Reads these pages of the first node's image, and the workers' processes, in any number of parts.
-    fn read(&mut self, pages: &PageMap, earlier: &Portion) -> Result<Vec<Share>, Failure>;
+    /// Reads the workers' processes, in any number of parts. A checkpoint begins with those.
+    fn read_workers(&mut self, earlier: &Portion) -> Result<Vec<Share>, Failure>;
+
+    /// The same for these pages of the first node's image.
+    fn read_pages(&mut self, pages: &PageMap, earlier: &Portion) -> Result<Vec<Share>, Failure>;
 
     /// Returns once the program has ended here, and its output has been sent.
     async fn await_end(&mut self) -> Result<(), Over>;

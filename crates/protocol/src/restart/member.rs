@@ -3,18 +3,18 @@
 //! Why it is safe. A member reports only when it has done what it was told, and no order follows until all have. So no
 //! page is read until every node has published, and nobody drops the last checkpoint until all have stored the next.
 
-use super::{CheckpointId, Chore, Driver, Entry, Failure, Heritage, Host, Manifest, Note, Order, Over};
-use super::{HAS_ENDED, IS_TOO_LARGE, Peer, Piece, Portion, Report, Share, ShareId, State, Which};
+use super::shares::FIRST_PARCEL;
+use super::{CheckpointId, Chore, Deal, Driver, Entry, Failure, Heritage, Host, Manifest, Note, Order, Over};
+use super::{HAS_ENDED, Peer, Piece, Portion, Report, Share, ShareId, State, Which};
 use crate::NodeId;
 use crate::call::Access;
 use crate::registry::Roster;
-use lockclock_memory::{PAGE_SIZE, PageMap};
+use lockclock_memory::{Block, PAGE_SIZE, PageMap, PageSet};
 use std::collections::VecDeque;
 use std::sync::Arc;
-use tracing::debug;
 
 /// The most pieces that a member has on their way. Orders, output and the undo log wait behind those.
-const WINDOW_PIECES: usize = 16;
+const WINDOW_PIECES: usize = 32;
 
 /// One machine in one incarnation.
 struct Member<'a, D, H> {
@@ -30,14 +30,14 @@ struct Member<'a, D, H> {
     written: PageMap,
     /// What has been read for the next, and the pages that were dealt to each machine for that.
     read: Vec<Share>,
-    dealt: Vec<PageMap>,
+    deals: Vec<Deal>,
 }
 
 /// Obeys the conductor until the incarnation is over. Then the nodes are to be killed, and after that comes the vote.
 pub async fn serve(term: &impl Driver, host: &mut impl Host) {
     let layout = term.incarnation().layout(term.rules().job.copies.into());
-    let (last, next, attempt, written, read, dealt) = Default::default();
-    let mut member = Member { term, host, layout, last, next, attempt, written, read, dealt };
+    let (last, next, attempt, written, read, deals) = Default::default();
+    let mut member = Member { term, host, layout, last, next, attempt, written, read, deals };
     while member.obey().await.is_ok() {}
 }
 
@@ -52,14 +52,11 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Weigh => self.locate(&mut report).await,
             Order::Pause => self.pause(&mut report).await,
             Order::Prepare(id) => self.prepare(id, &mut report).await,
-            Order::Save(pages) => self.save(pages).await,
-            Order::Compose => {
-                self.compose(&mut report);
-                Ok(())
-            }
-            Order::Admit(bytes_for) => self.admit(&bytes_for),
+            Order::Save(deals) => self.save(deals).await,
+            Order::Compose => self.compose(&mut report),
             Order::Abandon => {
                 (self.read, self.next) = Default::default();
+                self.term.change(|state| drop(state.shares.take_parcels(self.attempt)))?;
                 self.host.return_memory();
                 Ok(())
             }
@@ -172,15 +169,10 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     /// Writes a share's shared pages, as a worker would, and says which they are.
     async fn load(&mut self, share: &Share) -> Result<PageMap, Failure> {
         let pages: PageMap = share.of(None).map(|(page, _)| page).collect();
-        let (count, start) = (pages.pages().count(), self.term.now());
-        self.host.afford((count * PAGE_SIZE) as u64).map_err(Failure::Obstacle)?;
+        self.host.afford((pages.pages().count() * PAGE_SIZE) as u64).map_err(Failure::Obstacle)?;
         self.host.do_chore(Which::First, Chore::Hold(pages.clone(), Access::Write)).await?;
-        let held = self.term.now();
         self.host.write_pages(share)?;
-        let written = self.term.now();
         self.publish(Which::First).await?;
-        let (claim, write, publish) = (held - start, written - held, self.term.now() - written);
-        debug!(pages = count, ?claim, ?write, ?publish, "loaded a share");
         Ok(pages)
     }
 
@@ -215,28 +207,55 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.host.flush_output().await?;
         self.publish(Which::All).await?;
         self.locate(report).await?;
-        report.written = self.written.clone();
+        (report.written, report.room) = (self.written.clone(), self.host.room());
         Ok(())
     }
 
     /// Reads what may have changed.
-    async fn save(&mut self, dealt: Vec<PageMap>) -> Result<(), Failure> {
-        let (own, start) = (&dealt[self.term.place()], self.term.now());
-        self.host.do_chore(Which::First, Chore::Hold(own.clone(), Access::Read)).await?;
-        let (held, read) = (self.term.now(), self.host.read(own, &self.last));
-        debug!(pages = own.pages().count(), fetch = ?(held - start), read = ?(self.term.now() - held), "read its portion");
-        self.host.do_chore(Which::First, Chore::LetGo).await?;
-        (self.read, self.dealt) = (read?, dealt);
-        Ok(())
+    async fn save(&mut self, deals: Vec<Deal>) -> Result<(), Failure> {
+        let (term, place) = (self.term, self.term.place());
+        self.read = self.host.read_workers(&self.last)?;
+        let mut batches = Vec::new();
+        for (&saver, pages) in &deals[place] {
+            let (blocks, size) = (Vec::from_iter(pages.blocks()), term.rules().job.limits.checkpoint_blocks);
+            batches.extend(blocks.chunks(size).enumerate().map(|(turn, it)| (turn, saver, it.to_vec())));
+        }
+        // The savers take turns, so that several connections are busy.
+        batches.sort_by_key(|&(turn, ..)| turn);
+        let mut parcel = (place + 1) * FIRST_PARCEL;
+        for (_, saver, blocks) in batches {
+            for part in self.read_pages(blocks).await? {
+                if saver == place {
+                    self.read.push(part);
+                } else {
+                    parcel += 1;
+                    let pieces = part.pieces((self.attempt, parcel), None).0;
+                    self.send([(term.incarnation().members[saver], pieces)].into()).await?;
+                }
+            }
+        }
+        self.deals = deals;
+        self.unless_ended(|state| (state.run.pieces_on_their_way == 0).then_some(())).await
     }
 
-    fn compose(&mut self, report: &mut Report) {
+    async fn read_pages(&mut self, blocks: Vec<(Block, PageSet)>) -> Result<Vec<Share>, Failure> {
+        let mut pages = PageMap::default();
+        pages.add(blocks);
+        self.host.do_chore(Which::First, Chore::Hold(pages.clone(), Access::Read)).await?;
+        let parts = self.host.read_pages(&pages, &self.last);
+        self.host.do_chore(Which::First, Chore::LetGo).await?;
+        parts
+    }
+
+    fn compose(&mut self, report: &mut Report) -> Result<(), Failure> {
         let mut changed = PageMap::default();
-        self.dealt.drain(..).for_each(|pages| changed.add(pages.blocks()));
+        self.deals.drain(..).flat_map(Deal::into_values).for_each(|pages| changed.add(pages.blocks()));
+        self.read.extend(self.term.change(|state| state.shares.take_parcels(self.attempt))?);
         self.next = self.last.successor(self.attempt, &changed, std::mem::take(&mut self.read));
         report.bytes_kept = self.next.shares().iter().map(|(_, share)| share.bytes()).sum();
         report.bytes_for = self.deliveries().map(|(holder, (_, bytes))| (holder, bytes)).collect();
-        report.workers = self.next.workers().collect();
+        (report.workers, report.room) = (self.next.workers().collect(), self.host.room());
+        Ok(())
     }
 
     /// The pieces of each of the next shares for each of its other holders, and their bytes. A holder that has the last
@@ -273,11 +292,6 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             .term
             .until(|state| if state.run.ending.is_some() { Some(None) } else { look(state).map(Some) });
         found.await?.ok_or_else(|| Failure::Obstacle(HAS_ENDED.into()))
-    }
-
-    fn admit(&self, bytes_for: &[(Peer, u64)]) -> Result<(), Failure> {
-        let bytes = bytes_for.iter().filter(|it| it.0 == self.term.me()).map(|it| it.1).sum();
-        self.host.afford(bytes).map_err(|_| Failure::Obstacle(IS_TOO_LARGE.into()))
     }
 
     async fn store(&mut self) -> Result<(), Failure> {

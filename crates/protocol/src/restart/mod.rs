@@ -34,7 +34,7 @@ pub use agreement::{Agreement, Beat};
 pub use chores::{Chore, Chores, Findings};
 pub use conductor::{conduct, unshown};
 pub use custody::Keeping;
-pub use cut::{BarrierName, Census, Masters, Written, barrier_of, note_pass};
+pub use cut::{BarrierName, Census, Deal, Masters, Written, barrier_of, note_pass};
 pub use driver::{Driver, Entry, Failure, HAS_ENDED, Host, IS_TOO_LARGE, Over, Remark, Rules, Which};
 pub use input::{Digest, Input, Rest};
 pub use member::serve;

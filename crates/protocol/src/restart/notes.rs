@@ -1,6 +1,6 @@
 //! What the members of one incarnation say to each other, in order and without loss.
 
-use super::{Census, CheckpointId, Digest, Masters, Peer, Piece, Place, Record, Rest, UndoLog};
+use super::{Census, CheckpointId, Deal, Digest, Masters, Peer, Piece, Place, Record, Rest, UndoLog};
 use crate::WorkerId;
 use crate::job::Ending;
 use crate::registry::Roster;
@@ -36,7 +36,8 @@ pub enum Note {
 }
 
 /// What the conductor has every member do.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "lowercase")]
 pub enum Order {
     /// Get what you must hold of the checkpoint, and put your files back.
     Recover,
@@ -52,12 +53,10 @@ pub enum Order {
     Pause,
     /// Have all that they wrote published, and begin a new interval of the undo log.
     Prepare(CheckpointId),
-    /// Read your workers' processes, and the pages that are dealt to your place.
-    Save(Vec<PageMap>),
-    /// Make your shares of that, and say how much each of their other holders needs.
+    /// Read your workers' processes, and the pages that are dealt to your place. Pass on those that others are to save.
+    Save(Vec<Deal>),
+    /// Make your shares of that, and say how much each of their other holders needs, and what you have to spare.
     Compose,
-    /// Say whether you have room for what is to be sent to you, among these.
-    Admit(Vec<(Peer, u64)>),
     /// Drop them, since the checkpoint is put off.
     Abandon,
     /// Send them to their other holders, and get the shares that you keep for others.
@@ -68,28 +67,6 @@ pub enum Order {
     Propose(Box<Manifest>),
     /// That checkpoint is whole.
     Commit,
-}
-
-impl Order {
-    pub(super) fn name(&self) -> &'static str {
-        match self {
-            Self::Recover => "recover",
-            Self::Launch => "launch",
-            Self::Revive => "revive",
-            Self::Go => "go",
-            Self::Weigh => "weigh",
-            Self::Pause => "pause",
-            Self::Prepare(_) => "prepare",
-            Self::Save(_) => "save",
-            Self::Compose => "compose",
-            Self::Admit(_) => "admit",
-            Self::Abandon => "abandon",
-            Self::Store => "store",
-            Self::Finish => "finish",
-            Self::Propose(_) => "propose",
-            Self::Commit => "commit",
-        }
-    }
 }
 
 /// A member's answer to an order. It fills in what that order calls for.
@@ -103,6 +80,8 @@ pub struct Report {
     pub written: PageMap,
     /// Of the pages whose homes are there.
     pub masters: Masters,
+    /// The bytes of memory that its machine has to spare.
+    pub room: u64,
     /// The files on its own disks that the job has written.
     pub files: BTreeSet<Place>,
     /// How much of standard input has been read, if `main` is there.

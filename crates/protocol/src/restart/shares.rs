@@ -16,6 +16,8 @@ use std::sync::{Arc, LazyLock};
 /// Pages that are sent together, and that are read together.
 const PIECE_PAGES: usize = 256;
 const READ_PAGES: usize = 64;
+/// A *parcel* of pages that one member has read for another travels as a share does, with a number from this one up.
+pub(super) const FIRST_PARCEL: usize = 1 << 32;
 
 /// A page of one worker's own memory, or else of shared memory.
 pub type Key = (Option<WorkerId>, Page);
@@ -174,6 +176,12 @@ impl Shares {
 
     pub(super) fn remove(&mut self, id: ShareId) {
         self.whole.remove(&id);
+    }
+
+    /// Gives those of one attempt, and drops any of an earlier.
+    pub(super) fn take_parcels(&mut self, attempt: CheckpointId) -> Vec<Share> {
+        let parcels = self.whole.extract_if(.., |&(_, number), _| number >= FIRST_PARCEL);
+        parcels.filter(|(id, _)| id.0 == attempt).map(|(_, parcel)| Arc::unwrap_or_clone(parcel)).collect()
     }
 
     pub(super) fn keep_only(&mut self, checkpoint: Option<CheckpointId>) {

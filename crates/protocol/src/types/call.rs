@@ -123,6 +123,8 @@ pub enum Question {
     Locate(WorkerId),
     /// Says that a threads program can go on without a thread that has died.
     HandlesDeaths,
+    /// Says that a threads program's heap has grown to so many bytes.
+    Allocated(u64),
 }
 
 /// What a creator says of a new thread.

@@ -3,7 +3,7 @@
 use crate::{Limits, Machine, NodeId, Slot, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
-use std::num::NonZeroU16;
+use std::num::{NonZeroU16, NonZeroU64};
 use std::time::Duration;
 
 pub use super::ids::SHARED_BASE;
@@ -36,6 +36,18 @@ pub struct Job {
     pub cache: Option<u64>,
     /// Where the protocol changes its course. Only the simulator departs from the usual ones.
     pub limits: Limits,
+}
+
+/// What a machine lacks of memory.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Shortage {
+    /// It would like so many pages back.
+    Pages(usize),
+    /// It has so little left that Linux would soon kill a process, so the job must end.
+    Fatal {
+        /// The bytes of a program's memory for which one such machine has room, with their copies.
+        capacity: NonZeroU64,
+    },
 }
 
 impl Job {

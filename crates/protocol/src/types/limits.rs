@@ -53,10 +53,14 @@ limits! {
 
     /// Stamps that a page may tell apart before those below the low watermark are merged.
     stamps_per_page: usize = 8, 1;
-    /// Blocks that stay however small `--cache` is, so that one instruction's pages are there together.
-    least_blocks: usize = 4, 1;
+    /// Blocks that stay however small `--cache` is, so that the rows which one stencil reads are there together.
+    least_blocks: usize = 16, 1;
+    /// Without `--cache`, the bytes that a node may spend on locks and blocks that it has met.
+    entry_bytes: u64 = 1 << 30, 64 << 10;
     /// The blocks that workers began to use last stay however short the machine is. They may still be filling them.
     unspilled_blocks: usize = 256, 1;
+    /// The blocks that a machine reads for a checkpoint at one time. Its node has them too meanwhile.
+    checkpoint_blocks: usize = 16, 2;
     /// The most pages that are fetched ahead of one fault.
     read_ahead_pages: u64 = 8192, 3;
     /// A page goes into the image if a section wants it, or its neighbour, within so many glimpses of the last time.
@@ -73,6 +77,8 @@ limits! {
     updates_in_test: u32 = 8, 1;
     /// Pages that a node may have on their way to their homes. Beyond it, publications wait.
     publishing_pages: usize = 2048, 3;
+    /// The same for spills. Faults wait while the machine wants as many again.
+    spilling_pages: usize = 8192, 3;
     /// Publications for which a page may be written without a change. By then, comparing has cost as much as a fault.
     idle_publications: u8 = 16, 2;
     /// So many publications that skip a block count as one of those.

@@ -22,12 +22,13 @@ pub struct Machinery {
     /// The workers whose processes are in the shares that this machine runs.
     unborn: BTreeSet<WorkerId>,
     attempt: CheckpointId,
+    is_dealing: bool,
     recorder: Rc<Recorder>,
 }
 
 impl Machinery {
     pub fn new(term: Term, recorder: Rc<Recorder>) -> Self {
-        Self { term, unborn: BTreeSet::new(), attempt: CheckpointId::default(), recorder }
+        Self { term, unborn: BTreeSet::new(), attempt: CheckpointId::default(), is_dealing: false, recorder }
     }
 
     fn with<T>(&self, work: impl FnOnce(&mut World, Machine) -> T) -> Result<T, Over> {
@@ -58,6 +59,11 @@ fn has_appended_all(world: &mut World, machine: Machine) -> bool {
 impl Host for Machinery {
     fn has_earlier_job(&self) -> bool {
         false
+    }
+
+    /// Now and then there is none as the pages are dealt, so that other members save this one's.
+    fn room(&self) -> u64 {
+        if self.is_dealing && self.term.fleet().dice.chance(20) { 0 } else { u64::MAX }
     }
 
     fn afford(&self, _: u64) -> Result<(), String> {
@@ -122,7 +128,7 @@ impl Host for Machinery {
         written: &mut PageMap,
         _: &mut Report,
     ) -> Result<(), Failure> {
-        self.attempt = id;
+        (self.attempt, self.is_dealing) = (id, true);
         if !self.term.fleet().judge.has_moment(id) {
             let moment = self.with(|world, _| world.moment())?;
             self.term.fleet().judge.see_moment(id, moment, self.term.incarnation());
@@ -140,10 +146,8 @@ impl Host for Machinery {
         Ok(())
     }
 
-    /// A worker's process is kept by the judge. The share has its name, and one private page that now and then changes.
-    fn read(&mut self, pages: &PageMap, earlier: &Portion) -> Result<Vec<Share>, Failure> {
-        let (mut image, workers) = self.with(|world, at| (world.image_on(at), world.standing_on(at)))?;
-        let mut share = Share::default();
+    fn read_pages(&mut self, pages: &PageMap, earlier: &Portion) -> Result<Vec<Share>, Failure> {
+        let (mut image, mut share) = (self.with(|world, at| world.image_on(at))?, Share::default());
         for run in runs(pages.pages()) {
             let fill = |first, bytes: &mut _| {
                 image.read(first, bytes);
@@ -151,6 +155,13 @@ impl Host for Machinery {
             };
             share.read(None, run, fill, earlier)?;
         }
+        Ok(vec![share])
+    }
+
+    /// A worker's process is kept by the judge. The share has its name, and one private page that now and then changes.
+    fn read_workers(&mut self, earlier: &Portion) -> Result<Vec<Share>, Failure> {
+        self.is_dealing = false;
+        let (workers, mut share) = (self.with(|world, at| world.standing_on(at))?, Share::default());
         for worker in workers {
             let fill = |_, bytes: &mut [_]| {
                 bytes.fill([(self.attempt.attempt / 2) as u8; PAGE_SIZE]);

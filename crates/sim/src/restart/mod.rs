@@ -86,8 +86,7 @@ impl Plan {
     }
 
     fn draw(mut setup: Setup, program: Box<dyn Fn() -> Main>, dice: &mut Dice) -> Self {
-        (setup.job.regime, setup.job.cache) = (Regime::RunAhead, None);
-        (setup.mortal, setup.shortages) = (false, 0);
+        (setup.job.regime, setup.mortal) = (Regime::RunAhead, false);
         let (weather, lag) = (&setup.weather, Duration::from_micros(dice.pick(&[0, 100, 1000, 10_000])));
         let hop = weather.latency + weather.jitter + weather.ring + weather.batch;
         let straggle = weather.straggle * (weather.stragglers + weather.loss + weather.jams as u32 / 3) / 30;

@@ -3,6 +3,7 @@
 use super::memory::SharedImage;
 use super::{Event, Setup, Station, World};
 use crate::{Dice, trace};
+use lockclock_protocol::job::Shortage;
 use lockclock_protocol::job::{Ending, Job};
 use lockclock_protocol::node::{self, Node, Transmit};
 use lockclock_protocol::types::view::Member;
@@ -94,7 +95,7 @@ impl World {
 
     /// Tells a node that its machine would like so many pages of memory back.
     pub fn run_short(&mut self, slot: Slot, pages: usize) {
-        self.input(slot, |node, now| node.handle_shortage(pages, now));
+        self.input(slot, |node, now| node.handle_shortage(Shortage::Pages(pages), now));
     }
 
     pub(super) fn timeout(&mut self, slot: Slot) {

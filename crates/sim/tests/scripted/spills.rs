@@ -39,6 +39,28 @@ fn a_page_is_not_spilled_to_its_own_machine() {
 }
 
 #[test]
+fn nothing_more_is_spilled_of_what_a_worker_does_not_let_go_of() {
+    let (mut story, x) = short_after_storing(1, &[0, 4]);
+    story.world.run_short(Slot(1), 0);
+    let y = story.page_at(&[2, 4]);
+    story.sets(2, y, 1);
+    story.settle();
+    assert_eq!(story.gets(2, x), 1);
+    // The worker is asked for the page that it has read again, which is enough this time, and makes no call.
+    story.world.run_short(Slot(1), 1);
+    story.settle();
+    let spilled = story.total(|it| it.pages_spilled);
+    story.world.run_short(Slot(1), 1000);
+    story.settle();
+    assert_eq!(story.total(|it| it.pages_spilled), spilled);
+
+    lets_go(&mut story, 2);
+    story.world.run_short(Slot(1), 1000);
+    story.settle();
+    assert!(story.total(|it| it.pages_spilled) > spilled);
+}
+
+#[test]
 fn zeroes_are_freed_without_a_message_and_a_late_store_is_kept() {
     let (mut story, x) = short_after_storing(0, &[0, 4]);
     story.sets(2, x, 1);

@@ -19,7 +19,7 @@ pub struct Budget {
 
 impl Budget {
     pub fn new(copies: u8) -> Self {
-        let gauge = Gauge::new(None);
+        let gauge = Gauge::of_warden();
         let spare = gauge.spare();
         Self { gauge, reserve: spare - spare / u64::from(copies), pages: AtomicUsize::new(0) }
     }
@@ -37,12 +37,12 @@ impl Budget {
 /// The bytes that this machine has to spare, once the warden has given back all that it has freed.
 pub fn room() -> u64 {
     crate::heap::trim();
-    Gauge::new(None).spare()
+    Gauge::of_warden().spare()
 }
 
 /// Refuses to take more than this machine has room for.
 pub fn afford(bytes: u64, host: &str) -> Result<(), String> {
-    let spare = Some(Gauge::new(None).spare()).filter(|&spare| bytes <= spare).unwrap_or_else(room);
+    let spare = Some(Gauge::of_warden().spare()).filter(|&spare| bytes <= spare).unwrap_or_else(room);
     if bytes <= spare {
         return Ok(());
     }

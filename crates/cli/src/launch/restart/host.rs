@@ -25,6 +25,8 @@ use std::time::Duration;
 const CENSUS_PATIENCE: Duration = Duration::from_millis(3);
 /// How long the process of a thread that has ended gets to go.
 const EXIT_PATIENCE: Duration = Duration::from_millis(200);
+/// The most threads that read a checkpoint. With more, starting them would take longer than a batch of pages does.
+const MOST_READERS: usize = 8;
 
 /// One machine in one incarnation.
 struct Machine<'a> {
@@ -34,11 +36,14 @@ struct Machine<'a> {
     nodes: Option<Running>,
     /// Where the image of the node that was last to do a chore can be opened.
     image: PathBuf,
+    /// Of the checkpoint that is being read.
+    budget: Budget,
 }
 
 /// Serves as a member. Returns when the incarnation is over, and nothing of it runs here, with the last picture of it.
 pub fn serve(term: Term, status: &str) -> Option<Picture> {
-    let mut machine = Machine { term: term.clone(), status, nodes: None, image: PathBuf::new() };
+    let mut machine =
+        Machine { term: term.clone(), status, nodes: None, image: PathBuf::new(), budget: Budget::new(1) };
     let (me, incarnation) = (term.warden.me, term.incarnation.clone());
     if term.warden.streams == Streams::Own && [incarnation.founder, incarnation.heirs[0]].contains(&me) {
         let term = term.clone();
@@ -55,6 +60,23 @@ pub fn serve(term: Term, status: &str) -> Option<Picture> {
 /// Takes what was waited for, unless the job ended first.
 fn unless_ended<T>(found: Result<Option<T>, Over>) -> Result<T, Failure> {
     found?.ok_or_else(|| Failure::Obstacle(restart::HAS_ENDED.into()))
+}
+
+/// Reads some things into shares. The workers stand still meanwhile, so it is done on many threads.
+fn read_in_parts<T: Sync>(
+    things: &[T],
+    read: impl Fn(&T, &mut Share) -> Result<(), Failure> + Sync,
+) -> Result<Vec<Share>, Failure> {
+    let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_READERS);
+    let read_part = |things: &[T]| {
+        let mut part = Share::default();
+        things.iter().try_for_each(|thing| read(thing, &mut part)).map(|()| part)
+    };
+    thread::scope(|scope| {
+        let parts = things.chunks(things.len().div_ceil(threads).max(1));
+        let readers = Vec::from_iter(parts.map(|things| scope.spawn(|| read_part(things))));
+        readers.into_iter().map(|reader| reader.join().expect("a panic aborts")).collect()
+    })
 }
 
 impl Machine<'_> {
@@ -117,6 +139,10 @@ impl Machine<'_> {
 impl Host for Machine<'_> {
     fn has_earlier_job(&self) -> bool {
         self.term.warden.folder.as_ref().is_some_and(Folder::is_used)
+    }
+
+    fn room(&self) -> u64 {
+        budget::room()
     }
 
     fn afford(&self, bytes: u64) -> Result<(), String> {
@@ -236,38 +262,22 @@ impl Host for Machine<'_> {
         self.nodes().flush_output()
     }
 
-    /// The workers stand still meanwhile, so it is done on many threads.
-    fn read(&mut self, pages: &PageMap, earlier: &Portion) -> Result<Vec<Share>, Failure> {
-        let (job, image) = (&self.term.warden.setting.job, File::open(&self.image)?);
-        let (blocks, workers) = (Vec::from_iter(pages.blocks()), self.prepared()?);
-        let threads = workers.len().clamp(1, thread::available_parallelism().map_or(1, usize::from));
-        let budget = Budget::new(job.copies);
-        let read = |index: usize| {
-            let mut part = Share::default();
-            for &(block, pages) in
-                blocks.chunks(blocks.len().div_ceil(threads).max(1)).nth(index).unwrap_or_default()
-            {
-                runs(block.pages(pages))
-                    .try_for_each(|run| part.read(None, run, process::pages_of(&image, &budget), earlier))?;
-            }
-            for (worker, pid, shared) in workers.iter().skip(index).step_by(threads) {
-                process::read(
-                    *worker,
-                    *pid,
-                    shared.as_deref().unwrap_or_default(),
-                    &mut part,
-                    earlier,
-                    &budget,
-                )
+    fn read_workers(&mut self, earlier: &Portion) -> Result<Vec<Share>, Failure> {
+        let job = &self.term.warden.setting.job;
+        self.budget = Budget::new(job.copies);
+        read_in_parts(&self.prepared()?, |(worker, pid, shared), part| {
+            process::read(*worker, *pid, shared.as_deref().unwrap_or_default(), part, earlier, &self.budget)
                 .map_err(|error| {
                     Failure::Obstacle(format!("{} cannot be saved: {error}", job.name_of(*worker)))
-                })?;
-            }
-            Ok(part)
-        };
-        thread::scope(|scope| {
-            let readers: Vec<_> = (0..threads).map(|index| scope.spawn(move || read(index))).collect();
-            readers.into_iter().map(|reader| reader.join().expect("a panic aborts")).collect()
+                })
+        })
+    }
+
+    fn read_pages(&mut self, pages: &PageMap, earlier: &Portion) -> Result<Vec<Share>, Failure> {
+        let image = File::open(&self.image)?;
+        read_in_parts(&Vec::from_iter(pages.blocks()), |&(block, pages), part| {
+            let fill = process::pages_of(&image, &self.budget);
+            Ok(runs(block.pages(pages)).try_for_each(|run| part.read(None, run, &fill, earlier))?)
         })
     }
 

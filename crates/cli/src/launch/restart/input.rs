@@ -6,47 +6,18 @@ use super::streams::{PIECE_BYTES, Streams};
 use lockclock_protocol::restart::{Driver, Note, Over, Rest};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
-use serde::{Deserialize, Serialize};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read, Seek, SeekFrom, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 /// The most that is kept. A program that wants more is stopped.
 const MAX_BYTES: usize = 256 << 20;
 /// How long input that is lost is waited for, in case another member had more of it.
 const LOSS_PATIENCE: Duration = Duration::from_secs(2);
 const IS_LOST: &str = "the rest of standard input was lost with the first machine";
-
-/// The file from which a command's standard input is redirected.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct InputFile {
-    path: PathBuf,
-    length: u64,
-    modified: SystemTime,
-}
-
-impl InputFile {
-    /// This process's, unless the shell has read some of it already.
-    pub fn own() -> Option<Self> {
-        const OWN: &str = "/proc/self/fd/0";
-        let status = fs::metadata(OWN).ok()?;
-        if !status.is_file() || rustix::fs::tell(io::stdin()) != Ok(0) {
-            return None;
-        }
-        Some(Self { path: fs::read_link(OWN).ok()?, length: status.len(), modified: status.modified().ok()? })
-    }
-
-    /// Opens it, if this machine has the same.
-    fn open(&self) -> Option<File> {
-        let file = File::open(&self.path).ok()?;
-        let status = file.metadata().ok()?;
-        (status.len() == self.length && status.modified().ok()? == self.modified).then_some(file)
-    }
-}
 
 /// Hands this process's standard input to `take`, piece by piece, from a thread of its own.
 pub fn read(take: impl Fn(usize, &[u8], Rest) + Send + 'static) {

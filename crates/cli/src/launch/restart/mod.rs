@@ -25,12 +25,13 @@ mod nodes;
 mod process;
 mod run;
 mod state;
-pub mod streams;
+mod streams;
 mod vdso;
 pub mod warden;
 mod workers;
 
 use super::cluster::Role;
+use super::ends::Ends;
 use super::event::Interrupted;
 use super::report::Report;
 use super::setting::Setting;
@@ -43,7 +44,7 @@ use std::sync::Arc;
 /// Runs a job that restarts, and gives its exit status.
 pub fn run(mut setting: Setting, report: Arc<Report>) -> anyhow::Result<u8> {
     setting.fix_port()?;
-    setting.ends = streams::Ends::own();
+    setting.ends = Ends::own();
     let (ending, picture) = match setting.cluster.role {
         Role::Posing | Role::Head => head::run(&setting, &report)?,
         Role::Member(_) | Role::Task(_) => {

@@ -1,15 +1,13 @@
 //! The job's standard input and output. If a head started the wardens, they are the head's, and travel in messages
 //! over each warden's own.
 
-use super::input::InputFile;
 use crate::launch::report::Progress;
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::Rest;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use std::io::{self, IsTerminal};
-use std::path::PathBuf;
+use std::io;
 
 /// The most input or output in one message.
 pub const PIECE_BYTES: usize = 1 << 20;
@@ -21,24 +19,6 @@ pub enum Streams {
     Own,
     /// Those of the head, which speaks over this warden's.
     Heads,
-}
-
-/// Where a command's standard streams lead.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Ends {
-    pub input: Option<InputFile>,
-    /// The names of what takes its output and its errors.
-    pub outputs: Vec<PathBuf>,
-    /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
-    pub is_terminal: bool,
-}
-
-impl Ends {
-    pub fn own() -> Self {
-        let outputs =
-            ["/proc/self/fd/1", "/proc/self/fd/2"].into_iter().flat_map(std::fs::read_link).collect();
-        Self { input: InputFile::own(), outputs, is_terminal: io::stdout().is_terminal() }
-    }
 }
 
 /// From the head to a warden, once that has started.

@@ -293,6 +293,6 @@ impl Agent {
         if client.exit.is_none() {
             cx.emit(Event::Reply { worker, reply: Reply::Done(Done { outcome, time: cx.time, ..done }) });
         }
-        self.pages.trim(cx);
+        self.pages.make_room(cx);
     }
 }

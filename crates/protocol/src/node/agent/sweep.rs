@@ -1,4 +1,4 @@
-//! Keeping what a node remembers of locks and blocks within its share of `--cache`.
+//! Keeping what a node remembers of locks and blocks within its share of `--cache`, or else within a fixed limit.
 //!
 //! Why it is safe. What an acquire has shown must stay readable, so a lock's bytes that are not in the node's pages leave
 //! gaps. Once the lock has written back, a fetch of the page brings those bytes, and any older copy has had a notice. So a
@@ -30,10 +30,10 @@ impl Sweep {
         pages: &mut PageUser,
         cx: &mut Context,
     ) {
-        let Some(half_share) = half_share(cx) else { return };
         if self.sweeper.is_some()
+            || worker == WorkerId::CHECKPOINTER
             || intake(locks, pages, cx) < self.due
-            || self.measure(half_share, locks, pages, cx) <= half_share
+            || self.measure(locks, pages, cx) <= half_share(cx)
         {
             return;
         }
@@ -50,14 +50,14 @@ impl Sweep {
         self.sweeper = None;
         pages.forget(|lock| locks.written_back(lock), cx);
         locks.forget_spent(cx);
-        self.measure(half_share(cx).expect("only a job with --cache sweeps"), locks, pages, cx);
+        self.measure(locks, pages, cx);
     }
 
     /// Gives the bytes that the entries take, and settles when to look again. Those that are in use cannot be
     /// forgotten, so the more there are, the later.
-    fn measure(&mut self, half_share: u64, locks: &LockUser, pages: &PageUser, cx: &Context) -> u64 {
+    fn measure(&mut self, locks: &LockUser, pages: &PageUser, cx: &Context) -> u64 {
         let bytes = (locks.entries_cost() + pages.entries_cost()) as u64;
-        self.due = intake(locks, pages, cx) + half_share.max(bytes / 2);
+        self.due = intake(locks, pages, cx) + half_share(cx).max(bytes / 2);
         bytes
     }
 }
@@ -68,6 +68,6 @@ fn intake(locks: &LockUser, pages: &PageUser, cx: &Context) -> u64 {
     entries * ENTRY_BYTES + cx.counters.changed_bytes + cx.counters.received_bytes
 }
 
-fn half_share(cx: &Context) -> Option<u64> {
-    cx.job.cache.map(|cache| cache / ENTRIES_SHARE / 2)
+fn half_share(cx: &Context) -> u64 {
+    cx.job.cache.map_or(cx.job.limits.entry_bytes, |cache| cache / ENTRIES_SHARE) / 2
 }

@@ -15,7 +15,7 @@ pub use crate::context::{Counters, Output, TICK};
 pub use crate::lock::LockStatus;
 use crate::registry::{Ask, Roster};
 use crate::replication::Startup;
-use crate::types::job::{Death, Ending, Exit, Job, Mode};
+use crate::types::job::{Death, Ending, Exit, Job, Mode, Shortage};
 use crate::types::view::View;
 use crate::wire::request::Request;
 use crate::wire::{
@@ -103,10 +103,15 @@ impl Engine {
         }
     }
 
-    /// Learns how many pages of memory the machine would like back.
-    pub fn handle_shortage(&mut self, pages: usize) {
+    /// Learns what the machine lacks of memory.
+    pub fn handle_shortage(&mut self, shortage: Shortage) {
         if !self.halted && self.startup.is_none() {
-            self.agent.pages.handle_shortage(pages, &mut self.cx);
+            match shortage {
+                Shortage::Pages(pages) => self.agent.pages.handle_shortage(pages, &mut self.cx),
+                Shortage::Fatal { capacity } => self
+                    .cx
+                    .tell_coordinator(ToCoordinator::Asks(vec![Ask::OutOfMemory(self.cx.me, capacity)])),
+            }
             self.run();
         }
     }

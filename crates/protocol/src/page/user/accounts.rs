@@ -32,6 +32,8 @@ pub(super) struct Account {
     outdated: Vec<Block>,
     /// Some were evicted, so they should go without waiting for an acquire.
     is_pressed: bool,
+    /// It was pressed before the machine last looked at its memory, and has asked for nothing since.
+    is_deaf: bool,
     /// Pages that its next answer is to close, and the blocks of which earlier answers took pages back.
     pub closing: Vec<(Block, PageSet)>,
     revoked: SmallVec<[Block; 2]>,
@@ -130,6 +132,20 @@ impl Accounts {
         self.of(worker).is_pressed = true;
     }
 
+    pub fn find_deaf(&mut self) {
+        self.accounts.values_mut().for_each(|account| account.is_deaf = account.is_pressed);
+    }
+
+    /// Whether to evict a block would free nothing for now. A worker that sleeps does not let go of its pages, and the
+    /// checkpointer needs all of its own at once.
+    pub fn would_keep(&self, cached: &CachedBlock) -> bool {
+        let is_deaf = |worker| self.accounts.get(&worker).is_some_and(|account| account.is_deaf);
+        cached
+            .readers
+            .iter()
+            .any(|it| it.worker == WorkerId::CHECKPOINTER || (it.has_any() && is_deaf(it.worker)))
+    }
+
     pub fn take_outdated(&mut self) -> Option<WorkerId> {
         self.newly_outdated.pop()
     }
@@ -151,7 +167,6 @@ impl PageUser {
         let (cached, account) = (self.blocks.entry(block).or_default(), self.accounts.of(worker));
         (cached.used, cached.resident) = (true, cached.resident | pages);
         account.blocks.insert(block);
-        self.spill.note_used(block, cached);
         let reader = cached.reader(worker);
         let had = if access == Access::Write { reader.writable } else { reader.granted & !reader.blank };
         let was_writable = reader.long_writable;
@@ -200,6 +215,7 @@ impl PageUser {
         let (closed, costly) = (std::mem::take(&mut account.closing), std::mem::take(&mut account.costly));
         let mut done =
             Done { closed, costly, stale: std::mem::take(&mut account.discarded), ..Done::default() };
+        account.is_deaf = false;
         if std::mem::take(&mut account.is_pressed) || synchronising {
             for block in std::mem::take(&mut account.outdated) {
                 let stale = self.take_stale(worker, block, cx);
@@ -279,9 +295,12 @@ impl PageUser {
         let Some(account) = self.accounts.accounts.remove(&worker) else { return };
         let mut blocks: Vec<Block> = account.blocks.into_iter().collect();
         blocks.sort_unstable();
-        for block in blocks {
+        for &block in &blocks {
             self.block(block).readers.retain(|reader| reader.worker != worker);
             self.tidy(block, cx);
+        }
+        if worker == WorkerId::CHECKPOINTER {
+            self.evict_unused(&blocks, cx);
         }
     }
 }

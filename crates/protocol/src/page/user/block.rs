@@ -136,10 +136,9 @@ pub(super) struct CachedBlock {
     /// Bytes that count against `--cache`, and whether it was used since eviction last passed.
     pub charge: usize,
     pub used: bool,
-    /// It was evicted, and has had no charge since.
-    pub evicted: bool,
-    /// It is listed among the blocks that could give memory back. These pages will, if they are still zeroes.
-    pub may_spill: bool,
+    /// It has had memory since it was last evicted.
+    pub is_queued: bool,
+    /// The owned pages that will give their memory back, if they are still zeroes.
     pub zeroes: PageSet,
     /// Its home may list this node.
     pub listed: bool,
@@ -256,13 +255,17 @@ impl CachedBlock {
 
     /// Whether something that is on its way counts on the pages staying.
     pub fn is_busy(&self) -> bool {
+        self.requests > 0 || self.is_awaited()
+    }
+
+    pub fn is_awaited(&self) -> bool {
         let is_reading = self.gaps.iter().any(|gap| !gap.reading.is_empty());
-        self.requests > 0 || !self.waiters.is_empty() || !self.states[Fetching].is_empty() || is_reading
+        !self.waiters.is_empty() || !self.states[Fetching].is_empty() || is_reading
     }
 
     /// Whether a new one would do as well.
     pub fn is_bare(&self) -> bool {
-        self.charge == 0
+        !self.is_queued
             && self.gaps.is_empty()
             && self.frames.is_empty()
             && (self.resident | self.states[Owned] | self.admissions.pages() | self.claims.pages()).is_empty()

@@ -1,54 +1,134 @@
-//! Staying within `--cache`, a block at a time.
+//! Giving memory back, a block at a time: to stay within `--cache`, or because the machine is short of it.
 //!
-//! An evicted block is no longer charged for, but its memory goes only as its workers let go of it.
+//! A node goes round the blocks that have memory, and evicts its copies of pages that are stored elsewhere. That costs
+//! no message, and nor does freeing an owned page that is all zeroes. If the machine still lacks memory, as when `main`
+//! sets up the arrays of a whole cluster, the other owned pages are *spilled*: sent to their homes, and then evicted.
+//! Either way the memory goes only as the workers let go of it.
+//!
+//! Why it is safe. A spill is a surrender and then an eviction, and either may happen at any moment. A page that has no
+//! memory reads as zeroes, and one is found to be so and freed in one step, while no worker can store to it.
 
-use super::block::Reader;
+use super::block::{CachedBlock, Reader};
 use super::state::State::{Offered, Owned};
 use super::{ENTRIES_SHARE, PageUser};
 use crate::context::Context;
-use lockclock_memory::{Block, Clock, PageSet, runs};
+use lockclock_memory::{Block, Clock, PAGE_SIZE, PageSet, runs};
+use std::collections::{BTreeSet, VecDeque};
 
 /// One part in this many of `--cache` is left spare: a heap grows by huge pages, and gives memory back late.
 const SPARE_SHARE: u64 = 4;
+/// The most blocks that are passed over at one time. A node that cannot give anything back has other work to do.
+const MOST_SKIPPED: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Cache {
+    /// The blocks that have had memory since they were last evicted, in the order that eviction visits them.
+    queue: VecDeque<Block>,
+    /// The evicted blocks of which only a spill can free the rest.
+    owning: BTreeSet<Block>,
+    /// The bytes that count against `--cache`, and the pages that the machine still wants back.
+    charge: usize,
+    shortage: usize,
+}
+
+impl Cache {
+    /// Whether the queue has more than it should. Its newest blocks stay, since workers may still be filling them.
+    fn is_overfull(&self, cx: &Context) -> bool {
+        let (limits, blocks) = (&cx.job.limits, self.queue.len());
+        let exceeds = |cache| self.charge as u64 > cache - cache / ENTRIES_SHARE - cache / SPARE_SHARE;
+        (self.shortage > 0 && blocks > limits.unspilled_blocks)
+            || (cx.job.cache.is_some_and(exceeds) && blocks > limits.least_blocks)
+    }
+}
+
+impl CachedBlock {
+    /// The owned pages that no worker is in the habit of writing.
+    fn cold(&self) -> PageSet {
+        let habitual = |reader: &Reader| reader.writable & reader.long_writable;
+        self.readers.iter().fold(self.states[Owned], |cold, reader| cold & !habitual(reader))
+    }
+}
 
 impl PageUser {
-    /// Counts again what a block costs.
+    /// A block may have more memory than it had.
     pub(super) fn recharge(&mut self, block: Block, cx: &Context) {
-        if self.spill.has_evicted {
-            self.blocks.entry(block).and_modify(|cached| cached.evicted = false);
+        let Some(cached) = self.blocks.get_mut(&block) else { return };
+        if !std::mem::replace(&mut cached.is_queued, true) {
+            self.cache.queue.push_back(block);
         }
-        let Some(cached) = cx.job.cache.and(self.blocks.get_mut(&block)) else { return };
-        let charge = cached.cost();
-        if cached.charge == 0 {
-            self.charged.push_back(block);
-            cached.evicted = false;
+        if cx.job.cache.is_some() {
+            let charge = cached.cost();
+            self.cache.charge = self.cache.charge + charge - std::mem::replace(&mut cached.charge, charge);
         }
-        self.charge = self.charge + charge - std::mem::replace(&mut cached.charge, charge);
     }
 
-    /// Evicts blocks until the pages of the node and its workers are within their share. A used one gets a second chance.
-    pub fn trim(&mut self, cx: &mut Context) {
-        let Some(limit) = cx.job.cache.map(pages_share) else { return };
-        for _ in 0..2 * self.charged.len() {
-            if self.charge as u64 <= limit || self.charged.len() <= cx.job.limits.least_blocks {
-                return;
-            }
-            let Some(block) = self.charged.pop_front() else { return };
-            let cached = self.block(block);
-            if std::mem::take(&mut cached.used) || cached.is_busy() {
-                self.charged.push_back(block);
+    /// The machine would like so many pages back, whatever it wanted before.
+    pub fn handle_shortage(&mut self, pages: usize, cx: &mut Context) {
+        self.cache.shortage = pages;
+        self.accounts.find_deaf();
+        self.make_room(cx);
+    }
+
+    /// Frees what is wanted, or all that can be. A fault that is being served could lose the page that has come for it.
+    pub fn make_room(&mut self, cx: &mut Context) {
+        let mut skipped = 0;
+        while self.cache.is_overfull(cx) && skipped <= MOST_SKIPPED.min(self.cache.queue.len()) {
+            let block = self.cache.queue.pop_front().expect("it has too many");
+            let cached = self.blocks.get_mut(&block).expect("a queued block is not forgotten");
+            let written =
+                if self.cache.shortage > 0 { cached.imaged & cached.writers() } else { PageSet::NONE };
+            if std::mem::take(&mut cached.used) {
+                self.cache.queue.push_back(block);
+            } else if cached.is_awaited() || self.accounts.would_keep(cached) {
+                self.cache.queue.push_back(block);
+                skipped += 1;
+            } else if !written.is_empty() && self.is_link_full(cx) {
+                return self.cache.queue.push_front(block);
             } else {
+                // These bytes take more memory on their way than they did here, so they count from now on.
+                self.capture(block, written, cx);
+                self.send_unpublished(block, cx);
                 self.evict(block, cx);
                 cx.counters.blocks_evicted += 1;
             }
         }
+        while self.cache.shortage > 0
+            && !self.is_link_full(cx)
+            && let Some(block) = self.cache.owning.pop_first()
+        {
+            self.spill(block, cx);
+        }
+        // What cannot be had now is not looked for until the machine asks again.
+        if skipped > 0 && self.cache.is_overfull(cx) && self.cache.owning.is_empty() {
+            self.cache.shortage = 0;
+        }
     }
 
-    /// What locks showed must stay readable, so their bytes leave gaps.
-    pub(super) fn evict(&mut self, block: Block, cx: &mut Context) {
+    fn is_link_full(&self, cx: &Context) -> bool {
+        self.in_flight.pages() >= cx.job.limits.spilling_pages
+    }
+
+    /// Whether workers must wait, since they could fill pages faster than others leave.
+    pub(super) fn is_far_behind(&self, cx: &Context) -> bool {
+        self.cache.shortage >= cx.job.limits.spilling_pages && self.is_link_full(cx)
+    }
+
+    /// Evicts the blocks that only the checkpointer has used.
+    pub(super) fn evict_unused(&mut self, blocks: &[Block], cx: &mut Context) {
+        for &block in blocks {
+            let cached = self.block(block);
+            if cached.readers.is_empty() && cached.states[Owned].is_empty() && !cached.is_busy() {
+                self.evict(block, cx);
+            }
+        }
+        self.cache.queue.retain(|block| self.blocks[block].is_queued);
+    }
+
+    /// Takes a block that has left the queue. What locks showed must stay readable, so their bytes leave gaps.
+    fn evict(&mut self, block: Block, cx: &mut Context) {
         let cached = self.blocks.entry(block).or_default();
-        self.charge -= std::mem::take(&mut cached.charge);
-        cached.evicted = true;
+        self.cache.charge -= std::mem::take(&mut cached.charge);
+        cached.is_queued = false;
         let merged: Vec<_> =
             cached.frames.iter_mut().map(|(&page, frame)| (page, std::mem::take(&mut frame.locks))).collect();
         for (page, locks) in merged {
@@ -60,13 +140,57 @@ impl PageUser {
         cached.gaps.iter_mut().for_each(|gap| gap.since = Clock::ZERO);
         cached.subscription.end(PageSet::ALL);
         cached.readers.iter().for_each(|reader| self.accounts.press(reader.worker));
+        let (cold, mut freed) = (cached.cold(), cached.resident & !cached.states[Owned]);
+        let is_short = self.cache.shortage > 0;
+        if is_short {
+            // A page that nobody can write is cheaper to spill, and the next checkpoint need not read it.
+            self.accounts.close(block, cached, cold);
+        }
+        if is_short && block.pages(cold).all(|page| cx.image.page(page) == [0; PAGE_SIZE]) {
+            (cached.zeroes, freed) = (cold, freed | cold);
+            // Memory is made ready ahead of a worker, also for pages that then turn out to be blank.
+            cached.resident = PageSet::ALL;
+        } else if !cold.is_empty() {
+            self.cache.owning.insert(block);
+        }
+        self.cache.shortage = self.cache.shortage.saturating_sub(freed.len());
         self.invalidate(block, PageSet::ALL);
+        self.free_zeroes(block, cx);
         self.tidy(block, cx);
+    }
+
+    /// Sends home what an evicted block still has, unless it would only move to a copy of its home on this machine.
+    fn spill(&mut self, block: Block, cx: &mut Context) {
+        let mut homes = cx.view.chain(cx.view.shard_of_block(block)).copies.iter();
+        let stays = homes.any(|copy| cx.job.machine_of_node(copy.node) == cx.job.machine_of_node(cx.me));
+        let Some(cached) = self.blocks.get(&block).filter(|cached| !cached.is_queued && !stays) else {
+            return;
+        };
+        let owned = cached.states[Owned];
+        if cached.cold() != owned || cached.is_awaited() || self.accounts.would_keep(cached) {
+            return self.recharge(block, cx);
+        }
+        cx.counters.pages_spilled += owned.len() as u64;
+        self.surrender_keeping(block, owned, cached.writers(), cx);
+        self.evict(block, cx);
+    }
+
+    /// Frees the pages that were found to be zeroes, if they still are and nobody can write them any more.
+    pub(super) fn free_zeroes(&mut self, block: Block, cx: &mut Context) {
+        let cached = self.blocks.entry(block).or_default();
+        let pages = cached.zeroes & !cached.writers();
+        cached.zeroes &= !pages;
+        let pages = pages & cached.states[Owned];
+        let now = block.pages(pages).zip(cx.image.gather(block, pages, &mut self.buffer));
+        let zeroes: PageSet =
+            now.filter(|(_, bytes)| **bytes == [0; PAGE_SIZE]).map(|(page, _)| page).collect();
+        runs(block.pages(zeroes)).for_each(|run| cx.image.free(run));
+        cx.counters.zeroes_freed += zeroes.len() as u64;
     }
 
     /// Frees what can now be freed of a block that has been evicted. No page goes while a worker may have it mapped.
     pub(super) fn tidy(&mut self, block: Block, cx: &mut Context) {
-        if !self.blocks.get(&block).is_some_and(|cached| cached.evicted) {
+        if self.blocks.get(&block).is_none_or(|cached| cached.is_queued) {
             return;
         }
         self.send_unpublished(block, cx);
@@ -86,8 +210,4 @@ impl PageUser {
         cached.readers.retain(|reader: &Reader| reader.has_any() || reader.is_outdated);
         cached.readers.shrink_to_fit();
     }
-}
-
-fn pages_share(cache: u64) -> u64 {
-    cache - cache / ENTRIES_SHARE - cache / SPARE_SHARE
 }

@@ -57,9 +57,10 @@ impl PageUser {
     /// The answer to a fault, unless it must wait. If memory is short it may only make the worker free some,
     /// and ask again.
     pub fn fault(&mut self, worker: WorkerId, fault: &Fault, cx: &mut Context) -> Option<Done> {
-        if !self.has_room_for(worker, cx) {
+        if self.is_far_behind(cx) {
             // Spilled pages are freed only once the worker has let go of them.
             let done = self.take_back(worker, false, cx);
+            self.in_flight.watch(worker);
             return (!done.stale.is_empty() || !done.closed.is_empty()).then_some(done);
         }
         if matches!(fault.need, Need::InSection(_)) && self.accounts.of(worker).coming.contains(fault.page) {
@@ -102,6 +103,17 @@ impl PageUser {
     }
 
     fn forecast(&mut self, worker: WorkerId, fault: &Fault, history: History, cx: &mut Context) -> Forecast {
+        if worker == WorkerId::CHECKPOINTER {
+            // All that it wants has been asked for.
+            let block = fault.page.block().start()..fault.page.block().next().start();
+            return Forecast {
+                fetch: Vec::new(),
+                trusted: block.clone(),
+                grant: block,
+                expected: None,
+                is_lone: false,
+            };
+        }
         let own = self.block(fault.page.block()).states[Owned];
         // What a node owns does not lead up to another's page that it has had before. So a slab that ends in a halo is
         // not taken to go on through its neighbour's.
@@ -114,12 +126,13 @@ impl PageUser {
         };
         let sparing = is_halo || matches!(fault.need, Need::InSection(_));
         let run = Run::before(fault.page, had, sparing, &cx.job.limits);
-        if history == History::Kept || cx.job.cache.is_some() {
+        if history == History::Kept {
             return Predictor::forecast_within_row(run, &cx.job.limits);
         }
         let is_absent = self.block(fault.page.block()).states[Absent].contains(fault.page);
         let forecast = self.accounts.of(worker).predictor.forecast(run, is_absent, &cx.job.limits);
-        if fault.access() == Access::Write || !self.accounts.of(worker).reads_blanks {
+        let needs_memory = fault.access() == Access::Write || !self.accounts.of(worker).reads_blanks;
+        if needs_memory && cx.job.cache.is_none() {
             forecast.expected.clone().into_iter().for_each(|pages| cx.image.expect(pages));
         }
         forecast
@@ -211,7 +224,7 @@ impl PageUser {
 
     /// Starts to bring pages that are about to be read, outside any section.
     pub fn read_ahead(&mut self, pages: &PageMap, cx: &mut Context) {
-        pages.blocks().for_each(|(block, pages)| self.request(block, PageSet::NONE, pages, true, cx));
+        pages.blocks().for_each(|(block, pages)| self.request(block, pages, PageSet::NONE, true, cx));
     }
 
     /// The pages' part of the answer to an acquire: what the worker must give up, and what it is `predicted` to write.

@@ -20,7 +20,7 @@ impl PageUser {
     /// The bytes that are not charged as pages. A table may be half empty.
     pub fn entries_cost(&self) -> usize {
         let own =
-            |cached: &CachedBlock| if cached.charge == 0 { 2 * size_of::<(Block, CachedBlock)>() } else { 0 };
+            |cached: &CachedBlock| if cached.is_queued { 0 } else { 2 * size_of::<(Block, CachedBlock)>() };
         self.blocks.values().map(|cached| own(cached) + cached.gaps.len() * size_of::<Gap>()).sum()
     }
 

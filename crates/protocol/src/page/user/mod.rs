@@ -25,7 +25,6 @@ mod predictor;
 mod publish;
 mod scratch;
 mod sharers;
-mod spill;
 mod state;
 mod subscription;
 mod twins;
@@ -47,7 +46,7 @@ use lockclock_memory::{Block, Clock, PAGE_SIZE, Page, PageBytes, PageDiff, PageM
 use owner::Change;
 use rustc_hash::FxHashMap;
 use state::State::{Absent, Cached, Fetching, Owned, Shared};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use unpublished::Unpublished;
 
 /// What a message about a block means for the rest of the node.
@@ -66,10 +65,7 @@ pub(crate) struct PageUser {
     in_flight: InFlight,
     /// The lent pages that a worker has stopped writing since they were last compared. Its neighbours may not have.
     loose: BTreeMap<Block, PageSet>,
-    /// The blocks that count against `--cache`, in the order that eviction visits them.
-    charged: VecDeque<Block>,
-    charge: usize,
-    spill: spill::Spill,
+    cache: evict::Cache,
     pub scratch: scratch::Scratch,
     /// The pages that it has cleared, here or at its home, since a checkpoint last asked.
     discarded: PageMap,
@@ -177,6 +173,7 @@ impl PageUser {
         self.answer_pauses(block, cx);
         self.make_changes(block, cx);
         self.tidy(block, cx);
+        self.make_room(cx);
     }
 
     /// These pages have changed at their home, or are no longer homed.

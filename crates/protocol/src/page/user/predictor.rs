@@ -228,7 +228,7 @@ impl Predictor {
         run.forecast(limits)
     }
 
-    /// The same for a node that must not fetch rows ahead.
+    /// The same for a fault that is no sign of the rows to come.
     pub fn forecast_within_row(run: Run, limits: &Limits) -> Forecast {
         run.forecast(limits)
     }

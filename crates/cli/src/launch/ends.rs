@@ -1,0 +1,51 @@
+//! Where a command's standard streams lead, which a job that restarts must know on every machine.
+
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+/// One command's.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ends {
+    pub input: Option<InputFile>,
+    /// The names of what takes its output and its errors.
+    pub outputs: Vec<PathBuf>,
+    /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
+    pub is_terminal: bool,
+}
+
+impl Ends {
+    pub fn own() -> Self {
+        let outputs = ["/proc/self/fd/1", "/proc/self/fd/2"].into_iter().flat_map(fs::read_link).collect();
+        Self { input: InputFile::own(), outputs, is_terminal: io::stdout().is_terminal() }
+    }
+}
+
+/// The file from which a command's standard input is redirected.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct InputFile {
+    path: PathBuf,
+    length: u64,
+    modified: SystemTime,
+}
+
+impl InputFile {
+    /// This process's, unless the shell has read some of it already.
+    fn own() -> Option<Self> {
+        const OWN: &str = "/proc/self/fd/0";
+        let status = fs::metadata(OWN).ok()?;
+        if !status.is_file() || rustix::fs::tell(io::stdin()) != Ok(0) {
+            return None;
+        }
+        Some(Self { path: fs::read_link(OWN).ok()?, length: status.len(), modified: status.modified().ok()? })
+    }
+
+    /// Opens it, if this machine has the same.
+    pub fn open(&self) -> Option<File> {
+        let file = File::open(&self.path).ok()?;
+        let status = file.metadata().ok()?;
+        (status.len() == self.length && status.modified().ok()? == self.modified).then_some(file)
+    }
+}
