@@ -150,7 +150,9 @@ pub(super) fn deal_pages(reports: &[Report], copies: u8) -> Vec<Deal> {
     let (mut left, mut deals) = (PageMap::default(), vec![Deal::new(); reports.len()]);
     reports.iter().for_each(|report| left.add(report.written.blocks()));
     // A member will also be sent copies of others' pages, and must not be left with nothing to spare.
-    let mut room = Vec::from_iter(reports.iter().map(|it| it.room / (u64::from(copies) + 1)));
+    let (bytes, copies) = (left.blocks().map(|(_, pages)| bytes_of(pages)).sum::<u64>(), u64::from(copies));
+    let coming = bytes * (copies - 1) / reports.len() as u64;
+    let mut room = Vec::from_iter(reports.iter().map(|it| it.room.saturating_sub(coming) / (copies + 1)));
     let mut overflow = Vec::new();
     let masters = reports.iter().flat_map(|it| &it.masters).map(|(machine, pages)| (machine.0.into(), pages));
     let writers = reports.iter().map(|it| &it.written).enumerate();
@@ -172,9 +174,13 @@ pub(super) fn deal_pages(reports: &[Report], copies: u8) -> Vec<Deal> {
     deals
 }
 
+fn bytes_of(pages: PageSet) -> u64 {
+    (pages.len() * PAGE_SIZE) as u64
+}
+
 /// Takes these pages' bytes from `room`, if it has that many.
 fn take(room: &mut u64, pages: PageSet) -> bool {
-    room.checked_sub((pages.len() * PAGE_SIZE) as u64).map(|rest| *room = rest).is_some()
+    room.checked_sub(bytes_of(pages)).map(|rest| *room = rest).is_some()
 }
 
 #[cfg(test)]
@@ -191,7 +197,7 @@ mod tests {
 
     #[test]
     fn what_a_machine_has_no_room_for_is_saved_by_others() {
-        let member = |pages: u64| Report { room: 3 * pages * PAGE_SIZE as u64, ..Report::default() };
+        let member = |pages: u64| Report { room: (64 + 3 * pages) * PAGE_SIZE as u64, ..Report::default() };
         let main = Report { written: (0..4 * 64).map(Page).collect(), ..member(64) };
         let dealt = deal_pages(&[main, member(128), member(100), member(0)], 2);
         assert_eq!(Vec::from_iter(dealt[0].values().map(|it| it.pages().count())), [64, 128, 64]);
