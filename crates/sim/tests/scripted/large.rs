@@ -4,6 +4,7 @@
 
 use crate::story::{Errand, Story, after};
 use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_protocol::call::Call;
 use lockclock_protocol::job::{OnFailure, Regime};
 use lockclock_protocol::{LockId, Machine, WorkerId};
 use lockclock_sim::program::Thread;
@@ -91,6 +92,22 @@ fn a_worker_that_writes_the_image_between_its_sections_does_not_hold_it_back() {
     }
 
     assert_eq!(story.total(|it| it.published_bytes + it.pages_surrendered), 0);
+}
+
+#[test]
+fn a_section_whose_pages_are_taken_from_under_it_has_them_back_and_releases_nothing() {
+    let (mut story, image) = with_an_image();
+    image.stack_by(&mut story, [2]);
+    image.open_by(&mut story, 2);
+    for page in 0..PAGES {
+        story.sets(4, after(image.page(page), 2048), 1);
+    }
+    story.does(4, async |t| t.just(Call::Publish).await);
+    assert!(story.total(|it| it.pages_moved) > 0);
+    story.does(2, async move |t| t.unlock(image.0).await);
+
+    assert_eq!(story.total(|it| it.changed_bytes), 0);
+    assert_eq!(low_byte(story.reads(6, image.0, image.page(5))), 2);
 }
 
 #[test]

@@ -25,7 +25,7 @@ pub(crate) enum Task {
     /// For every node to have discarded some pages.
     Discard,
     Acquire(LockId),
-    /// For the claims of the pages that a large section will store to.
+    /// For those of the pages that a large section will store to that are still being claimed or fetched.
     Store(PageMap),
     Release(Release),
     Save(LockId, Clock),

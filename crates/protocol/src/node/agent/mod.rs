@@ -188,10 +188,16 @@ impl Agent {
                 Some(done) => (Ok(Answer::Done), done),
                 None => return Break(Some(task)),
             },
-            Task::Store(ref pages) => {
-                let Some(done) = self.pages.open_large(worker, pages, cx) else { return Break(Some(task)) };
-                self.clients.of(worker).stored = done.predicted.clone();
-                (Ok(Answer::Done), done)
+            Task::Store(ref mut left) => {
+                let stored = &mut self.clients.of(worker).stored;
+                stored.add(self.pages.open_large(worker, left, cx).blocks());
+                if !left.is_empty() {
+                    return Break(Some(task));
+                }
+                (
+                    Ok(Answer::Done),
+                    Done { predicted: stored.clone(), ..self.pages.take_back(worker, false, cx) },
+                )
             }
             Task::Acquire(_) => {
                 self.pages.advance_publication(worker, cx);

@@ -191,7 +191,7 @@ impl PageUser {
         }
     }
 
-    /// Lets a worker store to pages that it may read, until its next request.
+    /// Lets a worker store to pages that are ready, until its next request.
     pub(super) fn let_store_once(
         &mut self,
         worker: WorkerId,
@@ -199,7 +199,9 @@ impl PageUser {
         pages: PageSet,
         cx: &mut Context,
     ) {
+        self.fill_image(block, pages, cx);
         let (cached, account) = (self.blocks.entry(block).or_default(), self.accounts.of(worker));
+        account.blocks.insert(block);
         cached.reader(worker).retiring |= pages;
         cached.zeroes &= !pages;
         cached.twins.make(block, pages & cached.needs_twins(), &mut self.buffer, &mut *cx.image);

@@ -64,26 +64,28 @@ impl PageUser {
         }
     }
 
-    /// Once those claims are answered, lets a worker store to as many of the pages as it can, until its next request.
-    /// Before that, the worker becomes one of the [watchers](Self::take_watchers).
-    pub fn open_large(&mut self, worker: WorkerId, large: &PageMap, cx: &mut Context) -> Option<Done> {
-        if large.blocks().any(|(block, pages)| !(pages & self.block(block).claims.pages()).is_empty()) {
-            self.in_flight.watch(worker);
-            return None;
-        }
-        let mut done = Done::default();
-        for (block, pages) in large.blocks() {
+    /// Lets a worker store to as many of the pages that are `left` as it can now, until its next request, and gives those.
+    /// It waits for the claims, and for pages that have gone to another node since it copied them.
+    pub fn open_large(&mut self, worker: WorkerId, left: &mut PageMap, cx: &mut Context) -> PageMap {
+        let mut opened = PageMap::default();
+        for (block, pages) in std::mem::take(left).blocks() {
             let cached = self.block(block);
             let locked = cached.locked();
             planted::bug!(SectionStoredOverLockedBytes => let locked = PageSet::NONE);
-            let pages = pages & cached.ready() & !locked;
-            self.grant(worker, (block, pages, Access::Read), &mut done, cx);
-            self.break_habit(block, pages);
-            self.let_store_once(worker, block, pages, cx);
-            done.predicted.add([(block, pages)]);
+            let pages = pages & !locked;
+            let ready = pages & cached.ready() & !cached.claims.pages();
+            if ready != pages {
+                cached.add_waiter(worker);
+                self.in_flight.watch(worker);
+                self.request(block, pages & !ready, PageSet::NONE, true, cx);
+            }
+            self.break_habit(block, ready);
+            self.let_store_once(worker, block, ready, cx);
+            left.add([(block, pages & !ready)]);
+            opened.add([(block, ready)]);
         }
-        cx.counters.pages_stored += done.predicted.len() as u64;
-        Some(Done { granted: done.granted, predicted: done.predicted, ..self.take_back(worker, false, cx) })
+        cx.counters.pages_stored += opened.len() as u64;
+        opened
     }
 
     fn claim_for_section(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
