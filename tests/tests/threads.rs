@@ -595,7 +595,9 @@ fn wire_bytes(program: &Program) -> u64 {
 #[test]
 fn many_locks_freed_scratch_and_large_blocks_send_about_what_is_kept() {
     let program = Program::new("cliffs.c");
-    for (pattern, most_megabytes) in [("lock_all", 60), ("freed_scratch", 20), ("large_blocks", 20)] {
+    for (pattern, most_megabytes) in
+        [("lock_all", 60), ("freed_scratch", 20), ("large_blocks", 20), ("vast_blocks", 1)]
+    {
         for on_failure in ["stop", "continue"] {
             program.compare(&format!("--on-failure {on_failure} --report report.json"), pattern).success();
             let sent = wire_bytes(&program);

@@ -83,7 +83,18 @@ static void *large_blocks(void *number) {
     return NULL;
 }
 
+/* Blocks too vast to keep are freed again and again. Only the few that were touched have anything to give back. */
+static int vast_blocks(void) {
+    for (int round = 0; round < 10000; round++) {
+        char *block = escaped(calloc(10, LARGE));
+        if (round % 500 == 0) check_and_touch(block, round / 500);
+        free(block);
+    }
+    return 0;
+}
+
 int main(int argc, char **argv) {
     CHECK(argc == 2 && !pthread_barrier_init(&barrier, NULL, TEAM));
+    if (!strcmp(argv[1], "vast_blocks")) return vast_blocks();
     team(!strcmp(argv[1], "lock_all") ? lock_all : !strcmp(argv[1], "freed_scratch") ? freed_scratch : large_blocks);
 }

@@ -158,6 +158,7 @@ impl Marks {
             Call::Ask(Question::Spawn { .. }) => State::Create,
             Call::Ask(Question::Join(_)) => State::Join,
             Call::Ask(Question::Leave { .. } | Question::End { .. }) => State::Leave,
+            Call::Discard(_) => State::Discard,
             _ => State::OtherCall,
         }
     }

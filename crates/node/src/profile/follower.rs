@@ -182,6 +182,7 @@ impl Follower {
                 (Some(Location { kind: Kind::SerialFault, site: self.site }), Measure::Faults)
             }
             State::ReadFault(_) | State::WriteFault(_) => (section, Measure::Faults),
+            State::Discard => (Some(Location { kind: Kind::Discard, site: self.site }), Measure::Faults),
             State::Computing | State::InSection(_) | State::Unrecorded => (section, Measure::Computing),
             State::Barrier { .. } => (None, Measure::Barrier),
             State::Wait(_) | State::Join => (call, Measure::Imbalance),

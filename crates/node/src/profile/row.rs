@@ -32,6 +32,8 @@ pub enum Kind {
     Call,
     /// The calls that an allocation makes.
     Allocation,
+    /// Freed memory is discarded, at the `free` or at the next synchronisation.
+    Discard,
     /// `main` runs alone, up to that site or else to its end.
     Serial,
     /// `main` faults while it runs alone.

@@ -92,13 +92,15 @@ impl Cache {
             self.recycle_beyond(TOLERATED_BYTES);
         }
         let take = |cache: &mut Self| match class {
-            Some(class) => cache.take_of(class).inspect(|&(block, _)| cache.large.hand_out(block, class)),
+            Some(class) => cache.take_of(class),
             None => depot::take_vast(size).map(|block| (block, Contents::Zeroes)),
         };
-        take(self).or_else(|| {
+        let (block, contents) = take(self).or_else(|| {
             self.recycle_all();
             take(self)
-        })
+        })?;
+        self.large.hand_out(block, class.map_or(size, Class::size));
+        Some((block, contents))
     }
 
     fn take_of(&mut self, class: Class) -> Option<(usize, Contents)> {
@@ -152,7 +154,8 @@ impl Cache {
     pub fn free(&mut self, block: usize) {
         self.settle();
         if let Some(ousted) = self.large.keep(block) {
-            return ousted.into_iter().for_each(|block| self.retire(block));
+            ousted.into_iter().for_each(|block| self.retire(block));
+            return self.recycle_beyond(class::LARGEST);
         }
         let is_recent = (block, self.generation) == *self.recent(block);
         let held = self.held.get_or_insert_with(|| runtime::inspect(|worker| worker.held().collect()));

@@ -1,7 +1,7 @@
 //! Freed blocks that are made of whole pages. They cost what was written in them, and not their size.
 //!
-//! A block that is still its worker's *own* is kept as it is, and dealt again with no word to anybody. Any other large one
-//! is *dead*. Dead blocks gather, and are discarded together: that takes a few round trips for any number and size, and
+//! A block that is still its worker's *own* is kept as it is, and dealt again with no word to anybody. If it is too large
+//! for that, only the pages that the worker has touched are discarded. Any other large block is *dead*. Dead blocks gather, and are discarded together: that takes a few round trips for any number and size, and
 //! leaves them as good as fresh.
 //!
 //! Why it is safe. A block is its worker's own if, from when it was handed out until it was freed, the worker neither
@@ -10,7 +10,7 @@
 
 use super::class::{self, Class};
 use lockclock::runtime;
-use lockclock_memory::{Address, PAGE_SIZE, Page, Stamp};
+use lockclock_memory::{Address, PAGE_SIZE, Page};
 use lockclock_protocol::call::Call;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -23,8 +23,9 @@ pub const DISCARDED_BYTES: usize = 256 << 10;
 pub const TOLERATED_BYTES: usize = 8 << 20;
 
 pub struct Large {
-    /// The blocks that have been handed out since the worker last synchronised, each with its last release then.
-    handed: BTreeMap<usize, Stamp>,
+    /// The blocks that have been handed out since the worker last synchronised, each with its size and the worker's
+    /// generation then.
+    handed: BTreeMap<usize, (usize, u64)>,
     own: BTreeSet<usize>,
     own_bytes: usize,
     /// The dead blocks, and those that have been discarded and are in no stock yet.
@@ -38,7 +39,13 @@ fn pages(bytes: &Range<usize>) -> Range<Page> {
 
 /// Makes the pages of these bytes zeroes everywhere.
 pub fn discard(bytes: &[Range<usize>]) {
-    runtime::call(Call::Discard(bytes.iter().map(pages).collect())).expect("a discard is never refused");
+    discard_pages(bytes.iter().map(pages).collect());
+}
+
+fn discard_pages(pages: Vec<Range<Page>>) {
+    if !pages.is_empty() {
+        runtime::call(Call::Discard(pages)).expect("a discard is never refused");
+    }
 }
 
 /// In a job that outlives its workers, the next publication would send what the worker's own blocks hold.
@@ -57,9 +64,9 @@ impl Large {
         }
     }
 
-    pub fn hand_out(&mut self, block: usize, class: Class) {
-        if class.size() >= PAGED_BYTES {
-            self.handed.insert(block, runtime::inspect(|worker| worker.last_release()));
+    pub fn hand_out(&mut self, block: usize, size: usize) {
+        if size >= PAGED_BYTES {
+            self.handed.insert(block, (size, runtime::inspect(|worker| worker.generation())));
         }
     }
 
@@ -68,13 +75,19 @@ impl Large {
         self.handed.clear();
     }
 
-    /// Keeps a block that is being freed, if it is the worker's own. Gives those that must make room for it.
+    /// Takes a block that is being freed, if it is the worker's own. Gives those that must make room for it.
     pub fn keep(&mut self, block: usize) -> Option<BTreeSet<usize>> {
-        let (last_release, size) = (self.handed.remove(&block)?, Class::at(block)?.size());
-        if last_release != runtime::inspect(|worker| worker.last_release()) || size > most_own_bytes() {
+        let (size, generation) = self.handed.remove(&block)?;
+        if generation != runtime::inspect(|worker| worker.generation()) {
             return None;
         }
-        runtime::call(Call::Undo(pages(&(block..block + size)))).expect("undoing is never refused");
+        let bytes = block..block + size;
+        runtime::call(Call::Undo(pages(&bytes))).expect("undoing is never refused");
+        if size > most_own_bytes() || Class::at(block).is_none() {
+            discard_pages(runtime::inspect(|worker| worker.touched(pages(&bytes))));
+            self.discarded.push(bytes);
+            return Some(BTreeSet::new());
+        }
         let ousted =
             if self.own_bytes + size > most_own_bytes() { self.take_all_own() } else { BTreeSet::new() };
         self.own.insert(block);

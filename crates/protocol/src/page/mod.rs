@@ -9,21 +9,3 @@ mod user;
 pub(crate) mod write_back;
 
 pub(crate) use user::{ENTRIES_SHARE, Fault, Need, Occasion, PageEvent, PageUser};
-
-use lockclock_memory::{Block, Page, PageMap, PageSet};
-use rustc_hash::FxHashMap;
-use std::ops::Range;
-
-/// The blocks that a table has within some ranges, in order, each with its part of them. It visits no more blocks than
-/// the table has, however vast the ranges.
-pub(crate) fn blocks_within<T>(table: &FxHashMap<Block, T>, ranges: &[Range<Page>]) -> Vec<(Block, PageSet)> {
-    let mut found = PageMap::default();
-    for range in ranges {
-        if range.end.block().0 - range.start.block().0 < table.len() as u64 {
-            found.add(Block::covering(range.clone()).filter(|(block, _)| table.contains_key(block)));
-        } else {
-            found.add(table.keys().map(|&block| (block, block.part_of(range))));
-        }
-    }
-    found.blocks().collect()
-}

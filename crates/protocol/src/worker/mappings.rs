@@ -3,6 +3,7 @@
 //! The node grants pages for reading or for writing. Within its grants the worker maps, opens and closes pages by
 //! itself. A page is *open* while the program can store to it without a fault, and none is open in a section.
 
+use crate::types::blocks_within;
 use crate::types::call::{Access, Memory};
 use crate::wire::request::{Grant, Within};
 use lockclock_memory::{Block, Page, PageSet, runs};
@@ -73,6 +74,14 @@ impl Mappings {
 
     pub fn has_mapped(&self, pages: Range<Page>) -> bool {
         Block::covering(pages).any(|(block, pages)| !(self.sets(block).mapped & pages).is_empty())
+    }
+
+    /// The runs of these pages that are granted, and not as blank.
+    pub fn granted_within(&self, pages: Range<Page>) -> Vec<Range<Page>> {
+        let granted = |(block, pages): (Block, PageSet)| {
+            block.pages(pages & self.sets(block).readable & !self.sets(block).blank)
+        };
+        runs(blocks_within(&self.blocks, &[pages]).into_iter().flat_map(granted)).collect()
     }
 
     pub fn is_only_read(&self, page: Page) -> bool {

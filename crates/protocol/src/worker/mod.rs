@@ -32,6 +32,7 @@ use mappings::Mappings;
 use meetings::Meetings;
 use plan::{Ending, Step};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use writes::Writes;
 
 /// The locks whose bytes a worker has met since its last publication.
@@ -57,8 +58,7 @@ pub struct Worker {
     /// The pages that the last section under its latest lock stored in that way.
     expected: PageMap,
     time: Stamp,
-    /// Its time at its last release that had any bytes.
-    last_release: Stamp,
+    generation: u64,
     mappings: Mappings,
     copies: Copies,
     tables: pages::RecentTables,
@@ -97,7 +97,7 @@ impl Worker {
             has_stored: false,
             expected: PageMap::default(),
             time: Stamp::ZERO,
-            last_release: Stamp::ZERO,
+            generation: 0,
             mappings: Mappings::default(),
             copies: Copies::default(),
             tables: Default::default(),
@@ -182,9 +182,14 @@ impl Worker {
         self.time
     }
 
-    /// Changes whenever a release takes bytes from the worker.
-    pub fn last_release(&self) -> Stamp {
-        self.last_release
+    /// Changes whenever a release takes bytes from the worker, or its node takes pages back.
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// Those of these pages that it may have stored to in this generation.
+    pub fn touched(&self, pages: Range<Page>) -> Vec<Range<Page>> {
+        self.mappings.granted_within(pages)
     }
 
     /// Whether the worker's turn is near, at a lock that is on its node.
@@ -361,7 +366,7 @@ impl Worker {
         let keep = ending == Ending::Keep;
         let (changes, opened) = self.writes.take_section(lock);
         if !changes.is_empty() {
-            self.last_release = self.time;
+            self.generation += 1;
         }
         if self.writes.would_repeat(self.limits.repeated_bytes) {
             self.steps.push_front(Step::ForgetRepeated);

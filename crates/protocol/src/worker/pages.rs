@@ -239,6 +239,7 @@ impl Worker {
             }
         }
         for &(block, pages) in &done.stale {
+            self.generation += 1;
             self.shed_if_crowded(memory);
             let copies: Vec<Page> = block.pages(pages & self.copies.in_block(block)).collect();
             if !copies.is_empty() {

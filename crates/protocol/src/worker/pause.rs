@@ -34,6 +34,7 @@ pub struct Resumption {
     pub steps: Vec<Redo>,
     /// A signal may yet make this mutex a publishing one.
     just_unlocked: Option<LockId>,
+    generation: u64,
 }
 
 /// One step of a [`Resumption`].
@@ -75,11 +76,12 @@ impl Worker {
         }
         steps.extend(stores(self.copies.changes(memory).collect()));
         planted::bug!(RedoneUnderAllLocks => steps.sort_by_key(|step| matches!(step, Redo::Store(..))));
-        Resumption { steps, just_unlocked: self.just_unlocked }
+        Resumption { steps, just_unlocked: self.just_unlocked, generation: self.generation }
     }
 
     /// Has a new worker, which has taken the steps, go on as the old one would have.
     pub fn resume(&mut self, resumption: &Resumption) {
+        self.generation += resumption.generation + 1;
         planted::bug!(LastUnlockForgotten => return);
         self.just_unlocked = resumption.just_unlocked;
     }

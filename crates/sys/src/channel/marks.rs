@@ -150,6 +150,8 @@ pub enum State {
     Join,
     /// It is leaving the job.
     Leave,
+    /// It waits for freed memory to be discarded.
+    Discard,
     /// It makes some other call, such as one for a region.
     OtherCall,
     /// Its marks came faster than they were taken, and some are missing.

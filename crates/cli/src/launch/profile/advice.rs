@@ -59,6 +59,7 @@ fn cause_of(row: &Row, setting: &Setting) -> Option<Cause> {
         Kind::Call if row.lock.is_some() && is_repeated => Some(Cause::ManySections),
         Kind::SerialFault if times.bytes > BULK => Some(Cause::SerialSweep),
         Kind::Allocation if times.bytes > BULK => Some(Cause::Reallocation),
+        Kind::Discard => Some(Cause::Reallocation),
         _ => None,
     }
 }
@@ -112,7 +113,7 @@ fn sentence(cause: Cause, row: &Row, setting: &Setting) -> String {
              loop, or less often."
         ),
         Cause::Reallocation => format!(
-            "The allocation at {place} waits for memory that other machines used before it was freed: allocate it once, \
+            "At {place} a thread waits for other machines, which have used memory that is now freed: allocate it once, \
              and let each thread clear its own part."
         ),
     }

@@ -262,6 +262,7 @@ impl Row {
             Kind::Call if self.lock.is_some() => format!("the lock at {place}"),
             Kind::Call => format!("the call at {place}"),
             Kind::Allocation => format!("the allocation at {place}"),
+            Kind::Discard => format!("giving back freed memory, at {place}"),
             Kind::Serial if self.place.is_none() => "main alone, up to its end".into(),
             Kind::Serial => format!("main alone, up to {place}"),
             Kind::SerialFault => format!("main alone, at {place}"),

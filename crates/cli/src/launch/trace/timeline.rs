@@ -166,6 +166,7 @@ fn label(state: State) -> Option<(&'static str, Option<(&'static str, u64)>)> {
         State::Create => ("thread create", None),
         State::Join => ("join", None),
         State::Leave => ("leaving", None),
+        State::Discard => ("discard", None),
         State::OtherCall => ("other call", None),
         State::Unrecorded => ("not recorded", None),
         State::Ended => return None,

@@ -22,8 +22,10 @@ pub(crate) enum Task {
         range: Range<Address>,
         after: Stamp,
     },
-    /// For every node to have discarded some pages.
-    Discard,
+    /// For the claims on these pages to be answered, since that may leave them with this node alone.
+    Discard(Vec<Range<Page>>),
+    /// For every node to have discarded them.
+    Discarding,
     Acquire(LockId),
     /// For those of the pages that a large section will store to that are still being claimed or fetched.
     Store(PageMap),

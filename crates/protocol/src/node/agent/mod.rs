@@ -203,7 +203,11 @@ impl Agent {
                 self.pages.advance_publication(worker, cx);
                 return Break(Some(task));
             }
-            Task::Discard if !self.discards.is_under_way(worker) => {
+            Task::Discard(ref pages) if self.pages.await_claims(worker, pages) => {
+                self.discards.begin(worker, pages, &mut self.pages, cx);
+                return Continue(Task::Discarding);
+            }
+            Task::Discarding if !self.discards.is_under_way(worker) => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
             Task::Rewrite { range, .. } if range.is_empty() => {

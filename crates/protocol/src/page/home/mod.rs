@@ -12,9 +12,9 @@ mod owners;
 
 use crate::NodeId;
 use crate::context::Context;
-use crate::page::blocks_within;
 use crate::replication::chain::{Chains, Then};
 use crate::store::HomeBlock;
+use crate::types::blocks_within;
 use crate::wire::{
     Borrowing, Claim, Claimed, Fetched, Message, Op, Origin, PageWrite, RequestId, Source, ToPageHome,
     ToPageUser,

@@ -6,13 +6,24 @@
 use super::PageUser;
 use super::in_flight::Sent;
 use super::state::State::Fetching;
+use crate::WorkerId;
 use crate::context::Context;
-use crate::page::blocks_within;
+use crate::types::blocks_within;
 use lockclock_memory::{Block, Page, PageMap, PageSet, runs};
 use rangemap::RangeSet;
 use std::ops::Range;
 
 impl PageUser {
+    /// Whether no claim on these pages is open. If one is, the worker becomes a watcher.
+    pub fn await_claims(&mut self, worker: WorkerId, pages: &[Range<Page>]) -> bool {
+        let is_claimed = |(block, pages)| !(self.blocks[&block].claims.pages() & pages).is_empty();
+        let must_wait = blocks_within(&self.blocks, pages).into_iter().any(is_claimed);
+        if must_wait {
+            self.in_flight.watch(worker);
+        }
+        !must_wait
+    }
+
     /// Clears those of these pages that no other node has ever had, and gives the others.
     pub fn clear_private(&mut self, pages: &[Range<Page>], cx: &mut Context) -> Vec<Range<Page>> {
         let mut private = RangeSet::new();
