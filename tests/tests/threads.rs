@@ -138,6 +138,13 @@ fn libraries_may_lie_where_an_unlimited_stack_puts_them() {
 }
 
 #[test]
+fn an_array_on_the_stack_of_main_is_lent_without_being_copied() {
+    let Program { sandbox, .. } = Program::new("deep_stack.c");
+    let script = "ulimit -s 200000; ./lockclock run --on-failure restart -- ./deep_stack";
+    Running::start(sandbox.command("bash").args(["-c", script])).finish().success();
+}
+
+#[test]
 fn a_system_call_survives_the_recall_of_its_page() {
     Program::new("recalled.c").compare_under(&["auto"], "");
 }

@@ -2,9 +2,9 @@
 //!
 //! Threads are commonly handed pointers into their creator's stack, so a stack is shared from its thread's
 //! first `pthread_create`. Until then it costs nothing. Locks on it are the job's from the start, since one
-//! may be held at that moment.
+//! may be held at that moment. So is the depth of `main`'s, where Fortran keeps whole arrays that would have to be copied.
 
-use super::context::Solo;
+use super::context::{MAIN, Solo, me};
 use super::{layout, plots, stop};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
@@ -14,15 +14,18 @@ use std::ops::Range;
 const MAX_LENDERS: usize = 20;
 /// More than the frames between a look at the stack pointer and the switch to a private stack.
 const FRAME_SLACK: usize = 2 * PAGE_SIZE;
+/// How much of `main`'s stack stays private until it creates a thread.
+const MAINS_PRIVATE_BYTES: usize = 16 << 20;
 
 struct Stacks {
     /// The part of this thread's that holds the program's frames. libc keeps thread-local data above it.
     own: Range<usize>,
-    is_shared: bool,
+    /// Where the part that is still private begins.
+    private_from: usize,
     lenders: Vec<Range<usize>>,
 }
 
-static STACKS: Solo<Stacks> = Solo::new(Stacks { own: 0..0, is_shared: false, lenders: Vec::new() });
+static STACKS: Solo<Stacks> = Solo::new(Stacks { own: 0..0, private_from: 0, lenders: Vec::new() });
 
 /// Maps this worker's stack. Nothing is mapped below it, so that an overflow faults.
 pub fn make(bytes: usize) -> Range<usize> {
@@ -31,7 +34,13 @@ pub fn make(bytes: usize) -> Range<usize> {
     if let Err(error) = layout::map_private(&stack) {
         stop(format_args!("cannot have a stack of {bytes} bytes ({error}); ask for a smaller one"));
     }
-    STACKS.with(|stacks| stacks.own = stack.start.max(plots::own().stack_area().start)..top);
+    let bottom = stack.start.max(plots::own().stack_area().start);
+    let private_from = if me() == MAIN { bottom.max(top - MAINS_PRIVATE_BYTES) } else { bottom };
+    if private_from > bottom {
+        // SAFETY: nothing runs on it yet.
+        unsafe { runtime::share(bottom..private_from) };
+    }
+    STACKS.with(|stacks| (stacks.own, stacks.private_from) = (bottom..top, private_from));
     stack
 }
 
@@ -45,13 +54,6 @@ pub fn begin_frames() -> usize {
     top
 }
 
-/// The part of this thread's stack that is in use.
-#[inline(always)]
-fn in_use() -> Range<usize> {
-    let own = STACKS.with(|stacks| stacks.own.clone());
-    (lockclock_sys::stack::pointer() - FRAME_SLACK).clamp(own.start, own.end)..own.end
-}
-
 /// The pages above this thread's frames, where libc keeps its thread-local data.
 pub fn thread_local_pages() -> Range<usize> {
     STACKS.with(|stacks| stacks.own.end)..plots::own().stack_area().end
@@ -60,16 +62,18 @@ pub fn thread_local_pages() -> Range<usize> {
 /// Whether `address` is on this thread's stack, and no other thread can reach it yet.
 pub fn is_still_private(address: usize) -> bool {
     layout::plot_use(address).is_some()
-        && STACKS.with(|stacks| !stacks.is_shared && stacks.own.contains(&address))
+        && STACKS.with(|stacks| (stacks.private_from..stacks.own.end).contains(&address))
 }
 
 /// Shares this thread's stack, and gives all the stacks that a thread which it creates can reach.
 pub fn lend() -> Vec<Range<usize>> {
-    let (own, was_shared, mut lenders) = STACKS.with(|stacks| {
-        (stacks.own.clone(), std::mem::replace(&mut stacks.is_shared, true), stacks.lenders.clone())
+    let (own, from, mut lenders) = STACKS.with(|stacks| {
+        let from = std::mem::replace(&mut stacks.private_from, stacks.own.end);
+        (stacks.own.clone(), from, stacks.lenders.clone())
     });
-    if !was_shared {
-        let (whole, used) = (own.clone(), in_use());
+    if from < own.end {
+        let used = (lockclock_sys::stack::pointer() - FRAME_SLACK).clamp(from, own.end)..own.end;
+        let whole = from..own.end;
         // SAFETY: the part in use is kept, and this runs on another stack.
         runtime::on_private_stack(move || runtime::privately(move || unsafe { share_keeping(whole, used) }));
     }
