@@ -36,6 +36,9 @@ pub trait Image {
     /// Gives back the memory of pages that no worker has, which makes them zeroes again.
     fn free(&mut self, pages: Range<Page>);
 
+    /// These pages are about to be given to a worker. Until then, another process may find old bytes in a freed page.
+    fn prepare(&mut self, _pages: Range<Page>) {}
+
     /// A word that all share.
     fn word(&self, word: Word) -> &AtomicU32;
 

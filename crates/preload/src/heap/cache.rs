@@ -241,7 +241,10 @@ impl Cache {
         let Some(class) = Class::at(block) else { return depot::free_vast(block) };
         let stock = &mut self.stocks[class.0];
         stock.used.push(block);
-        let has_too_many = stock.used.len() > 2 && stock.used.len() * class.size() > MAX_SPARE_BYTES;
+        // Discarded blocks take no memory, and a worker that has asked for some will probably ask again.
+        let is_cheap = class.size() >= DISCARDED_BYTES && stock.batch_bytes > 0;
+        let most = if is_cheap { class::LARGEST } else { MAX_SPARE_BYTES };
+        let has_too_many = stock.used.len() > 2 && stock.used.len() * class.size() > most;
         if has_too_many && self.unsaved.is_empty() {
             let runs = stock.take_used(class, stock.used.len() / 2);
             // Another worker may now use them, and they may come back within this generation.

@@ -18,7 +18,7 @@ use std::ops::Range;
 /// Blocks of this size and more begin on a page, and share none.
 const PAGED_BYTES: usize = 4 * PAGE_SIZE;
 /// A smaller block is cheaper to send than to tell every node of.
-pub const DISCARDED_BYTES: usize = 256 << 10;
+pub const DISCARDED_BYTES: usize = 64 << 10;
 /// So many dead bytes are not yet worth their round trips. Fresh blocks are dealt meanwhile.
 pub const TOLERATED_BYTES: usize = 8 << 20;
 

@@ -4,21 +4,22 @@
 //! with system calls, which cost them no page tables and allocate nothing for a page that is only read. The few
 //! pages that section after section works on, or that barrier after barrier compares, go through `windows` instead.
 
+mod holes;
 mod prefault;
 mod windows;
 
 use crate::descriptor::out_of_the_way;
-use lockclock_memory::{Address, Image, PAGE_SIZE, Page, PageBytes, PageDiff, WORDS, Word};
+use holes::{Puncher, punch};
+use lockclock_memory::{Address, HUGE_PAGES, Image, PAGE_SIZE, Page, PageBytes, PageDiff, WORDS, Word};
 use prefault::Prefaulter;
-use rustix::fs::{
-    FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, ftruncate, memfd_create,
-};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 use rustix::io::{pread, pwrite, retry_on_intr};
 use rustix::process::{Resource, getrlimit};
 use rustix::thread::futex;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use windows::{Window, Windows};
 
@@ -28,8 +29,9 @@ pub struct ImageFile {
     /// They lie at the start of the file, where no program has memory. They stay mapped for the life of the process.
     words: &'static [AtomicU32],
     windows: Windows,
-    /// Started when it is first wanted.
+    /// Each is started when it is first wanted.
     prefaulter: Option<Prefaulter>,
+    puncher: Option<Arc<Puncher>>,
 }
 
 impl ImageFile {
@@ -58,7 +60,7 @@ impl ImageFile {
             std::mem::ManuallyDrop::new(Window::map(&file, 0, WORDS as usize * size_of::<AtomicU32>())?);
         // SAFETY: the window is that long, aligned and never unmapped, and any bits are a valid atomic.
         let words = unsafe { std::slice::from_raw_parts(window.start.as_ptr().cast(), WORDS as usize) };
-        Ok(Self { file, words, windows: Windows::default(), prefaulter: None })
+        Ok(Self { file, words, windows: Windows::default(), prefaulter: None, puncher: None })
     }
 
     /// The same as [`Image::word`], for sleeping on.
@@ -75,6 +77,7 @@ impl AsFd for ImageFile {
 
 impl Image for ImageFile {
     fn read(&mut self, first: Page, pages: &mut [PageBytes]) {
+        self.prepare(first..Page(first.0 + pages.len() as u64));
         let (mut rest, mut at) = (pages.as_flattened_mut(), first.start().0);
         while !rest.is_empty() {
             let count = retry_on_intr(|| pread(&self.file, &mut *rest, at)).expect("cannot read the image");
@@ -84,6 +87,7 @@ impl Image for ImageFile {
     }
 
     fn write(&mut self, Address(mut at): Address, mut bytes: &[u8]) {
+        self.prepare(Address(at).page()..Page((at + bytes.len() as u64).div_ceil(PAGE_SIZE as u64)));
         if Address(at).offset() + bytes.len() <= PAGE_SIZE
             && bytes.len() < PAGE_SIZE
             && let Some(start) = self.windows.if_frequent(&self.file, Address(at))
@@ -99,12 +103,14 @@ impl Image for ImageFile {
     }
 
     fn busy_page(&mut self, page: Page) -> PageBytes {
+        self.prepare(page..page.next());
         let Some(start) = self.windows.if_frequent(&self.file, page.start()) else { return self.page(page) };
         // SAFETY: the window holds the page, and any bits are valid bytes.
         unsafe { start.cast::<PageBytes>().read() }
     }
 
     fn has(&mut self, page: Page, bytes: &PageBytes) -> bool {
+        self.prepare(page..page.next());
         let Some(start) = self.windows.if_frequent(&self.file, page.start()) else {
             return self.page(page) == *bytes;
         };
@@ -113,11 +119,13 @@ impl Image for ImageFile {
     }
 
     fn store(&mut self, page: Page, diff: &PageDiff) {
+        self.prepare(page..page.next());
         // SAFETY: the window holds the page.
         unsafe { diff.store_to(self.windows.on(&self.file, page.start())) }
     }
 
     fn expect(&mut self, pages: Range<Page>) {
+        self.prepare(pages.clone());
         if self.prefaulter.is_none() {
             self.prefaulter = Prefaulter::start(&self.file).ok();
         }
@@ -127,14 +135,22 @@ impl Image for ImageFile {
     }
 
     fn free(&mut self, pages: Range<Page>) {
-        let (flags, length) = (
-            FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
-            (pages.end.0 - pages.start.0) * PAGE_SIZE as u64,
-        );
-        retry_on_intr(|| fallocate(&self.file, flags, pages.start.start().0, length))
-            .expect("cannot free pages of the image");
+        let is_large = pages.end.0 - pages.start.0 >= HUGE_PAGES;
+        if is_large && self.puncher.is_none() {
+            self.puncher = Puncher::start(&self.file).ok();
+        }
+        match &self.puncher {
+            Some(puncher) if is_large => puncher.ask(pages.clone()),
+            _ => punch(&self.file, pages.clone()),
+        }
         if let Some(prefaulter) = &mut self.prefaulter {
             prefaulter.forget(pages);
+        }
+    }
+
+    fn prepare(&mut self, pages: Range<Page>) {
+        if let Some(puncher) = &self.puncher {
+            puncher.finish(pages);
         }
     }
 

@@ -9,8 +9,7 @@ use super::state::State::Fetching;
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::blocks_within;
-use lockclock_memory::{Block, Page, PageMap, PageSet, runs};
-use rangemap::RangeSet;
+use lockclock_memory::{Block, Page, PageMap, PageSet};
 use std::ops::Range;
 
 impl PageUser {
@@ -24,18 +23,20 @@ impl PageUser {
         !must_wait
     }
 
-    /// Clears those of these pages that no other node has ever had, and gives the others.
-    pub fn clear_private(&mut self, pages: &[Range<Page>], cx: &mut Context) -> Vec<Range<Page>> {
-        let mut private = RangeSet::new();
-        for (block, pages) in blocks_within(&self.blocks, pages) {
-            let own = pages & self.block(block).ownership.private;
-            planted::bug!(LentPageClearedAlone => let own = pages & self.owned(block));
-            self.take_from_workers(block, own, cx);
-            self.discarded.add([(block, own)]);
-            private.extend(runs(block.pages(own)));
+    /// Clears those of these ranges of which no other node has ever had a page, and gives the others.
+    pub fn clear_private(&mut self, ranges: &[Range<Page>], cx: &mut Context) -> Vec<Range<Page>> {
+        let is_private = |(block, pages): (Block, PageSet)| {
+            planted::bug!(LentPageClearedAlone => return (pages & !self.owned(block)).is_empty());
+            self.blocks.get(&block).is_some_and(|cached| (pages & !cached.ownership.private).is_empty())
+        };
+        let (private, others): (Vec<_>, _) =
+            ranges.iter().cloned().partition(|range| Block::covering(range.clone()).all(is_private));
+        for (block, pages) in blocks_within(&self.blocks, &private) {
+            self.take_from_workers(block, pages, cx);
+            self.discarded.add([(block, pages)]);
         }
-        private.iter().for_each(|run| cx.image.free(run.clone()));
-        pages.iter().flat_map(|range| private.gaps(range)).collect()
+        private.into_iter().for_each(|range| cx.image.free(range));
+        others
     }
 
     /// Forgets all that this node has of these pages, and what it has asked for.

@@ -12,7 +12,7 @@ use crate::LockId;
 use crate::context::Context;
 use crate::wire::{Borrowing, Extent, Fetched, ToLockHome, ToPageHome};
 use lockclock_memory::{
-    Address, Block, Changes, Clock, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp,
+    Address, Block, Changes, Clock, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp, runs,
 };
 
 /// The stamp of the bytes that a page had when it stopped being plain here. They stand in until its home is heard.
@@ -233,6 +233,7 @@ impl PageUser {
     /// Puts into the image those of these ready pages that are homed and not yet there.
     pub(super) fn fill_image(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
         self.end_blanks(block, pages);
+        runs(block.pages(pages)).for_each(|run| cx.image.prepare(run));
         let cached = self.block(block);
         let absent = pages & !cached.plain() & !cached.imaged;
         for page in block.pages(absent) {
