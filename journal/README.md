@@ -82,7 +82,9 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 
 - [Three cliffs: many locks, freed scratch and large blocks](115-three-cliffs.md)
 - [Dead memory is never moved](305-dead-memory.md)
+- [What a `free` waits for](481-giving-memory-back.md)
 - [Reading what nobody has written](306-blank-pages.md)
+- [What first touch costs](482-first-touch.md)
 - [An old copy of a page can still be written](51-old-copies.md) (partly replaced by [87](87-owned-pages.md))
 - [`malloc` and a page that died with its worker](53-lost-pages-and-malloc.md) (partly replaced by [87](87-owned-pages.md))
 - [What "barrier after barrier" means](71-barrier-after-barrier.md) (replaced by [291](291-marked-scratch.md))
@@ -90,6 +92,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Fresh huge pages](58-fresh-huge-pages.md)
 - [Reading a box of an array](114-boxes.md) (replaced by [321](321-one-predictor.md))
 - [One predictor](321-one-predictor.md)
+- [Rows by the byte, granted many at a time](480-rows-by-the-byte.md)
 - [A model too large for its first machine](117-spilling.md)
 - [Rows that are dealt round a team](118-interleaved-rows.md) (replaced by [320](320-pages-that-several-nodes-write.md))
 - [The same wave in other shapes](183-other-shapes.md)

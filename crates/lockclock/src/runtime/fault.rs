@@ -61,13 +61,14 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     if !may_fault() {
         fatal(format_args!("the runtime itself touched shared memory, at {address:p}; this is a bug"));
     }
-    let page = Address(address.addr() as u64).page();
+    let address = Address(address.addr() as u64);
+    let page = address.page();
     if calls::is_dealt(page.start()) {
         let began = Mark::clock();
         // SAFETY: as above.
         let code = || site::locate(instruction(unsafe { &*context.cast() }));
-        let origin = site::is_wanted().then(|| Origin { code: code(), address: Some(address.addr() as u64) });
-        calls::make_from(origin, Call::Touch { page, access }, None).expect("a touch is never refused");
+        let origin = site::is_wanted().then(|| Origin { code: code() });
+        calls::make_from(origin, Call::Touch { address, access }, None).expect("a touch is never refused");
         FAULTING_NANOSECONDS.fetch_add(Mark::clock().saturating_sub(began), Relaxed);
         return;
     }

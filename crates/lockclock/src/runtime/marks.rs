@@ -50,8 +50,6 @@ pub fn note_allocation(Range { start, end }: Range<usize>) {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Origin {
     pub code: Option<Code>,
-    /// The byte that a fault wants.
-    pub address: Option<u64>,
 }
 
 /// Follows one worker's calls.
@@ -104,8 +102,8 @@ impl Marks {
     }
 
     pub fn begin(&mut self, call: &Call, line: &mut Line) {
-        let Origin { code, address } = std::mem::take(&mut self.origin);
-        let (state, site) = (self.state_in(call, address), self.site_of(code, line));
+        let Origin { code } = std::mem::take(&mut self.origin);
+        let (state, site) = (self.state_in(call), self.site_of(code, line));
         self.call = Some(state);
         if state == State::Create && self.regions.is_empty() {
             self.leave_note(Note::Threads { count: self.threads + 1, site }, line);
@@ -138,12 +136,10 @@ impl Marks {
         Some(Site { file, offset })
     }
 
-    fn state_in(&mut self, call: &Call, address: Option<u64>) -> State {
+    fn state_in(&mut self, call: &Call) -> State {
         match call {
-            Call::Touch { page, access: Access::Read } => State::ReadFault(address.unwrap_or(page.start().0)),
-            Call::Touch { page, access: Access::Write } => {
-                State::WriteFault(address.unwrap_or(page.start().0))
-            }
+            Call::Touch { address, access: Access::Read } => State::ReadFault(address.0),
+            Call::Touch { address, access: Access::Write } => State::WriteFault(address.0),
             Call::Lock(lock) | Call::TryLock(lock) => State::Acquire(lock.0.0),
             Call::Unlock(lock) | Call::UnlockOwn(lock) => State::Unlock(lock.0.0),
             Call::Wait { cond, .. } => State::Wait(cond.0.0),

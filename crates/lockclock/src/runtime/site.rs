@@ -44,7 +44,7 @@ pub(super) fn origin_of(call: &Call) -> Option<Origin> {
         _ if !is_wanted() => None,
         Call::Ask(Question::Leave { .. } | Question::End { .. } | Question::Frontier) => None,
         Call::Touch { .. } | Call::Unlock(_) | Call::UnlockOwn(_) | Call::Alive(_) | Call::Stay => None,
-        _ => Some(Origin { code: locate(CALLER.load(Relaxed).saturating_sub(1)), address: None }),
+        _ => Some(Origin { code: locate(CALLER.load(Relaxed).saturating_sub(1)) }),
     }
 }
 

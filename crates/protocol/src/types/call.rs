@@ -12,7 +12,7 @@ pub enum Call {
     /// A load or store faulted. When the call is done, the access is to be tried again.
     Touch {
         /// Where.
-        page: Page,
+        address: Address,
         /// What it needed. A fault on a page that is present counts as a write.
         access: Access,
     },

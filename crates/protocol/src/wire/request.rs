@@ -18,10 +18,10 @@ const MAX_RUNS: usize = 256;
 /// From a worker to its node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// Grant me this page. In a section, that is for reading, whatever the access.
+    /// Grant me this byte's page. In a section, that is for reading, whatever the access.
     Fetch {
-        /// The page that faulted.
-        page: Page,
+        /// The byte that faulted.
+        address: Address,
         /// What the program needs.
         access: Access,
     },
@@ -135,7 +135,7 @@ impl Request {
     pub(crate) fn is_in_range(&self) -> bool {
         const LAST_STAMP: Stamp = Stamp(u64::MAX / 2);
         match self {
-            Self::Fetch { page, .. } => *page < Page::END,
+            Self::Fetch { address, .. } => address.page() < Page::END,
             Self::Rewrite { range, after } => range.end.page() < Page::END && *after <= LAST_STAMP,
             Self::Discard(pages) => pages.iter().all(super::WellFormed::is_well_formed),
             Self::Store(pages) => super::WellFormed::is_well_formed(pages),

@@ -237,7 +237,7 @@ impl Worker {
 
     fn start(&mut self, step: &Step, memory: &mut impl Memory) -> Option<Request> {
         match *step {
-            Step::Touch { page, access } => return self.touch(page, access, memory),
+            Step::Touch { address, access } => return self.touch(address, access, memory),
             Step::Compare => self.compare(self.copies.pages(), memory),
             Step::StoreSection => return self.ask_to_store(memory),
             Step::Close => self.close(memory),

@@ -32,14 +32,15 @@ fn table_of(page: Page) -> Range<Page> {
 
 impl Worker {
     /// Makes a page fit for an access, or asks the node for it.
-    pub(super) fn touch(&mut self, page: Page, access: Access, memory: &mut impl Memory) -> Option<Request> {
+    pub(super) fn touch(&mut self, at: Address, access: Access, memory: &mut impl Memory) -> Option<Request> {
+        let page = at.page();
         if self.copies.has(page) {
             return None;
         }
         let needs_copy = self.needs_copy(page, access, memory);
         if !self.mappings.allows(page, if needs_copy { Access::Read } else { access }) {
-            self.steps.push_front(Step::Touch { page, access });
-            return Some(Request::Fetch { page, access });
+            self.steps.push_front(Step::Touch { address: at, access });
+            return Some(Request::Fetch { address: at, access });
         }
         self.shed_if_crowded(memory);
         if needs_copy && self.expected.contains(page) {
@@ -170,7 +171,7 @@ impl Worker {
             let page = self.writes.unlocked.pages().next()?;
             if !self.mappings.allows(page, Access::Write) {
                 self.steps.push_front(Step::StoreUnlocked);
-                return Some(Request::Fetch { page, access: Access::Write });
+                return Some(Request::Fetch { address: page.start(), access: Access::Write });
             }
             let diff = self.writes.unlocked.remove(page).expect("the page was listed");
             memory.image().store(page, &diff);

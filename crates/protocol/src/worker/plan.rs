@@ -12,7 +12,7 @@ use std::ops::Range;
 #[derive(Clone, Debug)]
 pub(super) enum Step {
     Touch {
-        page: Page,
+        address: Address,
         access: Access,
     },
     /// Binds what has been written in private copies to the locks now held, or to none.
@@ -86,9 +86,9 @@ impl Step {
 impl Worker {
     pub(super) fn plan(&mut self, call: Call) -> Result<(), Refusal> {
         match call {
-            Call::Touch { page, access } => {
-                let access = if self.mappings.is_mapped(page) { Access::Write } else { access };
-                self.then(Step::Touch { page, access });
+            Call::Touch { address, access } => {
+                let access = if self.mappings.is_mapped(address.page()) { Access::Write } else { access };
+                self.then(Step::Touch { address, access });
             }
             Call::Rewrite { range, after } => {
                 self.has_written = true;

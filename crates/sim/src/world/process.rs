@@ -417,7 +417,7 @@ impl World {
             Err(access) => {
                 return self.begin(
                     id,
-                    Call::Touch { page: at.page(), access },
+                    Call::Touch { address: at, access },
                     State::Faulting(step, faults + 1),
                 );
             }

@@ -11,6 +11,7 @@ fn short_after_storing(value: u64, homes: &[u16]) -> (Story, Address) {
     let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.limits.unspilled_blocks = 0);
     let x = story.page_at(homes);
     story.sets(2, x, value);
+    story.sets(2, x.page().next().start(), value);
     story.settle();
     story.world.run_short(Slot(1), 1000);
     story.settle();

@@ -37,7 +37,7 @@ impl Agent {
                     let pages = self.pages.take_back(worker, false, cx);
                     self.reply(worker, Err(Refusal::Lost(page)), pages, cx)
                 }
-                Task::Fault(fault) if fault.page == page => cx.stop_for_loss(page, owner),
+                Task::Fault(fault) if fault.page() == page => cx.stop_for_loss(page, owner),
                 _ => self.advance(worker, cx),
             }
         }

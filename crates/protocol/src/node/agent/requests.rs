@@ -59,14 +59,14 @@ impl Agent {
             Task::Publish(Publication { occasion, write_back, within: Within::Anywhere, sequel })
         };
         match request {
-            Request::Fetch { page, access } => {
+            Request::Fetch { address, access } => {
                 cx.counters.faults += 1;
                 let need = if self.locks.holds_any(worker) {
                     Need::InSection(access)
                 } else {
                     Need::Unlocked(access)
                 };
-                client.task = Task::Fault(Fault { page, need });
+                client.task = Task::Fault(Fault { address, need });
                 self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
             }
             Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after },

@@ -2,8 +2,8 @@
 
 use super::PageUser;
 use super::block::CachedBlock;
-use super::predictor::{Forecast, Predictor, Run};
-use super::state::State::{Absent, Owned};
+use super::predictor::{Forecast, Run};
+use super::state::State::Owned;
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
@@ -22,7 +22,7 @@ pub(crate) enum Need {
 
 /// A worker's wish for a page.
 pub(crate) struct Fault {
-    pub page: Page,
+    pub address: Address,
     pub need: Need,
 }
 
@@ -37,6 +37,10 @@ enum History {
 }
 
 impl Fault {
+    pub fn page(&self) -> Page {
+        self.address.page()
+    }
+
     /// What the worker will do in the image.
     fn access(&self) -> Access {
         if self.need == Need::Unlocked(Access::Write) { Access::Write } else { Access::Read }
@@ -44,7 +48,8 @@ impl Fault {
 
     /// A page that a section writes has to go home in any case, unless the section is [large](super::large).
     fn may_borrow(&self, forecast: &Forecast, cx: &Context) -> bool {
-        self.need != Need::InSection(Access::Write) || (cx.job.runs_ahead() && !forecast.is_lone)
+        let stays_plain = cx.job.runs_ahead() && !forecast.is_lone;
+        !forecast.is_fresh && (self.need != Need::InSection(Access::Write) || stays_plain)
     }
 
     /// The pages of a block that could be granted for it now.
@@ -70,12 +75,12 @@ impl PageUser {
         let history = self.history(worker, fault);
         let forecast = self.forecast(worker, fault, history, cx);
         self.bring(fault, history, &forecast, cx);
-        let cached = self.block(fault.page.block());
-        if fault.can_have(cached).contains(fault.page) {
+        let cached = self.block(fault.page().block());
+        if fault.can_have(cached).contains(fault.page()) {
             let is_stray = forecast.is_lone && matches!(fault.need, Need::InSection(_));
-            if !(is_stray && self.glimpse(worker, fault.page, &mut done, cx)) {
-                for window in Block::covering(forecast.grant) {
-                    self.grant_window(worker, fault, window, &forecast.trusted, &mut done, cx);
+            if !(is_stray && self.glimpse(worker, fault.page(), &mut done, cx)) {
+                for window in forecast.grant.iter().cloned().flat_map(Block::covering) {
+                    self.grant_window(worker, fault, window, &forecast, &mut done, cx);
                 }
             }
             return Some(done);
@@ -88,14 +93,14 @@ impl PageUser {
     }
 
     fn history(&self, worker: WorkerId, fault: &Fault) -> History {
-        let Some(cached) = self.blocks.get(&fault.page.block()) else { return History::New };
+        let Some(cached) = self.blocks.get(&fault.page().block()) else { return History::New };
         let written = cached.find_reader(worker).map_or(PageSet::NONE, |reader| reader.long_writable);
-        let is_here = fault.can_have(cached).contains(fault.page);
-        if is_here && cached.subscription.pages().contains(fault.page) {
+        let is_here = fault.can_have(cached).contains(fault.page());
+        if is_here && cached.subscription.pages().contains(fault.page()) {
             History::Kept
-        } else if cached.subscription.expired().contains(fault.page) {
+        } else if cached.subscription.expired().contains(fault.page()) {
             History::Expired
-        } else if is_here && fault.access() == Access::Write && written.contains(fault.page) {
+        } else if is_here && fault.access() == Access::Write && written.contains(fault.page()) {
             History::Kept
         } else {
             History::New
@@ -103,21 +108,10 @@ impl PageUser {
     }
 
     fn forecast(&mut self, worker: WorkerId, fault: &Fault, history: History, cx: &mut Context) -> Forecast {
-        if worker == WorkerId::CHECKPOINTER {
-            // All that it wants has been asked for.
-            let block = fault.page.block().start()..fault.page.block().next().start();
-            return Forecast {
-                fetch: Vec::new(),
-                trusted: block.clone(),
-                grant: block,
-                expected: None,
-                is_lone: false,
-            };
-        }
-        let own = self.block(fault.page.block()).states[Owned];
+        let own = self.block(fault.page().block()).states[Owned];
         // What a node owns does not lead up to another's page that it has had before. So a slab that ends in a halo is
         // not taken to go on through its neighbour's.
-        let is_halo = history != History::New && !own.contains(fault.page);
+        let is_halo = history != History::New && !own.contains(fault.page());
         let had = |block| {
             let Some(cached) = self.blocks.get(&block) else { return PageSet::NONE };
             let Some(reader) = cached.find_reader(worker) else { return PageSet::NONE };
@@ -125,28 +119,29 @@ impl PageUser {
             if is_halo { had & !cached.states[Owned] } else { had }
         };
         let sparing = is_halo || matches!(fault.need, Need::InSection(_));
-        let run = Run::before(fault.page, had, sparing, &cx.job.limits);
-        if history == History::Kept {
-            return Predictor::forecast_within_row(run, &cx.job.limits);
+        let run = Run::before(fault.page(), had, sparing, &cx.job.limits);
+        if history == History::Kept || cx.job.cache.is_some() {
+            return run.forecast(false, &cx.job.limits);
         }
-        let is_absent = self.block(fault.page.block()).states[Absent].contains(fault.page);
-        let forecast = self.accounts.of(worker).predictor.forecast(run, is_absent, &cx.job.limits);
-        let needs_memory = fault.access() == Access::Write || !self.accounts.of(worker).reads_blanks;
-        if needs_memory && cx.job.cache.is_none() {
+        let cached = self.block(fault.page().block());
+        let is_fresh = (cached.claims.invited & cached.whole()).contains(fault.page());
+        let sweep = self.accounts.of(worker).predictor.follow(fault.address, run, &cx.job.limits);
+        let forecast = sweep.unwrap_or_else(|| run.forecast(is_fresh, &cx.job.limits));
+        if fault.access() == Access::Write || !self.accounts.of(worker).reads_blanks {
             forecast.expected.clone().into_iter().for_each(|pages| cx.image.expect(pages));
         }
         forecast
     }
 
     /// Asks for the fault's page, and for those of the forecast that have the same history. A loop that comes round
-    /// again touches what it touched before, and one that is new has no use for that.
+    /// again touches what it touched before, and one that is new has no use for that until it has proved long.
     fn bring(&mut self, fault: &Fault, history: History, forecast: &Forecast, cx: &mut Context) {
         if history == History::Kept {
             return;
         }
-        let mut windows = vec![(fault.page.block(), PageSet::of(fault.page))];
+        let mut windows = vec![(fault.page().block(), PageSet::of(fault.page()))];
         if history == History::Expired && matches!(fault.need, Need::Unlocked(_)) {
-            windows[0].1 |= self.block(fault.page.block()).subscription.expired_around(fault.page);
+            windows[0].1 |= self.block(fault.page().block()).subscription.expired_around(fault.page());
         }
         for (block, pages) in forecast.fetch.iter().cloned().flat_map(Block::covering) {
             match windows.last_mut() {
@@ -160,9 +155,10 @@ impl PageUser {
             let ahead = match (history, fault.need) {
                 (History::Expired, Need::InSection(_)) => window,
                 (History::Expired, Need::Unlocked(_)) => window & expired,
+                _ if forecast.trusted.end > forecast.trusted.start.next() => window,
                 _ => window & !expired,
             };
-            let page = if block == fault.page.block() { PageSet::of(fault.page) } else { PageSet::NONE };
+            let page = if block == fault.page().block() { PageSet::of(fault.page()) } else { PageSet::NONE };
             let need = page & !fault.can_have(cached);
             self.request(block, need, ahead, fault.may_borrow(forecast, cx), cx);
             self.read_gaps(block, ahead, PageSet::NONE, cx);
@@ -174,7 +170,7 @@ impl PageUser {
         worker: WorkerId,
         fault: &Fault,
         (block, window): (Block, PageSet),
-        trusted: &Range<Page>,
+        forecast: &Forecast,
         done: &mut Done,
         cx: &mut Context,
     ) {
@@ -188,16 +184,19 @@ impl PageUser {
                 Need::Unlocked(Access::Read) => lapsed,
                 Need::InSection(_) => PageSet::NONE,
             };
-        let trusted = Block::covering(trusted.clone()).find(|&(other, _)| other == block);
         // Pages that are in the image cost nothing to grant, unless they would have to be compared.
         let free = match fault.access() {
             Access::Write => owned & !cached.needs_twins(),
             Access::Read => owned | (cached.whole() & cached.imaged) | subscription.pages(),
         };
-        let pages = ((window | free) & !doubtful) | trusted.map_or(PageSet::NONE, |(_, pages)| pages);
+        let pages = ((window | free) & !doubtful) | (window & block.part_of(&forecast.trusted));
         let pages = pages & fault.can_have(cached);
         if let Need::Unlocked(_) = fault.need {
             cached.subscription.note_use(pages & !owned, &cx.job.limits);
+        }
+        // Other nodes probably write these pages too. A claim would void the copies that those have fetched ahead.
+        if forecast.is_narrow && fault.access() == Access::Write {
+            cached.claims.invited &= !pages;
         }
         let mut blank = PageSet::NONE;
         if let Need::Unlocked(Access::Read) | Need::InSection(Access::Read) = fault.need {

@@ -5,41 +5,47 @@
 //!
 //! The pages of its row that the worker already has say how far that will probably go on. So any number of arrays can be
 //! followed at once, with no record of earlier faults. The starts of three rows give a *stride*, and the worker is then
-//! in a *sweep*. A later sweep is probably alike, so its second row is enough to ask for all the others.
+//! in a *sweep*, which is counted in bytes, since rows need not be a whole number of pages apart. It may go over the same rows
+//! again, either way. A later sweep is probably alike, so its second row is enough to ask for all the others.
 
 use crate::Limits;
-use lockclock_memory::{BLOCK_PAGES, Block, HUGE_PAGES, Page, PageSet};
+use lockclock_memory::{Address, BLOCK_PAGES, Block, HUGE_PAGES, PAGE_SIZE, Page, PageSet};
 use std::collections::VecDeque;
 use std::ops::Range;
 
-/// Pages that are granted for a fault out of the blue, outside a section. Twice as many are fetched.
-const LEAST_PAGES: u64 = 4;
+/// Pages that are fetched for a fault out of the blue, outside a section. Only one is granted, or strides would stay hidden.
+const LEAST_PAGES: u64 = 8;
 /// A page of which the worker may have no more use is granted unasked only as one part in this many of a row.
 const TRUSTED_SHARE: u64 = 16;
 /// The most pages ahead of a fault, beyond those that are fetched, for which memory is made ready.
 const EXPECTED_PAGES: u64 = 8 * HUGE_PAGES;
 /// Rows and sweeps that are remembered.
 const REMEMBERED: usize = 12;
-/// Strides are counted in so many parts of a page, since rows need not be a whole number of pages apart.
-const PARTS: i64 = 1024;
-/// Rows that lie closer together are one row.
-const LEAST_STRIDE: u64 = 2 * LEAST_PAGES;
+const PAGE: i64 = PAGE_SIZE as i64;
+/// A fault within so many bytes of a page's start has probably come from the page before.
+const LINE: i64 = 64;
+/// How many bytes from a row a fault may lie, and belong to it.
+const SLACK: i64 = 4 * PAGE;
 /// The most rows that are asked for ahead.
-const MOST_ROWS: u64 = 256;
-/// How far a row may begin from where it is expected.
-const SLACK: i64 = 3;
+const MOST_ROWS: i64 = 256;
+/// One row is granted ahead for so many that have been passed.
+const PASSED_PER_GRANTED: i64 = 4;
 
 /// What goes with a fault.
 pub(super) struct Forecast {
     /// The pages to bring to the node, the nearest first.
     pub fetch: Vec<Range<Page>>,
-    /// The pages to grant, and those of them to grant although the worker may have no more use for them.
-    pub grant: Range<Page>,
+    /// The pages to grant, and where to grant them although the worker may have no more use for them.
+    pub grant: Vec<Range<Page>>,
     pub trusted: Range<Page>,
     /// The pages whose memory is worth making ready.
     pub expected: Option<Range<Page>>,
     /// Nothing led up to the fault.
     pub is_lone: bool,
+    /// The rows are so narrow that their pages are mostly other workers'.
+    pub is_narrow: bool,
+    /// The worker goes through memory that nobody has written. Where that ends, another's part probably begins.
+    pub is_fresh: bool,
 }
 
 /// How many pages to fetch ahead of a worker that has passed so many. The more, the smaller the share that is risked.
@@ -54,30 +60,24 @@ pub(super) struct Run {
     page: Page,
     length: u64,
     is_forward: bool,
-    /// The pages between it and the fault, which the worker has stepped over.
+    /// One if the worker has stepped over a page between it and the fault.
     gap: u64,
-    least: u64,
+    is_sparing: bool,
 }
 
 impl Run {
-    /// `had` gives the pages of each block that the worker has. A `sparing` run starts with one page, and has no gaps.
-    pub fn before(page: Page, had: impl Fn(Block) -> PageSet, sparing: bool, limits: &Limits) -> Self {
-        let least = if sparing { 1 } else { LEAST_PAGES }.min(limits.read_ahead_pages);
+    /// `had` gives the pages of each block that the worker has. A run that `is_sparing` starts with one page, and has no gap.
+    pub fn before(page: Page, had: impl Fn(Block) -> PageSet, is_sparing: bool, limits: &Limits) -> Self {
         let around = |near: Page| near.run_around(4 * limits.read_ahead_pages, &had);
-        for gap in 0..least.min(page.0) {
+        for gap in 0..if is_sparing { 1 } else { 2 }.min(page.0) {
             let (below, above) = (Page(page.0 - gap), Page(page.0 + gap));
             let (down, up) = (below.0 - around(below).start.0, around(above).end.0 - above.0 - 1);
             if down > 0 || up > 0 {
-                return Self {
-                    page,
-                    length: if down > 0 { down } else { up },
-                    is_forward: down > 0,
-                    gap,
-                    least,
-                };
+                let length = if down > 0 { down } else { up };
+                return Self { page, length, is_forward: down > 0, gap, is_sparing };
             }
         }
-        Self { page, length: 0, is_forward: true, gap: 0, least }
+        Self { page, length: 0, is_forward: true, gap: 0, is_sparing }
     }
 
     /// So many pages from the fault onwards, and its gap.
@@ -90,13 +90,16 @@ impl Run {
     }
 
     /// A grant is smaller than a fetch, so that the next fault comes while pages are still on their way. In a long row that
-    /// is where a huge page begins, so that each is mapped whole.
-    fn forecast(self, limits: &Limits) -> Forecast {
-        let least = if self.length == 0 && self.least == 1 { 1 } else { 2 * LEAST_PAGES };
-        let fetched = window(self.length, limits).max(least).min(limits.read_ahead_pages);
+    /// is where a huge page begins, so that each is mapped whole. Pages that are fresh cost no bytes to fetch, but
+    /// those that are granted in vain are claimed from a neighbour.
+    pub fn forecast(self, is_fresh: bool, limits: &Limits) -> Forecast {
+        let is_fresh = is_fresh && self.length > 1 && !self.is_sparing;
+        let least = if self.length == 0 && self.is_sparing { 1 } else { LEAST_PAGES };
+        let usual = window(self.length, limits).max(least).min(limits.read_ahead_pages);
+        let fetched = if is_fresh { (2 * usual + BLOCK_PAGES).min(limits.read_ahead_pages) } else { usual };
         let offset = self.page.0 % HUGE_PAGES;
         let to_boundary = if self.is_forward { HUGE_PAGES - offset } else { offset + 1 };
-        let granted = self.length.min(fetched / 2).min(to_boundary).max(self.least);
+        let granted = self.length.min(usual / if is_fresh { 4 } else { 2 }).min(to_boundary).max(1);
         let mut fetch = self.pages(fetched);
         if fetched > BLOCK_PAGES && self.is_forward {
             fetch.end = Page(fetch.end.0.next_multiple_of(BLOCK_PAGES)).min(Page::END);
@@ -112,178 +115,180 @@ impl Run {
         let is_long = self.length >= 2 * HUGE_PAGES;
         Forecast {
             fetch: blocks,
-            grant: self.pages(granted),
+            grant: vec![self.pages(granted)],
             trusted: Self { gap: 0, ..self }.pages(self.length / TRUSTED_SHARE + 1),
             expected: is_long.then(|| self.pages(self.length.min(fetched + EXPECTED_PAGES))),
             is_lone: self.length == 0,
+            is_narrow: false,
+            is_fresh,
         }
     }
 }
 
-/// Rows at even distances.
+/// Rows at even distances. Its lengths are in bytes.
 #[derive(Clone, Copy)]
 struct Sweep {
-    first: Page,
+    first: i64,
     stride: i64,
-    /// The pages of a row that the worker is known to touch, and the rows of the last sweep that was like this.
-    width: u64,
-    rows: u64,
-    /// The row of the latest fault, the width at its start, and the first row that has not been asked for.
-    row: u64,
-    first_width: u64,
-    asked: u64,
+    /// How much of a row the worker is known to touch, and how much was known when the latest row began.
+    width: i64,
+    first_width: i64,
+    /// The row of the latest fault, and how many were passed on the way there: fewer than none, if that led back.
+    row: i64,
+    passed: i64,
+    /// The most rows that this sweep has had, or one that was like it.
+    rows: i64,
 }
 
 impl Sweep {
-    fn start(&self, row: u64) -> i64 {
-        self.first.0 as i64 + (row as i64 * self.stride + PARTS / 2).div_euclid(PARTS)
+    /// Whether the worker can have gone on to this row. It may have been granted some ahead, and a block's with them.
+    fn leads_to(&self, row: i64) -> bool {
+        let reach = 2 + self.passed.abs() / 2 + BLOCK_PAGES as i64 * PAGE / self.stride.abs();
+        (0..=reach).contains(&((row - self.row) * self.passed.signum()))
     }
 
-    /// The row that a page is in or near, and how far along that.
-    fn locate(&self, page: Page) -> Option<(u64, i64)> {
-        let distance = (page.0 as i64 - self.first.0 as i64 + SLACK) * PARTS;
-        let row = if self.stride > 0 {
-            distance.div_euclid(self.stride)
-        } else {
-            -distance.div_euclid(-self.stride)
-        };
-        let row = u64::try_from(row).ok().filter(|row| (self.row..=self.asked).contains(row))?;
-        let offset = page.0 as i64 - self.start(row);
-        (offset <= (self.width + LEAST_PAGES) as i64).then_some((row, offset))
+    /// The row that a byte is in or near, and how far along that. Only a row that it is going through can grow.
+    fn locate(&self, byte: i64) -> Option<(i64, i64)> {
+        let early = SLACK.min((self.stride.abs() - self.width) / 2);
+        let row = (byte - self.first + early).div_euclid(self.stride.abs()) * self.stride.signum();
+        let offset = byte - self.first - row * self.stride;
+        let is_ahead = self.leads_to(row);
+        let is_known = (0..self.rows + self.rows / 4).contains(&row) && (0..self.width).contains(&offset);
+        (is_known || is_ahead && row >= 0 && offset < self.width + SLACK).then_some((row, offset))
     }
 
     /// Takes in a fault, unless its row has grown so much that it must be an array of its own.
-    fn follow(
-        &mut self,
-        page: Page,
-        (row, offset): (u64, i64),
-        is_absent: bool,
-        limits: &Limits,
-    ) -> Option<Forecast> {
-        let mut offset = offset.max(0) as u64;
-        if row > self.row {
-            (self.row, self.first_width) = (row, self.width);
-            if offset <= SLACK as u64 && (offset < self.width || self.width == 1) {
-                self.stride = (page.0 as i64 - self.first.0 as i64) * PARTS / row as i64;
-                offset = 0;
+    fn follow(&mut self, byte: i64, run: Run, limits: &Limits) -> Option<Forecast> {
+        let (row, mut offset) = self.locate(byte)?;
+        let step = row - self.row;
+        if step != 0 {
+            self.passed = if self.leads_to(row) { self.passed + step } else { step.signum() };
+            (self.row, self.rows, self.first_width) = (row, self.rows.max(row + 1), self.width);
+            let is_start = offset <= byte % PAGE || run.length == 0 && byte % PAGE >= LINE && offset < SLACK;
+            if is_start && row > 0 && self.passed >= row {
+                (self.stride, offset) = ((byte - self.first) / row, 0);
             }
         }
-        if offset >= self.width {
-            self.width = offset + 1 + (offset - self.first_width.min(offset)).max(offset / 8);
-        }
-        if self.width > 4 * self.first_width + LEAST_PAGES || self.stride.unsigned_abs() < PARTS as u64 {
+        self.width = self.width.max(offset + 1);
+        if self.width > 4 * self.first_width + SLACK || self.width + PAGE > self.stride.abs() {
             return None;
         }
-        let rest = |width: u64| page..Page(page.0 + width - offset).min(Page::END);
-        let mut fetch = vec![rest(self.width + self.width / 4 + 1)];
-        let known = self.rows.saturating_sub(row + 1).min(limits.read_ahead_pages / 4 / self.width);
-        let guessed = (window((row + 1) * self.width, limits) / self.width).clamp(2, 4 * row);
-        let end = row + 1 + if row < self.rows { known } else { guessed }.min(MOST_ROWS);
-        if is_absent {
-            self.asked = row + 1;
-        }
-        // Rows are asked for in batches, once half of the last has been passed.
-        if 2 * self.asked <= end + row + 2 {
-            fetch.extend((self.asked.max(row + 1)..end).map(|row| self.pages_of(row)));
-            self.asked = self.asked.max(end);
-        }
-        let grant = rest(self.width);
-        Some(Forecast { fetch, trusted: grant.clone(), grant, expected: None, is_lone: false })
+        Some(self.forecast(byte, offset, limits))
     }
 
-    /// The pages to fetch for a later row. Its start is less sure the further ahead it lies.
-    fn pages_of(&self, row: u64) -> Range<Page> {
-        let doubt =
-            if self.stride % PARTS == 0 && self.row > 3 { 0 } else { 1 + (row - self.row) / (2 * self.row) };
-        let page = |number: i64| Page(number.max(0) as u64).min(Page::END);
-        page(self.start(row) - doubt as i64)
-            ..page(self.start(row) + (self.width + self.width / 4 + doubt) as i64)
+    /// Rows are fetched somewhat wider than they are known to be, and granted no wider.
+    fn forecast(&self, byte: i64, offset: i64, limits: &Limits) -> Forecast {
+        let (passed, row_pages) = (self.passed.abs(), self.width / PAGE + 1);
+        let guessed = (window((passed * row_pages) as u64, limits) as i64 / row_pages).clamp(2, 4 * passed);
+        let left = if self.passed > 0 && passed > 1 { self.rows - self.row - 1 } else { 0 };
+        let known = left.min(limits.read_ahead_pages as i64 / 4 / row_pages);
+        let ahead = if known > 0 { known } else { guessed }.min(MOST_ROWS);
+        let rows = |count: i64, more: i64| {
+            let rest = pages_of(byte, self.width - offset + (self.width - self.first_width) + more);
+            let later =
+                (1..=count).map(|step| self.row + step * self.passed.signum()).filter(|&row| row >= 0);
+            let later = later.map(|row| pages_of(self.first + row * self.stride, self.width + more));
+            Vec::from_iter([rest].into_iter().chain(later))
+        };
+        Forecast {
+            fetch: rows(ahead, PAGE + self.width / (2 * passed)),
+            grant: rows(ahead.min(passed / PASSED_PER_GRANTED), 0),
+            trusted: Page(0)..Page::END,
+            expected: None,
+            is_lone: false,
+            is_narrow: self.width < 2 * PAGE,
+            is_fresh: false,
+        }
     }
+}
+
+fn pages_of(start: i64, length: i64) -> Range<Page> {
+    let page = |byte: i64| Address(byte.max(0) as u64).page().min(Page::END);
+    page(start)..page(start + length + PAGE - 1)
 }
 
 /// What one worker's faults have shown. In each list the latest comes first.
 #[derive(Default)]
 pub(super) struct Predictor {
-    /// The rows that are in no sweep, from their first fault to their latest.
-    rows: VecDeque<Range<Page>>,
+    /// The rows that are in no sweep, from the byte of their first fault to that of their latest.
+    rows: VecDeque<Range<i64>>,
     sweeps: VecDeque<Sweep>,
 }
 
 impl Predictor {
-    /// Takes in a fault. Its page `is_absent` if nobody had asked for it.
-    pub fn forecast(&mut self, run: Run, is_absent: bool, limits: &Limits) -> Forecast {
-        let found =
-            self.sweeps.iter().enumerate().find_map(|(index, sweep)| Some((index, sweep.locate(run.page)?)));
-        let sweep = match found {
-            Some((index, place)) => self.sweeps.remove(index).map(|sweep| (sweep, place)),
-            None => self.begin_sweep(run).map(|sweep| (sweep, (sweep.row, 0))),
+    /// Takes in a fault, and gives a forecast if it is part of a sweep.
+    pub fn follow(&mut self, Address(byte): Address, run: Run, limits: &Limits) -> Option<Forecast> {
+        let byte = byte as i64;
+        let fits = |it: &Sweep| it.stride.abs() > run.length as i64 * PAGE && it.locate(byte).is_some();
+        let mut sweep = match self.sweeps.iter().position(fits) {
+            Some(index) => self.sweeps.remove(index)?,
+            None => self.begin_sweep(byte, run)?,
         };
-        if let Some((mut sweep, place)) = sweep
-            && let Some(forecast) = sweep.follow(run.page, place, is_absent, limits)
-        {
-            self.sweeps.push_front(sweep);
-            self.sweeps.truncate(REMEMBERED);
-            return forecast;
-        }
-        run.forecast(limits)
-    }
-
-    /// The same for a fault that is no sign of the rows to come.
-    pub fn forecast_within_row(run: Run, limits: &Limits) -> Forecast {
-        run.forecast(limits)
+        let forecast = sweep.follow(byte, run, limits)?;
+        self.sweeps.push_front(sweep);
+        self.sweeps.truncate(REMEMBERED);
+        Some(forecast)
     }
 
     /// Adds a fault to the rows, unless it begins a row of a sweep.
-    fn begin_sweep(&mut self, Run { page, length, is_forward, gap, .. }: Run) -> Option<Sweep> {
+    fn begin_sweep(&mut self, byte: i64, Run { page, length, is_forward, gap, .. }: Run) -> Option<Sweep> {
         // A fault that has had to wait comes twice.
-        let reach = if is_forward { length + gap } else { 0 };
-        let goes_on = |row: &&mut Range<Page>| (row.end.0 - 1..row.end.0 + reach).contains(&page.0);
+        let reach = if is_forward && gap == 0 { length } else { 0 };
+        let goes_on = |row: &&mut Range<i64>| (0..=reach as i64).contains(&(page.0 as i64 - row.end / PAGE));
         if let Some(row) = self.rows.iter_mut().filter(goes_on).max_by_key(|row| row.start) {
-            row.end = page.next();
+            row.end = byte.max(row.start);
             return None;
         }
-        if length > 0 && !is_forward {
+        // A row may begin just after pages that were granted along with others, but hardly at a page's very start.
+        if gap == 0 && length > 0 && (!is_forward || byte % PAGE < LINE || length > 2 * BLOCK_PAGES) {
             return None;
         }
-        let Some(sweep) = self.discover(page).or_else(|| self.recognise(page)) else {
-            self.rows.push_front(page..page.next());
+        let Some(sweep) = self.discover(byte).or_else(|| self.recognise(byte)) else {
+            self.rows.push_front(byte..byte);
             self.rows.truncate(REMEMBERED);
             return None;
         };
-        self.rows.retain(|row| {
-            (0..sweep.row).all(|earlier| sweep.start(earlier).abs_diff(row.start.0 as i64) > 1)
-        });
+        self.rows.retain(|row| (0..sweep.row).all(|it| !is_near(row.start - sweep.first, it * sweep.stride)));
         Some(sweep)
     }
 
-    /// A sweep whose third row begins at this page.
-    fn discover(&self, page: Page) -> Option<Sweep> {
+    /// A sweep whose third row begins at this byte.
+    fn discover(&self, byte: i64) -> Option<Sweep> {
         self.rows.iter().enumerate().find_map(|(age, second)| {
-            let (stride, width) = (page.0 as i64 - second.start.0 as i64, second.end.0 - second.start.0);
-            if stride.unsigned_abs() < LEAST_STRIDE.max(width + width / 2) {
+            let (stride, width) = (byte - second.start, second.end - second.start + 1);
+            if stride.abs() < (2 * PAGE + width).max(width + width / 2) {
                 return None;
             }
-            let is_first =
-                |row: &&Range<Page>| (row.start.0 as i64 + stride).abs_diff(second.start.0 as i64) <= 1;
-            let first = self.rows.iter().skip(age + 1).find(is_first)?.start;
-            let stride = (page.0 as i64 - first.0 as i64) * PARTS / 2;
-            Some(Sweep { first, stride, width, rows: 0, row: 2, first_width: width, asked: 3 })
+            let first =
+                self.rows.iter().skip(age + 1).find(|row| is_near(second.start - row.start, stride))?.start;
+            Some(Sweep {
+                first,
+                stride: (byte - first) / 2,
+                width,
+                first_width: width,
+                row: 2,
+                passed: 2,
+                rows: 3,
+            })
         })
     }
 
     /// A sweep whose second row does, and that is like an earlier one, in either direction. It is taken to be a little
     /// smaller, and faults make it grow again, so that few pages are fetched in vain.
-    fn recognise(&self, page: Page) -> Option<Sweep> {
+    fn recognise(&self, byte: i64) -> Option<Sweep> {
         self.rows.iter().find_map(|row| {
-            let distance = (page.0 as i64 - row.start.0 as i64) * PARTS;
-            let is_alike =
-                |old: &&Sweep| distance.abs().abs_diff(old.stride.abs()) <= PARTS as u64 && old.row > 3;
-            let old = self.sweeps.iter().find(is_alike)?;
-            let (stride, width) = (old.stride.abs() * distance.signum(), old.width - old.width / 8);
-            let rows = (old.row + 1).max(old.rows - old.rows / 8);
-            Some(Sweep { first: row.start, stride, width, rows, row: 1, first_width: width, asked: 2 })
+            let stride = byte - row.start;
+            let old =
+                self.sweeps.iter().find(|old| is_near(stride.abs(), old.stride.abs()) && old.rows > 4)?;
+            let (width, rows) = (old.width - old.width / 8, old.rows - old.rows / 8);
+            Some(Sweep { first: row.start, stride, width, first_width: width, row: 1, passed: 2, rows })
         })
     }
+}
+
+/// Whether a distance is as expected. The first store to a row need not be at the same place in each.
+fn is_near(distance: i64, expected: i64) -> bool {
+    (distance - expected).abs() <= PAGE.min(expected.abs() / 8)
 }
 
 #[cfg(test)]
@@ -295,38 +300,43 @@ mod tests {
     #[derive(Default)]
     struct Walker {
         predictor: Predictor,
-        granted: BTreeSet<u64>,
-        fetched: BTreeSet<u64>,
+        granted: BTreeSet<Page>,
+        fetched: BTreeSet<Page>,
+        faults: usize,
     }
 
     impl Walker {
-        /// Touches pages in turn. Gives the faults that waited, and the pages that were fetched.
-        fn walk(&mut self, pages: impl IntoIterator<Item = u64>) -> (usize, usize) {
+        /// Touches bytes in turn. Gives the faults that waited, and the pages that were fetched.
+        fn walk(&mut self, bytes: impl IntoIterator<Item = u64>) -> (usize, usize) {
             let (mut waits, before) = (0, self.fetched.len());
-            for page in pages {
-                if self.granted.contains(&page) {
+            for address in bytes.into_iter().map(Address) {
+                let (page, granted) = (address.page(), &self.granted);
+                if granted.contains(&page) {
                     continue;
                 }
-                let granted = &self.granted;
-                let had = |block: Block| {
-                    granted.range(block.start().0..block.next().start().0).map(|&it| Page(it)).collect()
+                let had =
+                    |block: Block| granted.range(block.start()..block.next().start()).copied().collect();
+                let run = Run::before(page, had, false, &Limits::USUAL);
+                let sweep = self.predictor.follow(address, run, &Limits::USUAL);
+                let Forecast { fetch, grant, .. } =
+                    sweep.unwrap_or_else(|| run.forecast(false, &Limits::USUAL));
+                let pages = |ranges: Vec<Range<Page>>| {
+                    ranges.into_iter().flat_map(|it| it.start.0..it.end.0).map(Page)
                 };
-                let is_absent = !self.fetched.contains(&page);
-                let run = Run::before(Page(page), had, false, &Limits::USUAL);
-                let Forecast { fetch, grant, .. } = self.predictor.forecast(run, is_absent, &Limits::USUAL);
-                waits += usize::from(is_absent);
-                self.fetched.extend(fetch.into_iter().flat_map(|pages| pages.start.0..pages.end.0));
-                self.granted.extend((grant.start.0..grant.end.0).filter(|it| self.fetched.contains(it)));
+                waits += usize::from(!self.fetched.contains(&page));
+                self.faults += 1;
+                self.fetched.extend(pages(fetch));
+                self.granted.extend(pages(grant).filter(|it| self.fetched.contains(it)));
                 assert!(self.granted.contains(&page));
             }
             (waits, self.fetched.len() - before)
         }
     }
 
-    /// The pages of so many rows, which lie so many bytes apart.
-    fn rows(first: u64, count: i64, stride: i64, width: u64) -> impl Iterator<Item = u64> {
-        let start = move |row: i64| (first as i64 + (row * stride).div_euclid(4096)) as u64;
-        (0..count).flat_map(move |row| start(row)..start(row) + width)
+    /// Some of the bytes of so many rows, which begin at a page and lie so many bytes apart.
+    fn rows(first: u64, count: i64, stride: i64, width: i64) -> impl Iterator<Item = u64> {
+        let start = move |row: i64| first as i64 * PAGE + row * stride;
+        (0..count).flat_map(move |row| (start(row)..start(row) + width).step_by(256)).map(|byte| byte as u64)
     }
 
     #[test]
@@ -339,17 +349,24 @@ mod tests {
     }
 
     #[test]
-    fn narrow_rows_are_followed_at_any_stride() {
-        for stride in [36_000, -36_000, 88_064, -88_064, 90 * 4096, -1_234_567] {
-            let (waits, fetched) = Walker::default().walk(rows(1_000_000, 700, stride, 1));
-            assert!(waits <= 12 && fetched <= 4 * 700 + 500, "{stride}: {waits} and {fetched}");
+    fn narrow_rows_are_granted_many_at_a_time_and_fetched_again_on_the_way_back() {
+        for stride in [11_000, 22_016, 36_000, -36_000, 88_064, -88_064, 90 * 4096, -1_234_567] {
+            let (mut walker, bytes) = (Walker::default(), Vec::from_iter(rows(1_000_000, 700, stride, 1500)));
+            let touched = bytes.iter().map(|&byte| Address(byte).page()).collect::<BTreeSet<_>>().len();
+            let (waits, fetched) = walker.walk(bytes.iter().copied());
+            assert!(waits <= 8 && fetched <= 3 * touched, "{stride}: {waits} and {fetched}");
+            assert!(walker.faults <= 70 && walker.granted.len() <= touched + touched / 6, "{stride}");
+
+            let mut walker = Walker { predictor: walker.predictor, ..Walker::default() };
+            let (waits, _) = walker.walk(bytes.chunks(6).rev().flatten().copied());
+            assert!(waits <= 3, "{stride}: {waits}");
         }
     }
 
     #[test]
     fn wide_rows_are_followed_too() {
         for stride in [39_000_000, -39_000_000] {
-            let (waits, fetched) = Walker::default().walk(rows(1_000_000, 44, stride, 150));
+            let (waits, fetched) = Walker::default().walk(rows(1_000_000, 44, stride, 150 * PAGE));
             assert!(waits <= 8 && fetched <= 2 * 44 * 150, "{stride}: {waits} and {fetched}");
         }
     }
@@ -358,9 +375,9 @@ mod tests {
     fn a_box_like_the_last_is_asked_for_at_its_second_row() {
         for stride in [90 * 4096, 256_000, 371_000] {
             let mut walker = Walker::default();
-            walker.walk(rows(1000, 16, stride, 11));
+            walker.walk(rows(1000, 16, stride, 10 * PAGE));
             for first in [50_000, 7000, 90_001, 20_002, 33_333, 66_000, 4000, 80_000] {
-                let (waits, fetched) = walker.walk(rows(first, 16, stride, 11));
+                let (waits, fetched) = walker.walk(rows(first, 16, stride, 10 * PAGE));
                 assert!(waits <= 4 && fetched <= 16 * 23, "{stride}: {waits} and {fetched}");
             }
         }
@@ -368,7 +385,7 @@ mod tests {
 
     #[test]
     fn long_arrays_at_even_distances_are_not_taken_for_rows() {
-        let pages = (0..2000).flat_map(|page| [10_000, 20_000, 30_000].map(|first| first + page));
+        let pages = (0..2000).flat_map(|page| [10_000, 20_000, 30_000].map(|first| (first + page) * 4096));
         let (waits, fetched) = Walker::default().walk(pages);
         assert!(waits <= 12 && fetched <= 2 * 3 * 2000, "{waits} and {fetched}");
     }

@@ -107,9 +107,9 @@ impl Subscription {
         }
     }
 
-    /// These pages have come to be owned here.
+    /// These pages have come to be owned here, or have been discarded.
     pub fn forget(&mut self, pages: PageSet) {
         self.end(pages);
-        self.expired &= !pages;
+        (self.used, self.expired) = (self.used & !pages, self.expired & !pages);
     }
 }
