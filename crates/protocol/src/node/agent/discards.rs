@@ -14,7 +14,7 @@ use crate::node::home::Home;
 use crate::page::PageUser;
 use crate::wire::{Discarding, Message, RequestId};
 use crate::{NodeId, WorkerId};
-use lockclock_memory::Page;
+use lockclock_memory::{Page, PageMap};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -31,6 +31,9 @@ pub(super) struct Discards {
     begun: BTreeMap<WorkerId, Discard>,
     /// The freezes that this node has yet to answer, each with the last request that must be acknowledged first.
     unanswered: Vec<(NodeId, WorkerId, RequestId)>,
+    /// The frozen pages that workers here had. A program that works in batches will soon want the same again, and they cost
+    /// no bytes to fetch.
+    used: BTreeMap<WorkerId, PageMap>,
 }
 
 impl Discards {
@@ -84,7 +87,7 @@ impl Discards {
             Discarding::Freeze(dead) => {
                 let homed = home.known_within(&dead, cx);
                 cx.dead_bytes.freeze(worker, &dead);
-                pages.let_go(&dead, cx);
+                self.used.insert(worker, pages.let_go(&dead, cx));
                 pages.clear_at_home(homed, cx);
                 self.unanswered.push((from, worker, pages.last_request()));
                 self.answer_freezes(pages, cx);
@@ -98,6 +101,7 @@ impl Discards {
             Discarding::Thaw(time) => {
                 cx.time = cx.time.max(time);
                 pages.let_go(&cx.dead_bytes.thaw(worker, time), cx);
+                pages.read_ahead(&self.used.remove(&worker).unwrap_or_default(), cx);
                 cx.send(from, Message::Discard(worker, Discarding::Thawed));
                 false
             }

@@ -39,10 +39,14 @@ impl PageUser {
         others
     }
 
-    /// Forgets all that this node has of these pages, and what it has asked for.
-    pub fn let_go(&mut self, pages: &[Range<Page>], cx: &mut Context) {
+    /// Forgets all that this node has of these pages, and what it has asked for. Gives those that its workers had written, or
+    /// read as blank.
+    pub fn let_go(&mut self, pages: &[Range<Page>], cx: &mut Context) -> PageMap {
+        let mut used = PageMap::default();
         pages.iter().for_each(|range| cx.image.free(range.clone()));
         for (block, pages) in blocks_within(&self.blocks, pages) {
+            let readers = self.blocks[&block].readers.iter().filter(|_| cx.job.cache.is_none());
+            used.add(readers.map(|it| (block, pages & (it.writable | it.long_writable | it.blank))));
             self.take_from_workers(block, pages, cx);
             self.invalidate(block, pages);
             self.unpublished.remove(block, pages);
@@ -60,6 +64,7 @@ impl PageUser {
             self.disown(block, pages, cx);
             self.recharge(block, cx);
         }
+        used
     }
 
     /// Has this node's own home clear pages, as soon as their owners have given them up.
