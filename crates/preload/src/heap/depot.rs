@@ -73,7 +73,9 @@ pub fn take(class: Class, count: usize, written_off: usize) -> Vec<Batch> {
         depot.held = depot.held.saturating_sub(written_off);
         let wanted = count.min(depot.room() / class.size()) * class.size();
         let (mut batches, mut taken) = (Vec::new(), 0);
+        // Each class's list is on a page of its own, which would be fetched only to find it empty.
         while taken < wanted
+            && depot.dealt[class.0] > 0
             && let Some([start, end]) = depot.spare[class.0].pop()
         {
             let cut = end.min(start + wanted - taken);

@@ -22,8 +22,8 @@ pub(crate) enum Task {
         range: Range<Address>,
         after: Stamp,
     },
-    /// For the claims on these pages to be answered, since that may leave them with this node alone.
-    Discard(Vec<Range<Page>>),
+    /// For the requests through this one, since a claim among them may leave these pages with this node alone.
+    Discard(Vec<Range<Page>>, RequestId),
     /// For every node to have discarded them.
     Discarding,
     Acquire(LockId),

@@ -203,7 +203,7 @@ impl Agent {
                 self.pages.advance_publication(worker, cx);
                 return Break(Some(task));
             }
-            Task::Discard(ref pages) if self.pages.await_claims(worker, pages) => {
+            Task::Discard(ref pages, after) if self.pages.await_requests(worker, after) => {
                 self.discards.begin(worker, pages, &mut self.pages, cx);
                 return Continue(Task::Discarding);
             }

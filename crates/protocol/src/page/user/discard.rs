@@ -6,23 +6,12 @@
 use super::PageUser;
 use super::in_flight::Sent;
 use super::state::State::Fetching;
-use crate::WorkerId;
 use crate::context::Context;
 use crate::types::blocks_within;
 use lockclock_memory::{Block, Page, PageMap, PageSet};
 use std::ops::Range;
 
 impl PageUser {
-    /// Whether no claim on these pages is open. If one is, the worker becomes a watcher.
-    pub fn await_claims(&mut self, worker: WorkerId, pages: &[Range<Page>]) -> bool {
-        let is_claimed = |(block, pages)| !(self.blocks[&block].claims.pages() & pages).is_empty();
-        let must_wait = blocks_within(&self.blocks, pages).into_iter().any(is_claimed);
-        if must_wait {
-            self.in_flight.watch(worker);
-        }
-        !must_wait
-    }
-
     /// Clears those of these ranges of which no other node has ever had a page, and gives the others.
     pub fn clear_private(&mut self, ranges: &[Range<Page>], cx: &mut Context) -> Vec<Range<Page>> {
         let is_private = |(block, pages): (Block, PageSet)| {

@@ -1,7 +1,6 @@
 //! A worker's faults: bringing the page to the node, and granting it with those that will probably follow.
 
 use super::PageUser;
-use super::block::CachedBlock;
 use super::predictor::{Forecast, Run};
 use super::state::State::Owned;
 use crate::WorkerId;
@@ -51,11 +50,6 @@ impl Fault {
         let stays_plain = cx.job.runs_ahead() && !forecast.is_lone;
         !forecast.is_fresh && (self.need != Need::InSection(Access::Write) || stays_plain)
     }
-
-    /// The pages of a block that could be granted for it now.
-    fn can_have(&self, cached: &CachedBlock) -> PageSet {
-        cached.plain() | cached.whole()
-    }
 }
 
 impl PageUser {
@@ -76,7 +70,7 @@ impl PageUser {
         let forecast = self.forecast(worker, fault, history, cx);
         self.bring(fault, history, &forecast, cx);
         let cached = self.block(fault.page().block());
-        if fault.can_have(cached).contains(fault.page()) {
+        if cached.ready().contains(fault.page()) {
             let is_stray = forecast.is_lone && matches!(fault.need, Need::InSection(_));
             if !(is_stray && self.glimpse(worker, fault.page(), &mut done, cx)) {
                 for window in forecast.grant.iter().cloned().flat_map(Block::covering) {
@@ -95,7 +89,7 @@ impl PageUser {
     fn history(&self, worker: WorkerId, fault: &Fault) -> History {
         let Some(cached) = self.blocks.get(&fault.page().block()) else { return History::New };
         let written = cached.find_reader(worker).map_or(PageSet::NONE, |reader| reader.long_writable);
-        let is_here = fault.can_have(cached).contains(fault.page());
+        let is_here = cached.ready().contains(fault.page());
         if is_here && cached.subscription.pages().contains(fault.page()) {
             History::Kept
         } else if cached.subscription.expired().contains(fault.page()) {
@@ -133,22 +127,19 @@ impl PageUser {
         forecast
     }
 
-    /// Asks for the fault's page, and for those of the forecast that have the same history. A loop that comes round
+    /// Asks for the fault's page, and for those of the forecast that have the same history, the nearest first. A loop that comes round
     /// again touches what it touched before, and one that is new has no use for that until it has proved long.
     fn bring(&mut self, fault: &Fault, history: History, forecast: &Forecast, cx: &mut Context) {
         if history == History::Kept {
             return;
         }
-        let mut windows = vec![(fault.page().block(), PageSet::of(fault.page()))];
+        let (page, mut windows) = (fault.page(), PageMap::default());
+        windows.add(forecast.fetch.iter().cloned().flat_map(Block::covering));
         if history == History::Expired && matches!(fault.need, Need::Unlocked(_)) {
-            windows[0].1 |= self.block(fault.page().block()).subscription.expired_around(fault.page());
+            windows.add([(page.block(), self.block(page.block()).subscription.expired_around(page))]);
         }
-        for (block, pages) in forecast.fetch.iter().cloned().flat_map(Block::covering) {
-            match windows.last_mut() {
-                Some((last, window)) if *last == block => *window |= pages,
-                _ => windows.push((block, pages)),
-            }
-        }
+        let mut windows = Vec::from_iter(windows.blocks());
+        windows.sort_by_key(|(block, _)| block.0.abs_diff(page.block().0));
         for (block, window) in windows {
             let cached = self.block(block);
             let expired = cached.subscription.expired();
@@ -158,8 +149,7 @@ impl PageUser {
                 _ if forecast.trusted.end > forecast.trusted.start.next() => window,
                 _ => window & !expired,
             };
-            let page = if block == fault.page().block() { PageSet::of(fault.page()) } else { PageSet::NONE };
-            let need = page & !fault.can_have(cached);
+            let need = block.part_of(&(page..page.next())) & !cached.ready();
             self.request(block, need, ahead, fault.may_borrow(forecast, cx), cx);
             self.read_gaps(block, ahead, PageSet::NONE, cx);
         }
@@ -190,7 +180,7 @@ impl PageUser {
             Access::Read => owned | (cached.whole() & cached.imaged) | subscription.pages(),
         };
         let pages = ((window | free) & !doubtful) | (window & block.part_of(&forecast.trusted));
-        let pages = pages & fault.can_have(cached);
+        let pages = pages & cached.ready();
         if let Need::Unlocked(_) = fault.need {
             cached.subscription.note_use(pages & !owned, &cx.job.limits);
         }

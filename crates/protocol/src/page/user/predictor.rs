@@ -33,7 +33,7 @@ const PASSED_PER_GRANTED: i64 = 4;
 
 /// What goes with a fault.
 pub(super) struct Forecast {
-    /// The pages to bring to the node, the nearest first.
+    /// The pages to bring to the node.
     pub fetch: Vec<Range<Page>>,
     /// The pages to grant, and where to grant them although the worker may have no more use for them.
     pub grant: Vec<Range<Page>>,
@@ -106,15 +106,9 @@ impl Run {
         } else if fetched > BLOCK_PAGES {
             fetch.start = fetch.start.block().start();
         }
-        let mut blocks: Vec<_> = Block::covering(fetch.clone())
-            .map(|(block, _)| fetch.start.max(block.start())..fetch.end.min(block.next().start()))
-            .collect();
-        if !self.is_forward {
-            blocks.reverse();
-        }
         let is_long = self.length >= 2 * HUGE_PAGES;
         Forecast {
-            fetch: blocks,
+            fetch: vec![fetch],
             grant: vec![self.pages(granted)],
             trusted: Self { gap: 0, ..self }.pages(self.length / TRUSTED_SHARE + 1),
             expected: is_long.then(|| self.pages(self.length.min(fetched + EXPECTED_PAGES))),
@@ -141,6 +135,11 @@ struct Sweep {
 }
 
 impl Sweep {
+    /// One that has come to its second or third `row`.
+    fn new(first: i64, stride: i64, width: i64, row: i64, rows: i64) -> Self {
+        Self { first, stride, width, first_width: width, row, passed: 2, rows }
+    }
+
     /// Whether the worker can have gone on to this row. It may have been granted some ahead, and a block's with them.
     fn leads_to(&self, row: i64) -> bool {
         let reach = 2 + self.passed.abs() / 2 + BLOCK_PAGES as i64 * PAGE / self.stride.abs();
@@ -152,9 +151,8 @@ impl Sweep {
         let early = SLACK.min((self.stride.abs() - self.width) / 2);
         let row = (byte - self.first + early).div_euclid(self.stride.abs()) * self.stride.signum();
         let offset = byte - self.first - row * self.stride;
-        let is_ahead = self.leads_to(row);
         let is_known = (0..self.rows + self.rows / 4).contains(&row) && (0..self.width).contains(&offset);
-        (is_known || is_ahead && row >= 0 && offset < self.width + SLACK).then_some((row, offset))
+        (is_known || self.leads_to(row) && row >= 0 && offset < self.width + SLACK).then_some((row, offset))
     }
 
     /// Takes in a fault, unless its row has grown so much that it must be an array of its own.
@@ -261,15 +259,7 @@ impl Predictor {
             }
             let first =
                 self.rows.iter().skip(age + 1).find(|row| is_near(second.start - row.start, stride))?.start;
-            Some(Sweep {
-                first,
-                stride: (byte - first) / 2,
-                width,
-                first_width: width,
-                row: 2,
-                passed: 2,
-                rows: 3,
-            })
+            Some(Sweep::new(first, (byte - first) / 2, width, 2, 3))
         })
     }
 
@@ -281,7 +271,7 @@ impl Predictor {
             let old =
                 self.sweeps.iter().find(|old| is_near(stride.abs(), old.stride.abs()) && old.rows > 4)?;
             let (width, rows) = (old.width - old.width / 8, old.rows - old.rows / 8);
-            Some(Sweep { first: row.start, stride, width, first_width: width, row: 1, passed: 2, rows })
+            Some(Sweep::new(row.start, stride, width, 1, rows))
         })
     }
 }
