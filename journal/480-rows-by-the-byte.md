@@ -35,3 +35,5 @@ Deepwave's snapshots have untouched pages between the threads' rows, so that pub
   claimed its neighbours' pages: its forward region took 1.9 s in place of 1.0. A fault at a page's very start now never moves the stride.
 - **That a discard forgets a page.** It still counted as used, so the next notice made it *expired*, and a loop that comes round again is brought only what has expired.
 - **That 64 arrays which are summed in one loop would be 64 runs.** Their page crossings lie at even distances too, and were taken for rows, a page at a time. That sum took 0.5 s for 17 MB, and now under 0.1.
+- **That a page which is not claimed stays homed.** Its home invites a claim at the third publication, and a page with 16 writers has as many at its first barrier. Fast nodes claimed it, and the slow ones' diffs
+  recalled it: 1,784 pages in two small batches of `gradient`. A node now accepts only for a page that a worker has changed again after publishing it, and 17 were recalled.

@@ -62,7 +62,8 @@ impl PageUser {
             self.in_flight.watch(worker);
             return (!done.stale.is_empty() || !done.closed.is_empty()).then_some(done);
         }
-        if matches!(fault.need, Need::InSection(_)) && self.accounts.of(worker).coming.contains(fault.page) {
+        if matches!(fault.need, Need::InSection(_)) && self.accounts.of(worker).coming.contains(fault.page())
+        {
             return self.await_large(worker, cx);
         }
         let mut done = self.take_back(worker, false, cx);

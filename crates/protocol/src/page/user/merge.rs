@@ -224,7 +224,8 @@ impl PageUser {
             .filter(|(page, _)| given.contains(**page))
             .for_each(|(_, frame)| frame.version = fetched.version);
         cached.states.change(given, Fetching, Cached);
-        cached.claims.invited = (cached.claims.invited & !given) | (fetched.invited & given);
+        let invited = fetched.invited & given & (unmentioned | cached.ownership.habitual);
+        cached.claims.invited = (cached.claims.invited & !given) | invited;
         cx.counters.pages_fetched += given.len() as u64;
         self.end_fetch(block, fetched.asked, cx);
         self.claim_written(block, cx);
@@ -257,7 +258,12 @@ impl PageUser {
                 changed |= PageSet::of(page);
             }
         }
-        cached.readers.iter_mut().for_each(|reader| reader.note_changed(changed));
+        let mut again = changed;
+        for reader in &mut cached.readers {
+            reader.note_changed(changed);
+            again &= reader.long_writable | !(reader.writable | reader.retiring);
+        }
+        cached.ownership.habitual |= again;
         changed
     }
 

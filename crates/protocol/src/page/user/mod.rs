@@ -152,8 +152,10 @@ impl PageUser {
         let cached = self.block(block);
         cached.requests -= 1;
         match sent {
-            Sent::Publish { .. } => {
-                cached.claims.invited |= pages & cached.imaged;
+            Sent::Publish { diff, .. } => {
+                // The home counts publications, and several workers that each write a page once make as many.
+                let lasting = if diff.is_whole() { PageSet::ALL } else { cached.ownership.habitual };
+                cached.claims.invited |= pages & cached.imaged & lasting;
                 self.claim_written(block, cx);
             }
             Sent::Pin(_) => cached.pinned |= pages,
