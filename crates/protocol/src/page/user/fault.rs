@@ -103,6 +103,14 @@ impl PageUser {
     }
 
     fn forecast(&mut self, worker: WorkerId, fault: &Fault, history: History, cx: &mut Context) -> Forecast {
+        if worker == WorkerId::CHECKPOINTER {
+            // All that it wants has been asked for.
+            let (page, block) = (fault.page(), fault.page().block());
+            return Forecast::trusting(
+                [page..page.next()].into(),
+                [block.start()..block.next().start()].into(),
+            );
+        }
         let own = self.block(fault.page().block()).states[Owned];
         // What a node owns does not lead up to another's page that it has had before. So a slab that ends in a halo is
         // not taken to go on through its neighbour's.
@@ -115,14 +123,15 @@ impl PageUser {
         };
         let sparing = is_halo || matches!(fault.need, Need::InSection(_));
         let run = Run::before(fault.page(), had, sparing, &cx.job.limits);
-        if history == History::Kept || cx.job.cache.is_some() {
+        if history == History::Kept {
             return run.forecast(false, &cx.job.limits);
         }
         let cached = self.block(fault.page().block());
         let is_fresh = (cached.claims.invited & cached.whole()).contains(fault.page());
         let sweep = self.accounts.of(worker).predictor.follow(fault.address, run, &cx.job.limits);
         let forecast = sweep.unwrap_or_else(|| run.forecast(is_fresh, &cx.job.limits));
-        if fault.access() == Access::Write || !self.accounts.of(worker).reads_blanks {
+        let needs_memory = fault.access() == Access::Write || !self.accounts.of(worker).reads_blanks;
+        if needs_memory && cx.job.cache.is_none() {
             forecast.expected.clone().into_iter().for_each(|pages| cx.image.expect(pages));
         }
         forecast

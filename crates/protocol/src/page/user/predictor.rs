@@ -48,6 +48,14 @@ pub(super) struct Forecast {
     pub is_fresh: bool,
 }
 
+impl Forecast {
+    /// One that is sure of all that it grants.
+    pub fn trusting(fetch: Vec<Range<Page>>, grant: Vec<Range<Page>>) -> Self {
+        let trusted = Page(0)..Page::END;
+        Self { fetch, grant, trusted, expected: None, is_lone: false, is_narrow: false, is_fresh: false }
+    }
+}
+
 /// How many pages to fetch ahead of a worker that has passed so many. The more, the smaller the share that is risked.
 fn window(passed: u64, limits: &Limits) -> u64 {
     let (short, long) = ((4 * passed).min(BLOCK_PAGES), (passed / 2).min(2 * HUGE_PAGES));
@@ -188,15 +196,9 @@ impl Sweep {
             let later = later.map(|row| pages_of(self.first + row * self.stride, self.width + more));
             Vec::from_iter([rest].into_iter().chain(later))
         };
-        Forecast {
-            fetch: rows(ahead, PAGE + self.width / (2 * passed)),
-            grant: rows(ahead.min(passed / PASSED_PER_GRANTED), 0),
-            trusted: Page(0)..Page::END,
-            expected: None,
-            is_lone: false,
-            is_narrow: self.width < 2 * PAGE,
-            is_fresh: false,
-        }
+        let fetch = rows(ahead, PAGE + self.width / (2 * passed));
+        let grant = rows(ahead.min(passed / PASSED_PER_GRANTED), 0);
+        Forecast { is_narrow: self.width < 2 * PAGE, ..Forecast::trusting(fetch, grant) }
     }
 }
 
