@@ -8,7 +8,7 @@ use lockclock_memory::{Address, Changes, Image, PageDiff, Stamp};
 use lockclock_protocol::call::{Access, Barrier, Question};
 use lockclock_protocol::job::{Exit, Job, Mode};
 use lockclock_protocol::node::Event;
-use lockclock_protocol::node::engine::{Engine, Output};
+use lockclock_protocol::node::engine::Engine;
 use lockclock_protocol::request::{Reply, Request, Unlocked, Within, WriteBack};
 use lockclock_protocol::types::view::{Copy, View};
 use lockclock_protocol::wire::{Message, PeerError};
@@ -102,10 +102,8 @@ impl Cluster {
         for (&from, engine) in &mut self.engines {
             for _ in 0..100 {
                 self.flying.extend(engine.outbox().drain(..).map(|(to, message)| (from, to, message)));
-                match engine.poll_output() {
-                    Some(Output::Event(
-                        Event::Start { worker, .. } | Event::Reply { worker, reply: Reply::Done(_) },
-                    )) => {
+                match engine.poll_event() {
+                    Some(Event::Start { worker, .. } | Event::Reply { worker, reply: Reply::Done(_) }) => {
                         let step = self.progress.entry(worker).or_default();
                         self.images[&from].clone().store(
                             address(*step % 3).page(),
@@ -114,7 +112,7 @@ impl Cluster {
                         engine.handle_request(worker, program(worker, *step));
                         *step += 1;
                     }
-                    Some(Output::Event(Event::Refused(error))) => self.refusals.push(error),
+                    Some(Event::Refused(error)) => self.refusals.push(error),
                     Some(_) => {}
                     None => break,
                 }

@@ -3,7 +3,7 @@
 use crate::{job, pieces};
 use lockclock_protocol::job::{Exit, Mode};
 use lockclock_protocol::node::Event;
-use lockclock_protocol::node::engine::{Engine, Output};
+use lockclock_protocol::node::engine::Engine;
 use lockclock_protocol::request::Request;
 use lockclock_protocol::types::view::View;
 use lockclock_protocol::{NodeId, WorkerId};
@@ -50,8 +50,8 @@ pub fn requests(input: &[u8]) {
         for _ in 0..=who / WORKERS {
             for (from, engine) in (0..).map(NodeId).zip(&mut engines) {
                 flying.extend(engine.outbox().drain(..).map(|(to, message)| (from, to, message)));
-                while let Some(output) = engine.poll_output() {
-                    if let Output::Event(Event::Refused(error)) = output {
+                while let Some(event) = engine.poll_event() {
+                    if let Event::Refused(error) = event {
                         panic!("a worker has brought a node down: {error}");
                     }
                 }

@@ -52,9 +52,9 @@ impl PageDiff {
         let run = offset..offset + bytes.len();
         let mut values = Values::blank(lines_of(&run));
         values.lines.as_flattened_mut()[offset % LINE_SIZE..][..bytes.len()].copy_from_slice(bytes);
-        let mut bitmap = Bitmap::EMPTY;
-        bitmap.add_run(run);
-        Self::of_one_write(bitmap.take(values.span()), values, stamp)
+        let mut mask = Mask::default();
+        mask.push_run(run);
+        Self::of_one_write(mask, values, stamp)
     }
 
     fn of_one_write(mask: Mask, values: Values, stamp: Stamp) -> Self {

@@ -32,12 +32,30 @@ impl Mask {
     pub fn new(first: usize, bits: &[u64]) -> Self {
         let Some(start) = bits.iter().position(|&word| word != 0) else { return Self::default() };
         let end = bits.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);
-        Self::counted(first + start, &bits[start..end], line::count(&bits[start..end]))
+        let bits = &bits[start..end];
+        Self {
+            first: (first + start) as u32,
+            len: line::count(bits) as u32,
+            bits: SmallVec::from_slice(bits),
+        }
     }
 
-    /// The same, where neither the first word nor the last is zero, and `len` bits are set.
-    pub fn counted(first: usize, bits: &[u64], len: usize) -> Self {
-        Self { first: first as u32, len: len as u32, bits: SmallVec::from_slice(bits) }
+    /// Adds bytes that come after all its members. There must be some.
+    #[inline(always)]
+    pub fn push_run(&mut self, bytes: Range<usize>) {
+        let lines = lines_of(&bytes);
+        if self.is_empty() {
+            self.first = lines.start as u32;
+        }
+        self.len += bytes.len() as u32;
+        let first = self.span().start;
+        self.bits.resize(lines.end - first, 0);
+        let (last, words) = self.bits[lines.start - first..].split_last_mut().expect("a run is not empty");
+        let mut bits = u64::MAX << (bytes.start % LINE_SIZE);
+        for word in words {
+            *word |= std::mem::replace(&mut bits, u64::MAX);
+        }
+        *last |= bits & u64::MAX >> (bytes.end.wrapping_neg() % LINE_SIZE);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -122,17 +140,6 @@ impl Bitmap {
         for (word, bits) in self.0[mask.span()].iter_mut().zip(&mask.bits) {
             *word |= bits;
         }
-    }
-
-    /// Adds bytes, of which there must be some.
-    #[inline(always)]
-    pub fn add_run(&mut self, bytes: Range<usize>) {
-        let (last, words) = self.0[lines_of(&bytes)].split_last_mut().expect("a run is not empty");
-        let mut bits = u64::MAX << (bytes.start % LINE_SIZE);
-        for word in words {
-            *word |= std::mem::replace(&mut bits, u64::MAX);
-        }
-        *last |= bits & u64::MAX >> (bytes.end.wrapping_neg() % LINE_SIZE);
     }
 
     /// Removes the members that lie in `lines`, and returns them.

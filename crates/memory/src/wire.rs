@@ -10,7 +10,7 @@
 
 use crate::diff::Layer;
 use crate::line::{self, LINE_SIZE, LINES};
-use crate::mask::{Bitmap, Mask, hull, lines_of};
+use crate::mask::{Bitmap, Mask, hull};
 use crate::{Clock, PAGE_SIZE, PageDiff, Stamp};
 use serde::de::{Error, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -159,30 +159,24 @@ impl<'a> Input<'a> {
         usize::try_from(self.number()?).ok().filter(|&number| number <= limit)
     }
 
-    /// Reads a mask that is not empty.
-    #[inline(always)]
-    fn mask(&mut self) -> Option<Mask> {
-        let (header, mut bitmap) = (self.at_most(2 * PAGE_SIZE)?, Bitmap::EMPTY);
+    /// Reads a mask in place of an empty one.
+    fn mask(&mut self, mask: &mut Mask) -> Option<()> {
+        let header = self.at_most(2 * PAGE_SIZE)?;
         let count = header / 2;
         if header % 2 == 1 {
-            let first = self.at_most(LINES.checked_sub(count)?)?;
+            let (first, mut bitmap) = (self.at_most(LINES.checked_sub(count)?)?, Bitmap::EMPTY);
             let words = self.bytes(count * size_of::<u64>())?.as_chunks().0;
             bitmap.0.iter_mut().zip(words).for_each(|(bits, word)| *bits = u64::from_le_bytes(*word));
-            return Some(Mask::new(first, &bitmap.0[..count])).filter(|mask| !mask.is_empty());
+            *mask = Mask::new(first, &bitmap.0[..count]);
+        } else if count % 2 == 0 {
+            let mut end = 0;
+            for _ in 0..count / 2 {
+                let start = end + self.at_most(PAGE_SIZE - end)?;
+                end = start + self.at_most(PAGE_SIZE - start).filter(|&length| length > 0)?;
+                mask.push_run(start..end);
+            }
         }
-        if count % 2 != 0 {
-            return None;
-        }
-        let (mut first, mut end, mut len) = (None, 0, 0);
-        for _ in 0..count / 2 {
-            let start = end + self.at_most(PAGE_SIZE - end)?;
-            let length = self.at_most(PAGE_SIZE - start).filter(|&length| length > 0)?;
-            (end, len) = (start + length, len + length);
-            bitmap.add_run(start..end);
-            first.get_or_insert(start);
-        }
-        let lines = lines_of(&(first?..end));
-        Some(Mask::counted(lines.start, &bitmap.0[lines], len))
+        if mask.is_empty() { None } else { Some(()) }
     }
 
     /// Reads a diff's layers in place of `layers`, and leaves a value for each of their bytes. Gives their greatest clock.
@@ -202,7 +196,9 @@ impl<'a> Input<'a> {
                 return None;
             }
             greatest = greatest.max(clock);
-            len += layers.push_mut(Layer { stamp, clock, mask: self.mask()? }).mask.len();
+            let layer = layers.push_mut(Layer { stamp, clock, mask: Mask::default() });
+            self.mask(&mut layer.mask)?;
+            len += layer.mask.len();
         }
         (len == self.0.len()).then_some(greatest)
     }

@@ -122,9 +122,9 @@ impl Daemon<'_> {
         figures.wire = self.network.wire();
         figures.bytes_by_purpose = traffic.by_purpose().map(|(name, bytes)| (name.into(), bytes)).collect();
         figures.counters = self.node.engine().map(|engine| by_name(engine.counters())).unwrap_or_default();
-        figures.counters.insert("resent_packets".into(), traffic.resent_packets);
-        figures.counters.insert("bare_acks".into(), traffic.bare_acks);
-        figures.counters.insert("detours".into(), traffic.detours);
+        figures.counters.insert("resent_packets".into(), traffic.overhead.resent_packets);
+        figures.counters.insert("bare_acks".into(), traffic.overhead.bare_acks);
+        figures.counters.insert("detours".into(), traffic.overhead.detours);
         let mut shards = FxHashMap::<NodeId, usize>::default();
         for copy in self.node.view().iter().flat_map(|view| &view.chains).flat_map(|chain| &chain.copies) {
             *shards.entry(copy.node).or_default() += 1;

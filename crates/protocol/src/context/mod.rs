@@ -4,7 +4,7 @@ mod dead_bytes;
 mod output;
 mod pending_requests;
 
-pub use output::{Event, Output};
+pub use output::Event;
 
 use crate::disk::LogWriter;
 use crate::registry::Ask;
@@ -12,7 +12,7 @@ use crate::store::BYGONE;
 use crate::types::job::Job;
 use crate::types::view::View;
 use crate::wire::{Message, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer, Visit};
-use crate::{LockId, NodeId, ShardId};
+use crate::{Epoch, LockId, NodeId, ShardId};
 use dead_bytes::DeadBytes;
 use lockclock_memory::{Block, Image, Page, Stamp};
 use pending_requests::PendingRequests;
@@ -95,7 +95,9 @@ pub(crate) struct Context {
     visit: Visit,
     /// With `--data`.
     pub log_writer: Option<Box<LogWriter<Message>>>,
-    pub outputs: VecDeque<Output>,
+    pub events: VecDeque<Event>,
+    /// New copies that have become whole, and the epochs in which they were filled.
+    pub fills: Vec<(ShardId, Epoch)>,
     /// Messages to other members, and to this node itself.
     pub outbox: Vec<(NodeId, Message)>,
     pub loopback: VecDeque<Message>,
@@ -117,7 +119,8 @@ impl Context {
             counters: Counters::default(),
             visit: Visit::default(),
             log_writer: None,
-            outputs: VecDeque::new(),
+            events: VecDeque::new(),
+            fills: Vec::new(),
             outbox: Vec::new(),
             loopback: VecDeque::new(),
             unreported_fills: None,
@@ -137,7 +140,7 @@ impl Context {
     }
 
     pub fn emit(&mut self, event: Event) {
-        self.outputs.push_back(Output::Event(event));
+        self.events.push_back(event);
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {
@@ -228,7 +231,7 @@ impl Context {
     pub fn report_filled(&mut self, shard: ShardId) {
         match &mut self.unreported_fills {
             Some(fills) => fills.push(shard),
-            None => self.outputs.push_back(Output::Filled { shard, epoch: self.view.epoch }),
+            None => self.fills.push((shard, self.view.epoch)),
         }
     }
 

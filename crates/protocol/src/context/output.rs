@@ -4,25 +4,8 @@ use crate::types::job::{Death, Ending};
 use crate::types::view::Member;
 use crate::wire::request::Reply;
 use crate::wire::{Peer, PeerError};
-use crate::{Epoch, ShardId, WorkerId};
+use crate::{Epoch, WorkerId};
 use lockclock_memory::Page;
-
-/// What an engine asks of its node.
-#[derive(Clone, Debug, PartialEq)]
-#[expect(clippy::large_enum_variant, reason = "nearly all are replies to workers")]
-pub enum Output {
-    /// This node's copy of a shard is now whole.
-    Filled {
-        /// The shard.
-        shard: ShardId,
-        /// The epoch in which it was filled.
-        epoch: Epoch,
-    },
-    /// No node needs this one any more.
-    Dismissed,
-    /// Pass this on to the driver.
-    Event(Event),
-}
 
 /// What a node asks of its driver.
 #[derive(Clone, Debug, PartialEq)]
@@ -60,7 +43,7 @@ pub enum Event {
     },
     /// The job is over, or this node cannot be part of it. Stop the workers, but go on driving the node.
     Ended(Ending),
-    /// After [`Event::Ended`]: exit. The last event.
+    /// After [`Event::Ended`]: exit. The last event. An engine gives it when no other node needs this one any more.
     Finished,
     /// The job goes on without this node. Kill the workers and exit. The last event.
     Expelled,

@@ -10,7 +10,8 @@ use crate::wire::{Op, Probe, ReleaseBatch, Successor, ToLockHome, ToLockUser, To
 use crate::{LockId, NodeId, ShardId};
 use lockclock_memory::Clock;
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeSet, VecDeque};
+use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tracing::debug;
 
@@ -35,12 +36,13 @@ enum End {
     Last,
 }
 
+/// That of a quiet lock needs no heap, which would be a cache miss for each list.
 #[derive(Default)]
 struct Line {
     /// Each has been told who follows it. The first few may already have passed the token on.
-    places: VecDeque<Place>,
+    places: SmallVec<[Place; 1]>,
     /// Nodes that have asked and have no place yet, in order of asking.
-    pool: VecDeque<(NodeId, TokenRequest)>,
+    pool: SmallVec<[(NodeId, TokenRequest); 1]>,
     /// The token is with a node that has a place.
     out: bool,
     /// The clock at which it came back.
@@ -48,8 +50,8 @@ struct Line {
     /// The node that returned it, if some releases had yet to come. It keeps them until they are saved.
     debtor: Option<NodeId>,
     /// Releases that are logged and not confirmed, and releases that came before their predecessors.
-    unsaved: VecDeque<Arc<ReleaseBatch>>,
-    early: Vec<(Arc<ReleaseBatch>, NodeId)>,
+    unsaved: SmallVec<[Arc<ReleaseBatch>; 2]>,
+    early: SmallVec<[(Arc<ReleaseBatch>, NodeId); 1]>,
     /// Requests that wait for a clock to be saved.
     awaiting: Vec<(NodeId, ToLockHome)>,
     /// The last node granted to, and how many times in a row.
@@ -78,7 +80,7 @@ impl Locks {
         for shard in cx.view.shards().filter(|&shard| cx.is_primary(shard)) {
             for op in chains.unconfirmed(shard) {
                 if let Op::Save(lock, release_batch, _) = op {
-                    self.lines.entry(*lock).or_default().unsaved.push_back(release_batch.clone());
+                    self.lines.entry(*lock).or_default().unsaved.push(release_batch.clone());
                 }
             }
         }
@@ -125,7 +127,7 @@ impl Locks {
             ToLockHome::Acquire(token_request) => {
                 debug!(%lock, node = from.0, queued = line.places.len() + line.pool.len(), "a node asks for the token");
                 line.forget_through(from);
-                line.pool.push_back((from, token_request));
+                line.pool.push((from, token_request));
             }
             ToLockHome::Try(trier) => {
                 if !trier.is_in_line {
@@ -149,7 +151,7 @@ impl Locks {
             ToLockHome::Holding { visit, since } => {
                 debug!(%lock, node = from.0, "a node has kept the token into this epoch");
                 assert!(!line.out, "two nodes hold {lock:?}");
-                line.places.push_back(Place { node: from, visit, since });
+                line.places.push(Place { node: from, visit, since });
                 line.out = true;
             }
             ToLockHome::Submit(release_batch) => {
@@ -172,7 +174,7 @@ impl Locks {
 
     /// The node that has a lock's token or is the last in line for it.
     pub fn token_node(&self, lock: LockId) -> Option<NodeId> {
-        Some(self.lines.get(&lock)?.places.back()?.node)
+        Some(self.lines.get(&lock)?.places.last()?.node)
     }
 
     /// What holds between any two of a node's steps.
@@ -190,7 +192,7 @@ impl Locks {
                 line.places.iter().is_sorted_by_key(|place| place.since),
                 "a token brings all that the next place needs"
             );
-            for (earlier, later) in line.unsaved.iter().zip(line.unsaved.iter().skip(1)) {
+            for [earlier, later] in line.unsaved.array_windows() {
                 let follows = later.after <= earlier.through && earlier.through < later.through;
                 assert!(follows, "releases are logged in order, without gaps");
             }
@@ -206,7 +208,7 @@ impl Locks {
     /// The oldest unconfirmed release batch of a lock has been confirmed.
     pub fn handle_saved(&mut self, lock: LockId, chains: &mut Chains, cx: &mut Context) {
         let line = self.lines.get_mut(&lock).expect("a lock with a logged release has a line");
-        line.unsaved.pop_front();
+        line.unsaved.remove(0);
         for (from, message) in std::mem::take(&mut line.awaiting) {
             self.handle(from, lock, message, chains, cx);
         }
@@ -215,7 +217,7 @@ impl Locks {
 
 impl Line {
     fn logged(&self, saved: Clock) -> Clock {
-        self.unsaved.back().map_or(saved, |release_batch| release_batch.through)
+        self.unsaved.last().map_or(saved, |release_batch| release_batch.through)
     }
 
     /// Answers from the lock state, or waits until that has come far enough.
@@ -268,7 +270,7 @@ impl Line {
     /// machine costs far less than one between machines.
     fn extend(&mut self, lock: LockId, chains: &Chains, cx: &mut Context) {
         while !self.pool.is_empty() {
-            let machine = |node| cx.job.machine_of(cx.job.slot_of(node));
+            let machine = |node| cx.job.machine_of_node(node);
             let machines = || self.places.iter().map(|place| machine(place.node));
             let last = machines().next_back();
             let hops = machines().zip(machines().skip(1)).filter(|(from, to)| from != to).count();
@@ -276,7 +278,7 @@ impl Line {
             if beside.is_none() && hops + 1 >= MACHINES_AHEAD {
                 return;
             }
-            let (node, token_request) = self.pool.remove(beside.unwrap_or(0)).expect("the pool is not empty");
+            let (node, token_request) = self.pool.remove(beside.unwrap_or(0));
             self.join(lock, node, token_request, chains, cx);
         }
     }
@@ -291,7 +293,7 @@ impl Line {
     ) {
         let lock_state = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock);
         let saved = lock_state.clock();
-        let last = self.places.back().copied();
+        let last = self.places.last().copied();
         let least = last.map_or(Clock::ZERO, |last| last.since);
         let mut since = token_request.known.min(saved);
         if since < least {
@@ -312,7 +314,7 @@ impl Line {
                 ),
             );
         }
-        self.places.push_back(Place { node, visit: token_request.visit, since });
+        self.places.push(Place { node, visit: token_request.visit, since });
     }
 
     /// Takes a try a step further. It joins only an empty line, where it has nobody to wait for.
@@ -340,7 +342,7 @@ impl Line {
             let (release_batch, from) = self.early.swap_remove(index);
             if release_batch.through > self.logged(saved) {
                 debug!(%lock, node = from.0, clock = release_batch.through.0, "logging a release");
-                self.unsaved.push_back(release_batch.clone());
+                self.unsaved.push(release_batch.clone());
                 planted::bug!(SavedBeforeBackup
                     => cx.tell_lock_user(from, lock, ToLockUser::Saved(release_batch.through)));
                 chains.append(shard, Op::Save(lock, release_batch, from), None, cx);
@@ -359,7 +361,7 @@ impl Line {
         if self.out {
             return;
         }
-        let Some(&first) = self.places.front() else { return };
+        let Some(&first) = self.places.first() else { return };
         let lock_state = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock);
         if self.logged(lock_state.clock()) < self.due {
             return;

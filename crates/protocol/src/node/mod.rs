@@ -28,7 +28,7 @@ use crate::types::view::{Member, View};
 use crate::wire::Peer;
 use crate::wire::request::Request;
 use crate::{NodeId, Slot, Time, WorkerId};
-use engine::{Engine, Output};
+use engine::Engine;
 use lockclock_memory::Image;
 use service::{PacketError, Service};
 use std::collections::VecDeque;
@@ -201,7 +201,8 @@ impl Node {
         }
         let links = &mut self.service.as_mut()?.links;
         let transmit = links.poll_transmit(now)?;
-        self.traffic.count_link_packet(transmit.bytes.len(), links.overhead());
+        self.traffic.count_packet(transmit.bytes.len());
+        self.traffic.overhead = links.overhead();
         Some(transmit)
     }
 
@@ -304,9 +305,7 @@ impl Node {
         if !self.membership.is_leased(self.now) {
             return;
         }
-        let Some(service) = &mut self.service else {
-            return;
-        };
+        let Some(service) = &mut self.service else { return };
         while let Some((worker, input)) = self.from_workers.pop_front() {
             match input {
                 FromWorker::Request(request) => service.engine.handle_request(worker, request),
@@ -370,13 +369,12 @@ impl Node {
         self.serve_workers();
         if let Some(service) = &mut self.service {
             service.flush(&mut self.traffic, now);
-        }
-        while let Some(output) = self.service.as_mut().and_then(|service| service.engine.poll_output()) {
-            match output {
-                Output::Filled { shard, epoch } => self.membership.handle_filled(shard, epoch),
-                Output::Dismissed => self.dismiss(),
-                Output::Event(event) => self.pass_on(event),
+            while let Some((shard, epoch)) = service.engine.poll_fill() {
+                self.membership.handle_filled(shard, epoch);
             }
+        }
+        while let Some(event) = self.service.as_mut().and_then(|service| service.engine.poll_event()) {
+            self.pass_on(event);
         }
         if let Phase::Ended { ending, dismissed, leave_at } = &self.phase {
             if !self.membership.is_leased(now) {
@@ -398,6 +396,7 @@ impl Node {
                 self.to_workers.push_back(event)
             }
             Event::Ended(ending) => self.end(ending),
+            Event::Finished => self.dismiss(),
             Event::Refused(_) | Event::GaveUp(_) => self.stop(event),
             _ => self.events.push_back(event),
         }

@@ -51,24 +51,19 @@ pub struct Traffic {
     pub packets: u64,
     /// Their bytes.
     pub bytes: u64,
-    /// Packets that were sent again.
-    pub resent_packets: u64,
-    /// Packets that only acknowledged, or asked for that.
-    pub bare_acks: u64,
-    /// Times that it began to send round a stalled path.
-    pub detours: u64,
+    /// What the links have sent besides the messages.
+    pub overhead: Overhead,
     /// Packets received and not taken: malformed, or of nodes outside the view.
     pub refused_packets: u64,
     messages: [u64; Purpose::ALL.len()],
     membership: u64,
-    link_headers: u64,
-    resent: u64,
 }
 
 impl Traffic {
     /// Bytes by what they were for.
     pub fn by_purpose(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
-        let others = [("membership", self.membership), ("link", self.link_headers), ("resent", self.resent)];
+        let Overhead { header_bytes, resent_bytes, .. } = self.overhead;
+        let others = [("membership", self.membership), ("link", header_bytes), ("resent", resent_bytes)];
         Purpose::ALL.map(Purpose::name).into_iter().zip(self.messages).chain(others)
     }
 
@@ -81,16 +76,7 @@ impl Traffic {
         self.membership += bytes as u64;
     }
 
-    pub(super) fn count_link_packet(&mut self, bytes: usize, so_far: Overhead) {
-        self.count_packet(bytes);
-        self.resent_packets = so_far.resent_packets;
-        self.bare_acks = so_far.bare_acks;
-        self.detours = so_far.detours;
-        self.link_headers = so_far.header_bytes;
-        self.resent = so_far.resent_bytes;
-    }
-
-    fn count_packet(&mut self, bytes: usize) {
+    pub(super) fn count_packet(&mut self, bytes: usize) {
         self.packets += 1;
         self.bytes += bytes as u64;
     }

@@ -60,7 +60,7 @@ pub enum Refusal {
 }
 
 /// Bytes that links have sent beyond one copy of each message: headers, acknowledgements and retransmissions.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Overhead {
     pub header_bytes: u64,
     pub resent_bytes: u64,
@@ -302,7 +302,7 @@ impl Links {
         let carried = segment.map_or(0, |(_, bytes)| bytes.len());
         self.overhead.header_bytes += (bytes.len() - carried) as u64;
         self.overhead.bare_acks += u64::from(segment.is_none());
-        if flags.has(Flags::RESENT) {
+        if flags.contains(Flags::RESENT) {
             debug!(to = to.0, bytes = carried, unanswered = ?link.sender.unanswered(), "sending a segment again");
             self.overhead.resent_packets += 1;
             self.overhead.resent_bytes += carried as u64;

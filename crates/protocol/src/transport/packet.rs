@@ -1,48 +1,31 @@
 //! A link's packets: a header of five to seven bytes as a rule, then at most one segment of the stream.
 
-use std::ops::{BitOr, BitOrAssign};
-
 /// The most that a header can take.
 pub const HEADER_ROOM: usize = 41;
 
-/// A packet's first byte. Its top bit is always clear, which tells a link's packets from all others.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Flags(u8);
+bitflags::bitflags! {
+    /// A packet's first byte. Its top bit is always clear, which tells a link's packets from all others.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Flags: u8 {
+        /// Acknowledge at once.
+        const ASK = 1;
+        /// This answers an [`ASK`](Self::ASK), which shows that the path works both ways.
+        const ANSWER = 1 << 1;
+        /// The segment has been sent before.
+        const RESENT = 1 << 2;
+        /// The sender of this packet has had a retransmission that it did not have before, so the loss was real.
+        const MENDED = 1 << 3;
+        /// An earlier bulk segment is still on its way by TCP, so a gap before this segment does not mean a loss.
+        const BEHIND_BULK = 1 << 4;
+        const HAS_BEYOND = 1 << 5;
+        const HAS_GENERATIONS = 1 << 6;
+    }
+}
 
 impl Flags {
-    /// Acknowledge at once.
-    pub const ASK: Self = Self(1);
-    /// This answers an [`ASK`](Self::ASK), which shows that the path works both ways.
-    pub const ANSWER: Self = Self(1 << 1);
-    /// The segment has been sent before.
-    pub const RESENT: Self = Self(1 << 2);
-    /// The sender of this packet has had a retransmission that it did not have before, so the loss was real.
-    pub const MENDED: Self = Self(1 << 3);
-    /// An earlier bulk segment is still on its way by TCP, so a gap before this segment does not mean a loss.
-    pub const BEHIND_BULK: Self = Self(1 << 4);
-    const HAS_BEYOND: Self = Self(1 << 5);
-    const HAS_GENERATIONS: Self = Self(1 << 6);
-
-    pub fn has(self, flag: Self) -> bool {
-        self.0 & flag.0 != 0
-    }
-
     /// These flags if `condition` holds, else none.
     pub fn when(self, condition: bool) -> Self {
-        if condition { self } else { Self::default() }
-    }
-}
-
-impl BitOr for Flags {
-    type Output = Self;
-    fn bitor(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-}
-
-impl BitOrAssign for Flags {
-    fn bitor_assign(&mut self, other: Self) {
-        self.0 |= other.0;
+        if condition { self } else { Self::empty() }
     }
 }
 
@@ -73,13 +56,13 @@ impl<'a> Packet<'a> {
         let flags = self.flags
             | Flags::HAS_GENERATIONS.when(self.generations != (0, 0))
             | Flags::HAS_BEYOND.when(self.ack.beyond != 0);
-        out.push(flags.0);
-        if flags.has(Flags::HAS_GENERATIONS) {
+        out.push(flags.bits());
+        if flags.contains(Flags::HAS_GENERATIONS) {
             put_number(&mut out, self.generations.0.into());
             put_number(&mut out, self.generations.1.into());
         }
         put_number(&mut out, self.ack.next);
-        if flags.has(Flags::HAS_BEYOND) {
+        if flags.contains(Flags::HAS_BEYOND) {
             put_number(&mut out, self.ack.beyond);
         }
         if let Some((sequence, bytes)) = self.segment {
@@ -91,15 +74,15 @@ impl<'a> Packet<'a> {
 
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
         let (&flags, mut rest) = bytes.split_first()?;
-        let flags = Flags(flags);
+        let flags = Flags::from_bits_retain(flags);
         let rest = &mut rest;
-        let generations = if flags.has(Flags::HAS_GENERATIONS) {
+        let generations = if flags.contains(Flags::HAS_GENERATIONS) {
             (take_number(rest)?.try_into().ok()?, take_number(rest)?.try_into().ok()?)
         } else {
             (0, 0)
         };
         let next = take_number(rest)?;
-        let beyond = if flags.has(Flags::HAS_BEYOND) { take_number(rest)? } else { 0 };
+        let beyond = if flags.contains(Flags::HAS_BEYOND) { take_number(rest)? } else { 0 };
         let segment = if rest.is_empty() { None } else { Some((take_number(rest)?, *rest)) };
         Some(Self { flags, generations, ack: Ack { next, beyond }, segment })
     }

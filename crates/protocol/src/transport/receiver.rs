@@ -38,14 +38,14 @@ impl Receiver {
         rtt_estimator: &mut RttEstimator,
         mut deliver: impl FnMut(&[u8]),
     ) {
-        if packet.flags.has(Flags::ASK) {
+        if packet.flags.contains(Flags::ASK) {
             self.owed |= Flags::ANSWER;
             self.ack_at = Some(now);
         }
         let Some((sequence, bytes)) = packet.segment.filter(|&(sequence, _)| self.lacks(sequence)) else {
             return;
         };
-        if packet.flags.has(Flags::RESENT) {
+        if packet.flags.contains(Flags::RESENT) {
             self.owed |= Flags::MENDED;
             rtt_estimator.handle_loss();
         }
@@ -58,7 +58,7 @@ impl Receiver {
             self.early.insert(sequence, bytes.to_vec());
         }
         self.unacknowledged += 1;
-        let gap = !self.early.is_empty() && !packet.flags.has(Flags::BEHIND_BULK);
+        let gap = !self.early.is_empty() && !packet.flags.contains(Flags::BEHIND_BULK);
         if gap || self.unacknowledged >= ACK_EVERY || rtt_estimator.hurried {
             self.ack_at = Some(now);
         } else {

@@ -116,18 +116,19 @@ impl Sender {
         let newest = (arrived as usize).checked_sub(1).map(|index| &self.flight[index]);
         let sent = newest.map(|newest| newest.first_sent);
         if let Some(newest) = newest {
-            let timed = flags.has(Flags::ANSWER) && !flags.has(Flags::MENDED) && self.flight_bulks == 0;
+            let timed =
+                flags.contains(Flags::ANSWER) && !flags.contains(Flags::MENDED) && self.flight_bulks == 0;
             if timed && newest.asked {
                 rtt_estimator.handle_round_trip(now - newest.first_sent);
             }
             self.retire(arrived as usize, now, rtt_estimator);
-        } else if flags.has(Flags::ANSWER) {
+        } else if flags.contains(Flags::ANSWER) {
             self.handle_empty_answer(now, rtt_estimator);
         }
         if ack.beyond != 0 {
             self.fill_gaps(ack.beyond, now, rtt_estimator);
         }
-        if flags.has(Flags::MENDED) {
+        if flags.contains(Flags::MENDED) {
             rtt_estimator.handle_loss();
             self.resend_overdue(now, rtt_estimator);
         }

@@ -4,7 +4,7 @@ use crate::story::{Story, TIMEOUT};
 use lockclock_protocol::{Epoch, Machine};
 
 fn detours(story: &Story) -> u64 {
-    story.world.nodes().map(|(_, node)| node.traffic().detours).sum()
+    story.world.nodes().map(|(_, node)| node.traffic().overhead.detours).sum()
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! An engine with a disk: it begins only when the startup is over, and keeps its log writer and its disk busy.
 
-use super::{Context, Engine, Event, Output};
+use super::{Context, Engine, Event};
 use crate::disk::{AfterSync, DiskTask, Done, Progress, Record};
 use crate::replication::Startup;
 use crate::types::job::{Ending, Job};
@@ -91,7 +91,7 @@ impl Engine {
             Some(Err(reason)) if self.cx.is_founder() => {
                 self.halted = true;
                 self.agent.end(Ending { status: Ending::FAILED, reason: Some(reason) }, &mut self.cx);
-                self.cx.outputs.push_back(Output::Dismissed);
+                self.cx.emit(Event::Finished);
             }
             Some(Err(reason)) => self.give_up(reason),
         }

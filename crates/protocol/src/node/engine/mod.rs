@@ -11,7 +11,7 @@ use super::agent::Agent;
 use super::home::Home;
 use super::post::Post;
 use crate::context::{Context, Event};
-pub use crate::context::{Counters, Output, TICK};
+pub use crate::context::{Counters, TICK};
 pub use crate::lock::LockStatus;
 use crate::registry::{Ask, Roster};
 use crate::replication::Startup;
@@ -186,8 +186,12 @@ impl Engine {
     }
 
     /// The next thing for the driver to do.
-    pub fn poll_output(&mut self) -> Option<Output> {
-        self.cx.outputs.pop_front()
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.cx.events.pop_front()
+    }
+
+    pub(super) fn poll_fill(&mut self) -> Option<(ShardId, Epoch)> {
+        self.cx.fills.pop()
     }
 
     /// What this node has done so far.
@@ -259,7 +263,7 @@ impl Engine {
         warn!(shards = lost.len(), ?machines, "halting, since some shards have no copy left");
         self.halted = true;
         self.agent.end(Ending { status: Ending::FAILED, reason: Some(reason) }, &mut self.cx);
-        self.cx.outputs.push_back(Output::Dismissed);
+        self.cx.emit(Event::Finished);
     }
 
     /// The fence.
@@ -377,7 +381,7 @@ impl Engine {
                 agent.handle_from_coordinator(message, cx);
             }
             FromCoordinator::Farewell => cx.tell_coordinator(ToCoordinator::Heard),
-            FromCoordinator::Dismiss => cx.outputs.push_back(Output::Dismissed),
+            FromCoordinator::Dismiss => cx.emit(Event::Finished),
             _ => agent.handle_from_coordinator(message, cx),
         }
     }

@@ -14,7 +14,6 @@ use crate::registry::Registry;
 use crate::store::{Effect, Key, Store};
 use crate::wire::{Message, Op, RequestId, Seq, ToCopy, ToLockUser};
 use crate::{NodeId, ShardId};
-use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
 use tracing::debug;
 
@@ -188,18 +187,19 @@ impl Chains {
             cx.tell_lock_user(*releaser, *lock, ToLockUser::Saved(release_batch.through));
         }
         if op.is_urgent() {
-            self.untold.remove(&shard);
-            self.confirmations(shard, cx).into_iter().for_each(|(to, message)| cx.send(to, message));
+            self.tell_confirmed(shard, cx);
         } else {
             *self.untold.entry(shard).or_default() += 1;
         }
     }
 
-    /// What the last copy has to tell each of the others.
-    fn confirmations(&self, shard: ShardId, cx: &Context) -> SmallVec<[(NodeId, Message); 1]> {
-        let confirmed = Message::Copy(shard, ToCopy::Confirmed(self.replica(shard).confirmed));
-        let copies = &cx.view.chain(shard).copies;
-        copies[..copies.len() - 1].iter().map(|copy| (copy.node, confirmed.clone())).collect()
+    /// The last copy tells each of the others.
+    fn tell_confirmed(&mut self, shard: ShardId, cx: &mut Context) {
+        self.untold.remove(&shard);
+        for index in 0..cx.view.chain(shard).copies.len() - 1 {
+            let confirmed = Message::Copy(shard, ToCopy::Confirmed(self.replica(shard).confirmed));
+            cx.send(cx.view.chain(shard).copies[index].node, confirmed);
+        }
     }
 
     /// Makes sure that the primary soon hears of all that is logged.
@@ -216,9 +216,9 @@ impl Chains {
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.ticks += 1;
         let is_time = self.ticks.is_multiple_of(cx.view.members.len().div_ceil(NODES_PER_TICK));
-        let due = self.untold.extract_if(.., |_, &mut saves| is_time || saves >= SAVES_WORTH_TELLING);
-        for (shard, _) in Vec::from_iter(due) {
-            self.confirmations(shard, cx).into_iter().for_each(|(to, message)| cx.send(to, message));
+        let due = self.untold.iter().filter(|&(_, &saves)| is_time || saves >= SAVES_WORTH_TELLING);
+        for shard in Vec::from_iter(due.map(|(&shard, _)| shard)) {
+            self.tell_confirmed(shard, cx);
         }
     }
 
