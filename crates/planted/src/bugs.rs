@@ -134,6 +134,8 @@ pub enum Bug {
     MeshTakenAfterLock,
     /// A mesh that is closed during an interlude lets the members that stay pass the second meeting too.
     InterludeEndsAsTwoMeetings,
+    /// Two meetings that are passed at once count as two in a census, which then takes a team of two for level.
+    DoublePassCountedTwice,
     /// A mesh is not closed when a stranger comes to its barrier.
     MeshIgnoresStrangers,
     /// A mesh's member leaves before its node's last signals have been received.

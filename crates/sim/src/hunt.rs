@@ -51,6 +51,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::HalfStoredSectionFreed,
     Bug::HandoverEndsUnwritten,
     Bug::InterludeEndsAsTwoMeetings,
+    Bug::DoublePassCountedTwice,
     Bug::JoinerLacksTombstones,
     Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,

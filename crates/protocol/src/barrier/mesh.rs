@@ -6,7 +6,7 @@
 //! In two cases the other nodes wait for word from the first node, which *releases* them. If a member needs a round, the first
 //! node has one run beforehand. And a node whose members all *stay* for the next meeting, as OpenMP's do between regions,
 //! signals only the first. If all the others stay, that one holds their release back for an *interlude*, until its own
-//! members have come again. One release then stands for both meetings.
+//! members have come again or a tick has. In the first case one release stands for both meetings.
 //!
 //! Why it is safe. An entry is never taken back, so if one node completes an exchange, all do. A node *closes* the mesh by
 //! naming an exchange that it has not entered, which none can then complete. That also ends an interlude, whose second
@@ -20,6 +20,7 @@
 use super::stages::{ACROSS, Stage, stages};
 use crate::context::Context;
 use crate::types::call::Barrier;
+use crate::wire::request::Pass;
 use crate::wire::{Founding, MeshId, Message, News, ToCoordinator, ToMesh};
 use crate::{NodeId, WorkerId};
 use std::collections::BTreeSet;
@@ -72,10 +73,10 @@ struct Heard {
     release: Option<bool>,
 }
 
-/// Members that have passed a meeting, and perhaps the next too.
+/// Members that have passed a meeting.
 pub(crate) struct Passage {
     pub members: Vec<WorkerId>,
-    pub is_double: bool,
+    pub pass: Pass,
 }
 
 pub(super) struct Mesh {
@@ -83,6 +84,8 @@ pub(super) struct Mesh {
     pub barrier: Barrier,
     pub nodes: Vec<NodeId>,
     pub members: Vec<WorkerId>,
+    /// The members that have come to the meeting, and those of them that have published.
+    pub come: BTreeSet<WorkerId>,
     pub gathered: Vec<WorkerId>,
     wishes: Wishes,
     stages: Vec<Stage>,
@@ -113,6 +116,7 @@ impl Mesh {
             is_flat: machines.len() == nodes.len() && nodes.len() <= widest,
             nodes,
             members,
+            come: BTreeSet::new(),
             gathered: Vec::new(),
             wishes: Wishes::default(),
             phase: Phase::Greeting,
@@ -133,6 +137,7 @@ impl Mesh {
     }
 
     pub fn gather(&mut self, member: WorkerId, wishes: Wishes) {
+        self.come.insert(member);
         self.gathered.push(member);
         self.wishes.staying += wishes.staying;
         planted::bug!(MeshTakenAfterLock => return);
@@ -235,19 +240,19 @@ impl Mesh {
             self.has_had_round(cx).then_some(())?;
             self.end_interlude(true, cx);
             (self.phase, self.heard[0]) = (Phase::Gathering, Heard::default());
-            return Some(self.pass(false, cx));
+            return Some(self.pass(Pass::Second, cx));
         }
         while self.phase != Phase::Gathering && !self.is_over() && self.has_heard_all(cx) {
             self.heard.swap(0, 1);
             let heard = std::mem::take(&mut self.heard[1]);
-            let is_double = heard.release == Some(true);
+            let pass = if heard.release == Some(true) { Pass::Double } else { Pass::Single };
             let needs_confirming = self.complete(heard, cx);
             planted::bug!(MeshIgnoresOutsiders => let needs_confirming = false);
             match std::mem::replace(&mut self.phase, Phase::Gathering) {
                 Phase::Greeting => {}
                 Phase::Arrived { .. } if needs_confirming && self.is_over() => {}
                 Phase::Arrived { .. } if needs_confirming => self.enter(Phase::Confirming, cx),
-                _ => return Some(self.pass(is_double, cx)),
+                _ => return Some(self.pass(pass, cx)),
             }
         }
         None
@@ -306,6 +311,17 @@ impl Mesh {
         news.has_outsiders && !news.updates.is_empty()
     }
 
+    pub fn is_in_interlude(&self) -> bool {
+        self.interlude.is_some() && self.phase == Phase::Gathering
+    }
+
+    /// A long interlude saves nothing, and a checkpoint cannot be taken in one.
+    pub fn handle_tick(&mut self, cx: &mut Context) {
+        if self.is_in_interlude() {
+            self.end_interlude(false, cx);
+        }
+    }
+
     fn end_interlude(&mut self, is_double: bool, cx: &mut Context) {
         planted::bug!(InterludeEndsAsTwoMeetings => let is_double = true);
         self.interlude.take().inspect(|news| self.release(news, is_double, cx));
@@ -318,12 +334,13 @@ impl Mesh {
         }
     }
 
-    fn pass(&mut self, is_double: bool, cx: &mut Context) -> Passage {
+    fn pass(&mut self, pass: Pass, cx: &mut Context) -> Passage {
         self.meetings += 1;
+        self.come.clear();
         if self.is_first(cx) && self.meetings.is_multiple_of(cx.job.limits.barriers_per_round.into()) {
             cx.tell_coordinator(ToCoordinator::Stepped);
         }
-        Passage { members: std::mem::take(&mut self.gathered), is_double }
+        Passage { members: std::mem::take(&mut self.gathered), pass }
     }
 
     /// Enters no further exchange, and completes none from `end` on. Tells whether that ends the mesh sooner than was known.

@@ -67,20 +67,16 @@ limits! {
     recent_glimpses: usize = 64, 1;
     /// So many pages are worth asking another reader to pass on, which takes one hop more.
     relayed_pages: usize = 8, 1;
-    /// The most changes of a page that are sent to a subscriber before faults must prove again that it is read.
-    trusted_changes: u16 = 256, 2;
+    /// The most changes, or publications, that pass before faults must prove again that a shared page is used.
+    trusted_changes: u16 = 4096, 2;
     /// The bytes that may come for a page that is under such a test. A step may change it in several loops.
     wasted_bytes: usize = 4096, 300;
-    /// Other nodes' updates of a block from one test of whether its owner still writes it to the next.
-    updates_per_test: u32 = 64, 3;
-    /// The updates that such a test lasts.
-    updates_in_test: u32 = 8, 1;
     /// Pages that a node may have on their way to their homes. Beyond it, publications wait.
     publishing_pages: usize = 2048, 3;
     /// The same for spills. Faults wait while the machine wants as many again.
     spilling_pages: usize = 8192, 3;
-    /// Publications for which a page may be written without a change. By then, comparing has cost as much as a fault.
-    idle_publications: u8 = 16, 2;
+    /// Publications for which a homed page may be written without a change. By then, comparing has cost as much as a fault.
+    idle_publications: u16 = 16, 2;
     /// So many publications that skip a block count as one of those.
     skips_per_comparison: u8 = 8, 2;
     /// Comparing so many pages of a block costs more than closing it and opening it again.

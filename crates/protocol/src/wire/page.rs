@@ -180,7 +180,9 @@ pub struct Lent {
 pub struct Update {
     /// The new bytes of the pages that the receiver owns or subscribes to.
     pub diff: EncodedDiff,
-    /// The others that have changed, whose loan ends.
+    /// Those of them that were rewritten with the values that they had.
+    pub unchanged: PageSet,
+    /// The others that were written, whose loan ends.
     pub stale: PageSet,
     /// A third node writes some of the same pages.
     pub is_contested: bool,

@@ -260,8 +260,8 @@ pub struct Done {
     pub publishing: bool,
     /// Another node waits for the lock granted.
     pub awaited: bool,
-    /// A worker that stays has passed the barrier's next meeting too.
-    pub is_double: bool,
+    /// Which meetings of a barrier it stands for.
+    pub pass: Pass,
 }
 
 /// Some of a block's pages, for a worker to use.
@@ -304,7 +304,7 @@ impl Default for Done {
             seats: Vec::new(),
             publishing: false,
             awaited: false,
-            is_double: false,
+            pass: Pass::Single,
         }
     }
 }
@@ -313,4 +313,16 @@ impl From<Outcome> for Done {
     fn from(outcome: Outcome) -> Self {
         Self { outcome, ..Self::default() }
     }
+}
+
+/// What the answer to an arrival stands for. A mesh may pass two meetings at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Pass {
+    /// One meeting.
+    #[default]
+    Single,
+    /// This meeting, and the next.
+    Double,
+    /// The second of those.
+    Second,
 }

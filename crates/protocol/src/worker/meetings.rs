@@ -8,7 +8,7 @@ use super::Worker;
 use super::plan::Step;
 use crate::barrier::seat::{Arrival, Fate, Seat};
 use crate::types::call::{Answer, Barrier, Memory};
-use crate::wire::request::Request;
+use crate::wire::request::{Pass, Request};
 
 #[derive(Default)]
 pub(super) struct Meetings {
@@ -19,9 +19,10 @@ pub(super) struct Meetings {
     pub is_in_debt: bool,
     /// Since its last barrier it has held no lock and joined no thread.
     pub has_only_stepped: bool,
-    /// It will come straight back from its next barrier, or has already passed the meeting that it is to come back to.
+    /// It will come straight back from its next barrier.
     pub stays: bool,
-    pub is_ahead: bool,
+    /// How it passed its last.
+    pub pass: Pass,
 }
 
 impl Meetings {

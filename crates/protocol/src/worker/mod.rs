@@ -307,7 +307,7 @@ impl Worker {
         }
         if let Step::Arrive(_) = step {
             self.meetings.set_seats(&done.seats);
-            self.meetings.is_ahead = done.is_double;
+            self.meetings.pass = done.pass;
         }
         if let (Step::Rewrite { range, .. }, Ok(_)) = (step, done.outcome) {
             self.rewrite_unreleased(range, memory);

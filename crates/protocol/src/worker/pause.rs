@@ -8,6 +8,7 @@ use super::Worker;
 use super::plan::Step;
 use crate::LockId;
 use crate::types::call::{Call, Memory, Question};
+use crate::wire::request::Pass;
 use lockclock_memory::{Changes, Page, PageDiff};
 
 /// How far a worker's call has come.
@@ -35,6 +36,8 @@ pub struct Resumption {
     /// A signal may yet make this mutex a publishing one.
     just_unlocked: Option<LockId>,
     generation: u64,
+    /// It may already have passed its next meeting.
+    pass: Pass,
 }
 
 /// One step of a [`Resumption`].
@@ -67,6 +70,13 @@ impl Worker {
         }
     }
 
+    /// Whether its last barrier counts as a pass. Two meetings that are passed at once count as one, since a checkpoint
+    /// could not otherwise tell half of a team that is two behind from a team that is level.
+    pub fn counts_pass(&self) -> bool {
+        planted::bug!(DoublePassCountedTwice => return true);
+        self.meetings.pass != Pass::Second
+    }
+
     /// What a new worker must do to take this one's place. It must be standing still.
     pub fn resumption(&self, memory: &impl Memory) -> Resumption {
         let stores = |changes: Changes| changes.into_iter().map(|(page, diff)| Redo::Store(page, diff));
@@ -76,12 +86,14 @@ impl Worker {
         }
         steps.extend(stores(self.copies.changes(memory).collect()));
         planted::bug!(RedoneUnderAllLocks => steps.sort_by_key(|step| matches!(step, Redo::Store(..))));
-        Resumption { steps, just_unlocked: self.just_unlocked, generation: self.generation }
+        let (just_unlocked, generation, pass) = (self.just_unlocked, self.generation, self.meetings.pass);
+        Resumption { steps, just_unlocked, generation, pass }
     }
 
     /// Has a new worker, which has taken the steps, go on as the old one would have.
     pub fn resume(&mut self, resumption: &Resumption) {
         self.generation += resumption.generation + 1;
+        self.meetings.pass = resumption.pass;
         planted::bug!(LastUnlockForgotten => return);
         self.just_unlocked = resumption.just_unlocked;
     }

@@ -3,7 +3,7 @@
 use super::{Used, Worker};
 use crate::types::call::{Access, Barrier, Call, Question, Refusal};
 use crate::types::job::Consistency;
-use crate::wire::request::Request;
+use crate::wire::request::{Pass, Request};
 use crate::{CondId, LockId};
 use lockclock_memory::{Address, Page, Stamp};
 use std::ops::Range;
@@ -205,10 +205,14 @@ impl Worker {
 
     fn plan_question(&mut self, question: Question) {
         match question {
-            Question::Barrier(_) if std::mem::take(&mut self.meetings.is_ahead) => {
+            Question::Barrier(_) if self.meetings.pass == Pass::Double => {
+                self.meetings.pass = Pass::Second;
                 return self.then(Step::HasPassed);
             }
-            Question::Barrier(barrier) => return self.plan_publication(Step::Meet(barrier)),
+            Question::Barrier(barrier) => {
+                self.meetings.pass = Pass::Single;
+                return self.plan_publication(Step::Meet(barrier));
+            }
             Question::Spawn { .. } => return self.plan_publication(Step::Ask(question)),
             Question::Leave { .. } => {
                 self.steps.extend([Step::Compare, Step::Abandon, Step::StoreUnlocked]);

@@ -327,7 +327,9 @@ impl World {
                 self.agenda.after(Duration::ZERO, Event::Resume(id));
             }
             State::Calling(call, _) => {
-                if let Some(barrier) = barrier_of(&call) {
+                if let Some(barrier) = barrier_of(&call)
+                    && self.process(id).worker.counts_pass()
+                {
                     note_pass(&mut self.process(id).pause.passes, barrier);
                 }
                 self.print(id);

@@ -63,6 +63,7 @@ catches! {
     withdrawn_entry: MeshEntryTakenBack by a_joiner_is_not_woken_on_a_node_that_lacks_its_halo,
     mesh_without_round: MeshTakenAfterLock by a_member_that_has_used_a_lock_has_a_round_run_for_its_mesh,
     premature_fork: InterludeEndsAsTwoMeetings by members_that_stay_still_wait_for_the_leader_if_their_mesh_is_closed,
+    split_region: DoublePassCountedTwice by a_checkpoint_does_not_split_two_meetings_that_are_passed_at_once,
     ignored_stranger: MeshIgnoresStrangers by a_stranger_fills_the_barrier_for_a_member_that_waits_on_its_mesh,
     lost_signal: LeavesBeforeItsSignals by a_member_does_not_leave_while_another_node_still_needs_its_signal,
     unlisted_reader: RelayedReaderUnlisted by a_second_reader_has_the_page_from_the_first_and_its_notice_from_the_owner,

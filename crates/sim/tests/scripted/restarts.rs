@@ -1,8 +1,8 @@
 //! Programs that linger where a random one seldom is when its job goes back. Each runs with many seeds' faults.
 
-use crate::story::write;
+use crate::story::{barrier_of, write};
 use lockclock_memory::{Address, PAGE_SIZE};
-use lockclock_protocol::call::{Question, Start};
+use lockclock_protocol::call::{Call, Question, Start};
 use lockclock_protocol::job::SHARED_BASE;
 use lockclock_protocol::{CondId, LockId, WorkerId};
 use lockclock_sim::program::{Task, Thread};
@@ -133,4 +133,28 @@ pub fn a_job_goes_on_with_fewer_copies_where_memory_is_short() {
     assert!(
         (0..SEEDS).map(|seed| run_twisted(seed, Some(Twist::Shortage), writers).restarts).sum::<u64>() > 0
     );
+}
+
+/// The leader may have left two meetings while the other's release is still on its way.
+#[test]
+pub fn a_checkpoint_does_not_split_two_meetings_that_are_passed_at_once() {
+    run_seeds(|t| {
+        let meet = async |t: &Thread| _ = t.ask(Question::Barrier(barrier_of(&[0, 1]))).await;
+        let main = async move |t: &Thread, round| {
+            for region in 0..8 {
+                meet(t).await;
+                t.set(word(region % 2), 8 * round + region).await;
+                meet(t).await;
+                t.compute(WHILE / 100).await;
+            }
+        };
+        pair(t, main, async move |t, _| {
+            for region in 0..8 {
+                t.just(Call::Stay).await;
+                meet(t).await;
+                meet(t).await;
+                t.get(word(region % 2)).await;
+            }
+        })
+    });
 }

@@ -164,14 +164,14 @@ fn two_first_writers_of_a_fresh_page_leave_it_owned() {
 #[test]
 pub fn a_page_moves_with_its_readers_once_its_owner_has_long_stopped_writing_it() {
     let mut edge = Edge::steady();
-    for value in 9..100 {
+    for value in 9..200 {
         edge.story.sets(4, edge.y, value);
         edge.story.meet(&TEAM);
         assert_eq!(edge.story.gets(6, edge.y), value);
         edge.story.meet(&TEAM);
     }
     assert!(edge.story.total(|it| it.pages_moved) > 0);
-    assert_eq!(edge.story.gets(2, edge.y), 99);
+    assert_eq!(edge.story.gets(2, edge.y), 199);
 }
 
 #[test]
@@ -211,12 +211,12 @@ fn rows_that_were_dealt_round_a_team_go_to_the_node_that_works_on_them() {
         story.meet(&TEAM);
         (last..last + BLOCK_PAGES).for_each(|number| story.sets(6, page(number), value));
     };
-    (1..20).for_each(|value| sweep(&mut story, value));
+    (1..40).for_each(|value| sweep(&mut story, value));
     let published = story.total(|it| it.published_bytes);
-    (20..23).for_each(|value| sweep(&mut story, value));
+    (40..43).for_each(|value| sweep(&mut story, value));
     assert_eq!(story.total(|it| it.published_bytes), published);
     story.meet(&TEAM);
-    assert_eq!([0, 16, 32].map(|offset| story.gets(2, after(page(last), offset))), [22, last + 1, last + 1]);
+    assert_eq!([0, 16, 32].map(|offset| story.gets(2, after(page(last), offset))), [42, last + 1, last + 1]);
 }
 
 #[test]

@@ -322,7 +322,9 @@ impl Driver {
             if let Some(marks) = &mut self.marks {
                 marks.end(&outcome, &mut self.line);
             }
-            if let Some(barrier) = self.current.take().and_then(|call| call.barrier) {
+            if let Some(barrier) = self.current.take().and_then(|call| call.barrier)
+                && self.worker.counts_pass()
+            {
                 restart::note_pass(&mut self.passes, barrier);
             }
             self.finished.push((self.begun, outcome));

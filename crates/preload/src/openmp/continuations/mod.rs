@@ -17,10 +17,10 @@ mod tail;
 use super::exports::{call_site, set_call_site};
 use super::team::{Flag, Team};
 use super::{Body, loops};
+use crate::atomics;
 use crate::base::context::Solo;
 use crate::base::solitude;
 use crate::services::settings;
-use crate::{atomics, restart};
 use libc::{REG_RIP, REG_RSP, ucontext_t};
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
@@ -174,7 +174,7 @@ fn wait(team: Team) -> u64 {
 fn meet(end: End) -> Option<u64> {
     let part = part().expect("it is in a region");
     let team = part.team;
-    let number = if end == End::Region && part.stays && !restart::is_active() {
+    let number = if end == End::Region && part.stays {
         runtime::call(Call::Stay).expect("a promise is never refused");
         settings::putting_off(|| team.barrier())
     } else {

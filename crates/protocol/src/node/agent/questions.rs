@@ -8,7 +8,7 @@ use crate::context::{Context, Event};
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
 use crate::types::job::Ending;
-use crate::wire::request::Done;
+use crate::wire::request::{Done, Pass};
 use crate::wire::{Arrival, ToCoordinator};
 use lockclock_memory::Stamp;
 use std::collections::BTreeMap;
@@ -82,7 +82,7 @@ impl Agent {
                 _ => {}
             }
         }
-        teams.into_iter().for_each(|(barrier, answers)| self.pass(barrier, answers, false, cx));
+        teams.into_iter().for_each(|(barrier, answers)| self.pass(barrier, answers, Pass::Single, cx));
     }
 
     /// Does all that follows from what the meshes have heard.
@@ -106,13 +106,13 @@ impl Agent {
 
     fn handle_mesh_event(&mut self, event: MeshEvent, cx: &mut Context) {
         match event {
-            MeshEvent::Passed { barrier, passage: Passage { members, is_double }, has_serial } => {
+            MeshEvent::Passed { barrier, passage: Passage { members, pass }, has_serial } => {
                 cx.counters.mesh_meetings += u64::from(has_serial);
                 let passed =
                     |(place, member)| (member, Ok(Answer::Passed { serial: has_serial && place == 0 }));
                 let living = members.into_iter().enumerate().filter(|&(_, it)| self.clients.is_running(it));
                 let answers = living.map(passed).collect();
-                self.pass(barrier, answers, is_double, cx);
+                self.pass(barrier, answers, pass, cx);
             }
             MeshEvent::Closed { waiting } => {
                 for worker in waiting {
@@ -123,19 +123,13 @@ impl Agent {
     }
 
     /// Answers this node's members of a team that has met, once or twice.
-    fn pass(
-        &mut self,
-        barrier: Barrier,
-        answers: Vec<(WorkerId, Outcome)>,
-        is_double: bool,
-        cx: &mut Context,
-    ) {
+    fn pass(&mut self, barrier: Barrier, answers: Vec<(WorkerId, Outcome)>, pass: Pass, cx: &mut Context) {
         let members: Vec<WorkerId> = answers.iter().map(|&(worker, _)| worker).collect();
         self.barriers.pass(barrier, &members, answers.iter().all(|(_, outcome)| outcome.is_ok()), cx);
         for (worker, outcome) in answers {
             let seats = self.barriers.seats_of(worker).to_vec();
             self.locks.pass_barrier(worker);
-            self.resume(worker, outcome, Done { seats, is_double, ..Done::default() }, cx);
+            self.resume(worker, outcome, Done { seats, pass, ..Done::default() }, cx);
         }
     }
 
@@ -144,13 +138,13 @@ impl Agent {
         &mut self,
         worker: WorkerId,
         outcome: Outcome,
-        Done { seats, is_double, .. }: Done,
+        Done { seats, pass, .. }: Done,
         cx: &mut Context,
     ) {
         let client = self.clients.of(worker);
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
         let pages = self.pages.take_back(worker, true, cx);
-        self.reply(worker, outcome, Done { seats, is_double, ..pages }, cx);
+        self.reply(worker, outcome, Done { seats, pass, ..pages }, cx);
     }
 
     pub(super) fn handle_fact(&mut self, fact: Fact, cx: &mut Context) {

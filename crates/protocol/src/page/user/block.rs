@@ -65,7 +65,7 @@ pub(super) struct Reader {
     pub long_writable: PageSet,
     /// The pages found changed in its last so many publications.
     pub changed: PageSet,
-    pub publications: u8,
+    pub publications: u16,
     /// The pages compared for it since some had changed, or it was last told that the block is costly.
     spent: usize,
     /// The last of its publications that looked at this block.

@@ -177,7 +177,7 @@ impl PageUser {
         let Some(cached) = self.blocks.get_mut(&block) else { return };
         let (subscription, owned) = (&cached.subscription, cached.states[Owned]);
         // To grant one of these counts as proof that it is used, which has other nodes send its changes.
-        let lapsed = subscription.expired() & !subscription.pages();
+        let lapsed = subscription.expired() & !subscription.pages() & !owned;
         let doubtful = subscription.unproven()
             | match fault.need {
                 Need::Unlocked(Access::Write) => lapsed | (cached.twins.idle() & !owned),
@@ -192,7 +192,8 @@ impl PageUser {
         let pages = ((window | free) & !doubtful) | (window & block.part_of(&forecast.trusted));
         let pages = pages & cached.ready();
         if let Need::Unlocked(_) = fault.need {
-            cached.subscription.note_use(pages & !owned, &cx.job.limits);
+            let theirs = !owned | cached.ownership.sharers.writable();
+            cached.subscription.note_use(pages & theirs, &cx.job.limits);
         }
         // Other nodes probably write these pages too. A claim would void the copies that those have fetched ahead.
         if forecast.is_narrow && fault.access() == Access::Write {

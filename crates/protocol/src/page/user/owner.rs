@@ -44,13 +44,17 @@ pub(super) struct Ownership {
     declined: PageSet,
     /// The pages that will go home then with no bytes, since they have been discarded.
     dead: PageSet,
-    /// How many updates of owned pages other nodes have sent.
-    updates: u32,
 }
 
 impl Ownership {
     pub fn is_changing(&self) -> bool {
         !self.changes.is_empty()
+    }
+
+    /// Another node has written these owned pages, of which workers here still use those that are `wanted`.
+    pub fn note_change(&mut self, pages: PageSet, wanted: PageSet) {
+        self.declined &= !pages;
+        self.habitual &= !pages | wanted;
     }
 
     pub fn merge_into_leaving(&mut self, page: Page, diff: &PageDiff) {
@@ -148,30 +152,8 @@ impl PageUser {
         self.send_lent(block, reader, (asked, given), time, cx);
     }
 
-    /// Another node has changed these owned pages. Gives those that this node means to keep.
-    ///
-    /// It keeps those that its workers write. Stores to an open page cannot be seen, so now and then it closes them.
-    pub(super) fn weigh_ownership(&mut self, block: Block, pages: PageSet, cx: &Context) -> PageSet {
-        if pages.is_empty() {
-            return pages;
-        }
-        let cached = self.blocks.entry(block).or_default();
-        cached.ownership.declined &= !pages;
-        cached.ownership.updates = (cached.ownership.updates + 1) % cx.job.limits.updates_per_test;
-        if cached.ownership.updates == 1 {
-            self.accounts.close(block, cached, cached.states[Owned] & cached.ownership.sharers.writable());
-        }
-        pages & self.in_use_as_owner(block, cx)
-    }
-
-    /// The pages that workers here may write, or that they are in the habit of writing and have not failed a test for.
-    fn in_use_as_owner(&self, block: Block, cx: &Context) -> PageSet {
-        let cached = &self.blocks[&block];
-        let has_failed = cached.ownership.updates > cx.job.limits.updates_in_test;
-        cached.writers() | if has_failed { PageSet::NONE } else { cached.ownership.habitual }
-    }
-
-    /// Offers a writer those of the pages that it has `claimed` which this node has done with.
+    /// Offers a writer those of the pages that it has `claimed` which this node has done with. It subscribes to the
+    /// others, and so finds out when it has done with those.
     fn offer(
         &mut self,
         block: Block,
@@ -179,9 +161,11 @@ impl PageUser {
         claimed: PageSet,
         cx: &mut Context,
     ) -> Option<(RequestId, PageSet)> {
-        let unused = claimed & !self.in_use_as_owner(block, cx);
-        planted::bug!(OfferedUnderAWriter => let unused = claimed);
         let cached = self.blocks.entry(block).or_default();
+        let used = cached.writers() | cached.ownership.habitual | cached.subscription.pages();
+        cached.subscription.begin(claimed & used & cached.states[Owned]);
+        let unused = claimed & !used;
+        planted::bug!(OfferedUnderAWriter => let unused = claimed);
         let pages = unused & cached.ownership.sharers.lent_to(heir) & !cached.ownership.declined;
         let pages =
             cached.states.change(pages & !cached.twins.changed(pages, &mut *cx.image), Owned, Offered);

@@ -72,6 +72,24 @@ impl PageUser {
         }
     }
 
+    /// EXPERIMENT
+    pub fn publish_large(&mut self, worker: WorkerId, least: usize, cx: &mut Context) {
+        let Some(mut publication) = self.accounts.of(worker).publication.take() else { return };
+        if let Publication { team, occasion, stage: Stage::Comparing(blocks) } = &mut publication {
+            blocks.retain(|&block| {
+                let go = self.blocks.get(&block).is_some_and(|it| {
+                    !it.is_unsettled()
+                        && it.find_reader(worker).is_some_and(|r| (r.writable & it.exposed()).len() >= least)
+                });
+                if go {
+                    self.publish_block(worker, team, *occasion, block, cx);
+                }
+                !go
+            });
+        }
+        self.accounts.of(worker).publication = Some(publication);
+    }
+
     /// Takes a worker's publication as far as it can go, and tells whether it is complete. If not, the worker becomes
     /// one of the [watchers](Self::take_watchers).
     pub fn advance_publication(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
@@ -188,6 +206,8 @@ impl PageUser {
     fn close_idle(&mut self, worker: WorkerId, occasion: Occasion, block: Block, cx: &Context) {
         let (cached, account) = (self.blocks.entry(block).or_default(), self.accounts.of(worker));
         let exposed = cached.exposed();
+        let patience =
+            if cached.imaged.is_empty() { cached.twins.patience() } else { cx.job.limits.idle_publications };
         let Some(reader) = cached.readers.iter_mut().find(|reader| reader.worker == worker) else {
             account.watched.remove(&block);
             return;
@@ -196,7 +216,7 @@ impl PageUser {
             if occasion == Occasion::Spawn { PageSet::ALL } else { !exposed & !reader.long_writable };
         reader.long_writable |= reader.writable;
         reader.publications += 1;
-        if reader.publications >= cx.job.limits.idle_publications {
+        if reader.publications >= patience {
             let idle = exposed & reader.writable & !std::mem::take(&mut reader.changed);
             cached.twins.note_idle(idle);
             closing |= idle;

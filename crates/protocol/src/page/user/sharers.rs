@@ -8,8 +8,9 @@ use smallvec::SmallVec;
 /// What one sharer is to be told of a publication.
 pub(super) struct Delivery {
     pub node: NodeId,
-    /// The pages whose diffs it gets, and those of which it only gets notice.
+    /// The pages whose diffs it gets, those whose diffs are empty, and those of which it only gets notice.
     pub sent: PageSet,
+    pub unchanged: PageSet,
     pub stale: PageSet,
     /// A third node writes some of the same pages.
     pub is_contested: bool,
@@ -110,10 +111,11 @@ impl Sharers {
         }
         self.change(|sharer| {
             let (sent, stale) = (changed & sharer.subscribed, written & sharer.pages & !sharer.subscribed);
+            let unchanged = written & sharer.subscribed & !changed;
             sharer.pages &= !stale;
-            if !(sent | stale).is_empty() {
+            if !(sent | unchanged | stale).is_empty() {
                 let is_contested = !(sent & (twice | (once & !sharer.writable))).is_empty();
-                deliveries.push(Delivery { node: sharer.node, sent, stale, is_contested });
+                deliveries.push(Delivery { node: sharer.node, sent, unchanged, stale, is_contested });
             }
         });
     }

@@ -4,6 +4,8 @@
 //! of a page that is mapped cannot be seen. So now and then the page is taken from the workers, though its bytes keep
 //! coming. A fault proves that it is still used, and the next such test comes later. The subscription ends once the bytes
 //! have cost as much as fetching the page again. No barrier is counted, since a program may pass any number between two reads.
+//!
+//! An owner subscribes in the same way to its pages that others write. When that ends, it offers them to a writer.
 
 use crate::Limits;
 use lockclock_memory::{BLOCK_PAGES, PAGE_SIZE, Page, PageSet};
@@ -20,6 +22,8 @@ pub(super) struct Subscription {
     used: PageSet,
     expired: PageSet,
     pages: PageSet,
+    /// The pages that workers here have written since the last test, and which so need none.
+    written: PageSet,
     /// The pages under test, and the bytes that have come for them since it began.
     unproven: PageSet,
     wasted: usize,
@@ -56,11 +60,16 @@ impl Subscription {
         PageSet::run(run.start, (run.end.0 - run.start.0) as u32)
     }
 
-    /// This node has become a writer of these pages, and is sent their diffs unasked.
+    /// This node has become a writer of these pages, or owns them and has admitted one. It is sent their diffs unasked.
     pub fn begin(&mut self, pages: PageSet) {
         if self.wait == 0 {
             self.pages |= pages;
         }
+    }
+
+    /// A publication has found that workers here have written these pages.
+    pub fn note_write(&mut self, pages: PageSet) {
+        self.written |= pages;
     }
 
     /// A worker has faulted on these pages, or is about to.
@@ -95,7 +104,11 @@ impl Subscription {
         match self.credit.checked_sub(1) {
             _ if wanted.is_empty() => {}
             Some(credit) => self.credit = credit,
-            None => self.unproven |= wanted,
+            None => {
+                self.unproven |= wanted;
+                self.note_use(wanted & self.written, limits);
+                self.written &= !wanted;
+            }
         }
         wanted
     }

@@ -3,6 +3,7 @@
 //! A twin is the page as the other nodes know it. So whatever comes from them goes into twin and image alike, or it
 //! would be sent back as this node's own write.
 
+use crate::Limits;
 use lockclock_memory::{Block, Image, Page, PageBytes, PageDiff, PageSet, Stamp};
 use std::collections::BTreeMap;
 
@@ -13,6 +14,8 @@ pub(super) struct Twins {
     /// The pages that were closed because they did not change, and those of them that have been opened again.
     idle: PageSet,
     reopened: PageSet,
+    /// The publications for which a page may stay open without a change. It grows whenever one was closed in vain.
+    patience: u16,
 }
 
 impl Twins {
@@ -64,7 +67,11 @@ impl Twins {
         diff
     }
 
-    /// These pages could be written for a long time, and did not change.
+    pub fn patience(&self) -> u16 {
+        self.patience
+    }
+
+    /// These pages could be written for as long as [`Self::patience`] allows, and did not change.
     pub fn note_idle(&mut self, pages: PageSet) {
         self.idle |= pages & self.pages;
     }
@@ -80,10 +87,13 @@ impl Twins {
         self.idle &= !pages;
     }
 
-    /// Those of these pages that have been opened again since they were idle. A node that has read one once would have
-    /// it compared for ever, so it is given notice as if the page had changed.
-    pub fn take_reopened(&mut self, pages: PageSet) -> PageSet {
+    /// Those of these pages that have been opened again since they were idle. They count as written, so that who shares
+    /// a field is settled in its first steps, and not page by page as the wave arrives.
+    pub fn take_reopened(&mut self, pages: PageSet, limits: &Limits) -> PageSet {
         let reopened = self.reopened & pages;
+        if !reopened.is_empty() {
+            self.patience = (4 * self.patience.max(1)).min(limits.trusted_changes);
+        }
         self.reopened &= !pages;
         reopened
     }

@@ -13,7 +13,7 @@ use super::state::State::{Fetching, Offered, Owned, Shared};
 use crate::NodeId;
 use crate::context::Context;
 use crate::wire::{RequestId, ToSharer, Update};
-use lockclock_memory::{Block, EncodedDiff, PageSet};
+use lockclock_memory::{Block, EncodedDiff, PAGE_SIZE, PageSet};
 use std::borrow::Cow;
 
 impl PageUser {
@@ -26,7 +26,8 @@ impl PageUser {
         }
         cx.counters.pages_compared += pages.len() as u64;
         let changed = cached.twins.changed(pages, &mut *cx.image);
-        let written = changed | cached.twins.take_reopened(pages);
+        let written = changed | cached.twins.take_reopened(pages, &cx.job.limits);
+        cached.subscription.note_write(written);
         let mut deliveries = Vec::new();
         cached.sharer_lists().for_each(|sharers| sharers.deliver(changed, written, &mut deliveries));
         let sent = deliveries.iter().fold(PageSet::NONE, |all, delivery| all | delivery.sent);
@@ -37,12 +38,13 @@ impl PageUser {
         cached.twins.remove(pages & !(cached.writers() & cached.needs_twins()));
         cached.loans.overtake(changed & cached.states[Fetching], time);
 
-        for Delivery { node, sent, stale, is_contested } in deliveries {
+        for Delivery { node, sent, unchanged, stale, is_contested } in deliveries {
             let diffs = diffs.iter().filter(|(page, _)| sent.contains(*page));
             let diff = EncodedDiff::of(diffs.map(|(page, diff)| (*page, diff)));
             cx.counters.published_bytes += diff.len() as u64;
             let id = self.send(block, Sent::Update(node), cx);
-            cx.tell_sharer(node, block, ToSharer::Update(id, Update { diff, stale, is_contested, time }));
+            let update = Update { diff, unchanged, stale, is_contested, time };
+            cx.tell_sharer(node, block, ToSharer::Update(id, update));
         }
     }
 
@@ -86,11 +88,16 @@ impl PageUser {
             cached.twins.merge(page, diff);
             if writers.contains(page) { cx.image.store(page, diff) } else { cx.image.blend(page, diff) }
         });
-        let bytes = update.diff.len() / sent.len().max(1);
-        let wanted = cached.subscription.note_change(sent & shared, bytes, &cx.job.limits);
-        self.accounts.outdate(block, cached, wanted & cached.subscription.unproven());
+        let written = sent | update.unchanged;
+        let bytes = (update.diff.len() + update.unchanged.len() * PAGE_SIZE) / written.len().max(1);
+        let wanted = cached.subscription.note_change(written & (shared | owned), bytes, &cx.job.limits);
+        cached.ownership.note_change(written, wanted);
+        self.accounts.outdate(
+            block,
+            cached,
+            (written & owned & !wanted) | (wanted & cached.subscription.unproven()),
+        );
         self.expire(block, update.stale & shared, cx);
-        let kept = self.weigh_ownership(block, sent & owned, cx);
-        cx.tell_sharer(writer, block, ToSharer::Answer(id, sent & !(wanted | kept | fetching)));
+        cx.tell_sharer(writer, block, ToSharer::Answer(id, written & !(wanted | fetching)));
     }
 }
