@@ -84,8 +84,6 @@ pub(super) struct Mesh {
     pub barrier: Barrier,
     pub nodes: Vec<NodeId>,
     pub members: Vec<WorkerId>,
-    /// The members that have come to the meeting, and those of them that have published.
-    pub come: BTreeSet<WorkerId>,
     pub gathered: Vec<WorkerId>,
     wishes: Wishes,
     stages: Vec<Stage>,
@@ -116,7 +114,6 @@ impl Mesh {
             is_flat: machines.len() == nodes.len() && nodes.len() <= widest,
             nodes,
             members,
-            come: BTreeSet::new(),
             gathered: Vec::new(),
             wishes: Wishes::default(),
             phase: Phase::Greeting,
@@ -137,7 +134,6 @@ impl Mesh {
     }
 
     pub fn gather(&mut self, member: WorkerId, wishes: Wishes) {
-        self.come.insert(member);
         self.gathered.push(member);
         self.wishes.staying += wishes.staying;
         planted::bug!(MeshTakenAfterLock => return);
@@ -336,7 +332,6 @@ impl Mesh {
 
     fn pass(&mut self, pass: Pass, cx: &mut Context) -> Passage {
         self.meetings += 1;
-        self.come.clear();
         if self.is_first(cx) && self.meetings.is_multiple_of(cx.job.limits.barriers_per_round.into()) {
             cx.tell_coordinator(ToCoordinator::Stepped);
         }

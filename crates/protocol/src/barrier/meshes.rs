@@ -78,22 +78,6 @@ impl Meshes {
         self.ready.insert(id);
     }
 
-    /// A worker has come to a barrier, and has yet to publish. Tells whether this node's other members have come too. Their
-    /// updates then leave as one packet for each node, with the signal. If not, the worker becomes a watcher.
-    pub fn await_company(&mut self, worker: WorkerId, barrier: Barrier) -> bool {
-        let Some(&id) = self.by_member.get(&(worker, barrier)) else { return true };
-        let mesh = self.meshes.get_mut(&id).expect("a member is forgotten with its mesh");
-        let is_new = mesh.come.insert(worker);
-        if mesh.come.len() < mesh.members.len() {
-            self.watchers.insert(worker);
-            return false;
-        }
-        if is_new {
-            self.ready.insert(id);
-        }
-        true
-    }
-
     /// Takes a worker's arrival, if it has a mesh for that barrier.
     pub fn gather(&mut self, worker: WorkerId, barrier: Barrier, wishes: Wishes) -> bool {
         let Some(&id) = self.by_member.get(&(worker, barrier)) else { return false };

@@ -50,8 +50,6 @@ pub(crate) struct Agent {
     begun: bool,
 }
 
-static EARLY: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("EARLY").map_or(16, |it| it.parse().unwrap()));
 impl Agent {
     /// Starts the workers that start with the job, unless that has been done.
     pub fn start_first_workers(&mut self, cx: &mut Context) {
@@ -225,12 +223,6 @@ impl Agent {
             }
             Task::Publish(publication) if self.locks.await_shown_saved(worker, None, cx) => {
                 return Continue(Task::Publishing(self.begin_publication(worker, publication, cx)));
-            }
-            Task::Publishing(Sequel::Ask(Question::Barrier(barrier)))
-                if *EARLY > 0 && !self.meshes.await_company(worker, barrier) =>
-            {
-                self.pages.publish_large(worker, *EARLY, cx);
-                return Break(Some(task));
             }
             Task::Publishing(sequel) if self.pages.advance_publication(worker, cx) && is_answered => {
                 return self.follow_publication(worker, sequel, cx);

@@ -72,24 +72,6 @@ impl PageUser {
         }
     }
 
-    /// EXPERIMENT
-    pub fn publish_large(&mut self, worker: WorkerId, least: usize, cx: &mut Context) {
-        let Some(mut publication) = self.accounts.of(worker).publication.take() else { return };
-        if let Publication { team, occasion, stage: Stage::Comparing(blocks) } = &mut publication {
-            blocks.retain(|&block| {
-                let go = self.blocks.get(&block).is_some_and(|it| {
-                    !it.is_unsettled()
-                        && it.find_reader(worker).is_some_and(|r| (r.writable & it.exposed()).len() >= least)
-                });
-                if go {
-                    self.publish_block(worker, team, *occasion, block, cx);
-                }
-                !go
-            });
-        }
-        self.accounts.of(worker).publication = Some(publication);
-    }
-
     /// Takes a worker's publication as far as it can go, and tells whether it is complete. If not, the worker becomes
     /// one of the [watchers](Self::take_watchers).
     pub fn advance_publication(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
