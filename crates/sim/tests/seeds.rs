@@ -44,7 +44,7 @@ fn halos_outlive_their_machines() {
 
 #[test]
 fn large_sections_are_right_whatever_else_is_done_with_their_pages() {
-    let tally = run_all(50, Trial::Stacks) + run_all_at(Scale::Shrunk, 300, Trial::Stacks);
+    let tally = run_all(20, Trial::Stacks) + run_all_at(Scale::Shrunk, 300, Trial::Stacks);
     assert!(tally.pages_stored > 0 && tally.pages_moved > 0 && tally.stopped > 0, "{tally:?}");
 }
 

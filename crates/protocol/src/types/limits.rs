@@ -89,7 +89,7 @@ limits! {
     /// If a worker's other sections would send a release's bytes again, and so many in all, it publishes them instead.
     repeated_bytes: usize = 1 << 20, 24;
     /// Where unlocks run ahead, a section that changes so many pages densely is stored in the image, and not released.
-    large_pages: usize = 16, 2;
+    large_pages: usize = 64, 2;
     /// A page is changed densely from so many bytes on. With fewer, its diff is far cheaper to send than the page.
     dense_bytes: usize = 256, 1;
     /// Private copies that a worker keeps from one section to the next.

@@ -11,7 +11,6 @@ use super::Worker;
 use crate::types::call::Memory;
 use crate::wire::request::Request;
 use lockclock_memory::{Page, PageMap, runs};
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// The pages that a section has changed are taken with a margin of one part in so many, which spares the next its faults.
@@ -20,22 +19,19 @@ const MARGIN_SHARE: u64 = 4;
 impl Worker {
     /// Asks for leave to store the section that is about to end, if it is large.
     pub(super) fn ask_to_store(&mut self, memory: &impl Memory) -> Option<Request> {
-        let (least, expected) = (self.limits.large_pages, std::mem::take(&mut self.expected));
-        if !self.may_store
-            || self.writes.sections.len() > 1
-            || self.copies.len() + self.writes.page_count() < least
-        {
+        let is_small = self.copies.len() + self.writes.page_count() < self.limits.large_pages;
+        if !self.may_store || self.writes.sections.len() > 1 || (is_small && self.expected.is_empty()) {
             return None;
         }
+        let expected = std::mem::take(&mut self.expected);
         let is_shareable = |page: &Page| memory.unshareable().all(|other| other != *page);
-        let opened: BTreeSet<Page> =
-            self.copies.iter().chain(self.writes.pages()).filter(is_shareable).collect();
-        // A release would take the pages of the lock's large sections home, for good.
-        let is_expected = opened.iter().any(|&page| expected.contains(page));
-        if !is_expected && !self.is_dense(&opened, memory) {
+        let opened: PageMap = self.copies.iter().chain(self.writes.pages()).filter(is_shareable).collect();
+        // However small it is, a release would take the pages of the lock's large sections home for good.
+        if !opened.pages().any(|page| expected.contains(page)) && !self.is_large(&opened, memory) {
             return None;
         }
-        let pages: PageMap = runs(opened).flat_map(|run| self.used_part(run, &expected, memory)).collect();
+        let pages: PageMap =
+            runs(opened.pages()).flat_map(|run| self.used_part(run, &expected, memory)).collect();
         (!pages.is_empty()).then_some(Request::Store(pages))
     }
 
@@ -53,11 +49,17 @@ impl Worker {
             .collect()
     }
 
-    /// Whether enough of these pages have changed, and not sparsely.
-    fn is_dense(&self, pages: &BTreeSet<Page>, memory: &impl Memory) -> bool {
-        let least = self.limits.large_pages;
-        let dense = pages.iter().filter(|&&page| self.changed_bytes(page, memory) >= self.limits.dense_bytes);
-        dense.take(least).count() == least
+    /// Whether enough of these pages have changed densely. It compares no more of them than it takes to tell.
+    fn is_large(&self, pages: &PageMap, memory: &impl Memory) -> bool {
+        let (mut lacking, mut left) = (self.limits.large_pages, pages.len());
+        for page in pages.pages() {
+            if lacking == 0 || lacking > left {
+                break;
+            }
+            lacking -= usize::from(self.changed_bytes(page, memory) >= self.limits.dense_bytes);
+            left -= 1;
+        }
+        lacking == 0
     }
 
     fn changed_bytes(&self, page: Page, memory: &impl Memory) -> usize {

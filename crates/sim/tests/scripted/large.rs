@@ -53,7 +53,9 @@ impl Image {
 }
 
 fn with_an_image() -> (Story, Image) {
-    let story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.regime = Regime::RunAhead);
+    let story = Story::in_pairs_with(OnFailure::Stop, |setup| {
+        (setup.job.regime, setup.job.limits.large_pages) = (Regime::RunAhead, 16);
+    });
     let start = story.page_at(&[4]);
     let lock = story.lock_at(&[3], story.page_at(&[3]));
     (story, Image(lock, start))
