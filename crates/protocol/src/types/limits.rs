@@ -114,6 +114,11 @@ limits! {
     shards_per_slot: usize = 8, 1;
     /// Shards that even the smallest job has.
     fewest_shards: usize = 64, 4;
+    /// A backup's confirmation is a packet of its own, and the more nodes share the saves, the fewer it tells of. So it
+    /// waits one tick for every so many nodes.
+    nodes_per_tick: usize = 32, 2;
+    /// But with so many saves to tell of, it waits for one tick only. Until it comes, each grant must merge them.
+    untold_saves: u32 = 16, 3;
     /// Bytes of a shard that are on their way to a new copy at one time. It bounds what repair adds to a link.
     fill_bytes: usize = 512 << 10, 64;
 }

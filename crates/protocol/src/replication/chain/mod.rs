@@ -17,11 +17,6 @@ use crate::{NodeId, ShardId};
 use std::collections::{BTreeMap, VecDeque};
 use tracing::debug;
 
-/// A confirmation is a packet of its own, and the more nodes share the saves, the fewer it tells of. So it waits one tick
-/// for every so many nodes, unless it has so many saves to tell of: until then, each grant must merge them.
-const NODES_PER_TICK: usize = 32;
-const SAVES_WORTH_TELLING: u32 = 16;
-
 /// What the primary does when a change is confirmed. It is dropped with its epoch.
 pub(crate) enum Then {
     Acknowledge(NodeId, RequestId),
@@ -215,8 +210,8 @@ impl Chains {
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.ticks += 1;
-        let is_time = self.ticks.is_multiple_of(cx.view.members.len().div_ceil(NODES_PER_TICK));
-        let due = self.untold.iter().filter(|&(_, &saves)| is_time || saves >= SAVES_WORTH_TELLING);
+        let is_time = self.ticks.is_multiple_of(cx.view.members.len().div_ceil(cx.job.limits.nodes_per_tick));
+        let due = self.untold.iter().filter(|&(_, &saves)| is_time || saves >= cx.job.limits.untold_saves);
         for shard in Vec::from_iter(due.map(|(&shard, _)| shard)) {
             self.tell_confirmed(shard, cx);
         }
