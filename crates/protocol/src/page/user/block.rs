@@ -198,6 +198,14 @@ impl CachedBlock {
         self.gaps.iter().fold(merged.collect(), |all, gap| all | gap.pages)
     }
 
+    /// These pages have just come to be owned here.
+    pub fn take_up(&mut self, pages: PageSet) {
+        self.drop_frames(pages);
+        self.admissions.remove(pages);
+        self.subscription.forget(pages);
+        self.twins.remove(pages & !self.needs_twins());
+    }
+
     /// The homed pages that are valid and have no gaps.
     pub fn whole(&self) -> PageSet {
         self.gaps.iter().fold(self.states[Cached], |whole, gap| whole & !gap.pages)

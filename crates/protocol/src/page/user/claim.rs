@@ -8,7 +8,6 @@
 //! been left alone since it was asked for. Otherwise, or if an epoch ends before the answer, it is *disclaimed*.
 
 use super::PageUser;
-use super::block::CachedBlock;
 use super::in_flight::Sent;
 use super::state::State::{Cached, Offered, Owned};
 use crate::context::Context;
@@ -39,16 +38,6 @@ impl Claims {
     pub fn end(&mut self, pages: PageSet) {
         self.open = self.open.without(pages);
         self.disturbed &= !pages;
-    }
-}
-
-impl CachedBlock {
-    /// These pages have just come to be owned here.
-    pub(super) fn take_up(&mut self, pages: PageSet) {
-        self.drop_frames(pages);
-        self.admissions.remove(pages);
-        self.subscription.forget(pages);
-        self.twins.remove(pages & !self.needs_twins());
     }
 }
 
