@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 
 /// How many [`Word`]s an image has.
-pub const WORDS: u32 = 1 << 15;
+pub const WORDS: u32 = 1 << 16;
 
 /// One of the words beside an image's pages, on which a node's workers meet without asking it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -71,11 +71,14 @@ impl Activity {
         self.requests += 1;
         let wait = match *request {
             Request::Acquire { lock, .. } => Wait::Lock(lock),
-            Request::Release { lock, ref changes, keep, .. } => {
-                self.releasing = (!keep).then(|| changes.len() as u64);
+            Request::Release { lock, ref changes, keep, is_posted, .. } => {
+                self.releasing = (!keep && !is_posted).then(|| changes.len() as u64);
                 // The next holder may start before this section is saved.
                 if !keep && let Some(index) = self.holds.iter().rposition(|&held| held == lock) {
                     self.holds.swap_remove(index);
+                }
+                if is_posted {
+                    return;
                 }
                 Wait::Save(lock)
             }
@@ -122,13 +125,17 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Counts the time for which a lock was held.
+    /// Counts the time for which a lock was held, and a section that ends without an answer.
     pub fn handle_request(&mut self, worker: &mut Activity, request: &Request, now: Time) {
-        let Request::Release { lock, .. } = request else { return };
+        let Request::Release { lock, changes, is_posted, .. } = request else { return };
         if let Some((_, site, since)) = worker.grant.take_if(|grant| grant.0 == *lock)
             && let Some(usage) = self.locks.get_mut(lock)
         {
             usage.vote(site, now - since);
+        }
+        if *is_posted {
+            self.sections += 1;
+            self.changed_bytes += changes.len() as u64;
         }
     }
 

@@ -260,6 +260,11 @@ impl Workers {
         self.last_heard
     }
 
+    /// Has [`Self::receive`] give what a worker has left on its line without calling.
+    pub fn collect(&mut self, id: WorkerId) {
+        self.workers.get(&id).inspect(|worker| self.switchboard.look_at(worker.line));
+    }
+
     /// Has every worker but one ask for its stale pages before its program goes on.
     pub fn interrupt_all_but(&self, sender: WorkerId) {
         for (_, worker) in self.workers.iter().filter(|&(&id, _)| id != sender) {

@@ -72,6 +72,8 @@ pub enum Bug {
     RewriteBuriesOwnBytes,
     /// A mutex goes to its next holder while the last one's unlocked writes are still on their way.
     UnlockOvertakesUnlockedWrites,
+    /// A biased mutex does not pass on the unlocked writes that were made since the node last granted it.
+    BiasedUnlockPassesNothingOn,
     /// A worker keeps the copy that it made of a glimpse, as if the page were granted.
     GlimpseKept,
     /// A grant leaves out the oldest release that the acquirer lacks.
@@ -176,6 +178,16 @@ pub enum Bug {
     WriteBackOvertakesRelease,
     /// A token that is passed on leaves out all that is saved, and not only what is written back.
     PassForgetsSavedBytes,
+    /// A worker takes a biased lock though it has unlocked writes that its node must stamp first.
+    BiasLeavesWritesUnstamped,
+    /// A worker maps or copies a page that still lacks the bytes that it has posted.
+    PostedBytesForgotten,
+    /// An unlocked write goes to the image before the posted bytes that it replaces.
+    StoreOvertakesPostedBytes,
+    /// A flush does not wait for the releases that workers have posted.
+    FlushMissesPostedReleases,
+    /// A worker keeps its bias though its pages have become stale.
+    BiasHidesStalePages,
     /// A checkpoint is cut without a round, and misses the releases that are on their way to the pages.
     CutMissesRelease,
     /// A checkpoint is cut while some of a barrier's waiters have yet to hear that they have passed.

@@ -44,9 +44,12 @@ const NEED_STACKS: &[Bug] = &[Bug::SectionStoredOverLockedBytes, Bug::StoredSect
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
 const LEFT_TO_STORIES: &[Bug] = &[
     Bug::AnyWitnessWillDo,
+    Bug::BiasHidesStalePages,
+    Bug::BiasedUnlockPassesNothingOn,
     Bug::DeadBytesKeptPrivately,
     Bug::DeadLoanKept,
     Bug::DeclinedPageOfferedAgain,
+    Bug::FlushMissesPostedReleases,
     Bug::GivenUpPagesForgotten,
     Bug::HalfStoredSectionFreed,
     Bug::HandoverEndsUnwritten,

@@ -19,7 +19,7 @@ use crate::workers::{Stop, Workers};
 use lockclock_protocol::call::{Answer, Refusal};
 use lockclock_protocol::job::{Exit, Mode, Welcome};
 use lockclock_protocol::node::{Event, Node};
-use lockclock_protocol::request::{Done, Reply};
+use lockclock_protocol::request::{Done, Reply, Request};
 use lockclock_protocol::restart::{Chore, Chores, Findings};
 use lockclock_protocol::{Slot, Time, WorkerId};
 use lockclock_sys::image::ImageFile;
@@ -249,13 +249,34 @@ impl<'a> Daemon<'a> {
         }
     }
 
+    /// A posted release waits until the next request is read, in case the two can be joined.
     fn receive_requests(&mut self) {
+        let mut posted: Option<(WorkerId, Request)> = None;
         while let Some((worker, request)) = self.workers.receive() {
             trace!("from worker {}: {request:?}", worker.0);
-            match request {
-                Ok(request) => self.node.handle_request(worker, request, self.workers.last_heard()),
-                Err(garbled) => self.complain(format!("worker {} is stopped: {garbled}", worker.0)),
+            let request = match request {
+                Ok(request) => request,
+                Err(garbled) => {
+                    self.complain(format!("worker {} is stopped: {garbled}", worker.0));
+                    continue;
+                }
+            };
+            if posted.as_mut().is_some_and(|(from, last)| *from == worker && last.join(&request)) {
+                continue;
             }
+            self.pass_on(&mut posted);
+            if request.is_posted() {
+                posted = Some((worker, request));
+            } else {
+                self.node.handle_request(worker, request, self.workers.last_heard());
+            }
+        }
+        self.pass_on(&mut posted);
+    }
+
+    fn pass_on(&mut self, posted: &mut Option<(WorkerId, Request)>) {
+        if let Some((worker, request)) = posted.take() {
+            self.node.handle_request(worker, request, self.workers.last_heard());
         }
     }
 
@@ -320,6 +341,7 @@ impl<'a> Daemon<'a> {
                 }
                 self.workers.send(worker, &reply, time);
             }
+            Event::Collect(worker) => self.workers.collect(worker),
             Event::Interrupt(sender) => {
                 self.workers.interrupt_all_but(sender.worker);
                 self.node.handle_interrupted(sender, now());

@@ -10,8 +10,8 @@ use std::sync::atomic::Ordering::SeqCst;
 
 /// Words from one seat to the next, so that two teams share no cache line.
 const STRIDE: u32 = 16;
-/// How many seats a node has.
-pub(crate) const SEATS: u32 = lockclock_memory::WORDS / STRIDE;
+/// How many seats a node has. They take the lower half of its words.
+pub(crate) const SEATS: u32 = lockclock_memory::WORDS / 2 / STRIDE;
 
 /// The first word counts arrivals in its low bits. No member can fall more than one generation behind.
 const ARRIVALS: u32 = (1 << 29) - 1;

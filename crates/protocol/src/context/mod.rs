@@ -9,15 +9,16 @@ pub use output::Event;
 use crate::disk::LogWriter;
 use crate::registry::Ask;
 use crate::store::BYGONE;
+use crate::types::bias::BiasWord;
 use crate::types::job::Job;
 use crate::types::view::View;
 use crate::wire::{Message, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer, Visit};
-use crate::{Epoch, LockId, NodeId, ShardId};
+use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
 use dead_bytes::DeadBytes;
 use lockclock_memory::{Block, Image, Page, Stamp};
 use pending_requests::PendingRequests;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// The engine's one unit of time, for all that waits in the hope of company.
@@ -104,6 +105,8 @@ pub(crate) struct Context {
     /// From the start of an epoch until the job is settled, if it has witnesses.
     pub unreported_fills: Option<Vec<ShardId>>,
     pub pending: PendingRequests,
+    /// A worker keeps its bias word for life, since it may look there at any time.
+    pub bias_words: BTreeMap<WorkerId, BiasWord>,
 }
 
 impl Context {
@@ -125,6 +128,7 @@ impl Context {
             loopback: VecDeque::new(),
             unreported_fills: None,
             pending: PendingRequests::default(),
+            bias_words: BTreeMap::new(),
         }
     }
 
@@ -137,6 +141,11 @@ impl Context {
     pub fn next_stamp(&mut self) -> Stamp {
         self.time = self.time.next(!self.me.0);
         self.time
+    }
+
+    /// Some pages are about to stop being owned here. Whoever writes them after that must have the node stamp it.
+    pub fn freeze_biases(&self) {
+        self.bias_words.values().for_each(|word| word.freeze(&*self.image));
     }
 
     pub fn emit(&mut self, event: Event) {

@@ -392,7 +392,7 @@ impl Node {
     /// Queues one of the engine's events. Those for workers wait for the lease.
     fn pass_on(&mut self, event: Event) {
         match event {
-            Event::Reply { .. } | Event::Interrupt(_) | Event::Start { .. } => {
+            Event::Reply { .. } | Event::Collect(_) | Event::Interrupt(_) | Event::Start { .. } => {
                 self.to_workers.push_back(event)
             }
             Event::Ended(ending) => self.end(ending),

@@ -84,6 +84,8 @@ limits! {
 
     // Workers.
 
+    /// Releases that a worker posts under one bias. The next is answered, so that the node never falls far behind.
+    posted_releases: u32 = 256, 3;
     /// Pages that a worker writes in private copies between two sections, before it opens pages of the image.
     copies_between_sections: usize = 2, 1;
     /// If a worker's other sections would send a release's bytes again, and so many in all, it publishes them instead.

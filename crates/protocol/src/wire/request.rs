@@ -4,6 +4,7 @@
 //! exceptions are marked: they are never answered, and may be sent at any time. Both have the image, so a page
 //! travels this way only as a [`Glimpse`].
 
+use crate::types::bias::Bias;
 use crate::types::call::{Access, Answer, Barrier, Outcome, Question};
 use crate::types::ids::Seat;
 use crate::wire::{Mail, Peer};
@@ -59,6 +60,11 @@ pub enum Request {
         keep: bool,
         /// What becomes of the worker's unlocked writes.
         unlocked: Unlocked,
+        /// The lock is biased to the worker, which does not wait for an answer.
+        is_posted: bool,
+        /// How many later releases the node has [joined](Request::join) to this one.
+        #[serde(skip)]
+        joined: u32,
     },
     /// Put me in a condition variable's queue.
     Enqueue(CondId),
@@ -100,7 +106,7 @@ pub enum Request {
     },
     /// Is that worker alive?
     Alive(WorkerId),
-    /// Which of my pages are stale?
+    /// Which of my pages are stale? The answer also shows that all that I have posted is taken in.
     Refresh,
     /// Not answered: carry this to another worker.
     Mail(Peer, Mail),
@@ -120,7 +126,42 @@ pub enum Request {
 impl Request {
     /// Whether a [`Reply::Done`] answers it. If so, the worker has acted on the one before.
     pub fn is_answered(&self) -> bool {
-        !matches!(self, Self::Cancel | Self::Mail(..) | Self::Interrupt | Self::HeldBack { .. })
+        !(self.is_posted()
+            || matches!(self, Self::Cancel | Self::Mail(..) | Self::Interrupt | Self::HeldBack { .. }))
+    }
+
+    /// Whether it can lie on the line until another request follows, or the node comes to collect it.
+    pub fn is_posted(&self) -> bool {
+        matches!(self, Self::Release { is_posted: true, .. })
+    }
+
+    /// Makes one release of two that a worker has posted in a row, if that is what these are. Nobody can have been
+    /// let in between them, and committing costs a node several times as much as this.
+    pub fn join(&mut self, next: &Self) -> bool {
+        let (
+            Self::Release { lock, changes, opened, keep: false, unlocked, is_posted: true, joined },
+            Self::Release {
+                lock: same,
+                changes: later,
+                opened: more,
+                keep: false,
+                unlocked: also,
+                is_posted: true,
+                ..
+            },
+        ) = (self, next)
+        else {
+            return false;
+        };
+        if lock == same {
+            changes.merge(later);
+            opened.extend(more);
+            opened.sort_unstable();
+            opened.dedup();
+            unlocked.join(also);
+            *joined += 1;
+        }
+        lock == same
     }
 
     /// Whether it leaves the worker with no unlocked write that is still unpublished.
@@ -158,6 +199,16 @@ pub enum Unlocked {
     Withheld,
     /// It waits until they are published: those of which the acquire told, and these.
     PassedOn(Within),
+}
+
+impl Unlocked {
+    fn join(&mut self, later: &Self) {
+        match (&mut *self, later) {
+            (_, Self::Ignored) => {}
+            (Self::PassedOn(within), Self::PassedOn(more)) => within.add(more),
+            _ => *self = later.clone(),
+        }
+    }
 }
 
 /// Where a publication must look for unlocked writes.
@@ -256,6 +307,8 @@ pub struct Done {
     pub is_large: bool,
     /// After a barrier: all the seats that the worker now has.
     pub seats: Vec<(Barrier, Seat)>,
+    /// The lock granted is biased to the worker.
+    pub bias: Option<Bias>,
     /// The lock granted is a publishing mutex.
     pub publishing: bool,
     /// Another node waits for the lock granted.
@@ -302,6 +355,7 @@ impl Default for Done {
             predicted: PageMap::default(),
             is_large: false,
             seats: Vec::new(),
+            bias: None,
             publishing: false,
             awaited: false,
             pass: Pass::Single,

@@ -10,6 +10,7 @@
 //!
 //! The program does not stand still during a call: between two replies, a signal handler may write to any open page.
 
+mod bias;
 mod copies;
 mod large;
 mod mappings;
@@ -22,12 +23,12 @@ mod writes;
 pub use crate::barrier::seat::{Arrival, Seat};
 pub use pause::{Redo, Resumption, Stance};
 
-use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question};
+use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question, Refusal};
 use crate::types::job::{Consistency, Job};
 use crate::wire::request::{Done, Reply, Request, Unlocked, Within, WriteBack};
 use crate::{Limits, LockId, WorkerId};
 use copies::Copies;
-use lockclock_memory::{Block, Page, PageDiff, PageMap, PageSet, Stamp};
+use lockclock_memory::{Block, Changes, Page, PageDiff, PageMap, PageSet, Stamp};
 use mappings::Mappings;
 use meetings::Meetings;
 use plan::{Ending, Step};
@@ -64,6 +65,7 @@ pub struct Worker {
     tables: pages::RecentTables,
     writes: Writes,
     meetings: Meetings,
+    bias: Option<bias::Granted>,
     /// The closed pages of the image that it may have written since its last acquire or publication.
     written: BTreeMap<Block, PageSet>,
     /// Whether it may have written outside a section since its last publication.
@@ -103,6 +105,7 @@ impl Worker {
             tables: Default::default(),
             writes: Writes::default(),
             meetings: Meetings::default(),
+            bias: None,
             written: BTreeMap::new(),
             has_written: false,
             used: Used::None,
@@ -259,6 +262,7 @@ impl Worker {
             }
             Step::Acquire { lock, wait, .. } => return self.acquire(lock, wait, memory),
             Step::Release { lock, ending } => return self.release(lock, ending, memory),
+            Step::Rest => self.rest(memory),
             Step::SaveOuter(inner) => self.save_outer(inner),
             Step::ForgetRepeated => self.writes.forget_repeated(),
             Step::PayDebt if self.meetings.is_in_debt => return self.publish(WriteBack::Nothing, memory),
@@ -294,6 +298,10 @@ impl Worker {
 
     fn finish(&mut self, step: &Step, mut done: Done, memory: &mut impl Memory) {
         self.time = self.time.max(done.time);
+        // A refusal does not say which pages the posted releases have made stale.
+        if !matches!(done.outcome, Err(Refusal::Busy | Refusal::TimedOut)) {
+            self.writes.posted = Changes::default();
+        }
         if let (&Step::Acquire { lock, .. }, Ok(_)) = (step, done.outcome) {
             self.writes.enter(lock, done.publishing);
             if done.publishing && self.consistency == Consistency::Auto {
@@ -304,6 +312,7 @@ impl Worker {
             if self.writes.sections.len() == 1 {
                 self.expected = large;
             }
+            self.bias = done.bias.take().map(|bias| bias::Granted::new(lock, bias));
         }
         if let Step::Arrive(_) = step {
             self.meetings.set_seats(&done.seats);
@@ -333,6 +342,9 @@ impl Worker {
         self.meetings.has_only_stepped = false;
         self.close(memory);
         self.copies.end_interval();
+        if self.take_biased(lock, memory) {
+            return None;
+        }
         Some(Request::Acquire {
             lock,
             wait,
@@ -351,10 +363,12 @@ impl Worker {
         if self.passes_on_unlocked() { self.mappings.take_unpublished(memory) } else { Within::NOWHERE }
     }
 
-    /// What the program's unlock does about unlocked writes.
-    fn hand_over(&self) -> Unlocked {
+    /// What the program's unlock of `lock` does about unlocked writes. A biased acquire has not told the node of any.
+    fn hand_over(&mut self, lock: LockId, memory: &mut impl Memory) -> Unlocked {
         if self.passes_on_unlocked() {
-            Unlocked::PassedOn(Within::NOWHERE)
+            let is_biased = self.bias_on(lock).is_some();
+            planted::bug!(BiasedUnlockPassesNothingOn => let is_biased = false);
+            Unlocked::PassedOn(if is_biased { self.take_unlocked(memory) } else { Within::NOWHERE })
         } else if self.consistency == Consistency::Auto && self.has_written {
             Unlocked::Withheld
         } else {
@@ -364,6 +378,7 @@ impl Worker {
 
     fn release(&mut self, lock: LockId, ending: Ending, memory: &mut impl Memory) -> Option<Request> {
         let keep = ending == Ending::Keep;
+        let is_posted = !keep && self.may_post(lock, memory);
         let (changes, opened) = self.writes.take_section(lock);
         if !changes.is_empty() {
             self.generation += 1;
@@ -382,10 +397,19 @@ impl Worker {
             _ if std::mem::take(&mut self.has_stored) => {
                 Unlocked::PassedOn(self.mappings.take_unpublished(memory))
             }
-            Ending::Unlock => self.hand_over(),
+            Ending::Unlock => self.hand_over(lock, memory),
             Ending::UnlockOwn => Unlocked::Ignored,
         };
-        Some(Request::Release { lock, changes, opened, keep, unlocked })
+        if is_posted {
+            self.writes.posted.merge(&changes);
+            self.steps.push_front(Step::Rest);
+        }
+        let request = Request::Release { lock, changes, opened, keep, unlocked, is_posted, joined: 0 };
+        if !is_posted {
+            return Some(request);
+        }
+        self.requests.push_back(request);
+        None
     }
 
     /// POSIX hands on all of a thread's writes with any unlock. Here that would save part of a section, which is

@@ -169,7 +169,9 @@ impl Worker {
     pub(super) fn store_unlocked(&mut self, memory: &mut impl Memory) -> Option<Request> {
         loop {
             let page = self.writes.unlocked.pages().next()?;
-            if !self.mappings.allows(page, Access::Write) {
+            let is_posted = self.writes.posted.get(page).is_some();
+            planted::bug!(StoreOvertakesPostedBytes => let is_posted = false);
+            if is_posted || !self.mappings.allows(page, Access::Write) {
                 self.steps.push_front(Step::StoreUnlocked);
                 return Some(Request::Fetch { address: page.start(), access: Access::Write });
             }

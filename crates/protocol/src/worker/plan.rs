@@ -39,6 +39,8 @@ pub(super) enum Step {
         lock: LockId,
         ending: Ending,
     },
+    /// Follows a release that was posted.
+    Rest,
     /// Saves what was written under other locks and not under this publishing mutex, if the job allows that.
     SaveOuter(LockId),
     /// Follows the publication that spares other sections the bytes of a large release.

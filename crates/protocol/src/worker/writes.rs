@@ -34,6 +34,8 @@ pub(super) struct Writes {
     repeated: Pages,
     /// Bytes written outside any section, which go to the image as soon as the node allows it.
     pub unlocked: Changes,
+    /// The bytes of releases that the node may not have taken in yet.
+    pub posted: Changes,
 }
 
 impl Writes {
@@ -156,7 +158,8 @@ impl Writes {
 
     /// The worker's bytes that the image lacks, the oldest first.
     fn layers(&self) -> impl Iterator<Item = &Changes> {
-        [&self.unlocked, &self.unreleased].into_iter()
+        planted::bug!(PostedBytesForgotten => return [&self.unlocked, &self.unlocked, &self.unreleased].into_iter());
+        [&self.posted, &self.unlocked, &self.unreleased].into_iter()
     }
 
     pub fn unreleased(&self, page: Page) -> Option<&PageDiff> {
@@ -178,7 +181,7 @@ impl Writes {
         self.layers().flat_map(Changes::pages)
     }
 
-    /// Those bytes in stages: what was written before each lock was taken, and then the rest.
+    /// Those bytes but for the posted ones, in stages: what was written before each lock was taken, and then the rest.
     pub fn stages(&self) -> impl Iterator<Item = (Changes, Option<LockId>)> {
         let before = |section: &Section| {
             let within =

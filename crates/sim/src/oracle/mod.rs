@@ -34,6 +34,8 @@ pub struct Oracle {
     consistency: Consistency,
     /// Whether sections stay whole even when an inner publishing mutex is unlocked.
     outlives_workers: bool,
+    /// Whether a worker that is cut off may go on with a lock that is biased to it. The job ends with that worker.
+    run_ahead: bool,
     history: History,
     workers: Vec<Worker>,
     locks: BTreeMap<LockId, Lock>,
@@ -129,6 +131,7 @@ impl Oracle {
         Self {
             consistency: job.consistency,
             outlives_workers: job.outlives_workers(),
+            run_ahead: job.runs_ahead(),
             history: History::default(),
             workers: (0..workers).map(|_| Worker::default()).collect(),
             locks: BTreeMap::new(),
@@ -461,7 +464,7 @@ impl Oracle {
             (Call::Unlock(_), Ok(_)) if pending.begun_alive => self.confirm(id),
             (call @ (Call::Lock(_) | Call::TryLock(_) | Call::Unlock(_)), Ok(_)) => {
                 assert!(
-                    pending.begun_alive,
+                    pending.begun_alive || self.run_ahead,
                     "{id:?} began {call:?} after its node was dropped, and it succeeded"
                 );
             }

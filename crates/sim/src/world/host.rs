@@ -143,12 +143,13 @@ impl World {
     }
 
     fn act_on(&mut self, slot: Slot, event: node::Event) {
-        if !matches!(event, node::Event::Reply { .. }) {
+        if !matches!(event, node::Event::Reply { .. } | node::Event::Collect(_)) {
             tracing::info!("{event:?}");
             self.tell_warden(slot, &event);
         }
         match event {
             node::Event::Reply { worker, reply } => self.reply(worker, &reply),
+            node::Event::Collect(worker) => self.collect(worker),
             node::Event::Interrupt(sender) => {
                 self.input(slot, |node, now| node.handle_interrupted(sender, now))
             }

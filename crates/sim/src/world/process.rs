@@ -44,6 +44,8 @@ pub struct Process {
     sat_in: u64,
     arrived_in: u64,
     pub to_node: VecDeque<Result<Request, Exit>>,
+    /// How many of the last of those the node has not been told of.
+    uncalled: usize,
     pub to_worker: VecDeque<Reply>,
 }
 
@@ -180,6 +182,7 @@ impl World {
             sat_in: 0,
             arrived_in: 0,
             to_node: VecDeque::new(),
+            uncalled: 0,
             to_worker: VecDeque::new(),
         };
         self.oracle.borrow_mut().start(id, process.node);
@@ -209,13 +212,29 @@ impl World {
     }
 
     fn send(&mut self, id: WorkerId, message: Result<Request, Exit>) {
+        let is_posted = message.as_ref().is_ok_and(Request::is_posted);
         self.process(id).to_node.push_back(message);
-        self.agenda.after(self.setup.weather.ring_delay(&mut self.dice), Event::ToNode(id));
+        self.process(id).uncalled += 1;
+        if !is_posted {
+            self.collect(id);
+        }
+    }
+
+    /// The node is to read all that is on a worker's line.
+    pub(super) fn collect(&mut self, id: WorkerId) {
+        for _ in 0..std::mem::take(&mut self.process(id).uncalled) {
+            self.agenda.after(self.setup.weather.ring_delay(&mut self.dice), Event::ToNode(id));
+        }
     }
 
     pub(super) fn ring_to_node(&mut self, id: WorkerId) {
         let process = self.process(id);
-        let (slot, Some(message)) = (process.slot, process.to_node.pop_front()) else { return };
+        let (slot, Some(mut message)) = (process.slot, process.to_node.pop_front()) else { return };
+        while let (Ok(request), Some(Ok(next))) = (&mut message, process.to_node.front())
+            && request.join(next)
+        {
+            process.to_node.pop_front();
+        }
         if self.setup.shortages > 0 && self.dice.chance(self.setup.shortages) {
             let pages = self.dice.pick(&[0, 1, 1000]);
             self.run_short(slot, pages);

@@ -1,4 +1,4 @@
-//! Unlocks that run ahead, and tokens that are asked for on a guess.
+//! Unlocks that run ahead, locks that are biased to a worker, and tokens that are asked for on a guess.
 //!
 //! Workers 2 and 3 are on machine 1. A packet takes 100 µs, and nothing else takes any time.
 
@@ -13,8 +13,8 @@ use std::time::Duration;
 const ROUND_TRIP: Duration = Duration::from_micros(200);
 const WHILE: Duration = Duration::from_millis(100);
 
-/// Worker 2's node keeps the token of the lock, which guards the word at the address.
-fn with_a_kept_token() -> (Story, LockId, Address) {
+/// Worker 2 has a bias on the lock, which guards the word at the address.
+fn with_a_bias() -> (Story, LockId, Address) {
     let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.regime = Regime::RunAhead);
     let x = story.page_at(&[2]);
     let lock = story.lock_at(&[2], x);
@@ -24,23 +24,44 @@ fn with_a_kept_token() -> (Story, LockId, Address) {
 }
 
 #[test]
-fn a_try_fails_only_while_a_kept_lock_is_held() {
+fn sections_under_a_biased_lock_go_on_while_the_node_stands_still() {
+    let (mut story, lock, x) = with_a_bias();
+    story.world.pause(Machine(1), WHILE, false);
+    let start = story.world.now();
+    (6..=20).for_each(|value| story.writes(2, lock, x, value));
+
+    assert_eq!(story.world.now(), start);
+    assert_eq!(story.reads(4, lock, x), 20);
+}
+
+#[test]
+fn a_bias_is_revoked_without_its_worker_s_help() {
+    let (mut story, lock, x) = with_a_bias();
+    story.world.pause_worker(lockclock_protocol::WorkerId(2), 5 * WHILE);
+    let start = story.world.now();
+
+    assert_eq!(story.reads(3, lock, x), 5);
+    assert!(story.world.now() - start < WHILE);
+}
+
+#[test]
+fn a_try_fails_only_while_a_biased_lock_is_held() {
     let tries = |story: &mut Story, worker, lock| {
         story.does(worker, async move |t| t.call(Call::TryLock(lock), Patience::Endless).await)
     };
     for trier in [3, 4] {
-        let (mut story, lock, _) = with_a_kept_token();
+        let (mut story, lock, _) = with_a_bias();
         assert!(tries(&mut story, trier, lock).is_ok());
 
-        let (mut story, lock, _) = with_a_kept_token();
+        let (mut story, lock, _) = with_a_bias();
         story.does(2, async move |t| t.lock(lock).await);
         assert_eq!(tries(&mut story, trier, lock), Err(Refusal::Busy));
     }
 }
 
 #[test]
-fn an_acquire_of_a_kept_lock_shows_what_has_been_published() {
-    let (mut story, lock, _) = with_a_kept_token();
+pub fn an_acquire_of_a_biased_lock_shows_what_has_been_published() {
+    let (mut story, lock, _) = with_a_bias();
     let y = story.page_at(&[3]);
     (0..3).for_each(|_| assert_eq!(story.reads(2, lock, y), 0));
     story.sets(4, y, 7);
@@ -50,8 +71,8 @@ fn an_acquire_of_a_kept_lock_shows_what_has_been_published() {
 }
 
 #[test]
-fn a_round_waits_for_a_release_whose_page_has_yet_to_get_home() {
-    let (mut story, lock, x) = with_a_kept_token();
+pub fn a_round_waits_for_a_posted_release_whose_page_has_yet_to_get_home() {
+    let (mut story, lock, x) = with_a_bias();
     let y = story.page_at(&[3]);
     story.sets(2, y, 1);
     story.settle();
@@ -66,7 +87,7 @@ fn a_round_waits_for_a_release_whose_page_has_yet_to_get_home() {
 
 #[test]
 fn a_machine_that_dies_with_a_release_stops_the_job_before_its_lock_is_granted() {
-    let (mut story, lock, x) = with_a_kept_token();
+    let (mut story, lock, x) = with_a_bias();
     story.writes(2, lock, x, 6);
     story.crash(1);
     let reader = story.starts(4, async move |t| t.lock(lock).await);

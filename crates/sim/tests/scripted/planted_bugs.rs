@@ -11,6 +11,7 @@ macro_rules! catches {
     )*};
 }
 
+use crate::ahead::*;
 use crate::conditions::*;
 use crate::discards::*;
 use crate::handovers::*;
@@ -27,6 +28,8 @@ use crate::tenure::*;
 use crate::witnesses::*;
 
 catches! {
+    stale_bias: BiasHidesStalePages by an_acquire_of_a_biased_lock_shows_what_has_been_published,
+    missed_post: FlushMissesPostedReleases by a_round_waits_for_a_posted_release_whose_page_has_yet_to_get_home,
     half_stored: HalfStoredSectionFreed by a_lock_whose_holder_dies_with_its_section_half_stored_is_never_granted,
     unpublished_store: StoredSectionUnpublished by the_next_holder_gives_up_a_copy_that_it_read_during_a_large_section,
     early_release: ReleaseBeforeItsCauses by a_release_waits_for_the_unsaved_one_that_its_maker_was_shown,
@@ -48,6 +51,7 @@ catches! {
     missed_round: SeatTakenAfterLock by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
     buried_reuse: RewriteBuriesOwnBytes by a_block_that_is_reused_within_a_section_keeps_the_bytes_that_equal_its_old_ones,
     early_unlock: UnlockOvertakesUnlockedWrites by a_mutex_does_not_overtake_the_buffer_that_it_hands_over,
+    silent_bias: BiasedUnlockPassesNothingOn by a_biased_mutex_passes_on_a_buffer_that_was_lent_meanwhile,
     forgotten_handover: HandoverEndsUnwritten by what_a_mutex_has_handed_over_is_written_back_for_the_lock_that_takes_it_on,
     near_witness: AnyWitnessWillDo by a_witness_is_on_another_machine,
     witnessed_gap: WitnessedOverAGap by a_witness_does_not_answer_for_an_earlier_release_that_it_lacks,

@@ -14,6 +14,9 @@ use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
+/// The node is told of one in so many quiet flushes, so that it reads them while the worker goes on.
+const QUIET_FLUSHES: u32 = 32;
+
 /// The worker's end of its line. Its methods never block: sleep on [`Line::news`].
 pub struct Line {
     index: usize,
@@ -22,6 +25,7 @@ pub struct Line {
     bell: OwnedFd,
     inbox: Inbox,
     outbox: Outbox,
+    quiet_flushes: u32,
     marker: Marker,
 }
 
@@ -47,6 +51,7 @@ impl Line {
             bell: out_of_the_way(bell),
             inbox: Inbox::default(),
             outbox: Outbox::default(),
+            quiet_flushes: 0,
             marker: Marker::default(),
         };
         Ok((line, ImageFile::inherit(image)?))
@@ -112,6 +117,16 @@ impl Line {
             self.call_node();
         }
         Ok(self.outbox.is_empty())
+    }
+
+    /// The same, but the node is told only now and then, or if it has to make room.
+    pub fn flush_quietly(&mut self) -> Result<(), Garbled> {
+        self.outbox.flush(&self.wires.to_node)?;
+        self.quiet_flushes = (self.quiet_flushes + 1) % QUIET_FLUSHES;
+        if self.quiet_flushes == 0 || !self.outbox.is_empty() {
+            self.call_node();
+        }
+        Ok(())
     }
 
     /// The next message, if all of it has come.

@@ -151,6 +151,11 @@ impl Switchboard {
         None
     }
 
+    /// Has a line looked at as if its worker had called.
+    pub fn look_at(&self, line: LineId) {
+        self.board.call(line.0);
+    }
+
     /// Looks at every line. Call it now and then: one worker can wipe the others' calls off the board.
     pub fn sweep(&mut self) {
         (0..self.lines.len()).for_each(|line| self.attend(LineId(line)));

@@ -316,7 +316,11 @@ impl Driver {
     fn collect(&mut self) -> Result<(), Garbled> {
         while let Some(request) = self.worker.poll_request(&mut self.memory) {
             self.line.send(&request);
-            self.line.flush()?;
+            if request.is_posted() {
+                self.line.flush_quietly()?;
+            } else {
+                self.line.flush()?;
+            }
         }
         if let Some(outcome) = self.worker.poll_outcome() {
             if let Some(marks) = &mut self.marks {

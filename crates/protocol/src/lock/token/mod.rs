@@ -32,7 +32,7 @@ pub(super) struct Token {
     whereabouts: Whereabouts,
     waiters: SmallVec<[WorkerId; 4]>,
     tries: Tries,
-    /// Probes that wait for the token to come.
+    /// Probes that wait for the token to come, or for its bias to end.
     probes: Vec<Probe>,
     /// Workers that wait for a clock to be saved.
     watchers: SmallVec<[WorkerId; 2]>,
@@ -68,7 +68,7 @@ impl Token {
     pub fn enqueue(&mut self, worker: WorkerId, wait: bool) -> bool {
         if wait {
             self.waiters.push(worker);
-        } else if self.is_in_demand() {
+        } else if self.is_in_demand() && !self.is_biased() {
             return false;
         } else {
             self.tries.add(worker);
@@ -97,8 +97,34 @@ impl Token {
         Some(turn - self.last_turn.replace(turn)?)
     }
 
+    pub fn is_biased(&self) -> bool {
+        self.whereabouts.stay().is_some_and(|stay| matches!(stay.usage, Usage::Biased(_)))
+    }
+
+    pub fn begin_bias(&mut self) {
+        let usage = &mut self.whereabouts.stay_mut().usage;
+        let Usage::Held(holder) = *usage else { panic!("a lock is biased to its holder") };
+        *usage = Usage::Biased(holder);
+    }
+
+    /// The worker whose bias keeps someone from this lock.
+    pub fn bias_in_the_way(&self) -> Option<WorkerId> {
+        if self.is_biased() && !self.is_unwanted() { self.holder() } else { None }
+    }
+
+    /// Gives the workers whose tries fail, since a section is open.
+    pub fn end_bias(&mut self, is_held: bool) -> Vec<WorkerId> {
+        let usage = &mut self.whereabouts.stay_mut().usage;
+        let Usage::Biased(holder) = *usage else { panic!("only a bias can end") };
+        *usage = if is_held { Usage::Held(holder) } else { Usage::Free };
+        if is_held { self.take_losers() } else { Vec::new() }
+    }
+
+    /// The holder's section is over. A bias outlasts it.
     pub fn end_section(&mut self) {
-        self.whereabouts.stay_mut().usage = Usage::Free;
+        if !self.is_biased() {
+            self.whereabouts.stay_mut().usage = Usage::Free;
+        }
     }
 
     /// Has a worker look again when more of the lock's releases are saved.
@@ -390,6 +416,7 @@ impl Token {
         planted::bug!(TryRefusedByAPlace => let is_busy = is_busy || (is_current && self.whereabouts.errand().is_some()));
         planted::bug!(TryWaitsForAHolder => let is_first = true);
         match self.whereabouts {
+            Whereabouts::Here(Stay { usage: Usage::Biased(_), .. }) => self.probes.push(probe),
             _ if is_busy => cx.tell_lock_user(trier.node, lock, ToLockUser::Busy(trier.token_request.visit)),
             Whereabouts::Here(_) if is_current => {
                 self.give_back(lock, cx);
@@ -445,7 +472,7 @@ impl Token {
     }
 
     /// What holds between any two of a node's steps.
-    pub fn check_invariants(&self) {
+    pub fn check_invariants(&self, cx: &Context) {
         self.releases.check_invariants(self.whereabouts.stay().is_some());
         assert!(self.holder().is_none_or(|holder| !self.waiters.contains(&holder)), "a holder does not wait");
         match &self.whereabouts {
@@ -463,6 +490,7 @@ impl Token {
                     self.tries.is_empty() && self.probes.is_empty(),
                     "a try never waits for a section"
                 ),
+                Usage::Biased(_) => assert!(cx.job.runs_ahead(), "a bias needs unlocks that run ahead"),
                 Usage::Draining => assert!(
                     self.has_successor() && !self.releases.are_all_saved(),
                     "a token drains for its successor"

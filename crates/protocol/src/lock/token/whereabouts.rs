@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!           ask             arrive
-//!   Away ─────────> Coming ────────> Here: Free <──> Held
+//!   Away ─────────> Coming ────────> Here: Free <──> Held <──> Biased
 //!    ^ ^  refuse      │                     │ └────> Draining
 //!    │ └──────────────┘                     │            │
 //!    └──────────────────────────────────────┴────────────┘ depart
@@ -58,6 +58,8 @@ pub(super) struct Stay {
 pub(super) enum Usage {
     Free,
     Held(WorkerId),
+    /// The worker takes it and lets it go by itself, so it may or may not be in a section.
+    Biased(WorkerId),
     /// It goes to its successor as soon as few enough of its bytes are unsaved.
     Draining,
 }
@@ -144,7 +146,7 @@ impl Whereabouts {
 
     pub fn holder(&self) -> Option<WorkerId> {
         match self.stay()?.usage {
-            Usage::Held(worker) => Some(worker),
+            Usage::Held(worker) | Usage::Biased(worker) => Some(worker),
             Usage::Free | Usage::Draining => None,
         }
     }

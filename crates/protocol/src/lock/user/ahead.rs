@@ -33,7 +33,7 @@ impl LockUser {
     }
 
     /// Submits all that has run ahead, and tells the coordinator when it is saved.
-    pub fn begin_flush(&mut self, cx: &mut Context) {
+    pub(super) fn flush(&mut self, cx: &mut Context) {
         let locks: Vec<LockId> = self.ahead.locks.iter().copied().collect();
         planted::bug!(RoundMissesReleasesAhead => let locks = Vec::new());
         let flush = |lock| {

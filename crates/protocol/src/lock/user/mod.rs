@@ -6,6 +6,7 @@
 //! With `--run-ahead` nobody waits for that ([`ahead`]). A [`witness`] can stand for the home, but only for the release's own unlock.
 
 mod ahead;
+mod bias;
 mod witness;
 mod write_back;
 
@@ -83,6 +84,7 @@ pub(crate) struct LockUser {
     /// Mutexes that have been used with a condition variable, so that their unlocks publish.
     publishing: FxHashSet<LockId>,
     ahead: ahead::Ahead,
+    biases: bias::Biases,
     witnessing: witness::Witnessing,
     /// Sections write the page that their mutex lies on. It is then fetched while a new lock's token is on its way.
     mutex_page_writes: Habit,
@@ -202,6 +204,10 @@ impl LockUser {
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<Grant> {
         let publishing = self.is_publishing(lock, cx);
         let token = self.token(lock);
+        if let Some(worker) = token.bias_in_the_way() {
+            self.revoke_bias(worker, cx);
+            return None;
+        }
         let (holder, refused) = (token.advance(lock, cx)?, token.take_losers());
         let predicted = token.predicted(None);
         let grant = Grant {
@@ -310,10 +316,12 @@ impl LockUser {
     }
 
     /// What holds between any two of a node's steps.
-    pub fn check_invariants(&self) {
+    pub fn check_invariants(&self, cx: &Context) {
         for (lock, token) in &self.tokens {
-            token.check_invariants();
-            if let Some(holder) = token.holder() {
+            token.check_invariants(cx);
+            if let Some(holder) = token.holder()
+                && !token.is_biased()
+            {
                 assert!(self.sections[&holder].holds(*lock), "a lock's holder is in its section");
             }
             let is_forgotten = token.releases.are_held_back() && !self.holding_back.contains(lock);
@@ -347,5 +355,6 @@ impl LockUser {
             token.enter(lock, cx);
             token.advance(lock, cx);
         }
+        self.enter_biases(cx);
     }
 }

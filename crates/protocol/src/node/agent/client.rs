@@ -7,7 +7,7 @@ use crate::types::call::{Barrier, Outcome, Question};
 use crate::types::job::Exit;
 use crate::wire::RequestId;
 use crate::wire::request::Request;
-use lockclock_memory::{Address, Changes, Clock, Page, PageMap, Stamp};
+use lockclock_memory::{Address, Block, Changes, Clock, Page, PageMap, Stamp};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -31,6 +31,8 @@ pub(crate) enum Task {
     Store(PageMap),
     Release(Release),
     Save(LockId, Clock),
+    /// The same for a release that was posted, and is not answered.
+    SavePosted(LockId, Clock),
     /// For what it was shown under the locks that it holds to be saved, before its publication may begin.
     Publish(Publication),
     /// For that publication, and its write-backs.
@@ -56,6 +58,9 @@ pub(crate) struct Release {
     pub keep: bool,
     /// It waits for the publication of its worker's unlocked writes.
     pub passes_on: bool,
+    pub is_posted: bool,
+    /// How many later ones are part of it.
+    pub joined: u32,
     /// The last of the node's requests about pages that it waits for.
     pub after: RequestId,
 }
@@ -85,8 +90,10 @@ pub(crate) enum Sequel {
 #[derive(Default)]
 pub(crate) struct Client {
     pub task: Task,
-    /// The requests that have come while it was kept waiting.
+    /// The requests that have come behind a posted release which has had to wait.
     pub backlog: VecDeque<Request>,
+    /// A few of the blocks that it wrote before its last acquire.
+    pub wrote_in: Vec<Block>,
     /// The pages that it has been allowed to store a large section to, until that section's release.
     pub stored: PageMap,
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
@@ -102,9 +109,12 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    /// Whether its next request must wait for a seal.
-    pub fn is_kept_waiting(&self) -> bool {
-        matches!(self.task, Task::Wake(_))
+    /// Whether its next request must wait, for a release that it has posted or for a seal.
+    pub fn is_behind(&self) -> bool {
+        matches!(
+            self.task,
+            Task::Release(Release { is_posted: true, .. }) | Task::SavePosted(..) | Task::Wake(_)
+        )
     }
 
     /// The entry of a worker that [has departed](super::clients). How it ended no longer matters.

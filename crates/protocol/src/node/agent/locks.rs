@@ -6,6 +6,7 @@ use crate::context::{Context, Event};
 use crate::lock::{Grant, LockEvent, NewBytes};
 use crate::page::PageUser;
 use crate::registry::Ask;
+use crate::types::bias::Bias;
 use crate::types::call::{Answer, Refusal};
 use crate::wire::request::{Done, Reply};
 use crate::wire::{ToCoordinator, ToLockUser};
@@ -68,7 +69,12 @@ impl Agent {
         if !large.is_empty() {
             self.pages.bring_large(holder, large, &mut pages, cx);
         }
-        self.reply(holder, Ok(Answer::Done), Done { awaited, publishing, ..pages }, cx);
+        let word = if publishing { None } else { self.locks.grant_bias(holder, lock, cx) };
+        let bias = word.map(|word| {
+            let blocks = std::mem::take(&mut self.clients.of(holder).wrote_in);
+            Bias { word, owned: blocks.into_iter().map(|block| (block, self.pages.owned(block))).collect() }
+        });
+        self.reply(holder, Ok(Answer::Done), Done { bias, awaited, publishing, ..pages }, cx);
         for worker in self.locks.coming_up(lock) {
             cx.emit(Event::Reply { worker, reply: Reply::Next });
         }
@@ -77,8 +83,8 @@ impl Agent {
 
     /// Takes a worker's release, which is [committed](Self::commit) once all that it depends on is saved.
     pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
-        let Release { lock, changes, opened, keep, after, .. } = &mut release;
-        cx.counters.sections += u64::from(!*keep);
+        let Release { lock, changes, opened, keep, joined, after, .. } = &mut release;
+        cx.counters.sections += u64::from(*joined) + u64::from(!*keep);
         if self.locks.held_by(worker).all(|held| held == *lock) {
             self.pages.keep_private_writes(changes, cx);
         }

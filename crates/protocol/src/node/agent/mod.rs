@@ -27,9 +27,9 @@ use crate::registry::Ask;
 use crate::types::call::{Answer, Outcome, Question, Refusal};
 use crate::types::job::Exit;
 use crate::wire::ToCoordinator;
-use crate::wire::request::{Done, Reply, Within, WriteBack};
+use crate::wire::request::{Done, Reply, Request, Within, WriteBack};
 use crate::{Epoch, WorkerId};
-use client::{Client, Publication, Sequel, Task};
+use client::{Client, Publication, Release, Sequel, Task};
 use clients::Clients;
 use std::ops::ControlFlow::{self, Break, Continue};
 use warnings::Warnings;
@@ -76,7 +76,7 @@ impl Agent {
             _ => None,
         };
         self.barriers.check_invariants(barrier_of, cx);
-        self.locks.check_invariants();
+        self.locks.check_invariants(cx);
         self.pages.check_invariants();
     }
 
@@ -92,8 +92,18 @@ impl Agent {
     /// Does what an input has left to be done, before anything that follows from it leaves the node.
     pub fn finish_input(&mut self, cx: &mut Context) {
         self.advance_meshes(cx);
-        while let Some(worker) = self.pages.take_outdated() {
-            self.barriers.note_stale_pages(worker, cx);
+        loop {
+            if let Some((lock, refused)) = self.locks.take_unbiased() {
+                self.refuse(refused, cx);
+                self.advance_lock(lock, cx);
+            } else if let Some(worker) = self.pages.take_outdated() {
+                // A worker with a seat or a bias synchronises without asking, so it must be told of its stale pages.
+                self.barriers.note_stale_pages(worker, cx);
+                planted::bug!(BiasHidesStalePages => continue);
+                self.locks.revoke_bias(worker, cx);
+            } else {
+                return;
+            }
         }
     }
 
@@ -111,10 +121,11 @@ impl Agent {
         client.exit = Some(exit);
         match std::mem::take(&mut client.task) {
             Task::Acquire(lock) => self.locks.withdraw(worker, lock),
-            task @ (Task::Release(_) | Task::Save(..)) => client.task = task,
+            task @ (Task::Release(_) | Task::Save(..) | Task::SavePosted(..)) => client.task = task,
             _ => {}
         }
-        self.clients.of(worker).backlog.clear();
+        self.clients.of(worker).backlog.retain(Request::is_posted);
+        self.locks.revoke_bias(worker, cx);
         self.condvars.dequeue(worker, cx);
         self.barriers.handle_exit(worker, cx);
         self.meshes.release(worker);
@@ -149,7 +160,7 @@ impl Agent {
     /// Takes a worker's task as far as it can go, and then the requests behind it.
     fn advance(&mut self, worker: WorkerId, cx: &mut Context) {
         self.advance_task(worker, cx);
-        while self.clients.get(worker).is_some_and(|client| !client.is_kept_waiting())
+        while self.clients.get(worker).is_some_and(|client| !client.is_behind())
             && let Some(request) = self.clients.of(worker).backlog.pop_front()
         {
             self.take_request(worker, request, cx);
@@ -214,6 +225,15 @@ impl Agent {
             Task::Rewrite { range, .. } if range.is_empty() => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
+            Task::Release(release @ Release { is_posted: true, joined, .. }) => {
+                let task = Task::SavePosted(release.lock, self.commit(worker, release, cx));
+                self.pages.press(worker);
+                self.locks.count_posted(worker, 1 + joined, cx);
+                return Continue(task);
+            }
+            Task::SavePosted(lock, clock) if self.locks.may_return(worker, lock, clock, cx) => {
+                return Continue(Task::Idle);
+            }
             Task::Release(release) => {
                 return Continue(Task::Save(release.lock, self.commit(worker, release, cx)));
             }
@@ -246,7 +266,13 @@ impl Agent {
                 self.ask(worker, question, cx);
                 return Break(None);
             }
-            Task::Idle if exit.is_some() && !exit_sent && self.meshes.release(worker) => {
+            Task::Idle
+                if exit.is_some()
+                    && !exit_sent
+                    && self.clients.of(worker).backlog.is_empty()
+                    && !self.locks.has_bias(worker)
+                    && self.meshes.release(worker) =>
+            {
                 self.abandon(worker, cx);
                 planted::bug!(DebtDiesWithItsWorker => return self.follow_publication(worker, Sequel::Burial, cx));
                 let (occasion, write_back) = (Occasion::Other, WriteBack::Nothing);
@@ -289,6 +315,7 @@ impl Agent {
     fn bury(&mut self, worker: WorkerId, cx: &mut Context) {
         self.pages.forget_worker(worker, cx);
         self.barriers.forget_worker(worker, cx);
+        cx.bias_words.remove(&worker);
         let client = self.clients.of(worker);
         client.exit_sent = true;
         if let Some(exit) = client.exit

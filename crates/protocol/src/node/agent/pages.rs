@@ -5,13 +5,16 @@ use super::client::{Publication, Sequel, Task};
 use crate::context::Context;
 use crate::page::{Occasion, PageEvent};
 use crate::types::call::Refusal;
-use crate::wire::ToPageUser;
 use crate::wire::request::WriteBack;
+use crate::wire::{ToPageUser, ToSharer};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::{Block, Page};
 
 impl Agent {
     pub(super) fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageUser, cx: &mut Context) {
+        if let ToPageUser::Sharing(ToSharer::Update(..)) = message {
+            self.locks.revoke_biases(cx);
+        }
         match self.pages.handle_message(from, block, message, cx) {
             PageEvent::Progressed => self.retry_faults(block, cx),
             PageEvent::Lost(page, owner) => self.handle_lost(page, owner, cx),
@@ -49,6 +52,7 @@ impl Agent {
         publication: Publication,
         cx: &mut Context,
     ) -> Sequel {
+        self.locks.revoke_biases(cx);
         self.pages.begin_publication(
             worker,
             self.team_of(worker),

@@ -166,6 +166,7 @@ impl Agent {
             }
             Fact::Publishing(lock) => {
                 self.locks.make_publishing(lock);
+                self.locks.revoke_biases(cx);
                 self.warnings.handle_publishing(lock, cx);
             }
             Fact::Scratch(region) => {

@@ -13,8 +13,6 @@ use crate::{CondId, WorkerId};
 
 /// The signal that a worker counts as killed by, if it breaks the protocol.
 const SIGSYS: i32 = 31;
-/// A worker that has no answer can send one request, a warning and a cancelling.
-const LONGEST_BACKLOG: usize = 3;
 
 impl Agent {
     pub fn handle_request(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
@@ -25,11 +23,12 @@ impl Agent {
             return;
         }
         let client = self.clients.of(worker);
-        if !client.is_kept_waiting() {
+        if !client.is_behind() {
             return self.take_request(worker, request, cx);
         }
         client.backlog.push_back(request);
-        if client.backlog.len() > LONGEST_BACKLOG {
+        // After the posted releases can come one request, a warning and a cancelling.
+        if client.backlog.len() > cx.job.limits.posted_releases as usize + 3 {
             self.expel(worker, cx);
         }
     }
@@ -40,6 +39,7 @@ impl Agent {
     }
 
     pub(super) fn take_request(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
+        self.locks.reconcile_bias(worker, &request, cx);
         if !self.may_send(worker, &request, cx) {
             return self.expel(worker, cx);
         }
@@ -74,7 +74,9 @@ impl Agent {
             Request::Acquire { lock, wait, written, .. } if !self.pages.stamp_writes(&written, cx) => {
                 client.task = publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });
             }
-            Request::Acquire { lock, wait, unlocked, .. } => {
+            Request::Acquire { lock, wait, written, unlocked } => {
+                client.wrote_in =
+                    written.iter().map(|&(block, _)| block).take(cx.job.limits.kept_copies).collect();
                 self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
                 self.pages.pass_on(worker, unlocked, cx);
                 self.acquire(worker, lock, wait, cx);
@@ -83,7 +85,7 @@ impl Agent {
                 self.pages.claim_large(&pages, cx);
                 client.task = Task::Store(pages);
             }
-            Request::Release { lock, changes, opened, keep, unlocked } => {
+            Request::Release { lock, changes, opened, keep, unlocked, is_posted, joined } => {
                 let passes_on = matches!(unlocked, Unlocked::PassedOn(_));
                 match unlocked {
                     Unlocked::Ignored => {}
@@ -97,7 +99,11 @@ impl Agent {
                     Unlocked::PassedOn(within) => self.pages.pass_on(worker, within, cx),
                 }
                 let after = Default::default();
-                self.release(worker, Release { lock, changes, opened, keep, passes_on, after }, cx);
+                self.release(
+                    worker,
+                    Release { lock, changes, opened, keep, passes_on, is_posted, joined, after },
+                    cx,
+                );
             }
             Request::Enqueue(cond) => {
                 self.condvars.begin_wait(worker, cond);
@@ -181,6 +187,7 @@ impl Agent {
             Request::Discard(_) => cx.log_writer.is_none(),
             Request::Ask { question: Question::Barrier(_), .. } => false,
             Request::Acquire { lock, .. } => !holds(*lock),
+            Request::Release { is_posted: true, keep, .. } if *keep || !cx.job.runs_ahead() => false,
             Request::Release { lock, .. } => holds(*lock),
             Request::Store(_) => cx.job.runs_ahead() && self.locks.holds_any(worker),
             Request::Enqueue(_) => !self.condvars.is_waiting(worker),

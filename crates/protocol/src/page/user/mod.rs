@@ -260,6 +260,11 @@ impl PageUser {
         self.in_flight.take_watchers()
     }
 
+    /// Has a worker give up its stale pages with its next answer, whatever that is for.
+    pub fn press(&mut self, worker: WorkerId) {
+        self.accounts.press(worker);
+    }
+
     /// One of the workers that have come to have stale pages.
     pub fn take_outdated(&mut self) -> Option<WorkerId> {
         self.accounts.take_outdated()

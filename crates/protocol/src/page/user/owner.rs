@@ -172,6 +172,7 @@ impl PageUser {
         if pages.is_empty() {
             return None;
         }
+        cx.freeze_biases();
         cached.twins.remove(pages);
         cached.ownership.sharers.dismiss(pages, |node| node != heir);
         self.accounts.outdate(block, cached, pages);
@@ -209,6 +210,7 @@ impl PageUser {
         if pages.is_empty() {
             return;
         }
+        cx.freeze_biases();
         cx.counters.pages_surrendered += pages.len() as u64;
         for (page, now) in block.pages(pages).zip(cx.image.gather(block, pages, &mut self.buffer)) {
             if kept.contains(page) {
@@ -227,6 +229,7 @@ impl PageUser {
         let cached = self.block(block);
         let pages = cached.states.change(pages, Owned, Absent) | cached.states.change(pages, Offered, Absent);
         if !pages.is_empty() {
+            cx.freeze_biases();
             cached.ownership.dead |= pages;
             self.begin_leaving(block, pages, cx);
         }
