@@ -19,7 +19,7 @@ const LIBRARY: &str = "liblockclock.so";
 /// OpenBLAS would start a thread for each core as soon as it is loaded, and those could not reach shared memory.
 const BLAS_THREADS_VARIABLE: &str = "OPENBLAS_NUM_THREADS";
 /// How far workers stand back for their node, whose silence would look like a failure.
-const NICENESS: i32 = 10;
+pub const NICENESS: i32 = 10;
 
 /// Why a program cannot be run.
 #[derive(Debug, thiserror::Error)]

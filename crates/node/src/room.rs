@@ -47,6 +47,11 @@ impl CoreShare {
         workers < self.cores
     }
 
+    /// How many times over so many workers fill the cores.
+    pub fn turn_after(self, workers: usize) -> usize {
+        workers / self.cores.max(1)
+    }
+
     /// Whether ranks must take turns on the cores.
     pub fn is_crowded(self) -> bool {
         self.crowded

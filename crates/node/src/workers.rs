@@ -3,14 +3,15 @@
 use crate::activity::{Activity, Tally};
 use crate::clock;
 use crate::figures::Figures;
-use crate::program::Program;
+use crate::program::{NICENESS, Program};
 use crate::room::{Computing, CoreShare};
 use crate::snapshot::{LockUse, WorkerState};
 use crate::source::Source;
 use crate::trace::{Recorder, Sample};
 use lockclock_protocol::job::{Exit, Welcome};
 use lockclock_protocol::node::Traffic;
-use lockclock_protocol::request::{Reply, Request};
+use lockclock_protocol::request::{Done, Reply, Request};
+use lockclock_protocol::worker::Seat;
 use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::channel::{Garbled, LineId, Plug, State, Switchboard, Wanted};
 use lockclock_sys::descendants::reap_orphans;
@@ -20,7 +21,10 @@ use lockclock_sys::spin::{Manner, Spinner};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Waker};
 use rustc_hash::{FxHashMap, FxHashSet};
-use rustix::process::{Signal, WaitId, WaitIdOptions, WaitOptions, kill_process, waitid, waitpid};
+use rustix::process::{
+    Signal, WaitId, WaitIdOptions, WaitOptions, getpriority_process, kill_process, setpriority_process,
+    waitid, waitpid,
+};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -31,12 +35,16 @@ use std::{io, thread};
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 /// How long the node and its other workers stand back for a section that another node waits for.
 const SHORT_SECTION: Duration = Duration::from_millis(1);
+/// How much further a team stands back for each turn that comes before its own. This halves its share of a core.
+const TURN_NICENESS: i32 = 3;
 
 struct Worker {
     line: LineId,
     /// Absent while it is being started.
     process: Option<Process>,
     activity: Activity,
+    /// It has been given its place among the teams that share the cores.
+    is_ranked: bool,
 }
 
 impl Worker {
@@ -90,6 +98,8 @@ pub struct Workers {
     waiting: FxHashSet<WorkerId>,
     last_heard: Time,
     computing: Computing,
+    /// The team that was last ranked, and how many turns come before its own.
+    last_ranked: Option<(Seat, usize)>,
     spinner: Spinner,
     stopping: Option<Stop>,
     next_sweep: Time,
@@ -139,6 +149,7 @@ impl Workers {
             waiting: FxHashSet::default(),
             last_heard: Time(0),
             computing: Computing::default(),
+            last_ranked: None,
             spinner: Spinner::default(),
             stopping: None,
             next_sweep: Time(0),
@@ -178,8 +189,10 @@ impl Workers {
         let (line, plug) = self.switchboard.connect(welcome)?;
         self.lines.insert(line, welcome.worker);
         self.recorder.iter_mut().for_each(|recorder| recorder.mark(welcome.worker, State::Starting));
-        self.workers
-            .insert(welcome.worker, Worker { line, process: None, activity: Activity::new(clock::now()) });
+        self.workers.insert(
+            welcome.worker,
+            Worker { line, process: None, activity: Activity::new(clock::now()), is_ranked: false },
+        );
         self.switchboard.set_manner(self.room.manner(self.workers.len()));
         self.to_start.send((welcome.worker, plug)).map_err(io::Error::other)
     }
@@ -275,6 +288,11 @@ impl Workers {
     /// Queues a reply until [`Self::flush`].
     pub fn send(&mut self, id: WorkerId, reply: &Reply, now: Time) {
         let shares_core = !self.leave_room();
+        if let Reply::Done(Done { seats, .. }) = reply
+            && let Some(&(_, seat)) = seats.first()
+        {
+            self.rank_team(id, seat);
+        }
         let Some(worker) = self.workers.get_mut(&id) else { return };
         if matches!(reply, Reply::Next) && !self.room.fits(2) {
             return;
@@ -291,6 +309,24 @@ impl Workers {
         if reply.is_urgent() {
             self.switchboard.make_urgent(worker.line);
         }
+    }
+
+    /// Teams that share cores equally finish their steps together, and then all wait for the network together. So
+    /// each stands back for those that were ranked before it, and computes while they wait.
+    fn rank_team(&mut self, id: WorkerId, seat: Seat) {
+        let Some(Worker { is_ranked: false, process: Some(Process { pid, .. }), .. }) = self.workers.get(&id)
+        else {
+            return;
+        };
+        let turn = match self.last_ranked {
+            Some((team, turn)) if team == seat => turn,
+            _ => self.room.turn_after(self.workers.values().filter(|other| other.is_ranked).count()),
+        };
+        // Where this is not allowed, the job is only slower.
+        let niceness = getpriority_process(None).unwrap_or(0) + NICENESS + TURN_NICENESS * turn as i32;
+        let _ = setpriority_process(Some(*pid), niceness);
+        self.last_ranked = Some((seat, turn));
+        self.workers.entry(id).and_modify(|worker| worker.is_ranked = true);
     }
 
     /// Shows the queued replies to the workers that are awake.
