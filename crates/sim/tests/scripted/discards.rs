@@ -59,6 +59,21 @@ fn a_page_that_no_other_node_has_had_is_discarded_without_a_message() {
 }
 
 #[test]
+fn a_discard_waits_for_a_claim_that_leaves_the_page_with_its_node() {
+    let mut story = Story::in_pairs(OnFailure::Stop);
+    let x = story.page_at(&[0]);
+    story.does(2, async move |t| {
+        t.set(x, 1).await;
+        discard(&t, x).await;
+    });
+    story.settle();
+    story.world.isolate(Machine(1));
+    story.sets(2, after(x, 8), 2);
+
+    assert_eq!((story.gets(2, x), story.total(|it| it.pages_claimed)), (0, 1));
+}
+
+#[test]
 pub fn a_discard_reaches_the_sharers_of_its_own_node_s_page() {
     let (mut story, x) = Story::with_a_loan();
     story.discards(2, x);

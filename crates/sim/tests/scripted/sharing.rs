@@ -227,3 +227,20 @@ fn a_lost_page_between_the_rows_holds_nobody_up() {
     story.crash(4);
     write_rows(&mut story, 2, 3);
 }
+
+/// Eight workers on four machines take turns to write one word of every row, and publish it.
+#[test]
+fn narrow_rows_stay_homed_though_their_pages_are_published_many_times() {
+    const ROWS: u64 = 24;
+    let mut story = Story::in_pairs(OnFailure::Stop);
+    let (x, workers) = (story.page_at(&[0]), [2, 3, 4, 5, 6, 7, 8, 9]);
+    let word = move |row: u64, worker: u32| after(x, 512 + row * 22_016 + 8 * u64::from(worker));
+    for worker in workers {
+        (0..ROWS).for_each(|row| story.sets(worker, word(row, worker), 1));
+        story.does(worker, async |t| t.just(Call::Publish).await);
+    }
+    story.meet(&workers);
+
+    assert!((0..ROWS).all(|row| story.gets(2, word(row, 9)) == 1));
+    assert_eq!((story.total(|it| it.pages_claimed), story.total(|it| it.pages_surrendered)), (2, 0));
+}
