@@ -47,8 +47,7 @@ impl Fault {
 
     /// A page that a section writes has to go home in any case, unless the section is [large](super::large).
     fn may_borrow(&self, forecast: &Forecast, cx: &Context) -> bool {
-        let stays_plain = cx.job.runs_ahead() && !forecast.is_lone;
-        !forecast.is_fresh && (self.need != Need::InSection(Access::Write) || stays_plain)
+        self.need != Need::InSection(Access::Write) || (cx.job.runs_ahead() && !forecast.is_lone)
     }
 }
 
@@ -124,12 +123,10 @@ impl PageUser {
         let sparing = is_halo || matches!(fault.need, Need::InSection(_));
         let run = Run::before(fault.page(), had, sparing, &cx.job.limits);
         if history == History::Kept {
-            return run.forecast(false, &cx.job.limits);
+            return run.forecast(&cx.job.limits);
         }
-        let cached = self.block(fault.page().block());
-        let is_fresh = (cached.claims.invited & cached.whole()).contains(fault.page());
         let sweep = self.accounts.of(worker).predictor.follow(fault.address, run, &cx.job.limits);
-        let forecast = sweep.unwrap_or_else(|| run.forecast(is_fresh, &cx.job.limits));
+        let forecast = sweep.unwrap_or_else(|| run.forecast(&cx.job.limits));
         let needs_memory = fault.access() == Access::Write || !self.accounts.of(worker).reads_blanks;
         if needs_memory && cx.job.cache.is_none() {
             forecast.expected.clone().into_iter().for_each(|pages| cx.image.expect(pages));

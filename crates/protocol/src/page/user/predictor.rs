@@ -6,7 +6,7 @@
 //! The pages of its row that the worker already has say how far that will probably go on. So any number of arrays can be
 //! followed at once, with no record of earlier faults. The starts of three rows give a *stride*, and the worker is then
 //! in a *sweep*, which is counted in bytes, since rows need not be a whole number of pages apart. It may go over the same rows
-//! again, either way. A later sweep is probably alike, so its second row is enough to ask for all the others.
+//! again, either way.
 
 use crate::Limits;
 use lockclock_memory::{Address, BLOCK_PAGES, Block, HUGE_PAGES, PAGE_SIZE, Page, PageSet};
@@ -44,15 +44,13 @@ pub(super) struct Forecast {
     pub is_lone: bool,
     /// The rows are so narrow that their pages are mostly other workers'.
     pub is_narrow: bool,
-    /// The worker goes through memory that nobody has written. Where that ends, another's part probably begins.
-    pub is_fresh: bool,
 }
 
 impl Forecast {
     /// One that is sure of all that it grants.
     pub fn trusting(fetch: Vec<Range<Page>>, grant: Vec<Range<Page>>) -> Self {
         let trusted = Page(0)..Page::END;
-        Self { fetch, grant, trusted, expected: None, is_lone: false, is_narrow: false, is_fresh: false }
+        Self { fetch, grant, trusted, expected: None, is_lone: false, is_narrow: false }
     }
 }
 
@@ -98,16 +96,13 @@ impl Run {
     }
 
     /// A grant is smaller than a fetch, so that the next fault comes while pages are still on their way. In a long row that
-    /// is where a huge page begins, so that each is mapped whole. Pages that are fresh cost no bytes to fetch, but
-    /// those that are granted in vain are claimed from a neighbour.
-    pub fn forecast(self, is_fresh: bool, limits: &Limits) -> Forecast {
-        let is_fresh = is_fresh && self.length > 1 && !self.is_sparing;
+    /// is where a huge page begins, so that each is mapped whole.
+    pub fn forecast(self, limits: &Limits) -> Forecast {
         let least = if self.length == 0 && self.is_sparing { 1 } else { LEAST_PAGES };
-        let usual = window(self.length, limits).max(least).min(limits.read_ahead_pages);
-        let fetched = if is_fresh { (2 * usual + BLOCK_PAGES).min(limits.read_ahead_pages) } else { usual };
+        let fetched = window(self.length, limits).max(least).min(limits.read_ahead_pages);
         let offset = self.page.0 % HUGE_PAGES;
         let to_boundary = if self.is_forward { HUGE_PAGES - offset } else { offset + 1 };
-        let granted = self.length.min(usual / if is_fresh { 4 } else { 2 }).min(to_boundary).max(1);
+        let granted = self.length.min(fetched / 2).min(to_boundary).max(1);
         let mut fetch = self.pages(fetched);
         if fetched > BLOCK_PAGES && self.is_forward {
             fetch.end = Page(fetch.end.0.next_multiple_of(BLOCK_PAGES)).min(Page::END);
@@ -116,13 +111,10 @@ impl Run {
         }
         let is_long = self.length >= 2 * HUGE_PAGES;
         Forecast {
-            fetch: vec![fetch],
-            grant: vec![self.pages(granted)],
             trusted: Self { gap: 0, ..self }.pages(self.length / TRUSTED_SHARE + 1),
             expected: is_long.then(|| self.pages(self.length.min(fetched + EXPECTED_PAGES))),
             is_lone: self.length == 0,
-            is_narrow: false,
-            is_fresh,
+            ..Forecast::trusting(vec![fetch], vec![self.pages(granted)])
         }
     }
 }
@@ -138,16 +130,11 @@ struct Sweep {
     /// The row of the latest fault, and how many were passed on the way there: fewer than none, if that led back.
     row: i64,
     passed: i64,
-    /// The most rows that this sweep has had, or one that was like it.
+    /// The most rows that it has had.
     rows: i64,
 }
 
 impl Sweep {
-    /// One that has come to its second or third `row`.
-    fn new(first: i64, stride: i64, width: i64, row: i64, rows: i64) -> Self {
-        Self { first, stride, width, first_width: width, row, passed: 2, rows }
-    }
-
     /// Whether the worker can have gone on to this row. It may have been granted some ahead, and a block's with them.
     fn leads_to(&self, row: i64) -> bool {
         let reach = 2 + self.passed.abs() / 2 + BLOCK_PAGES as i64 * PAGE / self.stride.abs();
@@ -243,7 +230,7 @@ impl Predictor {
         if gap == 0 && length > 0 && (!is_forward || byte % PAGE < LINE || length > 2 * BLOCK_PAGES) {
             return None;
         }
-        let Some(sweep) = self.discover(byte).or_else(|| self.recognise(byte)) else {
+        let Some(sweep) = self.discover(byte) else {
             self.rows.push_front(byte..byte);
             self.rows.truncate(REMEMBERED);
             return None;
@@ -261,19 +248,8 @@ impl Predictor {
             }
             let first =
                 self.rows.iter().skip(age + 1).find(|row| is_near(second.start - row.start, stride))?.start;
-            Some(Sweep::new(first, (byte - first) / 2, width, 2, 3))
-        })
-    }
-
-    /// A sweep whose second row does, and that is like an earlier one, in either direction. It is taken to be a little
-    /// smaller, and faults make it grow again, so that few pages are fetched in vain.
-    fn recognise(&self, byte: i64) -> Option<Sweep> {
-        self.rows.iter().find_map(|row| {
-            let stride = byte - row.start;
-            let old =
-                self.sweeps.iter().find(|old| is_near(stride.abs(), old.stride.abs()) && old.rows > 4)?;
-            let (width, rows) = (old.width - old.width / 8, old.rows - old.rows / 8);
-            Some(Sweep::new(row.start, stride, width, 1, rows))
+            let stride = (byte - first) / 2;
+            Some(Sweep { first, stride, width, first_width: width, row: 2, passed: 2, rows: 3 })
         })
     }
 }
@@ -310,8 +286,7 @@ mod tests {
                     |block: Block| granted.range(block.start()..block.next().start()).copied().collect();
                 let run = Run::before(page, had, false, &Limits::USUAL);
                 let sweep = self.predictor.follow(address, run, &Limits::USUAL);
-                let Forecast { fetch, grant, .. } =
-                    sweep.unwrap_or_else(|| run.forecast(false, &Limits::USUAL));
+                let Forecast { fetch, grant, .. } = sweep.unwrap_or_else(|| run.forecast(&Limits::USUAL));
                 let pages = |ranges: Vec<Range<Page>>| {
                     ranges.into_iter().flat_map(|it| it.start.0..it.end.0).map(Page)
                 };
@@ -360,18 +335,6 @@ mod tests {
         for stride in [39_000_000, -39_000_000] {
             let (waits, fetched) = Walker::default().walk(rows(1_000_000, 44, stride, 150 * PAGE));
             assert!(waits <= 8 && fetched <= 2 * 44 * 150, "{stride}: {waits} and {fetched}");
-        }
-    }
-
-    #[test]
-    fn a_box_like_the_last_is_asked_for_at_its_second_row() {
-        for stride in [90 * 4096, 256_000, 371_000] {
-            let mut walker = Walker::default();
-            walker.walk(rows(1000, 16, stride, 10 * PAGE));
-            for first in [50_000, 7000, 90_001, 20_002, 33_333, 66_000, 4000, 80_000] {
-                let (waits, fetched) = walker.walk(rows(first, 16, stride, 10 * PAGE));
-                assert!(waits <= 4 && fetched <= 16 * 23, "{stride}: {waits} and {fetched}");
-            }
         }
     }
 
