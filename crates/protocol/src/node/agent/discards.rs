@@ -101,7 +101,7 @@ impl Discards {
             Discarding::Thaw(time) => {
                 cx.time = cx.time.max(time);
                 pages.let_go(&cx.dead_bytes.thaw(worker, time), cx);
-                pages.fetch_again(&self.used.remove(&worker).unwrap_or_default(), cx);
+                pages.prefetch(&self.used.remove(&worker).unwrap_or_default(), cx);
                 cx.send(from, Message::Discard(worker, Discarding::Thawed));
                 false
             }

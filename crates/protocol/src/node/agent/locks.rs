@@ -44,7 +44,7 @@ impl Agent {
         let Some(predicted) = self.locks.acquire(worker, lock, wait) else {
             return self.refuse([worker], cx);
         };
-        self.pages.prefetch(predicted, cx);
+        self.pages.prefetch(&predicted.iter().copied().collect(), cx);
         if wait {
             self.locks.ask_ahead(worker, lock, cx);
         }

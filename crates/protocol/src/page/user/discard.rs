@@ -56,11 +56,6 @@ impl PageUser {
         used
     }
 
-    /// Starts to fetch pages that have been discarded, in case they are dealt again.
-    pub fn fetch_again(&mut self, pages: &PageMap, cx: &mut Context) {
-        pages.blocks().for_each(|(block, pages)| self.request(block, PageSet::NONE, pages, false, cx));
-    }
-
     /// Has this node's own home clear pages, as soon as their owners have given them up.
     pub fn clear_at_home(&mut self, pages: Vec<(Block, PageSet)>, cx: &mut Context) {
         self.discarded.add(pages.iter().copied());

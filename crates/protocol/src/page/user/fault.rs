@@ -210,12 +210,10 @@ impl PageUser {
         *latest = pages.take(latest.inline_size()).collect();
     }
 
-    /// Starts to fetch the pages that a section will probably write. Some of the runtime's locks are on no real page.
-    pub fn prefetch(&mut self, pages: &[Page], cx: &mut Context) {
-        for near in
-            pages.chunk_by(|one, other| one.block() == other.block()).filter(|near| near[0] < Page::END)
-        {
-            self.request(near[0].block(), PageSet::NONE, near.iter().copied().collect(), false, cx);
+    /// Starts to fetch pages that will probably be written, if they are homed. Some of the runtime's locks are on no real page.
+    pub fn prefetch(&mut self, pages: &PageMap, cx: &mut Context) {
+        for (block, pages) in pages.blocks().filter(|&(block, _)| block < Page::END.block()) {
+            self.request(block, PageSet::NONE, pages, false, cx);
         }
     }
 
@@ -227,8 +225,8 @@ impl PageUser {
     /// The pages' part of the answer to an acquire: what the worker must give up, and what it is `predicted` to write.
     pub fn begin_section(&mut self, worker: WorkerId, predicted: &[Page], cx: &mut Context) -> Done {
         let mut done = self.take_back(worker, true, cx);
-        self.prefetch(predicted, cx);
         done.predicted = predicted.iter().copied().collect();
+        self.prefetch(&done.predicted, cx);
         for &page in predicted {
             let pages = PageSet::of(page) & self.block(page.block()).ready();
             if !pages.is_empty() && !self.glimpse(worker, page, &mut done, cx) {
