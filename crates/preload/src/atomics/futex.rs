@@ -21,18 +21,14 @@ use std::time::Duration;
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
 
 /// Makes the call, if its word is shared.
-///
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn emulate(call: SystemCall) -> Emulated {
-    let [word, operation, value, time, ..] = call.arguments;
-    let (operation, value, time) = (operation as c_int, value as u32, time as *const timespec);
+pub fn emulate(call: SystemCall) -> Emulated {
+    let [word, operation, value, ..] = call.arguments;
+    let (operation, value) = (operation as c_int, value as u32);
     runtime::is_shared(word).then(|| match operation & libc::FUTEX_CMD_MASK {
         _ if !word.is_multiple_of(size_of::<u32>()) => Err(Errno::INVAL),
         libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET => {
-            // SAFETY: the caller's promise.
-            let deadline = unsafe { time.as_ref() }.map(|&time| deadline_of(operation, time));
-            wait(word, value, deadline.transpose()?)
+            let time = call.words(3).map(|[seconds, part]| timespec { tv_sec: seconds as _, tv_nsec: part as _ });
+            wait(word, value, time.map(|time| deadline_of(operation, time)).transpose()?)
         }
         libc::FUTEX_WAKE => wake(word, value > 1),
         libc::FUTEX_WAKE_BITSET | libc::FUTEX_REQUEUE | libc::FUTEX_CMP_REQUEUE => wake(word, true),

@@ -40,12 +40,9 @@ pub fn restore_default(signal: c_int) {
 pub fn change_action(signal: c_int, change: impl FnOnce(&mut Action)) {
     let mut action = Action::default();
     let exchange = |new: *const Action, old: *mut Action| {
-        let call = SystemCall::new(
-            libc::SYS_rt_sigaction,
-            [signal as usize, new as usize, old as usize, size_of::<u64>()],
-        );
+        let arguments = [signal as usize, new as usize, old as usize, size_of::<u64>()];
         // SAFETY: each pointer is null or good.
-        unsafe { call.make_raw() }.expect("it is a signal");
+        unsafe { SystemCall::new(libc::SYS_rt_sigaction, arguments) }.make_raw().expect("it is a signal");
     };
     exchange(std::ptr::null(), &mut action);
     change(&mut action);

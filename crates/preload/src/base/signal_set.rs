@@ -48,10 +48,9 @@ impl Signals {
     pub fn change_mask(self, how: c_int) -> Self {
         let mut old = Self(0);
         let sets = [(&raw const self.0).expose_provenance(), (&raw mut old.0).expose_provenance()];
-        let call =
-            SystemCall::new(libc::SYS_rt_sigprocmask, [how as usize, sets[0], sets[1], size_of::<u64>()]);
+        let arguments = [how as usize, sets[0], sets[1], size_of::<u64>()];
         // SAFETY: both are whole sets.
-        unsafe { call.make_raw() }.expect("they lie in private memory");
+        unsafe { SystemCall::new(libc::SYS_rt_sigprocmask, arguments) }.make_raw().expect("they are private");
         old
     }
 

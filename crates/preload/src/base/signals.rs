@@ -76,15 +76,15 @@ impl Sent {
         let mut info = [0; size_of::<libc::siginfo_t>() / size_of::<usize>()];
         info[..4].copy_from_slice(&[signal, libc::SI_QUEUE as u32 as usize, sender, self.value.unwrap_or(0)]);
         let info = info.as_ptr().addr();
-        let call = match (thread.map(|thread| thread as usize), self.value) {
-            (None, None) => SystemCall::new(libc::SYS_kill, [process, signal]),
-            (None, Some(_)) => SystemCall::new(libc::SYS_rt_sigqueueinfo, [process, signal, info]),
-            (Some(thread), None) => SystemCall::new(libc::SYS_tgkill, [process, thread, signal]),
+        let (number, arguments) = match (thread, self.value) {
+            (None, None) => (libc::SYS_kill, [process, signal, 0, 0]),
+            (None, Some(_)) => (libc::SYS_rt_sigqueueinfo, [process, signal, info, 0]),
+            (Some(thread), None) => (libc::SYS_tgkill, [process, thread as usize, signal, 0]),
             (Some(thread), Some(_)) => {
-                SystemCall::new(libc::SYS_rt_tgsigqueueinfo, [process, thread, signal, info])
+                (libc::SYS_rt_tgsigqueueinfo, [process, thread as usize, signal, info])
             }
         };
         // SAFETY: the information is whole, and private.
-        _ = unsafe { call.make() };
+        _ = unsafe { SystemCall::new(number, arguments) }.make();
     }
 }

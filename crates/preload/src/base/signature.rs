@@ -5,6 +5,8 @@ use super::system_call::SystemCall;
 use Argument::{Descriptor, Messages, Number, Pointer, Unknown};
 use libc::{c_int, *};
 use lockclock::interpose::Use::{self, Fills, Gathers, Reads, Scatters, Updates};
+use std::ffi::CStr;
+use std::slice::{from_raw_parts, from_raw_parts_mut};
 
 /// One of the six arguments of a system call.
 #[derive(Clone, Copy)]
@@ -24,6 +26,8 @@ pub enum Argument {
 
 pub type Signature = [Argument; 6];
 
+/// The most that Linux moves in one call.
+const MAX_TRANSFER: usize = 0x7FFF_F000;
 const TEXT: Argument = Pointer(Use::Text);
 /// The kernel's `termios`, signal set and signal action are smaller than libc's.
 const TERMIOS_BYTES: usize = 36;
@@ -47,12 +51,53 @@ fn of<const N: usize>(arguments: [Argument; N]) -> Option<Signature> {
 }
 
 impl SystemCall {
-    /// # Safety
-    /// The call's pointers must be null or good, since a length may have to be read through one.
-    pub unsafe fn signature(self) -> Signature {
+    pub fn signature(self) -> Signature {
         let known = self.on_descriptor().or_else(|| self.on_path()).or_else(|| self.on_process());
-        // SAFETY: the caller's promise.
-        known.or_else(|| self.waiting()).or_else(|| unsafe { self.on_socket() }).unwrap_or([Unknown; 6])
+        known.or_else(|| self.waiting()).or_else(|| self.on_socket()).unwrap_or([Unknown; 6])
+    }
+
+    /// Each argument's kind and value.
+    pub fn described(self) -> impl Iterator<Item = (Argument, usize)> {
+        self.signature().into_iter().zip(self.arguments)
+    }
+
+    pub fn descriptors(self) -> impl Iterator<Item = c_int> {
+        let numbers = self.described().filter(|(kind, _)| matches!(kind, Descriptor));
+        numbers.map(|(_, number)| number as c_int).filter(|&number| number >= 0)
+    }
+
+    /// The memory that an argument points to. There is none if it is null, or a list that the kernel would refuse unread.
+    pub fn places(self, index: usize) -> impl Iterator<Item = &'static mut [u8]> {
+        let start = self.arguments[index];
+        // SAFETY: the call's pointers are null or good.
+        let (one, list) = unsafe {
+            match self.signature()[index] {
+                _ if start == 0 => (0, &[][..]),
+                Pointer(Use::Text) => (CStr::from_ptr(start as _).count_bytes() + 1, &[][..]),
+                Pointer(Reads(length) | Fills(length) | Updates(length)) => (length, &[][..]),
+                Pointer(Gathers(count) | Scatters(count)) if count <= UIO_MAXIOV as usize => {
+                    (0, from_raw_parts(start as *const iovec, count))
+                }
+                _ => (0, &[][..]),
+            }
+        };
+        let pieces = list.iter().map(|piece| (piece.iov_base.addr(), piece.iov_len)).chain([(start, one)]);
+        // SAFETY: as above.
+        let place = |(start, length): (usize, usize)| unsafe {
+            from_raw_parts_mut(start as _, length.min(MAX_TRANSFER))
+        };
+        pieces.filter(|&(_, length)| length > 0).map(place)
+    }
+
+    /// The first words that an argument points to.
+    pub fn words<const N: usize>(self, index: usize) -> Option<[u64; N]> {
+        let (words, _) = self.places(index).next()?.as_chunks();
+        Some(words.first_chunk()?.map(u64::from_ne_bytes))
+    }
+
+    /// The string that it points to.
+    pub fn text(self, index: usize) -> Option<&'static CStr> {
+        CStr::from_bytes_with_nul(self.places(index).next()?).ok()
     }
 }
 
@@ -142,11 +187,11 @@ impl SystemCall {
         }
     }
 
-    unsafe fn on_socket(self) -> Option<Signature> {
+    fn on_socket(self) -> Option<Signature> {
         let [_, _, c, _, e, f] = self.arguments;
         let length = updates::<socklen_t>();
         let as_long_as = |length: usize| {
-            // SAFETY: the caller's promise.
+            // SAFETY: the call's pointers are null or good.
             let length = unsafe { (length as *const socklen_t).as_ref() };
             Pointer(Updates(length.map_or(0, |&length| count(length as usize))))
         };
@@ -249,6 +294,7 @@ impl SystemCall {
             SYS_sched_getaffinity => of([Number, Number, Pointer(Fills(count(b)))]),
             SYS_sched_setaffinity => of([Number, Number, Pointer(Reads(count(b)))]),
             SYS_rt_sigaction => of([Number, reads::<Action>(), updates::<Action>()]),
+            SYS_rt_sigprocmask => of([Number, SIGNALS, updates::<u64>()]),
             SYS_rt_sigpending => of([updates::<u64>()]),
             SYS_rt_sigqueueinfo => of([Number, Number, reads::<siginfo_t>()]),
             SYS_rt_tgsigqueueinfo => of([Number, Number, Number, reads::<siginfo_t>()]),
@@ -266,8 +312,8 @@ mod tests {
     use super::*;
 
     fn signature(number: i64, arguments: [usize; 6]) -> Signature {
-        // SAFETY: none of these calls has a length behind a pointer.
-        unsafe { SystemCall { number, arguments }.signature() }
+        // SAFETY: it is never made, and none of these calls has a length behind a pointer.
+        unsafe { SystemCall::new(number, arguments) }.signature()
     }
 
     #[test]

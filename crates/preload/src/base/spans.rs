@@ -1,6 +1,6 @@
 //! Which bytes of which open file a system call reads, and which it changes.
 
-use super::system_call::{SystemCall, vectors};
+use super::system_call::SystemCall;
 use libc::*;
 
 /// Some bytes of an open file.
@@ -22,53 +22,41 @@ fn span(descriptor: usize, offset: Option<u64>, length: u64) -> Option<Span> {
 #[allow(non_upper_case_globals)]
 impl SystemCall {
     /// What it reads, or puts on the disk.
-    ///
-    /// # Safety
-    /// The call's pointers must be null or good.
-    pub unsafe fn source(self) -> Option<Span> {
-        let [a, b, c, d, e, _] = self.arguments;
-        // SAFETY: the caller's promise.
-        unsafe {
-            match self.number {
-                SYS_read | SYS_readv | SYS_pread64 | SYS_preadv | SYS_preadv2 => self.transferred(),
-                SYS_sendfile => span(b, (c as *const u64).as_ref().copied(), d as u64),
-                SYS_copy_file_range | SYS_splice => span(a, (b as *const u64).as_ref().copied(), e as u64),
-                SYS_fsync | SYS_fdatasync => span(a, Some(0), TO_END),
-                _ => None,
-            }
+    pub fn source(self) -> Option<Span> {
+        let [a, b, _, d, e, _] = self.arguments;
+        match self.number {
+            SYS_read | SYS_readv | SYS_pread64 | SYS_preadv | SYS_preadv2 => self.transferred(),
+            SYS_sendfile => span(b, self.offset_at(2), d as u64),
+            SYS_copy_file_range | SYS_splice => span(a, self.offset_at(1), e as u64),
+            SYS_fsync | SYS_fdatasync => span(a, Some(0), TO_END),
+            _ => None,
         }
     }
 
     /// What it changes.
-    ///
-    /// # Safety
-    /// The call's pointers must be null or good.
-    pub unsafe fn target(self) -> Option<Span> {
+    pub fn target(self) -> Option<Span> {
         let [a, b, c, d, e, _] = self.arguments;
-        // SAFETY: the caller's promise.
-        unsafe {
-            match self.number {
-                SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 => self.transferred(),
-                SYS_sendfile => span(a, None, d as u64),
-                SYS_copy_file_range | SYS_splice => span(c, (d as *const u64).as_ref().copied(), e as u64),
-                SYS_ftruncate => span(a, Some(b as u64), TO_END),
-                SYS_fallocate if b as c_int & !FALLOC_FL_KEEP_SIZE != 0 => span(a, Some(c as u64), TO_END),
-                // It may make the file longer.
-                SYS_fallocate => span(a, Some(0), 0),
-                _ => None,
-            }
+        match self.number {
+            SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 => self.transferred(),
+            SYS_sendfile => span(a, None, d as u64),
+            SYS_copy_file_range | SYS_splice => span(c, self.offset_at(3), e as u64),
+            SYS_ftruncate => span(a, Some(b as u64), TO_END),
+            SYS_fallocate if b as c_int & !FALLOC_FL_KEEP_SIZE != 0 => span(a, Some(c as u64), TO_END),
+            // It may make the file longer.
+            SYS_fallocate => span(a, Some(0), 0),
+            _ => None,
         }
     }
 
-    unsafe fn transferred(self) -> Option<Span> {
-        let [descriptor, buffer, count, offset, ..] = self.arguments;
+    fn offset_at(self, index: usize) -> Option<u64> {
+        self.words(index).map(|[offset]| offset)
+    }
+
+    fn transferred(self) -> Option<Span> {
+        let [descriptor, _, _, offset, ..] = self.arguments;
         let is_positioned =
             ![SYS_read, SYS_readv, SYS_write, SYS_writev].contains(&self.number) && offset as i64 >= 0;
-        let length = match self.number {
-            SYS_read | SYS_write | SYS_pread64 | SYS_pwrite64 => count,
-            // SAFETY: the caller's promise.
-            _ => unsafe { vectors(buffer, count) }.map(|piece| piece.iov_len).sum(),
-        };
+        let length: usize = self.places(1).map(|place| place.len()).sum();
         span(descriptor, if is_positioned { Some(offset as u64) } else { None }, length as u64)
     }
 }

@@ -64,7 +64,7 @@ fn bytes_of(kind: usize) -> usize {
 
 impl Place {
     /// # Safety
-    /// The arguments must be those of a call that transfers an item of this shape.
+    /// The arguments must be those of a call that transfers an item of this shape, which must outlive the result.
     pub unsafe fn of(shape: Shape, item: *mut u8, [first, second]: [usize; 2]) -> Self {
         let run_bytes = match shape {
             Shape::Number => bytes_of(first),
@@ -99,33 +99,22 @@ impl Place {
         Self { starts, run_bytes: run as usize * size, elements }
     }
 
-    /// # Safety
-    /// The item must still be there.
-    unsafe fn runs<'a>(&self) -> impl Iterator<Item = &'a mut [u8]> {
-        // SAFETY: the caller's promise.
+    fn runs<'a>(&self) -> impl Iterator<Item = &'a mut [u8]> {
+        // SAFETY: the item is still there.
         let run = |&start: &*mut u8| unsafe { std::slice::from_raw_parts_mut(start, self.run_bytes) };
         let starts = if self.run_bytes > 0 { &self.starts[..] } else { &[] };
         starts.iter().map(run)
     }
 
     /// A `READ` takes the item along too, since it may leave it as it is.
-    ///
-    /// # Safety
-    /// The item must still be there.
-    pub unsafe fn copy(&self, function: Reference, numbers: [usize; 2]) -> Item {
+    pub fn copy(&self, function: Reference, numbers: [usize; 2]) -> Item {
         let mut bytes = ByteBuf::with_capacity(self.starts.len() * self.run_bytes);
-        // SAFETY: the caller's promise.
-        unsafe { self.runs() }.for_each(|run| bytes.extend_from_slice(run));
+        self.runs().for_each(|run| bytes.extend_from_slice(run));
         Item { function, numbers, elements: self.elements, bytes }
     }
 
-    /// # Safety
-    /// The item must still be there.
-    pub unsafe fn store(&self, bytes: &[u8]) {
-        // SAFETY: the caller's promise.
-        unsafe { self.runs() }
-            .zip(bytes.chunks(self.run_bytes.max(1)))
-            .for_each(|(run, new)| run.copy_from_slice(new));
+    pub fn store(&self, bytes: &[u8]) {
+        self.runs().zip(bytes.chunks(self.run_bytes.max(1))).for_each(|(run, new)| run.copy_from_slice(new));
     }
 }
 

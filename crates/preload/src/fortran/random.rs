@@ -9,7 +9,8 @@ use crate::base::context::{MAIN, in_program};
 use crate::remote;
 use crate::services::random::{FORTRANS as RAND, FORTRANS_MODULUS};
 use libc::c_int;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The seed that GNU Fortran puts in the place of 0.
 const DEFAULT_SEED: u64 = 123_459_876;

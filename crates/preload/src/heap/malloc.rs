@@ -12,7 +12,8 @@ use lockclock_memory::PAGE_SIZE;
 use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 unsafe extern "C" {
     safe fn __libc_malloc(size: usize) -> *mut c_void;

@@ -17,7 +17,8 @@ use lockclock::interpose::Next;
 use lockclock_protocol::call::Call;
 use std::ffi::CStr;
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 static DLSYM: Next = Next::new("dlsym\0");
 static DLVSYM: Next = Next::new("dlvsym\0");

@@ -3,8 +3,7 @@
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::Solo;
 use crate::base::stop;
-use crate::heap;
-use crate::synchronisation;
+use crate::{heap, synchronisation};
 use lockclock::runtime;
 use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, CString, OsStr};

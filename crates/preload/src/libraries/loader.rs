@@ -106,42 +106,38 @@ unsafe extern "C" fn call_from(
 }
 
 /// Makes a system call whose instruction is at `site`, if it is the loader's during an [`open`].
-///
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn steer(call: SystemCall, site: usize) -> Emulated {
+pub fn steer(call: SystemCall, site: usize) -> Emulated {
     if !LOADERS_CODE.get()?.contains(&site) {
         return None;
     }
-    // SAFETY: the caller's promise.
-    PROGRESS.with(|progress| progress.as_mut().map(|progress| unsafe { progress.make(call) }))
+    PROGRESS.with(|progress| progress.as_mut().map(|progress| progress.make(call)))
 }
 
 impl Progress {
     #[allow(non_upper_case_globals)]
-    unsafe fn make(&mut self, mut call: SystemCall) -> rustix::io::Result<usize> {
+    fn make(&mut self, call: SystemCall) -> rustix::io::Result<usize> {
         use libc::{SYS_close, SYS_fstat, SYS_mmap, SYS_newfstatat, SYS_openat, SYS_stat};
         let [first, second, third, ..] = call.arguments;
-        // SAFETY: the caller's promise.
+        // SAFETY: the call's pointers are good, and so is the one that is put in.
         unsafe {
             match (call.number, &mut self.opened) {
-                (SYS_openat, _) => return self.open_file(call, CStr::from_ptr(second as _).into()),
-                (SYS_mmap, Some(opened)) => return opened.map(call),
-                (SYS_fstat, Some(opened)) => return opened.describe(call, second as _),
-                (SYS_newfstatat, Some(opened)) => return opened.describe(call, third as _),
+                (SYS_openat, _) => self.open_file(call, call.text(1).unwrap_or_default().into()),
+                (SYS_mmap, Some(opened)) => opened.map(call),
+                (SYS_fstat, Some(opened)) => opened.describe(call, second as _),
+                (SYS_newfstatat, Some(opened)) => opened.describe(call, third as _),
                 // The loader never again searches a folder that it has found missing, and here one may well be.
-                (SYS_stat, None) => call.arguments[0] = c"/".as_ptr().addr(),
-                (SYS_newfstatat, None) => call.arguments[1] = c"/".as_ptr().addr(),
+                (SYS_stat, None) => call.with(0, c"/".as_ptr().addr()).make_staged(),
+                (SYS_newfstatat, None) => call.with(1, c"/".as_ptr().addr()).make_staged(),
                 (SYS_close, _) => {
-                    self.arrivals.extend(self.opened.take().and_then(|it| it.arrive(first as _)))
+                    self.arrivals.extend(self.opened.take().and_then(|it| it.arrive(first as _)));
+                    call.make_staged()
                 }
-                _ => {}
+                _ => call.make_staged(),
             }
-            call.make_staged()
         }
     }
 
-    unsafe fn open_file(&mut self, call: SystemCall, path: CString) -> rustix::io::Result<usize> {
+    fn open_file(&mut self, call: SystemCall, path: CString) -> rustix::io::Result<usize> {
         let real_path = std::fs::canonicalize(OsStr::from_bytes(path.to_bytes())).ok();
         let real_path = real_path.and_then(|path| CString::new(path.into_os_string().into_vec()).ok());
         let (listed, is_copy) = match catalogue::file_at(&path, real_path.as_deref()) {
@@ -153,8 +149,7 @@ impl Progress {
             Some(file) if is_copy => in_memory(file.contents)
                 .unwrap_or_else(|error| stop(format_args!("cannot copy {path:?}: {error}")))
                 .into_raw_fd() as usize,
-            // SAFETY: the caller's promise.
-            _ => unsafe { call.make_staged() }?,
+            _ => call.make_staged()?,
         };
         self.opened = Some(Opened { path, real_path, listed, is_copy, place: None, start: None });
         Ok(descriptor)
@@ -194,16 +189,16 @@ impl Opened {
     }
 
     /// A library's first mapping reserves all of its addresses, and the others replace parts of that.
-    unsafe fn map(&mut self, mut call: SystemCall) -> rustix::io::Result<usize> {
+    fn map(&mut self, mut call: SystemCall) -> rustix::io::Result<usize> {
         let [_, bytes, access, flags, ..] = call.arguments;
         let is_of_library = flags as c_int & libc::MAP_DENYWRITE != 0;
         if self.place.is_none() && (is_of_library || access as c_int == libc::PROT_NONE) {
             let place = self.listed.as_ref().map_or_else(|| for_library(bytes), |it| it.place.clone());
-            call.arguments[0] = self.place.insert(place).start;
-            call.arguments[3] |= libc::MAP_FIXED_NOREPLACE as usize;
+            let flags = flags | libc::MAP_FIXED_NOREPLACE as usize;
+            // SAFETY: with that flag the kernel replaces nothing.
+            call = unsafe { call.with(0, self.place.insert(place).start).with(3, flags) };
         }
-        // SAFETY: the caller's promise. With that flag the kernel replaces nothing.
-        let start = unsafe { call.make_staged() }?;
+        let start = call.make_staged()?;
         if is_of_library {
             self.start.get_or_insert(start);
         }

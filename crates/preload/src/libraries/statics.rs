@@ -2,8 +2,7 @@
 //!
 //! Each stand-in returns a copy in the shared heap, which the same thread's next call overwrites.
 
-use crate::base::context::Solo;
-use crate::base::context::in_program;
+use crate::base::context::{Solo, in_program};
 use crate::base::stand_ins::stand_ins;
 use crate::heap;
 use libc::{c_char, group, hostent, lconv, passwd, tm};

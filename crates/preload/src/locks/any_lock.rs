@@ -14,7 +14,8 @@ use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::job::Consistency;
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 static LAST_LOCKED: AtomicU64 = AtomicU64::new(0);
 static LAST_UNLOCKED: AtomicU64 = AtomicU64::new(0);

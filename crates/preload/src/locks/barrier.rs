@@ -9,7 +9,8 @@ use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::call::{Answer, Barrier, Call, Question};
 use lockclock_protocol::job::Mode;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// What a barrier's bytes hold.
 #[derive(Clone, Copy)]

@@ -4,7 +4,8 @@
 //! for all its code, while its own are in no scope that we can search.
 
 use rustix::thread::futex;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
 
 const NOT_BEGUN: u32 = 0;
 /// Compiled code tests the first byte for this.

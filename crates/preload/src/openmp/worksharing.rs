@@ -2,7 +2,8 @@
 //! `sections` and `single`.
 
 use super::exports::exports;
-use super::loops::{self, Ordering, Ordering::*, Plan};
+use super::loops::Ordering::*;
+use super::loops::{self, Ordering, Plan};
 use super::region::Region;
 use super::schedule::{Iterations, Kind, Schedule};
 use super::task_reductions::Reductions;

@@ -8,13 +8,13 @@ use crate::base::context::IS_CHILD;
 use crate::base::program::strings;
 use crate::base::signature::Argument;
 use crate::base::stop;
-use crate::base::system_call::{Emulated, SystemCall, places};
+use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::descriptors;
 use crate::trap::dispatch;
-use libc::{c_char, c_int, c_void};
+use libc::{c_int, c_void};
 use lockclock::runtime;
 use lockclock_memory::{PAGE_SIZE, PageBytes};
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use rustix::net::{SendFlags, send};
 use serde::{Deserialize, Serialize};
@@ -121,68 +121,58 @@ impl Child {
     }
 
     /// No page is ever taken from a child, so touching what a call points to is enough.
-    unsafe fn touch_arguments(&self, call: SystemCall) {
-        // SAFETY: the program owes the kernel good pointers.
-        unsafe {
-            for (argument, value) in call.signature().into_iter().zip(call.arguments) {
-                match argument {
-                    Argument::Number | Argument::Descriptor => {}
-                    Argument::Pointer(usage) if value != 0 => places(value, usage)
-                        .into_iter()
-                        .for_each(|place| self.touch(place.as_ptr().addr(), place.len())),
-                    _ => self.touch(value, libc::PATH_MAX as usize),
+    fn touch_arguments(&self, call: SystemCall) {
+        for (index, (argument, value)) in call.described().enumerate() {
+            match argument {
+                Argument::Number | Argument::Descriptor => {}
+                Argument::Pointer(_) => {
+                    call.places(index).for_each(|place| self.touch(place.as_ptr().addr(), place.len()))
                 }
+                _ => self.touch(value, libc::PATH_MAX as usize),
             }
         }
     }
 
     /// `close_range`, which must spare the socket to the parent.
-    unsafe fn close_around(&self, call: SystemCall) -> Emulated {
-        let ([first, last, flags, ..], spared) = (call.arguments, self.parent.as_raw_fd() as u32);
-        let (first, last) = (first as u32, last as u32);
+    fn close_around(&self, call: SystemCall) -> Result<usize, Errno> {
+        let ([first, last, ..], spared) =
+            (call.arguments.map(|it| it as u32), self.parent.as_raw_fd() as u32);
         for (first, last) in [(first, last.min(spared - 1)), (first.max(spared + 1), last)] {
-            let part = SystemCall::new(call.number, [first as usize, last as usize, flags]);
             if first <= last {
                 // SAFETY: the program has asked for these to be closed.
-                if let Err(error) = unsafe { part.make() } {
-                    return Some(Err(error));
-                }
+                unsafe { call.with(0, first as usize).with(1, last as usize) }.make()?;
             }
         }
-        Some(Ok(0))
+        Ok(0)
     }
 }
 
 /// Sees each system call of a child. One that waits, or has children itself, has work of its own.
-///
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn watch(call: SystemCall) -> Emulated {
+pub fn watch(call: SystemCall) -> Emulated {
     use libc::*;
     let (child, first) = (CHILD.get()?, call.arguments[0] as c_int);
-    // SAFETY: the caller's promise.
-    unsafe {
-        #[allow(non_upper_case_globals)]
-        match call.number {
-            SYS_close if first == child.parent.as_raw_fd() => return Some(Ok(0)),
-            SYS_rt_sigaction if first == SIGSEGV => return Some(Ok(0)),
-            SYS_close_range => return child.close_around(call),
-            SYS_dup2 | SYS_dup3 if !descriptors::is_open(first) => child.tell(Request::Descriptor(first)),
-            SYS_execve | SYS_execveat => {
-                let lists = if call.number == SYS_execve { 1..3 } else { 2..4 };
-                call.arguments[lists].iter().for_each(|&list| fetch_strings(list as _));
-                child.tell(Request::Exec);
-            }
-            SYS_read | SYS_clock_nanosleep | SYS_nanosleep | SYS_pause | SYS_rt_sigsuspend | SYS_wait4
-            | SYS_poll | SYS_pselect6 | SYS_accept | SYS_recvfrom | SYS_futex | SYS_sched_yield
-            | SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => {
-                child.tell(Request::Refused);
-                runtime::at_once(EXIT_FAILURE)
-            }
-            _ => {}
+    #[allow(non_upper_case_globals)]
+    match call.number {
+        SYS_close if first == child.parent.as_raw_fd() => return Some(Ok(0)),
+        SYS_rt_sigaction if first == SIGSEGV => return Some(Ok(0)),
+        SYS_close_range => return Some(child.close_around(call)),
+        SYS_dup2 | SYS_dup3 if !descriptors::is_open(first) => child.tell(Request::Descriptor(first)),
+        SYS_execve | SYS_execveat => {
+            let lists = if call.number == SYS_execve { 1..3 } else { 2..4 };
+            // SAFETY: the call's pointers are null or good. Measuring a string makes it present.
+            let texts = call.arguments[lists].iter().flat_map(|&list| unsafe { strings(list as _) });
+            texts.for_each(|text| _ = std::hint::black_box(text));
+            child.tell(Request::Exec);
         }
-        child.touch_arguments(call);
+        SYS_read | SYS_clock_nanosleep | SYS_nanosleep | SYS_pause | SYS_rt_sigsuspend | SYS_wait4
+        | SYS_poll | SYS_pselect6 | SYS_accept | SYS_recvfrom | SYS_futex | SYS_sched_yield | SYS_clone
+        | SYS_clone3 | SYS_fork | SYS_vfork => {
+            child.tell(Request::Refused);
+            runtime::at_once(EXIT_FAILURE)
+        }
+        _ => {}
     }
+    child.touch_arguments(call);
     None
 }
 
@@ -192,10 +182,4 @@ pub fn refuse_fork() -> ! {
         "called fork without exec, or its child waited for something first. A child process cannot share the \
          program's memory; use a thread, or posix_spawn"
     ))
-}
-
-/// Makes a list of strings present, for the kernel or a child that will read it.
-unsafe fn fetch_strings(list: *const *const c_char) {
-    // SAFETY: the caller's promise, as for `strings`.
-    unsafe { strings(list) }.for_each(|text| _ = std::hint::black_box(text));
 }

@@ -11,7 +11,7 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::descriptors;
 use crate::services::{mappings, output};
 use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
-use crate::trap::{forward, pointers};
+use crate::trap::forward;
 use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime};
@@ -127,39 +127,29 @@ pub fn are_left() -> bool {
 }
 
 /// Does a `kill` of another thread's child, in that thread's process.
-///
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn signal(call: SystemCall) -> Emulated {
+pub fn signal(call: SystemCall) -> Emulated {
     let child = call.arguments[0] as pid_t;
     if is_alone() || runtime::in_handler() {
         return None;
     }
     let (_, parent) = latest(|&(started, _)| started == child).filter(|&(_, parent)| parent != me())?;
-    // SAFETY: the caller's promise.
-    unsafe { forward::make_in(parent, call, call.signature()) }.or(Some(Err(Errno::SRCH)))
+    forward::make_in(parent, call).or(Some(Err(Errno::SRCH)))
 }
 
 /// Does a `wait4` or `waitid`. If this process has no such child, the other threads' are tried in turn.
-///
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn wait(call: SystemCall) -> Emulated {
+pub fn wait(call: SystemCall) -> Emulated {
     if is_alone() || runtime::in_handler() {
         return None;
     }
-    // SAFETY: the caller's promise.
-    unsafe {
-        let (signature, mut tried) = (call.signature(), vec![me()]);
-        let mut result = pointers::make(call, signature);
-        while result == Err(Errno::CHILD)
-            && let Some((_, parent)) = latest(|(_, parent)| !tried.contains(parent))
-        {
-            tried.push(parent);
-            result = forward::make_in(parent, call, signature).unwrap_or(result);
-        }
-        Some(result)
+    let mut tried = vec![me()];
+    let mut result = call.make_staged();
+    while result == Err(Errno::CHILD)
+        && let Some((_, parent)) = latest(|(_, parent)| !tried.contains(parent))
+    {
+        tried.push(parent);
+        result = forward::make_in(parent, call).unwrap_or(result);
     }
+    Some(result)
 }
 
 /// The last such child that has been published to this worker, and its parent.

@@ -6,9 +6,8 @@
 
 use crate::base::context::IS_DEPUTY;
 use crate::base::signals;
-use crate::remote::descriptors;
 use crate::remote::pieces::{Kind, Line};
-use crate::remote::{self, INTERRUPT};
+use crate::remote::{self, INTERRUPT, descriptors};
 use crate::trap::dispatch;
 use lockclock::runtime::{self, mail};
 use lockclock_protocol::wire::{Mail, Peer};

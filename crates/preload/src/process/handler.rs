@@ -10,7 +10,6 @@ use super::checkpoint::rank;
 use super::{child, children, masks, stubs};
 use crate::atomics::{self, spinning};
 use crate::base::context::{is_alone, is_child, is_rank, me};
-use crate::base::signature::Signature;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::libraries::loader;
@@ -34,19 +33,17 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     let arguments =
         [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|name| registers[name as usize] as usize);
     let (number, site) = (registers[REG_RAX as usize], registers[REG_RIP as usize]);
-    let call = SystemCall { number, arguments };
+    // SAFETY: the program was about to make it.
+    let call = unsafe { SystemCall::new(number, arguments) };
     if number == libc::SYS_sched_yield && !is_watched() && atomics::is_worker() {
         spinning::note_yield(context);
     }
-    // SAFETY: the program owes the kernel good pointers.
-    let emulated = unsafe {
-        match is_watched() {
-            _ if is_rank() => masks::keep_open(call, context).or_else(|| rank::consider(call)),
-            true => files::concerns(call).then(|| call.make()),
-            false => masks::keep_open(call, context)
-                .or_else(|| loader::steer(call, site as usize))
-                .or_else(|| consider(call)),
-        }
+    let emulated = match is_watched() {
+        _ if is_rank() => masks::keep_open(call, context).or_else(|| rank::consider(call)),
+        true => files::concerns(call).then(|| call.make()),
+        false => masks::keep_open(call, context)
+            .or_else(|| loader::steer(call, site as usize))
+            .or_else(|| consider(call)),
     };
     let registers = &mut context.uc_mcontext.gregs;
     match emulated {
@@ -56,50 +53,42 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     }
 }
 
-unsafe fn consider(call: SystemCall) -> Emulated {
-    // SAFETY: the caller's pointers are good.
-    unsafe {
-        if is_child() {
-            return child::watch(call);
-        } else if !runtime::may_fault() {
-            return None;
-        }
-        settings::note_system_call(call.number);
-        let signature = call.signature();
-        if runtime::inside() {
-            return needs_making(call, signature).then(|| pointers::make(call, signature));
-        }
-        // Our own handlers return through libc too, once the program has asked to handle faults, as Rust's do.
-        if call.number != libc::SYS_rt_sigreturn {
-            atomics::kept::give_up_quietly();
-        }
-        refuse_impossible(call);
-        pointers::refuse_others(call, signature);
-        if !only_allocates(call) && call.number != libc::SYS_rt_sigreturn {
-            streams::send_held_back();
-            if let sent @ Some(_) = series::go_on(call, signature) {
-                return sent;
-            }
-        }
-        make_for_program(call, signature)
+fn consider(call: SystemCall) -> Emulated {
+    if is_child() {
+        return child::watch(call);
+    } else if !runtime::may_fault() {
+        return None;
     }
+    settings::note_system_call(call.number);
+    if runtime::inside() {
+        return needs_making(call).then(|| call.make_staged());
+    }
+    // Our own handlers return through libc too, once the program has asked to handle faults, as Rust's do.
+    if call.number != libc::SYS_rt_sigreturn {
+        atomics::kept::give_up_quietly();
+    }
+    refuse_impossible(call);
+    pointers::refuse_others(call);
+    if !only_allocates(call) && call.number != libc::SYS_rt_sigreturn {
+        streams::send_held_back();
+        if let sent @ Some(_) = series::go_on(call) {
+            return sent;
+        }
+    }
+    make_for_program(call)
 }
 
-unsafe fn make_for_program(call: SystemCall, signature: Signature) -> Emulated {
-    // SAFETY: the caller's pointers are good.
-    unsafe {
-        emulate(call)
-            .or_else(|| forward::if_foreign(call, signature))
-            .or_else(|| numbers::guard(call))
-            .or_else(|| attachments::attach(call))
-            .or_else(|| make_here(call, signature))
-    }
+fn make_for_program(call: SystemCall) -> Emulated {
+    emulate(call)
+        .or_else(|| forward::if_foreign(call))
+        .or_else(|| numbers::guard(call))
+        .or_else(|| attachments::attach(call))
+        .or_else(|| make_here(call))
 }
 
 /// Whether a stub will not do, whoever makes the call.
-unsafe fn needs_making(call: SystemCall, signature: Signature) -> bool {
-    // SAFETY: the caller's pointers are good.
-    pointers::may_be_shared(call, signature) || unsafe { files::concerns(call) }
+fn needs_making(call: SystemCall) -> bool {
+    pointers::may_be_shared(call) || files::concerns(call)
 }
 
 /// libc makes these in the middle of a `fprintf`, which must not be cut in two.
@@ -108,33 +97,29 @@ fn only_allocates(call: SystemCall) -> bool {
 }
 
 /// Makes the program's call, unless a stub will do.
-unsafe fn make_here(call: SystemCall, signature: Signature) -> Emulated {
-    // SAFETY: the caller's pointers are good.
-    unsafe {
-        let sequel = Sequel::of(call);
-        let hears = channels::before(call);
-        // In a stub, another thread's interrupt would end the wait.
-        let may_wait = || !is_alone() && channels::may_wait(call);
-        if !(sequel.is_needed() || hears || needs_making(call, signature) || may_wait()) {
-            return None;
-        }
-        let result = pointers::make(call, signature);
-        if hears {
-            synchronisation::refresh();
-        }
-        Some(sequel.follow(me(), result))
+fn make_here(call: SystemCall) -> Emulated {
+    let sequel = Sequel::of(call);
+    let hears = channels::before(call);
+    // In a stub, another thread's interrupt would end the wait.
+    let may_wait = || !is_alone() && channels::may_wait(call);
+    if !(sequel.is_needed() || hears || needs_making(call) || may_wait()) {
+        return None;
     }
+    let result = call.make_staged();
+    if hears {
+        synchronisation::refresh();
+    }
+    Some(sequel.follow(me(), result))
 }
 
-unsafe fn refuse_impossible(call: SystemCall) {
+fn refuse_impossible(call: SystemCall) {
     if matches!(call.number, libc::SYS_execve | libc::SYS_execveat) {
         stop(format_args!(
             "called exec without fork, which would take it out of the job; give `lockclock run` the threads \
              program itself, not one that starts it"
         ));
     }
-    // SAFETY: the caller's pointers are good.
-    let Some(clone_flags) = (unsafe { call.clone_flags() }) else { return };
+    let Some(clone_flags) = call.clone_flags() else { return };
     if clone_flags & libc::CLONE_THREAD != 0 {
         stop(format_args!(
             "started a thread without pthread_create, as aio and SIGEV_THREAD timers do; use pthread_create"
@@ -146,44 +131,41 @@ unsafe fn refuse_impossible(call: SystemCall) {
 }
 
 #[allow(non_upper_case_globals)]
-unsafe fn emulate(call: SystemCall) -> Emulated {
+fn emulate(call: SystemCall) -> Emulated {
     use libc::*;
     let [first, second, third, ..] = call.arguments;
-    // SAFETY: the caller's pointers are good, and the program has mapped any range that it gives advice on.
-    unsafe {
-        match call.number {
-            SYS_write | SYS_writev => write_output(call),
-            SYS_futex => atomics::futex::emulate(call),
-            SYS_read if first == 0 => {
-                // The unfinished line may be a prompt.
-                output::flush_own();
-                streams::read_input(second)
-            }
-            SYS_lseek => {
-                streams::before_seek(first as c_int, second as i64, third as c_int);
-                None
-            }
-            SYS_kill | SYS_rt_sigqueueinfo => delivery::send_to_program(call)
-                .or_else(|| delivery::make_on_own_process(call))
-                .or_else(|| children::signal(call)),
-            SYS_tgkill
-            | SYS_rt_tgsigqueueinfo
-            | SYS_prlimit64
-            | SYS_getpgid
-            | SYS_getsid
-            | SYS_sched_getaffinity
-            | SYS_sched_setaffinity => delivery::make_on_own_process(call),
-            SYS_rt_sigtimedwait => delivery::wait_in_main(call),
-            SYS_wait4 | SYS_waitid => children::wait(call),
-            SYS_nanosleep | SYS_clock_nanosleep | SYS_sched_yield => {
-                spinning::rest();
-                None
-            }
-            SYS_mprotect | SYS_madvise | SYS_mlock | SYS_munlock | SYS_msync if runtime::is_shared(first) => {
-                mappings::advise(call.number, first..first + second, third as c_int);
-                Some(Ok(0))
-            }
-            _ => None,
+    match call.number {
+        SYS_write | SYS_writev => write_output(call),
+        SYS_futex => atomics::futex::emulate(call),
+        SYS_read if first == 0 => {
+            // The unfinished line may be a prompt.
+            output::flush_own();
+            streams::read_input(second)
         }
+        SYS_lseek => {
+            streams::before_seek(first as c_int, second as i64, third as c_int);
+            None
+        }
+        SYS_kill | SYS_rt_sigqueueinfo => delivery::send_to_program(call)
+            .or_else(|| delivery::make_on_own_process(call))
+            .or_else(|| children::signal(call)),
+        SYS_tgkill
+        | SYS_rt_tgsigqueueinfo
+        | SYS_prlimit64
+        | SYS_getpgid
+        | SYS_getsid
+        | SYS_sched_getaffinity
+        | SYS_sched_setaffinity => delivery::make_on_own_process(call),
+        SYS_rt_sigtimedwait => delivery::wait_in_main(call),
+        SYS_wait4 | SYS_waitid => children::wait(call),
+        SYS_nanosleep | SYS_clock_nanosleep | SYS_sched_yield => {
+            spinning::rest();
+            None
+        }
+        SYS_mprotect | SYS_madvise | SYS_mlock | SYS_munlock | SYS_msync if runtime::is_shared(first) => {
+            mappings::advise(call);
+            Some(Ok(0))
+        }
+        _ => None,
     }
 }

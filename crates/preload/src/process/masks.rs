@@ -14,10 +14,8 @@ fn opened(set: u64) -> u64 {
     if restart::is_active() { set.without(PAUSE_SIGNAL).0 } else { set.0 }
 }
 
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
-    let [first, second, third, fourth, fifth, _] = call.arguments;
+pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
+    let [first, second, _, fourth, fifth, _] = call.arguments;
     let set = match call.number {
         libc::SYS_rt_sigaction if first == libc::SIGSYS as usize => return Some(Ok(0)),
         libc::SYS_rt_sigaction if first == PAUSE_SIGNAL as usize && restart::is_active() => {
@@ -25,9 +23,8 @@ pub unsafe fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated 
         }
         libc::SYS_rt_sigaction if second != 0 => second + std::mem::offset_of!(Action, blocked),
         libc::SYS_rt_sigsuspend if first != 0 => {
-            // SAFETY: the caller's promise.
-            let wanted =
-                delivery::wanted_of(Signals(Signals::blocked().0 & !unsafe { *(first as *const u64) }));
+            let [during] = call.words(0)?;
+            let wanted = delivery::wanted_of(Signals(Signals::blocked().0 & !during));
             delivery::look_again_for(wanted);
             delivery::take_pending(wanted);
             first
@@ -40,13 +37,10 @@ pub unsafe fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated 
         libc::SYS_rt_sigtimedwait if restart::is_active() => first,
         libc::SYS_ppoll => fourth,
         libc::SYS_epoll_pwait => fifth,
-        libc::SYS_rt_sigprocmask => {
-            // SAFETY: the caller's promise.
-            return Some(unsafe { change(first as c_int, second as _, third as _, context) });
-        }
+        libc::SYS_rt_sigprocmask => return Some(change(call, context)),
         _ => return None,
     };
-    // SAFETY: the caller's promise.
+    // SAFETY: the call's pointers are null or good.
     if let Some(set) = unsafe { (set as *mut u64).as_mut() }
         && *set != opened(*set)
     {
@@ -56,41 +50,34 @@ pub unsafe fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated 
 }
 
 /// `sigprocmask`, on the mask that counts: the one that the handler's return puts back.
-unsafe fn change(
-    how: c_int,
-    new: *const u64,
-    old: *mut u64,
-    context: &mut ucontext_t,
-) -> Result<usize, Errno> {
-    // SAFETY: the caller's pointers are null or good, and the first word of libc's set is the kernel's whole set.
-    unsafe {
-        let mask = (&raw mut context.uc_sigmask).cast::<u64>();
-        let before = *mask;
-        *mask = opened(match (new.as_ref(), how) {
-            (None, _) => before,
-            (Some(set), libc::SIG_BLOCK) => before | set,
-            (Some(set), libc::SIG_UNBLOCK) => before & !set,
-            (Some(set), libc::SIG_SETMASK) => *set,
-            _ => return Err(Errno::INVAL),
-        });
-        let wanted = delivery::wanted_of(Signals(before & !*mask));
-        delivery::look_again_for(wanted);
-        unblock_early(wanted);
-        if let Some(old) = old.as_mut() {
-            *old = before;
-        }
-    }
+fn change(call: SystemCall, context: &mut ucontext_t) -> Result<usize, Errno> {
+    let before = *mask_of(context);
+    let after = opened(match (call.words(1), call.arguments[0] as c_int) {
+        (None, _) => before,
+        (Some([set]), libc::SIG_BLOCK) => before | set,
+        (Some([set]), libc::SIG_UNBLOCK) => before & !set,
+        (Some([set]), libc::SIG_SETMASK) => set,
+        _ => return Err(Errno::INVAL),
+    });
+    *mask_of(context) = after;
+    let wanted = delivery::wanted_of(Signals(before & !after));
+    delivery::look_again_for(wanted);
+    unblock_early(wanted);
+    call.places(2).for_each(|old| old.copy_from_slice(&before.to_ne_bytes()));
     Ok(0)
+}
+
+fn mask_of(context: &mut ucontext_t) -> &mut u64 {
+    // SAFETY: the first word of libc's set is the kernel's whole set, and the frame has no room for the rest.
+    unsafe { &mut *(&raw mut context.uc_sigmask).cast() }
 }
 
 /// A handler is about to return, and so to put back the mask in its frame.
 fn end_handler(context: &mut ucontext_t) {
-    let frame = context.uc_mcontext.gregs[REG_RSP as usize] as *const ucontext_t;
     // SAFETY: the kernel put the frame there, and is about to read it.
-    let (during, after) = (Signals::from(context.uc_sigmask), Signals::from(unsafe { (*frame).uc_sigmask }));
-    let open = unblock_early(delivery::wanted_of(Signals(during.0 & !after.0)));
-    // SAFETY: the first word of libc's set is the kernel's whole set.
-    unsafe { *(&raw mut context.uc_sigmask).cast::<u64>() &= !open.0 };
+    let after = *mask_of(unsafe { &mut *(context.uc_mcontext.gregs[REG_RSP as usize] as *mut ucontext_t) });
+    let wanted = delivery::wanted_of(Signals(*mask_of(context) & !after));
+    *mask_of(context) &= !unblock_early(wanted).0;
 }
 
 /// Unblocks signals before it looks for them, so that none comes in between. Gives those that it has not found.

@@ -14,7 +14,8 @@ use lockclock::runtime::{self, pause};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::wire::Peer;
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Each write counts as so much larger, which bounds the number of small ones.
 const LEAST_BYTES: usize = 1 << 10;

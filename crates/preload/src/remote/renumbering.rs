@@ -6,8 +6,7 @@ use crate::base::context::me;
 use crate::base::system_call::borrow;
 use libc::c_int;
 use lockclock_protocol::WorkerId;
-use rustix::io::fcntl_getfd;
-use rustix::io::{Errno, FdFlags};
+use rustix::io::{Errno, FdFlags, fcntl_getfd};
 
 /// Moves a descriptor that has just been `opened` to a number that this worker has leased, and gives that, or -1. `None` if
 /// another must be leased first. `leased` is one that has just been, or -1 if there is none left.

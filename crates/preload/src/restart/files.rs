@@ -6,18 +6,18 @@ use super::{REQUESTS, ask, connect, inherited, is_active, or_wait};
 use crate::base::context::is_child;
 use crate::base::signal_set::Signals;
 use crate::base::spans::{Span, TO_END};
-use crate::base::system_call::borrow;
-use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::system_call::{Emulated, SystemCall, borrow};
 use libc::*;
 use lockclock::runtime::{self, pause};
 use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL, ToWorker, encode};
 use rustix::fs::{AtFlags, FileType, OFlags, fcntl_getfl, fstat, statat, tell};
 use rustix::io::Errno;
-use std::ffi::{CStr, OsStr};
+use std::ffi::OsStr;
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// The calls that may change something besides the bytes of an open file.
@@ -82,38 +82,23 @@ pub fn forget_socket() {
 
 impl SystemCall {
     /// Makes it, from where it is not trapped.
-    ///
-    /// # Safety
-    /// As the kernel asks.
-    pub unsafe fn make(self) -> Result<usize, Errno> {
-        // SAFETY: the caller's promise.
-        unsafe { if concerns(self) || self.sleeps() { make(self) } else { self.make_raw() } }
+    pub fn make(self) -> Result<usize, Errno> {
+        if concerns(self) || self.sleeps() { make(self) } else { self.make_raw() }
     }
 }
 
 /// Whether a call must be made by [`make`].
-///
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn concerns(call: SystemCall) -> bool {
+pub fn concerns(call: SystemCall) -> bool {
     let may_be_extra = || inherited::has_extras() && TRANSFERS.contains(&call.number);
     let is_timed = || call.number != SYS_futex || call.arguments[3] != 0;
     is_active()
-        // SAFETY: the caller's promise.
-        && (unsafe { is_change(call) }
-            || call.sleeps() && is_timed()
-            || is_input(call)
-            || may_be_extra())
+        && (is_change(call) || call.sleeps() && is_timed() || is_input(call) || may_be_extra())
         && !is_child()
 }
 
-unsafe fn is_change(call: SystemCall) -> bool {
+fn is_change(call: SystemCall) -> bool {
     let is_addressed = call.number == SYS_sendto && call.arguments[4] != 0;
-    // SAFETY: the caller's promise.
-    unsafe { call.target() }.is_some()
-        || CHANGES.contains(&call.number)
-        || is_addressed
-        || irreversible(call).is_some()
+    call.target().is_some() || CHANGES.contains(&call.number) || is_addressed || irreversible(call).is_some()
 }
 
 fn irreversible(call: SystemCall) -> Option<&'static str> {
@@ -128,36 +113,29 @@ fn is_input(call: SystemCall) -> bool {
 }
 
 /// Reads standard input. The warden must know of that, in case it has no more to give.
-unsafe fn read_input(call: SystemCall) -> Result<usize, Errno> {
+fn read_input(call: SystemCall) -> Result<usize, Errno> {
     let starving = |socket| or_wait(warden::send(borrow(socket), &encode(&FromWorker::Starving)));
     runtime::privately(|| with_socket(starving));
-    // SAFETY: the caller's promise.
-    unsafe { call.make_raw() }
+    call.make_raw()
 }
 
-/// Makes a call that [`concerns`] the warden.
-///
-/// # Safety
-/// The call's pointers must be null, or good and private.
-pub unsafe fn make(call: SystemCall) -> Result<usize, Errno> {
-    // SAFETY: the caller's promise.
-    unsafe {
-        if call.sleeps() {
-            return outlast_pauses(call, |call| Some(call.make_raw())).expect("it is made here");
-        } else if !is_change(call) && runtime::privately(|| use_of_extras(call).next().is_none()) {
-            return if is_input(call) { read_input(call) } else { call.make_raw() };
-        }
-        // A pause would begin a new interval of the log, which knows nothing of this change. Even a request for one would
-        // cut a write to a pipe short.
-        let make = || {
-            let changes = || use_of_extras(call).chain(change_of(call));
-            if runtime::privately(|| changes().map(announce).count()) > 0 {
-                hold_lease();
-            }
-            call.make_raw()
-        };
-        undisturbed(|| pause::forbidden(make))
+/// Makes a call that [`concerns`] the warden. Its pointers must be private.
+fn make(call: SystemCall) -> Result<usize, Errno> {
+    if call.sleeps() {
+        return outlast_pauses(call, |call| Some(call.make_raw())).expect("it is made here");
+    } else if !is_change(call) && runtime::privately(|| use_of_extras(call).next().is_none()) {
+        return if is_input(call) { read_input(call) } else { call.make_raw() };
     }
+    // A pause would begin a new interval of the log, which knows nothing of this change. Even a request for one would
+    // cut a write to a pipe short.
+    let make = || {
+        let changes = || use_of_extras(call).chain(change_of(call));
+        if runtime::privately(|| changes().map(announce).count()) > 0 {
+            hold_lease();
+        }
+        call.make_raw()
+    };
+    undisturbed(|| pause::forbidden(make))
 }
 
 /// Runs `work` while the signal that asks for a pause waits.
@@ -220,16 +198,18 @@ fn ask_for_lease(message: &FromWorker) {
 }
 
 /// Has `make` make a sleep again for as long as only a pause or an interrupt ends it, with what is left of its time.
-///
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn outlast_pauses(mut call: SystemCall, make: impl Fn(SystemCall) -> Emulated) -> Emulated {
-    let mut left = timespec { tv_sec: 0, tv_nsec: 0 };
-    let is_relative = call.number == SYS_clock_nanosleep && call.arguments[1] == 0;
-    let length =
-        [(call.number == SYS_nanosleep, 0), (is_relative, 2)].into_iter().find(|it| it.0).map(|it| it.1);
+#[allow(non_upper_case_globals)]
+pub fn outlast_pauses(mut call: SystemCall, make: impl Fn(SystemCall) -> Emulated) -> Emulated {
+    let mut left = [0_u64; 2];
+    let left = &raw mut left;
+    let length = match call.number {
+        SYS_nanosleep => Some(0),
+        SYS_clock_nanosleep if call.arguments[1] == 0 => Some(2),
+        _ => None,
+    };
     if let Some(index) = length.filter(|index| call.arguments[index + 1] == 0) {
-        call.arguments[index + 1] = &raw mut left as usize;
+        // SAFETY: it has the form of a `timespec`, and outlives the call.
+        call = unsafe { call.with(index + 1, left.addr()) };
     }
     loop {
         let before = (REQUESTS.load(Relaxed), runtime::signals_relayed(), warden::since_boot());
@@ -240,32 +220,41 @@ pub unsafe fn outlast_pauses(mut call: SystemCall, make: impl Fn(SystemCall) -> 
         {
             return result;
         }
-        length.inspect(|&index| call.arguments[index] = call.arguments[index + 1]);
-        // SAFETY: the caller's promise.
-        unsafe { shorten(&mut call, warden::since_boot().saturating_sub(before.2), &mut left) };
+        // SAFETY: as above, and the kernel has written what is left of a sleep's length.
+        call = unsafe {
+            match length {
+                Some(index) => call.with(index, call.arguments[index + 1]),
+                None => shortened(call, warden::since_boot().saturating_sub(before.2), left),
+            }
+        };
     }
 }
 
-/// Takes the time that has been `spent` off a timeout that the kernel does not count down. The new one may lie in `left`.
+/// Takes the time that has been `spent` off a timeout that the kernel does not count down.
+///
+/// # Safety
+/// `left` must be good for as long as the result is used, since the new timeout may lie there.
 #[allow(non_upper_case_globals)]
-unsafe fn shorten(call: &mut SystemCall, spent: Duration, left: &mut timespec) {
-    let (index, is_milliseconds) = match call.number {
-        SYS_poll => (2, true),
-        SYS_epoll_wait | SYS_epoll_pwait => (3, true),
-        SYS_rt_sigtimedwait => (2, false),
-        SYS_epoll_pwait2 => (3, false),
-        SYS_futex if call.arguments[1] as c_int & FUTEX_CMD_MASK == FUTEX_WAIT => (3, false),
-        _ => return,
+unsafe fn shortened(call: SystemCall, spent: Duration, left: *mut [u64; 2]) -> SystemCall {
+    let index = match call.number {
+        SYS_poll | SYS_rt_sigtimedwait => 2,
+        SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2 => 3,
+        SYS_futex if call.arguments[1] as c_int & FUTEX_CMD_MASK == FUTEX_WAIT => 3,
+        _ => return call,
     };
-    let timeout = &mut call.arguments[index];
-    if is_milliseconds && *timeout as c_int > 0 {
-        *timeout = (*timeout as u32 as usize).saturating_sub(spent.as_millis() as usize);
-    } else if !is_milliseconds && *timeout != 0 {
-        // SAFETY: the kernel has just read it.
-        let whole = unsafe { *(*timeout as *const timespec) };
-        let rest = Duration::new(whole.tv_sec as u64, whole.tv_nsec as u32).saturating_sub(spent);
-        *left = timespec { tv_sec: rest.as_secs() as _, tv_nsec: rest.subsec_nanos().into() };
-        *timeout = std::ptr::from_mut(left) as usize;
+    // SAFETY: the caller's promise.
+    unsafe {
+        match (call.words(index), call.arguments[index] as c_int) {
+            (Some([seconds, part]), _) => {
+                let rest = Duration::new(seconds, part as u32).saturating_sub(spent);
+                left.write([rest.as_secs(), rest.subsec_nanos().into()]);
+                call.with(index, left.addr())
+            }
+            (None, milliseconds @ 1..) => {
+                call.with(index, (milliseconds as usize).saturating_sub(spent.as_millis() as usize))
+            }
+            (None, _) => call,
+        }
     }
 }
 
@@ -295,11 +284,8 @@ fn is_pipe(name: &Name) -> bool {
 }
 
 /// The change that talking to this address makes, if it is a local service's. A network socket counts when it is made.
-unsafe fn talk(address: usize, length: usize) -> Option<Change> {
-    // SAFETY: the caller's pointer is null or good.
-    let bytes =
-        unsafe { std::slice::from_raw_parts((address as *const u8).as_ref()?, length as u32 as usize) };
-    let name = bytes.strip_prefix(&(AF_UNIX as sa_family_t).to_ne_bytes())?;
+fn talk(address: &[u8]) -> Option<Change> {
+    let name = address.strip_prefix(&(AF_UNIX as sa_family_t).to_ne_bytes())?;
     if LIBCS_SERVICES.iter().any(|service| name.starts_with(service.as_bytes())) {
         return None;
     }
@@ -318,16 +304,17 @@ fn bytes(Span { descriptor: file, offset, length }: Span) -> Option<Change> {
 }
 
 #[allow(non_upper_case_globals)]
-unsafe fn change_of(call: SystemCall) -> Option<Change> {
-    // SAFETY: the caller's pointers are null or good.
-    if let Some(span) = unsafe { call.target() } {
+fn change_of(call: SystemCall) -> Option<Change> {
+    if let Some(span) = call.target() {
         return bytes(span);
     }
-    let [a, b, c, d, e, f] = call.arguments;
-    // SAFETY: the caller's pointers are null or good.
-    let name = |directory: usize, path: usize, follows| unsafe {
-        let path = OsStr::from_bytes(CStr::from_ptr((path as *const c_char).as_ref()?).to_bytes()).into();
-        Some(Name { directory: directory as RawFd, path, follows })
+    let [a, b, c, _, e, _] = call.arguments;
+    let name = |directory: usize, path: usize, follows| {
+        Some(Name {
+            directory: directory as RawFd,
+            path: OsStr::from_bytes(call.text(path)?.to_bytes()).into(),
+            follows,
+        })
     };
     let open = |name: Option<Name>, flags: usize| match flags as c_int {
         _ if name.as_ref().is_some_and(is_pipe) => {
@@ -340,30 +327,27 @@ unsafe fn change_of(call: SystemCall) -> Option<Change> {
     let (here, own_link) = (AT_FDCWD as usize, || format!("/proc/self/fd/{}", a as RawFd).into());
     match call.number {
         SYS_fchmod => Some(Change::Mode(Name { directory: AT_FDCWD, path: own_link(), follows: true })),
-        SYS_open => open(name(here, a, true), b),
-        SYS_openat => open(name(a, b, true), c),
-        // SAFETY: the flags are the first word of its arguments.
-        SYS_openat2 => open(name(a, b, true), *unsafe { (c as *const usize).as_ref() }?),
-        SYS_creat => open(name(here, a, true), O_TRUNC as usize),
-        SYS_truncate => name(here, a, true).map(Change::Removal),
-        SYS_unlink | SYS_rmdir => name(here, a, false).map(Change::Removal),
-        SYS_unlinkat => name(a, b, false).map(Change::Removal),
-        SYS_rename => Some(Change::Move(name(here, a, false)?, name(here, b, false)?)),
+        SYS_open => open(name(here, 0, true), b),
+        SYS_openat => open(name(a, 1, true), c),
+        SYS_openat2 => open(name(a, 1, true), call.words::<1>(2)?[0] as usize),
+        SYS_creat => open(name(here, 0, true), O_TRUNC as usize),
+        SYS_truncate => name(here, 0, true).map(Change::Removal),
+        SYS_unlink | SYS_rmdir => name(here, 0, false).map(Change::Removal),
+        SYS_unlinkat => name(a, 1, false).map(Change::Removal),
+        SYS_rename => Some(Change::Move(name(here, 0, false)?, name(here, 1, false)?)),
         SYS_renameat | SYS_renameat2 if call.number == SYS_renameat || e as c_uint & RENAME_EXCHANGE == 0 => {
-            Some(Change::Move(name(a, b, false)?, name(c, d, false)?))
+            Some(Change::Move(name(a, 1, false)?, name(c, 3, false)?))
         }
-        SYS_mkdir | SYS_mknod => name(here, a, false).map(Change::Creation),
-        SYS_mkdirat | SYS_mknodat => name(a, b, false).map(Change::Creation),
-        SYS_chmod => name(here, a, true).map(Change::Mode),
-        SYS_fchmodat => name(a, b, true).map(Change::Mode),
-        SYS_symlink => name(here, b, false).map(Change::Creation),
-        SYS_symlinkat => name(b, c, false).map(Change::Creation),
+        SYS_mkdir | SYS_mknod => name(here, 0, false).map(Change::Creation),
+        SYS_mkdirat | SYS_mknodat => name(a, 1, false).map(Change::Creation),
+        SYS_chmod => name(here, 0, true).map(Change::Mode),
+        SYS_fchmodat => name(a, 1, true).map(Change::Mode),
+        SYS_symlink => name(here, 1, false).map(Change::Creation),
+        SYS_symlinkat => name(b, 2, false).map(Change::Creation),
         SYS_socket if ![AF_INET, AF_INET6].contains(&(a as c_int)) => None,
         SYS_socket => Some(Change::Irreversible("used the network".into())),
-        // SAFETY: the caller's pointers are null or good.
-        SYS_connect => unsafe { talk(b, c) },
-        // SAFETY: as above.
-        SYS_sendto => unsafe { talk(e, f) },
+        SYS_connect => talk(call.places(1).next()?),
+        SYS_sendto => talk(call.places(4).next()?),
         SYS_renameat2 => Some(Change::Irreversible("exchanged two names".into())),
         _ => irreversible(call).map(|what| Change::Irreversible(what.into())),
     }

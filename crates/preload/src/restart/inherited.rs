@@ -5,7 +5,8 @@ use rustix::fs::{FileType, Stat, fstat};
 use rustix::io::{FdFlags, fcntl_getfd};
 use std::os::fd::RawFd;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The job's three streams, and any pipes and sockets of its launcher's, as the process had them from the start. A copy has its own in their place.
 static STREAMS: Mutex<Vec<(RawFd, Identity)>> = Mutex::new(Vec::new());

@@ -4,7 +4,8 @@
 //! checkpoint is taken meanwhile.
 
 use libc::{c_int, pthread_mutex_t, pthread_rwlock_t, sem_t};
-use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicIsize};
 
 /// Where glibc keeps a mutex's type, and so where its static initialisers put it.
 const KIND_OFFSET: usize = 16;

@@ -9,7 +9,8 @@ use crate::base::context::{Solo, in_program, is_alone};
 use crate::base::stand_ins::stand_ins;
 use libc::{c_char, c_double, c_int, c_long, c_uint, c_ushort};
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// So many of a thread's draws take one number each.
 const SINGLE_DRAWS: usize = 128;

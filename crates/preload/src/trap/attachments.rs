@@ -10,26 +10,27 @@ use crate::base::system_call::{Emulated, SystemCall};
 use libc::c_int;
 
 /// Makes a call that attaches such memory, at an address of our choosing.
-pub fn attach(mut call: SystemCall) -> Emulated {
+pub fn attach(call: SystemCall) -> Emulated {
     let [first, second, access, flags, ..] = call.arguments;
     let is_attachment = flags as c_int & libc::MAP_SHARED != 0 || access as c_int & libc::PROT_EXEC != 0;
-    match call.number {
-        libc::SYS_mmap if first == 0 && is_attachment => {
-            call.arguments[0] = for_attachment(second)?;
-            call.arguments[3] |= libc::MAP_FIXED_NOREPLACE as usize;
-        }
-        libc::SYS_shmat if second == 0 => call.arguments[1] = for_attachment(segment_bytes(first)?)?,
-        _ => return None,
-    }
     // SAFETY: neither call replaces anything.
-    Some(unsafe { call.make() })
+    let placed = unsafe {
+        match call.number {
+            libc::SYS_mmap if first == 0 && is_attachment => {
+                call.with(0, for_attachment(second)?).with(3, flags | libc::MAP_FIXED_NOREPLACE as usize)
+            }
+            libc::SYS_shmat if second == 0 => call.with(1, for_attachment(segment_bytes(first)?)?),
+            _ => return None,
+        }
+    };
+    Some(placed.make())
 }
 
 fn segment_bytes(segment: usize) -> Option<usize> {
     let mut status = std::mem::MaybeUninit::<libc::shmid_ds>::uninit();
-    let arguments = [segment, libc::IPC_STAT as usize, status.as_mut_ptr().addr(), 0, 0, 0];
+    let arguments = [segment, libc::IPC_STAT as usize, status.as_mut_ptr().addr()];
     // SAFETY: the kernel fills the status, which is on the trap's private stack.
     unsafe {
-        SystemCall { number: libc::SYS_shmctl, arguments }.make().ok().map(|_| status.assume_init().shm_segsz)
+        SystemCall::new(libc::SYS_shmctl, arguments).make().ok().map(|_| status.assume_init().shm_segsz)
     }
 }

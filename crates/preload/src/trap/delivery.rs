@@ -7,14 +7,12 @@
 //! So either the offer finds it unblocked, or it finds the signal.
 
 use super::forwarded::Forwarded;
-use super::pointers;
 use crate::base::context::{MAIN, in_program, is_alone, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::signals::{Sent, mains_process, own_process, own_thread, programs_thread, raise};
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::remote;
-use crate::{restart, synchronisation};
+use crate::{remote, restart, synchronisation};
 use libc::{c_int, pid_t};
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
@@ -29,16 +27,12 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 static MAY_BE_PENDING: AtomicU64 = AtomicU64::new(0);
 
 /// Makes a call that names the program by `getpid` on this process. Here that number may well be a stranger's.
-///
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn make_on_own_process(mut call: SystemCall) -> Emulated {
+pub fn make_on_own_process(call: SystemCall) -> Emulated {
     if call.arguments[0] as pid_t != mains_process() || mains_process() == own_process() {
         return None;
     }
-    call.arguments[0] = own_process() as usize;
-    // SAFETY: the caller's promise.
-    Some(unsafe { pointers::make(call, call.signature()) })
+    // SAFETY: it only names another process.
+    Some(unsafe { call.with(0, own_process() as usize) }.make_staged())
 }
 
 /// `pthread_kill`. A thread that has ended takes no signal, and that is no error.
@@ -87,20 +81,14 @@ fn take_one(wanted: Signals) -> Option<Sent> {
 }
 
 /// Does a `kill` or `sigqueue` that is meant for the program itself. Any thread's process stands for the whole.
-///
-/// # Safety
-/// The call's pointer must be good.
-pub unsafe fn send_to_program(call: SystemCall) -> Emulated {
+pub fn send_to_program(call: SystemCall) -> Emulated {
     let (process, signal) = (call.arguments[0] as pid_t, call.arguments[1] as c_int);
     if is_alone() || process != own_process() && process != mains_process() {
         return None;
     } else if !SIGNALS.contains(&signal) {
         return Some(if signal == 0 { Ok(0) } else { Err(Errno::INVAL) });
     }
-    let info = call.arguments[2] as *const libc::siginfo_t;
-    // SAFETY: the caller's promise.
-    let value = (call.number != libc::SYS_kill).then(|| unsafe { (*info).si_value() }.sival_ptr.addr());
-    let sent = Sent { signal, value };
+    let sent = Sent { signal, value: call.words(2).map(|[_, _, _, value]| value as usize) };
     if !Signals::blocked().has(signal) {
         sent.deliver(Some(own_thread()));
         return Some(Ok(0));
@@ -158,30 +146,24 @@ pub fn take_pending(wanted: Signals) -> Signals {
 }
 
 /// Does a thread's `sigwait` in `main`'s process, until a signal comes for that thread alone.
-///
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn wait_in_main(call: SystemCall) -> Emulated {
-    // SAFETY: the caller's promise.
-    unsafe {
-        let (wanted, signature) = (*(call.arguments[0] as *const u64).as_ref()?, call.signature());
-        let has_own = || Signals::pending().0 & wanted != 0;
-        if me() == MAIN || has_own() {
-            return None;
-        }
-        // No checkpoint can be taken during an errand, so a request for a pause ends this one, and it is made again.
-        let wait = |call| {
-            let requests = restart::REQUESTS.load(Relaxed);
-            let is_asked_to_pause = || restart::REQUESTS.load(Relaxed) != requests;
-            let interrupts = || has_own() || remote::is_signalled() || is_asked_to_pause();
-            let result = Forwarded::pack(call, signature, Vec::new()).send(MAIN, interrupts);
-            if is_asked_to_pause() {
-                raise(PAUSE_SIGNAL);
-            }
-            result
-        };
-        let result = restart::files::outlast_pauses(call, wait);
-        synchronisation::refresh();
-        result.filter(|&result| result != Err(Errno::INTR) || !has_own())
+pub fn wait_in_main(call: SystemCall) -> Emulated {
+    let [wanted] = call.words(0)?;
+    let has_own = || Signals::pending().0 & wanted != 0;
+    if me() == MAIN || has_own() {
+        return None;
     }
+    // No checkpoint can be taken during an errand, so a request for a pause ends this one, and it is made again.
+    let wait = |call| {
+        let requests = restart::REQUESTS.load(Relaxed);
+        let is_asked_to_pause = || restart::REQUESTS.load(Relaxed) != requests;
+        let interrupts = || has_own() || remote::is_signalled() || is_asked_to_pause();
+        let result = Forwarded::pack(call, Vec::new()).send(MAIN, interrupts);
+        if is_asked_to_pause() {
+            raise(PAUSE_SIGNAL);
+        }
+        result
+    };
+    let result = restart::files::outlast_pauses(call, wait);
+    synchronisation::refresh();
+    result.filter(|&result| result != Err(Errno::INTR) || !has_own())
 }

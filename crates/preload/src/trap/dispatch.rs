@@ -31,9 +31,9 @@ pub fn start() -> io::Result<()> {
     change_action(libc::SIGBUS, |_| ());
     change_action(libc::SIGSEGV, |_| ());
     Signals::blocked().without(libc::SIGSYS).block();
-    let arguments = [PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, own_code.start, own_code.len(), 0, 0];
+    let arguments = [PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, own_code.start, own_code.len()];
     // SAFETY: the handler is in place.
-    Ok(unsafe { SystemCall { number: libc::SYS_prctl, arguments }.make() }.map(drop)?)
+    Ok(unsafe { SystemCall::new(libc::SYS_prctl, arguments).make() }.map(drop)?)
 }
 
 /// Lets the calling thread's system calls through again.

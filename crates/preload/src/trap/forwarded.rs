@@ -1,8 +1,8 @@
-//! A system call as an errand. Its [`Signature`] says which bytes go with it, and which come back.
+//! A system call as an errand. Its [signature](SystemCall::signature) says which bytes go with it, and which come back.
 
-use crate::base::signature::{Argument, Signature};
+use crate::base::signature::Argument;
 use crate::base::stop;
-use crate::base::system_call::{SystemCall, places};
+use crate::base::system_call::{Operands, SystemCall};
 use crate::remote::{self, descriptors};
 use libc::{c_int, iovec};
 use lockclock::interpose::{Stage, Use};
@@ -26,7 +26,7 @@ pub struct Forwarded {
 /// Its buffers lie end to end in its bulk, in the order of their ways.
 #[derive(Serialize, Deserialize)]
 struct Errand {
-    call: SystemCall,
+    call: Operands,
     buffers: Vec<Buffer>,
     /// The descriptors that it uses, which the receiver must own.
     descriptors: Vec<c_int>,
@@ -54,11 +54,9 @@ fn is_signal_mask(call: SystemCall, argument: usize) -> bool {
 }
 
 impl Forwarded {
-    /// # Safety
-    /// The call's pointers must be null or good, until it has been sent.
-    pub unsafe fn pack(call: SystemCall, signature: Signature, descriptors: Vec<c_int>) -> Self {
+    pub fn pack(call: SystemCall, descriptors: Vec<c_int>) -> Self {
         let (mut buffers, mut stage) = (Vec::new(), Stage::default());
-        for (argument, (kind, mut value)) in signature.into_iter().zip(call.arguments).enumerate() {
+        for (argument, (kind, value)) in call.described().enumerate() {
             let usage = match kind {
                 Argument::Number | Argument::Descriptor => continue,
                 Argument::Unknown if value <= LARGEST_NUMBER => continue,
@@ -75,13 +73,12 @@ impl Forwarded {
                 Use::Updates(_) => Way::Both,
                 Use::Fills(_) | Use::Scatters(_) => Way::Back,
             };
-            // SAFETY: the caller's promise.
-            let places = unsafe {
-                if way == Way::Both {
-                    value = stage.lend(value as _, usage).addr();
-                }
-                places(value, usage)
-            };
+            let mut lent = call;
+            if way == Way::Both {
+                // SAFETY: the copy is as long, and lasts until the call has been sent.
+                lent = unsafe { call.with(argument, stage.lend(value as _, usage).addr()) };
+            }
+            let places: Vec<_> = lent.places(argument).collect();
             let is_list = matches!(usage, Use::Gathers(_) | Use::Scatters(_));
             buffers.push((
                 Buffer { way, argument, length: places.iter().map(|it| it.len()).sum(), is_list },
@@ -90,7 +87,7 @@ impl Forwarded {
         }
         buffers.sort_by_key(|(buffer, _)| buffer.way);
         let (buffers, places) = buffers.into_iter().unzip();
-        Self { errand: Errand { call, buffers, descriptors }, places, stage }
+        Self { errand: Errand { call: *call, buffers, descriptors }, places, stage }
     }
 
     /// Has `owner` make the call, and stores what it wrote. `None` if the descriptors are not that worker's any more.
@@ -107,7 +104,7 @@ impl Forwarded {
             (now, rest) = rest.split_at(place.len().min(rest.len()));
             place[..now.len()].copy_from_slice(now);
         }
-        // SAFETY: the promise made to `pack`.
+        // SAFETY: the call's pointers are still good.
         unsafe { stage.finish(0) };
         Some(result?.map_err(Errno::from_raw_os_error))
     }
@@ -153,7 +150,7 @@ impl Errand {
         }
         // SAFETY: every pointer leads to a copy that is as long as the original, and the call says how much it has filled.
         let result = unsafe {
-            remote::interruptibly(|| call.make())
+            remote::interruptibly(|| SystemCall::new(call.number, call.arguments).make())
                 .inspect(|&filled| bulk.set_len(bulk.len() + filled.min(room)))
         };
         bulk.drain(..padding + self.bytes(Way::There));

@@ -4,7 +4,7 @@
 //! while the call sleeps. Nor can a call that failed for that be repeated, since it may have had its effect, as
 //! `wait4` has. So the kernel is given private copies, and what it wrote is copied back.
 
-use crate::base::signature::{Argument, Signature};
+use crate::base::signature::Argument;
 use crate::base::system_call::SystemCall;
 use crate::base::{layout, stop};
 use crate::libraries::reach;
@@ -14,20 +14,9 @@ use lockclock_memory::PAGE_SIZE;
 use rustix::io::Errno;
 use std::arch::asm;
 
-impl SystemCall {
-    /// Makes it as it stands, but with private copies of any shared memory that it uses.
-    ///
-    /// # Safety
-    /// As the kernel asks.
-    pub unsafe fn make_staged(self) -> Result<usize, Errno> {
-        // SAFETY: the caller's promise.
-        unsafe { make(self, self.signature()) }
-    }
-}
-
-/// Whether the call may use shared memory, and so must be made by [`make`].
-pub fn may_be_shared(call: SystemCall, signature: Signature) -> bool {
-    signature.into_iter().zip(call.arguments).any(|(argument, value)| match argument {
+/// Whether the call may use shared memory, and so must be [staged](SystemCall::make_staged).
+pub fn may_be_shared(call: SystemCall) -> bool {
+    call.described().any(|(argument, value)| match argument {
         Argument::Number | Argument::Descriptor => false,
         Argument::Pointer(Use::Reads(length) | Use::Fills(length) | Use::Updates(length)) => {
             runtime::overlaps_shared(value, length)
@@ -39,8 +28,8 @@ pub fn may_be_shared(call: SystemCall, signature: Signature) -> bool {
 
 /// Faults on a pointer to another thread's private memory. That stops the job with the reason, where the kernel
 /// would only have failed the call. A library that another thread has loaded is brought in.
-pub fn refuse_others(call: SystemCall, signature: Signature) {
-    for (argument, value) in signature.into_iter().zip(call.arguments) {
+pub fn refuse_others(call: SystemCall) {
+    for (argument, value) in call.described() {
         let is_used = matches!(
             argument,
             Argument::Pointer(Use::Text | Use::Reads(1..) | Use::Fills(1..) | Use::Updates(1..))
@@ -56,39 +45,39 @@ pub fn refuse_others(call: SystemCall, signature: Signature) {
     }
 }
 
-/// Makes the call, once.
-///
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn make(call: SystemCall, signature: Signature) -> Result<usize, Errno> {
-    let (mut stage, mut messages, mut private, mut is_exposed) = (Stage::default(), None, call, false);
-    // SAFETY: the caller's promise, and the copies outlive the call.
-    unsafe {
-        for (argument, value) in signature.into_iter().zip(&mut private.arguments) {
-            match argument {
-                Argument::Pointer(usage) => *value = stage.lend(*value as *mut u8, usage).addr(),
-                Argument::Messages { count, receives } if *value != 0 => {
-                    *value = messages.insert(Messages::lend(*value as _, count, receives)).pointer().addr();
-                }
-                _ => {}
+impl SystemCall {
+    /// Makes it, once, with private copies of any shared memory that it uses.
+    pub fn make_staged(self) -> Result<usize, Errno> {
+        let (mut stage, mut messages, mut private, mut is_exposed) = (Stage::default(), None, self, false);
+        // SAFETY: the call's pointers are null or good, and the copies outlive the call.
+        unsafe {
+            for (index, (argument, value)) in self.described().enumerate() {
+                let copy = match argument {
+                    Argument::Pointer(usage) => stage.lend(value as _, usage).addr(),
+                    Argument::Messages { count, receives } if value != 0 => {
+                        messages.insert(Messages::lend(value as _, count, receives)).pointer().addr()
+                    }
+                    _ => value,
+                };
+                private = private.with(index, copy);
             }
-        }
-        // These come last, since a later fault could close their pages again.
-        for (argument, value) in signature.into_iter().zip(call.arguments) {
-            is_exposed |= matches!(argument, Argument::Unknown) && open_page_from(value);
-        }
-        let result = private.make();
-        if is_exposed && result == Err(Errno::FAULT) {
-            stop(format_args!(
-                "gave shared memory to system call {}, whose use of it lockclock does not know, and the kernel \
+            // These come last, since a later fault could close their pages again.
+            for (argument, value) in self.described() {
+                is_exposed |= matches!(argument, Argument::Unknown) && open_page_from(value);
+            }
+            let result = private.make();
+            if is_exposed && result == Err(Errno::FAULT) {
+                stop(format_args!(
+                    "gave shared memory to system call {}, whose use of it lockclock does not know, and the kernel \
                  could not reach it; pass that call a thread-local buffer",
-                call.number
-            ));
+                    self.number
+                ));
+            }
+            let returned = result.map_or(-1, |value| value as isize);
+            stage.finish(returned);
+            messages.into_iter().for_each(|messages| messages.finish(returned));
+            result
         }
-        let returned = result.map_or(-1, |value| value as isize);
-        stage.finish(returned);
-        messages.into_iter().for_each(|messages| messages.finish(returned));
-        result
     }
 }
 

@@ -2,7 +2,7 @@
 //! in turn, with a short sleep on the caller's own between the rounds.
 
 use super::forwarded::Forwarded;
-use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::system_call::SystemCall;
 use crate::remote::descriptors;
 use crate::synchronisation;
 use libc::*;
@@ -20,105 +20,79 @@ const SETS: [(c_short, c_short); 3] =
     [(POLLIN, POLLIN | POLLHUP | POLLERR), (POLLOUT, POLLOUT | POLLERR), (POLLPRI, POLLPRI)];
 
 /// A wait for any of some descriptors.
-struct Wait {
+pub struct Wait {
+    call: SystemCall,
     entries: Vec<pollfd>,
-    deadline: Option<Deadline>,
-    /// The address of the signal mask that holds while it sleeps, or 0.
-    mask: usize,
+    /// The indices of each owner's entries. This worker's come last.
+    groups: Vec<(Option<WorkerId>, Vec<usize>)>,
 }
 
-/// Does the call, if it waits for another thread's descriptor. The outer `None` is for an owner that has changed.
-///
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn if_foreign(call: SystemCall) -> Option<Emulated> {
-    let [first, second, third, fourth, fifth, sixth] = call.arguments;
-    let after = |span: Option<Duration>| span.map(Deadline::after);
-    // SAFETY: the caller's promise.
-    unsafe {
-        let time = |at: usize, tick: u64| {
-            let &[seconds, ticks] = (at as *const [u64; 2]).as_ref()?;
+/// The byte and the bit for a descriptor, in one of the sets of a `select`.
+fn bit(call: SystemCall, set: usize, number: c_int) -> Option<(&'static mut u8, u8)> {
+    Some((call.places(1 + set).next()?.get_mut(number as usize / 8)?, 1 << (number % 8)))
+}
+
+#[allow(non_upper_case_globals)]
+impl Wait {
+    /// `None` unless the call waits for another thread's descriptor.
+    pub fn if_foreign(call: SystemCall) -> Option<Self> {
+        let entries: Vec<_> = match call.number {
+            SYS_poll | SYS_ppoll => {
+                Self::list(call).iter().map(|&entry| pollfd { revents: 0, ..entry }).collect()
+            }
+            SYS_select | SYS_pselect6 => {
+                let bits =
+                    (0..3).flat_map(|set| (0..call.arguments[0] as c_int).map(move |number| (set, number)));
+                let asked = bits.filter(|&(set, number)| {
+                    bit(call, set, number).is_some_and(|(byte, bit)| *byte & bit != 0)
+                });
+                asked.map(|(set, fd)| pollfd { fd, events: SETS[set].0, revents: 0 }).collect()
+            }
+            _ => return None,
+        };
+        let mut groups = BTreeMap::from([(None, Vec::new())]);
+        for (index, entry) in entries.iter().enumerate() {
+            groups.entry(descriptors::owner_of(entry.fd)).or_default().push(index);
+        }
+        (groups.len() > 1).then(|| Self { call, entries, groups: groups.into_iter().rev().collect() })
+    }
+
+    fn list(call: SystemCall) -> &'static mut [pollfd] {
+        // SAFETY: any bytes are entries.
+        call.places(0).next().map_or(&mut [], |list| unsafe { list.align_to_mut() }.1)
+    }
+
+    /// Its timeout, and the address of the signal mask that holds while it sleeps, or 0.
+    fn terms(&self) -> (Option<Duration>, usize) {
+        let time = |index, tick: u64| {
+            let [seconds, ticks] = self.call.words(index)?;
             Some(
                 Duration::from_secs(seconds).saturating_add(Duration::from_nanos(ticks.saturating_mul(tick))),
             )
         };
-        let milliseconds = u64::try_from(third as c_int).ok().map(Duration::from_millis);
-        let sets = [second, third, fourth];
-        #[allow(non_upper_case_globals)]
-        match call.number {
-            SYS_poll => poll_list(first, second, after(milliseconds), 0),
-            SYS_ppoll => poll_list(first, second, after(time(third, 1)), fourth),
-            SYS_select => select_sets(first as c_int, sets, after(time(fifth, 1000)), 0),
-            SYS_pselect6 => {
-                let mask = (sixth as *const usize).as_ref().copied().unwrap_or(0);
-                select_sets(first as c_int, sets, after(time(fifth, 1)), mask)
-            }
-            _ => Some(None),
+        match self.call.number {
+            SYS_poll => (u64::try_from(self.call.arguments[2] as c_int).ok().map(Duration::from_millis), 0),
+            SYS_ppoll => (time(2, 1), self.call.arguments[3]),
+            SYS_select => (time(4, 1000), 0),
+            _ => (time(4, 1), self.call.places(5).next().map_or(0, |mask| mask.as_ptr().addr())),
         }
     }
-}
 
-unsafe fn poll_list(list: usize, count: usize, deadline: Option<Deadline>, mask: usize) -> Option<Emulated> {
-    let list = (0..count as c_uint as usize).map(|index| (list as *mut pollfd).wrapping_add(index));
-    // SAFETY: the caller's promise.
-    unsafe {
-        let mut wait = Wait { entries: list.clone().map(|entry| *entry).collect(), deadline, mask };
-        let Some(result) = wait.if_foreign()? else { return Some(None) };
-        list.zip(&wait.entries).for_each(|(entry, polled)| (*entry).revents = polled.revents);
-        Some(Some(result))
-    }
-}
-
-unsafe fn select_sets(
-    count: c_int,
-    sets: [usize; 3],
-    deadline: Option<Deadline>,
-    mask: usize,
-) -> Option<Emulated> {
-    // SAFETY: the program owes the kernel that many bits.
-    let byte = |set: usize, number: c_int| unsafe { &mut *(set as *mut u8).add(number as usize / 8) };
-    let given = (0..3).filter(|&index| sets[index] != 0);
-    let bits = given.flat_map(|index| (0..count).map(move |number| (index, number)));
-    let asked: Vec<_> =
-        bits.filter(|&(index, number)| *byte(sets[index], number) >> (number % 8) & 1 == 1).collect();
-    let entries = asked.iter().map(|&(index, fd)| pollfd { fd, events: SETS[index].0, revents: 0 }).collect();
-    let mut wait = Wait { entries, deadline, mask };
-    // SAFETY: the caller's promise.
-    let Some(result) = unsafe { wait.if_foreign() }? else { return Some(None) };
-    if result.is_err() || wait.entries.iter().any(|entry| entry.revents & POLLNVAL != 0) {
-        return Some(Some(result.and(Err(Errno::BADF))));
-    }
-    let idle =
-        asked.iter().zip(&wait.entries).filter(|((index, _), entry)| entry.revents & SETS[*index].1 == 0);
-    let cleared =
-        idle.map(|(&(index, number), _)| *byte(sets[index], number) &= !(1 << (number % 8))).count();
-    Some(Some(Ok(asked.len() - cleared)))
-}
-
-impl Wait {
-    unsafe fn if_foreign(&mut self) -> Option<Emulated> {
-        let mut groups: BTreeMap<_, Vec<usize>> = BTreeMap::new();
-        for (index, entry) in self.entries.iter_mut().enumerate() {
-            entry.revents = 0;
-            groups.entry(descriptors::owner_of(entry.fd)).or_default().push(index);
-        }
-        let own = groups.remove(&None).unwrap_or_default();
-        if groups.is_empty() {
-            return Some(None);
-        }
-        let mut sleep = SHORTEST_SLEEP;
+    /// `None` if an owner has changed.
+    pub fn run(mut self) -> Option<Result<usize, Errno>> {
+        let (timeout, mask) = self.terms();
+        let (deadline, mut sleep) = (timeout.map(Deadline::after), SHORTEST_SLEEP);
+        let own = self.groups.len() - 1;
         loop {
-            for (&owner, indices) in &groups {
-                // SAFETY: there is no mask.
-                _ = unsafe { self.look(owner, indices, Duration::ZERO, 0) }?;
+            for group in 0..own {
+                _ = self.look(group, Duration::ZERO, 0)?;
             }
-            let left = self.deadline.map_or(sleep, Deadline::left);
-            let span = if self.ready() > 0 { Duration::ZERO } else { left.min(sleep) };
-            // SAFETY: the caller's promise.
-            let slept = unsafe { self.look(None, &own, span, self.mask) }?;
+            let left = deadline.map_or(sleep, Deadline::left);
+            let slept =
+                self.look(own, if self.ready() > 0 { Duration::ZERO } else { left.min(sleep) }, mask)?;
             if self.ready() > 0 || slept.is_err() || left.is_zero() {
                 synchronisation::refresh();
-                return Some(Some(if self.ready() > 0 { Ok(self.ready()) } else { slept }));
+                return Some(if self.ready() > 0 || slept.is_ok() { self.report() } else { slept });
             }
             sleep = LONGEST_SLEEP.min(2 * sleep);
         }
@@ -129,27 +103,42 @@ impl Wait {
     }
 
     /// Polls the entries of one owner.
-    unsafe fn look(
-        &mut self,
-        owner: Option<WorkerId>,
-        indices: &[usize],
-        span: Duration,
-        mask: usize,
-    ) -> Option<Result<usize, Errno>> {
+    fn look(&mut self, group: usize, span: Duration, mask: usize) -> Option<Result<usize, Errno>> {
+        let (owner, indices) = &self.groups[group];
         let mut entries: Vec<_> = indices.iter().map(|&index| self.entries[index]).collect();
         let numbers = entries.iter().map(|entry| entry.fd).collect();
         let mut time = timespec { tv_sec: 0, tv_nsec: span.subsec_nanos().into() };
-        let arguments = [entries.as_mut_ptr() as usize, entries.len(), &raw mut time as usize, mask, 8, 0];
-        let call = SystemCall { number: SYS_ppoll, arguments };
-        // SAFETY: the caller's promise covers the mask, and the rest is ours.
-        let result = unsafe {
-            let signature = call.signature();
-            match owner {
-                None => super::pointers::make(call, signature),
-                Some(owner) => Forwarded::pack(call, signature, numbers).send(owner, || false)?,
-            }
+        let arguments = [entries.as_mut_ptr() as usize, entries.len(), &raw mut time as usize, mask, 8];
+        // SAFETY: the mask is the program's, and the rest is ours.
+        let call = unsafe { SystemCall::new(SYS_ppoll, arguments) };
+        let result = match *owner {
+            None => call.make_staged(),
+            Some(owner) => Forwarded::pack(call, numbers).send(owner, || false)?,
         };
         indices.iter().zip(entries).for_each(|(&index, entry)| self.entries[index] = entry);
         Some(result)
+    }
+
+    /// Tells the program what is ready, in the form of its call.
+    fn report(&self) -> Result<usize, Errno> {
+        if matches!(self.call.number, SYS_poll | SYS_ppoll) {
+            Self::list(self.call)
+                .iter_mut()
+                .zip(&self.entries)
+                .for_each(|(given, polled)| given.revents = polled.revents);
+            return Ok(self.ready());
+        } else if self.entries.iter().any(|entry| entry.revents & POLLNVAL != 0) {
+            return Err(Errno::BADF);
+        }
+        let mut ready = self.entries.len();
+        for (set, (asked, counted)) in SETS.into_iter().enumerate() {
+            for idle in
+                self.entries.iter().filter(|entry| entry.events == asked && entry.revents & counted == 0)
+            {
+                bit(self.call, set, idle.fd).into_iter().for_each(|(byte, bit)| *byte &= !bit);
+                ready -= 1;
+            }
+        }
+        Ok(ready)
     }
 }

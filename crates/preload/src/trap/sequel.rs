@@ -15,12 +15,8 @@ pub struct Sequel {
 
 impl Sequel {
     /// To be called just before the call.
-    ///
-    /// # Safety
-    /// Its pointers must be null or good, until it has been followed.
-    pub unsafe fn of(call: SystemCall) -> Self {
-        // SAFETY: the caller's promise.
-        Self { opens: Opens::of(call), target: unsafe { transfers::before(call) } }
+    pub fn of(call: SystemCall) -> Self {
+        Self { opens: Opens::of(call), target: transfers::before(call) }
     }
 
     pub fn is_needed(&self) -> bool {

@@ -5,7 +5,6 @@
 
 use super::forwarded::Forwarded;
 use crate::base::context::Solo;
-use crate::base::signature::Signature;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::ahead;
 use crate::remote::opened::Opened;
@@ -14,7 +13,8 @@ use libc::c_int;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Asking what kind of file it is takes a round trip, which so few writes would not make up for.
 const USUAL_WRITES: u32 = 3;
@@ -54,10 +54,7 @@ pub fn note(owner: WorkerId, call: SystemCall) {
 }
 
 /// To be shown each of the program's system calls. Sends it ahead, or else waits for all that has been.
-///
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn go_on(call: SystemCall, signature: Signature) -> Emulated {
+pub fn go_on(call: SystemCall) -> Emulated {
     let progress = if MAY_HAVE_ANY.load(Relaxed) && may_be_part(call) {
         SERIES.with(|series| series.get(&(call.arguments[0] as c_int)).copied())
     } else {
@@ -68,8 +65,7 @@ pub unsafe fn go_on(call: SystemCall, signature: Signature) -> Emulated {
         ahead::finish();
         return None;
     };
-    // SAFETY: the caller's promise.
-    Some(Ok(unsafe { Forwarded::pack(call, signature, vec![call.arguments[0] as c_int]) }.send_ahead(owner)))
+    Some(Ok(Forwarded::pack(call, vec![call.arguments[0] as c_int]).send_ahead(owner)))
 }
 
 /// Waits for all that has been sent ahead.

@@ -209,9 +209,10 @@ pub fn visit_all(members: impl Iterator<Item = Team>, end: End) {
 
 fn swap_signal_stack(new: stack_t) -> stack_t {
     let mut old = new;
-    let arguments = [(&raw const new).expose_provenance(), (&raw mut old).expose_provenance(), 0, 0, 0, 0];
+    let arguments = [(&raw const new).expose_provenance(), (&raw mut old).expose_provenance()];
     // SAFETY: both are whole descriptions, of stacks that are mapped for good.
-    unsafe { SystemCall { number: libc::SYS_sigaltstack, arguments }.make_raw() }
+    unsafe { SystemCall::new(libc::SYS_sigaltstack, arguments) }
+        .make_raw()
         .expect("the thread is on neither");
     old
 }

@@ -8,9 +8,8 @@
 
 use crate::base::context::{in_program, is_rank};
 use crate::base::signal_set::Signals;
-use crate::base::signals;
 use crate::base::system_call::borrow;
-use crate::base::{actions, image};
+use crate::base::{actions, image, signals};
 use crate::restart::{CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, connect, files, is_active};
 use crate::trap::dispatch;
 use crate::{atomics, remote};

@@ -6,10 +6,8 @@
 use crate::base::context::IS_RANK;
 use crate::base::program::{Routine, Strings, environ, hide_from_children, program};
 use crate::base::signal_set::Signals;
-use crate::base::signals;
-use crate::base::stop;
-use crate::base::system_call::borrow;
-use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::system_call::{Emulated, SystemCall, borrow};
+use crate::base::{signals, stop};
 use crate::restart::files;
 use crate::services::output;
 use crate::trap::dispatch;
@@ -113,40 +111,32 @@ pub fn create_thread(
 }
 
 /// Sees a system call of any of the rank's threads.
-///
-/// # Safety
-/// The call's pointers must be null or good.
 #[allow(non_upper_case_globals)]
-pub unsafe fn consider(mut call: SystemCall) -> Emulated {
+pub fn consider(call: SystemCall) -> Emulated {
     let ([first, second, _, fourth, fifth, _], output) = (call.arguments, STDOUT_FILENO as usize);
-    // SAFETY: the caller's promise.
-    unsafe {
-        match call.number {
-            _ if runtime::inside() => {}
-            SYS_write | SYS_writev if first == output && lockclock::ranks() > 1 => {
-                return output::write_output(call).or_else(|| Some(call.make_staged()));
-            }
-            SYS_close if first == output => output::before_redirect(STDOUT_FILENO),
-            SYS_dup2 | SYS_dup3 if second == output => output::before_redirect(STDOUT_FILENO),
-            SYS_fork | SYS_vfork | SYS_clone | SYS_clone3 => before_clone(call.clone_flags()?),
-            SYS_execve | SYS_execveat => stop(format_args!(
-                "called exec without fork, which would take it out of the job; with --on-failure restart, give \
-                 `lockclock run` the program itself, not one that starts it"
-            )),
-            SYS_mmap if fourth as c_int & MAP_SHARED != 0 && may_write(fifth as c_int) => {
-                files::before(Change::Irreversible("mapped a file that it may write".into()))
-            }
-            // The small stack that Rust gives a thread for its handlers would not hold ours.
-            SYS_sigaltstack => {
-                call.arguments[0] = 0;
-                return Some(call.make());
-            }
-            // A program with a copy of the runtime of its own has that one's `_exit`.
-            SYS_exit_group if !HAS_ENDED.load(SeqCst) && first as u8 == 0 => runtime::part(0),
-            _ => {}
+    match call.number {
+        _ if runtime::inside() => {}
+        SYS_write | SYS_writev if first == output && lockclock::ranks() > 1 => {
+            return output::write_output(call).or_else(|| Some(call.make_staged()));
         }
-        files::concerns(call).then(|| call.make_staged())
+        SYS_close if first == output => output::before_redirect(STDOUT_FILENO),
+        SYS_dup2 | SYS_dup3 if second == output => output::before_redirect(STDOUT_FILENO),
+        SYS_fork | SYS_vfork | SYS_clone | SYS_clone3 => before_clone(call.clone_flags()?),
+        SYS_execve | SYS_execveat => stop(format_args!(
+            "called exec without fork, which would take it out of the job; with --on-failure restart, give \
+                 `lockclock run` the program itself, not one that starts it"
+        )),
+        SYS_mmap if fourth as c_int & MAP_SHARED != 0 && may_write(fifth as c_int) => {
+            files::before(Change::Irreversible("mapped a file that it may write".into()))
+        }
+        // The small stack that Rust gives a thread for its handlers would not hold ours.
+        // SAFETY: null asks for no change.
+        SYS_sigaltstack => return Some(unsafe { call.with(0, 0) }.make()),
+        // A program with a copy of the runtime of its own has that one's `_exit`.
+        SYS_exit_group if !HAS_ENDED.load(SeqCst) && first as u8 == 0 => runtime::part(0),
+        _ => {}
     }
+    files::concerns(call).then(|| call.make_staged())
 }
 
 fn may_write(file: c_int) -> bool {

@@ -29,7 +29,8 @@ const MAX_RECEIVE: usize = 1 << 30;
 struct Step(SystemCall, usize);
 
 fn step<const N: usize>(number: i64, arguments: [usize; N], result: usize) -> Step {
-    Step(SystemCall::new(number, arguments), result)
+    // SAFETY: only `perform` makes it, in a process that is to be overwritten.
+    Step(unsafe { SystemCall::new(number, arguments) }, result)
 }
 
 /// Becomes the blueprint's process, whose bytes come from `socket`. `handover` is a message for that process.

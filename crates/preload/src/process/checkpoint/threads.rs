@@ -3,8 +3,7 @@
 //! The program's thread signals each of the others, whose handler then waits. The kernel has put that thread's
 //! registers on its stack. All that is left to keep is a stack pointer, and where its thread-local data is.
 
-use crate::base::image;
-use crate::base::signals;
+use crate::base::{image, signals};
 use crate::trap::dispatch;
 use lockclock::next;
 use lockclock::runtime::Deadline;

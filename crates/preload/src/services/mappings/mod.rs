@@ -15,14 +15,12 @@ pub use file::before_leaving;
 use crate::base::context::{in_program, is_alone};
 use crate::base::program::program;
 use crate::base::stand_ins::stand_ins;
-use crate::base::system_call::borrow;
+use crate::base::system_call::{SystemCall, borrow};
 use crate::base::{commons, layout, stop};
-use crate::heap;
-use crate::remote::ahead;
-use crate::remote::descriptors;
 use crate::remote::identity::status;
 use crate::remote::opened::{Opened, Reopened};
-use crate::synchronisation;
+use crate::remote::{ahead, descriptors};
+use crate::{heap, synchronisation};
 use file::Occasion;
 use header::{Header, Kind};
 use libc::{c_int, c_void, off_t};
@@ -312,28 +310,25 @@ fn refuse_awaited_faults() {
 }
 
 /// Does what a system call asks of shared pages. Their protection and their residence are the runtime's.
-///
-/// # Safety
-/// The program must have mapped the range.
-pub unsafe fn advise(number: i64, range: Range<usize>, advice: c_int) {
+pub fn advise(call: SystemCall) {
+    let [start, length, advice, ..] = call.arguments;
+    let (range, advice) = (pages(start as _, length), advice as c_int);
     let mapping = || Header::around(range.start);
-    match number {
+    match call.number {
         libc::SYS_mprotect if advice & libc::PROT_WRITE == 0 => refuse_awaited_faults(),
         libc::SYS_msync => {
             let occasion = if advice & libc::MS_SYNC == 0 { Occasion::Reading } else { Occasion::Syncing };
             if let Some(header) = mapping() {
-                header.write_back(pages(range.start as _, range.len()), occasion);
+                header.write_back(range, occasion);
             }
         }
         libc::SYS_madvise
             if advice == libc::MADV_DONTNEED
-                && mapping().is_none_or(|header| header.kind == Kind::PrivateZeroes) =>
+                && mapping().is_none_or(|header| header.kind == Kind::PrivateZeroes)
+                && !heap::discard(range.clone()) =>
         {
-            let pages = range.start..range.end.next_multiple_of(PAGE_SIZE);
-            if !heap::discard(pages.clone()) {
-                // SAFETY: the caller's promise.
-                clear(unsafe { bytes(pages) });
-            }
+            // SAFETY: the program has mapped that range.
+            clear(unsafe { bytes(range) });
         }
         _ => {}
     }

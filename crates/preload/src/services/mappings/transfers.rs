@@ -4,12 +4,10 @@
 use super::file::Occasion;
 use super::header::Header;
 use super::{Source, writers};
-use crate::base::commons;
 use crate::base::context::{Solo, is_alone};
 use crate::base::spans::Span;
-use crate::base::stop;
-use crate::base::system_call::SystemCall;
-use crate::base::system_call::borrow;
+use crate::base::system_call::{SystemCall, borrow};
+use crate::base::{commons, stop};
 use crate::remote::descriptors;
 use crate::remote::descriptors::regular;
 use crate::remote::identity::Identity;
@@ -23,7 +21,8 @@ use rustix::io::Errno;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The inodes of files that signal handlers have written to, without being sure that they were not mapped.
 static HANDLERS_FILES: Solo<BTreeSet<u64>> = Solo::new(BTreeSet::new());
@@ -181,12 +180,8 @@ pub struct Target {
 
 /// Writes back what a call is about to read, or to overwrite: another thread could write those stores back just after it.
 /// Gives its target, if that is a file that is mapped, or may be by then.
-///
-/// # Safety
-/// The call's pointers must be null or good.
-pub unsafe fn before(call: SystemCall) -> Option<Target> {
-    // SAFETY: the caller's promise.
-    let (source, target) = unsafe { (call.source(), call.target()) };
+pub fn before(call: SystemCall) -> Option<Target> {
+    let (source, target) = (call.source(), call.target());
     source.and_then(write_back);
     let span @ Span { descriptor, .. } = target?;
     let is_watched =

@@ -15,7 +15,8 @@ use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 const MAX_PAGES: usize = 1 << 24;
 const WORDS: usize = PAGE_SIZE / 64;

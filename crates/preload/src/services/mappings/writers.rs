@@ -11,7 +11,8 @@ use crate::remote;
 use crate::remote::mapped;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 /// Threads that have ended stay until the next mapping is made.
 const MAX_WRITERS: usize = 1 << 30;

@@ -9,17 +9,14 @@
 
 mod held;
 
-use crate::base::context::ProcessWide;
-use crate::base::context::{MAIN, in_program, is_alone, is_rank, me};
-use crate::base::signals;
+use crate::base::context::{MAIN, ProcessWide, in_program, is_alone, is_rank, me};
 use crate::base::stream_fields::{__fpending, buffered, note_failure, stderr, stdout};
-use crate::base::system_call::{Emulated, SystemCall, places};
-use crate::base::{iostreams, stop};
+use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::{iostreams, signals, stop};
 use crate::remote;
 use crate::restart::files;
 use held::Held;
 use libc::{FILE, c_int};
-use lockclock::interpose::Use;
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
 use rustix::io::Errno;
@@ -222,20 +219,15 @@ fn index_of(descriptor: c_int) -> Option<usize> {
 }
 
 /// Does the program's `write` or `writev`, if it is to the job's output and other threads may be writing too.
-///
-/// # Safety
-/// The call's pointers must be good.
-pub unsafe fn write_output(call: SystemCall) -> Emulated {
-    let [descriptor, start, count, ..] = call.arguments;
-    let index = index_of(descriptor as c_int)?;
+pub fn write_output(call: SystemCall) -> Emulated {
+    let index = index_of(call.arguments[0] as c_int)?;
     let is_in_call = index == 0 && CALLS.load(Relaxed) > 0;
     let goes_to_file = || LINES.with(|lines| lines[index].may_be_passed());
     if is_alone() && !is_rank() || !is_in_call && goes_to_file() {
         return None;
     }
-    let usage = if call.number == libc::SYS_write { Use::Reads(count) } else { Use::Gathers(count) };
-    // SAFETY: the caller's promise. Reading them may fault, which must not happen under the lock that the job's end needs.
-    let bytes = unsafe { places(start, usage) }.concat();
+    // Reading them may fault, which must not happen under the lock that the job's end needs.
+    let bytes = call.places(1).collect::<Vec<_>>().concat();
     let sent = send(index, |line| {
         line.add(&bytes);
         if index != 0 || is_rank() {

@@ -3,12 +3,10 @@
 use crate::base::context::{Solo, in_program};
 use crate::base::layout::{self, Plot};
 use crate::base::stand_ins::stand_ins;
-use crate::base::system_call::places;
 use crate::base::{plots, stop};
 use crate::remote;
 use crate::remote::descriptors;
 use libc::{DIR, c_int, c_long, dirent64};
-use lockclock::interpose::Use;
 use lockclock::interpose::fail;
 use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
@@ -39,11 +37,12 @@ fn run(
             let _one_at_a_time = READING.lock();
             fail(0);
             let result = std::mem::transmute::<usize, Function>(function)(folder as _, position);
-            let length =
-                if reads && result != 0 { (*(result as *const dirent64)).d_reclen.into() } else { 0 };
+            let entry = if reads { (result as *const dirent64).as_ref() } else { None };
+            let bytes =
+                entry.map_or(&[][..], |entry| std::slice::from_raw_parts(result as _, entry.d_reclen.into()));
             match std::io::Error::last_os_error().raw_os_error() {
                 Some(error @ 1..) => Err(error),
-                _ => Ok((result, places(result as usize, Use::Reads(length)).concat().into())),
+                _ => Ok((result, ByteBuf::from(bytes))),
             }
         })
     }

@@ -3,12 +3,9 @@
 use super::visit::{Description, Operation, Report, Visit, describe};
 use super::*;
 use crate::base::context::{MAIN, Solo, in_program, me};
-use crate::base::signals;
-use crate::base::{layout, plots, stop};
-use crate::remote;
-use crate::remote::ahead;
-use crate::remote::mapped;
-use crate::synchronisation;
+use crate::base::{layout, plots, signals, stop};
+use crate::remote::{ahead, mapped};
+use crate::{remote, synchronisation};
 use libc::{c_char, c_void, off_t};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime};
