@@ -18,8 +18,6 @@ use crate::synchronisation::synchronise;
 use lockclock::runtime;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// The first tick may come at once, so it takes two to be sure of a whole period.
 const TICKS: u32 = 2;
@@ -31,8 +29,6 @@ struct Kept {
 }
 
 static KEPT: Solo<Option<Kept>> = Solo::new(None);
-/// False only if nothing is kept. Every call and system call asks.
-static MAY_HAVE_ONE: AtomicBool = AtomicBool::new(false);
 
 /// Whether a lock can be kept now. A handler may return into a wait, and giving the lock up will save all that is written
 /// meanwhile.
@@ -43,34 +39,24 @@ pub fn is_possible() -> bool {
 /// Keeps a lock that is held, after an instruction with this effect.
 pub fn keep(lock: LockId, effect: Effect) {
     KEPT.with(|kept| *kept = Some(Kept { lock, effect, ticks: 0 }));
-    MAY_HAVE_ONE.store(true, Relaxed);
 }
 
 /// What this lock was kept after, if it was and `is_wanted`. If so, it is now the caller's.
 pub fn take(lock: LockId, is_wanted: impl FnOnce(Effect) -> bool) -> Option<Effect> {
-    take_if(|kept| kept.lock == lock && is_wanted(kept.effect)).map(|kept| kept.effect)
+    KEPT.with(|kept| kept.take_if(|kept| kept.lock == lock && is_wanted(kept.effect))).map(|kept| kept.effect)
 }
 
-/// Gives up the lock that is kept, if there is one, as the program's own unlock would.
-pub fn give_up() {
+/// Gives up the lock that is kept before `next`, if there is one, as the program's own unlock would.
+pub fn give_up_for(next: &Call) {
     runs::end_gap();
-    give_up_if(|_| true, |call| _ = synchronise(call));
-}
-
-/// The same before a call. A barrier will pass on what was written under the lock, for all its members at once.
-pub fn give_up_for(call: &Call) {
-    if !matches!(call, Call::Ask(Question::Barrier(_))) {
-        return give_up();
-    }
-    runs::end_gap();
-    give_up_if(
-        |_| true,
-        |call| {
-            if call != Call::Publish {
-                _ = synchronise(call);
-            }
-        },
-    );
+    // A barrier will pass on what was written under the lock, for all its members at once.
+    let is_barrier = matches!(next, Call::Ask(Question::Barrier(_)));
+    let make = |call| {
+        if !(is_barrier && call == Call::Publish) {
+            _ = synchronise(call);
+        }
+    };
+    give_up_if(|_| true, make);
 }
 
 /// The same for a thread that may be in the middle of using a stream, which must then not be flushed.
@@ -93,19 +79,13 @@ fn call_quietly(call: Call) {
     runtime::call(call).expect("a kept lock is held, and a publication is never refused");
 }
 
-fn give_up_if(is_due: impl FnOnce(&mut Kept) -> bool, make: fn(Call)) {
-    if MAY_HAVE_ONE.load(Relaxed) && is_worker() {
+fn give_up_if(is_due: impl FnOnce(&mut Kept) -> bool, make: impl Fn(Call)) {
+    if is_worker() {
         runtime::holding_handlers(|| {
-            if let Some(Kept { lock, .. }) = take_if(is_due) {
+            if let Some(Kept { lock, .. }) = KEPT.with(|kept| kept.take_if(is_due)) {
                 make(Call::UnlockOwn(lock));
                 make(Call::Publish);
             }
         });
     }
-}
-
-fn take_if(is_wanted: impl FnOnce(&mut Kept) -> bool) -> Option<Kept> {
-    let kept = KEPT.with(|kept| kept.take_if(is_wanted))?;
-    MAY_HAVE_ONE.store(false, Relaxed);
-    Some(kept)
 }

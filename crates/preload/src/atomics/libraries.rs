@@ -5,6 +5,7 @@
 
 use super::{enter, is_jobs, is_worker, leave, lock_of, publish, with_word};
 use crate::base::layout;
+use crate::base::stand_ins::stand_ins;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -37,67 +38,33 @@ fn atomically<T>(object: *mut u8, work: impl FnOnce() -> T) -> T {
     result
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __atomic_load(size: usize, object: *mut u8, result: *mut u8) {
-    // SAFETY: the caller's pointers are good for that size.
-    atomically(object, || unsafe { object.copy_to(result, size) });
+fn lock_pointers() {
+    if is_worker() { enter(lock_of(POINTERS)) } else { lock_locally() }
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __atomic_store(size: usize, object: *mut u8, value: *const u8) {
-    // SAFETY: the caller's pointers are good for that size.
-    atomically(object, || unsafe { object.copy_from(value, size) });
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __atomic_exchange(size: usize, object: *mut u8, value: *const u8, result: *mut u8) {
-    // SAFETY: the caller's pointers are good for that size. Only the last two may be the same.
-    atomically(object, || unsafe {
-        result.copy_from(value, size);
-        from_raw_parts_mut(object, size).swap_with_slice(from_raw_parts_mut(result, size));
-    });
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __atomic_compare_exchange(
-    size: usize,
-    object: *mut u8,
-    expected: *mut u8,
-    value: *const u8,
-) -> bool {
-    // SAFETY: the caller's pointers are good for that size.
-    atomically(object, || unsafe {
-        let is_equal = from_raw_parts(object, size) == from_raw_parts(expected, size);
-        if is_equal {
-            object.copy_from(value, size)
-        } else {
-            object.copy_to(expected, size)
-        }
-        is_equal
-    })
-}
-
-/// `std::_Sp_locker::_Sp_locker(const void *)`
-#[unsafe(export_name = "_ZNSt10_Sp_lockerC1EPKv")]
-extern "C" fn lock_pointer() {
-    if !is_worker() {
-        return lock_locally();
-    }
-    enter(lock_of(POINTERS));
-}
-
-/// `std::_Sp_locker::_Sp_locker(const void *, const void *)`
-#[unsafe(export_name = "_ZNSt10_Sp_lockerC1EPKvS1_")]
-extern "C" fn lock_two_pointers() {
-    lock_pointer();
-}
-
-/// `std::_Sp_locker::~_Sp_locker()`
-#[unsafe(export_name = "_ZNSt10_Sp_lockerD1Ev")]
-extern "C" fn unlock_pointers() {
+fn unlock_pointers() {
     if !is_worker() {
         return unlock_locally();
     }
     leave(lock_of(POINTERS));
     publish();
+}
+
+stand_ins! {
+    fn [__atomic_load](size: usize, object: *mut u8, result: *mut u8) => atomically(object, || object.copy_to(result, size));
+    fn [__atomic_store](size: usize, object: *mut u8, value: *const u8) => atomically(object, || object.copy_from(value, size));
+    /// Only the last two pointers may be the same.
+    fn [__atomic_exchange](size: usize, object: *mut u8, value: *const u8, result: *mut u8) => atomically(object, || {
+        result.copy_from(value, size);
+        from_raw_parts_mut(object, size).swap_with_slice(from_raw_parts_mut(result, size));
+    });
+    fn [__atomic_compare_exchange](size: usize, object: *mut u8, expected: *mut u8, value: *const u8) -> bool
+        => atomically(object, || {
+        let is_equal = from_raw_parts(object, size) == from_raw_parts(expected, size);
+        if is_equal { object.copy_from(value, size) } else { object.copy_to(expected, size) }
+        is_equal
+    });
+    /// The constructors of a `std::_Sp_locker`, for one pointer and for two, and its destructor.
+    fn [_ZNSt10_Sp_lockerC1EPKv, _ZNSt10_Sp_lockerC1EPKvS1_]() => lock_pointers();
+    fn [_ZNSt10_Sp_lockerD1Ev]() => unlock_pointers();
 }

@@ -1,4 +1,4 @@
-//! C++'s standard streams, and its [`Hook`]s. They are a private library's globals, so each process has its own.
+//! C++'s standard streams, and its [hooks](HOOKS). They are a private library's globals, so each process has its own.
 
 use super::layout;
 use libc::c_void;
@@ -19,47 +19,24 @@ type Method = unsafe extern "C" fn(*mut c_void);
 type Get = unsafe extern "C" fn() -> usize;
 type Set = unsafe extern "C" fn(usize);
 
-/// A function or an object that the program can put in the place of the library's own.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Hook {
-    Terminate,
-    NewHandler,
-    MemoryResource,
+/// What gets and sets each function or object that the program can put in the place of the library's own.
+pub const HOOKS: [[&CStr; 2]; 3] = [
+    [c"_ZSt13get_terminatev", c"_ZSt13set_terminatePFvvE"],
+    [c"_ZSt15get_new_handlerv", c"_ZSt15set_new_handlerPFvvE"],
+    [c"_ZNSt3pmr20get_default_resourceEv", c"_ZNSt3pmr20set_default_resourceEPNS_15memory_resourceE"],
+];
+
+/// The address in one of those, or 0 unless the program is in C++.
+pub fn hook(index: usize) -> usize {
+    // SAFETY: it takes no argument.
+    LIBRARY.get().and_then(|library| library.hooks[index]).map_or(0, |(get, _)| unsafe { get() })
 }
 
-impl Hook {
-    pub const ALL: [Self; 3] = [Self::Terminate, Self::NewHandler, Self::MemoryResource];
-
-    /// The names of the functions that get and set it.
-    fn names(self) -> [&'static CStr; 2] {
-        match self {
-            Self::Terminate => [c"_ZSt13get_terminatev", c"_ZSt13set_terminatePFvvE"],
-            Self::NewHandler => [c"_ZSt15get_new_handlerv", c"_ZSt15set_new_handlerPFvvE"],
-            Self::MemoryResource => [
-                c"_ZNSt3pmr20get_default_resourceEv",
-                c"_ZNSt3pmr20set_default_resourceEPNS_15memory_resourceE",
-            ],
-        }
-    }
-
-    fn functions(self) -> Option<(Get, Set)> {
-        LIBRARY.get()?.hooks[self as usize]
-    }
-
-    /// Its address, or 0 unless the program is in C++.
-    pub fn get(self) -> usize {
-        // SAFETY: it takes no argument.
-        self.functions().map_or(0, |(get, _)| unsafe { get() })
-    }
-
-    /// # Safety
-    /// Another thread of the program must have had it in force.
-    pub unsafe fn set(self, address: usize) {
-        if let Some((_, set)) = self.functions() {
-            // SAFETY: the caller's promise.
-            unsafe { set(address) };
-        }
-    }
+/// # Safety
+/// Another thread of the program must have had it in force.
+pub unsafe fn set_hook(index: usize, address: usize) {
+    // SAFETY: the caller's promise.
+    LIBRARY.get().and_then(|library| library.hooks[index]).inspect(|(_, set)| unsafe { set(address) });
 }
 
 /// A `std::ios`, as libstdc++'s ABI fixes it.
@@ -87,7 +64,7 @@ struct Library {
     classic_locale: usize,
     /// The address of each stream's [`Ios`], and that of the buffer which it had at first.
     streams: [(usize, usize); COUNT],
-    hooks: [Option<(Get, Set)>; Hook::ALL.len()],
+    hooks: [Option<(Get, Set)>; HOOKS.len()],
 }
 
 static LIBRARY: OnceLock<Library> = OnceLock::new();
@@ -118,8 +95,8 @@ pub fn start() {
                 let ios = stream.byte_offset(stream.cast::<*const isize>().read().sub(3).read());
                 (ios.addr(), (*ios.cast::<Ios>()).buffer)
             });
-            let hooks = Hook::ALL.map(|hook| {
-                let [get, set] = hook.names().map(find);
+            let hooks = HOOKS.map(|names| {
+                let [get, set] = names.map(find);
                 transmute::<*mut c_void, Option<Get>>(get).zip(transmute::<*mut c_void, Option<Set>>(set))
             });
             let copy_locale = method(c"_ZNSt6localeC1Ev").expect("every version has it");

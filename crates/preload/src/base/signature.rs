@@ -86,7 +86,7 @@ impl SystemCall {
         let place = |(start, length): (usize, usize)| unsafe {
             from_raw_parts_mut(start as _, length.min(MAX_TRANSFER))
         };
-        pieces.filter(|&(_, length)| length > 0).map(place)
+        pieces.filter(|&(start, length)| start != 0 && length > 0).map(place)
     }
 
     /// The first words that an argument points to.

@@ -72,15 +72,6 @@ impl Function {
         malloc::unshared(|| unsafe { self.get()(first, second, third, fourth) })
     }
 
-    /// The same for one that takes only a block.
-    ///
-    /// # Safety
-    /// As the function asks.
-    pub unsafe fn call_on<T>(&self, block: *mut T) {
-        // SAFETY: the caller's promise.
-        unsafe { self.call([block.addr(), 0, 0, 0]) };
-    }
-
     pub fn get(&self) -> Real {
         self.find().unwrap_or_else(|| runtime::fatal(format_args!("libgfortran has no {:?}", self.name())))
     }

@@ -21,7 +21,7 @@ use crate::base::stop;
 use crate::remote::{self, Carried, mapped};
 use libc::c_int;
 use library::{Function, Reference, function, procedures};
-use parameters::{Block, Common, Form, Parameters, Results};
+use parameters::{Block, Form, Parameters, Results, Statement};
 use std::ptr::from_mut;
 
 const STANDARD_UNITS: [c_int; 2] = [0, 6];
@@ -66,31 +66,27 @@ fn refuse_if_mapped(unit: c_int, may_write: bool) {
     }
 }
 
-unsafe fn execute(function: &'static Function, form: Form, block: *mut Common) {
-    // SAFETY: the program has made such a block.
-    unsafe {
-        if form == Form::Open && in_program() && parameters::is_asynchronous(block) {
-            stop(format_args!(
-                "opened a Fortran unit with asynchronous='yes', but libgfortran's own thread cannot use shared memory; \
-                 open it without that"
-            ));
-        }
-        let standard = STANDARD_UNITS.iter().position(|&unit| unit == (*block).unit);
-        if let Some(index) = standard
-            && in_program()
-            && matches!(form, Form::Open | Form::Close)
-        {
-            // Whoever prints after this has synchronised with this thread, and so sees the mark.
-            IS_REDIRECTED.with(|is_redirected| is_redirected[index] = true);
-        }
-        if !is_thread() || form == Form::Position && !is_remote((*block).unit) {
-            return function.call_on(block);
-        }
-        if matches!(form, Form::Position | Form::Close) {
-            refuse_if_mapped((*block).unit, true);
-        }
-        ask(run_statement, (function.reference(), Parameters::of(block, form))).store(block, form);
+fn execute(statement: Statement) {
+    let (form, unit) = (statement.form, statement.unit());
+    if in_program() && statement.is_asynchronous() {
+        stop(format_args!(
+            "opened a Fortran unit with asynchronous='yes', but libgfortran's own thread cannot use shared memory; \
+             open it without that"
+        ));
     }
+    if let Some(index) = STANDARD_UNITS.iter().position(|&standard| standard == unit)
+        && in_program()
+        && matches!(form, Form::Open | Form::Close)
+    {
+        // Whoever prints after this has synchronised with this thread, and so sees the mark.
+        IS_REDIRECTED.with(|is_redirected| is_redirected[index] = true);
+    }
+    if !is_thread() || form == Form::Position && !is_remote(unit) {
+        return statement.make_here();
+    } else if matches!(form, Form::Position | Form::Close) {
+        refuse_if_mapped(unit, true);
+    }
+    statement.store(ask(run_statement, (statement.function.reference(), statement.copy())));
 }
 
 /// The arguments of one of GNU Fortran's own procedures on units. Each is absent, or points to a few bytes.
@@ -125,12 +121,12 @@ unsafe fn call_intrinsic(function: &'static Function, sizes: &[usize], pointers:
 }
 
 procedures! {
-    [_gfortran_st_open] -> () = |real, [block, ..]| execute(real, Form::Open, block as _);
-    [_gfortran_st_close] -> () = |real, [block, ..]| execute(real, Form::Close, block as _);
-    [_gfortran_st_inquire] -> () = |real, [block, ..]| execute(real, Form::Inquire, block as _);
-    [_gfortran_st_wait_async] -> () = |real, [block, ..]| execute(real, Form::Wait, block as _);
+    [_gfortran_st_open] -> () = |real, [block, ..]| execute(Statement::new(real, Form::Open, block));
+    [_gfortran_st_close] -> () = |real, [block, ..]| execute(Statement::new(real, Form::Close, block));
+    [_gfortran_st_inquire] -> () = |real, [block, ..]| execute(Statement::new(real, Form::Inquire, block));
+    [_gfortran_st_wait_async] -> () = |real, [block, ..]| execute(Statement::new(real, Form::Wait, block));
     [_gfortran_st_backspace, _gfortran_st_endfile, _gfortran_st_flush, _gfortran_st_rewind] -> ()
-        = |real, [block, ..]| execute(real, Form::Position, block as _);
+        = |real, [block, ..]| execute(Statement::new(real, Form::Position, block));
 
     [_gfortran_flush_i4, _gfortran_ftell, _gfortran_fnum_i4, _gfortran_isatty_l4] -> usize
         = |real, pointers| call_intrinsic(real, &[4], pointers);

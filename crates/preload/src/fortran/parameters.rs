@@ -2,7 +2,7 @@
 //!
 //! A block has a field for each specifier that the statement could have, and a flag that says whether it does.
 
-use super::library::function;
+use super::library::{Function, function};
 use Field::{Count, Integer, Length, Text, Value};
 use libc::c_int;
 use serde::{Deserialize, Serialize};
@@ -18,15 +18,14 @@ const ENDING: u32 = 0b11;
 const HAS_STATUS: u32 = 1 << 5;
 const HAS_MESSAGE: u32 = 1 << 6;
 
-/// The flag of an `OPEN` that has `ASYNCHRONOUS`, and the field that has its value.
-const HAS_ASYNCHRONOUS: u32 = 1 << 22;
-const ASYNCHRONOUS_FIELD: usize = 15;
+/// The number of the flag of an `OPEN` that has `ASYNCHRONOUS`.
+const ASYNCHRONOUS: u8 = 22;
 
 /// The start of every block.
 #[repr(C)]
-pub struct Common {
-    pub flags: u32,
-    pub unit: c_int,
+struct Common {
+    flags: u32,
+    unit: c_int,
     _source: [usize; 2],
     message_length: usize,
     message: *mut u8,
@@ -95,8 +94,8 @@ impl Form {
         size_of::<Common>() / WORD + self.fields().iter().map(|field| field.words()).sum::<usize>()
     }
 
-    /// For each pointer that this block uses: which word it is, and how many bytes it points to.
-    fn pointers(self, words: &[usize]) -> Vec<(usize, usize)> {
+    /// For each pointer that this block uses: its flag, which word it is, and how many bytes it points to.
+    fn pointers(self, words: &[usize]) -> Vec<(u8, usize, usize)> {
         let (mut flags, mut at, mut found) = (words[0] as u32 as u64, size_of::<Common>() / WORD, Vec::new());
         for &field in self.fields() {
             let pointer = match field {
@@ -110,9 +109,7 @@ impl Form {
                 Text(flag) => Some((flag, at, words[at + 1])),
                 Length(flag) => Some((flag, at + 1, words[at])),
             };
-            found.extend(
-                pointer.filter(|(flag, ..)| flags >> flag & 1 == 1).map(|(_, word, bytes)| (word, bytes)),
-            );
+            found.extend(pointer.filter(|(flag, ..)| flags >> flag & 1 == 1));
             at += field.words();
         }
         found
@@ -127,40 +124,82 @@ pub struct Parameters {
     contents: Vec<ByteBuf>,
 }
 
-unsafe fn words_of<'a>(block: *mut Common, form: Form) -> &'a [usize] {
-    // SAFETY: the caller's promise.
-    unsafe { std::slice::from_raw_parts(block.cast(), form.words()) }
+/// A call that the program has made for a statement, with its block.
+#[derive(Clone, Copy)]
+pub struct Statement {
+    pub function: &'static Function,
+    pub form: Form,
+    block: *mut Common,
 }
 
-/// Whether an `OPEN` says `ASYNCHRONOUS='YES'`, in any case of letters.
-///
-/// # Safety
-/// It must be the block of an `OPEN`.
-pub unsafe fn is_asynchronous(block: *mut Common) -> bool {
-    let before = Form::Open.fields()[..ASYNCHRONOUS_FIELD].iter().map(|field| field.words());
-    let at = size_of::<Common>() / WORD + before.sum::<usize>();
-    // SAFETY: the caller's promise, and the flag says that the string is there.
-    unsafe {
-        let words = words_of(block, Form::Open);
-        let value = || std::slice::from_raw_parts(words[at + 1] as *const u8, words[at]);
-        (*block).flags & HAS_ASYNCHRONOUS != 0
-            && words[at] > 0
-            && value().trim_ascii_end().eq_ignore_ascii_case(b"yes")
-    }
-}
-
-impl Parameters {
+impl Statement {
     /// # Safety
-    /// It must be a block of that form.
-    pub unsafe fn of(block: *mut Common, form: Form) -> Self {
-        // SAFETY: the caller's promise.
+    /// The program must have given the function a block of that form, which outlives the result.
+    pub unsafe fn new(function: &'static Function, form: Form, block: usize) -> Self {
+        Self { function, form, block: block as _ }
+    }
+
+    pub fn address(self) -> usize {
+        self.block.addr()
+    }
+
+    fn words(self) -> &'static [usize] {
+        // SAFETY: the block has that form.
+        unsafe { std::slice::from_raw_parts(self.block.cast(), self.form.words()) }
+    }
+
+    pub fn flags(self) -> u32 {
+        self.words()[0] as u32
+    }
+
+    pub fn unit(self) -> c_int {
+        (self.words()[0] >> u32::BITS) as c_int
+    }
+
+    /// What it points to, each with the number of its flag.
+    fn places(self) -> impl Iterator<Item = (u8, &'static mut [u8])> {
+        self.form.pointers(self.words()).into_iter().map(move |(flag, word, length)| match length {
+            0 => (flag, &mut [][..]),
+            // SAFETY: the flag says that it is there.
+            _ => (flag, unsafe { std::slice::from_raw_parts_mut(self.words()[word] as _, length) }),
+        })
+    }
+
+    /// Whether it is an `OPEN` that says `ASYNCHRONOUS='YES'`, in any case of letters.
+    pub fn is_asynchronous(self) -> bool {
+        self.form == Form::Open
+            && self.places().any(|(flag, value)| {
+                flag == ASYNCHRONOUS && value.trim_ascii_end().eq_ignore_ascii_case(b"yes")
+            })
+    }
+
+    /// Hands it to this process's library.
+    pub fn make_here(self) {
+        // SAFETY: that is the call which the program made.
+        unsafe { self.function.call([self.address(), 0, 0, 0]) };
+    }
+
+    pub fn copy(self) -> Parameters {
+        let contents = self.places().map(|(_, bytes)| ByteBuf::from(bytes)).collect();
+        Parameters { form: self.form, words: self.words().to_vec(), contents }
+    }
+
+    /// Gives the program what its copy has done. An error that it does not expect ends it, as it would have in one process.
+    pub fn store(self, Results { changed, error }: Results) {
+        for ((_, place), bytes) in self.places().zip(changed) {
+            bytes.inspect(|bytes| place.copy_from_slice(bytes));
+        }
+        // SAFETY: the block is the program's, and the message a C string.
         unsafe {
-            let words = words_of(block, form).to_vec();
-            let copy = |(word, length)| match length {
-                0 => ByteBuf::new(),
-                _ => ByteBuf::from(std::slice::from_raw_parts(words[word] as *const u8, length)),
-            };
-            Self { form, contents: form.pointers(&words).into_iter().map(copy).collect(), words }
+            (*self.block).flags &= !ENDING;
+            if let Some((status, message)) = error {
+                function!(_gfortran_generate_error).get()(
+                    self.address(),
+                    status as usize,
+                    message.as_ptr().addr(),
+                    0,
+                );
+            }
         }
     }
 }
@@ -192,7 +231,7 @@ impl Block {
         let mut laid = Box::new(Laid { words: [0; _], status: 0, message: [b' '; _], given, contents });
         let Laid { words, status, message, given, contents } = &mut *laid;
         words[..given.words.len()].copy_from_slice(&given.words);
-        for ((word, _), bytes) in given.form.pointers(&given.words).into_iter().zip(contents) {
+        for ((_, word, _), bytes) in given.form.pointers(&given.words).into_iter().zip(contents) {
             words[word] = bytes.as_mut_ptr().addr();
         }
         // SAFETY: a block starts with those fields.
@@ -220,30 +259,5 @@ impl Block {
         let error =
             self.has_failed().then(|| (*status, CString::new(message.trim_ascii_end()).unwrap_or_default()));
         Results { changed: given.contents.iter().zip(contents).map(changed).collect(), error }
-    }
-}
-
-impl Results {
-    /// Gives them to the program. An error that it does not expect ends it, as it would have in one process.
-    ///
-    /// # Safety
-    /// It must be the block whose copy had these results.
-    pub unsafe fn store(self, block: *mut Common, form: Form) {
-        // SAFETY: the caller's promise.
-        unsafe {
-            let words = words_of(block, form);
-            for ((word, length), bytes) in form.pointers(words).into_iter().zip(self.changed) {
-                bytes.inspect(|bytes| (words[word] as *mut u8).copy_from(bytes.as_ptr(), length));
-            }
-            (*block).flags &= !ENDING;
-            if let Some((status, message)) = self.error {
-                function!(_gfortran_generate_error).get()(
-                    block.addr(),
-                    status as usize,
-                    message.as_ptr().addr(),
-                    0,
-                );
-            }
-        }
     }
 }

@@ -4,7 +4,7 @@
 
 use super::items::{Item, Place, Shape};
 use super::library::{self, Function, function, procedures};
-use super::parameters::{Block, Common, Form, Parameters, Results};
+use super::parameters::{Block, Form, Parameters, Results, Statement};
 use super::{ask, is_remote, is_thread, refuse_if_mapped};
 use crate::base::context::Solo;
 use crate::base::stop;
@@ -40,6 +40,7 @@ struct Progress {
 
 /// A statement of this thread's that is made in `main`.
 struct Remote {
+    statement: Statement,
     next: Part,
     gathered_bytes: usize,
     /// It has ended early, and the program's further calls do nothing.
@@ -104,87 +105,67 @@ impl Part {
     }
 }
 
-/// Sends the next part of a statement, and stores what it has read in `place`.
-unsafe fn send(block: *mut Common, place: Option<&Place>) {
-    let part = with_remote(block, |remote| {
-        remote.gathered_bytes = 0;
-        let next = Part { statement: block.addr(), reads: remote.next.reads, ..Part::default() };
-        std::mem::replace(&mut remote.next, next)
-    });
-    let Progress { read, results } = ask(Part::run, part.expect("the statement has begun"));
-    // SAFETY: the caller's promise.
-    unsafe {
+impl Remote {
+    /// Takes it out of the list, since sending a part may run the program's exit handlers. `None` if it is made here.
+    fn take(block: usize) -> Option<Self> {
+        if is_thread() { STATEMENTS.with(|statements| statements.remove(&block)) } else { None }
+    }
+
+    fn put_back(self) {
+        STATEMENTS.with(|statements| statements.insert(self.statement.address(), self));
+    }
+
+    /// Sends its next part, and stores what that has read in `place`.
+    fn send(&mut self, place: Option<&Place>) {
+        let next = Part { statement: self.next.statement, reads: self.next.reads, ..Part::default() };
+        let Progress { read, results } = ask(Part::run, std::mem::replace(&mut self.next, next));
+        (self.gathered_bytes, self.is_over) = (0, results.is_some());
         place.inspect(|place| place.store(&read));
-        if let Some(results) = results {
-            with_remote(block, |remote| remote.is_over = true);
-            results.store(block, Form::Transfer);
-        }
+        results.into_iter().for_each(|results| self.statement.store(results));
     }
 }
 
-fn with_remote<R>(block: *mut Common, work: impl FnOnce(&mut Remote) -> R) -> Option<R> {
-    if is_thread() { STATEMENTS.with(|statements| statements.get_mut(&block.addr()).map(work)) } else { None }
+fn begin(statement: Statement, reads: bool) {
+    if statement.flags() & IS_INTERNAL != 0 || DERIVED_DEPTH.load(Relaxed) > 0 || !is_remote(statement.unit())
+    {
+        return statement.make_here();
+    } else if statement.flags() & IS_NAMELIST != 0 {
+        refuse("a namelist");
+    }
+    refuse_if_mapped(statement.unit(), !reads);
+    let next =
+        Part { statement: statement.address(), reads, begins: Some(statement.copy()), ..Part::default() };
+    Remote { statement, next, gathered_bytes: 0, is_over: false }.put_back();
 }
 
-unsafe fn begin(function: &Function, reads: bool, block: *mut Common) {
-    // SAFETY: the program has made such a block.
-    unsafe {
-        let Common { flags, unit, .. } = *block;
-        if flags & IS_INTERNAL != 0 || DERIVED_DEPTH.load(Relaxed) > 0 || !is_remote(unit) {
-            return function.call_on(block);
-        } else if flags & IS_NAMELIST != 0 {
-            refuse("a namelist");
+unsafe fn transfer(function: &'static Function, shape: Shape, arguments: [usize; 4]) {
+    let [block, item, first, second] = arguments;
+    let Some(mut remote) = Remote::take(block) else {
+        // SAFETY: that is the call which the program made.
+        unsafe { function.call(arguments) };
+        return;
+    };
+    if !remote.is_over {
+        // SAFETY: the program has passed such an item.
+        let place = unsafe { Place::of(shape, item as _, [first, second]) };
+        let item = place.copy(function.reference(), [first, second]);
+        remote.gathered_bytes += size_of::<Item>() + item.bytes.len();
+        remote.next.items.push(item);
+        if remote.next.reads {
+            remote.send(Some(&place));
+        } else if remote.gathered_bytes > BATCH_BYTES {
+            remote.send(None);
         }
-        refuse_if_mapped(unit, !reads);
-        let begins = Some(Parameters::of(block, Form::Transfer));
-        let next = Part { statement: block.addr(), reads, begins, ..Part::default() };
-        STATEMENTS.with(|all| all.insert(block.addr(), Remote { next, gathered_bytes: 0, is_over: false }));
     }
+    remote.put_back();
 }
 
-unsafe fn transfer(
-    function: &'static Function,
-    shape: Shape,
-    arguments @ [block, item, first, second]: [usize; 4],
-) {
-    let (block, numbers) = (block as *mut Common, [first, second]);
-    // SAFETY: the program has passed such an item.
-    unsafe {
-        match with_remote(block, |remote| (remote.is_over, remote.next.reads)) {
-            None => _ = function.call(arguments),
-            Some((true, _)) => {}
-            Some((false, reads)) => {
-                let place = Place::of(shape, item as _, numbers);
-                let item = place.copy(function.reference(), numbers);
-                let gathered = with_remote(block, |remote| {
-                    remote.gathered_bytes += size_of::<Item>() + item.bytes.len();
-                    remote.next.items.push(item);
-                    remote.gathered_bytes
-                });
-                if reads {
-                    send(block, Some(&place));
-                } else if gathered > Some(BATCH_BYTES) {
-                    send(block, None);
-                }
-            }
-        }
+fn end(statement: Statement) {
+    let Some(mut remote) = Remote::take(statement.address()) else { return statement.make_here() };
+    remote.next.ends = true;
+    if !remote.is_over {
+        remote.send(None);
     }
-}
-
-unsafe fn end(function: &Function, block: *mut Common) {
-    let is_over = with_remote(block, |remote| {
-        remote.next.ends = true;
-        remote.is_over
-    });
-    // SAFETY: the program has begun this statement.
-    unsafe {
-        match is_over {
-            None => return function.call_on(block),
-            Some(false) => send(block, None),
-            Some(true) => {}
-        }
-    }
-    STATEMENTS.with(|statements| statements.remove(&block.addr()));
 }
 
 fn refuse(what: &str) -> ! {
@@ -194,9 +175,9 @@ fn refuse(what: &str) -> ! {
 }
 
 procedures! {
-    [_gfortran_st_read] -> () = |real, [block, ..]| begin(real, true, block as _);
-    [_gfortran_st_write] -> () = |real, [block, ..]| begin(real, false, block as _);
-    [_gfortran_st_read_done, _gfortran_st_write_done] -> () = |real, [block, ..]| end(real, block as _);
+    [_gfortran_st_read] -> () = |real, [block, ..]| begin(Statement::new(real, Form::Transfer, block), true);
+    [_gfortran_st_write] -> () = |real, [block, ..]| begin(Statement::new(real, Form::Transfer, block), false);
+    [_gfortran_st_read_done, _gfortran_st_write_done] -> () = |real, [block, ..]| end(Statement::new(real, Form::Transfer, block));
     [
         _gfortran_transfer_integer, _gfortran_transfer_integer_write, _gfortran_transfer_logical,
         _gfortran_transfer_logical_write, _gfortran_transfer_real, _gfortran_transfer_real_write,
@@ -211,16 +192,16 @@ procedures! {
     [_gfortran_transfer_character_wide, _gfortran_transfer_character_wide_write] -> ()
         = |real, arguments| transfer(real, Shape::WideText, arguments);
     [_gfortran_transfer_array, _gfortran_transfer_array_write] -> () = |real, arguments| transfer(real, Shape::Array, arguments);
-    [_gfortran_transfer_derived] -> () = |real, [block, item, procedure, _]| transfer_derived(real, block as _, item, procedure);
+    [_gfortran_transfer_derived] -> () = |real, [block, item, procedure, _]| transfer_derived(real, block, item, procedure);
 }
 
 /// The library calls the program's procedure, which could not run in a deputy.
-unsafe fn transfer_derived(function: &Function, block: *mut Common, item: usize, procedure: usize) {
-    if with_remote(block, |_| ()).is_some() {
+unsafe fn transfer_derived(function: &Function, block: usize, item: usize, procedure: usize) {
+    if Remote::take(block).is_some() {
         refuse("a type with its own procedure for that");
     }
     DERIVED_DEPTH.fetch_add(1, Relaxed);
     // SAFETY: the caller's promise.
-    unsafe { function.get()(block.addr(), item, procedure, 0) };
+    unsafe { function.get()(block, item, procedure, 0) };
     DERIVED_DEPTH.fetch_sub(1, Relaxed);
 }

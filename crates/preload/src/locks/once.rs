@@ -8,7 +8,7 @@ use super::name_of;
 use super::private_guard::PrivateGuard;
 use crate::base::commons::{Place, Record};
 use crate::base::context::{Solo, in_program, is_alone, me};
-use crate::base::stand_ins::routed;
+use crate::base::stand_ins::{routed, stand_ins};
 use crate::base::stop;
 use crate::synchronisation;
 use crate::synchronisation::synchronise;
@@ -153,18 +153,10 @@ fn word_of(guard: *mut u64) -> *mut u32 {
     guard.cast::<u32>().wrapping_add(1)
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __cxa_guard_acquire(guard: *mut u64) -> c_int {
-    // SAFETY: the caller's pointer is good.
-    unsafe {
-        if is_ours(guard) { begin(word_of(guard)).into() } else { PrivateGuard::at(guard).acquire().into() }
-    }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __cxa_guard_release(guard: *mut u64) {
-    // SAFETY: the caller's pointer is good.
-    unsafe {
+stand_ins! {
+    fn [__cxa_guard_acquire](guard: *mut u64) -> c_int
+        => if is_ours(guard) { begin(word_of(guard)).into() } else { PrivateGuard::at(guard).acquire().into() };
+    fn [__cxa_guard_release](guard: *mut u64) => {
         if !is_ours(guard) {
             return PrivateGuard::at(guard).release();
         }
@@ -173,15 +165,7 @@ unsafe extern "C" fn __cxa_guard_release(guard: *mut u64) {
         if is_alone() {
             guard.cast::<u8>().write(1);
         }
-    }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __cxa_guard_abort(guard: *mut u64) {
-    if is_ours(guard) {
-        abandon(word_of(guard))
-    } else {
-        // SAFETY: the caller's pointer is good.
-        unsafe { PrivateGuard::at(guard).abort() }
-    }
+    };
+    fn [__cxa_guard_abort](guard: *mut u64)
+        => if is_ours(guard) { abandon(word_of(guard)) } else { PrivateGuard::at(guard).abort() };
 }

@@ -5,9 +5,11 @@
 use super::{REQUESTS, ask, connect, inherited, is_active, or_wait};
 use crate::base::context::is_child;
 use crate::base::signal_set::Signals;
+use crate::base::signature::Argument;
 use crate::base::spans::{Span, TO_END};
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use libc::*;
+use lockclock::interpose::Use;
 use lockclock::runtime::{self, pause};
 use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL, ToWorker, encode};
 use rustix::fs::{AtFlags, FileType, OFlags, fcntl_getfl, fstat, statat, tell};
@@ -20,31 +22,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-/// The calls that may change something besides the bytes of an open file.
-const CHANGES: [i64; 22] = [
-    SYS_truncate,
-    SYS_open,
-    SYS_openat,
-    SYS_openat2,
-    SYS_creat,
-    SYS_unlink,
-    SYS_unlinkat,
-    SYS_rmdir,
-    SYS_rename,
-    SYS_renameat,
-    SYS_renameat2,
-    SYS_mkdir,
-    SYS_mkdirat,
-    SYS_symlink,
-    SYS_symlinkat,
-    SYS_mknod,
-    SYS_mknodat,
-    SYS_chmod,
-    SYS_fchmodat,
-    SYS_fchmod,
-    SYS_socket,
-    SYS_connect,
-];
 /// Calls whose effects cannot be put back, with the words that follow "the program".
 const IRREVERSIBLE: [(&[i64], &str); 5] = [
     (&[SYS_link, SYS_linkat], "made a hard link"),
@@ -92,13 +69,16 @@ pub fn concerns(call: SystemCall) -> bool {
     let may_be_extra = || inherited::has_extras() && TRANSFERS.contains(&call.number);
     let is_timed = || call.number != SYS_futex || call.arguments[3] != 0;
     is_active()
-        && (is_change(call) || call.sleeps() && is_timed() || is_input(call) || may_be_extra())
+        && (may_change(call) || call.sleeps() && is_timed() || is_input(call) || may_be_extra())
         && !is_child()
 }
 
-fn is_change(call: SystemCall) -> bool {
-    let is_addressed = call.number == SYS_sendto && call.arguments[4] != 0;
-    call.target().is_some() || CHANGES.contains(&call.number) || is_addressed || irreversible(call).is_some()
+/// Whether [`change_of`] could find anything.
+fn may_change(call: SystemCall) -> bool {
+    let has_address = call.number == SYS_connect || call.number == SYS_sendto && call.arguments[4] != 0;
+    let has_name = call.signature().iter().any(|argument| matches!(argument, Argument::Pointer(Use::Text)));
+    let is_other = [SYS_fchmod, SYS_socket].contains(&call.number) || irreversible(call).is_some();
+    call.target().is_some() || has_address || has_name || is_other
 }
 
 fn irreversible(call: SystemCall) -> Option<&'static str> {
@@ -123,7 +103,7 @@ fn read_input(call: SystemCall) -> Result<usize, Errno> {
 fn make(call: SystemCall) -> Result<usize, Errno> {
     if call.sleeps() {
         return outlast_pauses(call, |call| Some(call.make_raw())).expect("it is made here");
-    } else if !is_change(call) && runtime::privately(|| use_of_extras(call).next().is_none()) {
+    } else if !may_change(call) && runtime::privately(|| use_of_extras(call).next().is_none()) {
         return if is_input(call) { read_input(call) } else { call.make_raw() };
     }
     // A pause would begin a new interval of the log, which knows nothing of this change. Even a request for one would

@@ -9,8 +9,6 @@ use crate::base::context::{Solo, in_program, is_alone};
 use crate::base::stand_ins::stand_ins;
 use libc::{c_char, c_double, c_int, c_long, c_uint, c_ushort};
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// So many of a thread's draws take one number each.
 const SINGLE_DRAWS: usize = 128;
@@ -54,7 +52,6 @@ pub struct Sequence<T> {
     generator: Record<Generator<T>>,
     step: fn(&mut T) -> u64,
     taken: Solo<Taken>,
-    has_taken: AtomicBool,
 }
 
 #[repr(C)]
@@ -74,7 +71,7 @@ struct Taken {
 impl<T> Sequence<T> {
     pub const fn new(generator: Record<Generator<T>>, step: fn(&mut T) -> u64) -> Self {
         let taken = Solo::new(Taken { numbers: VecDeque::new(), draws: 0, batch: 1 });
-        Self { generator, step, taken, has_taken: AtomicBool::new(false) }
+        Self { generator, step, taken }
     }
 
     pub fn draw(&self) -> u64 {
@@ -90,7 +87,6 @@ impl<T> Sequence<T> {
                     .with(|generator| taken.numbers.extend((0..taken.batch).map(|_| next(generator))));
                 if taken.draws > SINGLE_DRAWS {
                     taken.batch = MAX_BATCH.min(2 * taken.batch);
-                    self.has_taken.store(true, Relaxed);
                 }
             }
             taken.numbers.pop_front().expect("a batch is never empty")
@@ -106,11 +102,7 @@ impl<T> Sequence<T> {
     }
 
     fn give_back(&self) {
-        if !self.has_taken.load(Relaxed) {
-            return;
-        }
         self.taken.with(|taken| {
-            self.has_taken.store(false, Relaxed);
             taken.batch = 1;
             if !taken.numbers.is_empty() {
                 let numbers = taken.numbers.drain(..).rev();

@@ -6,7 +6,7 @@
 use crate::base::commons::{Place, Record};
 use crate::base::context::{Solo, in_program, is_alone};
 use crate::base::dispositions::Disposition;
-use crate::base::iostreams::{self, Format, Hook};
+use crate::base::iostreams::{self, Format};
 use crate::base::program::environ;
 use crate::base::signal_set::SIGNALS;
 use crate::base::stop;
@@ -41,7 +41,7 @@ enum Setting {
     /// `stdin`, `stdout` and `stderr`, to which a program may assign streams of its own.
     Standard([usize; 3]),
     Iostream(usize, Option<Format>),
-    Hook(Hook, usize),
+    Hook(usize, usize),
     Disposition(Disposition),
 }
 
@@ -92,7 +92,7 @@ impl Setting {
             Self::Standard([0; 3]),
         ];
         blanks.extend((0..iostreams::COUNT).map(|index| Self::Iostream(index, None)));
-        blanks.extend(Hook::ALL.map(|hook| Self::Hook(hook, 0)));
+        blanks.extend((0..iostreams::HOOKS.len()).map(|index| Self::Hook(index, 0)));
         blanks.extend(SIGNALS.map(|signal| Self::Disposition(Disposition::of(signal))));
         blanks.into_iter().map(|blank| blank.successor(true).unwrap_or(blank)).collect()
     }
@@ -111,7 +111,7 @@ impl Setting {
                 Self::FileMask(_) => Self::FileMask(file_mask()),
                 Self::Standard(_) => Self::Standard([stdin, stdout, stderr].map(<*mut FILE>::addr)),
                 &Self::Iostream(index, _) => Self::Iostream(index, Format::of(index)),
-                &Self::Hook(hook, _) => Self::Hook(hook, hook.get()),
+                &Self::Hook(index, _) => Self::Hook(index, iostreams::hook(index)),
                 Self::Disposition(known) => Self::Disposition(Disposition::of(known.signal())),
             }
         };
@@ -144,7 +144,7 @@ impl Setting {
                     settle(&raw mut stderr, errors as _);
                 }
                 Self::Iostream(index, Some(format)) => format.apply_to(*index),
-                &Self::Hook(hook, value) => hook.set(value),
+                &Self::Hook(index, value) => iostreams::set_hook(index, value),
                 Self::Disposition(disposition) => disposition.adopt(),
                 Self::Folder(None) | Self::Iostream(_, None) => {}
             }

@@ -11,8 +11,9 @@ use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::{Stage, Use};
 use lockclock::runtime::{is_shared, overlaps_shared};
 
-/// The most that a stream's transfer stages at a time.
-const PIECE_BYTES: usize = 1 << 20;
+/// The most that a stream's transfer stages at a time, and the most that one errand reads.
+const STAGED_BYTES: usize = 1 << 20;
+const FETCHED_BYTES: usize = 16 << 20;
 
 type Transfer = unsafe extern "C" fn(*mut c_void, usize, usize, *mut FILE) -> usize;
 
@@ -27,23 +28,31 @@ unsafe fn transfer(
     stream: *mut FILE,
 ) -> usize {
     let total = size.wrapping_mul(count);
+    let is_fetched = total > 0 && matches!(usage(0), Use::Fills(_)) && streams::is_foreign(stream);
+    let most = if is_fetched { FETCHED_BYTES } else { STAGED_BYTES };
     // SAFETY: the caller's promise.
     unsafe {
-        if total > 0 && matches!(usage(0), Use::Fills(_)) && streams::is_foreign(stream) {
-            return streams::read_foreign(stream, buffer.cast(), total) / size;
-        } else if !overlaps_shared(buffer.addr(), total) {
+        if !is_fetched && !overlaps_shared(buffer.addr(), total) {
             return real(buffer, size, count, stream);
         }
-        let is_cut = total > PIECE_BYTES;
+        let move_piece = |start: *mut u8, length| {
+            if is_fetched {
+                return streams::read_foreign(stream, std::slice::from_raw_parts_mut(start, length));
+            }
+            let mut stage = Stage::default();
+            let moved = real(stage.lend(start, usage(length)).cast(), 1, length, stream);
+            stage.finish(moved as isize);
+            moved
+        };
+        let is_cut = total > most;
         if is_cut {
             flockfile(stream);
         }
         // By the byte, since programs use what was read of a last, incomplete item.
         let mut done = 0;
         while done < total {
-            let (mut stage, piece) = (Stage::default(), PIECE_BYTES.min(total - done));
-            let moved = real(stage.lend(buffer.byte_add(done).cast(), usage(piece)).cast(), 1, piece, stream);
-            stage.finish(moved as isize);
+            let piece = most.min(total - done);
+            let moved = move_piece(buffer.byte_add(done).cast(), piece);
             done += moved;
             if moved < piece {
                 break;

@@ -29,19 +29,21 @@ pub fn may_be_shared(call: SystemCall) -> bool {
 /// Faults on a pointer to another thread's private memory. That stops the job with the reason, where the kernel
 /// would only have failed the call. A library that another thread has loaded is brought in.
 pub fn refuse_others(call: SystemCall) {
-    for (argument, value) in call.described() {
-        let is_used = matches!(
-            argument,
-            Argument::Pointer(Use::Text | Use::Reads(1..) | Use::Fills(1..) | Use::Updates(1..))
-        );
-        if is_used {
-            reach(value);
+    for (index, (argument, value)) in call.described().enumerate() {
+        match argument {
+            Argument::Pointer(Use::Text) => probe(value),
+            Argument::Pointer(_) => call.places(index).for_each(|place| probe(place.as_ptr().addr())),
+            _ => {}
         }
-        let is_some_threads = layout::plot_use(value).is_some() || layout::ATTACHMENTS.contains(&value);
-        if is_used && is_some_threads && !runtime::is_shared(value) {
-            // SAFETY: the program owes the kernel a good pointer.
-            unsafe { (value as *const u8).read_volatile() };
-        }
+    }
+}
+
+fn probe(address: usize) {
+    reach(address);
+    let is_some_threads = layout::plot_use(address).is_some() || layout::ATTACHMENTS.contains(&address);
+    if is_some_threads && !runtime::is_shared(address) {
+        // SAFETY: the program owes the kernel a good pointer.
+        unsafe { (address as *const u8).read_volatile() };
     }
 }
 

@@ -21,12 +21,9 @@ use rustix::io::Errno;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// The inodes of files that signal handlers have written to, without being sure that they were not mapped.
 static HANDLERS_FILES: Solo<BTreeSet<u64>> = Solo::new(BTreeSet::new());
-static HAS_HANDLERS_FILES: AtomicBool = AtomicBool::new(false);
 
 /// Adds a shared mapping of this file to the job's list.
 pub fn list(header: &Header) -> Result<(), Errno> {
@@ -235,16 +232,14 @@ fn note_handlers_write(descriptor: c_int) {
     };
     if let Some(inode) = inode {
         HANDLERS_FILES.with(|files| files.insert(inode));
-        HAS_HANDLERS_FILES.store(true, Relaxed);
     }
 }
 
 /// Stops the job if a mapping may have missed what one of this thread's signal handlers wrote to its file.
 pub fn refuse_handlers_writes() {
-    if !HAS_HANDLERS_FILES.load(Relaxed) || runtime::in_handler() {
+    if runtime::in_handler() || HANDLERS_FILES.with(|files| files.is_empty()) {
         return;
     }
-    HAS_HANDLERS_FILES.store(false, Relaxed);
     if with_list_locked(|| HANDLERS_FILES.with(std::mem::take).into_iter().any(seems_mapped)) {
         stop(format_args!(
             "wrote to a mapped file in a signal handler, and the mapping may not show that; write outside the handler"

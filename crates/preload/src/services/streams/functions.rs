@@ -14,9 +14,6 @@ use lockclock::interpose::fail;
 use lockclock::runtime;
 use std::ffi::CStr;
 
-/// The most that one errand reads.
-const PIECE_BYTES: usize = 16 << 20;
-
 type Text = *const c_char;
 
 /// Runs a function that opens a stream, and gives the stream a page of its own.
@@ -58,36 +55,21 @@ pub fn unlock(stream: *mut FILE) {
 }
 
 /// `fread` of a foreign stream, in bytes.
-///
-/// # Safety
-/// The buffer must hold so many.
-pub unsafe fn read_foreign(stream: *mut FILE, buffer: *mut u8, count: usize) -> usize {
-    let read_all = || {
-        let mut done = 0;
-        while done < count {
-            let wanted = PIECE_BYTES.min(count - done);
-            let (read, result) = proxy::with(stream.addr(), |proxy| (proxy.drain(), proxy.read(wanted)).1);
-            // SAFETY: the caller's promise.
-            unsafe { buffer.add(done).copy_from_nonoverlapping(read.as_ptr(), read.len()) };
-            done += read.len();
-            let flag = match result {
-                Ok(()) if read.len() < wanted => AT_END,
-                Err(Some(error)) => (fail(error), FAILED).1,
-                _ => continue,
-            };
-            // SAFETY: it is a proxy.
-            unsafe { fields(stream.addr()).flags |= flag };
-            break;
-        }
-        done
-    };
-    if count <= PIECE_BYTES {
-        return read_all();
+pub fn read_foreign(stream: *mut FILE, mut rest: &mut [u8]) -> usize {
+    let count = rest.len();
+    while !rest.is_empty() {
+        let (read, result) = proxy::with(stream.addr(), |proxy| (proxy.drain(), proxy.read(rest.len())).1);
+        rest.split_off_mut(..read.len()).expect("no more is read than is asked for").copy_from_slice(&read);
+        let flag = match result {
+            Ok(()) if !rest.is_empty() => AT_END,
+            Err(Some(error)) => (fail(error), FAILED).1,
+            _ => continue,
+        };
+        // SAFETY: it is a proxy.
+        unsafe { fields(stream.addr()).flags |= flag };
+        break;
     }
-    lock(stream);
-    let done = read_all();
-    unlock(stream);
-    done
+    count - rest.len()
 }
 
 pub(super) fn visit(stream: *mut FILE, operation: Operation) -> Result<i64, c_int> {
