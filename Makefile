@@ -9,9 +9,9 @@ TESTED_PROFILE ?= quick
 WHEEL_PROFILE  ?= release
 SEEDS          ?= 5000
 
-.PHONY: all quick demo install wheel uninstall test needs planted-bugs random fuzz lint advisories yardsticks comparisons clean
+.PHONY: all quick demo product install wheel uninstall test needs planted-bugs random fuzz lint advisories yardsticks comparisons clean
 
-# With link-time optimisation, which takes minutes: for installing, and for benchmarks.
+# With link-time optimisation, which takes minutes: for benchmarks.
 all:
 	$(CARGO) build --release --workspace
 
@@ -23,7 +23,11 @@ demo: build/rtm_openmp
 	$(CARGO) build --profile quick -p lockclock-cli -p lockclock-preload
 	@examples/demo.sh
 
-install: all
+# The command and its library, without the simulator and the other tools of the tests.
+product:
+	$(CARGO) build --release -p lockclock-cli -p lockclock-preload
+
+install: product
 	install -D -m 755 -t $(DESTDIR)$(PREFIX)/bin $(RELEASE)/lockclock
 	install -D -m 755 -t $(DESTDIR)$(PREFIX)/lib $(RELEASE)/liblockclock.so
 	install -D -m 644 -t $(DESTDIR)$(PREFIX)/include include/lockclock.h

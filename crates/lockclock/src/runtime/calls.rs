@@ -1,7 +1,7 @@
 //! Sees a call through, for the program or for one of the runtime's handlers.
 
 use super::driver::{Progress, Turn};
-use super::marks::{self, Origin};
+use super::marks::Origin;
 use super::state::{on_private_stack, runtime, with_driver};
 use super::{pause, signals, site};
 use lockclock_memory::Address;
@@ -26,7 +26,7 @@ pub(super) fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
     let outcome = make_from(site::origin_of(&call), call, deadline);
     if let Ok(Answer::Address(start)) = outcome {
         FRONTIER.fetch_max(start.0 + size, Relaxed);
-        marks::note_allocation(start.0 as usize..(start.0 + size) as usize);
+        site::note_allocation(start.0 as usize..(start.0 + size) as usize);
     }
     outcome
 }

@@ -1,6 +1,7 @@
 //! The fault handler: tells a touch of shared memory from a real fault, and makes the first a call.
 
 use super::fatal::fatal;
+use super::hints::is_profiled;
 use super::marks::Origin;
 use super::space::is_shared;
 use super::state::may_fault;
@@ -67,7 +68,7 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
         let began = Mark::clock();
         // SAFETY: as above.
         let code = || site::locate(instruction(unsafe { &*context.cast() }));
-        let origin = site::is_wanted().then(|| Origin { code: code() });
+        let origin = is_profiled().then(|| Origin { code: code() });
         calls::make_from(origin, Call::Touch { address, access }, None).expect("a touch is never refused");
         FAULTING_NANOSECONDS.fetch_add(Mark::clock().saturating_sub(began), Relaxed);
         return;

@@ -10,6 +10,8 @@ thread_local! {
     static HOLDS_HANDLERS: Cell<bool> = const { Cell::new(false) };
     /// A bit for each signal that came while either was so, and is blocked until neither is.
     static DEFERRED: Cell<u64> = const { Cell::new(0) };
+    /// What is to serve an [interrupt](super::interrupts) that has come.
+    pub(super) static INTERRUPT: Cell<Option<fn()>> = const { Cell::new(None) };
 }
 
 /// Whether this thread is inside the runtime. If so, what it asks of libc must go to libc's own functions.
@@ -30,7 +32,7 @@ pub fn privately<T>(work: impl FnOnce() -> T) -> T {
     set_inside(true);
     let result = work();
     set_inside(false);
-    super::interrupts::take_chance();
+    serve_interrupts();
     deliver_deferred();
     errno.set(kept);
     result
@@ -47,6 +49,14 @@ pub fn holding_handlers<T>(work: impl FnOnce() -> T) -> T {
     compiler_fence(SeqCst);
     deliver_deferred();
     result
+}
+
+/// To be called whenever the thread may have left the runtime.
+pub(super) fn serve_interrupts() {
+    compiler_fence(SeqCst);
+    if let Some(serve) = INTERRUPT.get() {
+        serve();
+    }
 }
 
 pub(super) fn holds_handlers() -> bool {

@@ -3,6 +3,7 @@
 //! A worker otherwise hears of stale pages only when it synchronises, and a plain load does not. An interrupt that
 //! comes while the thread is in the runtime is served as it leaves, so the program takes no step in between.
 
+use super::inside::INTERRUPT;
 use super::state::{on_private_stack, with_driver};
 use super::{mail, pause, privately, welcome};
 use lockclock_protocol::request::Request;
@@ -13,7 +14,6 @@ use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
 static SERVE: OnceLock<fn()> = OnceLock::new();
 
 thread_local! {
-    static IS_DUE: Cell<bool> = const { Cell::new(false) };
     static IS_SERVING: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -26,7 +26,7 @@ pub fn accept(serve: fn()) {
 
 /// For the signal's handler.
 pub fn handle() {
-    IS_DUE.set(true);
+    INTERRUPT.set(Some(take_chance));
     take_chance();
 }
 
@@ -41,11 +41,10 @@ pub fn send() {
     pause::forbidden(|| privately(exchange));
 }
 
-/// To be called whenever the thread may have left the runtime.
-pub(super) fn take_chance() {
+fn take_chance() {
     compiler_fence(SeqCst);
-    while IS_DUE.get() && !pause::is_busy() && !IS_SERVING.replace(true) {
-        IS_DUE.set(false);
+    while INTERRUPT.get().is_some() && !pause::is_busy() && !IS_SERVING.replace(true) {
+        INTERRUPT.set(None);
         pause::forbidden(|| {
             if on_private_stack(|| with_driver(|driver| driver.interrupt().take())) {
                 SERVE.get().inspect(|serve| serve());

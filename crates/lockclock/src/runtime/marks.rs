@@ -1,50 +1,11 @@
 //! What a worker is doing, for `--trace` and `--profile`: each call's beginning and end is a mark on its timeline.
 
-use super::site;
-use super::state::{on_private_stack, with_driver};
 use lockclock_protocol::call::{Access, Barrier, Call, Outcome, Question};
 use lockclock_protocol::job::{Mode, Welcome};
 use lockclock_sys::caller::Code;
 use lockclock_sys::channel::{Change, Line, Note, Site, State};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
-use std::ops::Range;
-
-/// Smaller allocations are not named in a profile, since finding their line would cost more than making them.
-const LEAST_NAMED_BYTES: usize = 16 << 10;
-
-/// Leaves a note that names the sites of some code.
-fn note_at<const N: usize>(code: [Option<Code>; N], note: impl FnOnce([Option<Site>; N]) -> Note) {
-    on_private_stack(move || {
-        with_driver(move |driver| {
-            if let Some((marks, line)) = driver.marks() {
-                let sites = code.map(|code| marks.site_of(code, line));
-                marks.leave_note(note(sites), line);
-            }
-        })
-    });
-}
-
-/// Tells a profile of something that has no place in the program.
-pub fn note(note: Note) {
-    if site::is_wanted() {
-        note_at([], move |[]| note);
-    }
-}
-
-/// Tells a profile that this thread begins the OpenMP region whose body is the function at that address.
-pub fn note_region(body: usize, is_leader: bool) {
-    if site::is_wanted() {
-        note_at([site::locate(body)], move |[site]| Note::Region { site, is_leader });
-    }
-}
-
-/// Tells a profile that the program is being given these bytes, so that it can name them by the line that asked.
-pub fn note_allocation(Range { start, end }: Range<usize>) {
-    if site::is_wanted() && end - start >= LEAST_NAMED_BYTES {
-        note_at(site::callers(), move |sites| Note::Allocation { sites, range: start as u64..end as u64 });
-    }
-}
 
 /// Where a call comes from.
 #[derive(Clone, Copy, Default)]
@@ -83,7 +44,7 @@ impl Marks {
         self.leave_note(Note::Threads { count: old.threads, site: None }, line);
     }
 
-    fn leave_note(&mut self, note: Note, line: &mut Line) {
+    pub fn leave_note(&mut self, note: Note, line: &mut Line) {
         match note {
             Note::Region { is_leader: true, .. } => {
                 self.regions.push(note.clone());
@@ -125,7 +86,7 @@ impl Marks {
     }
 
     /// Numbers the file of some code, and tells the node its path the first time.
-    fn site_of(&mut self, code: Option<Code>, line: &mut Line) -> Option<Site> {
+    pub fn site_of(&mut self, code: Option<Code>, line: &mut Line) -> Option<Site> {
         let Code { file: name, offset } = code?;
         let file = hash(name) as u32;
         if self.files.insert(file) {

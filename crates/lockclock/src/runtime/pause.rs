@@ -3,8 +3,8 @@
 //! A pause begins between calls, or where the program's one call is about to look for its answer. No ticket for a sleep
 //! is held there, so nothing refers to the line or to the image, and both can be replaced.
 
-use super::inside::inside;
-use super::marks::note;
+use super::inside::{inside, serve_interrupts};
+use super::notes::note;
 use super::state::{on_private_stack, runtime, with_driver};
 use lockclock_sys::channel::Note;
 use lockclock_sys::futex::Deadline;
@@ -57,7 +57,7 @@ pub(super) fn within<T>(depth: u32, work: impl FnOnce() -> T) -> T {
     let result = work();
     compiler_fence(SeqCst);
     DEPTH.set(DEPTH.get() - depth);
-    super::interrupts::take_chance();
+    serve_interrupts();
     result
 }
 

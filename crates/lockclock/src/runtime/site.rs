@@ -1,50 +1,42 @@
 //! Where in the program a call was made, so that `lockclock top` and `--profile` can name its line.
 
+use super::hints::{caller, is_profiled};
 use super::marks::Origin;
+use super::notes::note_at;
 use super::pause;
 use super::state::may_fault;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_sys::caller::Code;
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use lockclock_sys::channel::Note;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// The program's entry point. Counting from it, a place is the same wherever the program is loaded.
-// SAFETY: it only reads the list that the kernel gave this process.
-static ENTRY: LazyLock<usize> = LazyLock::new(|| unsafe { libc::getauxval(libc::AT_ENTRY) } as usize);
-/// Where the next call will return to, or zero if nobody has said.
-static CALLER: AtomicUsize = AtomicUsize::new(0);
-/// Whether the job is profiled.
-static IS_WANTED: AtomicBool = AtomicBool::new(false);
+/// Smaller allocations are not named in a profile, since finding their line would cost more than making them.
+const LEAST_NAMED_BYTES: usize = 16 << 10;
 /// Whether the stack is being unwound. If that faults, it must not be unwound again.
 static IS_UNWINDING: AtomicBool = AtomicBool::new(false);
 
-/// Notes the address to which the next call will return. That spares a profile the search for it.
-pub fn called_from(address: usize) {
-    CALLER.store(address, Relaxed);
+/// Tells a profile that this thread begins the OpenMP region whose body is the function at that address.
+pub fn note_region(body: usize, is_leader: bool) {
+    if is_profiled() {
+        note_at([locate(body)], move |[site]| Note::Region { site, is_leader });
+    }
 }
 
-/// The caller that was noted, counted from the entry point, or zero.
-pub(super) fn take() -> i32 {
-    let caller = CALLER.load(Relaxed);
-    CALLER.store(0, Relaxed);
-    if caller == 0 { 0 } else { (caller.wrapping_sub(*ENTRY) as isize).try_into().unwrap_or(0) }
-}
-
-pub(super) fn set_wanted(is_wanted: bool) {
-    IS_WANTED.store(is_wanted, Relaxed);
-}
-
-pub(super) fn is_wanted() -> bool {
-    IS_WANTED.load(Relaxed)
+/// Tells a profile that the program is being given these bytes, so that it can name them by the line that asked.
+pub fn note_allocation(Range { start, end }: Range<usize>) {
+    if is_profiled() && end - start >= LEAST_NAMED_BYTES {
+        note_at(callers(), move |sites| Note::Allocation { sites, range: start as u64..end as u64 });
+    }
 }
 
 /// Where a call that is about to be made comes from. Calls that end a section or take no time need no place.
 pub(super) fn origin_of(call: &Call) -> Option<Origin> {
     match call {
-        _ if !is_wanted() => None,
+        _ if !is_profiled() => None,
         Call::Ask(Question::Leave { .. } | Question::End { .. } | Question::Frontier) => None,
         Call::Touch { .. } | Call::Unlock(_) | Call::UnlockOwn(_) | Call::Alive(_) | Call::Stay => None,
-        _ => Some(Origin { code: locate(CALLER.load(Relaxed).saturating_sub(1)) }),
+        _ => Some(Origin { code: locate(caller().saturating_sub(1)) }),
     }
 }
 

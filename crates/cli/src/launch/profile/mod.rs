@@ -49,6 +49,7 @@ impl Gatherer {
         if ended.rows.is_empty() {
             return None;
         }
-        Some(Table::new(ended, setting, self.started.elapsed().as_secs_f64()))
+        let table = Table::new(ended, setting, self.started.elapsed().as_secs_f64());
+        Some(Table { advice: advice::for_rows(&table.rows, table.wall_s, setting), ..table })
     }
 }

@@ -1,6 +1,5 @@
 //! A profile in seconds of the job's wall time, and in the program's own terms. Scripts rely on the names of its fields.
 
-use super::advice;
 use crate::launch::names::Names;
 use crate::launch::setting::Setting;
 use crate::units::{show_count, show_size, show_time};
@@ -116,7 +115,6 @@ impl Table {
         blame_holders(&mut rows);
         rows.retain(|row| row.times.wall_s > 0.0);
         rows.sort_by(|a, b| b.times.lost_s.total_cmp(&a.times.lost_s));
-        let advice = advice::for_rows(&rows, wall_s, setting);
         let outside = (wall_s - rows.iter().map(|row| row.times.wall_s).sum::<f64>()).max(0.0);
         let times = Times { wall_s: outside, lost_s: outside, ..Times::default() };
         rows.push(Row { times, ..reader.row(Kind::Outside, None, &profile::Row::default()) });
@@ -126,7 +124,7 @@ impl Table {
             speedup: work * NANOSECOND / wall_s,
             allowed_speedup: work / span.max(1.0),
             rows,
-            advice,
+            advice: None,
         }
     }
 }

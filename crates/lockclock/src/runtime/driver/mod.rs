@@ -12,7 +12,7 @@ pub use rejoin::take_line;
 use super::fatal::warn;
 use super::marks::Marks;
 use super::memory::SharedMemory;
-use super::{inside, site};
+use super::{hints, inside};
 use lockclock_protocol::call::{Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
 use lockclock_protocol::request::{Reply, Request};
@@ -99,7 +99,7 @@ impl Driver {
     pub fn new(welcome: &Welcome, mut line: Line, memory: SharedMemory) -> Self {
         let worker = Worker::new(welcome.worker, &welcome.job);
         let marks = (line.wanted_marks() != Wanted::Nothing).then(|| Marks::new(welcome, &mut line));
-        site::set_wanted(line.wanted_marks() == Wanted::Sites);
+        hints::set_profiled(line.wanted_marks() == Wanted::Sites);
         Self {
             worker,
             memory,
@@ -230,7 +230,7 @@ impl Driver {
         if let Some(marks) = &mut self.marks {
             marks.begin(&call, &mut self.line);
         }
-        self.line.show(Hints { has_deadline: deadline.is_some(), site: site::take() });
+        self.line.show(Hints { has_deadline: deadline.is_some(), site: hints::take_site() });
         self.current = Some(Current {
             deadline,
             is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),

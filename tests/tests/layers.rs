@@ -1,8 +1,9 @@
-//! The modules of any one folder stand in layers: no two import each other, however indirectly.
+//! In these crates, the modules of any one folder stand in layers: no two import each other, however indirectly.
 //!
 //! An import counts for the two modules at which the paths of its file and its target part. So one from `heap/cache.rs` to
 //! `base/layout.rs` is one from `heap` to `base`. A folder's `mod.rs` belongs with all that is in the folder.
 
+use lockclock_tests::repository;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::iter::Peekable;
@@ -13,8 +14,16 @@ type Module = Vec<String>;
 type Imports = BTreeMap<Module, BTreeSet<Module>>;
 
 #[test]
-fn no_modules_import_each_other() {
-    let mut left = imports();
+fn no_modules_of_preload_import_each_other() {
+    assert_no_cycle(imports("preload"));
+}
+
+#[test]
+fn no_modules_of_the_runtime_import_each_other() {
+    assert_no_cycle(imports("lockclock"));
+}
+
+fn assert_no_cycle(mut left: Imports) {
     while let Some(lowest) = left.keys().find(|module| is_outside_cycles(module, &left)).cloned() {
         left.remove(&lowest);
     }
@@ -25,7 +34,7 @@ fn no_modules_import_each_other() {
 
 #[test]
 fn no_service_imports_another() {
-    let mut services = imports();
+    let mut services = imports("preload");
     services.retain(|module, _| module.len() == 2 && module[0] == "services");
     assert!(services.is_empty(), "src/duties.rs should call on both:\n{}", describe(&services));
 }
@@ -40,9 +49,9 @@ fn describe(imports: &Imports) -> String {
     pairs.map(|(from, to)| format!("{} -> {}\n", from.join("::"), to.join("::"))).collect()
 }
 
-fn imports() -> Imports {
+fn imports(of_crate: &str) -> Imports {
     let (mut sources, mut imports) = (BTreeMap::new(), Imports::new());
-    read_folder(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"), &[], &mut sources);
+    read_folder(&repository().join("crates").join(of_crate).join("src"), &[], &mut sources);
     for (module, source) in &sources {
         for target in paths_in(source, module) {
             let depth = 1 + module.iter().zip(&target).take_while(|(own, other)| own == other).count();
@@ -59,7 +68,7 @@ fn imports() -> Imports {
 fn read_folder(folder: &Path, module: &[String], sources: &mut BTreeMap<Module, String>) {
     for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
         let inner = match path.file_stem().unwrap().to_str().unwrap() {
-            "mod" | "lib" => module.to_vec(),
+            "mod" | "lib" | "main" => module.to_vec(),
             name => [module, &[name.into()]].concat(),
         };
         if path.is_dir() {
