@@ -24,6 +24,14 @@ fn a_descriptor_works_from_any_thread() {
 }
 
 #[test]
+fn the_rarer_forms_of_a_call_reach_another_threads_file_and_its_mapping() {
+    let program = Program::new("rare_calls.c");
+    for options in ["", "--on-failure restart"] {
+        program.compare(options, "").success();
+    }
+}
+
+#[test]
 fn writes_that_are_sent_ahead_are_done_before_anyone_can_look_or_else_stop_the_job() {
     let program = Program::new("write_series.c");
     for options in ["--link 2ms", "--on-failure restart --checkpoint-every 50ms"] {

@@ -1,7 +1,7 @@
 //! Errands: work that one thread has done in another's process, because what it needs exists only there.
 //!
 //! The caller sleeps until its errand is done, unless it is a write that goes [`ahead`].
-//! In the other process a [`deputy`] thread does it, so it does not matter
+//! In the other process a [deputy](crate::process::deputy) thread does it, so it does not matter
 //! whether that process's own thread is computing, blocked or gone. A deputy never touches shared memory: an errand
 //! carries all that it needs. Every worker has this library at one address, so an errand is just a function, named by
 //! its pointer, and an argument.

@@ -81,28 +81,26 @@ fn file_mask() -> libc::mode_t {
 }
 
 impl Setting {
-    /// One of each kind, as it is in this process.
+    /// One of each kind, as it is in this process. The kernel's come last, from the folder on.
     fn all() -> Vec<Self> {
         let mut blanks = vec![
             Self::Environment(0),
             Self::TimeZone(0),
             Self::Locale(CString::default()),
-            Self::Folder(None),
-            Self::FileMask(0),
             Self::Standard([0; 3]),
         ];
         blanks.extend((0..iostreams::COUNT).map(|index| Self::Iostream(index, None)));
         blanks.extend((0..iostreams::HOOKS.len()).map(|index| Self::Hook(index, 0)));
+        blanks.extend([Self::Folder(None), Self::FileMask(0)]);
         blanks.extend(SIGNALS.map(|signal| Self::Disposition(Disposition::of(signal))));
-        blanks.into_iter().map(|blank| blank.successor(true).unwrap_or(blank)).collect()
+        blanks.into_iter().map(|blank| blank.successor().unwrap_or(blank)).collect()
     }
 
     /// What has taken its place in this process, if anything has.
-    fn successor(&self, asks_kernel: bool) -> Option<Self> {
+    fn successor(&self) -> Option<Self> {
         // SAFETY: only this thread changes these variables.
         let current = unsafe {
             match self {
-                Self::Folder(_) | Self::FileMask(_) | Self::Disposition(_) if !asks_kernel => return None,
                 Self::Locale(name) if name.as_c_str() == locale() => return None,
                 Self::Environment(_) => Self::Environment(environ.addr()),
                 Self::TimeZone(_) => Self::TimeZone(timezone),
@@ -120,7 +118,7 @@ impl Setting {
 
     /// Puts it in force, and gives it as it then is here. An error is a complaint about the working directory.
     fn adopt(self) -> (Self, Result<(), String>) {
-        if self.successor(true).is_none() {
+        if self.successor().is_none() {
             return (self, Ok(()));
         }
         let mut outcome = Ok(());
@@ -149,7 +147,7 @@ impl Setting {
                 Self::Folder(None) | Self::Iostream(_, None) => {}
             }
         }
-        (self.successor(true).unwrap_or(self), outcome)
+        (self.successor().unwrap_or(self), outcome)
     }
 }
 
@@ -178,8 +176,9 @@ impl Settings {
         iostreams::warn_of_locale();
         let asks_kernel = IS_KERNELS_CHANGED.load(Relaxed);
         IS_KERNELS_CHANGED.store(false, Relaxed);
-        for (kind, setting) in self.all.iter_mut().enumerate() {
-            let Some(successor) = setting.successor(asks_kernel) else { continue };
+        let may_differ = |setting: &&mut Setting| asks_kernel || !matches!(setting, Setting::Folder(_));
+        for (kind, setting) in self.all.iter_mut().take_while(may_differ).enumerate() {
+            let Some(successor) = setting.successor() else { continue };
             *setting = successor;
             BOARD.with(|board| {
                 postcard::to_slice(setting, &mut board.encoded[kind]).expect("there is room for it");
