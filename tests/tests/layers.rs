@@ -23,6 +23,11 @@ fn no_modules_of_the_runtime_import_each_other() {
     assert_no_cycle(imports("lockclock"));
 }
 
+#[test]
+fn no_modules_of_the_command_import_each_other() {
+    assert_no_cycle(imports("cli"));
+}
+
 fn assert_no_cycle(mut left: Imports) {
     while let Some(lowest) = left.keys().find(|module| is_outside_cycles(module, &left)).cloned() {
         left.remove(&lowest);
