@@ -287,7 +287,7 @@ impl Mesh {
         let Heard { news, round, .. } = &mut self.heard[0];
         if news.needs_round && *round == Round::Unasked {
             *round = Round::Asked;
-            cx.tell_coordinator(ToCoordinator::MeshWantsRound(self.id, cx.me));
+            cx.tell_coordinator(ToCoordinator::MeshWantsRound(self.id));
         }
         *round != Round::Asked
     }

@@ -99,7 +99,13 @@ impl Coordinator {
         }
     }
 
-    pub fn handle_message(&mut self, message: ToCoordinator, registry: &Registry, cx: &mut Context) {
+    pub fn handle_message(
+        &mut self,
+        from: NodeId,
+        message: ToCoordinator,
+        registry: &Registry,
+        cx: &mut Context,
+    ) {
         match message {
             ToCoordinator::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, registry, cx)),
             ToCoordinator::Arrival(arrival) => self.arrive(arrival, cx),
@@ -109,10 +115,10 @@ impl Coordinator {
             }
             ToCoordinator::Flushed => self.handle_flushed(cx),
             ToCoordinator::Heard => self.handle_heard(cx),
-            ToCoordinator::WantRound(node) => {
-                self.next.answers.push((node, (WorkerId::CHECKPOINTER, 0, Ok(Answer::Done))))
+            ToCoordinator::WantRound => {
+                self.next.answers.push((from, (WorkerId::CHECKPOINTER, 0, Ok(Answer::Done))))
             }
-            ToCoordinator::MeshWantsRound(mesh, node) => self.next.meshes.push((mesh, node)),
+            ToCoordinator::MeshWantsRound(mesh) => self.next.meshes.push((mesh, from)),
             ToCoordinator::Stepped => self.roundless = cx.job.limits.barriers_per_round,
             ToCoordinator::MeshClosed { barrier, meetings } => self.founder.handle_closed(barrier, meetings),
             ToCoordinator::Recovered { lost } => {

@@ -12,10 +12,8 @@ use crate::page::home::Pages;
 use crate::page::write_back::{Occasion, WriteBacks};
 use crate::replication::chain::{Applied, Chains, Then};
 use crate::store::Effect;
-use crate::wire::{
-    Message, Op, RequestId, ToCondHome, ToCoordinator, ToCopy, ToLockHome, ToPageHome, ToPageUser,
-};
-use crate::{CondId, Epoch, LockId, NodeId, ShardId};
+use crate::wire::{Message, Op, RequestId, ToPageUser};
+use crate::{Epoch, LockId, NodeId, ShardId};
 use lockclock_memory::{Block, Clock, Page, PageSet};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -118,40 +116,37 @@ impl Home {
         self.locks.handle_settled(&self.chains, cx);
     }
 
-    pub fn handle_lock(&mut self, from: NodeId, lock: LockId, message: ToLockHome, cx: &mut Context) {
-        self.locks.handle(from, lock, message, &mut self.chains, cx);
-        for (from, request_id, locks) in std::mem::take(&mut self.early_write_backs) {
-            self.handle_write_back(from, request_id, locks, cx);
+    /// Takes a message, or gives it back if it is not for the home.
+    pub fn handle_message(&mut self, from: NodeId, message: Message, cx: &mut Context) -> Option<Message> {
+        let chains = &mut self.chains;
+        match message {
+            Message::LockHome(lock, message) => {
+                self.locks.handle(from, lock, message, chains, cx);
+                for request in std::mem::take(&mut self.early_write_backs) {
+                    self.handle_write_back(request, cx);
+                }
+            }
+            Message::PageHome(block, message) => self.pages.handle(from, block, message, chains, cx),
+            Message::Cond(id, cond, action) => {
+                self.conds.handle(from, cond, action, cx);
+                cx.send(from, Message::Done(id));
+            }
+            Message::WriteBack(id, locks) => self.handle_write_back((from, id, locks), cx),
+            Message::PageUser(_, ToPageUser::WrittenBack) => self.write_backs.handle_acknowledged(),
+            Message::Copy(shard, message) => chains.handle_message(shard, message, cx),
+            Message::Coordinator(message) => {
+                self.coordinator.handle_message(from, message, &chains.store(ShardId::REGISTRY).registry, cx)
+            }
+            other => return Some(other),
         }
-    }
-
-    pub fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageHome, cx: &mut Context) {
-        self.pages.handle(from, block, message, &mut self.chains, cx);
+        None
     }
 
     pub fn known_within(&self, pages: &[Range<Page>], cx: &Context) -> Vec<(Block, PageSet)> {
         self.pages.known_within(pages, &self.chains, cx)
     }
 
-    pub fn handle_cond(
-        &mut self,
-        from: NodeId,
-        id: RequestId,
-        cond: CondId,
-        action: ToCondHome,
-        cx: &mut Context,
-    ) {
-        self.conds.handle(from, cond, action, cx);
-        cx.send(from, Message::Done(id));
-    }
-
-    pub fn handle_write_back(
-        &mut self,
-        from: NodeId,
-        request_id: RequestId,
-        locks: Vec<(LockId, Clock)>,
-        cx: &Context,
-    ) {
+    fn handle_write_back(&mut self, (from, request_id, locks): WriteBackRequest, cx: &Context) {
         let are_logged =
             locks.iter().all(|&(lock, clock)| self.locks.logged(lock, &self.chains, cx) >= clock);
         planted::bug!(WriteBackOvertakesRelease => let are_logged = true);
@@ -163,24 +158,12 @@ impl Home {
         }
     }
 
-    pub fn handle_written_back(&mut self) {
-        self.write_backs.handle_acknowledged();
-    }
-
     pub fn begin_round(&mut self) {
         self.write_backs.ask(Occasion::Round);
     }
 
     pub fn take_finished_round(&mut self) -> bool {
         std::mem::take(&mut self.round_finished)
-    }
-
-    pub fn handle_copy(&mut self, shard: ShardId, message: ToCopy, cx: &mut Context) {
-        self.chains.handle_message(shard, message, cx);
-    }
-
-    pub fn handle_coordinator(&mut self, message: ToCoordinator, cx: &mut Context) {
-        self.coordinator.handle_message(message, &self.chains.store(ShardId::REGISTRY).registry, cx);
     }
 
     pub fn restore(&mut self, copies: BTreeMap<ShardId, Kept>) {

@@ -272,19 +272,9 @@ impl Node {
         self.service.as_ref().map(|service| &service.engine)
     }
 
-    /// As [`Engine::reinstate`], once this node is a member.
-    pub fn reinstate(&mut self, roster: crate::registry::Roster) {
-        self.service.as_mut().expect("the node is a member").engine.reinstate(roster);
-    }
-
-    /// As [`Engine::read_ahead`], likewise.
-    pub fn read_ahead(&mut self, pages: &lockclock_memory::PageMap) {
-        self.service.as_mut().expect("the node is a member").engine.read_ahead(pages);
-    }
-
-    /// As [`Engine::take_discarded`], likewise.
-    pub fn take_discarded(&mut self) -> lockclock_memory::PageMap {
-        self.service.as_mut().expect("the node is a member").engine.take_discarded()
+    /// The engine of a member, for the chores of a checkpoint.
+    pub(crate) fn engine_mut(&mut self) -> &mut Engine {
+        &mut self.service.as_mut().expect("the node is a member").engine
     }
 
     /// The latest view that this node knows, once it is a member.

@@ -61,16 +61,16 @@ impl Chores {
                 return None;
             }
             Chore::Hold(wanted, access) => {
-                node.read_ahead(&wanted);
+                node.engine_mut().read_ahead(&wanted);
                 self.0 = Some(Gathering { lacking: wanted.clone(), wanted, access })
             }
             Chore::LetGo => node.handle_exit(WorkerId::CHECKPOINTER, Exit::Status(0), now),
             Chore::ReadRoster => {}
             Chore::Locate => {
-                let (masters, discarded) = (node.engine()?.masters(), node.take_discarded());
+                let (masters, discarded) = (node.engine()?.masters(), node.engine_mut().take_discarded());
                 return Some(Findings { masters, discarded, ..Findings::default() });
             }
-            Chore::Reinstate(roster) => node.reinstate(roster),
+            Chore::Reinstate(roster) => node.engine_mut().reinstate(roster),
         }
         self.advance(node, now)
     }

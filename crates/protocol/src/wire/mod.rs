@@ -144,8 +144,8 @@ pub enum ToCoordinator {
     Heard,
     /// In answer to [`FromCoordinator::Flush`].
     Flushed,
-    /// This node's checkpointer is to be answered after a round.
-    WantRound(crate::NodeId),
+    /// The sender's checkpointer is to be answered after a round.
+    WantRound,
     /// A mesh has passed so many barriers that a round is due, to move the low watermark on.
     Stepped,
     /// A mesh has been closed.
@@ -155,8 +155,8 @@ pub enum ToCoordinator {
         /// How often its team passed that.
         meetings: u64,
     },
-    /// A mesh, of which this is the first node, waits for a round that has yet to begin.
-    MeshWantsRound(MeshId, crate::NodeId),
+    /// A mesh, of which the sender is the first node, waits for a round that has yet to begin.
+    MeshWantsRound(MeshId),
 }
 
 /// A worker's arrival at a barrier.

@@ -1,6 +1,6 @@
 //! Who may say what to whom. Within an epoch, the view decides that.
 
-use super::{Message, Op, Piece, ToCoordinator, ToCopy, ToPageUser};
+use super::{Message, Op, Piece, ToCopy, ToPageUser};
 use crate::types::view::View;
 use crate::{LockId, NodeId, ShardId};
 
@@ -16,11 +16,6 @@ impl Message {
             Self::PageUser(_, ToPageUser::Relay { .. } | ToPageUser::Lent(_)) => true,
             Self::PageUser(block, _) => view.primary(view.shard_of_block(*block)) == from,
             Self::Cond(_, cond, _) => view.primary(view.shard_of_cond(*cond)) == to,
-            Self::Coordinator(ToCoordinator::WantRound(node) | ToCoordinator::MeshWantsRound(_, node))
-                if *node != from =>
-            {
-                false
-            }
             Self::Coordinator(_) => view.primary(ShardId::REGISTRY) == to,
             Self::FromCoordinator(_) => view.primary(ShardId::REGISTRY) == from,
             Self::Copy(shard, message) => {

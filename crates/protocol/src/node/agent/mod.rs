@@ -298,7 +298,7 @@ impl Agent {
         match sequel {
             Sequel::Answer if worker == WorkerId::CHECKPOINTER => {
                 planted::bug!(CutMissesRelease => return Continue(Task::PendingRequests));
-                cx.tell_coordinator(ToCoordinator::WantRound(cx.me));
+                cx.tell_coordinator(ToCoordinator::WantRound);
                 return Break(Some(Task::Answer(Question::Frontier)));
             }
             Sequel::Answer => return Continue(Task::PendingRequests),

@@ -18,9 +18,7 @@ use crate::replication::Startup;
 use crate::types::job::{Death, Ending, Exit, Job, Mode, Shortage};
 use crate::types::view::View;
 use crate::wire::request::Request;
-use crate::wire::{
-    FromCoordinator, Inconsistency, Message, Peer, PeerError, ToCoordinator, ToPageUser, WellFormed,
-};
+use crate::wire::{FromCoordinator, Inconsistency, Message, Peer, PeerError, ToCoordinator, WellFormed};
 use crate::{Epoch, Machine, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Image, PageMap};
 use rustc_hash::FxHashMap;
@@ -345,20 +343,17 @@ impl Engine {
                 cx.dead_bytes.learn(tombstones);
                 home.handle_report(from, facts, cx)
             }
-            Message::LockHome(lock, message) => home.handle_lock(from, lock, message, cx),
-            Message::PageHome(block, message) => home.handle_page(from, block, message, cx),
-            Message::Cond(id, cond, action) => home.handle_cond(from, id, cond, action, cx),
-            Message::WriteBack(request_id, locks) => home.handle_write_back(from, request_id, locks, cx),
-            Message::Copy(shard, message) => home.handle_copy(shard, message, cx),
-            Message::Coordinator(message) => home.handle_coordinator(message, cx),
-            Message::PageUser(_, ToPageUser::WrittenBack) => home.handle_written_back(),
             Message::Mail { from: worker, to, mail } => {
                 self.post.receive(Peer { worker, node: from }, to, mail, agent.clients.presence(to), cx)
             }
             Message::Interrupt(worker) => cx.emit(Event::Interrupt(Peer { worker, node: from })),
             Message::Interrupted(worker) => self.post.handle_interrupted(from, worker, cx),
             Message::FromCoordinator(message) => self.handle_from_coordinator(message),
-            message => agent.handle_message(from, message, home, cx),
+            message => {
+                if let Some(message) = home.handle_message(from, message, cx) {
+                    agent.handle_message(from, message, home, cx);
+                }
+            }
         }
     }
 

@@ -92,12 +92,9 @@ impl PageUser {
                     }
                 }
                 Stage::AwaitingAcknowledgements(last) if self.in_flight.are_done(*last) => return true,
-                // The barrier itself waits for the borrowers, so that their bytes and the arrivals travel together. But an
-                // arrival that can outlive its node must not overtake bytes that no other node has.
+                // The barrier itself waits for the borrowers. On a mesh, their bytes and the signals then travel together.
                 Stage::AwaitingAcknowledgements(last)
-                    if *occasion == Occasion::Barrier
-                        && !cx.job.outlives_workers()
-                        && self.in_flight.are_done_but_for_updates(*last) =>
+                    if *occasion == Occasion::Barrier && self.in_flight.are_done_but_for_updates(*last) =>
                 {
                     return true;
                 }
