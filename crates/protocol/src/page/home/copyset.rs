@@ -57,7 +57,7 @@ impl Copyset {
         });
     }
 
-    /// Tells every cacher but the writer, and gives those told and the pages that they had. A node that may already
+    /// Tells every cacher but the writer, and gives those told. A node that may already
     /// have the new bytes of a page stays listed for it.
     pub fn send_notices(
         &mut self,
@@ -66,8 +66,8 @@ impl Copyset {
         origins: &[(NodeId, Origin)],
         notice_batch: u64,
         cx: &mut Context,
-    ) -> (Vec<NodeId>, PageSet) {
-        let (mut told, mut shared) = (Vec::new(), PageSet::NONE);
+    ) -> Vec<NodeId> {
+        let mut told = Vec::new();
         self.cachers.retain(|(node, cached)| {
             let pages = *cached & changed;
             if !pages.is_empty() && Some(*node) != writer {
@@ -78,11 +78,10 @@ impl Copyset {
                 *cached &= !pages | origins.iter().map(|origin| origin.page).collect();
                 cx.tell_page_user(*node, block, ToPageUser::WriteNotice { notice_batch, pages, origins });
                 told.push(*node);
-                shared |= pages;
             }
             !cached.is_empty()
         });
-        (told, shared)
+        told
     }
 
     pub fn count_publication(&mut self, changed: PageSet, is_whole: bool) {

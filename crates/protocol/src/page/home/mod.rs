@@ -24,7 +24,6 @@ use lockclock_memory::{Block, Clock, Page, PageMap, PageSet};
 use notice_batches::NoticeBatches;
 use owners::{Handovers, wants};
 use rustc_hash::FxHashMap;
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -33,16 +32,6 @@ use std::sync::Arc;
 struct DirectoryEntry {
     copyset: Copyset,
     handovers: Handovers,
-    /// The publications that are logged and not yet confirmed, oldest first.
-    coming: VecDeque<Coming>,
-}
-
-/// A publication whose notices left with it, so that they travel while it is being replicated.
-struct Coming {
-    /// The pages that other nodes had.
-    shared: PageSet,
-    /// Fetches of those pages. Were they served now, they would only need another notice.
-    fetches: Vec<(NodeId, ToPageHome)>,
 }
 
 #[derive(Default)]
@@ -73,7 +62,7 @@ impl Pages {
     pub fn enter(&mut self, cx: &Context) {
         self.directory.retain(|&block, entry| {
             entry.copyset.enter(cx);
-            (entry.handovers, entry.coming) = Default::default();
+            entry.handovers = Handovers::default();
             cx.is_primary(cx.view.shard_of_block(block))
         });
         self.notice_batches.enter(cx);
@@ -123,11 +112,6 @@ impl Pages {
                 self.entry(block).handovers.reserve(pages);
                 chains.append(shard, Op::Own(block, pages, from), Some(Then::Owned(id, None)), cx);
             }
-            ToPageHome::Fetch { need, ahead, .. }
-                if let Some(coming) = self.last_coming(block, need | ahead) =>
-            {
-                coming.fetches.push((from, message))
-            }
             ToPageHome::Fetch { need, ahead, have, borrowing: Some(borrowing) } => {
                 let stored = chains.store(shard).home_block(block);
                 let lend = |pages| ToPageUser::Lend(from, Borrowing { pages, ..borrowing });
@@ -151,13 +135,9 @@ impl Pages {
     fn handle_forgotten(&mut self, from: NodeId, block: Block) {
         let entry = self.entry(block);
         entry.copyset.handle_forgotten(from);
-        if entry.copyset.is_empty() && entry.handovers.is_empty() && entry.coming.is_empty() {
+        if entry.copyset.is_empty() && entry.handovers.is_empty() {
             self.directory.remove(&block);
         }
-    }
-
-    fn last_coming(&mut self, block: Block, pages: PageSet) -> Option<&mut Coming> {
-        self.directory.get_mut(&block)?.coming.iter_mut().rfind(|coming| !(coming.shared & pages).is_empty())
     }
 
     /// Passes on the part of a claim that is for owned pages, and grants what it can of the rest.
@@ -226,9 +206,6 @@ impl Pages {
                 return entry.fetch(from, block, need | ahead, &have, stored, cx);
             }
             ToPageHome::Publish(id, changes) => {
-                let shared = self.begin_notice_batch(block, need, Some(from), &[], cx);
-                self.entry(block).coming.push_back(Coming { shared, fetches: Vec::new() });
-                self.notice_batches.advance(shard, cx);
                 (write(changes, Source::Publication(from)), Then::Published(from, id))
             }
             ToPageHome::WriteBack(changes, origins) => {
@@ -272,23 +249,20 @@ impl Pages {
         let answer = match then {
             Some(Then::Published(node, id)) => {
                 let entry = self.entry(block);
-                let came = entry.coming.pop_front().expect("it was logged in this epoch");
                 entry.copyset.count_publication(changed, write.changes.is_whole());
                 let offer = changed & entry.invited(chains.store(shard).home_block(block));
-                Some((node, acknowledgement(block, id, offer), came.fetches))
+                Some((node, acknowledgement(block, id, offer)))
             }
             Some(Then::Acknowledge(node, id)) => {
                 let pinned = if let Source::Pin(pages) = write.source { pages } else { PageSet::NONE };
-                Some((node, acknowledgement(block, id, pinned), Vec::new()))
+                Some((node, acknowledgement(block, id, pinned)))
             }
             Some(Then::WrittenBack(node, _)) => {
-                Some((node, Message::PageUser(block, ToPageUser::WrittenBack), Vec::new()))
+                Some((node, Message::PageUser(block, ToPageUser::WrittenBack)))
             }
             _ => None,
         };
-        let (answer, fetches) = answer.map(|(node, message, fetches)| ((node, message), fetches)).unzip();
         self.notice_batches.then_send(shard, answer);
-        fetches.into_iter().flatten().for_each(|(from, fetch)| self.handle(from, block, fetch, chains, cx));
         if !returned.is_empty() {
             self.entry(block).handovers.handle_returned(returned);
             self.retry(block, chains, cx);
@@ -296,7 +270,7 @@ impl Pages {
         self.notice_batches.advance(shard, cx);
     }
 
-    /// Sends notices to every cacher of these pages but their writer, and gives the pages that those had.
+    /// Sends notices to every cacher of these pages but their writer.
     fn begin_notice_batch(
         &mut self,
         block: Block,
@@ -304,12 +278,10 @@ impl Pages {
         writer: Option<NodeId>,
         origins: &[(NodeId, Origin)],
         cx: &mut Context,
-    ) -> PageSet {
+    ) {
         let number = self.notice_batches.last() + 1;
-        let (unheard, shared) =
-            self.entry(block).copyset.send_notices((block, pages), writer, origins, number, cx);
+        let unheard = self.entry(block).copyset.send_notices((block, pages), writer, origins, number, cx);
         self.notice_batches.begin(cx.view.shard_of_block(block), unheard);
-        shared
     }
 
     /// It is confirmed that a node owns these pages. It hears so before any reader is sent to it.
