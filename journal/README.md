@@ -18,6 +18,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 | trampolines for atomics, and the matching of libstdc++'s instructions | a trap ([216](216-which-helps-for-atomics-stay.md)), and interrupts ([215](215-a-store-that-interrupts.md)) |
 | keepers, spares and delegations | nothing ([290](290-which-mechanisms-stay.md)) |
 | yielding, resting and reclaiming a page, and the rule for interleaved rows | pages that several nodes write ([320](320-pages-that-several-nodes-write.md)) |
+| deferred rounds with their causal pasts, gathered arrivals, and batches of new threads | nothing ([400](400-which-mechanisms-stay-on-real-machines.md)) |
 | three predictors | one ([321](321-one-predictor.md)) |
 | streaks and samples | memory that the program marks as scratch ([291](291-marked-scratch.md)) |
 
@@ -30,6 +31,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Stamps only where they matter](23-stamps-for-rivals-only.md)
 - [The field's words, and modules without cycles](80-words-and-layers.md)
 - [Which mechanisms of pages and barriers stay](290-which-mechanisms-stay.md)
+- [Which mechanisms stay, on real machines](400-which-mechanisms-stay-on-real-machines.md)
 - [Three regimes](292-three-regimes.md)
 
 ## The shared image
@@ -44,7 +46,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Teams that share cores take turns](89-teams-take-turns.md)
 - [What a section costs, with an image](94-what-a-section-costs.md) (continued in [180](180-sections-again.md))
 - [Looking for the lost tenth](180-sections-again.md)
-- [Deferring a round](92-deferring-a-round.md) (continued in [113](113-neighbours-share-a-home.md))
+- [Deferring a round](92-deferring-a-round.md) (continued in [113](113-neighbours-share-a-home.md), and undone in [400](400-which-mechanisms-stay-on-real-machines.md))
 - [Sampling a seated team's pages](93-sampling-a-seated-team.md) (replaced by [291](291-marked-scratch.md))
 
 ## Locks
@@ -65,7 +67,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Unlocks that run ahead](110-running-ahead.md)
 - [Keeping tokens, and asking ahead](111-asking-ahead.md)
 - [Biased locks](112-biased-locks.md)
-- [Neighbouring locks share a home, and rounds that nobody waits for](113-neighbours-share-a-home.md)
+- [Neighbouring locks share a home, and rounds that nobody waits for](113-neighbours-share-a-home.md) (partly undone in [400](400-which-mechanisms-stay-on-real-machines.md))
 - [A witness, for tokens that stay](119-witnesses.md)
 - [Barriers made by hand](182-barriers-made-by-hand.md) (partly undone in [202](202-which-lock-mechanisms-stay.md))
 
@@ -145,7 +147,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Saying what happened, and no more](78-deaths-and-warnings.md)
 - [Numbers that come round again](79-wrap-arounds.md)
 - [Two known traps, judged against the memory model](55-two-traps.md)
-- [Starting threads together](96-starting-threads-together.md)
+- [Starting threads together](96-starting-threads-together.md) (undone in [400](400-which-mechanisms-stay-on-real-machines.md))
 - [What a process keeps for its threads](184-what-a-process-keeps.md)
 - [Right, or refused: what libc keeps for a process](240-right-or-refused.md)
 - [One list of duties, and layers](241-duties-and-layers.md)
