@@ -162,10 +162,11 @@ impl RunOptions {
 
     fn limits(&self) -> Limits {
         /// What is fetched ahead of a fault may take one part in this many of `--cache`, or it would evict itself.
-        const AHEAD_SHARE: u64 = 32;
+        const AHEAD_SHARE: u64 = 8;
         let limits = if self.shrunk_limits { Limits::SHRUNK } else { Limits::USUAL };
-        let room =
-            self.cache.map_or(u64::MAX, |cache| (cache / AHEAD_SHARE / PAGE_SIZE as u64).max(BLOCK_PAGES));
+        let room = self
+            .cache
+            .map_or(u64::MAX, |cache| (cache / AHEAD_SHARE / PAGE_SIZE as u64).max(4 * BLOCK_PAGES));
         Limits { read_ahead_pages: limits.read_ahead_pages.min(room), ..limits }
     }
 
