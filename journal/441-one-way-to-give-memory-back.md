@@ -23,6 +23,8 @@ The registry did not know the size of a threads program's heap, so the first mes
 - **A fault made room, and evicted the page that had just come for it.** The simulator hung in two of its first 30 seeds with shrunk limits. Room is now made after an answer, an acknowledgement or a look at the machine.
 - **Under `continue`, Linux killed the node.** `main`'s pages are homed there, so an eviction publishes them, and they take more memory on their way than before. They now count against the spill's window before they are evicted.
   The next run stopped with the message, but had sent almost nothing: each acknowledgement freed 256 KB and let `main` fill 2 MB more. Acknowledgements now refill the window before any fault is served.
+- **Then it stopped a job that fitted.** `main` filled 16 GB on 12 machines, and its first `pthread_create` made a frame for every page that was left, while it could give up none. Such a job's node now leaves
+  room for twice its image, less its heap. That job then passed its check in 91 s, with about 1.5 GB free at the worst. Pausing a publication for its worker to let go would be exact, and was not built.
 - **Overflow went out at 200 MB/s,** to one saver after another. With the savers taking turns it is 600. The first checkpoint's pause fell from 61 s to 17, on different rentals.
 - **Every checkpoint sent the overflow again,** since `main` could still write all that it had filled. Eviction now closes cold pages. That also spares a spill its frames, and its second comparison: 245 MB/s became 350, again on another rental.
 - **A wider window alone showed no gain.** The spill is held by the node's one thread, with no function above 13% of it.

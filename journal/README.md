@@ -97,6 +97,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [One predictor](321-one-predictor.md)
 - [Rows by the byte, granted many at a time](480-rows-by-the-byte.md)
 - [A model too large for its first machine](117-spilling.md)
+- [One way to give memory back](441-one-way-to-give-memory-back.md)
 - [Rows that are dealt round a team](118-interleaved-rows.md) (replaced by [320](320-pages-that-several-nodes-write.md))
 - [The same wave in other shapes](183-other-shapes.md)
 - [A program says which memory may be lost](291-marked-scratch.md)
@@ -185,6 +186,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Whose checkpoint, and what else went back in silence](256-whose-checkpoint.md)
 - [One consensus](257-one-consensus.md)
 - [Spreading a checkpoint, and when to take the first](258-shares.md)
+- [Going on under another kernel](440-another-kernel.md)
+- [The main job at its full size](442-the-full-size.md)
 
 ## Disks
 

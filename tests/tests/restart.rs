@@ -548,7 +548,7 @@ fn a_job_that_gives_up_pages_all_the_time_goes_back_to_its_checkpoints() {
     assert!(said.contains("going back to checkpoint"), "{said}");
 }
 
-/// Every machine seems to have 64 MB, and almost none of it free.
+/// Every machine seems to have 64 MB, and then almost none of it free.
 #[test]
 fn a_job_that_does_not_fit_stops_once_and_says_what_it_needs() {
     let sandbox = Sandbox::new();

@@ -6,6 +6,8 @@ use lockclock_protocol::Time;
 use lockclock_protocol::job::Shortage;
 use std::fs::read_to_string;
 use std::num::NonZeroU64;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ const LONGEST_GAP: Duration = Duration::from_millis(500);
 /// Unless the user has said, one part in this many of the memory is to stay free.
 const FREE_SHARE: u64 = 16;
 /// Under `restart`, so much is left for checkpoints. Whatever the warden has of that, half as much stays free for the next.
+/// A node's warden is its parent.
 const CHECKPOINTS_SHARE: u64 = 4;
 /// The job ends when less than one part in this many is free, but not while so many bytes are.
 const FATAL_SHARE: u64 = 32;
@@ -30,6 +33,8 @@ pub struct Gauge {
     /// How many times the job keeps what its program has written, in its nodes and in its wardens.
     copies: u8,
     checkpoint_copies: u8,
+    /// Where the image is, if the job outlives its workers.
+    homed_image: Option<PathBuf>,
     /// The control groups around this process that have a limit, each with that limit.
     groups: Vec<(PathBuf, u64)>,
     due: Time,
@@ -45,14 +50,15 @@ impl Gauge {
             number_in(&folder.join("memory.max")).map(|limit| (folder, limit))
         };
         let groups = Path::new(own).ancestors().filter_map(limited).collect();
-        Self { keep_free: None, copies: 1, checkpoint_copies: 0, groups, due: Time(0) }
+        Self { keep_free: None, copies: 1, checkpoint_copies: 0, homed_image: None, groups, due: Time(0) }
     }
 
     /// A node's.
-    pub fn of_node(plan: &Plan) -> Self {
+    pub fn of_node(plan: &Plan, image: &Path) -> Self {
         let Plan { keep_free, checkpoint_copies, .. } = *plan;
         let copies = if plan.job.runs_ahead() { 1 } else { plan.job.copies };
-        Self { keep_free, copies, checkpoint_copies, ..Self::of_warden() }
+        let homed_image = plan.job.outlives_workers().then(|| image.into());
+        Self { keep_free, copies, checkpoint_copies, homed_image, ..Self::of_warden() }
     }
 
     /// What is lacking, if it is time to look again.
@@ -84,10 +90,17 @@ impl Gauge {
         let set_aside = size / CHECKPOINTS_SHARE;
         match self.keep_free {
             Some(bytes) => bytes,
-            None if self.checkpoint_copies == 0 => size / FREE_SHARE,
+            None if self.checkpoint_copies == 0 => size / FREE_SHARE + self.owed_to_frames().unwrap_or(0),
             None if free > set_aside => set_aside,
-            None => set_aside - wardens_bytes().unwrap_or(0).min(set_aside / 2),
+            None => set_aside - heap_of(parent_id()).unwrap_or(0).min(set_aside / 2),
         }
+    }
+
+    /// Where a job outlives its workers, a publication makes a frame on the heap for each page that was written, and some
+    /// go to homes there too. Its worker cannot give up any page meanwhile, so there must be room for that beforehand.
+    fn owed_to_frames(&self) -> Option<u64> {
+        let image = std::fs::metadata(self.homed_image.as_ref()?).ok()?.blocks() * 512;
+        Some((2 * image).saturating_sub(heap_of(std::process::id())?))
     }
 
     /// That of the machine or of a control group, whichever has least left.
@@ -97,10 +110,8 @@ impl Gauge {
     }
 }
 
-/// A node's warden is its parent.
-fn wardens_bytes() -> Option<u64> {
-    let text = read_to_string(format!("/proc/{}/status", std::os::unix::process::parent_id())).ok()?;
-    Some(number_after(&text, "VmRSS:")? << 10)
+fn heap_of(process: u32) -> Option<u64> {
+    Some(number_after(&read_to_string(format!("/proc/{process}/status")).ok()?, "RssAnon:")? << 10)
 }
 
 fn free_swap() -> u64 {

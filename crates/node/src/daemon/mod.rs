@@ -94,7 +94,8 @@ impl<'a> Daemon<'a> {
         disk: Option<Disk>,
         launcher: &'a Launcher,
     ) -> Self {
-        let image_path = format!("/proc/{}/fd/{}", std::process::id(), image.as_fd().as_raw_fd()).into();
+        let image_path: PathBuf =
+            format!("/proc/{}/fd/{}", std::process::id(), image.as_fd().as_raw_fd()).into();
         let boot = u64::from_le_bytes(random());
         let mut node =
             Node::new(slot, plan.job.clone(), Box::new(image), boot, network.packet_limit(), now());
@@ -105,7 +106,7 @@ impl<'a> Daemon<'a> {
             slot,
             profiler: plan.profile.then(|| Profiler::new(slot, &plan, boot)),
             last_update: None,
-            gauge: Gauge::of_node(&plan),
+            gauge: Gauge::of_node(&plan, &image_path),
             plan,
             node,
             network,
