@@ -7,10 +7,14 @@ use super::settings::Settings;
 use super::task_reductions::Reductions;
 use super::team::Team;
 use super::{Body, Function, Task, pool, thread_locals, with_task};
+use crate::base::context::MAIN;
 use crate::base::solitude;
 use crate::libraries::refuse_private_routine;
 use libc::c_void;
 use lockclock::runtime::{self, Note};
+use lockclock_memory::PAGE_SIZE;
+use std::hint::black_box;
+use std::mem::MaybeUninit;
 
 impl Region {
     /// `threads` is what the `num_threads` clause asks for, or 0.
@@ -38,12 +42,35 @@ impl Region {
         }
         refuse_private_routine(self.address());
         runtime::note_region(self.address(), true);
-        solitude::in_company(|| {
-            pool::fork(self, self.lineage.active_level);
-            self.take_part(0, false);
+        further_down(|| {
+            solitude::in_company(|| {
+                pool::fork(self, self.lineage.active_level);
+                self.take_part(0, false);
+            })
         });
         runtime::note(Note::RegionEnd);
     }
+}
+
+/// Every thread reads the region's variables from the leader's stack. Were the leader's own frames on the same
+/// page, it would be sent to every machine at every barrier. `main` has the room to keep them beyond what is read ahead, too.
+fn further_down(work: impl FnOnce()) {
+    if runtime::welcome().worker == MAIN {
+        below::<{ 16 * PAGE_SIZE }>(work)
+    } else {
+        below::<PAGE_SIZE>(work)
+    }
+}
+
+#[inline(never)]
+fn below<const GAP: usize>(work: impl FnOnce()) {
+    #[inline(never)]
+    fn in_its_own_frame(work: impl FnOnce()) {
+        work()
+    }
+    let gap = MaybeUninit::<[u8; GAP]>::uninit();
+    in_its_own_frame(work);
+    black_box(&gap);
 }
 
 extern "C" fn parallel(function: Function, data: *mut c_void, threads: u32) {
