@@ -154,6 +154,10 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [One list of duties, and layers](241-duties-and-layers.md)
 - [What the shortcuts of `preload` earn](242-what-preloads-shortcuts-earn.md)
 - [Writes that are sent ahead](243-writes-sent-ahead.md)
+- [Bulk goes beside an errand](423-bulk-beside-an-errand.md)
+- [A handler's return unblocks too](420-a-handlers-return-unblocks.md)
+- [One of each in `preload`](421-one-of-each-in-preload.md)
+- [The shortcuts of `preload` again, on programs that others wrote](422-preloads-shortcuts-again.md)
 
 ## OpenMP and atomics
 
