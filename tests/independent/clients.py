@@ -176,3 +176,19 @@ def batons(**settings):
 
 def scribes(**settings):
     return Client("scribes", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def stacks(openmp=False, **settings):
+    return Client("stacks_openmp" if openmp else "stacks", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def ripples(**settings):
+    return Client("ripples", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def gathers(**settings):
+    return Client("gathers", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def couriers(**settings):
+    return Client("couriers", partial(named_arguments, settings), judge_complaints, aimed=0)

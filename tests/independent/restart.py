@@ -13,6 +13,7 @@ from clients import atlas, chains, chores, crew, drawers, folios, gates, halos, 
 from clients import batons, quilts, rumours, scribes, sweeps
 from faults import CUTS, DISK_STATES, Job, Scenario
 from machines import Violation, cluster, crash, send, status, wait_until
+from scenarios import IMAGING
 
 FAULTS = ("kill", "cut", "kill-worker", "pause", "kill-node", "mute", "deafen")
 OFTEN = ("--checkpoint-every", "500ms")
@@ -65,6 +66,8 @@ LOADS = {
     "scribes": {"client": scribes(), "workers": 12, "per_node": 2},
     "scribes-long": {"client": scribes(longest=4000), "workers": 6},
 }
+for name, load in IMAGING.items():
+    LOADS[name] = {"workers": 12, "per_node": 2, **load, "options": (*OFTEN, *load.get("options", ()))}
 
 
 def check_steps(output, said, count):

@@ -3,7 +3,7 @@
 import itertools
 
 from clients import atlas, chains, chores, crew, flood, folios, gates, halos, parcels, peak, regions, relay, rumours
-from clients import batons, quilts, scribes, stills, sweeps, turns
+from clients import batons, couriers, gathers, quilts, ripples, scribes, stacks, stills, sweeps, turns
 from faults import CALM, DETOUR, DISK_STATES, KINDS, REBOOTS, Scenario
 from weather import FORGERY, WEATHERS
 
@@ -401,3 +401,30 @@ SHORT += [
     Scenario("short-quilts", 14, ("loss", CALM), client=quilts(pages=24, renewed=11), **STOPS),
     Scenario("short-batons", 15, ("stall", CALM), client=batons(), **STOPS),
 ]
+
+CACHED = ("--cache", "4M")
+IMAGING = {
+    "stacks": {"client": stacks()},
+    "stacks-woven": {"client": stacks(weave=1, waits=1)},
+    "stacks-annexed": {"client": stacks(weave=70, waits=1, posts=1, annex=1_500_000)},
+    "stacks-openmp": {"client": stacks(openmp=True, weave=300, annex=900_000)},
+    "stacks-one": {"client": stacks(images=1, stripes=4000, weave=4000, turns=40)},
+    "stacks-cache": {"client": stacks(weave=300, annex=900_000), "options": CACHED},
+    "stacks-spilled": {"client": stacks(stripe=20_001, turns=4), "options": SHORT_OF_MEMORY, "workers": 4, "per_node": 1},
+    "stacks-mprotect": {"client": stacks(weave=70, annex=900_000), "detection": "mprotect"},
+    "ripples": {"client": ripples()},
+    "ripples-apart": {"client": ripples(pages=8, spell=150), "workers": 6, "per_node": 1},
+    "gathers": {"client": gathers()},
+    "gathers-cache": {"client": gathers(megabytes=16), "options": CACHED},
+    "gathers-spilled": {"client": gathers(megabytes=300), "options": SHORT_OF_MEMORY, "workers": 4, "per_node": 1},
+    "couriers": {"client": couriers(), "workers": 8},
+}
+for number, (name, load) in enumerate(IMAGING.items()):
+    for turn, (mode, options) in enumerate({"stop": (), "ahead": AHEAD}.items()):
+        seed, job = 1300 + 4 * number + 2 * turn, {**THREADED, **load, "options": (*options, *load.get("options", ()))}
+        ending = {**SQUALL, "faults": ("loss", "hiccup"), "fatal": ENDINGS[(number + 3 * turn) % len(ENDINGS)]}
+        FULL.append(Scenario(f"{name}-{mode}-storm", seed, **SQUALL, **job))
+        FULL.append(Scenario(f"{name}-{mode}-fatal", seed + 1, **{**ending, "harmless": False}, **job))
+for number, name in enumerate(("stacks-annexed", "stacks-cache")):
+    FULL.append(Scenario(f"{name}-continue-storm", 1360 + number, **STORM, **THREADED, **IMAGING[name]))
+SHORT.append(Scenario("short-stacks", 16, ("loss", CALM), options=AHEAD, **STOPS, **IMAGING["stacks-annexed"]))

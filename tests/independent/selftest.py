@@ -259,6 +259,14 @@ def wrong_quilts_and_batons(build, folder):
     try_clients(build, folder, trials)
 
 
+def wrong_images(build, folder):
+    """They pass on libc alone, and fail for stores that are not made."""
+    complaints = {"stacks": "image:", "ripples": "the cell at", "gathers": "the word at", "couriers": "promise files"}
+    trials = [(f"{name}_threads", (), ["seconds=0.5", "threads=2"], None) for name in complaints]
+    trials += [(f"{name}_boastful", (), ["seconds=60", "threads=2"], wanted) for name, wanted in complaints.items()]
+    try_clients(build, folder, trials)
+
+
 def try_clients(build, folder, trials):
     for number, (program, launcher, settings, wanted) in enumerate(trials):
         records = folder / str(number)
@@ -452,7 +460,7 @@ def teams_that_never_meet(build, folder):
 
 def checks(build, full):
     short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency, wrong_chores
-    short += (wrong_rumours, wrong_quilts_and_batons)
+    short += (wrong_rumours, wrong_quilts_and_batons, wrong_images)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
     long += (teams_that_never_meet, wrong_chains, wrong_regions, too_many_losses)
     long += (wrong_folios, wrong_gates_and_drawers)
