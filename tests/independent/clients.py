@@ -179,7 +179,8 @@ def scribes(**settings):
 
 
 def stacks(openmp=False, **settings):
-    return Client("stacks_openmp" if openmp else "stacks", partial(named_arguments, settings), judge_complaints, aimed=0)
+    name = "stacks_openmp" if openmp else "stacks"
+    return Client(name, partial(named_arguments, settings), judge_complaints, aimed=0)
 
 
 def ripples(**settings):

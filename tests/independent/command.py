@@ -38,8 +38,6 @@ BAD_OPTIONS = (
     "--workers-per-node 0",
     "--run-ahead --on-failure continue",
     "--run-ahead --ranks 2 --data data",
-    "--on-failure restart --cache 8M",
-    "--on-failure restart --keep-free 1G",
     "--no-such-option",
 )
 

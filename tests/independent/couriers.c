@@ -2,8 +2,8 @@
  *
  *     couriers largest=2000000
  *
- * A load is packed by one thread, written to a second's file by a third, read back by a fourth and checked by a fifth, with a barrier
- * between each two. Every worker also queues numbered signals for the whole program. Only one more thread takes them, each exactly once.
+ * A load is packed by one thread, written to a second's file by a third, read back by a fourth and checked by a fifth.
+ * Every worker also queues numbered signals for the whole program. Only one more thread takes them, each exactly once.
  */
 #include "client.h"
 #include <semaphore.h>
@@ -43,7 +43,8 @@ static void send_load(struct worker *me, struct route *route, long load) {
         for (int line = 0; line < LINES; line++) fprintf(route->stream, "%ld line %d\n", load, line);
         done = fwrite(route->sent, 1, size, route->stream);
     } else {
-        done = way_of(load) == VECTORS ? pwritev(route->file, parts, 3, load % PAGE) : pwrite(route->file, route->sent, size, load % PAGE);
+        done = way_of(load) == VECTORS ? pwritev(route->file, parts, 3, load % PAGE)
+                                       : pwrite(route->file, route->sent, size, load % PAGE);
     }
     REQUIRE(me, done == size, "files %ld of the %ld bytes of load %ld were written: %m", done, size, load);
 }
@@ -83,7 +84,10 @@ static void travel(struct worker *me, struct route *route, long load, enum leg l
 }
 
 static void ignore(int signal) { (void)signal; }
-static void take(int signal, siginfo_t *about, void *context) { (void)signal, (void)context, sem_post(&routes[about->si_value.sival_int].taken); }
+
+static void take(int signal, siginfo_t *about, void *context) {
+    (void)signal, (void)context, sem_post(&routes[about->si_value.sival_int].taken);
+}
 
 static void *take_signals(void *queued) {
     pthread_sigmask(SIG_UNBLOCK, queued, NULL);

@@ -1,8 +1,8 @@
-/* An OpenMP client of arrays that are indexed [time][shot], and are allocated anew for each batch. It checks every word that it reads.
+/* An OpenMP client of arrays that are indexed [time][shot], and are allocated anew for each batch.
  *
  *     gathers megabytes=6 batch=(any)
  *
- * An array is a zeroed or a used block, a mapping, or a part of main's stack, and its rows are from a few words to many pages wide.
+ * An array is a zeroed or a used block, a mapping, or a part of main's stack. Its rows are a few words or many pages wide.
  * Each thread goes through one shot's rows, forwards or backwards and at some stride, and in later passes through another's.
  * Meanwhile it takes zeroed blocks of its own, which it or the kernel touches here and there.
  */
@@ -45,9 +45,10 @@ static void visit(struct gather gather, long row, int shot, int pass) {
 static void use_scratch(uint64_t seed) {
     long bytes = 2 * PAGE + mix(seed, 0) % SCRATCH;
     volatile char *scratch = calloc(1, bytes);
-    for (long at = 0; at < bytes && seed % 2; at++) REQUIRE(&me, !scratch[at], "heap calloc left a byte at %p", (void *)&scratch[at]);
+    for (long at = 0; at < bytes && seed % 2; at++)
+        REQUIRE(&me, !scratch[at], "heap calloc left a byte at %p", (void *)&scratch[at]);
     for (int dab = 1; dab <= DABS; dab++) scratch[mix(seed, dab) % bytes] = 1;
-    if (seed % 3 == 0) getcwd((char *)scratch + mix(seed, 0) % (bytes - PAGE), PAGE) || (abort(), 0);
+    if (seed % 3 == 0 && !getcwd((char *)scratch + mix(seed, 0) % (bytes - PAGE), PAGE)) abort();
     free((char *)scratch);
 }
 
@@ -56,7 +57,8 @@ static void migrate(struct gather gather) {
 #pragma omp parallel
         {
             int own = omp_get_thread_num(), shot = choice(30 + pass, 2) ? own : (own + choice(40 + pass, workers)) % workers;
-            for (long row = 0; row < gather.rows; row++) visit(gather, choice(50 + pass, 2) ? row : gather.rows - 1 - row, shot, pass);
+            for (long row = 0; row < gather.rows; row++)
+                visit(gather, choice(50 + pass, 2) ? row : gather.rows - 1 - row, shot, pass);
             if (!choice(60 + pass, 3)) use_scratch(mix(batch, own * PASSES + pass));
         }
     }

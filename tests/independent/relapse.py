@@ -135,5 +135,5 @@ def checks(build, full, isolated, explore):
         jobs.append((PinchedJob, Scenario(f"relapse-memory-{spare[0]}", 1130 + number + explore, spare, **load)))
     for number, name in enumerate(("stacks-annexed", "ripples", "gathers")):
         load = {**RESTARTING, **LOADS[name], "machines": 7, "options": ("--checkpoint-every", "30ms")}
-        jobs.append((RelapsingJob, Scenario(f"relapse-{name}-always-stumbles", 1140 + number + explore, STUMBLES, **load)))
+        jobs.append((RelapsingJob, Scenario(f"relapse-{name}-stumbles", 1140 + number + explore, STUMBLES, **load)))
     return ((scenario.name, partial(run, kind, scenario, build)) for kind, scenario in jobs if full and isolated)

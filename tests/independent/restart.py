@@ -193,6 +193,8 @@ def run(scenario, build, isolated, folder):
 
 def checks(build, full, isolated, explore):
     scenarios = [Scenario("short-restart", 11 + explore, ("kill",), machines=4, workers=4, client=crew(), **RESTARTING)]
+    cached = {**RESTARTING, **LOADS["stacks-cache"], "machines": 4, "workers": 4, "per_node": 1}
+    scenarios.append(Scenario("short-restart-cache", 17 + explore, ("kill",), **cached))
     for number, (name, load) in enumerate(LOADS.items() if full else ()):
         faults = (FAULTS * 2)[number % len(FAULTS) :][:5]
         scenarios.append(Scenario(f"restart-{name}", 600 + number + explore, faults, **{**RESTARTING, **load}))

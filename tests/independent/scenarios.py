@@ -402,7 +402,7 @@ SHORT += [
     Scenario("short-batons", 15, ("stall", CALM), client=batons(), **STOPS),
 ]
 
-CACHED = ("--cache", "4M")
+CACHED, APART = ("--cache", "4M"), {"workers": 6, "per_node": 1}
 IMAGING = {
     "stacks": {"client": stacks()},
     "stacks-woven": {"client": stacks(weave=1, waits=1)},
@@ -410,13 +410,13 @@ IMAGING = {
     "stacks-openmp": {"client": stacks(openmp=True, weave=300, annex=900_000)},
     "stacks-one": {"client": stacks(images=1, stripes=4000, weave=4000, turns=40)},
     "stacks-cache": {"client": stacks(weave=300, annex=900_000), "options": CACHED},
-    "stacks-spilled": {"client": stacks(stripe=20_001, turns=4), "options": SHORT_OF_MEMORY, "workers": 4, "per_node": 1},
+    "stacks-spilled": {"client": stacks(stripe=20_001, turns=4), "options": SHORT_OF_MEMORY, **APART},
     "stacks-mprotect": {"client": stacks(weave=70, annex=900_000), "detection": "mprotect"},
     "ripples": {"client": ripples()},
-    "ripples-apart": {"client": ripples(pages=8, spell=150), "workers": 6, "per_node": 1},
+    "ripples-apart": {"client": ripples(pages=8, spell=150), **APART},
     "gathers": {"client": gathers()},
     "gathers-cache": {"client": gathers(megabytes=16), "options": CACHED},
-    "gathers-spilled": {"client": gathers(megabytes=300), "options": SHORT_OF_MEMORY, "workers": 4, "per_node": 1},
+    "gathers-spilled": {"client": gathers(megabytes=300), "options": SHORT_OF_MEMORY, **APART},
     "couriers": {"client": couriers(), "workers": 8},
 }
 for number, (name, load) in enumerate(IMAGING.items()):

@@ -1,11 +1,12 @@
-/* Threads that change images of a megabyte or so under locks: whole, in part or in one stripe, nested, and around condition waits.
+/* Threads that change images of a megabyte under locks: whole, in part or in one stripe, nested, and around waits.
  *
  *     stacks stripes=1000 stripe=1001 weave=1000 images=3 turns=12 waits=0 posts=0 annex=0
  *
  * What a section does follows from its image's clock, so whoever holds the lock knows every byte. The images lie in lanes that
  * alternate every `weave` stripes. One more lane has the threads' own stripes, which they write under any lock or none.
  * After `turns` sections each, all meet and read everything without a lock. With `annex`, sections also free and
- * allocate blocks of up to so many bytes, and with `posts` they publish halfway. Compiled with -fopenmp, it uses `critical` and OpenMP's locks.
+ * allocate blocks of up to so many bytes, and with `posts` they publish halfway.
+ * Compiled with -fopenmp, it uses `critical` and OpenMP's locks.
  */
 #include "client.h"
 #include <semaphore.h>
@@ -158,7 +159,8 @@ static void audit(struct stacker *me, long round) {
     for (int image = 0; image < image_count; image++) {
         long made = 0;
         for (int index = 0; index < workers; index++) made += sections[index][image];
-        REQUIRE(&me->worker, images[image].clock == made, "4 image %d shows %ld of %ld changes", image, images[image].clock, made);
+        REQUIRE(&me->worker, images[image].clock == made, "4 image %d shows %ld of %ld changes", image,
+                images[image].clock, made);
         catch_up(me, image);
         if (!draw(&me->worker, 4)) check(me, "4 an image", image, 0, 1);
     }
