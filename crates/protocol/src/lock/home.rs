@@ -382,10 +382,6 @@ impl Line {
         self.regular = Some((first.node, grants));
         self.out = true;
         let keep = grants >= cx.job.limits.grants_to_keep;
-        cx.tell_lock_user(
-            first.node,
-            lock,
-            ToLockUser::Token { lock_update, keep, large: Default::default() },
-        );
+        cx.tell_lock_user(first.node, lock, ToLockUser::Token { lock_update, keep, large: None });
     }
 }

@@ -54,7 +54,9 @@ impl WellFormed for ToLockHome {
 impl WellFormed for ToLockUser {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Token { lock_update, large, .. } => lock_update.is_well_formed() && large.is_well_formed(),
+            Self::Token { lock_update, large, .. } => {
+                lock_update.is_well_formed() && large.iter().all(PageMap::is_well_formed)
+            }
             Self::CatchUp(lock_update) => lock_update.is_well_formed(),
             Self::Bytes { block, changes, .. } => block.is_well_formed() && changes.is_well_formed(),
             _ => true,

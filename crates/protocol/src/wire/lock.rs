@@ -91,8 +91,9 @@ pub enum ToLockUser {
         lock_update: LockUpdate,
         /// Keep it until somebody else asks.
         keep: bool,
-        /// The pages that its last section stored to, if that was large. The receiver will probably want them.
-        large: PageMap,
+        /// The pages that its last section stored to, if that was large. The receiver will probably want them. A home
+        /// does not know.
+        large: Option<PageMap>,
     },
     /// Saved bytes that the token, which comes from another node, will not bring.
     CatchUp(LockUpdate),

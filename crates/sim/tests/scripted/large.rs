@@ -113,6 +113,25 @@ fn a_section_whose_pages_are_taken_from_under_it_has_them_back_and_releases_noth
 }
 
 #[test]
+fn an_image_that_a_writer_has_once_held_back_follows_its_lock_again() {
+    let (mut story, image) = with_an_image();
+    let everyone = Vec::from_iter(0..10);
+    image.stack_by(&mut story, [2]);
+    for page in 0..PAGES {
+        story.sets(3, after(image.page(page), 2048), 1);
+    }
+    image.stack_by(&mut story, [4, 6]);
+    story.meet(&everyone);
+    story.meet(&everyone);
+    image.stack_by(&mut story, [2, 8, 4, 6]);
+    let before = story.total(|it| it.published_bytes);
+    image.stack_by(&mut story, 0..10);
+
+    assert!(before > 0);
+    assert_eq!(story.total(|it| it.published_bytes), before);
+}
+
+#[test]
 fn nobody_sees_a_large_section_that_is_still_open() {
     let (mut story, image) = with_an_image();
     image.stack_by(&mut story, [2, 3]);

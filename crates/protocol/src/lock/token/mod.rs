@@ -302,7 +302,7 @@ impl Token {
         let must_drain = !cx.job.runs_ahead() && self.releases.unsaved_bytes() > cx.job.limits.unsaved_bytes;
         if !must_drain {
             let lock_update = self.releases.update_for(successor, cx);
-            let token = ToLockUser::Token { lock_update, keep: false, large: self.large.clone() };
+            let token = ToLockUser::Token { lock_update, keep: false, large: Some(self.large.clone()) };
             cx.tell_lock_user(successor.node, lock, token);
             cx.counters.tokens_passed += 1;
         }

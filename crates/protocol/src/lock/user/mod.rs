@@ -157,7 +157,7 @@ impl LockUser {
         let token = self.token(lock);
         match message {
             ToLockUser::Token { lock_update, keep, large } => {
-                if !large.is_empty() {
+                if let Some(large) = large {
                     token.large = large;
                 }
                 token.handle_token(lock, lock_update, keep, &mut merge, cx)

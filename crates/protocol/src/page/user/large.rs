@@ -94,10 +94,12 @@ impl PageUser {
         self.claim(block, Claim { homed, shared, is_for_section: true }, cx);
     }
 
-    /// These pages follow a lock. A worker that writes them between its sections must not keep them from leaving.
+    /// These pages follow a lock. A worker that writes them between its sections must not keep them from leaving, nor have
+    /// its node sent every section's diffs.
     pub(super) fn break_habit(&mut self, block: Block, pages: PageSet) {
         let cached = self.blocks.entry(block).or_default();
         cached.ownership.habitual &= !pages;
+        cached.subscription.forget(pages);
         cached.readers.iter_mut().for_each(|reader| reader.long_writable &= !pages);
         self.accounts.close(block, cached, pages);
     }
