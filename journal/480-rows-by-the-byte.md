@@ -11,7 +11,8 @@ passed for one long row, so every node claimed every page of it, and became a wr
 - **A lone fault is granted one page,** though eight are still fetched.
 - **A sweep is kept as a lattice.** A fault on any of its rows takes it up again, in either direction. The way back faults only on the pages that others have written, at uneven distances, and was never recognised before.
 - **Rows of under two pages are not claimed.** Their bytes go to the pages' homes with the next publication. So nobody's copy is voided while the threads run, no writer is paused, and `main` reads each block back in one message.
-- **A run through fresh memory** is fetched further and granted less far, and borrows nothing. A page with an owner there is the start of a neighbour's part.
+
+A wider window for runs through fresh memory was built too, and [went again](483-shots-on-real-machines.md#what-went-again), as did the recognition of a box like the last.
 
 ## Options for narrow rows
 

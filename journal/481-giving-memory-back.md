@@ -13,5 +13,5 @@ That discard now takes 0.07 to 0.09 s. A program that allocates and frees 300 MB
 
 Keeping the memory, and zeroing it at its next use, would also save its next first touch. It was not built: the node would need a rule for when to give up and free it, and could hold twice the program's memory meanwhile.
 
-At the thaw each node now fetches again the pages that its workers had written. They cost no bytes, and one packet for each home. In Deepwave's second forward region most workers then waited 15 to 85 ms for pages, in place of 50 to 730, though
-[a bug in the predictor](480-rows-by-the-byte.md#wrong-guesses) was mended between those two runs. Letting the owners keep their pages would save the claims as well. On paper it left a disclaimed page with its old bytes at the home.
+At the thaw each node now fetches again the pages that its workers had written. They cost no bytes, and one packet for each home. Without that Deepwave takes [a fifth longer](483-shots-on-real-machines.md#what-went-again).
+Letting the owners keep their pages would save the claims as well. On paper it left a disclaimed page with its old bytes at the home.

@@ -20,6 +20,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 | yielding, resting and reclaiming a page, and the rule for interleaved rows | pages that several nodes write ([320](320-pages-that-several-nodes-write.md)) |
 | deferred rounds with their causal pasts, gathered arrivals, and batches of new threads | nothing ([400](400-which-mechanisms-stay-on-real-machines.md)) |
 | three predictors | one ([321](321-one-predictor.md)) |
+| recognising a box like the last | nothing ([483](483-shots-on-real-machines.md#what-went-again)) |
 | streaks and samples | memory that the program marks as scratch ([291](291-marked-scratch.md)) |
 
 ## Start here
@@ -232,3 +233,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [The figures of version 0.1](140-the-figures-of-0.1.md)
 - [The first figures of version 0.2](141-the-first-figures-of-0.2.md)
 - [Programs that others wrote, on real machines](322-real-programs.md)
+- [Codes that deal shots to threads, on 16 machines](483-shots-on-real-machines.md)

@@ -61,6 +61,12 @@ fn steps_that_are_shorter_than_a_round_trip() {
 }
 
 #[test]
+fn frees_that_every_machine_must_hear_of() {
+    let report = assert_found("frees", "--link 5ms --run-ahead", "allocate it once");
+    assert_eq!(report["profile"]["rows"][0]["kind"], "discard");
+}
+
+#[test]
 fn one_slow_machine() {
     let report = assert_found("slow_machine", "", "the others wait for 127.0.0.3");
     assert_eq!(report["profile"]["rows"][0]["slowest_host"], "127.0.0.3");
