@@ -65,3 +65,5 @@ Two more were set aside by argument.
 - **Bytes.** A step of `solver --planes 202 --side 96 --source 0` sends 2.9 to 3.0 MB on 4 nodes, where other machines read 1.3 to 1.4 (three seeds; a model of its loops counted those). The subscriptions are exact, but to the page.
   A plane there has nine pages, each node mirrors a quarter of it, and a halo that the stencil and then the sponge have changed is sent after both.
 - **A row of receivers.** Every few steps all nodes come to a new page of the traces, and its writers are paused two or three times. That is about a tenth of simwave's time on 16 machines.
+  Closing idle pages at once had also cut short the run from which the predictor claims ahead. With the closed pages counted again, simwave's faults that wait fell from 225 to 118 on 8 nodes,
+  and `solver`'s from 262 to 108. On 4 nodes 20 ms apart that is worth only 0 to 5%.

@@ -117,7 +117,9 @@ impl PageUser {
         let had = |block| {
             let Some(cached) = self.blocks.get(&block) else { return PageSet::NONE };
             let Some(reader) = cached.find_reader(worker) else { return PageSet::NONE };
-            let had = if fault.access() == Access::Write { reader.writable } else { reader.granted };
+            // A page that was closed because it had stopped changing still leads up to the next, as in a table of traces.
+            let closed = if history == History::Kept { PageSet::NONE } else { reader.long_writable };
+            let had = if fault.access() == Access::Write { reader.writable | closed } else { reader.granted };
             if is_halo { had & !cached.states[Owned] } else { had }
         };
         let sparing = is_halo || matches!(fault.need, Need::InSection(_));
