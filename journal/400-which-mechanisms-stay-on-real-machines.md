@@ -43,10 +43,13 @@ All are `survey` under `restart` on 4 machines, but for the last three.
 | 32 shots | guessed tokens | 18.7; 19.5; 16.9; 16.1; 17.9 | 24.8; 20.9; 20.9; 19.9; 18.7 | 24% | stay |
 | the same | biases | the same | 20.0; 18.8; 17.4; 17.4; 18.4 | 3% | |
 | 16 shots, `--passes 10` | biases | 17.4; 16.4; 13.9; 15.5; 15.2 | 19.3; 17.1; 19.4; 17.2; 15.8 | 11% | stay |
-| the same, in MB | notices that name locks | 627; 718; 706; 724; 649 | 881; 914; 867; 892; 872 | no slower, but 27% more bytes | stay |
+| the same, in MB | notices that name locks | 627; 718; 706; 724; 649 | 881; 914; 867; 892; 872 | no slower, but 27% more bytes | **gone** |
 | each thread goes round 64 mutexes of its own | biases | 2.1; 2.4; 2.5; 3.0; 2.8 | 4.3; 5.0; 5.4; 4.6; 4.6 | twice | |
 | `scatter` on one machine, thousands of sections a second | glimpses | 30.2; 26.2; 35.9; 26.6; 35.3 | 21.0; 32.3; 29.7; 29.6; 26.7 | 17% fewer, within wide noise | stay |
 | `hot`, the same | waking waiters ahead | 18.1; 15.7; 18.0; 15.5; 15.4 | 18.1; 18.4; 19.2; 17.3; 15.0 | none | not settled |
+
+A write-back's notice used to name its locks, so that the node which had made the bytes could keep the page. That is just over the line in bytes with ten passes. But it saved no time there, and under 6% of the bytes with one pass
+(on posed machines), so we took the shorter code. The last commit that had it is `248d5a5`.
 
 Waking ahead acts only where cores are to spare, which four never are. Our larger host was too loaded to tell: `hot` ranged from 300 to 9,000 sections a second. It stays on [its earlier runs](180-sections-again.md).
 
@@ -65,7 +68,7 @@ Waking ahead acts only where cores are to spare, which four never are. Our large
 ## Early notices: removed
 
 A homed page's notices used to leave while its publication was still being replicated, and fetches of it were put aside meanwhile. Under `stop`, on 4 posed machines 20 ms apart, a step of `solver --planes 202 --side 96`
-took 211, 192, 205, 209 and 200 ms with that, and 231, 202, 205, 204 and 213 without: 5% more. The last commit that had them is `f0bc75a`.
+took 211, 192, 205, 209 and 200 ms with that, and 231, 202, 205, 204 and 213 without: 5% more. The last commit that had them is `e562f36`.
 
 ## Creating threads: batches removed
 

@@ -18,7 +18,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 | trampolines for atomics, and the matching of libstdc++'s instructions | a trap ([216](216-which-helps-for-atomics-stay.md)), and interrupts ([215](215-a-store-that-interrupts.md)) |
 | keepers, spares and delegations | nothing ([290](290-which-mechanisms-stay.md)) |
 | yielding, resting and reclaiming a page, and the rule for interleaved rows | pages that several nodes write ([320](320-pages-that-several-nodes-write.md)) |
-| deferred rounds with their causal pasts, gathered arrivals, and batches of new threads | nothing ([400](400-which-mechanisms-stay-on-real-machines.md)) |
+| deferred rounds with their causal pasts, gathered arrivals, early notices, notices that name locks, and batches of new threads | nothing ([400](400-which-mechanisms-stay-on-real-machines.md)) |
 | three predictors | one ([321](321-one-predictor.md)) |
 | recognising a box like the last | nothing ([483](483-shots-on-real-machines.md#what-went-again)) |
 | streaks and samples | memory that the program marks as scratch ([291](291-marked-scratch.md)) |

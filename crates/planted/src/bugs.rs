@@ -42,8 +42,6 @@ pub enum Bug {
     SavedPageNotPinned,
     /// An owned page keeps its twin when its last sharer dies.
     TwinOutlivesItsSharers,
-    /// A node keeps a page through a write-back, though it has only older bytes of that lock.
-    OlderBytesKeepAPage,
     /// A release on other pages makes a worker forget that a publishing mutex has handed it data.
     HandoverEndsUnwritten,
     /// A node's witness may be on its own machine, or on one that shares no shard with it.

@@ -172,11 +172,6 @@ impl Locks {
         }
     }
 
-    /// The node that has a lock's token or is the last in line for it.
-    pub fn token_node(&self, lock: LockId) -> Option<NodeId> {
-        Some(self.lines.get(&lock)?.places.last()?.node)
-    }
-
     /// What holds between any two of a node's steps.
     pub fn check_invariants(&self) {
         for line in self.lines.values() {

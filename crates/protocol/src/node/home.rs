@@ -209,9 +209,7 @@ impl Home {
             if let Some(asks) = self.coordinator.poll_asks() {
                 self.chains.append(ShardId::REGISTRY, Op::Register(Arc::new(asks)), None, cx);
             }
-            if let Some(occasions) =
-                self.write_backs.advance(|lock| self.locks.token_node(lock), &mut self.chains, cx)
-            {
+            if let Some(occasions) = self.write_backs.advance(&mut self.chains, cx) {
                 occasions.into_iter().for_each(|occasion| self.finish_write_back(occasion, cx));
             } else if let Some(applied) = self.chains.poll_applied(cx) {
                 self.act(applied, cx);

@@ -8,7 +8,7 @@
 use crate::context::Context;
 
 use crate::replication::chain::{Chains, Then};
-use crate::wire::{Op, Origin, RequestId, ToPageHome};
+use crate::wire::{Op, RequestId, ToPageHome};
 use crate::{LockId, NodeId, ShardId};
 use lockclock_memory::{Block, Changes, Clock};
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,26 +34,6 @@ struct Batch {
     sent: Vec<(LockId, Clock)>,
 }
 
-/// What a window has for one block.
-#[derive(Default)]
-struct BlockWrite {
-    changes: Changes,
-    /// Each with the node that has its lock's token.
-    origins: Vec<(Option<NodeId>, Origin)>,
-}
-
-impl BlockWrite {
-    /// A page's origins go with it only if one node has the tokens of all. That node can then be spared a fetch.
-    fn into_message(mut self) -> ToPageHome {
-        self.changes.set_clock(Clock::ZERO);
-        self.origins.sort_unstable_by_key(|(_, origin)| (origin.page, origin.lock));
-        let pages = self.origins.chunk_by(|(_, one), (_, other)| one.page == other.page);
-        let kept = pages.filter(|page| page.iter().all(|&(node, _)| node == page[0].0)).flatten();
-        let origins = kept.filter_map(|&(node, origin)| Some((node?, origin))).collect();
-        ToPageHome::WriteBack(Arc::new((&self.changes).into()), origins)
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct WriteBacks {
     batch: Option<Batch>,
@@ -75,20 +55,14 @@ impl WriteBacks {
     }
 
     /// Does what can be done, and gives the occasions of a batch that is complete.
-    /// `token_node` gives the node that has a lock's token, or soon will.
-    pub fn advance(
-        &mut self,
-        token_node: impl Fn(LockId) -> Option<NodeId>,
-        chains: &mut Chains,
-        cx: &mut Context,
-    ) -> Option<Vec<Occasion>> {
+    pub fn advance(&mut self, chains: &mut Chains, cx: &mut Context) -> Option<Vec<Occasion>> {
         if self.batch.is_none() && !self.next.is_empty() {
             self.batch = Some(Batch::begin(std::mem::take(&mut self.next), chains, cx));
         }
         let batch = self.batch.as_mut()?;
         if batch.outstanding == 0 {
             batch.forget_sent(chains, cx);
-            batch.send_window(token_node, chains, cx);
+            batch.send_window(chains, cx);
         }
         Some(self.batch.take_if(|batch| batch.outstanding == 0)?.occasions)
     }
@@ -131,26 +105,19 @@ impl Batch {
         Self { occasions, outstanding: shards.len(), todo: None, sent: Vec::new() }
     }
 
-    fn send_window(
-        &mut self,
-        token_node: impl Fn(LockId) -> Option<NodeId>,
-        chains: &Chains,
-        cx: &mut Context,
-    ) {
+    fn send_window(&mut self, chains: &Chains, cx: &mut Context) {
         let todo = self.todo.get_or_insert_with(|| {
             let locks: BTreeSet<LockId> =
                 self.occasions.iter().flat_map(|occasion| occasion.locks(chains, cx)).collect();
             locks.into_iter().collect()
         });
-        let (mut blocks, mut bytes) = (BTreeMap::<Block, BlockWrite>::new(), 0);
+        let (mut blocks, mut bytes) = (BTreeMap::<Block, Changes>::new(), 0);
         while bytes < cx.job.limits.write_back_window_bytes
             && let Some(lock) = todo.pop()
         {
             let lock_state = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock);
             for (page, diff) in lock_state.changes().iter() {
-                let write = blocks.entry(page.block()).or_default();
-                write.changes.add(page, diff);
-                write.origins.push((token_node(lock), Origin { page, lock, clock: diff.clock() }));
+                blocks.entry(page.block()).or_default().add(page, diff);
                 bytes += diff.len();
             }
             if !lock_state.changes().is_empty() {
@@ -159,7 +126,10 @@ impl Batch {
         }
         cx.counters.written_back_bytes += bytes as u64;
         self.outstanding = blocks.len();
-        blocks.into_iter().for_each(|(block, write)| cx.tell_page_home(block, write.into_message()));
+        for (block, mut changes) in blocks {
+            changes.set_clock(Clock::ZERO);
+            cx.tell_page_home(block, ToPageHome::WriteBack(Arc::new((&changes).into())));
+        }
     }
 
     /// The primary forgets at once. A backup that takes over before it hears only writes back the same again.

@@ -68,9 +68,7 @@ impl ToPageHome {
     fn stays_in(&self, block: Block) -> bool {
         match self {
             Self::Publish(_, changes) => is_of(block, changes),
-            Self::WriteBack(changes, origins) => {
-                is_of(block, changes) && origins.iter().all(|(_, origin)| origin.page.block() == block)
-            }
+            Self::WriteBack(changes) => is_of(block, changes),
             Self::Surrender(_, surrender) => surrender.contents.is_sound(),
             _ => true,
         }
@@ -80,7 +78,6 @@ impl ToPageHome {
 impl ToPageUser {
     fn stays_in(&self, block: Block) -> bool {
         match self {
-            Self::WriteNotice { origins, .. } => origins.iter().all(|origin| origin.page.block() == block),
             Self::Lent(lent) => lent.contents.is_sound() && lent.time.is_well_formed(),
             Self::Relay { time, .. } => time.is_well_formed(),
             Self::Sharing(ToSharer::Update(_, update)) => {

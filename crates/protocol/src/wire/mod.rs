@@ -24,7 +24,7 @@ pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Vi
 pub use mail::{Mail, Peer};
 pub use mesh::{Founding, MeshId, News, ToMesh};
 pub use page::{
-    Borrowing, Claim, Claimed, Discarding, Fetched, Lent, Origin, Pin, Resume, Sharer, Surrender, ToPageHome,
+    Borrowing, Claim, Claimed, Discarding, Fetched, Lent, Pin, Resume, Sharer, Surrender, ToPageHome,
     ToPageUser, ToSharer, Update,
 };
 pub use purpose::Purpose;

@@ -1,7 +1,7 @@
 //! The messages of a block of pages.
 
 use super::RequestId;
-use crate::{Epoch, LockId, NodeId};
+use crate::{Epoch, NodeId};
 use lockclock_memory::{Clock, EncodedDiff, Excerpts, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -24,8 +24,7 @@ pub enum ToPageHome {
     /// Keep these unlocked writes. The acknowledgement offers pages that may now be claimed.
     Publish(RequestId, Arc<EncodedDiff>),
     /// Keep these bytes of saved releases. Answered by [`ToPageUser::WrittenBack`].
-    /// The nodes named probably have these bytes.
-    WriteBack(Arc<EncodedDiff>, Vec<(NodeId, Origin)>),
+    WriteBack(Arc<EncodedDiff>),
     /// My workers write these pages. Answered by [`ToPageUser::Claimed`], and then acknowledged.
     Claim(RequestId, Claim),
     /// Their owner has offered me these pages, and I have accepted.
@@ -82,8 +81,6 @@ pub enum ToPageUser {
         notice_batch: u64,
         /// The pages.
         pages: PageSet,
-        /// For some of them, all that the change consists of. Word of those goes on, so whoever has the bytes may keep them.
-        origins: Vec<Origin>,
     },
     /// The request is on all copies, and every other node that had its pages has had a notice. These may now be claimed.
     Acknowledged(RequestId, PageSet),
@@ -123,17 +120,6 @@ pub enum ToSharer {
     Resume(Box<Resume>),
     /// The answer to an update, a pause or an offer.
     Answer(RequestId, PageSet),
-}
-
-/// A lock's bytes on a page, through a clock.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Origin {
-    /// The page.
-    pub page: Page,
-    /// The lock.
-    pub lock: LockId,
-    /// The clock.
-    pub clock: Clock,
 }
 
 /// Homed pages, for a node that has fetched them.

@@ -208,17 +208,6 @@ fn a_seated_team_comes_to_own_only_what_it_has_marked() {
 }
 
 #[test]
-fn a_write_back_leaves_a_page_with_the_node_that_wrote_it() {
-    let Scene { mut story, x, lock, .. } = Scene::new(OnFailure::Stop);
-    (1..=5).for_each(|value| story.writes(2, lock, x, value));
-    let fetched = story.total(|it| it.pages_fetched);
-    story.meet_with_round(&[8]);
-
-    assert_eq!((story.reads(2, lock, x), story.total(|it| it.pages_fetched)), (5, fetched));
-    assert_eq!(story.gets(8, x), 5);
-}
-
-#[test]
 fn a_team_sees_what_was_saved_while_a_woken_member_waited_for_its_mutex() {
     let Scene { mut story, x, lock, flags: [(mutex, _), _] } = Scene::new(OnFailure::Stop);
     let cond = CondId(mutex.0);

@@ -5,7 +5,7 @@
 
 use crate::NodeId;
 use crate::context::Context;
-use crate::wire::{Origin, ToPageUser};
+use crate::wire::ToPageUser;
 use lockclock_memory::{Block, PageSet};
 use smallvec::SmallVec;
 
@@ -57,13 +57,11 @@ impl Copyset {
         });
     }
 
-    /// Tells every cacher but the writer, and gives those told. A node that may already
-    /// have the new bytes of a page stays listed for it.
+    /// Tells every cacher but the writer, and gives those told.
     pub fn send_notices(
         &mut self,
         (block, changed): (Block, PageSet),
         writer: Option<NodeId>,
-        origins: &[(NodeId, Origin)],
         notice_batch: u64,
         cx: &mut Context,
     ) -> Vec<NodeId> {
@@ -71,12 +69,8 @@ impl Copyset {
         self.cachers.retain(|(node, cached)| {
             let pages = *cached & changed;
             if !pages.is_empty() && Some(*node) != writer {
-                let own = origins
-                    .iter()
-                    .filter(|(token_node, origin)| token_node == node && pages.contains(origin.page));
-                let origins: Vec<Origin> = own.map(|&(_, origin)| origin).collect();
-                *cached &= !pages | origins.iter().map(|origin| origin.page).collect();
-                cx.tell_page_user(*node, block, ToPageUser::WriteNotice { notice_batch, pages, origins });
+                *cached &= !pages;
+                cx.tell_page_user(*node, block, ToPageUser::WriteNotice { notice_batch, pages });
                 told.push(*node);
             }
             !cached.is_empty()

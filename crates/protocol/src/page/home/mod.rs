@@ -16,8 +16,7 @@ use crate::replication::chain::{Chains, Then};
 use crate::store::HomeBlock;
 use crate::types::blocks_within;
 use crate::wire::{
-    Borrowing, Claim, Claimed, Fetched, Message, Op, Origin, PageWrite, RequestId, Source, ToPageHome,
-    ToPageUser,
+    Borrowing, Claim, Claimed, Fetched, Message, Op, PageWrite, RequestId, Source, ToPageHome, ToPageUser,
 };
 use copyset::Copyset;
 use lockclock_memory::{Block, Clock, Page, PageMap, PageSet};
@@ -49,7 +48,7 @@ fn drop_dead_bytes(block: Block, message: &mut ToPageHome, cx: &Context) {
     planted::bug!(DeadBytesReachHome => return);
     let frozen = cx.dead_bytes.frozen(block);
     match message {
-        ToPageHome::WriteBack(changes, _) => cx.dead_bytes.sift(changes),
+        ToPageHome::WriteBack(changes) => cx.dead_bytes.sift(changes),
         ToPageHome::Publish(_, changes) if !frozen.is_empty() => cx.dead_bytes.sift(changes),
         ToPageHome::Surrender(_, surrender) if !(surrender.changed & frozen).is_empty() => {
             Arc::make_mut(surrender).changed &= !frozen
@@ -208,9 +207,7 @@ impl Pages {
             ToPageHome::Publish(id, changes) => {
                 (write(changes, Source::Publication(from)), Then::Published(from, id))
             }
-            ToPageHome::WriteBack(changes, origins) => {
-                (write(changes, Source::WriteBack), Then::WrittenBack(from, origins))
-            }
+            ToPageHome::WriteBack(changes) => (write(changes, Source::WriteBack), Then::WrittenBack(from)),
             ToPageHome::Pin(id, _) => {
                 let op = write(Arc::default(), Source::Pin(need));
                 (op, Then::Acknowledge(from, id))
@@ -241,8 +238,7 @@ impl Pages {
         let (block, shard) = (write.block, cx.view.shard_of_block(write.block));
         let writer = if let Source::Publication(node) = write.source { Some(node) } else { None };
         let returned = if let Source::Surrender(pages) = write.source { pages } else { PageSet::NONE };
-        let origins = if let Some(Then::WrittenBack(_, origins)) = &then { &origins[..] } else { &[] };
-        self.begin_notice_batch(block, changed | returned, writer, origins, cx);
+        self.begin_notice_batch(block, changed | returned, writer, cx);
         if let Source::Discard(pages) = write.source {
             self.entry(block).copyset.forget(pages);
         }
@@ -257,9 +253,7 @@ impl Pages {
                 let pinned = if let Source::Pin(pages) = write.source { pages } else { PageSet::NONE };
                 Some((node, acknowledgement(block, id, pinned)))
             }
-            Some(Then::WrittenBack(node, _)) => {
-                Some((node, Message::PageUser(block, ToPageUser::WrittenBack)))
-            }
+            Some(Then::WrittenBack(node)) => Some((node, Message::PageUser(block, ToPageUser::WrittenBack))),
             _ => None,
         };
         self.notice_batches.then_send(shard, answer);
@@ -271,16 +265,9 @@ impl Pages {
     }
 
     /// Sends notices to every cacher of these pages but their writer.
-    fn begin_notice_batch(
-        &mut self,
-        block: Block,
-        pages: PageSet,
-        writer: Option<NodeId>,
-        origins: &[(NodeId, Origin)],
-        cx: &mut Context,
-    ) {
+    fn begin_notice_batch(&mut self, block: Block, pages: PageSet, writer: Option<NodeId>, cx: &mut Context) {
         let number = self.notice_batches.last() + 1;
-        let unheard = self.entry(block).copyset.send_notices((block, pages), writer, origins, number, cx);
+        let unheard = self.entry(block).copyset.send_notices((block, pages), writer, number, cx);
         self.notice_batches.begin(cx.view.shard_of_block(block), unheard);
     }
 
@@ -293,7 +280,7 @@ impl Pages {
         cx: &mut Context,
     ) {
         let shard = cx.view.shard_of_block(block);
-        self.begin_notice_batch(block, pages, Some(owner), &[], cx);
+        self.begin_notice_batch(block, pages, Some(owner), cx);
         if let Some(Then::Owned(id, claimed)) = then {
             claimed.inspect(|&claimed| cx.tell_page_user(owner, block, ToPageUser::Claimed(claimed)));
             self.notice_batches.then_send(shard, Some((owner, acknowledgement(block, id, PageSet::NONE))));

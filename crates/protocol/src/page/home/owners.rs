@@ -141,7 +141,7 @@ pub(super) fn wants(message: &ToPageHome, stored: &HomeBlock) -> (PageSet, PageS
     match message {
         ToPageHome::Fetch { need, ahead, .. } => (*need, *ahead),
         // A page that was lost before the job was resumed stays lost, and stops only those who touch it.
-        ToPageHome::WriteBack(changes, ..) => {
+        ToPageHome::WriteBack(changes) => {
             (changes.pages().collect::<PageSet>() & !stored.bygone(), PageSet::NONE)
         }
         ToPageHome::Publish(_, changes) => (changes.pages().collect(), PageSet::NONE),

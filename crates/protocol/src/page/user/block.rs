@@ -10,7 +10,6 @@ use super::subscription::Subscription;
 use super::twins::Twins;
 use super::writer::Admissions;
 use crate::context::Context;
-use crate::wire::Origin;
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Clock, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet};
 use smallvec::SmallVec;
@@ -209,17 +208,6 @@ impl CachedBlock {
     /// The homed pages that are valid and have no gaps.
     pub fn whole(&self) -> PageSet {
         self.gaps.iter().fold(self.states[Cached], |whole, gap| whole & !gap.pages)
-    }
-
-    /// The pages that already have all the bytes which these origins name. The node's own sections have usually made them.
-    pub fn has_all_of(&self, origins: &[Origin]) -> PageSet {
-        let lacks = |origin: &&Origin| {
-            let merged = self.frames.get(&origin.page).into_iter().flat_map(|frame| &frame.locks);
-            planted::bug!(OlderBytesKeepAPage => return merged.into_iter().all(|&(lock, _)| lock != origin.lock));
-            merged.into_iter().all(|&(lock, clock)| lock != origin.lock || clock < origin.clock)
-        };
-        let named: PageSet = origins.iter().map(|origin| origin.page).collect();
-        named & self.whole() & !origins.iter().filter(lacks).map(|origin| origin.page).collect::<PageSet>()
     }
 
     /// The pages that have no frame, because some node owns them, and that are up to date here.

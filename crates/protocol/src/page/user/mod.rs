@@ -105,10 +105,8 @@ impl PageUser {
                 self.end_fetch(block, asked, cx);
                 return PageEvent::Lost(page, owner);
             }
-            ToPageUser::WriteNotice { notice_batch, pages, origins } => {
-                let known =
-                    self.blocks.get(&block).map_or(PageSet::NONE, |cached| cached.has_all_of(&origins));
-                self.handle_notice(block, pages & !known, cx);
+            ToPageUser::WriteNotice { notice_batch, pages } => {
+                self.handle_notice(block, pages, cx);
                 cx.send(from, Message::PageHome(block, ToPageHome::Noticed { notice_batch }));
             }
             ToPageUser::Acknowledged(id, pages) | ToPageUser::Sharing(ToSharer::Answer(id, pages)) => {

@@ -23,8 +23,8 @@ pub(crate) enum Then {
     Published(NodeId, RequestId),
     /// With the answer to a claim, unless the pages have moved.
     Owned(RequestId, Option<crate::wire::Claimed>),
-    /// With the sender of a write-back, and the nodes that probably have its bytes.
-    WrittenBack(NodeId, Vec<(NodeId, crate::wire::Origin)>),
+    /// With the sender of a write-back.
+    WrittenBack(NodeId),
     WriteBack,
     Recover,
 }
