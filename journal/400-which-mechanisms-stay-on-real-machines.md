@@ -75,6 +75,16 @@ took 211, 192, 205, 209 and 200 ms with that, and 231, 202, 205, 204 and 213 wit
 A creator used to run on while its node [registered threads in batches](96-starting-threads-together.md). Now a creation is a question like any other. Starting 64 threads on 16 posed machines, 2 ms apart, took 58, 51 and 55 ms under
 `stop`, and takes 218, 216 and 219. With `--run-ahead` it was 63, 66 and 97, and is 97, 82 and 76. A join also asks for its thread's number now. That is 2% of the shortest job above, for 250 lines. The last commit with batches is `760a660`.
 
+## All together, under `--link`
+
+`survey --threads 16 --shots 4 --steps 600` on 4 posed machines at `--link 2ms,200M`, on a shared host. The rival is the code from before this entry, and other changes lie between the two.
+
+| | Load | Before | After | Slower |
+|---|---|---|---|---|
+| `--run-ahead`, at `e365326` | 30 | 2.22; 2.24; 2.11; 2.10; 2.24 | 2.72; 2.17; 2.12; 2.05; 2.01 | -2% |
+| the same, before notices lost their locks | 70 | 6.5; 5.7; 6.9; 8.3; 8.0 | 6.2; 6.6; 7.6; 7.8; 10.1 | 10% |
+| `continue`, likewise | 70 | 20.2; 20.0; 15.5; 17.6; 21.5 | 20.5; 23.1; 17.9; 19.8; 21.3 | 12% |
+
 ## One way to meet?
 
 We looked for one mechanism in place of several, and found none that is smaller.
