@@ -47,6 +47,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Teams that share cores take turns](89-teams-take-turns.md)
 - [What a section costs, with an image](94-what-a-section-costs.md) (continued in [180](180-sections-again.md))
 - [Looking for the lost tenth](180-sections-again.md)
+- [One quiet section, counted](460-one-quiet-section.md)
 - [Deferring a round](92-deferring-a-round.md) (continued in [113](113-neighbours-share-a-home.md), and undone in [400](400-which-mechanisms-stay-on-real-machines.md))
 - [Sampling a seated team's pages](93-sampling-a-seated-team.md) (replaced by [291](291-marked-scratch.md))
 
@@ -61,6 +62,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Nothing but the section in a busy lock's turn](67-nothing-else-in-a-turn.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [Three rivals on the wire](05-rivals-on-the-wire.md)
 - [Packets that say next to nothing](68-packets-that-say-nothing.md)
+- [Two packets that a large job can do without](461-packets-among-many-nodes.md)
 - [Lending a page to the one lock that writes it](06-loans.md) (replaced by [290](290-which-mechanisms-stay.md))
 - [Loans from the start, and for good](09-early-loans.md) (replaced by [290](290-which-mechanisms-stay.md))
 - [A store that changes nothing](59-stores-that-change-nothing.md) (replaced by [86](86-one-image-for-each-node.md))
@@ -234,3 +236,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [The first figures of version 0.2](141-the-first-figures-of-0.2.md)
 - [Programs that others wrote, on real machines](322-real-programs.md)
 - [Codes that deal shots to threads, on 16 machines](483-shots-on-real-machines.md)
+- [The peak, and a machine lost in it](462-the-peak.md)
