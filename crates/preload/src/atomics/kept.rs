@@ -18,6 +18,8 @@ use crate::synchronisation::synchronise;
 use lockclock::runtime;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The first tick may come at once, so it takes two to be sure of a whole period.
 const TICKS: u32 = 2;
@@ -29,6 +31,8 @@ struct Kept {
 }
 
 static KEPT: Solo<Option<Kept>> = Solo::new(None);
+/// False only if nothing is kept. Every call and system call asks.
+static MAY_HAVE_ONE: AtomicBool = AtomicBool::new(false);
 
 /// Whether a lock can be kept now. A handler may return into a wait, and giving the lock up will save all that is written
 /// meanwhile.
@@ -39,11 +43,12 @@ pub fn is_possible() -> bool {
 /// Keeps a lock that is held, after an instruction with this effect.
 pub fn keep(lock: LockId, effect: Effect) {
     KEPT.with(|kept| *kept = Some(Kept { lock, effect, ticks: 0 }));
+    MAY_HAVE_ONE.store(true, Relaxed);
 }
 
 /// What this lock was kept after, if it was and `is_wanted`. If so, it is now the caller's.
 pub fn take(lock: LockId, is_wanted: impl FnOnce(Effect) -> bool) -> Option<Effect> {
-    KEPT.with(|kept| kept.take_if(|kept| kept.lock == lock && is_wanted(kept.effect))).map(|kept| kept.effect)
+    take_if(|kept| kept.lock == lock && is_wanted(kept.effect)).map(|kept| kept.effect)
 }
 
 /// Gives up the lock that is kept before `next`, if there is one, as the program's own unlock would.
@@ -80,12 +85,18 @@ fn call_quietly(call: Call) {
 }
 
 fn give_up_if(is_due: impl FnOnce(&mut Kept) -> bool, make: impl Fn(Call)) {
-    if is_worker() {
+    if MAY_HAVE_ONE.load(Relaxed) && is_worker() {
         runtime::holding_handlers(|| {
-            if let Some(Kept { lock, .. }) = KEPT.with(|kept| kept.take_if(is_due)) {
+            if let Some(Kept { lock, .. }) = take_if(is_due) {
                 make(Call::UnlockOwn(lock));
                 make(Call::Publish);
             }
         });
     }
+}
+
+fn take_if(is_wanted: impl FnOnce(&mut Kept) -> bool) -> Option<Kept> {
+    let kept = KEPT.with(|kept| kept.take_if(is_wanted))?;
+    MAY_HAVE_ONE.store(false, Relaxed);
+    Some(kept)
 }

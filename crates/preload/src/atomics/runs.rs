@@ -28,18 +28,24 @@ const PROBATION: u8 = 16;
 const LONGEST_RUN: u32 = 256;
 
 static HAS_ONE_LOCK: AtomicBool = AtomicBool::new(false);
+/// False only if no gap is being timed. Every call and system call asks.
+static IS_IN_GAP: AtomicBool = AtomicBool::new(false);
 
 struct Pace {
     /// By place in the program, the short gaps that must still come.
     owed: BTreeMap<u64, u8>,
-    /// While a gap is being timed: the latest instruction's place, and when it ended.
-    latest: Option<(u64, Duration)>,
+    /// The latest instruction's place, and when it ended.
+    latest: (u64, Duration),
     length: u32,
     short_gap: Duration,
 }
 
-static PACE: Solo<Pace> =
-    Solo::new(Pace { owed: BTreeMap::new(), latest: None, length: 0, short_gap: *SHORT_GAP.start() });
+static PACE: Solo<Pace> = Solo::new(Pace {
+    owed: BTreeMap::new(),
+    latest: (0, Duration::ZERO),
+    length: 0,
+    short_gap: *SHORT_GAP.start(),
+});
 
 /// To be called before a team's thread is started. If it is the program's first, the program's atomics have one lock.
 pub fn choose_one_lock() {
@@ -90,16 +96,17 @@ pub(super) fn time_ending(end: impl FnOnce()) {
 
 /// The program goes on from the instruction at `site`.
 pub(super) fn begin_gap(site: u64) {
-    PACE.with(|pace| pace.latest = Some((site, runtime::time_without_faults())));
+    PACE.with(|pace| pace.latest = (site, runtime::time_without_faults()));
+    IS_IN_GAP.store(true, Relaxed);
 }
 
 /// The program has come to an atomic instruction or a call.
 pub(super) fn end_gap() {
-    if super::is_worker() {
-        PACE.with(|Pace { owed, latest, short_gap, .. }| {
-            let Some((site, ended)) = latest.take() else { return };
-            let is_short = runtime::time_without_faults().saturating_sub(ended) < *short_gap;
-            let owed = owed.entry(site).or_insert(PROBATION);
+    if IS_IN_GAP.load(Relaxed) && super::is_worker() {
+        IS_IN_GAP.store(false, Relaxed);
+        PACE.with(|Pace { owed, latest: (site, ended), short_gap, .. }| {
+            let is_short = runtime::time_without_faults().saturating_sub(*ended) < *short_gap;
+            let owed = owed.entry(*site).or_insert(PROBATION);
             *owed = if is_short { owed.saturating_sub(1) } else { (*owed + PROBATION).min(2 * PROBATION) };
         });
     }

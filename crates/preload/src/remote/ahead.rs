@@ -14,6 +14,8 @@ use lockclock::runtime::{self, pause};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::wire::Peer;
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Each write counts as so much larger, which bounds the number of small ones.
 const LEAST_BYTES: usize = 1 << 10;
@@ -35,6 +37,8 @@ enum Failure {
 
 static AHEAD: Solo<Ahead> =
     Solo::new(Ahead { to: None, sizes: VecDeque::new(), bytes: 0, failure: None, released: Vec::new() });
+/// False only if there is nothing to wait for or to report. Every call and system call asks.
+static MAY_HAVE_ANY: AtomicBool = AtomicBool::new(false);
 
 pub fn is_allowed() -> bool {
     !runtime::welcome().job.outlives_workers()
@@ -48,6 +52,7 @@ fn with_ahead<R>(work: impl FnOnce(&mut Ahead) -> R) -> R {
 pub(super) fn send(worker: WorkerId, head: &[u8], bulk: &[&[u8]]) {
     let peer = locate(worker);
     let has_failed = with_ahead(|ahead| {
+        MAY_HAVE_ANY.store(true, Relaxed);
         let size = bulk.iter().fold(head.len() + LEAST_BYTES, |size, part| size + part.len());
         // The acknowledgements of one that is longer than the window would come after the answers to earlier ones.
         ahead.wait_until(if ahead.to == peer && size <= WINDOW_BYTES { WINDOW_BYTES } else { 0 });
@@ -67,12 +72,18 @@ pub(super) fn send(worker: WorkerId, head: &[u8], bulk: &[&[u8]]) {
 
 /// Waits until all have been answered. It makes no call, so it can be used in the middle of one.
 pub fn wait() {
-    with_ahead(|ahead| ahead.wait_until(0));
+    if MAY_HAVE_ANY.load(Relaxed) {
+        with_ahead(|ahead| ahead.wait_until(0));
+    }
 }
 
 /// The same, and stops the job if any has failed.
 pub fn finish() {
+    if !MAY_HAVE_ANY.load(Relaxed) {
+        return;
+    }
     let (failure, released) = with_ahead(|ahead| {
+        MAY_HAVE_ANY.store(false, Relaxed);
         ahead.wait_until(0);
         (ahead.failure.take(), std::mem::take(&mut ahead.released))
     });

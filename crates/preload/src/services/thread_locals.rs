@@ -14,6 +14,8 @@ use lockclock_protocol::WorkerId;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The pages that hold one thread's thread-local data.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -24,6 +26,8 @@ pub struct ThreadLocals {
 }
 
 static BORROWED: Solo<Option<ThreadLocals>> = Solo::new(None);
+/// False only if nothing is borrowed. Every call asks.
+static HAS_BORROWED: AtomicBool = AtomicBool::new(false);
 
 pub fn own() -> ThreadLocals {
     let pages = stack::thread_local_pages();
@@ -54,14 +58,20 @@ pub fn borrow(leaders: ThreadLocals, address: usize) -> bool {
             mprotect(place, bytes, MprotectFlags::READ).expect("it has just been mapped");
         }
         BORROWED.with(|borrowed| *borrowed = Some(leaders));
+        HAS_BORROWED.store(true, Relaxed);
         true
     })
 }
 
 /// Drops what was borrowed, since the leader may have changed its data.
 pub fn give_back() {
-    if let Some(ThreadLocals { start, bytes, .. }) = BORROWED.with(Option::take) {
-        // SAFETY: `borrow` mapped it, and another touch only faults again.
-        unsafe { munmap(start as _, bytes) }.expect("it is a mapping of whole pages");
+    if HAS_BORROWED.load(Relaxed) {
+        BORROWED.with(|borrowed| {
+            HAS_BORROWED.store(false, Relaxed);
+            if let Some(ThreadLocals { start, bytes, .. }) = borrowed.take() {
+                // SAFETY: `borrow` mapped it, and another touch only faults again.
+                unsafe { munmap(start as _, bytes) }.expect("it is a mapping of whole pages");
+            }
+        });
     }
 }

@@ -13,6 +13,8 @@ use libc::c_int;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Asking what kind of file it is takes a round trip, which so few writes would not make up for.
 const USUAL_WRITES: u32 = 3;
@@ -24,6 +26,8 @@ enum Progress {
 }
 
 static SERIES: Solo<BTreeMap<c_int, Progress>> = Solo::new(BTreeMap::new());
+/// False only if there is none. Every call and system call asks.
+static MAY_HAVE_ANY: AtomicBool = AtomicBool::new(false);
 
 fn may_be_part(call: SystemCall) -> bool {
     [libc::SYS_write, libc::SYS_pwrite64, libc::SYS_writev, libc::SYS_pwritev].contains(&call.number)
@@ -45,27 +49,30 @@ pub fn note(owner: WorkerId, call: SystemCall) {
             _ => Progress::Usual(1),
         };
         SERIES.with(|series| series.insert(descriptor, progress));
+        MAY_HAVE_ANY.store(true, Relaxed);
     }
 }
 
 /// To be shown each of the program's system calls. Sends it ahead, or else waits for all that has been.
 pub fn go_on(call: SystemCall) -> Emulated {
-    if !may_be_part(call) {
+    let progress = if MAY_HAVE_ANY.load(Relaxed) && may_be_part(call) {
+        SERIES.with(|series| series.get(&(call.arguments[0] as c_int)).copied())
+    } else {
         end();
         return None;
-    }
-    let descriptor = call.arguments[0] as c_int;
-    let Some(Progress::Ahead(owner)) = SERIES.with(|series| series.get(&descriptor).copied()) else {
+    };
+    let Some(Progress::Ahead(owner)) = progress else {
         ahead::finish();
         return None;
     };
-    Some(Ok(Forwarded::pack(call, vec![descriptor]).send_ahead(owner)))
+    Some(Ok(Forwarded::pack(call, vec![call.arguments[0] as c_int]).send_ahead(owner)))
 }
 
 /// Waits for all that has been sent ahead.
 pub fn end() {
     ahead::finish();
-    if !runtime::in_handler() && SERIES.with(|series| !series.is_empty()) {
+    if MAY_HAVE_ANY.load(Relaxed) && !runtime::in_handler() {
+        MAY_HAVE_ANY.store(false, Relaxed);
         transfers::after_unwatched_writes(SERIES.with(std::mem::take).into_keys());
     }
 }
