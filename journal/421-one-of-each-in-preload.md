@@ -8,9 +8,9 @@ The crate had 21,210 lines, and the aim was to lose 1,900 without refusing anyth
 | a type and a trait's implementation for each of twenty errands; five macros for libgfortran | a function and its argument; `procedures!` | 270 | `1f52a52` |
 | two tables of the bytes that a call changes, two of the calls that wait; two ways to refresh a mapping, and two to find its file; our own list and ELF tables | `Span`, `awaits_event`, `catch_up`, `Trail`; `arrayvec` and `object` | 160 | `5ea120c` |
 | an `unsafe fn`, with the same promise, at each step that a system call takes | a `SystemCall` is sound to make by construction | 190 | `95e30f85` |
-| raw pointers to a Fortran statement; seven flags that spared a look at some state; a list of the calls that name a file | `Statement`; the look; the call's signature | 190 | `ff541db6` |
+| raw pointers to a Fortran statement; two flags that spared a look at some state; a list of the calls that name a file | `Statement`; the look; the call's signature | 145 | `ff541db6` |
 
-That is about 1,400 lines, so the aim is missed by a quarter. The test of the layers has also moved to `tests/`, since it now checks three crates. It is not counted.
+That is about 1,350 lines, so the aim is missed by 550. The test of the layers has also moved to `tests/`, since it now checks three crates. It is not counted.
 
 ## What was considered, and left
 
@@ -22,6 +22,8 @@ That is about 1,400 lines, so the aim is missed by a quarter. The test of the la
 - **An interrupt in place of the list of threads that write files,** to tell them of a new mapping. It would save some 70 lines, but every shared mapping would then have to read its file twice.
 - **The three modules of a checkpoint's files** are three things: what is announced, what was inherited, and what is opened again.
 
-## A wrong guess
+## Wrong guesses
 
 We expected some 1,600 lines from the first three rows, and got 1,060. A table that serves several users needs a file of its own, and most of their differences were real.
+
+We also removed five flags that every call asks before it looks at some state. A biased section that writes nothing then took 1.9 µs, not 1.6 (release builds, the best of 2,000 batches, five alternating runs on a shared machine). They are back, and it takes 1.67.
