@@ -18,6 +18,16 @@ So Deepwave gains 3.3 to 4.3 times, and 2.0 to 2.6 in one bad spell. `gradient` 
 The small `gradient` waits for 71 to 135 round trips over 16 seeds, and for 137 to 187 with `--stack 1`. Each seed had a machine to itself, which posed as four.
 A job of 64 threads that does nothing takes 0.4 to 0.5 s.
 
+A second rental, at `fb134cb`, had a slower network: from one machine, bare TCP reached 63, 187 and 68 MiB/s to three others. Its slowest machine was 1.55 times as slow as the median.
+
+| | Native: median, and range | Runs | Speed-up |
+|---|---|---|---|
+| Deepwave | 11.2, 8.8 to 16.5 | 5.2; 5.0; 4.9 | 2.1 to 2.3 |
+| `gradient --shots 512` | 121.8, 104 to 189 | 18.4; 17.1; 19.1 | 6.6; 7.1; 6.4 |
+
+`model --threads 16 --megabytes 4096` on 4 machines took 40.0 s on the first rental, and 52 to 68 s in four groups of the second, where the aim is under 40. That is the link: at 65 MiB/s its bytes need 63 s.
+With 1 GB, on one of those groups, it took 14.3 and 18.2 s, and `02f7ce5` took 18.6 and 18.1.
+
 ## The roofline
 
 | Seconds | Deepwave | `gradient` |
