@@ -34,6 +34,8 @@ Deepwave's snapshots have untouched pages between the threads' rows, so that pub
 
 - **That a fault which finds no granted page before it begins a row.** On the way back it may be a row's second page. Near the first row, that put the stride out by hundreds of bytes, and the next batch
   claimed its neighbours' pages: its forward region took 1.9 s in place of 1.0. A fault at a page's very start now never moves the stride.
+- **That arrays at even distances would soon outgrow their sweep.** A row's growth was measured afresh at each change of row. So in 5 runs of 16, `solver`'s four arrays stayed a sweep, and were filled a page at a time:
+  29,000 faults, in place of 1,800. With few rows, growth now counts from the start, and 18 runs of 18 had under 1,900.
 - **That a discard forgets a page.** It still counted as used, so the next notice made it *expired*, and a loop that comes round again is brought only what has expired.
 - **That 64 arrays which are summed in one loop would be 64 runs.** Their page crossings lie at even distances too, and were taken for rows, a page at a time. That sum took 0.5 s for 17 MB, and now under 0.1.
 - **That a page which is not claimed stays homed.** Its home invites a claim at the third publication, and a page with 16 writers has as many at its first barrier. Fast nodes claimed it, and the slow ones' diffs

@@ -28,6 +28,8 @@ const LINE: i64 = 64;
 const SLACK: i64 = 4 * PAGE;
 /// The most rows that are asked for ahead.
 const MOST_ROWS: i64 = 256;
+/// So few rows that keep growing are arrays, which a loop goes through side by side.
+const MOST_ARRAYS: i64 = 32;
 /// One row is granted ahead for so many that have been passed.
 const PASSED_PER_GRANTED: i64 = 4;
 
@@ -156,7 +158,10 @@ impl Sweep {
         let step = row - self.row;
         if step != 0 {
             self.passed = if self.leads_to(row) { self.passed + step } else { step.signum() };
-            (self.row, self.rows, self.first_width) = (row, self.rows.max(row + 1), self.width);
+            (self.row, self.rows) = (row, self.rows.max(row + 1));
+            if self.rows > MOST_ARRAYS {
+                self.first_width = self.width;
+            }
             let is_start = offset <= byte % PAGE || run.length == 0 && byte % PAGE >= LINE && offset < SLACK;
             if is_start && row > 0 && self.passed >= row {
                 (self.stride, offset) = ((byte - self.first) / row, 0);
@@ -340,8 +345,15 @@ mod tests {
 
     #[test]
     fn long_arrays_at_even_distances_are_not_taken_for_rows() {
-        let pages = (0..2000).flat_map(|page| [10_000, 20_000, 30_000].map(|first| (first + page) * 4096));
-        let (waits, fetched) = Walker::default().walk(pages);
-        assert!(waits <= 12 && fetched <= 2 * 3 * 2000, "{waits} and {fetched}");
+        for order in [[0, 1, 2, 3], [3, 2, 0, 1], [1, 2, 3, 0], [2, 1, 0, 3]] {
+            let pages = (0..2000).flat_map(|page| order.map(|array| (10_000 * (array + 1) + page) * 4096));
+            let mut walker = Walker::default();
+            let (waits, fetched) = walker.walk(pages);
+            assert!(
+                waits <= 16 && fetched <= 2 * 4 * 2000 && walker.faults <= 300,
+                "{waits}, {fetched}, {}",
+                walker.faults
+            );
+        }
     }
 }
