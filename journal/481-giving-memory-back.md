@@ -15,3 +15,6 @@ Keeping the memory, and zeroing it at its next use, would also save its next fir
 
 At the thaw each node now fetches again the pages that its workers had written. They cost no bytes, and one packet for each home. Without that Deepwave takes [a fifth longer](483-shots-on-real-machines.md#what-went-again).
 Letting the owners keep their pages would save the claims as well. On paper it left a disclaimed page with its old bytes at the home.
+
+**The punching thread gave a wrong answer at first.** A page that was granted as blank was not punched beforehand, since a worker maps zeroes there. But a section makes its copy from the image, and found
+the last life's bytes in it. The independent check met that. The simulator had missed it because its image freed pages at once. It now keeps their bytes until the node prepares them.

@@ -34,6 +34,8 @@ pub enum Bug {
     DeclinedPageOfferedAgain,
     /// A worker goes on reading zeroes in place of a page that has since been written on its own node.
     BlankPageKept,
+    /// A discarded page is granted as blank before its old bytes have left the image.
+    BlankPageUnprepared,
     /// A node that joins the job does not learn which pages have been discarded.
     JoinerLacksTombstones,
     /// A checkpoint keeps the old bytes of pages that have been discarded.

@@ -4,7 +4,7 @@ use lockclock_memory::{Address, Image, PAGE_SIZE, Page, PageBytes, PageDiff, WOR
 use lockclock_protocol::call::{Access, Memory};
 use lockclock_protocol::restart::Written;
 use std::cell::{OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::AtomicU32;
@@ -14,10 +14,15 @@ const WORDS_AT_ONCE: usize = 256;
 
 /// One process's handle on a node's image.
 #[derive(Clone, Default)]
-pub struct SharedImage(Rc<Shared>);
+pub struct SharedImage {
+    shared: Rc<Shared>,
+    is_workers: bool,
+}
 
 struct Shared {
     pages: RefCell<BTreeMap<Page, Box<PageBytes>>>,
+    /// The pages that have been freed, and that keep their bytes until the node next prepares or uses them.
+    freed: RefCell<BTreeSet<Page>>,
     words: Vec<OnceCell<Box<[AtomicU32]>>>,
     woken: RefCell<Vec<Word>>,
 }
@@ -25,24 +30,26 @@ struct Shared {
 impl Default for Shared {
     fn default() -> Self {
         let words = (0..WORDS as usize / WORDS_AT_ONCE).map(|_| OnceCell::new()).collect();
-        Self { pages: RefCell::default(), words, woken: RefCell::default() }
+        Self { pages: RefCell::default(), freed: RefCell::default(), words, woken: RefCell::default() }
     }
 }
 
 impl SharedImage {
     /// The words that have been woken since this was last asked.
     pub fn take_woken(&self) -> Vec<Word> {
-        self.0.woken.take()
+        self.shared.woken.take()
     }
 
-    fn change(&self, page: Page, change: impl FnOnce(&mut PageBytes)) {
-        change(self.0.pages.borrow_mut().entry(page).or_insert_with(|| Box::new([0; PAGE_SIZE])));
+    fn change(&mut self, page: Page, change: impl FnOnce(&mut PageBytes)) {
+        self.prepare(page..page.next());
+        change(self.shared.pages.borrow_mut().entry(page).or_insert_with(|| Box::new([0; PAGE_SIZE])));
     }
 }
 
 impl Image for SharedImage {
     fn read(&mut self, first: Page, pages: &mut [PageBytes]) {
-        let stored = self.0.pages.borrow();
+        self.prepare(first..Page(first.0 + pages.len() as u64));
+        let stored = self.shared.pages.borrow();
         for (bytes, page) in pages.iter_mut().zip((first.0..).map(Page)) {
             *bytes = stored.get(&page).map_or([0; PAGE_SIZE], |bytes| **bytes);
         }
@@ -64,16 +71,24 @@ impl Image for SharedImage {
     }
 
     fn free(&mut self, pages: Range<Page>) {
-        self.0.pages.borrow_mut().retain(|page, _| !pages.contains(page));
+        self.shared.freed.borrow_mut().extend(self.shared.pages.borrow().range(pages).map(|(&page, _)| page));
+    }
+
+    fn prepare(&mut self, pages: Range<Page>) {
+        if !self.is_workers {
+            for page in self.shared.freed.borrow_mut().extract_if(pages, |_| true) {
+                self.shared.pages.borrow_mut().remove(&page);
+            }
+        }
     }
 
     fn word(&self, Word(word): Word) -> &AtomicU32 {
         let make = || (0..WORDS_AT_ONCE).map(|_| AtomicU32::new(0)).collect();
-        &self.0.words[word as usize / WORDS_AT_ONCE].get_or_init(make)[word as usize % WORDS_AT_ONCE]
+        &self.shared.words[word as usize / WORDS_AT_ONCE].get_or_init(make)[word as usize % WORDS_AT_ONCE]
     }
 
     fn wake(&self, word: Word) {
-        self.0.woken.borrow_mut().push(word);
+        self.shared.woken.borrow_mut().push(word);
     }
 }
 
@@ -96,6 +111,7 @@ pub struct Pages {
 impl Pages {
     /// Memory that is crowded once `room` pages are present.
     pub fn new(image: SharedImage, room: usize, unshareable: Vec<Page>) -> Self {
+        let image = SharedImage { is_workers: true, ..image };
         Self { image, present: BTreeMap::new(), room, unshareable, written: Written::default() }
     }
 

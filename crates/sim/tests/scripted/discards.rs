@@ -212,3 +212,19 @@ pub fn of_two_first_writers_of_a_discarded_page_neither_loses_its_bytes() {
 
     assert_eq!([x, after(x, 8)].map(|at| story.gets(2, at)), [2; 2]);
 }
+
+#[test]
+pub fn a_section_finds_zeroes_in_a_page_whose_memory_has_yet_to_be_given_back() {
+    let (mut story, x) = Story::with_a_loan();
+    let lock = story.lock_at(&[3], story.page_at(&[2]));
+    story.discards(2, x);
+    story.meet(&[2, 4]);
+    assert_eq!(story.gets(4, x), 0);
+
+    let section = async move |t: Thread| {
+        t.lock(lock).await;
+        t.set(after(x, 8), 1).await;
+        t.get(x).await
+    };
+    assert_eq!(story.does(4, section), 0);
+}

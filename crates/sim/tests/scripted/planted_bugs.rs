@@ -76,6 +76,7 @@ catches! {
     dead_grant: DeadLockBytesMerged by a_grant_does_not_bring_back_the_bytes_of_a_discarded_page,
     dead_repeat: DeadBytesKeptPrivately by an_outer_section_does_not_bring_back_the_bytes_of_a_discarded_page,
     lasting_blank: BlankPageKept by a_reader_of_a_discarded_page_s_zeroes_sees_its_first_write,
+    unprepared_blank: BlankPageUnprepared by a_section_finds_zeroes_in_a_page_whose_memory_has_yet_to_be_given_back,
     dead_write_back: DeadBytesReachHome by a_write_back_does_not_bring_back_the_bytes_of_a_discarded_page,
     dead_publication: FreezeAnsweredEarly by a_publication_that_is_on_its_way_does_not_outlast_a_discard,
     dead_loan: DeadLoanKept by a_loan_that_is_on_its_way_does_not_outlast_a_discard,

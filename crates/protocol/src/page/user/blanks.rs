@@ -12,7 +12,7 @@ use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
 use crate::wire::request::{Done, Grant};
-use lockclock_memory::{Block, PageSet};
+use lockclock_memory::{Block, PageSet, runs};
 
 impl CachedBlock {
     /// The ready pages that have neither bytes nor memory.
@@ -28,11 +28,15 @@ impl PageUser {
         worker: WorkerId,
         (block, pages): (Block, PageSet),
         done: &mut Done,
-        cx: &Context,
+        cx: &mut Context,
     ) -> PageSet {
         let cached = self.blocks.entry(block).or_default();
         let blank = if cached.resident.is_empty() { pages & cached.blank() } else { PageSet::NONE };
         if !blank.is_empty() {
+            // A section makes its copy of such a page from the image all the same.
+            let cleared = blank;
+            planted::bug!(BlankPageUnprepared => let cleared = PageSet::NONE);
+            runs(block.pages(cleared)).for_each(|run| cx.image.prepare(run));
             cached.used = true;
             let reader = cached.reader(worker);
             (reader.granted, reader.blank) = (reader.granted | blank, reader.blank | blank);
