@@ -418,6 +418,8 @@ IMAGING = {
     "gathers-cache": {"client": gathers(megabytes=16), "options": CACHED},
     "gathers-spilled": {"client": gathers(megabytes=300), "options": SHORT_OF_MEMORY, **APART},
     "couriers": {"client": couriers(), "workers": 8},
+    "stacks-flat": {"client": stacks(weave=70, nest_odds=1000, waits=3, annex=900_000)},
+    "stacks-renewed": {"client": stacks(renewed=1, nest_odds=10, turns=2), **APART},
 }
 for number, (name, load) in enumerate(IMAGING.items()):
     for turn, (mode, options) in enumerate({"stop": (), "ahead": AHEAD}.items()):
@@ -425,6 +427,6 @@ for number, (name, load) in enumerate(IMAGING.items()):
         ending = {**SQUALL, "faults": ("loss", "hiccup"), "fatal": ENDINGS[(number + 3 * turn) % len(ENDINGS)]}
         FULL.append(Scenario(f"{name}-{mode}-storm", seed, **SQUALL, **job))
         FULL.append(Scenario(f"{name}-{mode}-fatal", seed + 1, **{**ending, "harmless": False}, **job))
-for number, name in enumerate(("stacks-annexed", "stacks-cache")):
-    FULL.append(Scenario(f"{name}-continue-storm", 1360 + number, **STORM, **THREADED, **IMAGING[name]))
+for number, name in enumerate(("stacks-annexed", "stacks-cache", "stacks-renewed")):
+    FULL.append(Scenario(f"{name}-continue-storm", 1370 + number, **STORM, **{**THREADED, **IMAGING[name]}))
 SHORT.append(Scenario("short-stacks", 16, ("loss", CALM), options=AHEAD, **STOPS, **IMAGING["stacks-annexed"]))

@@ -1,11 +1,12 @@
 /* Threads that change images of a megabyte under locks: whole, in part or in one stripe, nested, and around waits.
  *
- *     stacks stripes=1000 stripe=1001 weave=1000 images=3 turns=12 waits=0 posts=0 annex=0
+ *     stacks stripes=1000 stripe=1001 weave=1000 images=3 turns=12 nest_odds=2 waits=0 posts=0 annex=0 renewed=0
  *
  * What a section does follows from its image's clock, so whoever holds the lock knows every byte. The images lie in lanes that
  * alternate every `weave` stripes. One more lane has the threads' own stripes, which they write under any lock or none.
  * After `turns` sections each, all meet and read everything without a lock. With `annex`, sections also free and
  * allocate blocks of up to so many bytes, and with `posts` they publish halfway.
+ * With `renewed`, the lanes are new after each meeting, since pages on which sections have nested are treated otherwise.
  * Compiled with -fopenmp, it uses `critical` and OpenMP's locks.
  */
 #include "client.h"
@@ -31,9 +32,9 @@ struct stacker {
     uint8_t versions[MOST_IMAGES + 1][MOST_STRIPES]; /* the last lane is that of the threads' own */
 };
 
-static long stripes, stripe_bytes, weave, image_count, turns, waits, posts, largest_annex;
+static long stripes, stripe_bytes, weave, image_count, turns, nest_odds, waits, posts, largest_annex, renewed;
 static long sections[MOST][MOST_IMAGES];
-static uint8_t *lanes, wishes[MOST];
+static uint8_t *block, *lanes, wishes[MOST];
 static pthread_barrier_t barrier;
 static sem_t unheeded;
 
@@ -145,7 +146,7 @@ static void take_turn(struct stacker *me) {
     scribble(me, draw(&me->worker, 100), 8);
     if (outer < waits && !draw(&me->worker, 3)) wait_briefly(&images[outer]), stack(me, outer);
     if (posts && !draw(&me->worker, 4)) sem_post(&unheeded), stack(me, outer);
-    if (inner > outer && draw(&me->worker, 2)) {
+    if (inner > outer && !draw(&me->worker, nest_odds)) {
         lock(me, inner), stack(me, inner);
         if (draw(&me->worker, 2)) stack(me, outer);
         int kept = draw(&me->worker, 2) ? outer : inner;
@@ -168,6 +169,18 @@ static void audit(struct stacker *me, long round) {
     if (!draw(&me->worker, 4)) check(me, "publication a thread's own stripe", image_count, 0, 1);
 }
 
+static void replace_lanes(void) {
+    free(block);
+    block = calloc(1, (stripes + weave) * (image_count + 1) * stripe_bytes + PAGE);
+    lanes = block + -(uintptr_t)block % PAGE;
+}
+
+static void renew(struct stacker *me, long round) {
+    if (me->worker.index == round % workers) replace_lanes();
+    memset(me->versions, 0, sizeof me->versions);
+    meet_all(me, -round);
+}
+
 static void *work(void *index) {
     struct stacker me = {.worker = enrol((intptr_t)index)};
     int stops = 0;
@@ -180,6 +193,7 @@ static void *work(void *index) {
         audit(&me, round);
         stops = memchr(wishes, 1, workers) != NULL;
         meet_all(&me, -round);
+        if (renewed && !stops) renew(&me, round);
     }
     for (int image = 0; image < image_count; image++) {
         check(&me, "4 an image", image, 0, 1);
@@ -194,8 +208,9 @@ int main(int count, char **arguments) {
     stripes = atol(setting("stripes", "1000")), stripe_bytes = atol(setting("stripe", "1001"));
     weave = atol(setting("weave", "1000")), image_count = atol(setting("images", "3")), turns = atol(setting("turns", "12"));
     waits = atol(setting("waits", "0")), posts = atol(setting("posts", "0")), largest_annex = atol(setting("annex", "0"));
+    nest_odds = atol(setting("nest_odds", "2")), renewed = atol(setting("renewed", "0"));
     if (workers > MOST || image_count > MOST_IMAGES || stripes > MOST_STRIPES) return fputs("the images do not fit\n", stderr), 2;
-    lanes = shared("lanes", (stripes + weave) * (image_count + 1) * stripe_bytes, 0);
+    replace_lanes();
     pthread_barrier_init(&barrier, NULL, workers), sem_init(&unheeded, 0, 0);
 #ifdef _OPENMP
     for (int image = 0; image < image_count; image++) omp_init_lock(&locks[image]);
