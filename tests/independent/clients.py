@@ -193,3 +193,7 @@ def gathers(**settings):
 
 def couriers(**settings):
     return Client("couriers", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def slates(**settings):
+    return Client("slates", partial(named_arguments, settings), judge_complaints, aimed=0)

@@ -92,6 +92,8 @@ def compile_clients(build, only=None):
         "gathers_boastful": ["gathers.c", "-DTHREADS", "-fopenmp", "-DBOASTFUL=1"],
         "couriers_threads": ["couriers.c", "-DTHREADS"],
         "couriers_boastful": ["couriers.c", "-DTHREADS", "-DBOASTFUL=1"],
+        "slates_threads": ["slates.c", "-DTHREADS"],
+        "slates_boastful": ["slates.c", "-DTHREADS", "-DBOASTFUL=1"],
         "drawers_threads": ["drawers.c", "-DTHREADS"],
         "drawers_boastful": ["drawers.c", "-DTHREADS", "-DBOASTFUL=1"],
         "crew_threads": ["crew.c", "-DTHREADS", "-fopenmp"],

@@ -262,6 +262,7 @@ def wrong_quilts_and_batons(build, folder):
 def wrong_images(build, folder):
     """They pass on libc alone, and fail for stores that are not made."""
     complaints = {"stacks": "image:", "ripples": "the cell at", "gathers": "the word at", "couriers": "promise files"}
+    complaints["slates"] = "promise heap the byte"
     trials = [(f"{name}_threads", (), ["seconds=0.5", "threads=2"], None) for name in complaints]
     trials += [(f"{name}_boastful", (), ["seconds=60", "threads=2"], wanted) for name, wanted in complaints.items()]
     try_clients(build, folder, trials)
