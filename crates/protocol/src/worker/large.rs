@@ -1,7 +1,7 @@
 //! Large sections. Where unlocks run ahead, the worker stores their bytes in the image itself, at the unlock.
 //!
 //! As a release, every byte would be stamped, merged at each later holder, sent to the lock's home and written back. As
-//! unlocked writes, they cost nothing on a page that the node owns, and [the pages follow the lock](crate::page::user).
+//! unlocked writes, they cost nothing on a page that the node owns, and [the pages follow the lock](crate::page).
 //!
 //! Why it is safe. Nothing is stored before the unlock has begun, and the release waits until all of it is published. So
 //! the next holder sees at least what a token would have brought. The section cannot be undone once a part is stored, but
