@@ -96,7 +96,7 @@ fn map(size: usize) -> *mut u8 {
         .map_or(null_mut(), |start| start.cast())
 }
 
-/// Memory straight from the kernel, since `mmap` may be one of our stand-ins.
+/// Memory straight from the kernel, since `mmap` may be one of our interposers.
 struct Kernel;
 
 // SAFETY: it gives fresh zeroed mappings, and unmaps only what it is told to.

@@ -68,14 +68,14 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
         privately(|| {
             let mut actions = ACTIONS.lock().expect("never poisoned");
             let action = actions.get_mut(signal as usize)?;
-            kernel_action(signal, new.map(|new| stand_in(signal, new)).as_ref())?;
+            kernel_action(signal, new.map(|new| interposed(signal, new)).as_ref())?;
             Some(std::mem::replace(action, new.unwrap_or(*action)))
         })
     })
 }
 
 /// What the kernel is told when the program asks for `action`.
-fn stand_in(signal: c_int, action: sigaction) -> sigaction {
+fn interposed(signal: c_int, action: sigaction) -> sigaction {
     let flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
     if let Some(&on_fault) = ON_FAULT.get()
         && FAULTS.contains(&signal)

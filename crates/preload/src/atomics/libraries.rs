@@ -1,11 +1,11 @@
 //! The atomics that libatomic and libstdc++ make from a table of mutexes, for objects too large for any instruction.
 //!
-//! Each worker has its own copy of such a table, which would keep nobody out. These stand-ins take a lock of the job's
+//! Each worker has its own copy of such a table, which would keep nobody out. These interposers take a lock of the job's
 //! instead. They cannot hand private objects on, since a library that came with `dlopen` cannot be found from here.
 
 use super::{enter, is_jobs, is_worker, leave, lock_of, publish, with_word};
+use crate::base::interposers::interposers;
 use crate::base::layout;
-use crate::base::stand_ins::stand_ins;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -50,7 +50,7 @@ fn unlock_pointers() {
     publish();
 }
 
-stand_ins! {
+interposers! {
     fn [__atomic_load](size: usize, object: *mut u8, result: *mut u8) => atomically(object, || object.copy_to(result, size));
     fn [__atomic_store](size: usize, object: *mut u8, value: *const u8) => atomically(object, || object.copy_from(value, size));
     /// Only the last two pointers may be the same.

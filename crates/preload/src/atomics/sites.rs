@@ -20,7 +20,7 @@ const HLT: u8 = 0xF4;
 const LONGEST_INSTRUCTION: usize = 15;
 
 /// Files whose atomics are left alone, by how their names begin. Each keeps the state of one process with them, and
-/// what it would do for shared objects is done by our stand-ins.
+/// what it would do for shared objects is done by our interposers.
 const LOCAL_FILES: [&str; 8] =
     ["libc.so", "libc-", "ld-", "libpthread", "libgcc_s", "libgfortran", "libgomp", "linux-vdso"];
 

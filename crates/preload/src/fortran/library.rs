@@ -1,7 +1,7 @@
 //! libgfortran's own functions, and what it takes for a deputy to run them: nothing that they use may be shared.
 
 use crate::base::context::is_deputy;
-use crate::base::stand_ins::stand_ins;
+use crate::base::interposers::interposers;
 use crate::base::{image, program};
 use crate::heap::malloc;
 use libc::{c_char, c_int, c_void, locale_t};
@@ -115,7 +115,7 @@ pub fn flush_units() {
     }
 }
 
-stand_ins! {
+interposers! {
     /// The library looks for the folder of scratch files. The environment is shared, so a deputy is shown the first one.
     fn [secure_getenv](name: *const c_char) -> *const c_char where is_deputy() => {
         let name = CStr::from_ptr(name).to_bytes();

@@ -1,7 +1,7 @@
 //! The functions of libc that allocate memory for the program to keep. While one runs, libc's allocations
 //! come from the shared heap.
 
-use crate::base::stand_ins::{stand_ins, variadic};
+use crate::base::interposers::{interposers, variadic};
 use libc::{c_char, c_int, c_void};
 use std::cell::Cell;
 
@@ -23,7 +23,7 @@ fn handing<R>(work: impl FnOnce() -> R) -> R {
     result
 }
 
-stand_ins! {
+interposers! {
     fn [strdup, __strdup, wcsdup, canonicalize_file_name](text: Text) -> Pointer as real => handing(|| real(text));
     fn [strndup, __strndup, getcwd](text: Text, length: usize) -> Pointer as real => handing(|| real(text, length));
     fn [realpath, tempnam](path: Text, other: Pointer) -> Pointer as real => handing(|| real(path, other));

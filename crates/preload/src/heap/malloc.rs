@@ -3,8 +3,8 @@
 use super::{ALIGNMENT, handed, libcs};
 use crate::base::context::{in_program, is_deputy};
 use crate::base::image;
+use crate::base::interposers::with_caller;
 use crate::base::layout::{self, Plot};
-use crate::base::stand_ins::with_caller;
 use libc::{c_int, c_void};
 use lockclock::interpose::fail;
 use lockclock::next;

@@ -7,8 +7,8 @@ use super::loader::{self, Arrival, DLOPEN, original};
 use super::{HANDLES, handle_of, is_programs, load_all, load_each, take_in};
 use crate::base::commons::Place;
 use crate::base::context::in_program;
+use crate::base::interposers::routed;
 use crate::base::program::{environ, program};
-use crate::base::stand_ins::routed;
 use crate::base::{image, layout, solitude};
 use crate::synchronisation;
 use crate::synchronisation::synchronise;
@@ -128,16 +128,16 @@ unsafe fn call_on(handle: usize, function: &Next, second: usize, third: usize) -
 
 unsafe extern "C" fn symbol(handle: usize, name: *const c_char) -> usize {
     // SAFETY: the caller's name is good.
-    unsafe { or_stand_in(call_on(handle, &DLSYM, name.addr(), 0), name) }
+    unsafe { or_interposer(call_on(handle, &DLSYM, name.addr(), 0), name) }
 }
 
 unsafe extern "C" fn versioned_symbol(handle: usize, name: *const c_char, version: usize) -> usize {
     // SAFETY: the caller's names are good.
-    unsafe { or_stand_in(call_on(handle, &DLVSYM, name.addr(), version), name) }
+    unsafe { or_interposer(call_on(handle, &DLVSYM, name.addr(), version), name) }
 }
 
 /// A program that asks libc by name for `malloc`, as Python's `ctypes` does, must get the one that shares.
-unsafe fn or_stand_in(found: usize, name: *const c_char) -> usize {
+unsafe fn or_interposer(found: usize, name: *const c_char) -> usize {
     let ours = || {
         let this = image::objects().into_iter().find(image::Object::is_this_library)?;
         // SAFETY: the caller's promise.

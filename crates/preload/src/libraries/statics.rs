@@ -1,9 +1,9 @@
 //! The functions of libc that return a pointer to its static data, which means other memory in every other worker.
 //!
-//! Each stand-in returns a copy in the shared heap, which the same thread's next call overwrites.
+//! Each interposer returns a copy in the shared heap, which the same thread's next call overwrites.
 
 use crate::base::context::{Solo, in_program};
-use crate::base::stand_ins::stand_ins;
+use crate::base::interposers::interposers;
 use crate::heap;
 use libc::{c_char, group, hostent, lconv, passwd, tm};
 use std::collections::BTreeMap;
@@ -26,7 +26,7 @@ unsafe fn copied<T: Copy>(function: unsafe extern "C" fn(usize) -> *mut T, argum
     copy as _
 }
 
-stand_ins! {
+interposers! {
     fn [gmtime, localtime, getdate](time: usize) -> *mut tm as real where in_program() => copied(real, time);
     fn [asctime, ctime](time: usize) -> *mut TimeText as real where in_program() => copied(real, time);
     fn [localeconv](unused: usize) -> *mut lconv as real where in_program() => copied(real, unused);

@@ -2,7 +2,7 @@
 
 use super::{is_shared, name_of};
 use crate::base::errors::errno;
-use crate::base::stand_ins::stand_ins;
+use crate::base::interposers::interposers;
 use crate::synchronisation::synchronise;
 use libc::{c_int, c_uint, pthread_barrier_t, pthread_barrierattr_t};
 use lockclock::runtime;
@@ -61,7 +61,7 @@ impl Settings {
     }
 }
 
-stand_ins! {
+interposers! {
     fn [pthread_barrier_init](barrier: *mut Settings, attributes: *const pthread_barrierattr_t, count: c_uint) -> c_int
         where is_shared(barrier) => (*barrier).set_up(count);
     fn [pthread_barrier_destroy](barrier: *mut Settings) -> c_int where is_shared(barrier) => 0;

@@ -3,8 +3,8 @@
 use super::mutex::{pthread_mutex_lock, pthread_mutex_unlock};
 use super::{any_lock, is_shared, name_of};
 use crate::base::errors::status;
+use crate::base::interposers::interposers;
 use crate::base::patience::deadline;
-use crate::base::stand_ins::stand_ins;
 use crate::base::stores::settle;
 use crate::synchronisation::{synchronise, synchronise_until};
 use libc::{c_int, clockid_t, pthread_cond_t, pthread_condattr_t, pthread_mutex_t, timespec};
@@ -68,7 +68,7 @@ unsafe fn read_clock(cond: Cond) -> clockid_t {
     }
 }
 
-stand_ins! {
+interposers! {
     fn [pthread_cond_init](cond: Cond, attributes: *const pthread_condattr_t) -> c_int where is_shared(cond) => {
         let mut clock = libc::CLOCK_REALTIME;
         if !attributes.is_null() {

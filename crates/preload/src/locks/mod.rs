@@ -38,7 +38,7 @@ macro_rules! waits {
         );
     };
     (@one $type:ty, $wait:ident, $name:ident($($parameter:ident: $kind:ty),*), $patience:expr) => {
-        stand_ins! {
+        interposers! {
             fn [$name](object: *mut $type, $($parameter: $kind),*) -> c_int as real => match is_shared(object) {
                 true => $wait(name_of(object), $patience),
                 false => $crate::restart::owners::taking(object, || real(object, $($parameter),*)),

@@ -6,9 +6,9 @@
 use super::{any_lock, is_shared, name_of, stalled, waits};
 use crate::base::context::ProcessWide;
 use crate::base::errors::status;
+use crate::base::interposers::{interposers, with_caller};
 use crate::base::patience::Patience;
 use crate::base::solitude::holds;
-use crate::base::stand_ins::{stand_ins, with_caller};
 use crate::base::stores::settle;
 use crate::restart::owners::{kind_of, leaving, taking};
 use crate::synchronisation::{synchronise, synchronise_until};
@@ -120,7 +120,7 @@ with_caller! {
 
 waits!(pthread_mutex_t => lock, [], pthread_mutex_trylock, pthread_mutex_timedlock, pthread_mutex_clocklock);
 
-stand_ins! {
+interposers! {
     fn [pthread_mutex_init](mutex: *mut pthread_mutex_t, attributes: *const pthread_mutexattr_t) -> c_int as real
         where is_shared(mutex) => {
         stalled::revive(LockId(name_of(mutex)));

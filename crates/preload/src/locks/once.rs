@@ -8,7 +8,7 @@ use super::name_of;
 use super::private_guard::PrivateGuard;
 use crate::base::commons::{Place, Record};
 use crate::base::context::{Solo, in_program, is_alone, me};
-use crate::base::stand_ins::{routed, stand_ins};
+use crate::base::interposers::{interposers, routed};
 use crate::base::stop;
 use crate::synchronisation;
 use crate::synchronisation::synchronise;
@@ -153,7 +153,7 @@ fn word_of(guard: *mut u64) -> *mut u32 {
     guard.cast::<u32>().wrapping_add(1)
 }
 
-stand_ins! {
+interposers! {
     fn [__cxa_guard_acquire](guard: *mut u64) -> c_int
         => if is_ours(guard) { begin(word_of(guard)).into() } else { PrivateGuard::at(guard).acquire().into() };
     fn [__cxa_guard_release](guard: *mut u64) => {

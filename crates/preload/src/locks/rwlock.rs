@@ -9,9 +9,9 @@ use super::mutex::acquire;
 use super::{any_lock, is_shared, name_of, waits};
 use crate::base::context::ProcessWide;
 use crate::base::errors::status;
+use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
 use crate::base::solitude;
-use crate::base::stand_ins::stand_ins;
 use crate::base::stores::settle;
 use crate::restart::owners::leaving;
 use crate::synchronisation::synchronise;
@@ -155,7 +155,7 @@ type Lock = pthread_rwlock_t;
 waits!(Lock => read, [pthread_rwlock_rdlock], pthread_rwlock_tryrdlock, pthread_rwlock_timedrdlock, pthread_rwlock_clockrdlock);
 waits!(Lock => write, [pthread_rwlock_wrlock], pthread_rwlock_trywrlock, pthread_rwlock_timedwrlock, pthread_rwlock_clockwrlock);
 
-stand_ins! {
+interposers! {
     fn [pthread_rwlock_init](lock: *mut Lock, attributes: *const pthread_rwlockattr_t) -> c_int where is_shared(lock) => {
         settle(seats(name_of(lock)), 0);
         0

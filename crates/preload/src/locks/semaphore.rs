@@ -1,8 +1,8 @@
 //! Unnamed semaphores in shared memory: a count, under a lock and a condition variable at its own address.
 
 use super::{is_shared, name_of, waits};
+use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
-use crate::base::stand_ins::stand_ins;
 use crate::base::stores::rewrite;
 use crate::synchronisation;
 use crate::synchronisation::{synchronise, synchronise_until};
@@ -87,7 +87,7 @@ fn post(address: Address) -> c_int {
 
 waits!(sem_t => wait, [sem_wait], sem_trywait, sem_timedwait, sem_clockwait);
 
-stand_ins! {
+interposers! {
     fn [sem_init](semaphore: *mut sem_t, across_processes: c_int, value: c_uint) -> c_int
         where is_shared(semaphore) && value <= SEM_VALUE_MAX => {
         // If the page is lost, the store below stops the job.

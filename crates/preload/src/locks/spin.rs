@@ -3,8 +3,8 @@
 use super::mutex::acquire;
 use super::{is_shared, name_of};
 use crate::base::errors::status;
+use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
-use crate::base::stand_ins::stand_ins;
 use crate::synchronisation::synchronise;
 use libc::{c_int, pthread_spinlock_t};
 use lockclock_protocol::LockId;
@@ -12,7 +12,7 @@ use lockclock_protocol::call::Call;
 
 type Lock = *mut pthread_spinlock_t;
 
-stand_ins! {
+interposers! {
     fn [pthread_spin_lock](lock: Lock) -> c_int where is_shared(lock) => acquire(LockId(name_of(lock)), Patience::Endless);
     fn [pthread_spin_trylock](lock: Lock) -> c_int where is_shared(lock) => acquire(LockId(name_of(lock)), Patience::None);
     fn [pthread_spin_unlock](lock: Lock) -> c_int where is_shared(lock) => status(synchronise(Call::Unlock(LockId(name_of(lock)))));

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 /// Gives functions their names in libgomp's interface: `exports! { barrier: GOMP_barrier, GOMP_loop_end; }`.
 macro_rules! exports {
     ($($ours:path: $($name:ident),+;)*) => {$($(
-        $crate::base::stand_ins::routed! {
+        $crate::base::interposers::routed! {
             $name = |_, caller| {
                 static ORIGINAL: lockclock::interpose::Next = lockclock::interpose::Next::new(concat!(stringify!($name), "\0"));
                 $crate::openmp::exports::choose(&ORIGINAL, $ours as *const (), caller)

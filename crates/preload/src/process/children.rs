@@ -6,7 +6,7 @@
 use super::child;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, in_program, is_alone, me};
-use crate::base::stand_ins::{routed, stand_ins};
+use crate::base::interposers::{interposers, routed};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::descriptors;
 use crate::services::{mappings, output};
@@ -86,7 +86,7 @@ routed! {
 type Actions = *const posix_spawn_file_actions_t;
 type Attributes = *const posix_spawnattr_t;
 
-stand_ins! {
+interposers! {
     fn [fork]() -> pid_t where in_program() => fork_for_program();
     fn [system](command: *const c_char) -> c_int as real => {
         let command = command.as_ref().map(|text| CStr::from_ptr(text).to_owned());

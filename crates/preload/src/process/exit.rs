@@ -5,8 +5,8 @@
 use super::lifecycle;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::in_program;
+use crate::base::interposers::interposers;
 use crate::base::layout::{self, Plot};
-use crate::base::stand_ins::stand_ins;
 use crate::base::{plots, stop, trampolines};
 use crate::services::{mappings, output, streams};
 use crate::trap::series;
@@ -114,7 +114,7 @@ fn add(handler: Handler) -> c_int {
     HANDLERS.with(|handlers| handlers.try_push(handler)).map_or(-1, |()| 0)
 }
 
-stand_ins! {
+interposers! {
     /// `atexit` comes here too. The handlers of private libraries stay with their globals, in each worker.
     fn [__cxa_atexit](destructor: Destructor, argument: *mut c_void, owner: usize) -> c_int
         where in_program() && (owner == 0 || libraries::is_programs(owner)) => add(Handler::Plain(destructor, argument));

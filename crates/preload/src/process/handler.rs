@@ -1,7 +1,7 @@
 //! Sees every system call of the program's thread, whoever makes it, before the kernel does.
 //!
 //! Nearly all of a threads program's memory is shared, even the frames of libc's own functions, and the
-//! kernel cannot take our faults. No list of stand-ins could cover that. So Linux's *syscall user dispatch*
+//! kernel cannot take our faults. No list of interposers could cover that. So Linux's *syscall user dispatch*
 //! turns each system call made outside this library into a `SIGSYS`. The handler itself makes a call that uses
 //! shared memory, or whose result it must see. For any other it sends the thread to a stub within this library,
 //! which makes the call and jumps back. The stub keeps no state, so this holds for calls that return twice, or never.

@@ -2,9 +2,9 @@
 
 use super::{checkpoint, children, deputy};
 use crate::base::context::{IS_PROGRAMS, MAIN, in_program, is_rank, me};
+use crate::base::interposers::interposers;
 use crate::base::program::Routine;
 use crate::base::signal_set::Signals;
-use crate::base::stand_ins::stand_ins;
 use crate::base::{plots, signals, stack, stop};
 use crate::locks::stalled;
 use crate::remote::descriptors;
@@ -24,7 +24,7 @@ use std::arch::naked_asm;
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
 
-stand_ins! {
+interposers! {
     fn [pthread_create](thread: *mut pthread_t, attributes: *const pthread_attr_t, routine: Routine, argument: *mut c_void)
         -> c_int as real where in_program() || is_rank() && runtime::joined() => match is_rank() {
         true => checkpoint::rank::create_thread(routine, argument, |routine, argument| real(thread, attributes, routine, argument)),

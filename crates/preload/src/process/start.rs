@@ -4,8 +4,8 @@ use super::checkpoint::{self, rank};
 use super::{children, exit, handler, lifecycle};
 use crate::base::context::{ACTIVE, MAIN, THREADED, me};
 use crate::base::image::{self, Constructor, Identity, Object};
+use crate::base::interposers::interposers;
 use crate::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
-use crate::base::stand_ins::stand_ins;
 use crate::base::{cores, layout, plots, stack, stop};
 use crate::services::{output, streams};
 use crate::threads::creation::Launch;
@@ -17,7 +17,7 @@ use lockclock_sys::process::THREADS_VARIABLE;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{env, ptr};
 
-stand_ins! {
+interposers! {
     /// Every program starts here, once its libraries' constructors have run, and before its own.
     fn [__libc_start_main](
         main: Main, count: c_int, arguments: Strings, construct: Option<Constructor>, destruct: usize, unload: usize, stack_end: usize,

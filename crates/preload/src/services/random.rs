@@ -6,7 +6,7 @@
 
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Solo, in_program, is_alone};
-use crate::base::stand_ins::stand_ins;
+use crate::base::interposers::interposers;
 use libc::{c_char, c_double, c_int, c_long, c_uint, c_ushort};
 use std::collections::VecDeque;
 
@@ -139,7 +139,7 @@ static CONGRUENTIAL: Sequence<u64> = Sequence::new(unsafe { Record::at(Place::Ra
     *state
 });
 
-stand_ins! {
+interposers! {
     fn [rand, random]() -> c_long where in_program() => ADDITIVE.draw() as c_long;
     fn [srand, srandom](seed: c_uint) where in_program() => ADDITIVE.seed(|state| _ = srandom_r(seed, state.ready()));
     /// The caller gives up that room to the generator.

@@ -1,4 +1,4 @@
-//! Stand-ins for the C library's functions on streams, paths and strings.
+//! Interposers for the C library's functions on streams, paths and strings.
 
 pub mod spawn_texts;
 pub mod stdio;

@@ -3,8 +3,8 @@
 use super::spawn_texts::running_shell;
 use super::whole_calls::{Stream, Text, flockfile, funlockfile, while_locked, with_private};
 use crate::base::image::Constructor;
+use crate::base::interposers::interposers;
 use crate::base::program::{Strings, strings};
-use crate::base::stand_ins::stand_ins;
 use crate::base::stream_fields::stdout;
 use crate::services::streams;
 use libc::{FILE, c_char, c_int, c_void};
@@ -76,7 +76,7 @@ fn check_room(room: usize, size: usize, count: usize) {
     }
 }
 
-stand_ins! {
+interposers! {
     fn [fopen, fopen64](path: Text, mode: Text) -> Stream as real => with_private(path, |path| streams::opening(|| real(path, mode)));
     fn [popen](command: Text, mode: Text) -> Stream as real
         => with_private(command, |command| streams::opening(|| running_shell(|| real(command, mode))));

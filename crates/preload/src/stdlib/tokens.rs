@@ -2,13 +2,13 @@
 
 use crate::base::commons::{Place, Record};
 use crate::base::context::in_program;
-use crate::base::stand_ins::stand_ins;
+use crate::base::interposers::interposers;
 use libc::c_char;
 
 // SAFETY: null means that no string has been begun.
 static REST: Record<*mut c_char> = unsafe { Record::at(Place::Tokens) };
 
-stand_ins! {
+interposers! {
     fn [strtok](text: *mut c_char, delimiters: *const c_char) -> *mut c_char where in_program() => {
         let mut rest = REST.glance();
         let token = libc::strtok_r(text, delimiters, &mut rest);

@@ -3,7 +3,7 @@
 //! libc's own lock sees to that within a process. Here another thread's stream is locked where it lies, and the parts of
 //! a call on `stdout` are sent together.
 
-use crate::base::stand_ins::{stand_ins, variadic};
+use crate::base::interposers::{interposers, variadic};
 use crate::base::stream_fields::stdout;
 use crate::services::output;
 use crate::services::streams::{self, is_foreign, standard_input};
@@ -42,7 +42,7 @@ pub unsafe fn with_private<R>(text: Text, work: impl FnOnce(Text) -> R) -> R {
     }
 }
 
-stand_ins! {
+interposers! {
     fn [flockfile, ftrylockfile](stream: Stream) -> c_int as real => {
         output::note_locked(stream);
         if is_foreign(stream) { streams::lock(stream) } else { real(stream) }

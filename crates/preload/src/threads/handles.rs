@@ -4,8 +4,8 @@
 //! thread has a number. A handle therefore says which child of which worker the thread is.
 
 use crate::base::context::{MAIN, in_program, me};
+use crate::base::interposers::interposers;
 use crate::base::signals::Sent;
-use crate::base::stand_ins::stand_ins;
 use crate::trap::delivery;
 use libc::{c_int, clockid_t, pthread_attr_t, pthread_t};
 use lockclock::{next, runtime};
@@ -80,7 +80,7 @@ fn if_here(thread: pthread_t, change: impl FnOnce(pthread_t) -> c_int) -> c_int 
     if is_elsewhere(thread) { 0 } else { change(shown(thread)) }
 }
 
-stand_ins! {
+interposers! {
     fn [pthread_self]() -> pthread_t where in_program() => own();
     fn [pthread_setname_np, pthread_setschedprio](thread: pthread_t, value: usize) -> c_int as real
         => if_here(thread, |thread| real(thread, value));

@@ -4,8 +4,8 @@ use super::handles;
 use crate::base::commons::{Place, Record};
 use crate::base::context::{MAIN, Solo, in_program, me};
 use crate::base::errors::errno;
+use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
-use crate::base::stand_ins::stand_ins;
 use crate::base::stop;
 use crate::synchronisation;
 use crate::synchronisation::synchronise;
@@ -120,7 +120,7 @@ fn cancel(thread: pthread_t) -> c_int {
     ))
 }
 
-stand_ins! {
+interposers! {
     fn [pthread_detach](thread: pthread_t) -> c_int where in_program() => detach(thread);
     fn [pthread_cancel](thread: pthread_t) -> c_int where in_program() => cancel(thread);
     fn [pthread_join](thread: pthread_t, result: *mut *mut c_void) -> c_int where in_program()

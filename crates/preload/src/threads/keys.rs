@@ -2,7 +2,7 @@
 
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Solo, in_program};
-use crate::base::stand_ins::stand_ins;
+use crate::base::interposers::interposers;
 use libc::{c_int, c_void, pthread_key_t};
 use lockclock::{next, runtime};
 use std::collections::BTreeMap;
@@ -55,7 +55,7 @@ unsafe extern "C" fn destroy_values(_: *mut c_void) {
     }
 }
 
-stand_ins! {
+interposers! {
     fn [pthread_key_create](key: *mut pthread_key_t, destructor: Destructor) -> c_int
         where in_program() && runtime::is_shared(key.addr()) => {
         let Ok(index) = DESTRUCTORS.with(|list| list.try_push(destructor).map(|()| list.len() - 1)) else { return libc::EAGAIN };

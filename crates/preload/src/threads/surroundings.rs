@@ -2,9 +2,9 @@
 //! The part whose later changes it follows too is in [`crate::services::settings`].
 
 use crate::base::context::in_program;
+use crate::base::interposers::interposers;
 use crate::base::program::program;
 use crate::base::signals;
-use crate::base::stand_ins::stand_ins;
 use crate::fortran;
 use crate::services::output;
 use crate::services::settings::Settings;
@@ -64,7 +64,7 @@ impl Surroundings {
     }
 }
 
-stand_ins! {
+interposers! {
     /// Programs size their teams by the number of processors, so that counts those of every machine.
     fn [sysconf](name: c_int) -> c_long as real
         where [libc::_SC_NPROCESSORS_ONLN, libc::_SC_NPROCESSORS_CONF].contains(&name) && in_program()

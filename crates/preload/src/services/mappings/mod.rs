@@ -13,8 +13,8 @@ mod writers;
 pub use file::before_leaving;
 
 use crate::base::context::{in_program, is_alone};
+use crate::base::interposers::interposers;
 use crate::base::program::program;
-use crate::base::stand_ins::stand_ins;
 use crate::base::system_call::{SystemCall, borrow};
 use crate::base::{commons, layout, stop};
 use crate::remote::identity::status;
@@ -282,7 +282,7 @@ unsafe fn resize(start: *mut c_void, old: usize, new: usize, flags: c_int) -> Re
     Ok(moved)
 }
 
-stand_ins! {
+interposers! {
     fn [mmap, mmap64](place: *mut c_void, length: usize, access: c_int, flags: c_int, file: c_int, offset: off_t) -> *mut c_void
         as real where in_program() && access & libc::PROT_EXEC == 0 && flags & libc::MAP_STACK == 0
         => map_for_program(place, length, access, flags, file, offset)

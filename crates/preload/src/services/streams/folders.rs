@@ -1,8 +1,8 @@
 //! A `DIR` works from any thread. Programs cannot look inside one, so each function on it is simply an errand.
 
 use crate::base::context::{Solo, in_program};
+use crate::base::interposers::interposers;
 use crate::base::layout::{self, Plot};
-use crate::base::stand_ins::stand_ins;
 use crate::base::{plots, stop};
 use crate::remote;
 use crate::remote::descriptors;
@@ -62,7 +62,7 @@ fn visit(function: Function, folder: *mut DIR, position: c_long, reads: bool) ->
     outcome.unwrap_or_else(|error| (fail(error).into(), ByteBuf::new()))
 }
 
-stand_ins! {
+interposers! {
     fn [readdir, readdir64](folder: *mut DIR, unused: c_long) -> c_long as real where is_foreign(folder) => {
         let (_, bytes) = visit(real, folder, 0, true);
         let entry = ENTRIES.with(|entries| &raw mut **entries.entry(folder.addr()).or_insert_with(|| Box::new(std::mem::zeroed())));

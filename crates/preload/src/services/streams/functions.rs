@@ -4,7 +4,7 @@ use super::proxy::{self, is_foreign};
 use super::visit::{Operation, open};
 use super::{AT_END, FAILED, fields, standard_input};
 use crate::base::context::{in_program, is_deputy, me};
-use crate::base::stand_ins::stand_ins;
+use crate::base::interposers::interposers;
 use crate::base::stop;
 use crate::heap::pages;
 use crate::remote;
@@ -97,7 +97,7 @@ fn close(stream: *mut FILE, operation: Operation, close_own: impl FnOnce() -> c_
     })
 }
 
-stand_ins! {
+interposers! {
     fn [fdopen](descriptor: c_int, mode: Text) -> *mut FILE as real => {
         let Some(owner) = in_program().then(|| descriptors::owner_of(descriptor)).flatten() else {
             return opening(|| real(descriptor, mode));

@@ -7,7 +7,7 @@ use super::functions::visit;
 use super::visit::Operation;
 use super::{is_foreign, standard_input};
 use crate::base::context::{MAIN, in_program};
-use crate::base::stand_ins::stand_ins;
+use crate::base::interposers::interposers;
 use crate::base::stop;
 use crate::remote;
 use crate::remote::descriptors::kind_of;
@@ -62,7 +62,7 @@ fn is_mains_input(stream: *mut FILE) -> bool {
     stream.addr() == standard_input() && is_foreign(stream)
 }
 
-stand_ins! {
+interposers! {
     fn [fseeko, fseeko64, fseek](stream: *mut FILE, offset: off_t, from: c_int) -> c_int as real
         where stream.addr() == standard_input() && in_program() => {
         if offset != 0 || [SEEK_SET, SEEK_END].contains(&from) {

@@ -11,12 +11,12 @@ use std::arch::naked_asm;
 ///
 /// A call that fails the condition after `where` goes to libc's own function. `as` gives that function a name. A line is
 /// unsafe code, and may rely on just what libc's function asks of its caller.
-macro_rules! stand_ins {
+macro_rules! interposers {
     ($($(#[doc = $doc:literal])* fn $names:tt $parameters:tt $(-> $result:ty)?
         $(as $real:ident)? $(where $is_ours:expr)? => $body:expr;)*) => {
-        $(stand_ins!(@each $names ($parameters [$($result)?] [$($real)?] [$($is_ours)?] $body));)*
+        $(interposers!(@each $names ($parameters [$($result)?] [$($real)?] [$($is_ours)?] $body));)*
     };
-    (@each [$($name:ident),+] $definition:tt) => { $(stand_ins!(@one $name $definition);)+ };
+    (@each [$($name:ident),+] $definition:tt) => { $(interposers!(@one $name $definition);)+ };
     (@one $name:ident (
         ($($parameter:ident: $type:ty),* $(,)?) [$($result:ty)?] [$($real:ident)?] [$($is_ours:expr)?] $body:expr
     )) => {
@@ -30,7 +30,7 @@ macro_rules! stand_ins {
         }
     };
 }
-pub(crate) use stand_ins;
+pub(crate) use interposers;
 
 /// Defines functions that jump to an address which is chosen at each call, given the first argument and the return address.
 /// They leave no frame, so the function there sees who has called it, and may throw or return twice.
@@ -44,7 +44,7 @@ macro_rules! routed {
             #[unsafe(naked)]
             #[unsafe(export_name = stringify!($name))]
             unsafe extern "C" fn entry() {
-                std::arch::naked_asm!("lea r11, [rip + {}]", "jmp {}", sym choose_target, sym $crate::base::stand_ins::route)
+                std::arch::naked_asm!("lea r11, [rip + {}]", "jmp {}", sym choose_target, sym $crate::base::interposers::route)
             }
         };
     )*};
