@@ -15,7 +15,7 @@ pub const ALL: Duties = Duties {
     before,
     after: settings::follow,
     in_passing: || hand_over(&Call::Publish),
-    before_errand: atomics::kept::give_up_quietly,
+    before_rpc: atomics::kept::give_up_quietly,
     polling: continuations::note_polling,
 };
 

@@ -17,7 +17,7 @@ pub struct Duties {
     /// Before a publication that is made [in passing](publish_in_passing).
     pub in_passing: fn(),
     /// Before it sleeps until another process has done something for it.
-    pub before_errand: fn(),
+    pub before_rpc: fn(),
     /// When it sleeps, spins or fences, as it does if it is waiting for another thread's store.
     pub polling: fn(),
 }
@@ -76,9 +76,9 @@ pub fn refresh() {
     }
 }
 
-pub fn before_errand() {
+pub fn before_rpc() {
     if let Some(duties) = duties() {
-        (duties.before_errand)();
+        (duties.before_rpc)();
     }
 }
 

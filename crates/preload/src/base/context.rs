@@ -60,7 +60,7 @@ impl<T> ProcessWide<T> {
     }
 }
 
-/// Whether the calling thread is a deputy, which does other workers' errands.
+/// Whether the calling thread is a deputy, which does other workers' RPCs.
 pub fn is_deputy() -> bool {
     IS_DEPUTY.get()
 }

@@ -17,7 +17,7 @@ pub type Real = unsafe extern "C" fn(usize, usize, usize, usize) -> usize;
 /// One of libgfortran's functions.
 pub struct Function(Next);
 
-/// How an errand names one.
+/// How an RPC names one.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Reference(usize);
 

@@ -1,5 +1,5 @@
 //! Fortran's units work from any thread. All of them are open in `main`'s copy of libgfortran, and other threads'
-//! statements are errands there.
+//! statements are RPCs there.
 //!
 //! gfortran turns a statement into a call with a block of `parameters`. A `READ` or `WRITE` goes on with a call for
 //! each item, and one to end it (`transfers`). Internal units stay in their thread. So do the standard output and

@@ -1,6 +1,6 @@
 //! `READ` and `WRITE`. A deputy holds the unit's lock from a statement's first call to its last, as the thread would.
 //!
-//! A `WRITE` is gathered, and goes in one errand. Each item of a `READ` is an errand, since the next may depend on it.
+//! A `WRITE` is gathered, and goes in one RPC. Each item of a `READ` is an RPC, since the next may depend on it.
 
 use super::items::{Item, Place, Shape};
 use super::library::{self, Function, function, procedures};

@@ -1,4 +1,4 @@
-//! The threads that do other workers' errands in this process.
+//! The threads that do other workers' RPCs in this process.
 //!
 //! Each caller has a deputy of its own, for as long as it lives. So a call that blocks holds up nobody else, and a
 //! lock that a caller takes on a stream or a unit is an ordinary lock, held by a thread. One more thread receives
@@ -20,7 +20,7 @@ use std::sync::{Arc, OnceLock};
 
 const STACK_BYTES: usize = 1 << 20;
 
-/// How many deputies have taken up an errand, and have yet to answer it.
+/// How many deputies have taken up an RPC, and have yet to answer it.
 static BUSY: AtomicUsize = AtomicUsize::new(0);
 
 struct Deputy {
@@ -28,12 +28,12 @@ struct Deputy {
     thread: Arc<OnceLock<libc::pid_t>>,
 }
 
-/// Whether an errand may have had its effect without its caller having been told.
+/// Whether an RPC may have had its effect without its caller having been told.
 pub fn is_any_busy() -> bool {
     BUSY.load(SeqCst) > 0
 }
 
-/// Begins to take errands. The caller must have all signals blocked, so that none goes to these threads.
+/// Begins to take RPCs. The caller must have all signals blocked, so that none goes to these threads.
 pub fn start() {
     spawn(deal_requests);
 }

@@ -1,6 +1,6 @@
 //! Writes that are sent *ahead*: their thread goes on before they are done, so that they follow each other closely.
 //!
-//! Why it is safe. One deputy does all of a caller's errands in order. The caller waits for the last before it has another
+//! Why it is safe. One deputy does all of a caller's RPCs in order. The caller waits for the last before it has another
 //! process do anything, synchronises, makes any other system call, or stands still for a checkpoint. So nobody can tell
 //! that they were late. One that fails stops the job, since the program has been told otherwise. A job that outlives its
 //! workers sends none, since a write that had returned could die with its thread's machine.
@@ -48,7 +48,7 @@ fn with_ahead<R>(work: impl FnOnce(&mut Ahead) -> R) -> R {
     pause::forbidden(|| AHEAD.with(work))
 }
 
-/// Sends an encoded errand, whose outcome is a `Result<(), c_int>`.
+/// Sends an encoded RPC, whose outcome is a `Result<(), c_int>`.
 pub(super) fn send(worker: WorkerId, head: &[u8], bulk: &[&[u8]]) {
     let peer = locate(worker);
     let has_failed = with_ahead(|ahead| {

@@ -1,4 +1,4 @@
-//! The caller's end of an errand.
+//! The caller's end of an RPC.
 
 use super::pieces::{Kind, Line};
 use crate::base::context::{MAIN, Solo};
@@ -11,7 +11,7 @@ use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// How often a caller looks whether its errand should be interrupted, and says so again if it should.
+/// How often a caller looks whether its RPC should be interrupted, and says so again if it should.
 const INTERRUPT_POLL: Duration = Duration::from_millis(10);
 
 static NODES: Solo<BTreeMap<WorkerId, NodeId>> = Solo::new(BTreeMap::new());

@@ -1,9 +1,9 @@
-//! Errands: work that one thread has done in another's process, because what it needs exists only there.
+//! RPCs: work that one thread has done in another's process, because what it needs exists only there.
 //!
-//! The caller sleeps until its errand is done, unless it is a write that goes [`ahead`].
+//! The caller sleeps until its RPC is done, unless it is a write that goes [`ahead`].
 //! In the other process a [deputy](crate::process::deputy) thread does it, so it does not matter
-//! whether that process's own thread is computing, blocked or gone. A deputy never touches shared memory: an errand
-//! carries all that it needs. Every worker has this library at one address, so an errand is just a function, named by
+//! whether that process's own thread is computing, blocked or gone. A deputy never touches shared memory: an RPC
+//! carries all that it needs. Every worker has this library at one address, so an RPC is just a function, named by
 //! its pointer, and an argument.
 
 pub mod ahead;
@@ -30,12 +30,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::mem::transmute;
 
-/// What can go with an errand, or come back from one.
+/// What can go with an RPC, or come back from one.
 pub trait Carried: Serialize + DeserializeOwned {}
 
 impl<T: Serialize + DeserializeOwned> Carried for T {}
 
-/// An errand that is given some [bulk](Message), and leaves in its place what is to come back.
+/// An RPC that is given some [bulk](Message), and leaves in its place what is to come back.
 pub type Bulky<A, R> = fn(A, &mut Vec<u8>) -> R;
 /// Runs such a function on its encoded argument, and gives its encoded result.
 type Runner = fn(usize, &[u8], &mut Vec<u8>) -> Vec<u8>;
@@ -50,7 +50,7 @@ fn encode<A: Carried, R: Carried>(work: Bulky<A, R>, argument: A) -> Vec<u8> {
     postcard::to_stdvec(&(runner as usize, work as usize, argument)).expect("an argument can be encoded")
 }
 
-/// For a deputy: does an errand, and gives the response.
+/// For a deputy: does an RPC, and gives the response.
 pub fn run(Message { head, mut bulk }: Message) -> Message {
     let ((runner, work), argument) = postcard::take_from_bytes(&head).expect("the same library wrote it");
     // SAFETY: a worker of this job took that address from this library, which lies at the same place here.
@@ -72,7 +72,7 @@ pub fn try_ask<A: Carried, R: Carried>(worker: WorkerId, work: fn(A) -> R, argum
     Some(exchange(worker, &encode(call, (work as usize, argument)), &[], &|| false)?.0)
 }
 
-/// Like [`ask`], with bulk each way. An errand that [sleeps](interruptibly) fails with `EINTR` once `interrupts` says so.
+/// Like [`ask`], with bulk each way. An RPC that [sleeps](interruptibly) fails with `EINTR` once `interrupts` says so.
 pub fn ask_with<A: Carried, R: Carried>(
     worker: WorkerId,
     work: Bulky<A, R>,
@@ -90,7 +90,7 @@ pub fn send_ahead<A: Carried>(
     argument: A,
     bulk: &[&[u8]],
 ) {
-    synchronisation::before_errand();
+    synchronisation::before_rpc();
     runtime::privately(|| ahead::send(worker, &encode(work, argument), bulk));
 }
 
@@ -100,7 +100,7 @@ fn await_end<R>(worker: WorkerId) -> Option<R> {
     None
 }
 
-/// Whether a signal's handler is waiting for the errand in progress to end.
+/// Whether a signal's handler is waiting for the RPC in progress to end.
 pub fn is_signalled() -> bool {
     runtime::deferred().next().is_some()
 }
@@ -116,7 +116,7 @@ fn exchange<R: Carried>(
     bulk: &[&[u8]],
     interrupts: &dyn Fn() -> bool,
 ) -> Option<(R, Vec<u8>)> {
-    synchronisation::before_errand();
+    synchronisation::before_rpc();
     let exchange = || {
         ahead::wait();
         let mut caller = Caller::new(locate(worker)?, interrupts);

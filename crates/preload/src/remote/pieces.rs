@@ -1,6 +1,6 @@
 //! A request or a response goes in pieces. Only a few are on their way at once, so that a large one holds up no link.
 //!
-//! A piece is acknowledged only if a later one waits for that. So no mail is left over when an errand ends.
+//! A piece is acknowledged only if a later one waits for that. So no mail is left over when an RPC ends.
 
 use serde_bytes::ByteBuf;
 use std::collections::VecDeque;
@@ -18,7 +18,7 @@ pub enum Kind {
     Paced,
     Last,
     Acknowledgement,
-    /// The caller wants its errand to stop sleeping. It is not answered.
+    /// The caller wants its RPC to stop sleeping. It is not answered.
     Interrupt,
 }
 

@@ -1,7 +1,7 @@
 //! OpenMP's `copyin` and `copyprivate` of `threadprivate` data, which have the team read the leader's own copy.
 //!
 //! That lies in the leader's process alone, and the compiler does not say when it is needed. So a member that faults on
-//! it sends the leader an errand, and maps what comes back at the same address, for reading.
+//! it sends the leader an RPC, and maps what comes back at the same address, for reading.
 //!
 //! Why it is safe. The member drops that copy whenever it synchronises. A change that the leader makes in between
 //! would race with the member's reads.

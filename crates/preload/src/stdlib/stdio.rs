@@ -11,7 +11,7 @@ use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::{Stage, Use};
 use lockclock::runtime::{is_shared, overlaps_shared};
 
-/// The most that a stream's transfer stages at a time, and the most that one errand reads.
+/// The most that a stream's transfer stages at a time, and the most that one RPC reads.
 const STAGED_BYTES: usize = 1 << 20;
 const FETCHED_BYTES: usize = 16 << 20;
 

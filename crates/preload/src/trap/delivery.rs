@@ -1,6 +1,6 @@
 //! Signals between threads.
 //!
-//! A signal for one thread is an errand to its process. One for the whole program is pending in `main`'s process, as
+//! A signal for one thread is an RPC to its process. One for the whole program is pending in `main`'s process, as
 //! those from outside are, and a thread that waits for it or unblocks it takes it from there. A handler's return unblocks too.
 //!
 //! Why it is safe. A sender makes the signal pending and then offers it round. A thread first unblocks it and then looks.
@@ -22,7 +22,7 @@ use rustix::io::Errno;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-/// The signals that are worth an errand when this thread next unblocks them. If every handler's return took one, a fast
+/// The signals that are worth an RPC when this thread next unblocks them. If every handler's return took one, a fast
 /// timer would leave no time for the program.
 static MAY_BE_PENDING: AtomicU64 = AtomicU64::new(0);
 
@@ -152,7 +152,7 @@ pub fn wait_in_main(call: SystemCall) -> Emulated {
     if me() == MAIN || has_own() {
         return None;
     }
-    // No checkpoint can be taken during an errand, so a request for a pause ends this one, and it is made again.
+    // No checkpoint can be taken during an RPC, so a request for a pause ends this one, and it is made again.
     let wait = |call| {
         let requests = restart::REQUESTS.load(Relaxed);
         let is_asked_to_pause = || restart::REQUESTS.load(Relaxed) != requests;

@@ -54,10 +54,9 @@ fn make_for_program(owner: WorkerId, call: SystemCall) -> Option<Result<usize, E
 /// Makes a call in another worker's process. A signal's handler interrupts it, as if it were made here.
 pub fn make_in(worker: WorkerId, call: SystemCall) -> Option<Result<usize, Errno>> {
     loop {
-        let errand = Forwarded::pack(call, call.descriptors().collect());
-        let (result, is_restarted) = runtime::privately(|| {
-            Some((errand.send(worker, remote::is_signalled)?, remote::is_restarted()))
-        })?;
+        let rpc = Forwarded::pack(call, call.descriptors().collect());
+        let (result, is_restarted) =
+            runtime::privately(|| Some((rpc.send(worker, remote::is_signalled)?, remote::is_restarted())))?;
         if result != Err(Errno::INTR) || !is_restarted || call.awaits_event() {
             return Some(result);
         }

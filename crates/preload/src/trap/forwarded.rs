@@ -1,4 +1,4 @@
-//! A system call as an errand. Its [signature](SystemCall::signature) says which bytes go with it, and which come back.
+//! A system call as an RPC. Its [signature](SystemCall::signature) says which bytes go with it, and which come back.
 
 use crate::base::signature::Argument;
 use crate::base::stop;
@@ -16,7 +16,7 @@ const LARGEST_NUMBER: usize = 1 << 20;
 
 /// A system call that is about to be sent.
 pub struct Forwarded {
-    errand: Errand,
+    rpc: Rpc,
     /// Where the caller has each buffer.
     places: Vec<Vec<&'static mut [u8]>>,
     /// Of a shared buffer that the call updates, only what changes is stored, since another thread may have changed the rest.
@@ -25,7 +25,7 @@ pub struct Forwarded {
 
 /// Its buffers lie end to end in its bulk, in the order of their ways.
 #[derive(Serialize, Deserialize)]
-struct Errand {
+struct Rpc {
     call: Operands,
     buffers: Vec<Buffer>,
     /// The descriptors that it uses, which the receiver must own.
@@ -87,17 +87,17 @@ impl Forwarded {
         }
         buffers.sort_by_key(|(buffer, _)| buffer.way);
         let (buffers, places) = buffers.into_iter().unzip();
-        Self { errand: Errand { call: *call, buffers, descriptors }, places, stage }
+        Self { rpc: Rpc { call: *call, buffers, descriptors }, places, stage }
     }
 
     /// Has `owner` make the call, and stores what it wrote. `None` if the descriptors are not that worker's any more.
     pub fn send(self, owner: WorkerId, interrupts: impl Fn() -> bool) -> Option<Result<usize, Errno>> {
-        let Self { errand, mut places, stage } = self;
+        let Self { rpc, mut places, stage } = self;
         let [first_returned, first_kept] =
-            [Way::Both, Way::Back].map(|way| errand.buffers.partition_point(|it| it.way < way));
+            [Way::Both, Way::Back].map(|way| rpc.buffers.partition_point(|it| it.way < way));
         let bulk: Vec<&[u8]> = places[..first_kept].iter().flatten().map(|place| &**place).collect();
         let (result, returned) =
-            remote::ask_with(owner, Errand::run, errand, &bulk, interrupts).unwrap_or_default();
+            remote::ask_with(owner, Rpc::run, rpc, &bulk, interrupts).unwrap_or_default();
         let mut rest = &returned[..];
         for place in places[first_returned..].iter_mut().flatten() {
             let now;
@@ -111,18 +111,18 @@ impl Forwarded {
 
     /// Sends a write [ahead](remote::ahead), and gives its length, all of which it must then take.
     pub fn send_ahead(self, owner: WorkerId) -> usize {
-        let write_whole = |errand: Errand, bulk: &mut Vec<u8>| {
+        let write_whole = |rpc: Rpc, bulk: &mut Vec<u8>| {
             let length = bulk.len();
-            if errand.run(bulk).ok_or(libc::EBADF)?? == length { Ok(()) } else { Err(libc::ENOSPC) }
+            if rpc.run(bulk).ok_or(libc::EBADF)?? == length { Ok(()) } else { Err(libc::ENOSPC) }
         };
         let bulk: Vec<&[u8]> = self.places.iter().flatten().map(|place| &**place).collect();
-        let length = self.errand.bytes(Way::There);
-        remote::send_ahead(owner, write_whole, self.errand, &bulk);
+        let length = self.rpc.bytes(Way::There);
+        remote::send_ahead(owner, write_whole, self.rpc, &bulk);
         length
     }
 }
 
-impl Errand {
+impl Rpc {
     fn bytes(&self, way: Way) -> usize {
         self.buffers.iter().filter(|buffer| buffer.way == way).map(|buffer| buffer.length).sum()
     }

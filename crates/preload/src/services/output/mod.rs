@@ -270,7 +270,7 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
 fn print((index, text): (usize, ByteBuf)) -> Result<(), c_int> {
     /// The kernel splits a long write, and another could come between its parts.
     static TURNS: [Mutex<()>; 2] = [const { Mutex::new(()) }; 2];
-    // Deputies could not finish their errands while a thread stood still with the turn.
+    // Deputies could not finish their RPCs while a thread stood still with the turn.
     runtime::pause::forbidden(|| {
         let _turn = TURNS[index].lock().expect("never poisoned");
         write_all(index, &text)

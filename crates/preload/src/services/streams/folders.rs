@@ -1,4 +1,4 @@
-//! A `DIR` works from any thread. Programs cannot look inside one, so each function on it is simply an errand.
+//! A `DIR` works from any thread. Programs cannot look inside one, so each function on it is simply an RPC.
 
 use crate::base::context::{Solo, in_program};
 use crate::base::interposers::interposers;

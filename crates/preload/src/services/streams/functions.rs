@@ -39,7 +39,7 @@ pub fn reopening(stream: *mut FILE, reopen: impl FnOnce() -> *mut FILE) -> *mut 
     reopen()
 }
 
-/// The real lock is taken by the first errand that follows, so this always gives success.
+/// The real lock is taken by the first RPC that follows, so this always gives success.
 pub fn lock(stream: *mut FILE) -> c_int {
     proxy::with(stream.addr(), |proxy| proxy.depth += 1);
     0

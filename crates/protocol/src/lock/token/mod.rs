@@ -13,7 +13,7 @@ use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock, Page, PageMap, runs};
 use releases::{Demand, Releases};
 use smallvec::SmallVec;
-use whereabouts::{Errand, Request, Stay, Usage, Whereabouts};
+use whereabouts::{Reason, Request, Stay, Usage, Whereabouts};
 
 /// Local waiters that are woken ahead of their turn.
 const WOKEN_AHEAD: usize = 4;
@@ -257,9 +257,9 @@ impl Token {
             _ => {}
         }
         match self.whereabouts {
-            Whereabouts::Away if self.tries.begin_asking() => self.ask(lock, Errand::Try, cx),
-            Whereabouts::Away if !self.waiters.is_empty() => self.ask(lock, Errand::Wait, cx),
-            Whereabouts::Coming(Request { visit, errand: Errand::Wait | Errand::Guess, .. })
+            Whereabouts::Away if self.tries.begin_asking() => self.ask(lock, Reason::Try, cx),
+            Whereabouts::Away if !self.waiters.is_empty() => self.ask(lock, Reason::Wait, cx),
+            Whereabouts::Coming(Request { visit, reason: Reason::Wait | Reason::Guess, .. })
                 if self.tries.begin_asking() =>
             {
                 let token_request = TokenRequest { visit, known: self.releases.clock() };
@@ -272,12 +272,12 @@ impl Token {
         }
     }
 
-    fn ask(&mut self, lock: LockId, errand: Errand, cx: &mut Context) {
+    fn ask(&mut self, lock: LockId, reason: Reason, cx: &mut Context) {
         let token_request = TokenRequest { visit: cx.next_visit(), known: self.releases.clock() };
-        self.whereabouts.ask(token_request.visit, errand);
-        let message = match errand {
-            Errand::Try => ToLockHome::Try(Trier { node: cx.me, token_request, is_in_line: false }),
-            Errand::Wait | Errand::Guess => ToLockHome::Acquire(token_request),
+        self.whereabouts.ask(token_request.visit, reason);
+        let message = match reason {
+            Reason::Try => ToLockHome::Try(Trier { node: cx.me, token_request, is_in_line: false }),
+            Reason::Wait | Reason::Guess => ToLockHome::Acquire(token_request),
         };
         cx.tell_lock_home(lock, message);
     }
@@ -286,7 +286,7 @@ impl Token {
     pub fn ask_on_a_guess(&mut self, lock: LockId, cx: &mut Context) {
         if matches!(self.whereabouts, Whereabouts::Away) && self.is_unwanted() {
             cx.counters.tokens_guessed += 1;
-            self.ask(lock, Errand::Guess, cx);
+            self.ask(lock, Reason::Guess, cx);
         }
     }
 
@@ -354,7 +354,7 @@ impl Token {
             return;
         }
         assert!(update.clock >= self.releases.clock(), "the clock of {lock:?} went back");
-        if request.errand == Errand::Guess && !keep {
+        if request.reason == Reason::Guess && !keep {
             cx.tell_lock_home(lock, ToLockHome::Keeping(request.visit));
         }
         self.whereabouts.arrive(keep);
@@ -413,7 +413,7 @@ impl Token {
     pub fn handle_probe(&mut self, lock: LockId, probe: Probe, cx: &mut Context) {
         let Probe { trier, visit, is_first } = probe;
         let (is_busy, is_current) = (self.is_in_demand(), self.whereabouts.visit() == Some(visit));
-        planted::bug!(TryRefusedByAPlace => let is_busy = is_busy || (is_current && self.whereabouts.errand().is_some()));
+        planted::bug!(TryRefusedByAPlace => let is_busy = is_busy || (is_current && self.whereabouts.reason().is_some()));
         planted::bug!(TryWaitsForAHolder => let is_first = true);
         match self.whereabouts {
             Whereabouts::Here(Stay { usage: Usage::Biased(_), .. }) => self.probes.push(probe),

@@ -21,7 +21,7 @@ pub(super) enum Whereabouts {
 
 /// Why a token was sent for.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Errand {
+pub(super) enum Reason {
     /// A worker waits for it, so the node has a place in the line.
     Wait,
     /// A worker wants it only if it is free, so the node may be refused.
@@ -33,7 +33,7 @@ pub(super) enum Errand {
 /// A token that has been asked for.
 pub(super) struct Request {
     pub visit: Visit,
-    pub errand: Errand,
+    pub reason: Reason,
     /// The home may say who follows before the token comes.
     pub successor: Option<Successor>,
     /// The token itself, if it has overtaken the bytes that the home sent ahead of it.
@@ -65,23 +65,23 @@ pub(super) enum Usage {
 }
 
 impl Whereabouts {
-    pub fn ask(&mut self, visit: Visit, errand: Errand) {
+    pub fn ask(&mut self, visit: Visit, reason: Reason) {
         assert!(matches!(self, Self::Away), "a token is asked for once");
-        *self = Self::Coming(Request { visit, errand, successor: None, early: None });
+        *self = Self::Coming(Request { visit, reason, successor: None, early: None });
     }
 
     pub fn arrive(&mut self, is_kept: bool) {
-        let Self::Coming(Request { visit, errand, successor, .. }) = *self else {
+        let Self::Coming(Request { visit, reason, successor, .. }) = *self else {
             panic!("a token came unasked");
         };
-        let is_guessed = errand == Errand::Guess;
+        let is_guessed = reason == Reason::Guess;
         let is_kept = is_kept || is_guessed;
         *self = Self::Here(Stay { visit, successor, is_kept, is_guessed, turns: 0, usage: Usage::Free });
     }
 
     /// A try has failed. A node that has a place in the line keeps that.
     pub fn refuse(&mut self) {
-        if self.errand() == Some(Errand::Try) {
+        if self.reason() == Some(Reason::Try) {
             *self = Self::Away;
         }
     }
@@ -106,8 +106,8 @@ impl Whereabouts {
     pub fn take_miss(&mut self) -> bool {
         match self {
             Self::Away => true,
-            Self::Coming(Request { errand: errand @ Errand::Guess, .. }) => {
-                *errand = Errand::Wait;
+            Self::Coming(Request { reason: reason @ Reason::Guess, .. }) => {
+                *reason = Reason::Wait;
                 true
             }
             Self::Coming(_) => false,
@@ -131,8 +131,8 @@ impl Whereabouts {
     }
 
     /// Why the token is coming, if it is.
-    pub fn errand(&self) -> Option<Errand> {
-        if let Self::Coming(request) = self { Some(request.errand) } else { None }
+    pub fn reason(&self) -> Option<Reason> {
+        if let Self::Coming(request) = self { Some(request.reason) } else { None }
     }
 
     pub fn stay(&self) -> Option<&Stay> {
