@@ -27,7 +27,7 @@ pub enum Place {
     Descriptors,
     Attachments,
     MappedFiles,
-    Plots,
+    Arenas,
     OnceMarks,
     StandardUnits,
     Children,

@@ -130,7 +130,7 @@ pub fn warn_of_locale() {
 }
 
 fn is_programs(buffer: usize) -> bool {
-    runtime::is_shared(buffer) || layout::plot_use(buffer).is_some()
+    runtime::is_shared(buffer) || layout::arena_use(buffer).is_some()
 }
 
 /// Empties `std::cout`, unless the program has given it a buffer that other threads may be using.

@@ -25,19 +25,19 @@ pub const SCRIPT: Range<usize> = TB..TB + GB / 16;
 /// Heap blocks too large for any class.
 pub const VAST: Range<usize> = 2 * TB..18 * TB;
 
-/// Each worker has a *plot*, for its stack and for libc's allocations. No other living worker maps anything there,
+/// Each worker has an *arena*, for its stack and for libc's allocations. No other living worker maps anything there,
 /// so a pointer that should not have left the worker faults, and can be explained.
-const PLOTS: Range<usize> = 50 * TB..84 * TB;
-const PLOT_BYTES: usize = GB;
-/// `main`'s plot is the first, and larger.
-const MAIN_PLOTS: usize = 16;
+const ARENAS: Range<usize> = 50 * TB..84 * TB;
+const ARENA_BYTES: usize = GB;
+/// `main`'s arena is the first, and larger.
+const MAIN_ARENAS: usize = 16;
 /// The most threads that can be alive at once.
-pub const THREAD_PLOTS: usize = (PLOTS.end - PLOTS.start) / PLOT_BYTES - MAIN_PLOTS;
-/// The part at the top of a plot that is libc's.
+pub const THREAD_ARENAS: usize = (ARENAS.end - ARENAS.start) / ARENA_BYTES - MAIN_ARENAS;
+/// The part at the top of an arena that is libc's.
 pub const LIBC_BYTES: usize = 256 << 20;
 
-/// What a plot holds at some address.
-pub enum Plot {
+/// What an arena holds at some address.
+pub enum Arena {
     Libc,
     Stack,
 }
@@ -46,37 +46,37 @@ pub enum Plot {
 #[derive(Clone, Copy)]
 pub enum Site {
     Main,
-    /// One of the [`THREAD_PLOTS`].
+    /// One of the [`THREAD_ARENAS`].
     Thread(usize),
 }
 
 impl Site {
-    /// The one whose plot holds this address.
+    /// The one whose arena holds this address.
     pub fn around(address: usize) -> Self {
-        ((PLOTS.end - 1 - address) / PLOT_BYTES).checked_sub(MAIN_PLOTS).map_or(Self::Main, Self::Thread)
+        ((ARENAS.end - 1 - address) / ARENA_BYTES).checked_sub(MAIN_ARENAS).map_or(Self::Main, Self::Thread)
     }
 
-    /// Plots run downwards, so a stack that outgrows its own never covers `main`'s.
-    fn plot(self) -> Range<usize> {
+    /// Arenas run downwards, so a stack that outgrows its own never covers `main`'s.
+    fn arena(self) -> Range<usize> {
         let (index, count) = match self {
-            Self::Main => (0, MAIN_PLOTS),
-            Self::Thread(index) => (MAIN_PLOTS + index, 1),
+            Self::Main => (0, MAIN_ARENAS),
+            Self::Thread(index) => (MAIN_ARENAS + index, 1),
         };
-        PLOTS.end - (index + count) * PLOT_BYTES..PLOTS.end - index * PLOT_BYTES
+        ARENAS.end - (index + count) * ARENA_BYTES..ARENAS.end - index * ARENA_BYTES
     }
 
     /// Where libc's allocations lie.
     pub fn libc_area(self) -> Range<usize> {
-        self.plot().end - LIBC_BYTES..self.plot().end
+        self.arena().end - LIBC_BYTES..self.arena().end
     }
 
     /// The part of the stack that can be shared. The stack starts at its end.
     pub fn stack_area(self) -> Range<usize> {
-        self.plot().start..self.libc_area().start
+        self.arena().start..self.libc_area().start
     }
 }
 
-/// Maps a part of this worker's plot. It costs memory only where it is used.
+/// Maps a part of this worker's arena. It costs memory only where it is used.
 pub fn map_private(range: &Range<usize>) -> rustix::io::Result<()> {
     let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::STACK | MapFlags::FIXED_NOREPLACE;
     // SAFETY: with this flag the kernel replaces nothing.
@@ -84,13 +84,13 @@ pub fn map_private(range: &Range<usize>) -> rustix::io::Result<()> {
         .map(drop)
 }
 
-/// What some worker keeps at `address`, if that is in a plot.
-pub fn plot_use(address: usize) -> Option<Plot> {
-    let is_libc = address % PLOT_BYTES >= PLOT_BYTES - LIBC_BYTES;
-    if !PLOTS.contains(&address) {
+/// What some worker keeps at `address`, if that is in an arena.
+pub fn arena_use(address: usize) -> Option<Arena> {
+    let is_libc = address % ARENA_BYTES >= ARENA_BYTES - LIBC_BYTES;
+    if !ARENAS.contains(&address) {
         return None;
     }
-    Some(if is_libc { Plot::Libc } else { Plot::Stack })
+    Some(if is_libc { Arena::Libc } else { Arena::Stack })
 }
 
 /// Whether `address` is in the shared heap.
@@ -103,19 +103,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_address_tells_its_plot_and_what_it_is_used_for() {
-        for site in [Site::Main, Site::Thread(0), Site::Thread(THREAD_PLOTS - 1)] {
+    fn an_address_tells_its_arena_and_what_it_is_used_for() {
+        for site in [Site::Main, Site::Thread(0), Site::Thread(THREAD_ARENAS - 1)] {
             let (stack, libc) = (site.stack_area(), site.libc_area());
-            assert_eq!(Site::around(stack.start).plot(), site.plot());
-            assert_eq!(Site::around(libc.end - 1).plot(), site.plot());
-            assert!(matches!(plot_use(stack.end - 1), Some(Plot::Stack)));
-            assert!(matches!(plot_use(libc.start), Some(Plot::Libc)));
+            assert_eq!(Site::around(stack.start).arena(), site.arena());
+            assert_eq!(Site::around(libc.end - 1).arena(), site.arena());
+            assert!(matches!(arena_use(stack.end - 1), Some(Arena::Stack)));
+            assert!(matches!(arena_use(libc.start), Some(Arena::Libc)));
         }
     }
 
     #[test]
     fn no_two_areas_overlap() {
-        let mut areas = [COMMONS, CLASSES, ATTACHMENTS, LIBRARIES, HANDLES, SCRIPT, VAST, PLOTS];
+        let mut areas = [COMMONS, CLASSES, ATTACHMENTS, LIBRARIES, HANDLES, SCRIPT, VAST, ARENAS];
         areas.sort_by_key(|area| area.start);
         assert!(areas.windows(2).all(|pair| pair[0].end <= pair[1].start));
     }

@@ -2,6 +2,7 @@
 //! kernel's and libc's interfaces.
 
 pub mod actions;
+pub mod arenas;
 pub mod commons;
 pub mod context;
 pub mod cores;
@@ -13,7 +14,6 @@ pub mod iostreams;
 pub mod layout;
 pub mod own_addresses;
 pub mod patience;
-pub mod plots;
 pub mod program;
 pub mod signal_set;
 pub mod signals;

@@ -5,7 +5,7 @@
 //! may be held at that moment. So is the depth of `main`'s, where Fortran keeps whole arrays that would have to be copied.
 
 use super::context::{MAIN, Solo, me};
-use super::{layout, plots, stop};
+use super::{arenas, layout, stop};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use std::ops::Range;
@@ -29,12 +29,12 @@ static STACKS: Solo<Stacks> = Solo::new(Stacks { own: 0..0, private_from: 0, len
 
 /// Maps this worker's stack. Nothing is mapped below it, so that an overflow faults.
 pub fn make(bytes: usize) -> Range<usize> {
-    let top = plots::own().stack_area().end;
+    let top = arenas::own().stack_area().end;
     let stack = top.saturating_sub(bytes.next_multiple_of(PAGE_SIZE))..top;
     if let Err(error) = layout::map_private(&stack) {
         stop(format_args!("cannot have a stack of {bytes} bytes ({error}); ask for a smaller one"));
     }
-    let bottom = stack.start.max(plots::own().stack_area().start);
+    let bottom = stack.start.max(arenas::own().stack_area().start);
     let private_from = if me() == MAIN { bottom.max(top - MAINS_PRIVATE_BYTES) } else { bottom };
     if private_from > bottom {
         // SAFETY: nothing runs on it yet.
@@ -56,12 +56,12 @@ pub fn begin_frames() -> usize {
 
 /// The pages above this thread's frames, where libc keeps its thread-local data.
 pub fn thread_local_pages() -> Range<usize> {
-    STACKS.with(|stacks| stacks.own.end)..plots::own().stack_area().end
+    STACKS.with(|stacks| stacks.own.end)..arenas::own().stack_area().end
 }
 
 /// Whether `address` is on this thread's stack, and no other thread can reach it yet.
 pub fn is_still_private(address: usize) -> bool {
-    layout::plot_use(address).is_some()
+    layout::arena_use(address).is_some()
         && STACKS.with(|stacks| (stacks.private_from..stacks.own.end).contains(&address))
 }
 
@@ -87,7 +87,7 @@ pub fn lend() -> Vec<Range<usize>> {
 /// Lets this worker reach its ancestors' stacks.
 pub fn share_lenders(lenders: &[Range<usize>]) {
     for stack in lenders {
-        // SAFETY: they lie in other workers' plots, where this one has nothing.
+        // SAFETY: they lie in other workers' arenas, where this one has nothing.
         unsafe { runtime::share(stack.clone()) };
     }
     STACKS.with(|stacks| stacks.lenders = lenders.to_vec());

@@ -1,7 +1,7 @@
 //! The code that GCC writes on the stack for a pointer to a nested function, such as a Fortran internal procedure that
 //! is passed as an argument. No stack here can be executed, so a call of one faults, and its work is done for it.
 
-use super::layout::{self, Plot};
+use super::layout::{self, Arena};
 use iced_x86::{Code, Decoder, DecoderOptions, Register};
 use libc::{REG_R10, REG_RIP, ucontext_t};
 
@@ -12,7 +12,7 @@ const BYTES: usize = 28;
 pub fn follow(address: usize, context: &mut ucontext_t) -> bool {
     let registers = &mut context.uc_mcontext.gregs;
     if registers[REG_RIP as usize] as usize != address
-        || !matches!(layout::plot_use(address), Some(Plot::Stack))
+        || !matches!(layout::arena_use(address), Some(Arena::Stack))
     {
         return false;
     }

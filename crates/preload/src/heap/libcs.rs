@@ -1,12 +1,12 @@
 //! The private heap for what libc allocates for itself, such as a `FILE`.
 //!
-//! It lies in the worker's plot. In libc's own heap, another worker's pointer could land on one of this
+//! It lies in the worker's arena. In libc's own heap, another worker's pointer could land on one of this
 //! worker's objects; here it faults.
 
 use super::pages;
 use crate::base::context::ProcessWide;
 use crate::base::layout::{self, LIBC_BYTES};
-use crate::base::{plots, stop};
+use crate::base::{arenas, stop};
 use lockclock_memory::PAGE_SIZE;
 
 /// Block sizes are powers of two from this one, each with an equal share of the area.
@@ -25,7 +25,7 @@ static SHARES: ProcessWide<[Share; SIZES]> =
     ProcessWide::new([const { Share { dealt: 0, spare: Vec::new() } }; SIZES]);
 
 pub fn start() {
-    if let Err(error) = layout::map_private(&plots::own().libc_area()) {
+    if let Err(error) = layout::map_private(&arenas::own().libc_area()) {
         stop(format_args!(
             "cannot map its own memory ({error}); remove any limit on address space (ulimit -v)"
         ));
@@ -38,7 +38,7 @@ pub fn allocate(size: usize) -> Option<usize> {
         return page;
     }
     let index = (size.max(SMALLEST).checked_next_power_of_two()? / SMALLEST).ilog2() as usize;
-    let start = plots::own().libc_area().start + index * SHARE_BYTES;
+    let start = arenas::own().libc_area().start + index * SHARE_BYTES;
     SHARES.with(|shares| {
         let share = shares.get_mut(index)?;
         share.spare.pop().or_else(|| {
@@ -62,7 +62,7 @@ pub fn size_of(block: usize) -> usize {
 
 /// Another worker's block stays with that worker.
 pub fn free(block: usize) {
-    match plots::own().libc_area().contains(&block) {
+    match arenas::own().libc_area().contains(&block) {
         true if pages::holds(block) => pages::free(block),
         true => SHARES.with(|shares| shares[index_of(block)].spare.push(block)),
         false => {}

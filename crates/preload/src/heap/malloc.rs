@@ -4,7 +4,7 @@ use super::{ALIGNMENT, handed, libcs};
 use crate::base::context::{in_program, is_deputy};
 use crate::base::image;
 use crate::base::interposers::with_caller;
-use crate::base::layout::{self, Plot};
+use crate::base::layout::{self, Arena};
 use libc::{c_int, c_void};
 use lockclock::interpose::fail;
 use lockclock::next;
@@ -79,10 +79,10 @@ impl Heap {
     }
 
     fn of(block: *mut c_void) -> Self {
-        match layout::plot_use(block.addr()) {
+        match layout::arena_use(block.addr()) {
             _ if CALLERS.get().is_none() => Self::Native,
             _ if layout::is_heap(block.addr()) => Self::Shared,
-            Some(Plot::Libc) => Self::Libcs,
+            Some(Arena::Libc) => Self::Libcs,
             _ => Self::Native,
         }
     }

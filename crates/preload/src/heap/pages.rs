@@ -1,15 +1,15 @@
 //! Where `FILE`s lie. libc takes each from `malloc`, which is ours, and is told beforehand what to answer.
 
+use crate::base::arenas;
 use crate::base::context::ProcessWide;
-use crate::base::layout::{self, LIBC_BYTES, Plot};
-use crate::base::plots;
+use crate::base::layout::{self, Arena, LIBC_BYTES};
 use libc::FILE;
 use lockclock_memory::PAGE_SIZE;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-/// The part of libc's area of a plot that is for streams.
+/// The part of libc's area of an arena that is for streams.
 pub const STREAM_AREA: Range<usize> = LIBC_BYTES / 16 * 13..LIBC_BYTES;
 
 /// The pages that hold this worker's streams, and those that have held one.
@@ -29,7 +29,7 @@ thread_local! {
 
 /// Whether some worker keeps its streams at this address.
 pub fn holds(address: usize) -> bool {
-    matches!(layout::plot_use(address), Some(Plot::Libc)) && STREAM_AREA.contains(&(address % LIBC_BYTES))
+    matches!(layout::arena_use(address), Some(Arena::Libc)) && STREAM_AREA.contains(&(address % LIBC_BYTES))
 }
 
 /// Runs `make`, whose first allocation is a stream, and has that lie at `page`. Says too whether it allocated.
@@ -45,7 +45,7 @@ pub fn take_place(size: usize) -> Option<usize> {
 
 /// A page for a new stream. With none left, the stream lies elsewhere, and stops the job if another thread uses it.
 pub fn reserve() -> Option<usize> {
-    let area = plots::own().libc_area();
+    let area = arenas::own().libc_area();
     PAGES.with(|pages| {
         pages.spare.pop().or_else(|| {
             pages.dealt += 1;

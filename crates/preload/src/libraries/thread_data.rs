@@ -32,7 +32,7 @@ pub unsafe fn set_apart(library: &Object) {
         data = __tls_get_addr(&[module, 0]);
         asm!("mov {}, fs:[8]", out(reg) vector, options(nostack, readonly));
         // A library that asks for it gets room beside the stack, where the executable's data lies.
-        if layout::plot_use(data.addr()).is_some() {
+        if layout::arena_use(data.addr()).is_some() {
             return;
         }
         let entry = &mut *vector.add(module);

@@ -6,8 +6,8 @@ use super::lifecycle;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::in_program;
 use crate::base::interposers::interposers;
-use crate::base::layout::{self, Plot};
-use crate::base::{plots, stop, trampolines};
+use crate::base::layout::{self, Arena};
+use crate::base::{arenas, stop, trampolines};
 use crate::services::{mappings, output, streams};
 use crate::trap::series;
 use crate::{fortran, libraries};
@@ -69,12 +69,12 @@ fn explain_fault(address: usize) {
     if !in_program() {
         return;
     }
-    match layout::plot_use(address) {
-        Some(Plot::Libc) => stop(format_args!(
+    match layout::arena_use(address) {
+        Some(Arena::Libc) => stop(format_args!(
             "used something that the C library made for another thread, at {address:#x}. A regex_t, a FILE of \
              wide characters and one of fmemopen or fopencookie work only in the thread that made them"
         )),
-        Some(Plot::Stack) if !plots::own().stack_area().contains(&address) => stop(format_args!(
+        Some(Arena::Stack) if !arenas::own().stack_area().contains(&address) => stop(format_args!(
             "used another thread's stack or thread-local data, at {address:#x}. A stack is shared only with its \
              thread's descendants; put the data in the heap"
         )),

@@ -5,7 +5,7 @@ use crate::base::context::{IS_PROGRAMS, MAIN, in_program, is_rank, me};
 use crate::base::interposers::interposers;
 use crate::base::program::Routine;
 use crate::base::signal_set::Signals;
-use crate::base::{plots, signals, stack, stop};
+use crate::base::{arenas, signals, stack, stop};
 use crate::locks::stalled;
 use crate::remote::descriptors;
 use crate::services::{mappings, output, streams};
@@ -137,7 +137,7 @@ fn leave(value: u64) -> ! {
     mappings::before_leaving();
     let (has_files, has_children) = (descriptors::give_back(), children::are_left());
     if has_files {
-        plots::keep();
+        arenas::keep();
     } else {
         output::flush_all();
     }

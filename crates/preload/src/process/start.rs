@@ -6,7 +6,7 @@ use crate::base::context::{ACTIVE, MAIN, THREADED, me};
 use crate::base::image::{self, Constructor, Identity, Object};
 use crate::base::interposers::interposers;
 use crate::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
-use crate::base::{cores, layout, plots, stack, stop};
+use crate::base::{arenas, cores, layout, stack, stop};
 use crate::services::{output, streams};
 use crate::threads::creation::Launch;
 use crate::trap::dispatch;
@@ -57,7 +57,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     children::start();
     runtime::on_trap(|context| crate::openmp::continuations::serve(context) || atomics::serve(context));
     share_memory();
-    plots::choose(launch.whole_stack_bytes(), &launch.lenders);
+    arenas::choose(launch.whole_stack_bytes(), &launch.lenders);
     heap::malloc::start();
     stack::share_lenders(&launch.lenders);
     ACTIVE.store(true, Relaxed);

@@ -40,7 +40,7 @@ pub fn refuse_others(call: SystemCall) {
 
 fn probe(address: usize) {
     reach(address);
-    let is_some_threads = layout::plot_use(address).is_some() || layout::ATTACHMENTS.contains(&address);
+    let is_some_threads = layout::arena_use(address).is_some() || layout::ATTACHMENTS.contains(&address);
     if is_some_threads && !runtime::is_shared(address) {
         // SAFETY: the program owes the kernel a good pointer.
         unsafe { (address as *const u8).read_volatile() };

@@ -99,7 +99,7 @@ limits! {
     /// With so many private copies, a section maps the pages that it reads.
     copies_for_loads: usize = 64, 2;
     /// Places for threads' stacks, after which they are dealt again. The address space holds no more than the usual.
-    thread_plots: usize = 34_800, 200;
+    thread_arenas: usize = 34_800, 200;
 
     // Barriers.
 

@@ -8,7 +8,7 @@ use crate::atomics::Registers;
 use crate::base::context::Solo;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::SystemCall;
-use crate::base::{layout, plots, stack};
+use crate::base::{arenas, layout, stack};
 use crate::openmp::Body;
 use crate::openmp::team::Team;
 use iced_x86::Register;
@@ -142,7 +142,7 @@ pub fn take(team: Team, tail: &Tail, context: &ucontext_t) -> bool {
     let registers =
         Register::values().filter(|it| it.is_gpr64() && tail.reads(*it)).map(|it| processor.get(it));
     // Above the frames lie this thread's thread-local data and libc's allocations.
-    let out_of_reach = top..plots::own().libc_area().end;
+    let out_of_reach = top..arenas::own().libc_area().end;
     if registers.chain(frames[RED_ZONE / WORD..].iter().copied()).any(|value| out_of_reach.contains(&value)) {
         return false;
     }

@@ -2,8 +2,8 @@
 
 use crate::base::context::{Solo, in_program};
 use crate::base::interposers::interposers;
-use crate::base::layout::{self, Plot};
-use crate::base::{plots, stop};
+use crate::base::layout::{self, Arena};
+use crate::base::{arenas, stop};
 use crate::remote;
 use crate::remote::descriptors;
 use libc::{DIR, c_int, c_long, dirent64};
@@ -21,9 +21,9 @@ static ENTRIES: Solo<BTreeMap<usize, Box<dirent64>>> = Solo::new(BTreeMap::new()
 static READING: std::sync::Mutex<()> = std::sync::Mutex::new(());
 
 fn is_foreign(folder: *mut DIR) -> bool {
-    matches!(layout::plot_use(folder.addr()), Some(Plot::Libc))
+    matches!(layout::arena_use(folder.addr()), Some(Arena::Libc))
         && in_program()
-        && !plots::own().libc_area().contains(&folder.addr())
+        && !arenas::own().libc_area().contains(&folder.addr())
 }
 
 /// For a deputy: gives what the function returned and the entry that it has read, or `errno`.
@@ -50,7 +50,7 @@ fn run(
 
 fn visit(function: Function, folder: *mut DIR, position: c_long, reads: bool) -> (c_long, ByteBuf) {
     let outcome = remote::ask(
-        plots::tenant_at(folder.addr()),
+        arenas::tenant_at(folder.addr()),
         run,
         (function as usize, folder.addr(), position, reads),
     );

@@ -1,6 +1,6 @@
 //! A `FILE` works from any thread. It stays in the process that opened it, and others use a *proxy*.
 //!
-//! Each `FILE` has a page of its own in its worker's plot, so another thread's first touch of it faults. That thread
+//! Each `FILE` has a page of its own in its worker's arena, so another thread's first touch of it faults. That thread
 //! then builds a stream of libc's at the same address, whose reads, writes and seeks are RPCs to the real one. So
 //! every function of libc works on it, and so do the macros that reach into a `FILE`.
 //!

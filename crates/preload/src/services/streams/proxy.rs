@@ -3,7 +3,7 @@
 use super::visit::{Description, Operation, Report, Visit, describe};
 use super::*;
 use crate::base::context::{MAIN, Solo, in_program, me};
-use crate::base::{layout, plots, signals, stop};
+use crate::base::{arenas, layout, signals, stop};
 use crate::remote::{ahead, mapped};
 use crate::{remote, synchronisation};
 use libc::{c_char, c_void, off_t};
@@ -62,7 +62,7 @@ pub fn start() {
 pub fn is_foreign(stream: *mut FILE) -> bool {
     match stream.addr() {
         address if address == standard_input() => in_program() && me() != MAIN,
-        address => pages::holds(address) && in_program() && !plots::own().libc_area().contains(&address),
+        address => pages::holds(address) && in_program() && !arenas::own().libc_area().contains(&address),
     }
 }
 
@@ -77,7 +77,7 @@ pub fn build_at(address: usize) -> bool {
 }
 
 fn build(stream: usize) {
-    let owner = if stream == standard_input() { MAIN } else { plots::tenant_at(stream) };
+    let owner = if stream == standard_input() { MAIN } else { arenas::tenant_at(stream) };
     let lost = Description {
         flags: FAILED,
         descriptor: -2,
@@ -103,7 +103,7 @@ fn build(stream: usize) {
     // SAFETY: the page is nobody's here, and libc makes a whole stream in it.
     unsafe {
         if stream != standard_input() {
-            layout::map_private(&(stream..stream + PAGE_SIZE)).expect("no other worker's plot is mapped");
+            layout::map_private(&(stream..stream + PAGE_SIZE)).expect("no other worker's arena is mapped");
             let functions = Functions { read, write, seek, close: std::ptr::null() };
             let (made, _) = pages::placing(stream, || fopencookie(stream, c"r+".as_ptr(), functions));
             assert_eq!(made.addr(), stream, "a stream is the first thing that fopencookie allocates");
