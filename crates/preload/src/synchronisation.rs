@@ -4,7 +4,7 @@
 //! named here. [`duties`](crate::duties) lists them all, and hands that list down before the program runs.
 
 use crate::base::context::{in_program, is_alone, me};
-use crate::base::{commons, solitude};
+use crate::base::{commons, single_thread};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::{Call, Outcome};
 use std::sync::OnceLock;
@@ -43,11 +43,11 @@ pub fn publish() {
 }
 
 pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
-    if let Some(outcome) = solitude::elide(&call) {
+    if let Some(outcome) = single_thread::elide(&call) {
         return outcome;
     }
     let Some(duties) = duties() else { return runtime::call_until(call, deadline) };
-    solitude::take_in_earnest(duties.before);
+    single_thread::take_in_earnest(duties.before);
     (duties.before)(&call);
     let outcome = runtime::call_until(call, deadline);
     (duties.after)();
@@ -58,7 +58,7 @@ pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
 ///
 /// A handler does neither this nor [`refresh`]: it would have to wait for the call that it has interrupted.
 pub fn publish_in_passing() {
-    if !runtime::in_handler() && !solitude::is_solitary() && commons::may_publish() {
+    if !runtime::in_handler() && !single_thread::is_single() && commons::may_publish() {
         if let Some(duties) = duties() {
             (duties.in_passing)();
         }

@@ -27,7 +27,7 @@ pub use sites::{Found, decode_at};
 
 use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
-use crate::base::{layout, solitude};
+use crate::base::{layout, single_thread};
 use crate::services::thread_locals;
 use crate::synchronisation::synchronise;
 use execute::Effect;
@@ -65,7 +65,7 @@ pub fn serve(context: &mut ucontext_t) -> bool {
     let Some((instruction, kind)) = sites::instruction_at(address) else { return false };
     if kind != Kind::Fence {
         perform(&instruction, kind, &mut Registers(&mut context.uc_mcontext.gregs));
-    } else if is_worker() && !solitude::is_solitary() {
+    } else if is_worker() && !single_thread::is_single() {
         spinning::around_fence(context, order_writes);
     }
     context.uc_mcontext.gregs[REG_RIP as usize] = instruction.next_ip() as i64;
@@ -74,7 +74,7 @@ pub fn serve(context: &mut ucontext_t) -> bool {
 
 fn perform(instruction: &Instruction, kind: Kind, registers: &mut Registers) {
     let word = registers.word_of(instruction);
-    if is_jobs(word) && !solitude::is_solitary() {
+    if is_jobs(word) && !single_thread::is_single() {
         return runtime::holding_handlers(|| perform_on_shared(instruction, kind, registers, word));
     }
     // SAFETY: the program was about to do just this.

@@ -18,7 +18,7 @@ pub mod program;
 pub mod signal_set;
 pub mod signals;
 pub mod signature;
-pub mod solitude;
+pub mod single_thread;
 pub mod spans;
 pub mod stack;
 mod stop;

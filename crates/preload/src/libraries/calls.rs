@@ -9,7 +9,7 @@ use crate::base::commons::Place;
 use crate::base::context::in_program;
 use crate::base::interposers::routed;
 use crate::base::program::{environ, program};
-use crate::base::{image, layout, solitude};
+use crate::base::{image, layout, single_thread};
 use crate::synchronisation;
 use crate::synchronisation::synchronise;
 use libc::{c_char, c_int, c_void};
@@ -63,7 +63,7 @@ unsafe extern "C" fn open(name: *const c_char, mode: c_int) -> *mut c_void {
     // SAFETY: the caller's name is null or good.
     let name = (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) }.into());
     let (request, lock) = (Request { name, mode, caller: CALLER.load(Relaxed) }, Place::Loading.lock());
-    let is_outermost = !solitude::holds(lock);
+    let is_outermost = !single_thread::holds(lock);
     let call = |call| {
         if is_outermost {
             synchronise(call).expect("the lock is taken and given up in turn");

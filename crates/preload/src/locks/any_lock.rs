@@ -5,7 +5,7 @@
 //! from within the section needs no help.
 
 use crate::base::context::ProcessWide;
-use crate::base::solitude::holds;
+use crate::base::single_thread::holds;
 use crate::synchronisation::synchronise;
 use libc::pthread_cond_t;
 use lockclock::runtime;

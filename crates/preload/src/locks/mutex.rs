@@ -8,7 +8,7 @@ use crate::base::context::ProcessWide;
 use crate::base::errors::status;
 use crate::base::interposers::{interposers, with_caller};
 use crate::base::patience::Patience;
-use crate::base::solitude::holds;
+use crate::base::single_thread::holds;
 use crate::base::stores::settle;
 use crate::restart::owners::{kind_of, leaving, taking};
 use crate::synchronisation::{synchronise, synchronise_until};

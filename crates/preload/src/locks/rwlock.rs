@@ -11,7 +11,7 @@ use crate::base::context::ProcessWide;
 use crate::base::errors::status;
 use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
-use crate::base::solitude;
+use crate::base::single_thread;
 use crate::base::stores::settle;
 use crate::restart::owners::leaving;
 use crate::synchronisation::synchronise;
@@ -67,7 +67,7 @@ fn own_way(patience: Patience) -> c_int {
 }
 
 fn is_writing(lock: Address) -> bool {
-    solitude::holds(LockId(lock))
+    single_thread::holds(LockId(lock))
 }
 
 fn read(lock: Address, patience: Patience) -> c_int {

@@ -8,7 +8,7 @@ use super::task_reductions::Reductions;
 use super::team::Team;
 use super::{Body, Function, Task, pool, thread_locals, with_task};
 use crate::base::context::MAIN;
-use crate::base::solitude;
+use crate::base::single_thread;
 use crate::libraries::refuse_private_routine;
 use libc::c_void;
 use lockclock::runtime::{self, Note};
@@ -31,7 +31,7 @@ impl Region {
             lineage: Lineage { thread_locals: thread_locals::own(), ..lineage },
             first_loop: None,
             reductions: Reductions::NONE,
-            was_solitary: solitude::is_solitary(),
+            was_single: single_thread::is_single(),
         }
     }
 
@@ -43,7 +43,7 @@ impl Region {
         refuse_private_routine(self.address());
         runtime::note_region(self.address(), true);
         further_down(|| {
-            solitude::in_company(|| {
+            single_thread::in_company(|| {
                 pool::fork(self, self.lineage.active_level);
                 self.take_part(0, false);
             })

@@ -20,7 +20,7 @@ pub struct Region {
     pub first_loop: Option<Plan>,
     pub reductions: Reductions,
     /// Its leader is `main`, and no thread outside it was running as it began.
-    pub was_solitary: bool,
+    pub was_single: bool,
 }
 
 impl Region {
@@ -39,7 +39,7 @@ impl Region {
         let task = Task::new(self.settings, self.lineage.within(team), team, self.reductions);
         Task { loop_names: Names::new(self.address()), ..task }.run(|| {
             self.first_loop.inspect(|&plan| loops::begin(plan));
-            continuations::run(self.body, team, self.was_solitary, stays);
+            continuations::run(self.body, team, self.was_single, stays);
         });
     }
 }

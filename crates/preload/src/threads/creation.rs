@@ -4,7 +4,7 @@ use crate::base::context::THREADED;
 use crate::base::image::Identity;
 use crate::base::program::{Routine, program};
 use crate::base::signal_set::Signals;
-use crate::base::{layout, solitude, stack, stop};
+use crate::base::{layout, single_thread, stack, stop};
 use crate::synchronisation::synchronise;
 use crate::threads::surroundings::Surroundings;
 use crate::threads::{handles, join};
@@ -97,7 +97,7 @@ pub unsafe fn create_for_program(
     // SAFETY: the caller's pointer is null or good.
     let (stack_bytes, detached) = unsafe { read_attributes(attributes) };
     libraries::refuse_thread(routine as usize);
-    solitude::end();
+    single_thread::end();
     let handle = handles::next();
     // SAFETY: the caller's pointer is good.
     unsafe { thread.write(handle) };

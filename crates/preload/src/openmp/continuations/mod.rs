@@ -19,7 +19,7 @@ use super::team::{Flag, Team};
 use super::{Body, loops};
 use crate::atomics;
 use crate::base::context::Solo;
-use crate::base::solitude;
+use crate::base::single_thread;
 use crate::services::settings;
 use libc::{REG_RIP, REG_RSP, ucontext_t};
 use lockclock::runtime;
@@ -79,10 +79,10 @@ fn set_part(part: Option<Part>) {
     MAY_DEFER.store(part.is_some_and(|part| part.may_defer), Relaxed);
 }
 
-/// Runs a region's body, and passes its last barrier. Tails are deferred only if `main` [was solitary](solitude) as it began.
-pub(super) fn run(body: Body, team: Team, was_solitary: bool, stays: bool) {
+/// Runs a region's body, and passes its last barrier. Tails are deferred only if `main` [was single-threaded](single_thread) as it began.
+pub(super) fn run(body: Body, team: Team, was_single: bool, stays: bool) {
     let (outer, address) = (part(), body.0 as usize);
-    let may_defer = was_solitary && !team.is_alone() && team.history(|it| !it.objections.contains(&address));
+    let may_defer = was_single && !team.is_alone() && team.history(|it| !it.objections.contains(&address));
     let (latest_site, polling) = (address, Polling::default());
     set_part(Some(Part {
         team,
@@ -133,7 +133,7 @@ fn pass(end: End) {
             run_continuations(part, number, end);
         }
         if end == End::Barrier {
-            solitude::set_company(true);
+            single_thread::set_company(true);
             wait(team);
         }
     }
@@ -145,10 +145,10 @@ fn processor_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is not negative")
 }
 
-/// The leader is then solitary, until it next lets the others go.
+/// The leader is then single-threaded, until it next lets the others go.
 fn run_continuations(Part { team, latest_site, .. }: Part, number: u64, end: End) {
     let site = call_site();
-    solitude::set_company(false);
+    single_thread::set_company(false);
     snapshot::visit_all(team.members().skip(1).filter(|&member| snapshot::is_for(member, number)), end);
     set_call_site(site);
     let were_any = team.members().any(|member| snapshot::is_for(member, number));

@@ -22,13 +22,13 @@ static IN_COMPANY: AtomicBool = AtomicBool::new(false);
 static ELIDED: Solo<Vec<LockId>> = Solo::new(Vec::new());
 
 /// Whether the caller is `main`, and no other thread can be running the program's code.
-pub fn is_solitary() -> bool {
+pub fn is_single() -> bool {
     if IN_COMPANY.load(Relaxed) || !in_program() {
         return false;
     }
-    let is_solitary = me() == MAIN && !HAS_OWN_THREADS.glance();
-    IN_COMPANY.store(!is_solitary, Relaxed);
-    is_solitary
+    let is_single = me() == MAIN && !HAS_OWN_THREADS.glance();
+    IN_COMPANY.store(!is_single, Relaxed);
+    is_single
 }
 
 /// To be called before any `pthread_create`, which passes the news on.
@@ -68,7 +68,7 @@ pub fn take_in_earnest(before: fn(&Call)) {
 
 /// The outcome of a call that need not be made.
 pub fn elide(call: &Call) -> Option<Outcome> {
-    if !is_solitary() {
+    if !is_single() {
         return None;
     }
     match *call {
