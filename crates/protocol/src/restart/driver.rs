@@ -1,10 +1,10 @@
-//! What the conductor and the members need of the world.
+//! What the initiator and the members need of the world.
 //!
 //! A real warden gives each of the two a thread, and blocks in every `async` function here. The simulator polls them.
 #![allow(async_fn_in_trait, reason = "no future is sent to another thread")]
 
 use super::{Census, CheckpointId, Chore, Cost, Findings, Heritage, Incarnation, Note, Peer};
-use super::{Portion, Record, Report, Share, ShareId, State};
+use super::{LocalCheckpoint, Record, Report, Share, ShareId, State};
 use crate::job::{Ending, Job};
 use lockclock_memory::PageMap;
 use std::time::{Duration, SystemTime};
@@ -54,7 +54,7 @@ pub struct Rules<'a> {
     pub has_head: bool,
 }
 
-/// What the conductor tells the user.
+/// What the initiator tells the user.
 #[derive(Debug)]
 pub enum Remark<'a> {
     /// The job goes back, for this cause, to the checkpoint that had this cost.
@@ -128,7 +128,7 @@ pub trait Driver {
     }
 
     /// The member that conducts.
-    fn conductor(&self) -> Peer {
+    fn initiator(&self) -> Peer {
         self.incarnation().members[0]
     }
 
@@ -148,7 +148,7 @@ pub trait Driver {
             return Ok(());
         }
         self.change(|state| state.run.noted = 0)?;
-        self.send(self.conductor(), Note::Undo(self.me(), interval, records))?;
+        self.send(self.initiator(), Note::Undo(self.me(), interval, records))?;
         planted::bug!(ChangedBeforeLogged => return Ok(()));
         self.until(|state| (state.run.noted == self.incarnation().members.len()).then_some(())).await
     }
@@ -221,14 +221,14 @@ pub trait Host {
         report: &mut Report,
     ) -> Result<(), Failure>;
 
-    /// Returns once all that the workers have written to standard output has been sent to the conductor.
+    /// Returns once all that the workers have written to standard output has been sent to the initiator.
     async fn flush_output(&mut self) -> Result<(), Over>;
 
     /// Reads the workers' processes, in any number of parts. A checkpoint begins with those.
-    fn read_workers(&mut self, earlier: &Portion) -> Result<Vec<Share>, Failure>;
+    fn read_workers(&mut self, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure>;
 
     /// The same for these pages of the first node's image.
-    fn read_pages(&mut self, pages: &PageMap, earlier: &Portion) -> Result<Vec<Share>, Failure>;
+    fn read_pages(&mut self, pages: &PageMap, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure>;
 
     /// Returns once the program has ended here, and its output has been sent.
     async fn await_end(&mut self) -> Result<(), Over>;

@@ -1,11 +1,11 @@
-//! What each member does on the conductor's orders.
+//! What each member does on the initiator's orders.
 //!
 //! Why it is safe. A member reports only when it has done what it was told, and no order follows until all have. So no
 //! page is read until every node has published, and nobody drops the last checkpoint until all have stored the next.
 
 use super::shares::FIRST_PARCEL;
 use super::{CheckpointId, Chore, Deal, Driver, Entry, Failure, Heritage, Host, Manifest, Note, Order, Over};
-use super::{HAS_ENDED, Peer, Piece, Portion, Report, Share, ShareId, State, Which};
+use super::{HAS_ENDED, LocalCheckpoint, Peer, Piece, Report, Share, ShareId, State, Which};
 use crate::NodeId;
 use crate::call::Access;
 use crate::registry::Roster;
@@ -23,8 +23,8 @@ struct Member<'a, D, H> {
     /// The holders of each share, as [`Incarnation::layout`](super::Incarnation::layout) gives them.
     layout: Vec<Vec<Peer>>,
     /// What this machine answers for of the last whole checkpoint, and of the attempt in progress once that is composed.
-    last: Portion,
-    next: Portion,
+    last: LocalCheckpoint,
+    next: LocalCheckpoint,
     attempt: CheckpointId,
     /// What its workers may have written or discarded since the last.
     written: PageMap,
@@ -33,7 +33,7 @@ struct Member<'a, D, H> {
     deals: Vec<Deal>,
 }
 
-/// Obeys the conductor until the incarnation is over. Then the nodes are to be killed, and after that comes the vote.
+/// Obeys the initiator until the incarnation is over. Then the nodes are to be killed, and after that comes the vote.
 pub async fn serve(term: &impl Driver, host: &mut impl Host) {
     let layout = term.incarnation().layout(term.rules().job.copies.into());
     let (last, next, attempt, written, read, deals) = Default::default();
@@ -70,7 +70,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Err(Failure::Obstacle(what)) => report.obstacle = Some(what),
             Ok(()) => {}
         }
-        self.term.send(self.term.conductor(), Note::Report(report))
+        self.term.send(self.term.initiator(), Note::Report(report))
     }
 
     async fn heritage<T>(&self, look: impl Fn(&Heritage) -> T) -> Result<T, Over> {
@@ -133,7 +133,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     /// Gives up the copies that it is not to hold, and gives those among them that it runs. The rest of what it runs
-    /// becomes its last portion.
+    /// becomes its last local checkpoint.
     fn take_own_shares(&mut self) -> Result<Vec<Arc<Share>>, Over> {
         let (incarnation, me) = (self.term.incarnation(), self.term.me());
         let (mut passing, mut lasting) = (Vec::new(), Vec::new());
@@ -150,7 +150,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
                 }
             }
         })?;
-        self.last = Portion::new(incarnation.checkpoint, lasting);
+        self.last = LocalCheckpoint::new(incarnation.checkpoint, lasting);
         Ok(passing)
     }
 

@@ -4,25 +4,25 @@
 //! [`Incarnation`]s, each an ordinary job with fresh nodes. They agree on the next when one fails (`agreement`, `election`), and
 //! choose its checkpoint (`succession`), and where each part of that is to be held and run (`custody`).
 //!
-//! In each incarnation, the first member is the `conductor`. It gives one order at a time to every `member`, itself
+//! In each incarnation, the first member is the `initiator`. It gives one order at a time to every `member`, itself
 //! included, by `notes`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
-//! What must outlive a machine is in the `state` of several: the `shares` of a checkpoint, of which each member saves a `portion`, the `undo` log, standard
+//! What must outlive a machine is in the `state` of several: the `shares` of a checkpoint, of which each member saves a `local_checkpoint`, the `undo` log, standard
 //! `input`, and output that has not been shown.
 //!
-//! The conductor and the member are long sequences of steps, so they are written as `async` functions, of which the
+//! The initiator and the member are long sequences of steps, so they are written as `async` functions, of which the
 //! compiler makes the state machines. They reach the world only through a [`Driver`] and a [`Host`].
 
 mod agreement;
 mod chores;
-mod conductor;
 mod custody;
 mod cut;
 mod driver;
 mod election;
+mod initiator;
 mod input;
+mod local_checkpoint;
 mod member;
 mod notes;
-mod portion;
 mod shares;
 mod state;
 mod succession;
@@ -32,14 +32,14 @@ mod undo;
 
 pub use agreement::{Agreement, Beat};
 pub use chores::{Chore, Chores, Findings};
-pub use conductor::{conduct, unshown};
 pub use custody::Keeping;
 pub use cut::{BarrierName, Census, Deal, Masters, Written, barrier_of, note_pass};
 pub use driver::{Driver, Entry, Failure, HAS_ENDED, Host, IS_TOO_LARGE, Over, Remark, Rules, Which};
+pub use initiator::{conduct, unshown};
 pub use input::{Digest, Input, Rest};
+pub use local_checkpoint::LocalCheckpoint;
 pub use member::serve;
 pub use notes::{Cost, Heritage, Manifest, Note, Order, Report};
-pub use portion::Portion;
 pub use shares::{Contents, Piece, Share, Shares, Size};
 pub use state::{Run, Saved, State};
 pub use succession::{CheckpointId, Holding, Incarnation, Peer, ShareId};

@@ -13,15 +13,15 @@ use std::time::{Duration, SystemTime};
 /// From one member to another.
 #[derive(Serialize, Deserialize)]
 pub enum Note {
-    /// From the conductor, which gives the next when all have reported.
+    /// From the initiator, which gives the next when all have reported.
     Order(Order),
-    /// For the conductor.
+    /// For the initiator.
     Report(Report),
-    /// For the conductor: what workers have written to standard output.
+    /// For the initiator: what workers have written to standard output.
     Output(ByteBuf),
     /// Standard input from this offset on, and what follows it.
     Input(usize, ByteBuf, Rest),
-    /// For the conductor, which passes it on to all, so that all have one order: what a member is about to change.
+    /// For the initiator, which passes it on to all, so that all have one order: what a member is about to change.
     Undo(Peer, CheckpointId, Vec<Record>),
     /// Your `Undo` is kept here.
     Noted,
@@ -31,11 +31,11 @@ pub enum Note {
     Piece(Piece),
     /// Your `Piece` has come.
     Taken,
-    /// For the conductor: take a last checkpoint, and end the job.
+    /// For the initiator: take a last checkpoint, and end the job.
     Adjourn,
 }
 
-/// What the conductor has every member do.
+/// What the initiator has every member do.
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "lowercase")]
 pub enum Order {

@@ -3,7 +3,7 @@
 //! A share holds some of the shared pages, and the private memory of some workers. It has in common with the same share of
 //! the checkpoint before every page that did not change, so only the others take room and are sent. Zeroes take none.
 
-use super::{CheckpointId, Portion, ShareId};
+use super::{CheckpointId, LocalCheckpoint, ShareId};
 use crate::WorkerId;
 use lockclock_memory::{PAGE_SIZE, Page, PageBytes};
 use serde::de::Error;
@@ -103,7 +103,7 @@ impl Share {
         owner: Option<WorkerId>,
         pages: Range<Page>,
         mut fill: impl FnMut(Page, &mut [PageBytes]) -> Result<(), E>,
-        earlier: &Portion,
+        earlier: &LocalCheckpoint,
     ) -> Result<(), E> {
         let mut buffer = vec![[0; PAGE_SIZE]; READ_PAGES.min((pages.end.0 - pages.start.0) as usize)];
         for first in (pages.start.0..pages.end.0).step_by(READ_PAGES) {

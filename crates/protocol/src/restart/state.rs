@@ -1,7 +1,7 @@
 //! All that a warden knows, and how it takes notes and follows the agreement.
 //!
 //! Why it is safe. A vote reports what is held here, and is cast only once the warden's part in the incarnation is
-//! over. From then on it takes no note of that incarnation, and neither its conductor nor its member gets to change anything.
+//! over. From then on it takes no note of that incarnation, and neither its initiator nor its member gets to change anything.
 
 use super::{Agreement, Heritage, Holding, Incarnation, Input, Manifest, Note, Order, Peer, Report, Shares};
 use crate::job::{Ending, Job};
@@ -50,7 +50,7 @@ pub struct Run {
     /// The checkpoint that is about to be committed.
     pub(super) proposal: Option<Manifest>,
     pub(super) orders: VecDeque<Order>,
-    /// At the conductor: the answers to its last order, by the member's place, and the output that it holds back.
+    /// At the initiator: the answers to its last order, by the member's place, and the output that it holds back.
     pub(super) reports: BTreeMap<usize, Report>,
     pub(super) output: Vec<u8>,
     pub(super) is_adjourning: bool,

@@ -1,6 +1,6 @@
 //! Wardens on a network that loses, delays and reorders their beats, while they die, come back, pause and are cut off.
 //!
-//! Checkpoints are taken as the conductor takes them, though with no contents. `RESTART_SEEDS` sets how many seeds run.
+//! Checkpoints are taken as the initiator takes them, though with no contents. `RESTART_SEEDS` sets how many seeds run.
 
 use super::*;
 use fastrand::Rng;

@@ -8,7 +8,7 @@ use super::term::Term;
 use crate::World;
 use lockclock_memory::{Image, PAGE_SIZE, Page, PageMap, runs};
 use lockclock_protocol::restart::{Census, CheckpointId, Chore, Driver, Failure, Findings, Heritage};
-use lockclock_protocol::restart::{HAS_ENDED, Host, Note, Over, Peer, Portion, Report, Share, Which};
+use lockclock_protocol::restart::{HAS_ENDED, Host, LocalCheckpoint, Note, Over, Peer, Report, Share, Which};
 use lockclock_protocol::{Machine, WorkerId};
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -146,7 +146,7 @@ impl Host for Machinery {
         Ok(())
     }
 
-    fn read_pages(&mut self, pages: &PageMap, earlier: &Portion) -> Result<Vec<Share>, Failure> {
+    fn read_pages(&mut self, pages: &PageMap, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
         let (mut image, mut share) = (self.with(|world, at| world.image_on(at))?, Share::default());
         for run in runs(pages.pages()) {
             let fill = |first, bytes: &mut _| {
@@ -159,7 +159,7 @@ impl Host for Machinery {
     }
 
     /// A worker's process is kept by the judge. The share has its name, and one private page that now and then changes.
-    fn read_workers(&mut self, earlier: &Portion) -> Result<Vec<Share>, Failure> {
+    fn read_workers(&mut self, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
         self.is_dealing = false;
         let (workers, mut share) = (self.with(|world, at| world.standing_on(at))?, Share::default());
         for worker in workers {

@@ -1,6 +1,6 @@
 //! One seed of `--on-failure restart`: wardens run a program to its end, while their machines fail.
 //!
-//! The wardens' agreement, state, conductor and member are the real ones, and so are the nodes and workers of each
+//! The wardens' agreement, state, initiator and member are the real ones, and so are the nodes and workers of each
 //! incarnation, which is a [`World`](crate::World). A `fleet` of machines gives them what they ask of a driver (`term`) and of a `host`,
 //! and they share `files`. The `faults` are aimed at the steps of checkpoints and restarts, and the `judge` sees what is saved and what is shown.
 
@@ -69,7 +69,7 @@ struct Threads {
     /// Which warden's, and the last incarnation that it has served in.
     served: Option<(Peer, u32)>,
     member: Option<Task>,
-    conductor: Option<Task>,
+    initiator: Option<Task>,
     writer: Option<Task>,
 }
 
@@ -193,7 +193,7 @@ impl Run {
         loop {
             trace::set_actor(trace::Actor::Warden(me.machine));
             let changes = self.fleet.borrow().changes;
-            threads.conductor.take_if(|thread| thread.as_mut().poll(context).is_ready());
+            threads.initiator.take_if(|thread| thread.as_mut().poll(context).is_ready());
             threads.writer.take_if(|thread| thread.as_mut().poll(context).is_ready());
             threads.member.take_if(|thread| thread.as_mut().poll(context).is_ready());
             let term = Term::current(&self.plan, &self.fleet, me);
@@ -213,8 +213,8 @@ impl Threads {
             ((term.me(), term.incarnation().number), term.incarnation().place_of(term.me()));
         tracing::info!("{:?}", term.incarnation());
         term.fleet().judge.enter(term.incarnation());
-        let conductor = term.clone();
-        let conduct = async move { _ = restart::conduct(&conductor).await };
+        let initiator = term.clone();
+        let conduct = async move { _ = restart::conduct(&initiator).await };
         let recorder = Rc::new(Recorder::default());
         let write = recorder.clone().serve(term.clone());
         let serve = async move {
@@ -229,7 +229,7 @@ impl Threads {
             served: Some(served),
             member: place.map(|_| Box::pin(serve) as _),
             writer: place.map(|_| Box::pin(async move { _ = write.await }) as _),
-            conductor: (place == Some(0)).then(|| Box::pin(conduct) as _),
+            initiator: (place == Some(0)).then(|| Box::pin(conduct) as _),
         }
     }
 }

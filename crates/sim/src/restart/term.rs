@@ -1,4 +1,4 @@
-//! A simulated warden during one incarnation, as its conductor and its member reach it.
+//! A simulated warden during one incarnation, as its initiator and its member reach it.
 
 use super::fleet::{Event, Fleet, Input};
 use super::{Plan, Twist};

@@ -24,7 +24,7 @@ const END_PATIENCE: Duration = Duration::from_secs(600);
 const GAP: f64 = 2.0;
 const LEAST_GAP: f64 = 0.01;
 const POLL: Duration = Duration::from_millis(10);
-/// What a new conductor says if the last one was lost between showing output and telling of that.
+/// What a new initiator says if the last one was lost between showing output and telling of that.
 const DOUBT: &str = "may have shown the next ";
 
 /// The options of that test.

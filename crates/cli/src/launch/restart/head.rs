@@ -1,6 +1,6 @@
 //! The command that starts every warden, here or over ssh. It keeps nothing but its place in the job's output.
 //!
-//! Each piece of output says where it belongs, so one that a new conductor sends again is shown only once.
+//! Each piece of output says where it belongs, so one that a new initiator sends again is shown only once.
 
 use super::input;
 use super::streams::{Down, Streams, Up, tell};

@@ -12,7 +12,7 @@ use crate::status::picture::Picture;
 use lockclock_memory::{PageMap, runs};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{self, Census, CheckpointId, Chore, Driver, Failure, Findings};
-use lockclock_protocol::restart::{Heritage, Host, Over, Portion, Report, Share, Which};
+use lockclock_protocol::restart::{Heritage, Host, LocalCheckpoint, Over, Report, Share, Which};
 use lockclock_sys::warden::{Preparation, ToWorker, ask_to_pause};
 use std::fs::{File, OpenOptions};
 use std::os::unix::fs::FileExt;
@@ -81,7 +81,7 @@ fn read_in_parts<T: Sync>(
 
 impl Machine<'_> {
     fn nodes(&self) -> &Running {
-        self.nodes.as_ref().expect("the conductor has them launched first")
+        self.nodes.as_ref().expect("the initiator has them launched first")
     }
 
     fn await_workers(&self, is_ready: impl Fn(&Phase) -> bool) -> Result<(), Failure> {
@@ -262,7 +262,7 @@ impl Host for Machine<'_> {
         self.nodes().flush_output()
     }
 
-    fn read_workers(&mut self, earlier: &Portion) -> Result<Vec<Share>, Failure> {
+    fn read_workers(&mut self, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
         let job = &self.term.warden.setting.job;
         self.budget = Budget::new(job.copies);
         read_in_parts(&self.prepared()?, |(worker, pid, shared), part| {
@@ -273,7 +273,7 @@ impl Host for Machine<'_> {
         })
     }
 
-    fn read_pages(&mut self, pages: &PageMap, earlier: &Portion) -> Result<Vec<Share>, Failure> {
+    fn read_pages(&mut self, pages: &PageMap, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
         let image = File::open(&self.image)?;
         read_in_parts(&Vec::from_iter(pages.blocks()), |&(block, pages), part| {
             let fill = process::pages_of(&image, &self.budget);

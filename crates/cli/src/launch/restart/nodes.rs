@@ -108,7 +108,7 @@ impl Running {
         })
     }
 
-    /// Returns once all that the workers have written has been passed to the conductor.
+    /// Returns once all that the workers have written has been passed to the initiator.
     pub fn flush_output(&self) -> Result<(), Over> {
         Borrowed::with(&self.local, |local| local.flush_output());
         self.wait(|run| std::mem::take(&mut run.nodes.is_flushed).then_some(())).map(drop)
@@ -249,7 +249,7 @@ impl Sink for Tap {
                 Streams::Heads => tell(&Up::Unheld(bytes.to_vec().into())),
                 Streams::Own => _ = write_output(bytes),
             },
-            Stream::Out => drop(self.term.send(self.term.conductor(), Note::Output(bytes.to_vec().into()))),
+            Stream::Out => drop(self.term.send(self.term.initiator(), Note::Output(bytes.to_vec().into()))),
             Stream::Err => drop(io::stderr().write_all(bytes)),
         }
     }

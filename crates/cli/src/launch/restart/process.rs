@@ -5,7 +5,7 @@ use super::vdso;
 use lockclock_memory::{Address, PAGE_SIZE, Page, PageBytes, runs};
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Portion, Share};
+use lockclock_protocol::restart::{LocalCheckpoint, Share};
 use lockclock_sys::warden::{Backing, Blueprint, Mapping, NODES_FILES};
 use rustix::mm::ProtFlags;
 use std::collections::BTreeMap;
@@ -94,7 +94,7 @@ pub fn read(
     pid: u32,
     shared: &[Range<usize>],
     share: &mut Share,
-    earlier: &Portion,
+    earlier: &LocalCheckpoint,
     budget: &Budget,
 ) -> io::Result<()> {
     let open = |name| File::open(format!("/proc/{pid}/{name}"));

@@ -44,7 +44,7 @@ pub struct State {
     pub run: Run,
 }
 
-/// Runs the conductor or the member to its end. Each of its waits blocks, so it need be polled only once.
+/// Runs the initiator or the member to its end. Each of its waits blocks, so it need be polled only once.
 pub fn complete<T>(task: impl Future<Output = T>) -> T {
     match std::pin::pin!(task).poll(&mut Context::from_waker(Waker::noop())) {
         Poll::Ready(result) => result,
@@ -240,7 +240,7 @@ impl Driver for Term {
             let pieces = (offset..).step_by(PIECE_BYTES).zip(output.chunks(PIECE_BYTES));
             return pieces.for_each(|(offset, piece)| tell(&Up::Output(offset, ByteBuf::from(piece))));
         }
-        // The conductor of an earlier incarnation may still be writing the same bytes to a slow reader.
+        // The initiator of an earlier incarnation may still be writing the same bytes to a slow reader.
         let _turn = io::stdout().lock();
         let rest = restart::unshown(output, offset, self.warden.with(|state| state.logic.agreement.shown()));
         if write_output(rest) {

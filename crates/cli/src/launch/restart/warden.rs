@@ -136,7 +136,7 @@ fn adjourn(warden: &Arc<Warden>) {
     let warden = warden.clone();
     thread::spawn(move || {
         loop {
-            let _ = warden.term().map(|term| term.send(term.conductor(), Note::Adjourn));
+            let _ = warden.term().map(|term| term.send(term.initiator(), Note::Adjourn));
             thread::sleep(MAX_BEAT_GAP);
         }
     });

@@ -1,6 +1,6 @@
 //! What one member saves of a checkpoint, as several shares.
 //!
-//! Each share has other holders, so the second copies of a machine's portion are spread over the job. If the machine is
+//! Each share has other holders, so the second copies of a machine's local checkpoint are spread over the job. If the machine is
 //! lost, each of them runs the share that it has, and its pages and threads are spread in the same way.
 
 use super::shares::Key;
@@ -15,13 +15,13 @@ const STRIPE_PAGES: u64 = 512;
 
 /// One member's shares of one checkpoint.
 #[derive(Clone, Default)]
-pub struct Portion {
+pub struct LocalCheckpoint {
     checkpoint: CheckpointId,
     /// With their numbers, in order.
     shares: Vec<(usize, Arc<Share>)>,
 }
 
-impl Portion {
+impl LocalCheckpoint {
     pub(super) fn new(checkpoint: CheckpointId, shares: Vec<(usize, Arc<Share>)>) -> Self {
         Self { checkpoint, shares }
     }
@@ -50,7 +50,7 @@ impl Portion {
         positions.find(|&position| self.shares[position].1.pages.contains_key(&key)).unwrap_or(dealt)
     }
 
-    /// The portion of the next checkpoint: what has been `read`, and the pages of this one that have not `changed`.
+    /// The local checkpoint of the next checkpoint: what has been `read`, and the pages of this one that have not `changed`.
     ///
     /// A page or a worker stays in its share, whose holders then need only the difference.
     pub(super) fn successor(

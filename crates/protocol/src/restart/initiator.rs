@@ -2,7 +2,7 @@
 //!
 //! Why it is safe. A checkpoint is committed only when each share is with all its holders, and its manifest with every
 //! member. Its output is shown only when every member has taken the commit, so no later incarnation can begin earlier.
-//! The program's end is a checkpoint too, so what it printed last is not lost with the conductor.
+//! The program's end is a checkpoint too, so what it printed last is not lost with the initiator.
 
 use super::cut::{deal_pages, is_consistent};
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
@@ -35,7 +35,7 @@ const TERMINATED: i32 = 128 + 15;
 /// What every member has done, or what was in the way of one.
 type Outcome<T> = Result<T, String>;
 
-struct Conductor<'a, D> {
+struct Initiator<'a, D> {
     term: &'a D,
     /// Of the last whole checkpoint.
     manifest: Manifest,
@@ -45,10 +45,10 @@ struct Conductor<'a, D> {
 
 /// Conducts one incarnation, until it or the job is over.
 pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
-    let mut conductor =
-        Conductor { term, manifest: Manifest::default(), attempts: 0, warnings: BTreeSet::new() };
-    conductor.begin().await?;
-    conductor.run().await
+    let mut initiator =
+        Initiator { term, manifest: Manifest::default(), attempts: 0, warnings: BTreeSet::new() };
+    initiator.begin().await?;
+    initiator.run().await
 }
 
 /// What is left of output that begins at `offset`, once so many bytes of all the job's have been `shown`.
@@ -56,7 +56,7 @@ pub fn unshown(output: &[u8], offset: u64, shown: u64) -> &[u8] {
     output.get(shown.saturating_sub(offset) as usize..).unwrap_or_default()
 }
 
-impl<D: Driver> Conductor<'_, D> {
+impl<D: Driver> Initiator<'_, D> {
     /// Gives every member an order, and gives their reports in order.
     async fn ask(&self, order: Order) -> Result<Outcome<Vec<Report>>, Over> {
         let start = self.term.now();
@@ -290,7 +290,7 @@ impl<D: Driver> Conductor<'_, D> {
         }
     }
 
-    /// Stops the workers, and has each member read its portion. Gives the manifest, and how much output it covers.
+    /// Stops the workers, and has each member read its local checkpoint. Gives the manifest, and how much output it covers.
     async fn cut(&mut self) -> Result<Outcome<(Manifest, usize)>, Over> {
         let roster = match self.pause().await? {
             Ok(census) => census.roster,
