@@ -107,11 +107,11 @@ pub enum Bug {
     /// A probe waits for the token at a place that is not the first.
     TryWaitsForAHolder,
     /// A worker takes a lock without publishing what a barrier on a seat has shown it.
-    DebtNotPaid,
+    TeamNotPublished,
     /// It publishes its own writes, and not its team's.
-    DebtOnlyForOwnWrites,
+    TeamPartlyPublished,
     /// A node forgets a dead worker without publishing what it wrote before its last barrier on a seat.
-    DebtDiesWithItsWorker,
+    DeadTeamNotPublished,
     /// A release's bytes leave with its node's next publication, saved or not.
     UnsavedBytesPublished,
     /// A worker that has used a lock passes a barrier on a seat, without a round.
@@ -128,14 +128,14 @@ pub enum Bug {
     MeshForgetsOtherBorrowers,
     /// A mesh passes in one exchange, though a node that lacks its updates has outsiders that are awake.
     MeshIgnoresOutsiders,
-    /// A sealed node lets a joiner or a new thread run.
-    SealIgnored,
+    /// A quiesced node lets a joiner or a new thread run.
+    QuiescenceIgnored,
     /// A node that closes its mesh takes the members to the registry that others may have counted.
     MeshEntryTakenBack,
     /// A worker that has used a lock passes a barrier on a mesh, without a round.
     MeshTakenAfterLock,
-    /// A mesh that is closed during an interlude lets the members that stay pass the second meeting too.
-    InterludeEndsAsTwoMeetings,
+    /// A mesh that is closed during a serial phase lets the members that stay pass the second meeting too.
+    SerialPhaseEndsAsTwoMeetings,
     /// Two meetings that are passed at once count as two in a census, which then takes a team of two for level.
     DoublePassCountedTwice,
     /// A mesh is not closed when a stranger comes to its barrier.

@@ -16,7 +16,7 @@ const VARIATIONS: u64 = 300;
 
 /// Bugs that take hundreds of seeds, and that do no harm until something fails. Their hunts leave out the other kinds.
 const NEED_FAULTS: &[Bug] = &[
-    Bug::DebtDiesWithItsWorker,
+    Bug::DeadTeamNotPublished,
     Bug::LeaseIgnored,
     Bug::ReleaseBeforeItsCauses,
     Bug::SavedPageNotPinned,
@@ -53,14 +53,14 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::GivenUpPagesForgotten,
     Bug::HalfStoredSectionFreed,
     Bug::HandoverEndsUnwritten,
-    Bug::InterludeEndsAsTwoMeetings,
+    Bug::SerialPhaseEndsAsTwoMeetings,
     Bug::DoublePassCountedTwice,
     Bug::JoinerLacksTombstones,
     Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,
     Bug::MeshForgetsOtherBorrowers,
     Bug::RedoneUnderAllLocks,
-    Bug::SealIgnored,
+    Bug::QuiescenceIgnored,
     Bug::UnlockOvertakesUnlockedWrites,
     Bug::WitnessSubmitsOnce,
     Bug::WitnessedOverAGap,

@@ -5,16 +5,16 @@
 //!
 //! In two cases the other nodes wait for word from the first node, which *releases* them. If a member needs a round, the first
 //! node has one run beforehand. And a node whose members all *stay* for the next meeting, as OpenMP's do between regions,
-//! signals only the first. If all the others stay, that one holds their release back for an *interlude*, until its own
+//! signals only the first. If all the others stay, that one holds their release back for a *serial phase*, until its own
 //! members have come again or a tick has. In the first case one release stands for both meetings.
 //!
 //! Why it is safe. An entry is never taken back, so if one node completes an exchange, all do. A node *closes* the mesh by
-//! naming an exchange that it has not entered, which none can then complete. That also ends an interlude, whose second
+//! naming an exchange that it has not entered, which none can then complete. That also ends a serial phase, whose second
 //! meeting nobody has passed. Every node therefore lets its members through the same meetings, and takes those that are
 //! left to the registry. A round is asked for once all have entered, as it would be there.
 //!
 //! A node may let its members go while another still lacks some updates. Nobody can tell, because no worker of that node
-//! synchronises meanwhile: it is *sealed*. If some node has outsiders that are awake, it cannot be sealed, and then the
+//! synchronises meanwhile: it is *quiesced*. If some node has outsiders that are awake, it cannot be quiesced, and then the
 //! meeting takes a second exchange, which each node enters once it has its updates.
 
 use super::stages::{ACROSS, Stage, stages};
@@ -32,11 +32,11 @@ enum Phase {
     /// It has yet to enter the exchange.
     Gathering,
     Arrived {
-        is_sealed: bool,
+        is_quiesced: bool,
     },
     /// In a meeting's second exchange.
     Confirming,
-    /// The first node's members are back from their interlude. That meeting has no exchange.
+    /// The first node's members are back from their serial phase. That meeting has no exchange.
     Returned,
 }
 
@@ -62,7 +62,7 @@ enum Round {
 struct Heard {
     /// The stage of each signal.
     signals: Vec<u8>,
-    fences: BTreeSet<NodeId>,
+    markers: BTreeSet<NodeId>,
     news: News,
     /// It has entered without signalling the others, so only a release will do.
     is_quiet: bool,
@@ -95,8 +95,8 @@ pub(super) struct Mesh {
     stage: usize,
     /// Of this exchange, and of the next. No node can be further ahead.
     heard: [Heard; 2],
-    /// During an interlude, the news of the exchange before.
-    interlude: Option<News>,
+    /// During a serial phase, the news of the exchange before.
+    serial_phase: Option<News>,
     /// The first exchange that is known never to complete.
     end: u64,
     meetings: u64,
@@ -120,7 +120,7 @@ impl Mesh {
             exchange: 0,
             stage: 0,
             heard: Default::default(),
-            interlude: None,
+            serial_phase: None,
             end: u64::MAX,
             meetings: 0,
         };
@@ -145,8 +145,8 @@ impl Mesh {
         self.phase == Phase::Gathering && self.gathered.len() == self.members.len() && !self.is_over()
     }
 
-    pub fn is_sealed(&self) -> bool {
-        self.phase == Phase::Arrived { is_sealed: true }
+    pub fn is_quiesced(&self) -> bool {
+        self.phase == Phase::Arrived { is_quiesced: true }
     }
 
     /// Enters an exchange, while the updates to these `borrowers`, which are nodes of the mesh, are still on their way.
@@ -155,7 +155,7 @@ impl Mesh {
             (std::mem::take(&mut self.wishes), self.is_first(cx));
         let heard = &mut self.heard[0];
         heard.news.needs_round |= needs_round;
-        if self.interlude.is_some() {
+        if self.serial_phase.is_some() {
             return self.phase = Phase::Returned;
         }
         let stays = if is_first { staying > 0 } else { staying == self.members.len() };
@@ -164,14 +164,14 @@ impl Mesh {
         for borrower in borrowers {
             heard.news.updates.insert((cx.me, borrower));
             if !(is_first && heard.is_quiet) {
-                cx.send(borrower, Message::Mesh(self.id, ToMesh::Fence { exchange: self.exchange }));
+                cx.send(borrower, Message::Mesh(self.id, ToMesh::Marker { exchange: self.exchange }));
             }
         }
         if heard.is_quiet && !is_first {
             let stay = ToMesh::Stay { exchange: self.exchange, news: heard.news.clone() };
             cx.send(self.nodes[0], Message::Mesh(self.id, stay));
         }
-        self.enter(Phase::Arrived { is_sealed: !has_outsiders }, cx);
+        self.enter(Phase::Arrived { is_quiesced: !has_outsiders }, cx);
     }
 
     fn enter(&mut self, phase: Phase, cx: &mut Context) {
@@ -201,16 +201,16 @@ impl Mesh {
         self.handle_signal(exchange, ACROSS, news);
     }
 
-    /// A release follows the first node's updates on their link, and so is a fence too.
+    /// A release follows the first node's updates on their link, and so is a marker too.
     pub fn handle_release(&mut self, exchange: u64, news: News, is_double: bool) {
-        self.handle_fence(exchange, self.nodes[0]);
+        self.handle_marker(exchange, self.nodes[0]);
         if let Some(heard) = self.heard_of(exchange) {
             (heard.news, heard.release) = (news, Some(is_double));
         }
     }
 
-    pub fn handle_fence(&mut self, exchange: u64, from: NodeId) {
-        self.heard_of(exchange).map(|heard| heard.fences.insert(from));
+    pub fn handle_marker(&mut self, exchange: u64, from: NodeId) {
+        self.heard_of(exchange).map(|heard| heard.markers.insert(from));
     }
 
     pub fn handle_round_over(&mut self) {
@@ -231,10 +231,10 @@ impl Mesh {
     /// Goes as far as what has been heard allows.
     pub fn advance(&mut self, cx: &mut Context) -> Option<Passage> {
         if self.is_over() {
-            self.end_interlude(false, cx);
+            self.end_serial_phase(false, cx);
         } else if self.phase == Phase::Returned {
             self.has_had_round(cx).then_some(())?;
-            self.end_interlude(true, cx);
+            self.end_serial_phase(true, cx);
             (self.phase, self.heard[0]) = (Phase::Gathering, Heard::default());
             return Some(self.pass(Pass::Second, cx));
         }
@@ -254,7 +254,7 @@ impl Mesh {
         None
     }
 
-    /// Sends the signals that are due. A dropped owner's fence is not needed, since its loans have ended.
+    /// Sends the signals that are due. A dropped owner's marker is not needed, since its loans have ended.
     fn has_heard_all(&mut self, cx: &mut Context) -> bool {
         let release = self.heard[0].release;
         let have_all_entered = match release {
@@ -264,9 +264,9 @@ impl Mesh {
             None => !self.heard[0].is_quiet && !self.heard[0].news.needs_round,
         };
         planted::bug!(MeshOvertakesUpdates => return have_all_entered);
-        let Heard { news, fences, .. } = &self.heard[0];
+        let Heard { news, markers, .. } = &self.heard[0];
         let is_awaited =
-            |&(owner, borrower): &_| borrower == cx.me && !fences.contains(&owner) && cx.view.has(owner);
+            |&(owner, borrower): &_| borrower == cx.me && !markers.contains(&owner) && cx.view.has(owner);
         have_all_entered && !news.updates.iter().any(is_awaited)
     }
 
@@ -296,9 +296,9 @@ impl Mesh {
     fn complete(&mut self, Heard { mut news, is_quiet, staying, .. }: Heard, cx: &mut Context) -> bool {
         self.exchange += 1;
         if staying + 1 == self.nodes.len() {
-            // All the others are sealed, and this node has its updates.
+            // All the others are quiesced, and this node has its updates.
             news.has_outsiders = false;
-            self.interlude = Some(news);
+            self.serial_phase = Some(news);
             return false;
         }
         if self.is_first(cx) && (is_quiet || staying > 0 || news.needs_round) {
@@ -307,20 +307,20 @@ impl Mesh {
         news.has_outsiders && !news.updates.is_empty()
     }
 
-    pub fn is_in_interlude(&self) -> bool {
-        self.interlude.is_some() && self.phase == Phase::Gathering
+    pub fn is_in_serial_phase(&self) -> bool {
+        self.serial_phase.is_some() && self.phase == Phase::Gathering
     }
 
-    /// A long interlude saves nothing, and a checkpoint cannot be taken in one.
+    /// A long serial phase saves nothing, and a checkpoint cannot be taken in one.
     pub fn handle_tick(&mut self, cx: &mut Context) {
-        if self.is_in_interlude() {
-            self.end_interlude(false, cx);
+        if self.is_in_serial_phase() {
+            self.end_serial_phase(false, cx);
         }
     }
 
-    fn end_interlude(&mut self, is_double: bool, cx: &mut Context) {
-        planted::bug!(InterludeEndsAsTwoMeetings => let is_double = true);
-        self.interlude.take().inspect(|news| self.release(news, is_double, cx));
+    fn end_serial_phase(&mut self, is_double: bool, cx: &mut Context) {
+        planted::bug!(SerialPhaseEndsAsTwoMeetings => let is_double = true);
+        self.serial_phase.take().inspect(|news| self.release(news, is_double, cx));
     }
 
     fn release(&self, news: &News, is_double: bool, cx: &mut Context) {

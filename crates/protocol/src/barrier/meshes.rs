@@ -30,10 +30,10 @@ pub(crate) struct Meshes {
     closing: BTreeSet<MeshId>,
     /// Those whose members have all come, each with the last request about pages at that time.
     full: BTreeMap<MeshId, RequestId>,
-    sealed: Option<MeshId>,
+    quiesced: Option<MeshId>,
     /// The nodes that have yet to note an end, once for each time that they were told.
     unnoted: Vec<NodeId>,
-    /// The workers that wait for that, or for the seal to be lifted.
+    /// The workers that wait for that, or for the node to stop being quiesced.
     watchers: BTreeSet<WorkerId>,
 }
 
@@ -72,7 +72,7 @@ impl Meshes {
             (ToMesh::Release { exchange, news, is_double }, Some(mesh)) => {
                 mesh.handle_release(exchange, news, is_double)
             }
-            (ToMesh::Fence { exchange }, Some(mesh)) => mesh.handle_fence(exchange, from),
+            (ToMesh::Marker { exchange }, Some(mesh)) => mesh.handle_marker(exchange, from),
             (ToMesh::Closed { end }, Some(_)) => self.close_at(id, end),
         }
         self.ready.insert(id);
@@ -101,7 +101,7 @@ impl Meshes {
             planted::bug!(MeshForgetsOtherBorrowers => let must_wait = false);
             if !must_wait {
                 mesh.arrive(borrowers, awake > mesh.members.len(), cx);
-                self.sealed = self.sealed.or(mesh.is_sealed().then_some(id));
+                self.quiesced = self.quiesced.or(mesh.is_quiesced().then_some(id));
                 self.ready.insert(id);
             }
             must_wait
@@ -109,15 +109,15 @@ impl Meshes {
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.meshes.values().any(Mesh::is_in_interlude)
+        self.meshes.values().any(Mesh::is_in_serial_phase)
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.meshes.values_mut().for_each(|mesh| mesh.handle_tick(cx));
     }
 
-    pub fn is_sealed(&self) -> bool {
-        self.sealed.is_some()
+    pub fn is_quiesced(&self) -> bool {
+        self.quiesced.is_some()
     }
 
     pub fn wants_to_arrive(&self) -> bool {
@@ -138,7 +138,7 @@ impl Meshes {
         while let Some(id) = self.ready.pop_first() {
             let Some(mesh) = self.meshes.get_mut(&id) else { continue };
             let passed = mesh.advance(cx);
-            self.sealed.take_if(|&mut sealed| sealed == id && (!mesh.is_sealed() || mesh.is_over()));
+            self.quiesced.take_if(|&mut quiesced| quiesced == id && (!mesh.is_quiesced() || mesh.is_over()));
             if let Some(passage) = passed {
                 self.ready.insert(id);
                 return Some(MeshEvent::Passed {
@@ -193,12 +193,12 @@ impl Meshes {
         is_free
     }
 
-    /// Tells whether a worker that is not at a barrier may run. If this node is sealed, the worker becomes a watcher, and
+    /// Tells whether a worker that is not at a barrier may run. If this node is quiesced, the worker becomes a watcher, and
     /// the mesh is closed, since some member may be waiting for that worker.
-    pub fn unseal(&mut self, worker: WorkerId) -> bool {
-        planted::bug!(SealIgnored => return true);
-        self.watchers.extend(self.sealed.map(|_| worker));
-        self.sealed.inspect(|&id| self.close(id)).is_none()
+    pub fn may_run(&mut self, worker: WorkerId) -> bool {
+        planted::bug!(QuiescenceIgnored => return true);
+        self.watchers.extend(self.quiesced.map(|_| worker));
+        self.quiesced.inspect(|&id| self.close(id)).is_none()
     }
 
     /// A new epoch has a new coordinator, which could not tell the old meshes of a stranger.

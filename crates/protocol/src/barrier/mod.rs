@@ -5,15 +5,15 @@
 //! `user`, sends a member's arrival there once the halos that it has sent have come. The coordinator runs a round of
 //! write-backs before it answers, if a member has used locks.
 
-mod founder;
 mod mesh;
 mod meshes;
+mod planner;
 pub(crate) mod seat;
 mod seating;
 mod stages;
 mod user;
 
-pub(crate) use founder::Founder;
 pub(crate) use mesh::{Passage, Wishes};
 pub(crate) use meshes::{MeshEvent, Meshes};
+pub(crate) use planner::Planner;
 pub(crate) use user::BarrierUser;

@@ -91,7 +91,7 @@ impl Seating {
             }
             next += 1;
         }
-        planted::bug!(DebtOnlyForOwnWrites => team.truncate(1));
+        planted::bug!(TeamPartlyPublished => team.truncate(1));
         team
     }
 }

@@ -5,7 +5,7 @@
 //! A death is logged only after a round too. The coordinator keeps nothing that matters: a new epoch has a new one, and
 //! agents ask again.
 
-use crate::barrier::Founder;
+use crate::barrier::Planner;
 use crate::context::{Context, TICK};
 use crate::registry::{Ask, Life, Registry};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
@@ -65,7 +65,7 @@ pub(crate) struct Coordinator {
     next: Waiting,
     /// Those of this epoch that the registry has yet to answer.
     arrivals: BTreeMap<WorkerId, Arrival>,
-    founder: Founder,
+    planner: Planner,
     /// Barriers that have passed since the last round began. Now and then one is run, to move the low watermark on.
     roundless: u32,
     /// The floor of the last round. What is earlier was then saved or published, so it is at its page's
@@ -120,7 +120,7 @@ impl Coordinator {
             }
             ToCoordinator::MeshWantsRound(mesh) => self.next.meshes.push((mesh, from)),
             ToCoordinator::Stepped => self.roundless = cx.job.limits.barriers_per_round,
-            ToCoordinator::MeshClosed { barrier, meetings } => self.founder.handle_closed(barrier, meetings),
+            ToCoordinator::MeshClosed { barrier, meetings } => self.planner.handle_closed(barrier, meetings),
             ToCoordinator::Recovered { lost } => {
                 self.lost = self.lost.or(lost);
                 self.recovered += 1;
@@ -160,7 +160,7 @@ impl Coordinator {
             let needs_round = needs_round || has_stragglers;
             let members = replies.iter().map(|&(node, (worker, ..))| (node, worker)).collect();
             let is_plain = !needs_round && self.arrivals.values().all(|other| other.barrier != barrier);
-            self.founder.handle_meeting(barrier, members, is_plain, cx);
+            self.planner.handle_meeting(barrier, members, is_plain, cx);
             if needs_round { &mut self.next.answers } else { &mut now }.extend(replies);
         }
         answer(now, cx);
@@ -192,7 +192,7 @@ impl Coordinator {
 
     fn arrive(&mut self, arrival: Arrival, cx: &mut Context) {
         let Arrival { worker, number, barrier, .. } = arrival;
-        self.founder.handle_arrival(barrier, cx);
+        self.planner.handle_arrival(barrier, cx);
         self.arrivals.insert(worker, arrival);
         self.asks.push(Ask::Question(worker, number, Question::Barrier(barrier)));
     }

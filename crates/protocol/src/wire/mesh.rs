@@ -56,7 +56,7 @@ pub enum ToMesh {
         is_double: bool,
     },
     /// This follows, on their link, the sender's updates to the receiver that the exchange must wait for.
-    Fence {
+    Marker {
         /// The exchange.
         exchange: u64,
     },

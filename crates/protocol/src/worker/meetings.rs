@@ -1,7 +1,7 @@
 //! Barriers whose team is all on this node, and which the worker passes on a [seat](crate::barrier::seat).
 //!
 //! Why it is safe. The team shares the image, so each member sees the others' unlocked writes at once. Other nodes do
-//! not, so the worker is then *in debt*: it has the node publish for its team before it synchronises in any other way.
+//! not, so the worker must then have the node publish for its team before it synchronises in any other way.
 //! A member that has so synchronised may know of saved writes that only a round can bring. It goes to the registry.
 
 use super::Worker;
@@ -16,7 +16,7 @@ pub(super) struct Meetings {
     seats: Vec<(Barrier, Seat, u32)>,
     /// Where it waits, and for which barrier.
     pub waiting: Option<(Arrival, Barrier)>,
-    pub is_in_debt: bool,
+    pub must_publish: bool,
     /// Since its last barrier it has held no lock and joined no thread.
     pub has_only_stepped: bool,
     /// It will come straight back from its next barrier.
@@ -62,7 +62,7 @@ impl Worker {
             Fate::Closed => self.steps.push_front(Step::Arrive(barrier)),
             Fate::Passed { serial } => {
                 self.outcome = Some(Ok(Answer::Passed { serial }));
-                (self.meetings.is_in_debt, self.meetings.stays) = (true, false);
+                (self.meetings.must_publish, self.meetings.stays) = (true, false);
                 self.steps.push_front(Step::LeaveSeat(barrier));
             }
         }

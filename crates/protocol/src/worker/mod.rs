@@ -265,8 +265,10 @@ impl Worker {
             Step::Rest => self.rest(memory),
             Step::SaveOuter(inner) => self.save_outer(inner),
             Step::ForgetRepeated => self.writes.forget_repeated(),
-            Step::PayDebt if self.meetings.is_in_debt => return self.publish(WriteBack::Nothing, memory),
-            Step::PayDebt => {}
+            Step::PublishForTeam if self.meetings.must_publish => {
+                return self.publish(WriteBack::Nothing, memory);
+            }
+            Step::PublishForTeam => {}
             Step::Publish(except) => return self.publish(WriteBack::Used { except }, memory),
             Step::Meet(barrier) => self.meet(barrier, memory),
             Step::LeaveSeat(barrier) => return self.leave_seat(barrier, memory),
@@ -430,7 +432,7 @@ impl Worker {
             WriteBack::Used { except } => except.map_or(Used::None, Used::One),
         };
         let writes_back = self.used != Used::None && self.used != left;
-        let is_needed = writes_back || self.has_written || self.meetings.is_in_debt;
+        let is_needed = writes_back || self.has_written || self.meetings.must_publish;
         let within = self.note_publication(left, memory);
         is_needed.then_some(Request::Publish { write_back, within })
     }
@@ -439,10 +441,10 @@ impl Worker {
     /// Gives where it must look.
     fn note_publication(&mut self, left: Used, memory: &mut impl Memory) -> Within {
         let own = self.mappings.take_unpublished(memory);
-        let within = if self.meetings.is_in_debt { Within::Anywhere } else { own };
+        let within = if self.meetings.must_publish { Within::Anywhere } else { own };
         self.written.clear();
         self.copies.note_publication();
-        (self.used, self.has_written, self.meetings.is_in_debt) = (left, self.mappings.has_open(), false);
+        (self.used, self.has_written, self.meetings.must_publish) = (left, self.mappings.has_open(), false);
         within
     }
 

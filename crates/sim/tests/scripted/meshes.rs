@@ -46,7 +46,7 @@ impl Story {
     }
 
     /// Worker 2 has passed a meeting at which worker 4 stays. That one reads `x` after the next.
-    fn begin_interlude(&mut self, x: Address) -> Errand<u64> {
+    fn begin_serial_phase(&mut self, x: Address) -> Errand<u64> {
         let barrier = barrier_of(&[2, 4]);
         self.starts(5, async |t| t.just(Call::Ask(Question::Join(WorkerId(8)))).await);
         self.settle();
@@ -142,7 +142,7 @@ pub fn a_member_that_has_used_a_lock_has_a_round_run_for_its_mesh() {
 #[test]
 fn members_that_stay_pass_two_meetings_at_one_release() {
     let (mut story, x) = Story::with_a_mesh(&[2, 4], 4);
-    let follower = story.begin_interlude(x);
+    let follower = story.begin_serial_phase(x);
     story.sets(2, x, 5);
     story.meet_at(barrier_of(&[2, 4]), &[2]);
 
@@ -153,7 +153,7 @@ fn members_that_stay_pass_two_meetings_at_one_release() {
 #[test]
 pub fn members_that_stay_still_wait_for_the_leader_if_their_mesh_is_closed() {
     let (mut story, x) = Story::with_a_mesh(&[2, 4], 4);
-    let follower = story.begin_interlude(x);
+    let follower = story.begin_serial_phase(x);
     story.crash(5);
     story.until("the machine is dropped", |world| world.epoch() > Epoch::FIRST);
     story.settle();

@@ -174,7 +174,7 @@ fn a_neighbour_never_sees_the_section_of_a_worker_that_is_killed_before_its_unlo
 }
 
 #[test]
-pub fn a_node_pays_the_debt_of_a_worker_that_is_killed_at_its_seat() {
+pub fn a_node_publishes_for_a_worker_that_is_killed_at_its_seat() {
     let mut story = Story::in_pairs(OnFailure::Continue);
     let (x, flag) = (story.page_at(&[3, 0]), story.page_at(&[0, 3]));
     let (lock, barrier) = (story.lock_at(&[0, 3], flag), crate::story::barrier_of(&[2, 3]));

@@ -46,7 +46,7 @@ pub(crate) enum Task {
     Question(Question),
     /// For the registry, or for a mesh.
     Answer(Question),
-    /// For its node not to be sealed. It is then given the registry's answer or, if it is new, is listened to.
+    /// For its node not to be quiesced. It is then given the registry's answer or, if it is new, is listened to.
     Wake(Option<Outcome>),
 }
 
@@ -109,7 +109,7 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    /// Whether its next request must wait, for a release that it has posted or for a seal.
+    /// Whether its next request must wait, for a release that it has posted or for a quiesced node.
     pub fn is_behind(&self) -> bool {
         matches!(
             self.task,

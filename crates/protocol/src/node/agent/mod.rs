@@ -255,7 +255,7 @@ impl Agent {
                 return Continue(Task::Dequeue);
             }
             Task::Dequeue if is_answered => (self.condvars.end_wait(worker), Done::default()),
-            Task::Wake(outcome) if self.meshes.unseal(worker) => {
+            Task::Wake(outcome) if self.meshes.may_run(worker) => {
                 outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, Done::default(), cx));
                 return Continue(Task::Idle);
             }
@@ -274,7 +274,7 @@ impl Agent {
                     && self.meshes.release(worker) =>
             {
                 self.abandon(worker, cx);
-                planted::bug!(DebtDiesWithItsWorker => return self.follow_publication(worker, Sequel::Burial, cx));
+                planted::bug!(DeadTeamNotPublished => return self.follow_publication(worker, Sequel::Burial, cx));
                 let (occasion, write_back) = (Occasion::Other, WriteBack::Nothing);
                 return Continue(Task::Publish(Publication {
                     occasion,

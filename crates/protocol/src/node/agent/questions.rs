@@ -97,7 +97,7 @@ impl Agent {
             while let Some(event) = self.meshes.poll(self.pages.last_request(), cx) {
                 self.handle_mesh_event(event, cx);
             }
-            self.pages.set_sealed(self.meshes.is_sealed());
+            self.pages.set_quiesced(self.meshes.is_quiesced());
             for worker in self.meshes.take_watchers() {
                 self.advance(worker, cx);
             }

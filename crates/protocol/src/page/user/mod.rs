@@ -71,8 +71,8 @@ pub(crate) struct PageUser {
     discarded: PageMap,
     /// Some pages of which workers have lately been given glimpses. One displaces another that has the same place here.
     glimpsed: Vec<Page>,
-    /// Whether the node is sealed at a barrier, and the diffs of contested pages that have come since.
-    is_sealed: bool,
+    /// Whether the node is quiesced at a barrier, and the diffs of contested pages that have come since.
+    is_quiesced: bool,
     recent_diffs: BTreeMap<Page, PageDiff>,
     /// For pages that are copied out of the image.
     buffer: Vec<PageBytes>,

@@ -3,7 +3,7 @@
 //! Why it is safe. The list of sharers grows only while every writer is paused and has no update on its way (`owner`). So
 //! an update reaches every copy, and a publication waits until each has had it. Diffs can be applied as they come, because a
 //! node can overwrite a byte only once the publication that brought it is complete. A mesh relaxes this: it lets each node
-//! go once that node has its own updates. A node that is still *sealed* can then get a diff from after the barrier before
+//! go once that node has its own updates. A node that is still *quiesced* can then get a diff from after the barrier before
 //! another writer's from before it. So until it passes, it remembers which bytes have come, and the later stamp wins.
 
 use super::PageUser;
@@ -49,9 +49,9 @@ impl PageUser {
     }
 
     /// Learns whether this node waits at a barrier that other nodes may have passed.
-    pub fn set_sealed(&mut self, is_sealed: bool) {
-        self.is_sealed = is_sealed;
-        if !is_sealed {
+    pub fn set_quiesced(&mut self, is_quiesced: bool) {
+        self.is_quiesced = is_quiesced;
+        if !is_quiesced {
             self.recent_diffs.clear();
         }
     }
@@ -70,7 +70,7 @@ impl PageUser {
         let (fetching, shared, owned) = (states[Fetching], states[Shared], states[Owned]);
         let (present, writers) = (shared | owned | states[Offered], cached.writers());
         cached.loans.overtake((sent | update.stale) & fetching, update.time);
-        let may_be_overtaken = update.is_contested && self.is_sealed;
+        let may_be_overtaken = update.is_contested && self.is_quiesced;
         planted::bug!(OvertakenDiffApplied => let may_be_overtaken = false);
         update.diff.for_each(|page, diff| {
             let mut diff = Cow::Borrowed(diff);

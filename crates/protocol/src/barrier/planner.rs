@@ -38,12 +38,12 @@ impl History {
 }
 
 #[derive(Default)]
-pub(crate) struct Founder {
+pub(crate) struct Planner {
     histories: BTreeMap<Barrier, History>,
     founded: u64,
 }
 
-impl Founder {
+impl Planner {
     /// A worker has come to the registry for this barrier.
     pub fn handle_arrival(&mut self, barrier: Barrier, cx: &mut Context) {
         planted::bug!(MeshIgnoresStrangers => return);
