@@ -211,8 +211,8 @@ impl Census<'_> {
             (_, None) => return Err("missing or empty".to_owned()),
             (_, Some(_)) => return Err("an old one".to_owned()),
         };
-        let witnesses = self.disks.iter().map(|disk| &disk.standing).filter(of_run);
-        let known = witnesses.filter_map(|witness| witness.witnessed.get(&node)).max();
+        let observers = self.disks.iter().map(|disk| &disk.standing).filter(of_run);
+        let known = observers.filter_map(|observer| observer.observed.get(&node)).max();
         if known.is_some_and(|&known| known > progress) { Err("an old one".to_owned()) } else { Ok(epoch) }
     }
 

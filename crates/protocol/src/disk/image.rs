@@ -79,7 +79,7 @@ impl Image {
                 }
             }
             Record::Copy(shard, entry) => self.replay_entry(*shard, entry)?,
-            Record::Ready(_) | Record::Progress(_) | Record::Witnessed(..) => {}
+            Record::Ready(_) | Record::Progress(_) | Record::Observed(..) => {}
         }
         Ok(())
     }

@@ -10,8 +10,8 @@ use crate::types::view::View;
 use crate::{NodeId, ShardId};
 use std::collections::BTreeMap;
 
-/// Ticks between a busy node's words to its witnesses.
-const WITNESS_TICKS: u32 = 5;
+/// Ticks between a busy node's words to its observers.
+const OBSERVER_TICKS: u32 = 5;
 /// Places of scratch changes that are kept back, until something else is to be written.
 const MOST_PLACES: usize = 256;
 
@@ -48,7 +48,7 @@ pub struct LogWriter<M> {
     writing: Option<AfterSyncs<M>>,
     room: Room,
     checkpoint: Option<Checkpoint>,
-    /// The progress that is synced, that the witnesses know, and ticks since they were told.
+    /// The progress that is synced, that the observers know, and ticks since they were told.
     synced: u64,
     told: u64,
     ticks: u32,
@@ -205,10 +205,10 @@ impl<M> LogWriter<M> {
         self.told < self.synced
     }
 
-    /// The progress to tell the witnesses, if it is time to.
+    /// The progress to tell the observers, if it is time to.
     pub fn handle_tick(&mut self) -> Option<u64> {
         self.ticks += 1;
-        (self.wants_tick() && self.ticks >= WITNESS_TICKS).then(|| {
+        (self.wants_tick() && self.ticks >= OBSERVER_TICKS).then(|| {
             (self.told, self.ticks) = (self.synced, 0);
             self.told
         })

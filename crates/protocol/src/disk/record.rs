@@ -42,7 +42,7 @@ pub struct Metadata {
     /// Batches of changes that the label's node has synced.
     pub progress: u64,
     /// The progress that other nodes of that run have reported. A folder that shows less is an old one.
-    pub witnessed: BTreeMap<NodeId, u64>,
+    pub observed: BTreeMap<NodeId, u64>,
 }
 
 /// One entry in a node's log.
@@ -67,7 +67,7 @@ pub enum Record {
     /// The node's own progress.
     Progress(u64),
     /// Another's.
-    Witnessed(NodeId, u64),
+    Observed(NodeId, u64),
     /// Part of a copy.
     Copy(ShardId, Entry),
 }
@@ -114,7 +114,7 @@ impl Metadata {
                 self.label = Some((**label).clone());
             }
             Record::Progress(progress) => self.progress = *progress,
-            Record::Witnessed(node, progress) => drop(self.witnessed.insert(*node, *progress)),
+            Record::Observed(node, progress) => drop(self.observed.insert(*node, *progress)),
             _ => {}
         }
     }

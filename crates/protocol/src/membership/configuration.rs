@@ -18,8 +18,8 @@ pub enum ViewChange {
     /// Lets the processes with these boot numbers into these vacant slots. It starts a new epoch.
     Admit(Vec<(Slot, u64)>),
     /// These nodes get no more leases. This is the first of the two steps that remove a node.
-    Condemn(Vec<NodeId>),
-    /// Removes these condemned nodes, whose leases have run out. It starts a new epoch.
+    Revoke(Vec<NodeId>),
+    /// Removes these revoked nodes, whose leases have run out. It starts a new epoch.
     Drop(Vec<NodeId>),
     /// These new copies have received all of their shards' contents in the current epoch.
     Filled(Vec<(ShardId, NodeId)>),
@@ -38,9 +38,9 @@ pub struct Formation {
     pub workers_per_node: NonZeroU16,
 }
 
-/// Counts the changes of the set of voters. A majority of grants or of reports counts only if all are of one session.
+/// Counts the changes of the set of voters. A majority of grants or of reports counts only if all are of one generation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Session(u32);
+pub struct Generation(u32);
 
 /// The node that holds a slot, or that held it last.
 #[derive(Clone, Copy, Debug)]
@@ -58,10 +58,10 @@ pub struct Configuration {
     view: View,
     placement: Placement,
     occupants: Vec<Occupant>,
-    condemned: BTreeSet<NodeId>,
+    revoked: BTreeSet<NodeId>,
     joining: BTreeSet<NodeId>,
     voters: Vec<NodeId>,
-    session: Session,
+    generation: Generation,
 }
 
 /// How many voters a job of so many machines should have. With two machines both vote, so that neither can carry on
@@ -99,10 +99,10 @@ impl Configuration {
             occupants: view.nodes().map(|node| Occupant { node, boot: None, vacated: None }).collect(),
             view,
             placement: Placement::first(job),
-            condemned: BTreeSet::new(),
+            revoked: BTreeSet::new(),
             joining: BTreeSet::new(),
             voters: first_voters(job),
-            session: Session::default(),
+            generation: Generation::default(),
         }
     }
 
@@ -113,7 +113,7 @@ impl Configuration {
         }
         match &view_change {
             ViewChange::Admit(applicants) => self.admit(applicants),
-            ViewChange::Condemn(nodes) => self.condemned.extend(nodes),
+            ViewChange::Revoke(nodes) => self.revoked.extend(nodes),
             ViewChange::Drop(nodes) => self.drop_nodes(nodes),
             ViewChange::Filled(copies) => {
                 copies.iter().for_each(|&(shard, node)| self.placement.mark_filled(shard, node))
@@ -124,7 +124,7 @@ impl Configuration {
             }
             ViewChange::Voters(voters) => {
                 self.voters.clone_from(voters);
-                self.session.0 += 1;
+                self.generation.0 += 1;
             }
         }
         if !self.joining.is_empty() && self.placement.is_all_filled() && !self.placement.has_surplus() {
@@ -149,7 +149,7 @@ impl Configuration {
 
     fn drop_nodes(&mut self, nodes: &[NodeId]) {
         for node in nodes {
-            assert!(self.condemned.remove(node), "only a condemned node is dropped");
+            assert!(self.revoked.remove(node), "only a revoked node is dropped");
             self.occupants[self.job.slot_of(*node).index()].vacated = Some(self.view_changes.len() + 1);
         }
         self.placement.shrink_to(&self.seated());
@@ -199,16 +199,16 @@ impl Configuration {
         &self.voters
     }
 
-    pub fn session(&self) -> Session {
-        self.session
+    pub fn generation(&self) -> Generation {
+        self.generation
     }
 
     pub fn majority(&self) -> usize {
         self.voters.len() / 2 + 1
     }
 
-    pub fn condemned(&self) -> &BTreeSet<NodeId> {
-        &self.condemned
+    pub fn revoked(&self) -> &BTreeSet<NodeId> {
+        &self.revoked
     }
 
     /// Whether `node` is still taking over its share of the shards.
@@ -216,13 +216,13 @@ impl Configuration {
         self.joining.contains(&node)
     }
 
-    /// Whether `node` is a member, and not condemned.
+    /// Whether `node` is a member, and not revoked.
     pub fn is_in(&self, node: NodeId) -> bool {
         let occupant = self.occupants[self.job.slot_of(node).index()];
-        occupant.node == node && occupant.vacated.is_none() && !self.condemned.contains(&node)
+        occupant.node == node && occupant.vacated.is_none() && !self.revoked.contains(&node)
     }
 
-    /// Whether `node` was condemned or dropped. A node that is neither in nor out was admitted by a view change that
+    /// Whether `node` was revoked or dropped. A node that is neither in nor out was admitted by a view change that
     /// has not arrived here yet.
     pub fn is_out(&self, node: NodeId) -> bool {
         node <= self.occupants[self.job.slot_of(node).index()].node && !self.is_in(node)

@@ -1,7 +1,7 @@
 //! The messages of the membership protocol. They are plain datagrams that bypass the links, so each may be lost,
 //! repeated or late. The sender repeats each until it sees the effect.
 
-use super::configuration::{Configuration, Formation, Session, ViewChange};
+use super::configuration::{Configuration, Formation, Generation, ViewChange};
 use crate::types::job::{Ending, Job};
 use crate::{Epoch, Machine, NodeId, ShardId, Slot, Time};
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ pub enum ControlMessage {
         boot: u64,
         formation: Formation,
     },
-    /// The job is running, and was made by this formation. Processes that pledged themselves to it are its founders;
+    /// The job is running, and was made by this formation. Processes that promised to join it are its founders;
     /// any other must join as a new member.
     Running(Formation, ViewChanges),
     /// The process with this boot number will never be let in.
@@ -57,7 +57,7 @@ pub enum ControlMessage {
 pub struct JoinRequest {
     pub boot: u64,
     pub job: Job,
-    pub pledge: Option<Formation>,
+    pub promise: Option<Formation>,
     /// How many view changes the sender knows.
     pub known: usize,
 }
@@ -90,7 +90,7 @@ pub struct Grant {
     pub to: NodeId,
     /// The time in the heartbeat that this answers.
     pub sent: Time,
-    pub session: Session,
+    pub generation: Generation,
     pub leads: bool,
 }
 
@@ -106,10 +106,10 @@ pub struct ViewChanges {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub from: NodeId,
-    pub session: Session,
+    pub generation: Generation,
     /// Members that it has not heard for the failure timeout.
     pub silent: Vec<NodeId>,
-    /// Condemned members whose last lease from this voter has run out. It will never grant them another.
+    /// Revoked members whose last lease from this voter has run out. It will never grant them another.
     pub expired: Vec<NodeId>,
     /// Pairs of members that both reach this voter, although the first cannot reach the second.
     pub cut: Vec<(NodeId, NodeId)>,

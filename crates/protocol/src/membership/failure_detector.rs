@@ -1,11 +1,11 @@
 //! A voter's failure detector: it grants the members' leases, and notices who is silent or cut off.
 //!
 //! Why it is safe while the set of voters changes. Voters are added or removed one at a time, so a majority of one
-//! session and a majority of the next always share a voter. Once a session is committed, the voters of two sessions
-//! earlier can no longer form a majority to grant anything. And each voter begins a session by waiting until any
+//! generation and a majority of the next always share a voter. Once a generation is committed, the voters of two generations
+//! earlier can no longer form a majority to grant anything. And each voter begins a generation by waiting until any
 //! lease that was granted before it must have run out.
 
-use super::configuration::{Configuration, Session};
+use super::configuration::{Configuration, Generation};
 use super::control_message::{CONTROL_MESSAGE_ENTRIES, Heartbeat, Report};
 use super::timing::{HEARTBEAT_TICKS, LATE_TICKS, Timing};
 use crate::{Machine, NodeId, Time};
@@ -26,8 +26,8 @@ struct Watched {
 #[derive(Debug)]
 pub struct FailureDetector {
     timing: Timing,
-    session: Session,
-    /// When all leases from earlier sessions have run out.
+    generation: Generation,
+    /// When all leases from earlier generations have run out.
     inherited: Time,
     members: BTreeMap<NodeId, Watched>,
     /// Machines that heartbeats since the last tick have shown to be sending or receiving bulk.
@@ -38,12 +38,12 @@ impl FailureDetector {
     pub fn new(timing: Timing, configuration: &Configuration, now: Time) -> Self {
         let members = configuration.view().nodes().map(|node| (node, Watched::default())).collect();
         let inherited = now + timing.promise();
-        Self { timing, session: configuration.session(), inherited, members, hauling: BTreeSet::new() }
+        Self { timing, generation: configuration.generation(), inherited, members, hauling: BTreeSet::new() }
     }
 
     pub fn follow(&mut self, configuration: &Configuration, now: Time) {
-        if self.session != configuration.session() {
-            self.session = configuration.session();
+        if self.generation != configuration.generation() {
+            self.generation = configuration.generation();
             self.inherited = now + self.timing.promise();
         }
         self.members.retain(|&node, _| configuration.view().has(node));
@@ -52,7 +52,7 @@ impl FailureDetector {
         }
     }
 
-    /// Promises a lease to the sender, which must be a member and not condemned.
+    /// Promises a lease to the sender, which must be a member and not revoked.
     pub fn handle_heartbeat(&mut self, heartbeat: &Heartbeat, configuration: &Configuration, now: Time) {
         let watched = self.members.get_mut(&heartbeat.from).expect("every member is watched");
         watched.promised = Some(now + self.timing.promise());
@@ -102,7 +102,7 @@ impl FailureDetector {
         self.members.get(&node).is_some_and(|watched| watched.silence < self.timing.silence_ticks() / 2)
     }
 
-    /// Whether no member is close to being dropped. The voters change only then, because a new session would delay
+    /// Whether no member is close to being dropped. The voters change only then, because a new generation would delay
     /// the drop by a whole timeout.
     pub fn is_calm(&self) -> bool {
         let failing = LATE_TICKS + 1..2 * self.timing.silence_ticks();
@@ -128,9 +128,9 @@ impl FailureDetector {
             self.members.iter().flat_map(|(&node, it)| it.out_of_reach.iter().map(move |&peer| (node, peer)));
         Report {
             from,
-            session: self.session,
+            generation: self.generation,
             silent: silent.map(|(&node, _)| node).collect(),
-            expired: configuration.condemned().iter().copied().filter(has_expired).collect(),
+            expired: configuration.revoked().iter().copied().filter(has_expired).collect(),
             cut: complaints
                 .filter(|&(node, peer)| is_steady(node) && is_steady(peer))
                 .take(CONTROL_MESSAGE_ENTRIES)

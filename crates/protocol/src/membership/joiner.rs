@@ -1,10 +1,10 @@
 //! A process that is not a member yet. It cannot know whether the job is forming or running, so it sends join
 //! requests until some node tells it.
 //!
-//! Why a job is formed only once. The process in slot 0 forms the job when the process in every slot has *pledged*,
-//! that is, promised to join that very process. A process pledges once in its life, and never after it has seen the
-//! job run. So while any process of the job lives, no second formation can gather all its pledges. A pledge answers a
-//! call that names the process that makes it, so an old pledge cannot be replayed: whoever held that slot earlier had
+//! Why a job is formed only once. The process in slot 0 forms the job when the process in every slot has *promised*,
+//! that is, promised to join that very process. A process promises once in its life, and never after it has seen the
+//! job run. So while any process of the job lives, no second formation can gather all its promises. A promise answers a
+//! call that names the process that makes it, so an old promise cannot be replayed: whoever held that slot earlier had
 //! gone before the job began.
 
 use super::configuration::{Configuration, Formation};
@@ -18,8 +18,8 @@ use tracing::debug;
 
 const FIRST_SLOT: Slot = Slot(0);
 const LONGEST_JOIN_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
-/// A pledge counts only while it is repeated, so that the job is not formed with a process that died long ago.
-const PLEDGE_LIFE: Duration = Duration::from_secs(5);
+/// A promise counts only while it is repeated, so that the job is not formed with a process that died long ago.
+const PROMISE_LIFE: Duration = Duration::from_secs(5);
 /// How long slot 0 stays to tell the others that the job cannot be formed.
 const REFUSAL_LINGER: Duration = Duration::from_secs(1);
 
@@ -35,14 +35,14 @@ pub struct Joiner {
     slot: Slot,
     boot: u64,
     interval: Duration,
-    pledge: Option<Formation>,
+    promise: Option<Formation>,
     /// The formation that made the job, once it has been seen to run.
     running: Option<Formation>,
     attempts: u16,
     join_request_at: Time,
     give_up_at: Time,
-    /// In slot 0: when each slot last pledged itself.
-    pledged: BTreeMap<Slot, Time>,
+    /// In slot 0: when each slot last promised.
+    promised: BTreeMap<Slot, Time>,
     /// In slot 0: why the job cannot be formed.
     refusal: Option<String>,
 }
@@ -53,13 +53,13 @@ impl Joiner {
             slot,
             boot,
             interval: timing.tick.min(LONGEST_JOIN_REQUEST_INTERVAL),
-            pledge: (slot == FIRST_SLOT)
+            promise: (slot == FIRST_SLOT)
                 .then_some(Formation { boot, workers_per_node: job.workers_per_node }),
             running: None,
             attempts: 0,
             join_request_at: now,
             give_up_at: now + FORMATION_PATIENCE,
-            pledged: BTreeMap::new(),
+            promised: BTreeMap::new(),
             refusal: None,
         }
     }
@@ -102,7 +102,7 @@ impl Joiner {
         let join_request = JoinRequest {
             boot: self.boot,
             job: configuration.job().clone(),
-            pledge: self.pledge,
+            promise: self.promise,
             known: configuration.view_changes().len(),
         };
         outbox.push_back((target, ControlMessage::JoinRequest(Box::new(join_request))));
@@ -123,10 +123,10 @@ impl Joiner {
                 self.coordinate(from, &join_request, configuration.job(), now, outbox);
             }
             ControlMessage::Call { boot, formation }
-                if boot == self.boot && self.pledge.is_none() && self.running.is_none() =>
+                if boot == self.boot && self.promise.is_none() && self.running.is_none() =>
             {
-                debug!("pledged to the job that slot 0 is forming");
-                self.pledge = Some(formation);
+                debug!("promised to the job that slot 0 is forming");
+                self.promise = Some(formation);
                 self.request_to_join(from, configuration, outbox);
             }
             ControlMessage::Running(formation, news) => {
@@ -143,7 +143,7 @@ impl Joiner {
         None
     }
 
-    /// A process that pledged itself to the formation is a founder, however late it hears of that. If its machine has
+    /// A process that promised to join the formation is a founder, however late it hears of that. If its machine has
     /// been dropped meanwhile, so has it.
     fn catch_up(
         &self,
@@ -156,7 +156,7 @@ impl Joiner {
         if news.tell(configuration) {
             self.request_to_join(from, configuration, outbox);
         }
-        let founder = (self.pledge == self.running).then(|| configuration.job().node_in(self.slot, 0));
+        let founder = (self.promise == self.running).then(|| configuration.job().node_in(self.slot, 0));
         founder
             .or_else(|| configuration.admitted(self.slot, self.boot))
             .map(|id| Entry::Member(id, formation))
@@ -180,10 +180,10 @@ impl Joiner {
                 (from != self.slot)
                     .then_some((from, ControlMessage::Refused { boot: join_request.boot, reason })),
             );
-        } else if join_request.pledge.is_none() {
+        } else if join_request.promise.is_none() {
             outbox.push_back((from, ControlMessage::Call { boot: join_request.boot, formation }));
-        } else if join_request.pledge == Some(formation) {
-            if self.pledged.insert(from, now).is_none() {
+        } else if join_request.promise == Some(formation) {
+            if self.promised.insert(from, now).is_none() {
                 debug!(slot = from.0, missing = self.missing(job, now).count(), "a slot has checked in");
             }
             if self.missing(job, now).next().is_none() {
@@ -196,7 +196,7 @@ impl Joiner {
     fn missing(&self, job: &Job, now: Time) -> impl Iterator<Item = Slot> {
         (0..job.slots())
             .map(Slot)
-            .filter(move |slot| self.pledged.get(slot).is_none_or(|&at| now - at > PLEDGE_LIFE))
+            .filter(move |slot| self.promised.get(slot).is_none_or(|&at| now - at > PROMISE_LIFE))
     }
 
     fn why_not(&self, job: &Job, now: Time) -> String {
@@ -207,7 +207,7 @@ impl Joiner {
                  it has not given up the machine's last run yet, or has lost its majority"
             );
         }
-        let cause = match (self.slot, self.pledge) {
+        let cause = match (self.slot, self.promise) {
             (FIRST_SLOT, _) => format!("{} did not check in", job.name_machines(self.missing(job, now))),
             (_, None) => "machine 0 did not answer".to_owned(),
             (_, Some(_)) => "machine 0 has stopped, or still waits for another machine".to_owned(),

@@ -1,6 +1,6 @@
 //! The Raft leader's policy: which view change to propose next.
 //!
-//! Only one rule here bears on safety: a node is dropped only when a majority of one session's voters report that its
+//! Only one rule here bears on safety: a node is dropped only when a majority of one generation's voters report that its
 //! lease has run out. This state is not replicated, since voters and joiners repeat their messages to a new leader.
 
 use super::configuration::{Configuration, ViewChange};
@@ -78,8 +78,8 @@ impl LeaderPolicy {
         learner: Option<Learner>,
     ) -> Option<Proposal> {
         let urgent =
-            self.record_fills(configuration).or_else(|| self.condemn_silent(configuration, failure_detector));
-        if urgent.is_some() || !configuration.condemned().is_empty() {
+            self.record_fills(configuration).or_else(|| self.revoke_silent(configuration, failure_detector));
+        if urgent.is_some() || !configuration.revoked().is_empty() {
             return urgent.or_else(|| self.drop_expired(configuration)).map(Proposal::ViewChange);
         }
         if let Some(proposal) = self.mend_voters(configuration, failure_detector, learner) {
@@ -87,7 +87,7 @@ impl LeaderPolicy {
         }
         let may_settle = configuration.placement().has_surplus() && configuration.placement().is_all_filled();
         let settle = || may_settle.then_some(ViewChange::Settle);
-        self.condemn_cut(configuration, failure_detector)
+        self.revoke_cut(configuration, failure_detector)
             .or_else(settle)
             .or_else(|| self.admit(configuration))
             .map(Proposal::ViewChange)
@@ -104,14 +104,14 @@ impl LeaderPolicy {
     fn drop_expired(&self, configuration: &Configuration) -> Option<ViewChange> {
         let expired = self.agreed(configuration, |report| &report.expired);
         configuration
-            .condemned()
+            .revoked()
             .is_subset(&expired)
-            .then(|| ViewChange::Drop(configuration.condemned().iter().copied().collect()))
+            .then(|| ViewChange::Drop(configuration.revoked().iter().copied().collect()))
     }
 
     /// When a node is silent, all nodes of its machine are removed with it, unless the voter there is needed for a
     /// majority.
-    fn condemn_silent(
+    fn revoke_silent(
         &self,
         configuration: &Configuration,
         failure_detector: &FailureDetector,
@@ -132,12 +132,12 @@ impl LeaderPolicy {
                 .find(|nodes| can_spare(nodes, configuration, failure_detector));
             doomed = spared.unwrap_or(doomed);
         }
-        some(doomed.into_iter().filter(|&node| configuration.is_in(node)).collect()).map(ViewChange::Condemn)
+        some(doomed.into_iter().filter(|&node| configuration.is_in(node)).collect()).map(ViewChange::Revoke)
     }
 
     /// When machines reach the voters but not each other, the one that is cut off from the most others is removed.
     /// One that has the last copy of a shard is spared, until it is plain that the network will not heal.
-    fn condemn_cut(
+    fn revoke_cut(
         &mut self,
         configuration: &Configuration,
         failure_detector: &FailureDetector,
@@ -161,7 +161,7 @@ impl LeaderPolicy {
         });
         let (&machine, _) = cut_from.iter().max_by_key(|&(machine, others)| (others.len(), machine))?;
         self.cut_ticks = 0;
-        Some(ViewChange::Condemn(configuration.nodes_on(machine).collect()))
+        Some(ViewChange::Revoke(configuration.nodes_on(machine).collect()))
     }
 
     fn mend_voters(
@@ -204,7 +204,7 @@ impl LeaderPolicy {
             .then(|| ViewChange::Admit(std::mem::take(&mut self.applicants).into_iter().map(take).collect()))
     }
 
-    /// The nodes that a majority of this session's voters name in one list of their reports.
+    /// The nodes that a majority of this generation's voters name in one list of their reports.
     fn agreed(
         &self,
         configuration: &Configuration,
@@ -212,7 +212,7 @@ impl LeaderPolicy {
     ) -> BTreeSet<NodeId> {
         let reports = configuration.voters().iter().filter_map(|voter| self.reports.get(voter));
         let mut votes: BTreeMap<NodeId, usize> = BTreeMap::new();
-        for (_, report) in reports.filter(|(_, report)| report.session == configuration.session()) {
+        for (_, report) in reports.filter(|(_, report)| report.generation == configuration.generation()) {
             list(report).iter().for_each(|&node| *votes.entry(node).or_default() += 1);
         }
         votes

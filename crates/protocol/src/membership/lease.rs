@@ -1,11 +1,11 @@
 //! A node's lease: its right to act, which it holds while a majority of the voters have lately granted it.
 //!
-//! Why it is safe. A node is dropped only after it has been condemned, and a majority of the voters have each learned
+//! Why it is safe. A node is dropped only after it has been revoked, and a majority of the voters have each learned
 //! that and waited for their last grant to run out (see `failure_detector`). Any two majorities share a voter, and
 //! that voter's wait began later than the lease and lasts longer. The Raft leader plays no part, so an election
 //! interrupts no lease and a deposed leader cannot extend one.
 
-use super::configuration::{Configuration, Session};
+use super::configuration::{Configuration, Generation};
 use super::control_message::Grant;
 use super::timing::Timing;
 use crate::{NodeId, Time};
@@ -13,7 +13,7 @@ use crate::{NodeId, Time};
 #[derive(Clone, Copy, Debug)]
 struct Grantor {
     voter: NodeId,
-    /// The end of its latest grant in this session.
+    /// The end of its latest grant in this generation.
     until: Time,
     /// Ticks since it was last heard.
     deaf: u32,
@@ -22,7 +22,7 @@ struct Grantor {
 #[derive(Debug)]
 pub struct Lease {
     timing: Timing,
-    session: Session,
+    generation: Generation,
     grantors: Vec<Grantor>,
     until: Time,
 }
@@ -32,12 +32,12 @@ impl Lease {
     pub fn new(timing: Timing, configuration: &Configuration) -> Self {
         let grantors =
             configuration.voters().iter().map(|&voter| Grantor { voter, until: Time(0), deaf: 0 }).collect();
-        Self { timing, session: configuration.session(), grantors, until: Time(0) }
+        Self { timing, generation: configuration.generation(), grantors, until: Time(0) }
     }
 
-    /// When the set of voters changes, the lease keeps its end, but only grants of the new session can extend it.
+    /// When the set of voters changes, the lease keeps its end, but only grants of the new generation can extend it.
     pub fn follow(&mut self, configuration: &Configuration) {
-        if self.session != configuration.session() {
+        if self.generation != configuration.generation() {
             *self = Self { until: self.until, ..Self::new(self.timing, configuration) };
         }
     }
@@ -51,7 +51,7 @@ impl Lease {
         let Some(grantor) = self.grantors.iter_mut().find(|grantor| grantor.voter == grant.from) else {
             return 0;
         };
-        if grant.session == self.session {
+        if grant.generation == self.generation {
             grantor.until = grantor.until.max(grant.sent + self.timing.lease());
         }
         let deaf = std::mem::take(&mut grantor.deaf);

@@ -259,14 +259,14 @@ impl LocalMember {
         {
             failure_detector.handle_heartbeat(heartbeat, step.configuration, step.now);
             self.leader_policy.iter_mut().for_each(|leader_policy| leader_policy.handle_heartbeat(heartbeat));
-            let (session, leads) = (step.configuration.session(), self.leader_policy.is_some());
+            let (generation, leads) = (step.configuration.generation(), self.leader_policy.is_some());
             step.send(
                 heartbeat.from,
                 ControlMessage::Grant(Grant {
                     from: self.me,
                     to: heartbeat.from,
                     sent: heartbeat.sent,
-                    session,
+                    generation,
                     leads,
                 }),
             );
@@ -287,7 +287,7 @@ impl LocalMember {
         let (configuration, job) = (&*step.configuration, step.configuration.job());
         let answer = if join_request.job.agrees_with(job) {
             if let Some(leader_policy) = self.leader_policy.as_mut()
-                && join_request.pledge != Some(self.formation)
+                && join_request.promise != Some(self.formation)
             {
                 leader_policy.handle_join_request(from, join_request, configuration);
             }

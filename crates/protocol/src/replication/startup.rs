@@ -96,7 +96,7 @@ impl Startup {
                 }
             }
             DiskMessage::Open(run) => self.run = Some(run),
-            DiskMessage::Witness(_) => {}
+            DiskMessage::Observe(_) => {}
         }
     }
 

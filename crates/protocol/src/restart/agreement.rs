@@ -37,7 +37,7 @@ pub struct Beat {
     /// When the last beat that it has from the receiver was sent. This renews the receiver's lease.
     echo: Option<Duration>,
     /// The one warden that may count it into a first incarnation.
-    pledge: Option<Peer>,
+    promise: Option<Peer>,
     /// The founder and the number of the sender's incarnation. All of it comes only to a machine that may not know it.
     name: Option<(Peer, u32)>,
     current: Option<Incarnation>,
@@ -76,8 +76,8 @@ pub struct Agreement {
 impl Agreement {
     /// A warden that has just started, at time zero. It cannot know whether the job has begun.
     pub fn new(me: Peer, machines: u16, copies: usize, timeout: Duration) -> Self {
-        let pledge = (me.machine == 0).then_some(me);
-        let own = Beat { from: me, pledge, ..Beat::default() };
+        let promise = (me.machine == 0).then_some(me);
+        let own = Beat { from: me, promise, ..Beat::default() };
         let (heard, entered) = Default::default();
         Self { own, current: None, machines, copies, timeout, heard, entered, election: None, given_up: None }
     }
@@ -119,11 +119,11 @@ impl Agreement {
 
     /// Changes whenever the others should be told something at once.
     pub fn news(&self) -> impl PartialEq + use<> {
-        let Beat { pledge, name, vote, shown, ending, .. } = &self.own;
+        let Beat { promise, name, vote, shown, ending, .. } = &self.own;
         let has_messages = self.election.as_ref().is_some_and(Election::has_messages);
         // The first beats to a warden fail if it does not listen yet, and the founder hears when it does.
         let listeners = if name.is_none() && self.own.from.machine == 0 { self.heard.len() } else { 0 };
-        (*pledge, *name, vote.clone(), *shown, ending.is_some(), has_messages, listeners)
+        (*promise, *name, vote.clone(), *shown, ending.is_some(), has_messages, listeners)
     }
 
     /// What to send to a machine.
@@ -164,7 +164,7 @@ impl Agreement {
             return;
         }
         if beat.from.machine == 0 {
-            self.own.pledge.get_or_insert(beat.from);
+            self.own.promise.get_or_insert(beat.from);
         }
         if let Some(theirs) = &beat.current {
             self.enter(theirs, now);
@@ -243,13 +243,13 @@ impl Agreement {
     }
 
     fn found(&mut self, now: Duration) {
-        let pledged = |machine| {
+        let promised = |machine| {
             let mut beats = self.recent(now).chain([&self.own]);
             beats
-                .find(|beat| beat.from.machine == machine && beat.pledge == Some(self.own.from))
+                .find(|beat| beat.from.machine == machine && beat.promise == Some(self.own.from))
                 .map(|beat| beat.from)
         };
-        if let Some(members) = (0..self.machines).map(pledged).collect() {
+        if let Some(members) = (0..self.machines).map(promised).collect() {
             self.enter(&Incarnation::first(members), now);
         }
     }
@@ -259,7 +259,7 @@ impl Agreement {
             (self.current, self.own.vote) = (Some(incarnation.clone()), None);
             self.own.name = Some((incarnation.founder, incarnation.number));
             (self.entered, self.election) = (now, None);
-            self.own.pledge = Some(incarnation.founder);
+            self.own.promise = Some(incarnation.founder);
             self.heard.retain(|_, (_, came)| now < *came + self.timeout);
         }
     }

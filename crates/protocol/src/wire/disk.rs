@@ -26,5 +26,5 @@ pub enum DiskMessage {
     /// This run has begun.
     Open(Run),
     /// I have synced so many batches of changes. Remember it, so that an old disk of mine is known for one.
-    Witness(u64),
+    Observe(u64),
 }

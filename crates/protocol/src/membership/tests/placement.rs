@@ -27,7 +27,7 @@ fn view_change(configuration: &mut Configuration, view_change: ViewChange) {
 
 fn kill(configuration: &mut Configuration, machine: u16) {
     let nodes: Vec<_> = configuration.nodes_on(Machine(machine)).collect();
-    view_change(configuration, ViewChange::Condemn(nodes.clone()));
+    view_change(configuration, ViewChange::Revoke(nodes.clone()));
     view_change(configuration, ViewChange::Drop(nodes));
 }
 

@@ -101,8 +101,8 @@ impl Engine {
     pub(super) fn handle_disk_message(&mut self, from: NodeId, message: DiskMessage) {
         match (&mut self.startup, message) {
             (Some(startup), message) => startup.handle_message(from, message, &mut self.cx),
-            (None, DiskMessage::Witness(progress)) => {
-                self.cx.log_writer().write(Record::Witnessed(from, progress))
+            (None, DiskMessage::Observe(progress)) => {
+                self.cx.log_writer().write(Record::Observed(from, progress))
             }
             (None, _) => {}
         }
@@ -126,7 +126,7 @@ impl Context {
 
     /// Tells a node on each of the next machines how far this disk has come: as many as there are copies, so
     /// that one is left if this disk is an old one and all other copies of some shard are gone.
-    pub(super) fn tell_witnesses(&mut self) {
+    pub(super) fn tell_observers(&mut self) {
         let Some(progress) = self.log_writer.as_mut().and_then(|log_writer| log_writer.handle_tick()) else {
             return;
         };
@@ -137,7 +137,7 @@ impl Context {
         });
         peers.sort_by_key(|peer| (peer.slot < mine, peer.slot));
         for peer in peers.into_iter().take(job.copies.into()) {
-            self.send(peer.id, Message::Disk(DiskMessage::Witness(progress)));
+            self.send(peer.id, Message::Disk(DiskMessage::Observe(progress)));
         }
     }
 }

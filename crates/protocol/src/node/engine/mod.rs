@@ -173,7 +173,7 @@ impl Engine {
         if !self.halted {
             self.agent.handle_tick(&mut self.cx);
             self.home.handle_tick(&mut self.cx);
-            self.cx.tell_witnesses();
+            self.cx.tell_observers();
             self.run();
         }
     }
