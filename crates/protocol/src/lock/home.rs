@@ -1,4 +1,4 @@
-//! A lock's home: the line of nodes that want its token, and the order of its releases.
+//! A lock's home: the queue of nodes that want its token, and the order of its releases.
 //!
 //! Why it is safe. There is one token, and the home grants it only when it has come back and every release
 //! made under it is in the log. Releases are logged in clock order without gaps. A grant gives confirmed
@@ -15,8 +15,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use tracing::debug;
 
-/// Machines that are lined up from where the token was last heard of. That is enough to hide the round
-/// trip that extends the line; all others wait in the pool, where one machine's nodes find each other.
+/// Machines that are queued from where the token was last heard of. That is enough to hide the round
+/// trip that extends the queue; all others wait in the pool, where one machine's nodes find each other.
 const MACHINES_AHEAD: usize = 5;
 
 /// A node that has the token, or will have.
@@ -28,7 +28,7 @@ struct Place {
     since: Clock,
 }
 
-/// An end of a line. A busy lock nearly always has a waiter at the last place, while the home's word of the first
+/// An end of a queue. A busy lock nearly always has a waiter at the last place, while the home's word of the first
 /// is stale. But only the first leads to a holder whose successors have all given up.
 #[derive(Clone, Copy)]
 enum End {
@@ -38,7 +38,7 @@ enum End {
 
 /// That of a quiet lock needs no heap, which would be a cache miss for each list.
 #[derive(Default)]
-struct Line {
+struct Queue {
     /// Each has been told who follows it. The first few may already have passed the token on.
     places: SmallVec<[Place; 1]>,
     /// Nodes that have asked and have no place yet, in order of asking.
@@ -60,7 +60,7 @@ struct Line {
 
 #[derive(Default)]
 pub(crate) struct Locks {
-    lines: FxHashMap<LockId, Line>,
+    queues: FxHashMap<LockId, Queue>,
     /// Nodes that may have had a token or unlogged releases in an earlier epoch, until the job has settled.
     former: FxHashMap<LockId, Vec<NodeId>>,
     /// Shards of whose tokens too little is known until the job has settled, such as those that were taken over.
@@ -70,17 +70,17 @@ pub(crate) struct Locks {
 impl Locks {
     pub fn enter(&mut self, inherited: &[ShardId], chains: &Chains, cx: &Context) {
         self.inherited.extend(inherited);
-        for (lock, line) in self.lines.drain().filter(|(_, line)| line.out || line.debtor.is_some()) {
+        for (lock, queue) in self.queues.drain().filter(|(_, queue)| queue.out || queue.debtor.is_some()) {
             let former = self.former.entry(lock).or_default();
-            if line.out {
-                former.extend(line.places.iter().map(|place| place.node));
+            if queue.out {
+                former.extend(queue.places.iter().map(|place| place.node));
             }
-            former.extend(line.debtor);
+            former.extend(queue.debtor);
         }
         for shard in cx.view.shards().filter(|&shard| cx.is_primary(shard)) {
             for op in chains.unconfirmed(shard) {
                 if let Op::Save(lock, release_batch, _) = op {
-                    self.lines.entry(*lock).or_default().unsaved.push(release_batch.clone());
+                    self.queues.entry(*lock).or_default().unsaved.push(release_batch.clone());
                 }
             }
         }
@@ -96,17 +96,19 @@ impl Locks {
     pub fn handle_settled(&mut self, chains: &Chains, cx: &mut Context) {
         self.former.clear();
         self.inherited.clear();
-        for (&lock, line) in &mut self.lines {
-            line.grant(lock, chains, cx);
+        for (&lock, queue) in &mut self.queues {
+            queue.grant(lock, chains, cx);
         }
     }
 
-    /// Only a node in the line can return the token, and only one can hold it.
+    /// Only a node in the queue can return the token, and only one can hold it.
     pub fn expects(&self, from: NodeId, lock: LockId, message: &ToLockHome) -> bool {
-        let line = || self.lines.get(&lock);
+        let queue = || self.queues.get(&lock);
         match *message {
-            ToLockHome::Return(visit, ..) => line().is_some_and(|line| line.position(from, visit).is_some()),
-            ToLockHome::Holding { .. } => line().is_none_or(|line| !line.out),
+            ToLockHome::Return(visit, ..) => {
+                queue().is_some_and(|queue| queue.position(from, visit).is_some())
+            }
+            ToLockHome::Holding { .. } => queue().is_none_or(|queue| !queue.out),
             _ => true,
         }
     }
@@ -121,52 +123,52 @@ impl Locks {
     ) {
         let shard = cx.view.shard_of_lock(lock);
         let suspect = self.is_suspect(lock, cx);
-        let line = self.lines.entry(lock).or_default();
+        let queue = self.queues.entry(lock).or_default();
         let saved = chains.store(shard).lock_state(lock).clock();
         match message {
             ToLockHome::Acquire(token_request) => {
-                debug!(%lock, node = from.0, queued = line.places.len() + line.pool.len(), "a node asks for the token");
-                line.forget_through(from);
-                line.pool.push((from, token_request));
+                debug!(%lock, node = from.0, queued = queue.places.len() + queue.pool.len(), "a node asks for the token");
+                queue.forget_through(from);
+                queue.pool.push((from, token_request));
             }
             ToLockHome::Try(trier) => {
-                if !trier.is_in_line {
-                    line.forget_through(trier.node);
+                if !trier.is_queued {
+                    queue.forget_through(trier.node);
                 }
-                line.probe(lock, End::Last, trier, chains, cx);
+                queue.probe(lock, End::Last, trier, chains, cx);
             }
-            ToLockHome::Vacant(trier) => line.probe(lock, End::First, trier, chains, cx),
+            ToLockHome::Vacant(trier) => queue.probe(lock, End::First, trier, chains, cx),
             ToLockHome::Passed(visit, trier) => {
-                line.places.drain(..line.position(from, visit).map_or(0, |index| index + 1));
-                line.probe(lock, End::Last, trier, chains, cx);
+                queue.places.drain(..queue.position(from, visit).map_or(0, |index| index + 1));
+                queue.probe(lock, End::Last, trier, chains, cx);
             }
             ToLockHome::Return(visit, clock) => {
-                let returner = line.position(from, visit);
-                line.places.drain(..=returner.expect("a token is returned by a node that was given it"));
+                let returner = queue.position(from, visit);
+                queue.places.drain(..=returner.expect("a token is returned by a node that was given it"));
                 debug!(%lock, node = from.0, clock = clock.0, "the token is back");
-                (line.out, line.due) = (false, clock);
-                line.debtor = (line.logged(saved) < clock).then_some(from);
+                (queue.out, queue.due) = (false, clock);
+                queue.debtor = (queue.logged(saved) < clock).then_some(from);
             }
-            ToLockHome::Keeping(visit) => _ = line.places.drain(..line.position(from, visit).unwrap_or(0)),
+            ToLockHome::Keeping(visit) => _ = queue.places.drain(..queue.position(from, visit).unwrap_or(0)),
             ToLockHome::Holding { visit, since } => {
                 debug!(%lock, node = from.0, "a node has kept the token into this epoch");
-                assert!(!line.out, "two nodes hold {lock:?}");
-                line.places.push(Place { node: from, visit, since });
-                line.out = true;
+                assert!(!queue.out, "two nodes hold {lock:?}");
+                queue.places.push(Place { node: from, visit, since });
+                queue.out = true;
             }
             ToLockHome::Submit(release_batch) => {
-                line.forget_before(from);
-                line.early.push((release_batch, from));
-                line.log(lock, chains, cx);
+                queue.forget_before(from);
+                queue.early.push((release_batch, from));
+                queue.log(lock, chains, cx);
             }
             ToLockHome::Await(_) | ToLockHome::Read { .. } => {
-                line.answer_once_saved(from, lock, message, chains, cx)
+                queue.answer_once_saved(from, lock, message, chains, cx)
             }
         }
-        line.extend(lock, chains, cx);
+        queue.extend(lock, chains, cx);
         planted::bug!(RegrantBeforeWriteBack => let suspect = false);
         if !suspect {
-            line.grant(lock, chains, cx);
+            queue.grant(lock, chains, cx);
         } else {
             debug!(%lock, "no grant until the job has settled, since a dead node may have held this lock");
         }
@@ -174,20 +176,20 @@ impl Locks {
 
     /// What holds between any two of a node's steps.
     pub fn check_invariants(&self) {
-        for line in self.lines.values() {
+        for queue in self.queues.values() {
             assert!(
-                !line.places.is_empty() || !line.out,
+                !queue.places.is_empty() || !queue.out,
                 "a token that is out is at a node that has a place"
             );
             assert!(
-                !line.places.is_empty() || line.pool.is_empty(),
+                !queue.places.is_empty() || queue.pool.is_empty(),
                 "a node waits in the pool only behind others"
             );
             assert!(
-                line.places.iter().is_sorted_by_key(|place| place.since),
+                queue.places.iter().is_sorted_by_key(|place| place.since),
                 "a token brings all that the next place needs"
             );
-            for [earlier, later] in line.unsaved.array_windows() {
+            for [earlier, later] in queue.unsaved.array_windows() {
                 let follows = later.after <= earlier.through && earlier.through < later.through;
                 assert!(follows, "releases are logged in order, without gaps");
             }
@@ -197,20 +199,20 @@ impl Locks {
     /// The clock of a lock's last release in the log, confirmed or not.
     pub fn logged(&self, lock: LockId, chains: &Chains, cx: &Context) -> Clock {
         let saved = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock).clock();
-        self.lines.get(&lock).map_or(saved, |line| line.logged(saved))
+        self.queues.get(&lock).map_or(saved, |queue| queue.logged(saved))
     }
 
     /// The oldest unconfirmed release batch of a lock has been confirmed.
     pub fn handle_saved(&mut self, lock: LockId, chains: &mut Chains, cx: &mut Context) {
-        let line = self.lines.get_mut(&lock).expect("a lock with a logged release has a line");
-        line.unsaved.remove(0);
-        for (from, message) in std::mem::take(&mut line.awaiting) {
+        let queue = self.queues.get_mut(&lock).expect("a lock with a logged release has a queue");
+        queue.unsaved.remove(0);
+        for (from, message) in std::mem::take(&mut queue.awaiting) {
             self.handle(from, lock, message, chains, cx);
         }
     }
 }
 
-impl Line {
+impl Queue {
     fn logged(&self, saved: Clock) -> Clock {
         self.unsaved.last().map_or(saved, |release_batch| release_batch.through)
     }
@@ -312,7 +314,7 @@ impl Line {
         self.places.push(Place { node, visit: token_request.visit, since });
     }
 
-    /// Takes a try a step further. It joins only an empty line, where it has nobody to wait for.
+    /// Takes a try a step further. It joins only an empty queue, where it has nobody to wait for.
     fn probe(&mut self, lock: LockId, end: End, trier: Trier, chains: &Chains, cx: &mut Context) {
         let index = match end {
             End::First => 0,
@@ -322,7 +324,7 @@ impl Line {
             Some(&Place { node, visit, .. }) => {
                 cx.tell_lock_user(node, lock, ToLockUser::Probe(Probe { trier, visit, is_first: index == 0 }))
             }
-            None if trier.is_in_line => {}
+            None if trier.is_queued => {}
             None => self.join(lock, trier.node, trier.token_request, chains, cx),
         }
     }

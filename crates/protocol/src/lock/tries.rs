@@ -1,7 +1,7 @@
 //! Tries of one lock at an agent: those of its own workers, and those of others that it is probed for.
 //!
 //! Why it is right. A try is refused only on the word of a node at which a worker held the lock or waited for it,
-//! and that word was asked for after the try began. A place in the line proves nothing, since its waiters may have
+//! and that word was asked for after the try began. A place in the queue proves nothing, since its waiters may have
 //! given up. A try waits for the token only where no other place comes first, so it never waits for a section.
 
 use crate::WorkerId;

@@ -27,11 +27,11 @@ pub struct Trier {
     pub node: NodeId,
     /// Its request.
     pub token_request: TokenRequest,
-    /// It has made that request before, for waiters that gave up, and is in line already.
-    pub is_in_line: bool,
+    /// It has made that request before, for waiters that gave up, and is queued already.
+    pub is_queued: bool,
 }
 
-/// Asks a node in a lock's line whether a try must fail.
+/// Asks a node in a lock's queue whether a try must fail.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Probe {
     /// Whose try.

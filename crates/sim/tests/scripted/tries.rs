@@ -1,4 +1,4 @@
-//! Tries of a lock whose line has places that nobody waits in any more.
+//! Tries of a lock whose queue has places that nobody waits in any more.
 
 use crate::story::{Errand, Story};
 use lockclock_protocol::LockId;
@@ -6,7 +6,7 @@ use lockclock_protocol::call::{Call, Outcome, Refusal};
 use lockclock_sim::program::{Patience, Thread};
 use std::time::Duration;
 
-/// More machines than the home lines up, so the last of them wait in the pool.
+/// More machines than the home queues, so the last of them wait in the pool.
 const MACHINES: u32 = 9;
 /// Its node has never asked for the lock.
 const OUTSIDER: u32 = MACHINES - 1;
@@ -16,7 +16,7 @@ async fn try_lock(t: Thread, lock: LockId) -> Outcome {
 }
 
 /// Worker 0 holds the lock, and a worker of every machine but the outsider's has waited for it and given up.
-fn abandoned_line() -> (Story, LockId) {
+fn abandoned_queue() -> (Story, LockId) {
     let mut story = Story::new(MACHINES as u16, 2 * MACHINES);
     let lock = story.lock_at(&[2, 5], story.page_at(&[2]));
     story.does(0, async move |t| t.lock(lock).await);
@@ -39,7 +39,7 @@ fn tries(story: &mut Story, worker: u32, lock: LockId) -> Outcome {
 #[test]
 fn a_free_lock_is_taken_while_its_token_visits_those_who_gave_up() {
     for trier in 0..MACHINES {
-        let (mut story, lock) = abandoned_line();
+        let (mut story, lock) = abandoned_queue();
         story.does(0, async move |t| t.unlock(lock).await);
         assert!(tries(&mut story, trier, lock).is_ok(), "worker {trier} was refused");
     }
@@ -47,7 +47,7 @@ fn a_free_lock_is_taken_while_its_token_visits_those_who_gave_up() {
 
 #[test]
 fn a_holder_ahead_of_those_who_gave_up_refuses_every_try() {
-    let (mut story, lock) = abandoned_line();
+    let (mut story, lock) = abandoned_queue();
     for trier in 1..2 * MACHINES {
         assert_eq!(tries(&mut story, trier, lock), Err(Refusal::Busy));
     }
@@ -56,7 +56,7 @@ fn a_holder_ahead_of_those_who_gave_up_refuses_every_try() {
 #[test]
 fn a_try_does_not_wait_behind_a_worker_that_takes_up_an_abandoned_place() {
     for trier in [4, OUTSIDER - 1, OUTSIDER] {
-        let (mut story, lock) = abandoned_line();
+        let (mut story, lock) = abandoned_queue();
         story.cut(0, 1);
         story.does(0, async move |t| t.unlock(lock).await);
         let attempt = story.blocks(trier, async move |t| try_lock(t, lock).await);
@@ -70,7 +70,7 @@ fn a_try_does_not_wait_behind_a_worker_that_takes_up_an_abandoned_place() {
 #[test]
 fn a_refusal_counts_only_for_the_tries_that_began_before_it() {
     for early in [4, OUTSIDER] {
-        let (mut story, lock) = abandoned_line();
+        let (mut story, lock) = abandoned_queue();
         story.cut(0, early as u16);
         let refused = story.blocks(early, async move |t| try_lock(t, lock).await);
         story.does(0, async move |t| t.unlock(lock).await);
@@ -83,7 +83,7 @@ fn a_refusal_counts_only_for_the_tries_that_began_before_it() {
 #[test]
 fn a_try_outlives_the_node_that_the_token_is_on_its_way_to() {
     for trier in [4, OUTSIDER] {
-        let (mut story, lock) = abandoned_line();
+        let (mut story, lock) = abandoned_queue();
         story.crash(3);
         story.does(0, async move |t| t.unlock(lock).await);
         assert!(tries(&mut story, trier, lock).is_ok());

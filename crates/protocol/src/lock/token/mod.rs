@@ -1,4 +1,4 @@
-//! One lock at an agent: its token's [whereabouts], the local line for it, and its [releases].
+//! One lock at an agent: its token's [whereabouts], the local queue for it, and its [releases].
 //!
 //! Why it is safe. Only the node with the token adds to a lock's clock, and only one of its workers holds the token at
 //! a time. The token leaves with all that may be unsaved, and only when its node has submitted its own part of that.
@@ -44,7 +44,7 @@ pub(super) struct Token {
     pub large: PageMap,
 }
 
-/// The local line.
+/// The local queue.
 impl Token {
     pub fn holder(&self) -> Option<WorkerId> {
         self.whereabouts.holder()
@@ -265,7 +265,7 @@ impl Token {
                 let token_request = TokenRequest { visit, known: self.releases.clock() };
                 cx.tell_lock_home(
                     lock,
-                    ToLockHome::Try(Trier { node: cx.me, token_request, is_in_line: true }),
+                    ToLockHome::Try(Trier { node: cx.me, token_request, is_queued: true }),
                 );
             }
             _ => {}
@@ -276,7 +276,7 @@ impl Token {
         let token_request = TokenRequest { visit: cx.next_visit(), known: self.releases.clock() };
         self.whereabouts.ask(token_request.visit, reason);
         let message = match reason {
-            Reason::Try => ToLockHome::Try(Trier { node: cx.me, token_request, is_in_line: false }),
+            Reason::Try => ToLockHome::Try(Trier { node: cx.me, token_request, is_queued: false }),
             Reason::Wait | Reason::Guess => ToLockHome::Acquire(token_request),
         };
         cx.tell_lock_home(lock, message);
@@ -306,7 +306,7 @@ impl Token {
             cx.tell_lock_user(successor.node, lock, token);
             cx.counters.tokens_passed += 1;
         }
-        // Behind the token, since the whole line waits for that.
+        // Behind the token, since the whole queue waits for that.
         self.releases.submit(lock, cx);
         self.releases.await_saved(lock, cx);
         if must_drain {

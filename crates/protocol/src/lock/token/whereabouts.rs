@@ -22,11 +22,11 @@ pub(super) enum Whereabouts {
 /// Why a token was sent for.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Reason {
-    /// A worker waits for it, so the node has a place in the line.
+    /// A worker waits for it, so the node has a place in the queue.
     Wait,
     /// A worker wants it only if it is free, so the node may be refused.
     Try,
-    /// No worker wants it yet. It has a place in the line, and stays when it comes.
+    /// No worker wants it yet. It has a place in the queue, and stays when it comes.
     Guess,
 }
 
@@ -79,7 +79,7 @@ impl Whereabouts {
         *self = Self::Here(Stay { visit, successor, is_kept, is_guessed, turns: 0, usage: Usage::Free });
     }
 
-    /// A try has failed. A node that has a place in the line keeps that.
+    /// A try has failed. A node that has a place in the queue keeps that.
     pub fn refuse(&mut self) {
         if self.reason() == Some(Reason::Try) {
             *self = Self::Away;
