@@ -74,8 +74,8 @@ pub enum Bug {
     UnlockOvertakesUnlockedWrites,
     /// A biased mutex does not pass on the unlocked writes that were made since the node last granted it.
     BiasedUnlockPassesNothingOn,
-    /// A worker keeps the copy that it made of a glimpse, as if the page were granted.
-    GlimpseKept,
+    /// A worker keeps the copy that it made from a bypass, as if the page were granted.
+    BypassKept,
     /// A grant leaves out the oldest release that the acquirer lacks.
     GrantOneClockShort,
     /// A node serves its workers whether or not it holds its lease.

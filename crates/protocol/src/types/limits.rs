@@ -63,8 +63,8 @@ limits! {
     checkpoint_blocks: usize = 16, 2;
     /// The most pages that are fetched ahead of one fault.
     read_ahead_pages: u64 = 8192, 3;
-    /// A page goes into the image if a section wants it, or its neighbour, within so many glimpses of the last time.
-    recent_glimpses: usize = 64, 1;
+    /// A page goes into the image if a section wants it, or its neighbour, within so many bypasses of the last time.
+    recent_bypasses: usize = 64, 1;
     /// So many pages are worth asking another reader to pass on, which takes one hop more.
     relayed_pages: usize = 8, 1;
     /// The most changes, or publications, that pass before faults must prove again that a shared page is used.

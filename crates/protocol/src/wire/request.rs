@@ -2,7 +2,7 @@
 //!
 //! A worker has one request outstanding at a time, and each is answered by one [`Reply::Done`]. The
 //! exceptions are marked: they are never answered, and may be sent at any time. Both have the image, so a page
-//! travels this way only as a [`Glimpse`].
+//! travels this way only as a [`Bypass`].
 
 use crate::types::bias::Bias;
 use crate::types::call::{Access, Answer, Barrier, Outcome, Question};
@@ -300,7 +300,7 @@ pub struct Done {
     /// Blocks that were costly to compare. The worker should close them when it publishes, and so learn if it writes there.
     pub costly: Vec<Block>,
     /// Pages that it may copy for this section, though they are not granted.
-    pub glimpses: Vec<Glimpse>,
+    pub bypasses: Vec<Bypass>,
     /// Pages that this section will probably write. In answer to [`Request::Store`], those that it may store to.
     pub predicted: PageMap,
     /// The lock's last section was large, and so they are too many to copy at once.
@@ -332,7 +332,7 @@ pub struct Grant {
 
 /// A page that is not in the image, for one section.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Glimpse {
+pub struct Bypass {
     /// The page.
     pub page: Page,
     /// Where its bytes begin. It has zeroes on either side of them.
@@ -351,7 +351,7 @@ impl Default for Done {
             closed: Vec::new(),
             granted: Vec::new(),
             costly: Vec::new(),
-            glimpses: Vec::new(),
+            bypasses: Vec::new(),
             predicted: PageMap::default(),
             is_large: false,
             seats: Vec::new(),

@@ -331,7 +331,7 @@ impl Worker {
             self.refresh_copies(memory);
         }
         if !memory.crowded() {
-            done.glimpses.iter().for_each(|glimpse| self.take_glimpse(glimpse, memory));
+            done.bypasses.iter().for_each(|bypass| self.take_bypass(bypass, memory));
             done.predicted.blocks().for_each(|(block, pages)| self.copy(block, pages, Access::Write, memory));
         }
         if done.outcome != Ok(Answer::Done) {

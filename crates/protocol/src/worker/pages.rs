@@ -4,7 +4,7 @@ use super::Worker;
 use super::mappings::CLOSED_TOGETHER;
 use super::plan::Step;
 use crate::types::call::{Access, Memory};
-use crate::wire::request::{Done, Glimpse, Request};
+use crate::wire::request::{Bypass, Done, Request};
 use lockclock_memory::{Address, Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, runs};
 use smallvec::SmallVec;
 use std::hint::black_box;
@@ -102,8 +102,8 @@ impl Worker {
     }
 
     /// Makes a copy of a page that is not granted, if that can go again at the unlock. Otherwise a fault asks again.
-    pub(super) fn take_glimpse(&mut self, glimpse: &Glimpse, memory: &mut impl Memory) {
-        let &Glimpse { page, offset, ref bytes } = glimpse;
+    pub(super) fn take_bypass(&mut self, bypass: &Bypass, memory: &mut impl Memory) {
+        let &Bypass { page, offset, ref bytes } = bypass;
         let is_covered = memory.ranges().any(|range| range.contains(&page));
         let can_go = self.writes.in_section() && memory.unshareable().all(|other| other != page);
         if is_covered && can_go && !self.copies.has(page) && self.copies.len() < self.limits.copies_for_loads
@@ -128,9 +128,9 @@ impl Worker {
         self.copies.make(first, pages, access == Access::Read, memory);
     }
 
-    /// The copies that were made of glimpses. The node would not say when they are stale.
-    fn glimpsed(&self) -> Vec<Page> {
-        planted::bug!(GlimpseKept => return Vec::new());
+    /// The copies that were made from bypasses. The node would not say when they are stale.
+    fn bypassed(&self) -> Vec<Page> {
+        planted::bug!(BypassKept => return Vec::new());
         self.copies.iter().filter(|&page| !self.mappings.allows(page, Access::Read)).collect()
     }
 
@@ -192,7 +192,7 @@ impl Worker {
 
     /// Drops the copies that have not changed for a while. All have just been compared.
     pub(super) fn age_copies(&mut self, memory: &mut impl Memory) {
-        self.drop_copies(self.glimpsed(), memory);
+        self.drop_copies(self.bypassed(), memory);
         let idle = self.copies.age(&self.limits, |page| memory.unshareable().all(|other| other != page));
         idle.iter().for_each(|idle| self.mappings.set_only_read(idle.page, idle.was_only_read));
         self.drop_copies(idle.iter().map(|idle| idle.page).collect(), memory);
@@ -212,10 +212,10 @@ impl Worker {
 
     /// Brings every copy up to date with the image.
     pub(super) fn refresh_copies(&mut self, memory: &mut impl Memory) {
-        let glimpsed = self.glimpsed();
-        if !glimpsed.is_empty() {
-            self.compare(glimpsed.iter().copied(), memory);
-            self.drop_copies(glimpsed, memory);
+        let bypassed = self.bypassed();
+        if !bypassed.is_empty() {
+            self.compare(bypassed.iter().copied(), memory);
+            self.drop_copies(bypassed, memory);
         }
         for page in self.copies.pages() {
             let mut fresh = memory.image().busy_page(page);

@@ -51,7 +51,7 @@ pub(super) struct Account {
 
 impl Account {
     /// A page of this block lingers with the worker, though it was never granted.
-    pub fn note_glimpse(&mut self, block: Block) {
+    pub fn note_bypass(&mut self, block: Block) {
         self.blocks.insert(block);
         self.revoked.push(block);
     }
@@ -280,7 +280,7 @@ impl PageUser {
             }
             self.free_zeroes(block, cx);
         }
-        // Every worker would otherwise be listed for good in each block that it has had a glimpse of.
+        // Every worker would otherwise be listed for good in each block that it has had a bypass in.
         if self.block(block).readers.extract_if(.., |reader| *reader == Reader::new(worker)).count() > 0 {
             self.accounts.of(worker).blocks.remove(&block);
         }

@@ -168,7 +168,7 @@ impl CachedBlock {
     }
 
     /// The pages whose changes some other node must hear of.
-    pub fn exposed(&self) -> PageSet {
+    pub fn tracked(&self) -> PageSet {
         self.imaged | self.needs_twins()
     }
 

@@ -72,7 +72,7 @@ impl PageUser {
         let cached = self.block(fault.page().block());
         if cached.ready().contains(fault.page()) {
             let is_stray = forecast.is_lone && matches!(fault.need, Need::InSection(_));
-            if !(is_stray && self.glimpse(worker, fault.page(), &mut done, cx)) {
+            if !(is_stray && self.bypass(worker, fault.page(), &mut done, cx)) {
                 for window in forecast.grant.iter().cloned().flat_map(Block::covering) {
                     self.grant_window(worker, fault, window, &forecast, &mut done, cx);
                 }
@@ -231,7 +231,7 @@ impl PageUser {
         self.prefetch(&done.predicted, cx);
         for &page in predicted {
             let pages = PageSet::of(page) & self.block(page.block()).ready();
-            if !pages.is_empty() && !self.glimpse(worker, page, &mut done, cx) {
+            if !pages.is_empty() && !self.bypass(worker, page, &mut done, cx) {
                 self.grant(worker, (page.block(), pages, Access::Read), &mut done, cx);
             }
         }

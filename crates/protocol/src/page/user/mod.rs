@@ -11,12 +11,12 @@ mod accounts;
 mod blanks;
 mod block;
 mod borrow;
+mod bypasses;
 mod claim;
 mod discard;
 mod evict;
 mod fault;
 mod forget;
-mod glimpses;
 mod in_flight;
 mod large;
 mod merge;
@@ -69,8 +69,8 @@ pub(crate) struct PageUser {
     pub scratch: scratch::Scratch,
     /// The pages that it has cleared, here or at its home, since a checkpoint last asked.
     discarded: PageMap,
-    /// Some pages of which workers have lately been given glimpses. One displaces another that has the same place here.
-    glimpsed: Vec<Page>,
+    /// Some pages that have lately bypassed the image. One displaces another that has the same place here.
+    bypassed: Vec<Page>,
     /// Whether the node is quiesced at a barrier, and the diffs of contested pages that have come since.
     is_quiesced: bool,
     recent_diffs: BTreeMap<Page, PageDiff>,

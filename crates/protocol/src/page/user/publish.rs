@@ -1,6 +1,6 @@
 //! Publications: finding what workers have written in the image, and passing it on.
 //!
-//! The node looks only at the pages that those workers may write and that are *exposed*: homed, or lent to another
+//! The node looks only at the pages that those workers may write and that are *tracked*: homed, or lent to another
 //! node. So the cost follows a machine's surface, and what nobody else reads is never sent.
 //!
 //! Of those it skips the blocks that the worker has kept closed since its last publication. The worker closes those
@@ -64,7 +64,7 @@ impl PageUser {
     }
 
     /// Begins to publish the unlocked writes that a mutex is to pass on. The worker goes on meanwhile, and only its
-    /// release waits. If none of their pages is exposed and nothing is on its way, that is over at once.
+    /// release waits. If none of their pages is tracked and nothing is on its way, that is over at once.
     pub fn pass_on(&mut self, worker: WorkerId, within: Within, cx: &mut Context) {
         if within != Within::NOWHERE {
             self.begin_publication(worker, vec![worker], Occasion::Other, &within, cx);
@@ -180,11 +180,11 @@ impl PageUser {
 
     /// Takes back the right to write the pages that a worker seems to have done with.
     ///
-    /// An exposed page is compared at every publication for as long as it can be written. An owned page is free until
+    /// A tracked page is compared at every publication for as long as it can be written. An owned page is free until
     /// it is lent, when it needs a twin. So it is closed once, at its first publication, in case it was only being filled.
     fn close_idle(&mut self, worker: WorkerId, occasion: Occasion, block: Block, cx: &Context) {
         let (cached, account) = (self.blocks.entry(block).or_default(), self.accounts.of(worker));
-        let exposed = cached.exposed();
+        let tracked = cached.tracked();
         let patience =
             if cached.imaged.is_empty() { cached.twins.patience() } else { cx.job.limits.idle_publications };
         let Some(reader) = cached.readers.iter_mut().find(|reader| reader.worker == worker) else {
@@ -192,18 +192,18 @@ impl PageUser {
             return;
         };
         let mut closing =
-            if occasion == Occasion::Spawn { PageSet::ALL } else { !exposed & !reader.long_writable };
+            if occasion == Occasion::Spawn { PageSet::ALL } else { !tracked & !reader.long_writable };
         reader.long_writable |= reader.writable;
         reader.publications += 1;
         if reader.publications >= patience {
-            let idle = exposed & reader.writable & !std::mem::take(&mut reader.changed);
+            let idle = tracked & reader.writable & !std::mem::take(&mut reader.changed);
             cached.twins.note_idle(idle);
             closing |= idle;
             reader.publications = 0;
         }
         closing &= reader.writable;
         account.closing.extend((!closing.is_empty()).then_some((block, closing)));
-        if ((reader.writable | reader.retiring) & exposed).is_empty() {
+        if ((reader.writable | reader.retiring) & tracked).is_empty() {
             account.watched.remove(&block);
         }
     }
