@@ -16,7 +16,7 @@ show() {
     fi >&2
 }
 
-# A posed machine is its node's parent, with all that descends from that. It strikes only once.
+# An emulated machine is its node's parent, with all that descends from that. It strikes only once.
 kill_machine() {
     [[ -z ${victim:-} ]] || return 0
     local node
@@ -42,7 +42,7 @@ echo "1. Natively: ${job[*]}"
 echo "  $(<native.txt)"
 echo
 cluster=(run --nodes "$machines" --on-failure restart --checkpoint-every 500ms --failure-timeout 1s --name "$name")
-echo "2. The same binary on $machines machines, posed on this one: lockclock ${cluster[*]} -- ${job[0]} ..."
+echo "2. The same binary on $machines machines, emulated on this one: lockclock ${cluster[*]} -- ${job[0]} ..."
 "$lockclock" "${cluster[@]}" -- "${job[@]}" --out rtm.png 2>&1 >cluster.txt | follow kill_machine
 echo "  $(<cluster.txt)"
 echo

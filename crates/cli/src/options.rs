@@ -24,10 +24,10 @@ const MIN_FAILURE_TIMEOUT: Duration = Duration::from_millis(50);
 /// Where and how to run a job.
 #[derive(Args, Clone, Debug)]
 pub struct RunOptions {
-    /// Machines to pose on this one, each on a loopback address [default: 3]
+    /// Machines to emulate on this one, each on a loopback address [default: 3]
     #[arg(long, value_name = "N", conflicts_with = "hosts", value_parser = value_parser!(u16).range(1..))]
     pub nodes: Option<u16>,
-    /// The posed machines are this round trip apart, and each sends and receives at most RATE bytes a second,
+    /// The emulated machines are this round trip apart, and each sends and receives at most RATE bytes a second,
     /// as in 2ms,200M
     #[arg(long, value_name = "RTT[,RATE]", conflicts_with = "hosts", value_parser = parse_link)]
     pub link: Option<LinkSpeed>,
@@ -41,7 +41,7 @@ pub struct RunOptions {
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     pub nodes_per_host: u16,
     /// Consecutive ranks or threads that stay together on one node [default: the cores of the first node, or
-    /// 1 if the machines are posed]
+    /// 1 if the machines are emulated]
     #[arg(long, value_name = "K", overrides_with = "workers_per_node")]
     pub workers_per_node: Option<NonZeroU16>,
     /// Count main as the first node's first worker, for programs in which it does a thread's share of the work

@@ -1,4 +1,4 @@
-//! `--link`: makes posed machines seem far apart, and their network slow.
+//! `--link`: makes emulated machines seem far apart, and their network slow.
 //!
 //! Bytes cross the loopback interface at once, with a timestamp that says when they would reach the other machine.
 //! The receiver holds them back until then. So no process stands between the two, and a delay is as exact as one
@@ -31,7 +31,7 @@ pub struct LinkSpeed {
     pub bytes_per_second: Option<u64>,
 }
 
-/// The network between a job's posed machines.
+/// The network between a job's emulated machines.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EmulatedNetwork {
     speed: LinkSpeed,

@@ -48,7 +48,7 @@ pub fn free_ports() -> u16 {
 }
 
 /// Loopback addresses that no other job has, for as long as the network is kept. Launchers that are apart and
-/// get no `--port` derive one and cannot try another, while every posed job takes a random one at 127.0.0.1.
+/// get no `--port` derive one and cannot try another, while every emulated job takes a random one at 127.0.0.1.
 pub fn own_addresses(machines: usize) -> (Network, String) {
     let network = Network::loopback(machines, Rc::new(|program| Command::new(program)));
     let list = Vec::from_iter(network.addresses().iter().map(ToString::to_string)).join(",");

@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::thread;
 
-/// Machines posed when neither `--nodes` nor `--hosts` is given.
+/// Machines emulated when neither `--nodes` nor `--hosts` is given.
 const DEFAULT_MACHINES: u16 = 3;
 
 /// Which nodes this command starts, and how.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     /// All of them, here.
-    Posing,
+    Emulating,
     /// All of them, over ssh.
     Head,
     /// Those of this machine. Something else starts the others, perhaps much later.
@@ -41,7 +41,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// The cluster that the options name, or else the Slurm step that this command is in, or else a posed one.
+    /// The cluster that the options name, or else the Slurm step that this command is in, or else an emulated one.
     pub fn find(options: &RunOptions) -> anyhow::Result<Self> {
         if let Some(list) = &options.hosts {
             let cluster = Self::of_hosts(list, options.host_index.map_or(Role::Head, Role::Member))?;
@@ -54,12 +54,12 @@ impl Cluster {
         } else if let (None, Some(step)) = (options.nodes, slurm::Step::current()) {
             Ok(Self { hosts: resolve(step.hosts()?)?, role: Role::Task(step) })
         } else {
-            let pose = |index: u16| {
+            let emulate = |index: u16| {
                 let ip = Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + u32::from(index));
                 Host { name: ip.to_string(), network_name: ip.to_string(), ip: ip.into() }
             };
-            let hosts = (0..options.nodes.unwrap_or(DEFAULT_MACHINES)).map(pose).collect();
-            Ok(Self { hosts, role: Role::Posing })
+            let hosts = (0..options.nodes.unwrap_or(DEFAULT_MACHINES)).map(emulate).collect();
+            Ok(Self { hosts, role: Role::Emulating })
         }
     }
 
@@ -75,15 +75,15 @@ impl Cluster {
     }
 
     /// Whether several machines are only loopback addresses of this one.
-    pub fn is_posed(&self) -> bool {
-        self.role == Role::Posing
+    pub fn is_emulated(&self) -> bool {
+        self.role == Role::Emulating
             || (self.hosts.len() > 1 && self.hosts.iter().all(|host| host.ip.is_loopback()))
     }
 
     /// This machine's place in the list, if each machine has a launcher of its own.
     pub fn own_machine(&self) -> Option<u16> {
         match &self.role {
-            Role::Posing | Role::Head => None,
+            Role::Emulating | Role::Head => None,
             Role::Member(index) => Some(*index),
             Role::Task(step) => Some(step.machine),
         }

@@ -48,7 +48,7 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     let setting = Setting::new(options, Cluster::find(options)?, program)?;
     info!(name = setting.name, role = ?setting.cluster.role, job = ?setting.job, "starting a job");
     match &setting.cluster.role {
-        Role::Posing => drop(find_program(&program[0])?),
+        Role::Emulating => drop(find_program(&program[0])?),
         Role::Task(step) if !step.is_first_task => return Ok(0),
         Role::Task(step) if step.machine == 0 && options.on_failure != OnFailure::Stop => {
             step.fragility().into_iter().for_each(say);

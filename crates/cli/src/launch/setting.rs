@@ -84,8 +84,8 @@ impl Setting {
         let path = options.data.as_ref().map(std::path::absolute).transpose().context("bad --data")?;
         let data = path.map(|path| Data { path, resume: options.resume });
         ensure!(
-            options.link.is_none() || cluster.role == Role::Posing,
-            "--link is for posed machines, and these have a network of their own; use it with --nodes"
+            options.link.is_none() || cluster.role == Role::Emulating,
+            "--link is for emulated machines, and these have a network of their own; use it with --nodes"
         );
         let link = options.link.map(|speed| EmulatedNetwork::create(speed, job.machines));
         Ok(Self {
@@ -98,7 +98,7 @@ impl Setting {
             ends: Ends::default(),
             environment: None,
             incarnation: None,
-            fill_cores: options.workers_per_node.is_none() && !cluster.is_posed(),
+            fill_cores: options.workers_per_node.is_none() && !cluster.is_emulated(),
             cluster,
             job,
             program: program.into(),
@@ -161,9 +161,9 @@ impl Setting {
         })
     }
 
-    /// Settles the ports of a job that restarts. Where its machines are posed, they are free ones.
+    /// Settles the ports of a job that restarts. Where its machines are emulated, they are free ones.
     pub fn fix_port(&mut self) -> anyhow::Result<()> {
-        let may_change = self.port.is_none() && self.cluster.role == Role::Posing;
+        let may_change = self.port.is_none() && self.cluster.role == Role::Emulating;
         for _ in 0..FIRST_PORTS.len() {
             if may_change {
                 self.port = None;

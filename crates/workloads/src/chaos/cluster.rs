@@ -1,4 +1,4 @@
-//! One job on posed machines, each started as a real one would be, with `--hosts` and `--host-index`.
+//! One job on emulated machines, each started as a real one would be, with `--hosts` and `--host-index`.
 
 use super::network::Network;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};

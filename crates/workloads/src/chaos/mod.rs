@@ -1,7 +1,7 @@
 //! Fault tests on real processes, in three pieces that meet only in the records.
 //!
 //! - The [`Workload`] runs in each rank, and writes down all that it does and sees.
-//! - The driver, [`Chaos`], runs it on posed machines and kills, pauses and cuts them off.
+//! - The driver, [`Chaos`], runs it on emulated machines and kills, pauses and cuts them off.
 //! - The [`check`]er reads the records, from here or from real machines, and judges them by the five promises.
 //!
 //! A job that restarts needs no records. A [`Storm`] compares what any program leaves with what it leaves natively.

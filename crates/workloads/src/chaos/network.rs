@@ -1,4 +1,4 @@
-//! A network of posed machines that can be cut, made without privilege.
+//! A network of emulated machines that can be cut, made without privilege.
 //!
 //! Each machine is a network namespace, wired to a router in one more; all belong to one new user namespace. A cut
 //! is a rule in the router, so packets vanish on the way and neither end is told. Each namespace is kept open by a
@@ -18,7 +18,7 @@ pub type Starter = Rc<dyn Fn(&OsStr) -> Command>;
 /// The most machines that can be told apart by one byte of their address.
 pub const MOST_MACHINES: usize = 250;
 
-/// Where posed machines live.
+/// Where emulated machines live.
 pub struct Network {
     starter: Starter,
     addresses: Vec<Ipv4Addr>,

@@ -15,7 +15,7 @@ const FEWEST_MACHINES: i64 = 3;
 /// The options of a fault test.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Chaos {
-    /// Machines to pose
+    /// Machines to emulate
     #[arg(long, value_name = "N", default_value_t = 5)]
     #[arg(value_parser = value_parser!(u8).range(FEWEST_MACHINES..=MOST_MACHINES as i64))]
     pub(super) machines: u8,

@@ -30,7 +30,7 @@ const DOUBT: &str = "may have shown the next ";
 /// The options of that test.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Storm {
-    /// Machines to pose
+    /// Machines to emulate
     #[arg(long, value_name = "N", default_value_t = 6, value_parser = value_parser!(u8).range(4..=64))]
     machines: u8,
     /// How many faults to cause

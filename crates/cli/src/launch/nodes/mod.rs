@@ -75,7 +75,7 @@ pub fn style(setting: &Setting) -> Style {
 
 /// What the workers of a job are given.
 pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
-    let machines = if setting.cluster.role == Role::Posing { 1 } else { setting.job.machines };
+    let machines = if setting.cluster.role == Role::Emulating { 1 } else { setting.job.machines };
     let terminal = io::stdout().is_terminal().then(|| (TERMINAL_VARIABLE.into(), "1".into()));
     let tagged = setting.tags_output.then(|| (TAGGED_VARIABLE.into(), "1".into()));
     let statuses = [rustix::fs::fstat(io::stdin()), rustix::fs::fstat(io::stdout())];

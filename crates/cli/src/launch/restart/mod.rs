@@ -46,7 +46,7 @@ pub fn run(mut setting: Setting, report: Arc<Report>) -> anyhow::Result<u8> {
     setting.fix_port()?;
     setting.ends = Ends::own();
     let (ending, picture) = match setting.cluster.role {
-        Role::Posing | Role::Head => head::run(&setting, &report)?,
+        Role::Emulating | Role::Head => head::run(&setting, &report)?,
         Role::Member(_) | Role::Task(_) => {
             if setting.is_watched {
                 report_if_interrupted(report.clone(), &setting)?;

@@ -206,7 +206,7 @@ impl<'a> Supervisor<'a> {
         let reason = match self.setting.cluster.role {
             Role::Member(_) => "this machine has left the job; run the same command again to rejoin it",
             Role::Task(_) => "this machine has left the job",
-            Role::Posing | Role::Head => "every node is gone, and the job's memory is lost with them",
+            Role::Emulating | Role::Head => "every node is gone, and the job's memory is lost with them",
         };
         Ending { status: if excused { 0 } else { Ending::FAILED }, reason: Some(reason.into()) }
     }

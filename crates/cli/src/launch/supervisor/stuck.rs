@@ -60,7 +60,7 @@ impl DeadlockDetector {
             survey.answers().filter(|node| node.status.epoch == status.epoch && node.status.id.is_some());
         let workers = || survey.answers().flat_map(|node| &node.workers);
         let purposes = survey.answers().flat_map(|node| &node.figures.bytes_by_purpose);
-        let pose = Fingerprint {
+        let state = Fingerprint {
             epoch: status.epoch,
             workers: workers().count(),
             requests: workers().map(|worker| worker.requests).sum(),
@@ -69,11 +69,11 @@ impl DeadlockDetector {
                 .map(|(_, bytes)| bytes)
                 .sum(),
         };
-        if !(self.suspected && whole && in_view.count() == status.nodes.len() && pose.workers > 0) {
+        if !(self.suspected && whole && in_view.count() == status.nodes.len() && state.workers > 0) {
             self.since = None;
             return false;
         }
-        self.since.take_if(|(earlier, _)| *earlier != pose);
-        self.since.get_or_insert((pose, Instant::now())).1.elapsed() >= STILL_FOR
+        self.since.take_if(|(earlier, _)| *earlier != state);
+        self.since.get_or_insert((state, Instant::now())).1.elapsed() >= STILL_FOR
     }
 }
