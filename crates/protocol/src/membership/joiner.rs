@@ -1,8 +1,8 @@
 //! A process that is not a member yet. It cannot know whether the job is forming or running, so it sends join
 //! requests until some node tells it.
 //!
-//! Why a job is formed only once. The process in slot 0 forms the job when the process in every slot has *promised*,
-//! that is, promised to join that very process. A process promises once in its life, and never after it has seen the
+//! Why a job is formed only once. The process in slot 0 forms the job when the process in every slot has made a *promise*
+//! to join that very process. A process promises once in its life, and never after it has seen the
 //! job run. So while any process of the job lives, no second formation can gather all its promises. A promise answers a
 //! call that names the process that makes it, so an old promise cannot be replayed: whoever held that slot earlier had
 //! gone before the job began.
@@ -125,7 +125,7 @@ impl Joiner {
             ControlMessage::Call { boot, formation }
                 if boot == self.boot && self.promise.is_none() && self.running.is_none() =>
             {
-                debug!("promised to the job that slot 0 is forming");
+                debug!("promised to join the job that slot 0 is forming");
                 self.promise = Some(formation);
                 self.request_to_join(from, configuration, outbox);
             }

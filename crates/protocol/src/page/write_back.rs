@@ -84,10 +84,10 @@ impl Occasion {
         for store in self.shards(cx).into_iter().map(|shard| chains.store(shard)) {
             locks.extend(store.dirty().filter(|&lock| {
                 let (lock_state, is_round) = (store.lock_state(lock), *self == Self::Round);
-                planted::bug!(WriteBackSkipped => return lock_state.is_marked());
+                planted::bug!(WriteBackSkipped => return lock_state.has_nested_bytes());
                 planted::bug!(SmallNestedReleaseDirty if !is_round && lock_state.changes().page_count() <= 2
                     => return false);
-                is_round || lock_state.is_marked()
+                is_round || lock_state.has_nested_bytes()
             }));
         }
         locks

@@ -50,7 +50,7 @@ impl LocalCheckpoint {
         positions.find(|&position| self.shares[position].1.pages.contains_key(&key)).unwrap_or(dealt)
     }
 
-    /// The local checkpoint of the next checkpoint: what has been `read`, and the pages of this one that have not `changed`.
+    /// The next one: what has been `read`, and the pages of this one that have not `changed`.
     ///
     /// A page or a worker stays in its share, whose holders then need only the difference.
     pub(super) fn successor(

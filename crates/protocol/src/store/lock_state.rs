@@ -38,11 +38,11 @@ impl LockState {
     }
 
     /// Whether it has bytes that are bound to another lock too, and not yet in their pages.
-    pub(crate) fn is_marked(&self) -> bool {
+    pub(crate) fn has_nested_bytes(&self) -> bool {
         self.nested > self.written_back
     }
 
-    pub(super) fn mark(&mut self) {
+    pub(super) fn note_nested(&mut self) {
         self.nested = self.clock;
     }
 

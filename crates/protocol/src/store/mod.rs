@@ -163,7 +163,7 @@ impl Store {
         if shard == ShardId::REGISTRY {
             self.registry.restart(job);
         }
-        self.locks.values_mut().for_each(LockState::mark);
+        self.locks.values_mut().for_each(LockState::note_nested);
         self.blocks.retain(|&block, home_block| home_block.restart(block, discarded));
     }
 

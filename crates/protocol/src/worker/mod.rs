@@ -265,10 +265,10 @@ impl Worker {
             Step::Rest => self.rest(memory),
             Step::SaveOuter(inner) => self.save_outer(inner),
             Step::ForgetRepeated => self.writes.forget_repeated(),
-            Step::PublishForTeam if self.meetings.must_publish => {
+            Step::PublishTeam if self.meetings.must_publish => {
                 return self.publish(WriteBack::Nothing, memory);
             }
-            Step::PublishForTeam => {}
+            Step::PublishTeam => {}
             Step::Publish(except) => return self.publish(WriteBack::Used { except }, memory),
             Step::Meet(barrier) => self.meet(barrier, memory),
             Step::LeaveSeat(barrier) => return self.leave_seat(barrier, memory),
