@@ -23,6 +23,11 @@ class Client:
     arguments: Callable  # of the records' folder, the first worker's number, and the number of workers
     judge: Callable  # of the folder, and whether the job finished: returns figures, or raises Violation
     aimed: float  # the share of faults that wait for a worker to be in a section
+    input_lines: int = 0  # numbered lines, in a file that is the first machine's standard input
+
+
+def write_input(path, lines):
+    path.write_text("".join(f"{number:015}\n" for number in range(lines)))
 
 
 def named_arguments(settings, folder, first, workers):
@@ -197,3 +202,13 @@ def couriers(**settings):
 
 def slates(**settings):
     return Client("slates", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def mosaics(openmp=False, **settings):
+    name = "mosaics_openmp" if openmp else "mosaics"
+    return Client(name, partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def rereads(lines=200_000, **settings):
+    arguments = partial(named_arguments, {"lines": lines, **settings})
+    return Client("rereads", arguments, judge_complaints, aimed=0, input_lines=lines)

@@ -11,7 +11,7 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
-from clients import LEDGER, Client
+from clients import LEDGER, Client, write_input
 from machines import Violation, cluster, crash, send, status, wait_until
 from scenes import STOPPED
 from weather import FATES, spoil
@@ -75,6 +75,9 @@ class Job:
         self.first_worker, self.tally = 0, Counter()
         self.read_so_far, self.rounds_so_far = Counter(), Counter()
         (folder / "key").write_bytes(os.urandom(32))
+        if scenario.client.input_lines:
+            machines[0].input = folder / "input"
+            write_input(machines[0].input, scenario.client.input_lines)
 
     def start(self, machine):
         scenario = self.scenario
@@ -87,6 +90,7 @@ class Job:
         options += ["--resume"] if self.resumes() else []
         program = self.build / (scenario.client.name + "_threads" * scenario.threads)
         arguments = scenario.client.arguments(self.folder, self.first_worker, scenario.workers)
+        arguments.append(f"job_seed={scenario.seed}")
         machine.start(options, [program, *arguments], scenario.detection, self.cores_of(machine))
 
     def resumes(self):

@@ -64,7 +64,7 @@ def ip(commands, prefix=()):
 
 class Machine:
     def __init__(self, index, bridge, folder):
-        self.index, self.launcher, self.disguise = index, None, []
+        self.index, self.launcher, self.disguise, self.input = index, None, [], Path(os.devnull)
         self.disk, self.log = folder / f"disk{index}", folder / f"machine{index}.log"
         self.address, self.enter, self.holder = f"127.0.0.{index + 1}", [], None
         if bridge:
@@ -88,8 +88,8 @@ class Machine:
         options = ["--workers-per-node", 1, "--count-main", *options]  # A scenario's own K comes later, and prevails.
         command = [*self.enter, *self.disguise, *setting, LOCKCLOCK, "run", "--host-index", self.index, *options]
         command += ["--", *program]
-        with self.log.open("a") as log:
-            self.launcher = subprocess.Popen(map(str, command), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        with self.log.open("a") as log, self.input.open() as given:
+            self.launcher = subprocess.Popen(map(str, command), stdin=given, stdout=log, stderr=log)
 
     def tell_of_free_memory(self, megabytes):
         """From its next start on, its `/proc/meminfo` is a file that only this changes."""

@@ -10,7 +10,7 @@ from collections import Counter
 from functools import partial
 
 from clients import atlas, chains, chores, crew, drawers, folios, gates, halos, ledger, parcels, peak, regions, relay
-from clients import batons, quilts, rumours, scribes, sweeps
+from clients import batons, quilts, rereads, rumours, scribes, sweeps
 from faults import CUTS, DISK_STATES, Job, Scenario
 from machines import Violation, cluster, crash, send, status, wait_until
 from scenarios import IMAGING
@@ -68,6 +68,9 @@ LOADS = {
 }
 for name, load in IMAGING.items():
     LOADS[name] = {"workers": 12, "per_node": 2, **load, "options": (*OFTEN, *load.get("options", ()))}
+LOADS["rereads"] = {"client": rereads(), "workers": 6}
+LOADS["rereads-stream"] = {"client": rereads(stream=1), "workers": 12, "per_node": 2}
+LOADS["rereads-long"] = {"client": rereads(lines=3_000_000), "workers": 1}
 
 
 def check_steps(output, said, count):
@@ -207,7 +210,7 @@ def checks(build, full, isolated, explore):
         scenarios.append(Scenario(f"restart-terminated-{name}", seed, (), TERMINATIONS, **seldom))
         if name != "crew":
             scenarios.append(Scenario(f"restart-disks-{name}", seed + 1, (), ("empty", "old"), **job))
-    for number, name in enumerate(("drawers", "scribes") if full else ()):
+    for number, name in enumerate(("drawers", "scribes", "rereads", "mosaics-locked") if full else ()):
         job = {**RESTARTING, **LOADS[name]}
         scenarios.append(Scenario(f"restart-disks-{name}", 650 + number + explore, (), ("empty", "old"), **job))
     return ((each.name, partial(run, each, build, isolated)) for each in scenarios)

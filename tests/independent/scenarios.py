@@ -3,7 +3,7 @@
 import itertools
 
 from clients import atlas, chains, chores, crew, flood, folios, gates, halos, parcels, peak, regions, relay, rumours
-from clients import batons, couriers, gathers, quilts, ripples, scribes, slates, stacks, stills, sweeps, turns
+from clients import batons, couriers, gathers, mosaics, quilts, ripples, scribes, slates, stacks, stills, sweeps, turns
 from faults import CALM, DETOUR, DISK_STATES, KINDS, REBOOTS, Scenario
 from weather import FORGERY, WEATHERS
 
@@ -421,6 +421,11 @@ IMAGING = {
     "stacks-flat": {"client": stacks(weave=70, nest_odds=1000, waits=3, annex=900_000)},
     "stacks-renewed": {"client": stacks(renewed=1, nest_odds=10, turns=2), **APART},
     "slates": {"client": slates(), **APART},
+    "mosaics": {"client": mosaics(children=40)},
+    "mosaics-locked": {"client": mosaics(guards="mmmmohr")},
+    "mosaics-unlocked": {"client": mosaics(guards="ohh", kilobytes=300)},
+    "mosaics-openmp": {"client": mosaics(openmp=True)},
+    "mosaics-cache": {"client": mosaics(), "options": CACHED, **APART},
 }
 for number, (name, load) in enumerate(IMAGING.items()):
     for turn, (mode, options) in enumerate({"stop": (), "ahead": AHEAD}.items()):
@@ -430,6 +435,8 @@ for number, (name, load) in enumerate(IMAGING.items()):
         FULL.append(Scenario(f"{name}-{mode}-fatal", seed + 1, **{**ending, "harmless": False}, **job))
 for number, name in enumerate(("stacks-annexed", "stacks-cache", "stacks-renewed", "slates")):
     FULL.append(Scenario(f"{name}-continue-storm", 1370 + number, **STORM, **{**THREADED, **IMAGING[name]}))
+for number, guards in enumerate(("ohrmmmwsac", "mmmmohr")):  # There a plain mutex hands on no unlocked writes.
+    FULL.append(Scenario(f"mosaics-{number}-continue-storm", 1400 + number, **STORM, client=mosaics(guards=guards), **THREADED))
 SHORT.append(Scenario("short-stacks", 16, ("loss", CALM), options=AHEAD, **STOPS, **IMAGING["stacks-annexed"]))
 WIPES = {**STOPS, "machines": 3, "workers": 6, "client": slates(ways="cma")}
 SHORT.append(Scenario("short-slates", 18, (CALM,) * 16, **WIPES, options=AHEAD))

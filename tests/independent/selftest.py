@@ -13,7 +13,7 @@ import relapse
 import restart
 import scenes
 from clients import crew, flood, folios, judge_chores, judge_complaints, judge_digest, judge_flood, judge_history
-from clients import ledger, stills
+from clients import ledger, stills, write_input
 from command import require
 from digest import Machine, Verdict
 from history import History, load, parse
@@ -262,10 +262,18 @@ def wrong_quilts_and_batons(build, folder):
 def wrong_images(build, folder):
     """They pass on libc alone, and fail for stores that are not made."""
     complaints = {"stacks": "image:", "ripples": "the cell at", "gathers": "the word at", "couriers": "promise files"}
-    complaints["slates"] = "promise heap the byte"
+    complaints.update(slates="promise heap the byte", mosaics="promise mosaic")
     trials = [(f"{name}_threads", (), ["seconds=0.5", "threads=2"], None) for name in complaints]
     trials += [(f"{name}_boastful", (), ["seconds=60", "threads=2"], wanted) for name, wanted in complaints.items()]
     try_clients(build, folder, trials)
+
+
+def wrong_input(build, folder):
+    """It passes on libc alone, and fails for a seek that is not made."""
+    write_input(folder / "input", 2000)
+    launcher, settings = ("sh", "-c", f'exec "$@" < {folder / "input"}', "-"), ["seconds=0.5", "lines=2000"]
+    trials = [("rereads_threads", launcher, [*settings, f"stream={stream}"], None) for stream in (0, 1)]
+    try_clients(build, folder, [*trials, ("rereads_boastful", launcher, settings, "promise input")])
 
 
 def try_clients(build, folder, trials):
@@ -464,6 +472,6 @@ def checks(build, full):
     short += (wrong_rumours, wrong_quilts_and_batons, wrong_images)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
     long += (teams_that_never_meet, wrong_chains, wrong_regions, too_many_losses)
-    long += (wrong_folios, wrong_gates_and_drawers)
+    long += (wrong_folios, wrong_gates_and_drawers, wrong_input)
     chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death, wrong_restarts) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)

@@ -5,7 +5,8 @@
     series.py faults                     lists the faults that must come from outside: cuts and losses of power
     series.py run --bin BIN ...          on each machine, and again with the same options after it has lost power
     series.py check FOLDER               on all machines' results, each in a subfolder
-    series.py --brief ...                leaves out eight jobs, and so ends within seven minutes
+    series.py --brief ...                leaves out six jobs, and so ends within eleven minutes
+    series.py --only A,B ...             keeps the jobs whose names start so
 
 Each job has its own stretch of time, so machines need not talk. A machine kills and pauses its own processes.
 """
@@ -58,6 +59,7 @@ DEATHS = (8, "kill", 3), (14, "cut", 5), (22, "pause", 6)
 HARMLESS = (8, "hiccup", 0), (12, "blink", 2), (16, "hiccup", 5), (20, "blink", 7)
 OWN = "peak round_ms=5000 locks=8192 stride=1400 mapped=1 node=4 own=98"
 CHAINS = "threads={cores} folder=- circle=16 teams=pnx leg=8"
+MOSAICS = "threads={cores} folder=-"
 SERIES = [
     Job("peak-own", 36, GO_ON + " --ranks {few}", OWN + " seconds=20", ((8, "kill", 4), (16, "cut", 3))),
     Job("chains-ranks", 44, GO_ON + " --ranks {cores}", "chains seconds=26 " + CHAINS, DEATHS),
@@ -74,14 +76,6 @@ SERIES = [
     Job("rumours-ranks", 40, GO_ON + " --ranks {rumours}", "rumours team=4 shy=30 " + RUMOURS, DEATHS),
     Job("peak-ahead", 42, AHEAD + " --ranks {few}", ROUNDS + " seconds=26", HARMLESS),
     Job("rumours-ahead", 42, AHEAD, "rumours_threads mortal=0 shy=30 " + RUMOURS, HARMLESS),
-    Job(
-        "rumours-stop",
-        32,
-        "--failure-timeout 4s --ranks {rumours}",
-        "rumours mortal=0 team=8 " + RUMOURS,
-        ((8, "hiccup", 2), (20, "kill", 4)),
-        "badly",
-    ),
     Job(
         "rumours-restart",
         70,
@@ -101,8 +95,33 @@ SERIES = [
         "halos folder=- edge=131072 interior=65536 seconds=36",
         ((7, "kill", 3), (14, "kill", 2), (21, "cut", 5), (29, "pause", 4)),
     ),
+    Job(
+        "mosaics-restart",
+        62,
+        BACK,
+        "mosaics_openmp_threads seconds=48 " + MOSAICS,
+        ((10, "kill", 0), (20, "cut", 5), (31, "pause", 1), (42, "power", 2)),
+    ),
+    Job("mosaics-ahead", 32, AHEAD, "mosaics_threads seconds=22 guards=mmmmohr " + MOSAICS, HARMLESS),
+    Job("mosaics-stop", 22, "--failure-timeout 10s", "mosaics_threads seconds=12 " + MOSAICS, HARMLESS[:1]),
+    Job(
+        "stacks-ahead",
+        26,
+        "--run-ahead --failure-timeout 4s --workers-per-node 1",
+        "stacks_threads threads={machines} folder=- turns=1 weave=70 nest_odds=10 annex=900000",
+        ((6, "hiccup", 2), (15, "kill", 4)),
+        "badly",
+    ),
+    Job(
+        "rumours-stop",
+        32,
+        "--failure-timeout 4s --ranks {rumours}",
+        "rumours mortal=0 team=8 " + RUMOURS,
+        ((8, "hiccup", 2), (20, "kill", 4)),
+        "badly",
+    ),
 ]
-NOT_BRIEF = ("chains-ahead", "peak-ahead", "rumours-threads", "rumours-ranks", "rumours-ahead", "crew", "halos")
+NOT_BRIEF = ("chains-ahead", "peak-ahead", "rumours-threads", "rumours-ranks", "rumours-ahead", "halos")
 
 
 def start_of(job):
@@ -139,6 +158,7 @@ class Machine:
         earlier = [each for each in SERIES[: SERIES.index(job)] if job.folder == (each.folder or each.name)]
         client, *arguments = job.program.format(**sizes).split()
         defaults = [f"folder={records}", f"first={len(earlier) * sizes['few'] * (client == 'peak')}", "seconds=3600"]
+        defaults.append(f"job_seed={int(settings.begin) + SERIES.index(job)}")
         command = [settings.bin / "lockclock", "run", "--hosts", settings.hosts, "--host-index", str(settings.index)]
         command += ["--key-file", settings.key_file, "--name", job.name, "--workers-per-node", str(CORES)]
         command += ["--count-main", *job.options.format(**sizes).split(), "--", settings.bin / client]
@@ -191,11 +211,10 @@ class Machine:
 
     def run(self):
         self.settings.results.mkdir(parents=True, exist_ok=True)
-        chosen = [job for job in SERIES if job.name.startswith(tuple(self.settings.only) or "")]
-        for job in chosen:
+        for job in SERIES:
             if self.clock(job) < job.stretch_s - 5:
                 self.take_part(job)
-        for job in chosen:
+        for job in SERIES:
             if job.program.startswith("peak") and not job.folder:
                 digest.reduce(self.settings.records / job.name, self.settings.results / f"{job.name}.digest")
         (self.settings.results / "done").touch()
@@ -278,6 +297,7 @@ def list_faults():
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--brief", action="store_true", help="give it to every command, or to none")
+    parser.add_argument("--only", default="", help="likewise")
     commands = parser.add_subparsers(dest="command", required=True)
     for name in "build", "check":
         commands.add_parser(name).add_argument("folder", type=lambda name: Path(name).resolve())
@@ -288,9 +308,9 @@ def main():
     run.add_argument("--hosts", required=True, help="with commas between them")
     run.add_argument("--index", type=int, required=True, help="this machine's place among them")
     run.add_argument("--begin", type=float, required=True, help="in seconds since 1970, the same on all")
-    run.add_argument("only", nargs="*", help="run the jobs whose names start so")
     settings = parser.parse_args()
     SERIES[:] = [job for job in SERIES if not (settings.brief and job.name.startswith(NOT_BRIEF))]
+    SERIES[:] = [job for job in SERIES if job.name.startswith(tuple(settings.only.split(",")))]
     if settings.command == "run":
         Machine(settings).run()
     elif settings.command == "faults":
