@@ -72,7 +72,7 @@ impl Cluster {
         let engines = images
             .iter()
             .map(|(&node, image)| {
-                (node, Engine::new(node, job.clone(), view.clone(), Box::new(image.clone())))
+                (node, Engine::new(node, job.clone(), view.clone(), Box::new(image.clone()), None))
             })
             .collect();
         let (flying, progress, refusals) = Default::default();

@@ -37,7 +37,7 @@ pub fn requests(input: &[u8]) {
     let Some((&mode, input)) = input.split_first() else { return };
     let job = job(if mode % 2 == 0 { Mode::Ranks(WORKERS.into()) } else { Mode::Threads });
     let mut engines = [0, 1].map(|node| {
-        Engine::new(NodeId(node), job.clone(), View::first(&job), Box::new(SharedImage::default()))
+        Engine::new(NodeId(node), job.clone(), View::first(&job), Box::new(SharedImage::default()), None)
     });
     let mut flying = VecDeque::new();
     for (&who, bytes) in pieces(input).filter_map(<[u8]>::split_first) {

@@ -194,6 +194,10 @@ impl Context {
         self.send_to_primary(ShardId::REGISTRY, Message::Coordinator(message));
     }
 
+    pub fn ask_registry(&mut self, ask: Ask) {
+        self.tell_coordinator(ToCoordinator::Asks(vec![ask]));
+    }
+
     /// Stops the job, which cannot do without a page that has died with its owner.
     pub fn stop_for_loss(&mut self, page: Page, owner: NodeId) {
         let fate = if owner == BYGONE {
@@ -214,7 +218,7 @@ impl Context {
             )
         };
         let reason = format!("data was lost: the page at {:#x} was used, but {fate}", page.start().0);
-        self.tell_coordinator(ToCoordinator::Asks(vec![Ask::Stop(reason)]));
+        self.ask_registry(Ask::Stop(reason));
         self.emit(Event::PageLost(page));
     }
 
@@ -246,6 +250,11 @@ impl Context {
 
     pub fn is_founder(&self) -> bool {
         self.job.generation_of(self.me) == 0
+    }
+
+    /// The shards that this node is the primary of.
+    pub fn own_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.view.shards().filter(|&shard| self.is_primary(shard))
     }
 
     pub fn is_primary(&self, shard: ShardId) -> bool {

@@ -2,12 +2,13 @@
 
 use super::image::Image;
 use super::record::{Entry, Label, Metadata, Record, Run, shards_of};
-use super::scratch::Scratch;
+use super::scratch::is_scratch;
 use super::{DiskTask, Room, Work};
 use crate::store::{Key, Op, Piece, Seq, Store};
 use crate::types::view::View;
 
 use crate::{NodeId, ShardId};
+use smart_default::SmartDefault;
 use std::collections::BTreeMap;
 
 /// Ticks between a busy node's words to its observers.
@@ -25,6 +26,7 @@ pub enum AfterSync<M> {
     Send(NodeId, M),
 }
 
+#[derive(SmartDefault)]
 struct AfterSyncs<M> {
     logged: BTreeMap<ShardId, Seq>,
     others: Vec<AfterSync<M>>,
@@ -36,10 +38,11 @@ struct Checkpoint {
     keys: Option<Vec<Key>>,
 }
 
+#[derive(SmartDefault)]
 pub struct LogWriter<M> {
     /// What the log says, with the records that are still to be synced.
     standing: Metadata,
-    pub scratch: Scratch,
+    pub scratch: rangemap::RangeSet<lockclock_memory::Address>,
     records: Vec<Record>,
     /// How many of those only keep the place of a scratch change.
     places: usize,
@@ -52,32 +55,6 @@ pub struct LogWriter<M> {
     synced: u64,
     told: u64,
     ticks: u32,
-}
-
-impl<M> Default for AfterSyncs<M> {
-    fn default() -> Self {
-        Self { logged: BTreeMap::new(), others: Vec::new() }
-    }
-}
-
-impl<M> Default for LogWriter<M> {
-    fn default() -> Self {
-        let (standing, scratch, records, places, after_syncs, writing, room, checkpoint, synced, told, ticks) =
-            Default::default();
-        Self {
-            standing,
-            scratch,
-            records,
-            places,
-            after_syncs,
-            writing,
-            room,
-            checkpoint,
-            synced,
-            told,
-            ticks,
-        }
-    }
 }
 
 impl<M> LogWriter<M> {
@@ -102,7 +79,7 @@ impl<M> LogWriter<M> {
 
     /// Logs a change, and tells whether it must be synced before it is confirmed.
     pub fn append(&mut self, shard: ShardId, seq: Seq, op: &Op, unconfirmed: usize) -> bool {
-        let lasts = !self.scratch.covers(op);
+        let lasts = !is_scratch(op, &self.scratch);
         let entry = if lasts {
             self.after_syncs.logged.insert(shard, seq);
             Entry::Append { seq, op: op.clone(), unconfirmed }
@@ -129,10 +106,8 @@ impl<M> LogWriter<M> {
     }
 
     pub fn enter(&mut self, view: &View) {
-        self.writing
-            .iter_mut()
-            .chain([&mut self.after_syncs])
-            .for_each(|after_syncs| *after_syncs = AfterSyncs::default());
+        self.after_syncs = AfterSyncs::default();
+        self.writing = self.is_busy().then(AfterSyncs::default);
         // The copy that they are of may be gone.
         self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.keys = None);
         self.write(Record::Entered(Box::new(Label { view: view.clone(), ..self.label().clone() })));

@@ -7,32 +7,15 @@ use crate::registry::Ask;
 use crate::store::Op;
 use crate::types::call::Question;
 use lockclock_memory::{Address, Page};
-use std::collections::BTreeMap;
-use std::ops::Range;
+use rangemap::RangeSet;
 
-/// The scratch regions that a node has heard of.
-#[derive(Default)]
-pub struct Scratch {
-    ends: BTreeMap<Address, Address>,
-}
-
-impl Scratch {
-    pub fn add(&mut self, region: Range<Address>) {
-        self.ends.insert(region.start, region.end);
-    }
-
-    fn has(&self, page: Page) -> bool {
-        self.ends.range(..=page.start()).next_back().is_some_and(|(_, &end)| page.start() < end)
-    }
-
-    pub fn covers(&self, op: &Op) -> bool {
-        match op {
-            Op::Register(asks) => {
-                asks.iter().all(|ask| matches!(ask, Ask::Question(_, _, Question::Barrier(_))))
-            }
-            Op::Write(write) => write.block.pages(write.pages()).all(|page| self.has(page)),
-            Op::Own(block, pages, ..) => block.pages(*pages).all(|page| self.has(page)),
-            Op::Save(..) | Op::Forget(_) | Op::Mark => false,
-        }
+/// Whether a change is such, given the `scratch` regions that a node has heard of.
+pub fn is_scratch(op: &Op, scratch: &RangeSet<Address>) -> bool {
+    let is_within = |page: Page| scratch.contains(&page.start());
+    match op {
+        Op::Register(asks) => asks.iter().all(|ask| matches!(ask, Ask::Question(_, _, Question::Barrier(_)))),
+        Op::Write(write) => write.block.pages(write.pages()).all(is_within),
+        Op::Own(block, pages, ..) => block.pages(*pages).all(is_within),
+        Op::Save(..) | Op::Forget(_) | Op::Mark => false,
     }
 }

@@ -77,7 +77,7 @@ impl Locks {
             }
             former.extend(queue.debtor);
         }
-        for shard in cx.view.shards().filter(|&shard| cx.is_primary(shard)) {
+        for shard in cx.own_shards() {
             for op in chains.unconfirmed(shard) {
                 if let Op::Save(lock, release_batch, _) = op {
                     self.queues.entry(*lock).or_default().unsaved.push(release_batch.clone());

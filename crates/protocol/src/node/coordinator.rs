@@ -91,7 +91,7 @@ impl Coordinator {
     pub fn expects(&self, message: &ToCoordinator, registry: &Registry) -> bool {
         match message {
             ToCoordinator::Asks(asks) => asks.iter().all(|ask| registry.knows_workers_of(ask)),
-            ToCoordinator::Arrival(arrival) => registry.knows(&arrival.worker),
+            ToCoordinator::Arrival(arrival) => registry.find(arrival.worker).is_ok(),
             ToCoordinator::Flushed => self.round.as_ref().is_some_and(|round| round.unflushed > 0),
             ToCoordinator::RoundDone { .. } => self.round.as_ref().is_some_and(|round| round.unflushed == 0),
             ToCoordinator::Heard => self.farewells.is_some_and(|outstanding| outstanding > 0),

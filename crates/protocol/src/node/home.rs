@@ -6,8 +6,7 @@
 use super::coordinator::Coordinator;
 use crate::context::Context;
 use crate::disk::{AfterSync, Kept, LogWriter};
-use crate::lock::Conds;
-use crate::lock::Locks;
+use crate::lock::{Conds, Locks};
 use crate::page::home::Pages;
 use crate::page::write_back::{Occasion, WriteBacks};
 use crate::replication::chain::{Applied, Chains, Then};
@@ -23,7 +22,7 @@ use std::sync::Arc;
 type WriteBackRequest = (NodeId, RequestId, Vec<(LockId, Clock)>);
 
 /// How far the home has come in this epoch.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 enum Stage {
     /// This many members have yet to report.
     Gathering(usize),
@@ -31,9 +30,11 @@ enum Stage {
     Confirming(usize),
     /// It serves, but the coordinator hears so only once the notices through this notice batch are acknowledged.
     Noticing(u64),
+    #[default]
     Serving,
 }
 
+#[derive(Default)]
 pub(crate) struct Home {
     stage: Stage,
     chains: Chains,
@@ -50,22 +51,12 @@ pub(crate) struct Home {
 
 impl Home {
     pub fn new(cx: &Context) -> Self {
-        Self {
-            stage: Stage::Serving,
-            chains: Chains::new(cx),
-            locks: Locks::default(),
-            pages: Pages::default(),
-            conds: Conds::default(),
-            write_backs: WriteBacks::default(),
-            early_write_backs: Vec::new(),
-            coordinator: Coordinator::default(),
-            round_finished: false,
-        }
+        Self { chains: Chains::new(cx), ..Self::default() }
     }
 
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
-        let inherited = |&shard: &ShardId| cx.is_primary(shard) && cx.view.has_new_primary(shard, previous);
-        let inherited: Vec<ShardId> = cx.view.shards().filter(inherited).collect();
+        let inherited =
+            Vec::from_iter(cx.own_shards().filter(|&shard| cx.view.has_new_primary(shard, previous)));
         self.stage = Stage::Gathering(cx.view.members.len());
         self.chains.enter(cx);
         self.locks.enter(&inherited, &self.chains, cx);
@@ -85,9 +76,7 @@ impl Home {
             Message::LockHome(lock, message) => self.locks.expects(from, *lock, message),
             Message::PageUser(_, ToPageUser::WrittenBack) => self.write_backs.expects_answer(),
             Message::Copy(shard, message) => self.chains.expects(*shard, message),
-            Message::Coordinator(message) => {
-                self.coordinator.expects(message, &self.chains.store(ShardId::REGISTRY).registry)
-            }
+            Message::Coordinator(message) => self.coordinator.expects(message, self.registry()),
             _ => true,
         }
     }
@@ -99,7 +88,7 @@ impl Home {
         self.coordinator.handle_report(from, facts);
         self.stage = Stage::Gathering(unreported - 1);
         if unreported == 1 {
-            let shards: Vec<ShardId> = cx.view.shards().filter(|&shard| cx.is_primary(shard)).collect();
+            let shards = Vec::from_iter(cx.own_shards());
             self.confirming(shards.len());
             shards.into_iter().for_each(|shard| self.chains.append(shard, Op::Mark, Some(Then::Recover), cx));
         }
@@ -239,8 +228,7 @@ impl Home {
 
     /// The written pages of this node's shards, by the node that has their master copies.
     pub fn masters(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Block, PageSet)> {
-        let shards = cx.view.shards().filter(|&shard| cx.is_primary(shard));
-        shards.flat_map(|shard| self.chains.store(shard).masters(cx.me))
+        cx.own_shards().flat_map(|shard| self.chains.store(shard).masters(cx.me))
     }
 
     fn finish_write_back(&mut self, occasion: Occasion, cx: &mut Context) {
@@ -268,9 +256,7 @@ impl Home {
             _ => {}
         }
         match (op, effect) {
-            (Op::Save(lock, ..), _) => {
-                self.locks.handle_saved(lock, &mut self.chains, cx);
-            }
+            (Op::Save(lock, ..), _) => self.locks.handle_saved(lock, &mut self.chains, cx),
             // What is inherited is not given out: its askers ask again, once the coordinator knows them all.
             (_, Effect::Answered(workers)) if self.is_serving() => {
                 self.coordinator.handle_applied(workers, &self.chains.store(shard).registry, cx);

@@ -9,7 +9,6 @@
 
 pub(crate) mod agent;
 pub(crate) mod coordinator;
-mod disk;
 pub mod engine;
 pub(crate) mod home;
 mod post;
@@ -18,11 +17,13 @@ mod status;
 
 pub use crate::context::Event;
 pub use crate::membership::{FORMATION_PATIENCE, STRANDED_PATIENCE};
+pub use crate::replication::Data;
 pub use crate::transport::{LARGEST_PACKET, Signal, Transmit};
 pub use status::{NodeState, NodeStatus, Status, Traffic};
 
+use crate::disk::{DiskTask, Done};
 use crate::membership::{Membership, Turn};
-use crate::transport::Refusal;
+use crate::transport::{Links, Refusal};
 use crate::types::job::{Ending, Exit, Job, Shortage};
 use crate::types::view::{Member, View};
 use crate::wire::Peer;
@@ -69,14 +70,12 @@ pub struct Node {
     /// The service takes it, once this node is a member.
     image: Option<Box<dyn Image>>,
     service: Option<Service>,
-    /// The members in the service's epoch.
-    members: Vec<Member>,
     /// These two wait for the lease. Workers wait for their replies, which keeps both short.
     from_workers: VecDeque<(WorkerId, FromWorker)>,
     to_workers: VecDeque<Event>,
     events: VecDeque<Event>,
     traffic: Traffic,
-    data: Option<disk::Data>,
+    data: Option<Data>,
 }
 
 impl Node {
@@ -97,13 +96,18 @@ impl Node {
             membership: Membership::new(slot, &job, boot, now),
             image: Some(image),
             service: None,
-            members: Vec::new(),
             from_workers: VecDeque::new(),
             to_workers: VecDeque::new(),
             events: VecDeque::new(),
             traffic: Traffic::default(),
             data: None,
         }
+    }
+
+    /// Makes a new node keep what it saves on disk. Either all nodes of a job do, or none.
+    #[must_use]
+    pub fn with_disk(self, resume: bool, boot: u64) -> Self {
+        Self { data: Some(Data { resume, nonce: boot }), ..self }
     }
 
     /// Takes a packet that the process in `from` is known to have sent.
@@ -178,6 +182,16 @@ impl Node {
         }
     }
 
+    /// Learns how the last disk task went.
+    pub fn handle_done(&mut self, done: Done) {
+        self.engine_mut().handle_done(done);
+    }
+
+    /// The next task for the disk, once the last is done. Ask after each batch of inputs and events.
+    pub fn poll_disk_task(&mut self) -> Option<DiskTask> {
+        if self.is_active() { self.service.as_mut()?.engine.poll_disk_task() } else { None }
+    }
+
     /// When to call [`Self::handle_timeout`], once events and packets have been drained.
     pub fn poll_timeout(&self) -> Option<Time> {
         let leave_at = match self.phase {
@@ -244,7 +258,7 @@ impl Node {
         Status {
             id: Some(service.me),
             epoch: Some(service.epoch),
-            nodes: self.members.iter().map(describe).collect(),
+            nodes: service.members.iter().map(describe).collect(),
             under_replicated: configuration.under_replicated(),
             leader: self.membership.leader(),
             voters: configuration.voters().to_vec(),
@@ -257,9 +271,7 @@ impl Node {
     /// # Panics
     /// If an invariant is broken.
     pub fn check_invariants(&self) {
-        if let Some(service) = &self.service {
-            service.engine.check_invariants();
-        }
+        self.engine().inspect(|engine| engine.check_invariants());
     }
 
     /// What this node has sent.
@@ -272,7 +284,7 @@ impl Node {
         self.service.as_ref().map(|service| &service.engine)
     }
 
-    /// The engine of a member, for the chores of a checkpoint.
+    /// The engine of a member, for its disk and for the chores of a checkpoint.
     pub(crate) fn engine_mut(&mut self) -> &mut Engine {
         &mut self.service.as_mut().expect("the node is a member").engine
     }
@@ -309,7 +321,7 @@ impl Node {
             match turn {
                 Turn::Entered(me) => self.enter(me),
                 Turn::Refused(reason) => {
-                    self.end(Ending { status: Ending::FAILED, reason: Some(reason) });
+                    self.end(Ending::failed(reason));
                     self.stop(Event::Finished);
                 }
                 Turn::Expelled => self.stop(Event::Expelled),
@@ -329,8 +341,7 @@ impl Node {
                 *leave_at = self.now;
                 return;
             }
-            service.handle_view(view);
-            let before = std::mem::replace(&mut self.members, view.members.clone());
+            let before = service.handle_view(view);
             let joined = view.members.iter().filter(|member| !before.contains(member)).copied().collect();
             let lost = before.into_iter().filter(|member| !view.has(member.id)).collect();
             self.events.push_back(Event::NewView { epoch: view.epoch, lost, joined });
@@ -346,9 +357,8 @@ impl Node {
         } else {
             self.membership.configuration().view().clone()
         };
-        let members = view.members.clone();
-        self.service = Some(Service::new(me, job, view, image, self.packet_limit, self.data));
-        self.members = members;
+        let engine = Engine::new(me, job.clone(), view.clone(), image, self.data);
+        self.service = Some(Service::new(me, engine, Links::new(me, job, self.packet_limit), &view));
     }
 
     fn advance(&mut self, now: Time) {

@@ -1,13 +1,10 @@
 //! A member's engine on its links: messages are encoded here, and the engine's tick is timed.
 
 use super::Traffic;
-use super::disk::Data;
 use super::engine::{Engine, TICK};
 use crate::transport::{Links, Refusal};
-use crate::types::job::Job;
-use crate::types::view::View;
+use crate::types::view::{Member, View};
 use crate::{Epoch, NodeId, Slot, Time};
-use lockclock_memory::Image;
 
 /// The encoding buffer is kept for the next message, unless it has grown beyond this.
 const KEPT_BUFFER: usize = 1 << 20;
@@ -26,6 +23,7 @@ pub enum PacketError {
 pub struct Service {
     pub me: NodeId,
     pub epoch: Epoch,
+    pub members: Vec<Member>,
     pub engine: Engine,
     pub links: Links,
     tick_at: Option<Time>,
@@ -33,28 +31,18 @@ pub struct Service {
 }
 
 impl Service {
-    pub fn new(
-        me: NodeId,
-        job: &Job,
-        view: View,
-        image: Box<dyn Image>,
-        packet_limit: usize,
-        data: Option<Data>,
-    ) -> Self {
-        let mut links = Links::new(me, job, packet_limit);
+    pub fn new(me: NodeId, engine: Engine, mut links: Links, view: &View) -> Self {
         links.set_members(view.nodes());
-        let epoch = view.epoch;
-        let engine = match data {
-            Some(Data { resume, boot }) => Engine::with_disk(me, job.clone(), view, image, resume, boot),
-            None => Engine::new(me, job.clone(), view, image),
-        };
-        Self { me, epoch, engine, links, tick_at: None, buffer: Vec::new() }
+        let (epoch, members) = (view.epoch, view.members.clone());
+        Self { me, epoch, members, engine, links, tick_at: None, buffer: Vec::new() }
     }
 
-    pub fn handle_view(&mut self, view: &View) {
+    /// Gives the members of the epoch before.
+    pub fn handle_view(&mut self, view: &View) -> Vec<Member> {
         self.epoch = view.epoch;
         self.links.set_members(view.nodes());
         self.engine.handle_view(view.clone());
+        std::mem::replace(&mut self.members, view.members.clone())
     }
 
     pub fn handle_packet(&mut self, from: Slot, bytes: &[u8], now: Time) -> Result<(), PacketError> {

@@ -4,6 +4,7 @@ use crate::transport::Overhead;
 use crate::wire::Purpose;
 use crate::{Epoch, NodeId, Slot};
 use serde::{Deserialize, Serialize};
+use strum::VariantNames;
 
 /// The job as one node sees it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +56,7 @@ pub struct Traffic {
     pub overhead: Overhead,
     /// Packets received and not taken: malformed, or of nodes outside the view.
     pub refused_packets: u64,
-    messages: [u64; Purpose::ALL.len()],
+    messages: [u64; Purpose::VARIANTS.len()],
     membership: u64,
 }
 
@@ -64,7 +65,7 @@ impl Traffic {
     pub fn by_purpose(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
         let Overhead { header_bytes, resent_bytes, .. } = self.overhead;
         let others = [("membership", self.membership), ("link", header_bytes), ("resent", resent_bytes)];
-        Purpose::ALL.map(Purpose::name).into_iter().zip(self.messages).chain(others)
+        Purpose::VARIANTS.iter().copied().zip(self.messages).chain(others)
     }
 
     pub(super) fn count_message(&mut self, purpose: Purpose, bytes: usize) {

@@ -72,7 +72,7 @@ impl Occasion {
     fn shards(&self, cx: &Context) -> Vec<ShardId> {
         match self {
             Self::Publisher(.., locks) => locks.iter().map(|&lock| cx.view.shard_of_lock(lock)).collect(),
-            Self::Round | Self::Recovery => cx.view.shards().filter(|&shard| cx.is_primary(shard)).collect(),
+            Self::Round | Self::Recovery => cx.own_shards().collect(),
         }
     }
 

@@ -78,8 +78,9 @@ impl Barriers {
 impl Registry {
     pub(super) fn has_consistent_barriers(&self) -> bool {
         let Barriers { all, some, busy } = &self.barriers;
-        let is_sound =
-            |it: &Gathering| it.dead <= u32::MAX as usize && it.waiting.iter().all(|it| self.knows(it));
+        let is_sound = |it: &Gathering| {
+            it.dead <= u32::MAX as usize && it.waiting.iter().all(|&it| self.find(it).is_ok())
+        };
         some.values().chain([all]).all(is_sound) && busy.iter().all(|barrier| some.contains_key(barrier))
     }
 

@@ -167,7 +167,8 @@ impl Registry {
         }
         self.complete_barriers(job);
         if self.living == 0 {
-            self.finish();
+            let ending = self.failure.take().unwrap_or(Ending { status: 0, reason: None });
+            self.end(ending);
         }
         std::mem::take(&mut self.answered)
     }
@@ -175,13 +176,15 @@ impl Registry {
     /// Whether every worker that an ask would change exists.
     pub(crate) fn knows_workers_of(&self, ask: &Ask) -> bool {
         match ask {
-            Ask::Question(worker, ..) | Ask::Spawn(worker, ..) | Ask::Exit(worker, _) => self.knows(worker),
+            Ask::Question(worker, ..) | Ask::Spawn(worker, ..) | Ask::Exit(worker, _) => {
+                self.find(*worker).is_ok()
+            }
             Ask::Stop(_) | Ask::OutOfMemory(..) | Ask::GiveUp(_) | Ask::Reinstate(_) => true,
         }
     }
 
-    pub(crate) fn knows(&self, worker: &WorkerId) -> bool {
-        (worker.0 as usize) < self.workers.len()
+    pub(crate) fn find(&self, worker: WorkerId) -> Result<&Record, Refusal> {
+        self.workers.get(worker.0 as usize).ok_or(Refusal::NoSuchWorker)
     }
 
     /// Whether its counts and lists agree, as they do in any that was built by applying asks.
@@ -191,7 +194,7 @@ impl Registry {
             && self.deaths == count(|life| matches!(life, Life::Dead(_)))
             && self.dealt <= u64::MAX / 2
             && self.regions.values().all(|(start, bytes)| start.0.checked_add(*bytes).is_some())
-            && self.joining.keys().all(|worker| self.knows(worker))
+            && self.joining.keys().all(|&worker| self.find(worker).is_ok())
             && self.has_consistent_barriers()
     }
 
@@ -226,7 +229,7 @@ impl Registry {
             Ask::Reinstate(roster) => self.reinstate(roster),
             Ask::GiveUp(barrier) => self.give_up_on(*barrier),
             Ask::Exit(worker, exit) => self.exit(*worker, *exit, job),
-            Ask::Stop(reason) => self.end(Ending { status: Ending::FAILED, reason: Some(reason.clone()) }),
+            Ask::Stop(reason) => self.end(Ending::failed(reason.clone())),
             Ask::OutOfMemory(NodeId(node), capacity) => {
                 let bytes = self.dealt.saturating_add(self.heap);
                 let reason = format!(
@@ -236,7 +239,7 @@ impl Registry {
                     bytes.div_ceil(capacity.get()),
                     job.machines
                 );
-                self.end(Ending { status: Ending::FAILED, reason: Some(reason) });
+                self.end(Ending::failed(reason));
             }
         }
     }
@@ -305,26 +308,21 @@ impl Registry {
             }
             Question::Spawn { .. } => unreachable!("threads come as Ask::Spawn"),
             Question::Child(parent, index) => {
-                let child =
-                    self.workers.get(parent.0 as usize).and_then(|it| it.children.get(index as usize));
+                let child = self.find(parent).ok().and_then(|record| record.children.get(index as usize));
                 child.copied().map(Answer::Spawned).ok_or(Refusal::NoSuchWorker)
             }
-            Question::Locate(target) => self
-                .workers
-                .get(target.0 as usize)
-                .map(|it| Answer::Node(it.node))
-                .ok_or(Refusal::NoSuchWorker),
+            Question::Locate(target) => self.find(target).map(|record| Answer::Node(record.node)),
             Question::Join(target) | Question::TryJoin(target) if target == worker => Err(Refusal::Deadlock),
             Question::Join(target) | Question::TryJoin(target) => {
-                match self.workers.get(target.0 as usize).map(|record| record.life) {
-                    None => Err(Refusal::NoSuchWorker),
-                    Some(Life::Left(value)) => Ok(Answer::Joined(value)),
-                    Some(Life::Dead(_)) => Err(Refusal::OwnerDead),
-                    Some(Life::Living) if matches!(question, Question::TryJoin(_)) => {
+                match self.find(target).map(|record| record.life) {
+                    Err(refusal) => Err(refusal),
+                    Ok(Life::Left(value)) => Ok(Answer::Joined(value)),
+                    Ok(Life::Dead(_)) => Err(Refusal::OwnerDead),
+                    Ok(Life::Living) if matches!(question, Question::TryJoin(_)) => {
                         self.joining.remove(&worker);
                         Err(Refusal::Busy)
                     }
-                    Some(Life::Living) => {
+                    Ok(Life::Living) => {
                         self.joining.insert(worker, target);
                         return;
                     }
@@ -420,11 +418,6 @@ impl Registry {
         for (joiner, _) in joiners {
             self.answer(joiner, outcome, false);
         }
-    }
-
-    fn finish(&mut self) {
-        let ending = self.failure.take().unwrap_or(Ending { status: 0, reason: None });
-        self.end(ending);
     }
 
     fn end(&mut self, ending: Ending) {

@@ -3,4 +3,5 @@
 pub(crate) mod chain;
 mod startup;
 
+pub use startup::Data;
 pub(crate) use startup::Startup;

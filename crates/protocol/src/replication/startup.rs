@@ -26,11 +26,19 @@ const PART_BYTES: usize = 512 << 10;
 /// The copies that a node starts with, or why it does not.
 pub type Opened = Result<BTreeMap<ShardId, Kept>, String>;
 
+/// How a node of a job with `--data` starts.
+#[derive(Clone, Copy, Default)]
+pub struct Data {
+    /// Whether the job has `--resume`.
+    pub resume: bool,
+    /// Differs for each start.
+    pub nonce: u64,
+}
+
 /// A node that has not begun.
 #[derive(Default)]
 pub struct Startup {
-    resume: bool,
-    nonce: u64,
+    data: Data,
     asked: bool,
     image: Option<Box<Image>>,
     plan: Option<Box<Plan>>,
@@ -45,19 +53,19 @@ pub struct Startup {
 }
 
 impl Startup {
-    pub fn new(resume: bool, nonce: u64) -> Self {
-        Self { resume, nonce, ..Self::default() }
+    pub fn new(data: Data) -> Self {
+        Self { data, ..Self::default() }
     }
 
     /// A node that comes back to a running job is filled by the others, so it need not read what it had.
     pub fn poll_disk_task(&mut self, cx: &Context) -> Option<DiskTask> {
-        let work = if self.resume && cx.is_founder() { Work::Load } else { Work::Glance };
+        let work = if self.data.resume && cx.is_founder() { Work::Load } else { Work::Glance };
         (!std::mem::replace(&mut self.asked, true)).then_some(DiskTask(work))
     }
 
     pub fn handle_image(&mut self, image: Box<Image>, cx: &mut Context) {
         if cx.is_founder() {
-            let inventory = Box::new(Inventory::of(&image, self.resume));
+            let inventory = Box::new(Inventory::of(&image, self.data.resume));
             cx.send(COUNTER, Message::Disk(DiskMessage::Inventory(inventory)));
         }
         self.image = Some(image);
@@ -82,12 +90,9 @@ impl Startup {
             DiskMessage::WantPieces(shard, sent) => cx.send(from, Message::Disk(self.pieces(shard, sent))),
             DiskMessage::Give(shard, entries, more) => {
                 entries.into_iter().for_each(|entry| self.write(Record::Copy(shard, entry), cx));
-                match more {
-                    Some(sent) => cx
-                        .log_writer()
-                        .then(AfterSync::Send(from, Message::Disk(DiskMessage::WantPieces(shard, sent)))),
-                    None => self.arrived(cx),
-                }
+                let Some(sent) = more else { return self.arrived(cx) };
+                let want = Message::Disk(DiskMessage::WantPieces(shard, sent));
+                cx.log_writer().then(AfterSync::Send(from, want));
             }
             DiskMessage::Ready => {
                 self.ready += 1;
@@ -119,7 +124,7 @@ impl Startup {
             return;
         }
         let disks: Vec<_> = std::mem::take(&mut self.inventories).into_values().collect();
-        match (Census { job: &cx.job, disks: &disks }).decide(self.nonce) {
+        match (Census { job: &cx.job, disks: &disks }).decide(self.data.nonce) {
             Ok((plan, warnings)) => {
                 warnings.into_iter().for_each(|warning| cx.emit(Event::Warning(warning)));
                 cx.broadcast(&Message::Disk(DiskMessage::Plan(Box::new(plan))));

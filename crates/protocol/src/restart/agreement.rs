@@ -57,6 +57,7 @@ impl Beat {
 }
 
 /// One warden's side.
+#[derive(Default)]
 pub struct Agreement {
     own: Beat,
     current: Option<Incarnation>,
@@ -78,8 +79,7 @@ impl Agreement {
     pub fn new(me: Peer, machines: u16, copies: usize, timeout: Duration) -> Self {
         let promise = (me.machine == 0).then_some(me);
         let own = Beat { from: me, promise, ..Beat::default() };
-        let (heard, entered) = Default::default();
-        Self { own, current: None, machines, copies, timeout, heard, entered, election: None, given_up: None }
+        Self { own, machines, copies, timeout, ..Self::default() }
     }
 
     /// The latest incarnation that is known to have been chosen.

@@ -93,11 +93,8 @@ impl Chores {
     fn advance(&mut self, node: &mut Node, now: Time) -> Option<Findings> {
         let next = self.0.as_ref().and_then(|it| Some((it.lacking.pages().next()?, it.access)));
         if let Some((page, access)) = next {
-            node.handle_request(
-                WorkerId::CHECKPOINTER,
-                Request::Fetch { address: page.start(), access },
-                now,
-            );
+            let request = Request::Fetch { address: page.start(), access };
+            node.handle_request(WorkerId::CHECKPOINTER, request, now);
             return None;
         }
         self.0 = None;

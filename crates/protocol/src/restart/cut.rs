@@ -121,8 +121,8 @@ impl Written {
     /// Notes what some pages allow from now on.
     pub fn note(&mut self, pages: &Range<Page>, is_writable: bool) {
         if is_writable {
-            self.since_checkpoint.add(Block::covering(pages.clone()));
-            self.open.add(Block::covering(pages.clone()));
+            self.since_checkpoint.add_run(pages.clone());
+            self.open.add_run(pages.clone());
         } else {
             self.open.remove(Block::covering(pages.clone()));
         }
@@ -150,7 +150,7 @@ pub(super) fn deal_pages(reports: &[Report], copies: u8) -> Vec<Deal> {
     let (mut left, mut deals) = (PageMap::default(), vec![Deal::new(); reports.len()]);
     reports.iter().for_each(|report| left.add(report.written.blocks()));
     // A member will also be sent copies of others' pages, and must not be left with nothing to spare.
-    let (bytes, copies) = (left.blocks().map(|(_, pages)| bytes_of(pages)).sum::<u64>(), u64::from(copies));
+    let (bytes, copies) = ((left.len() * PAGE_SIZE) as u64, u64::from(copies));
     let coming = bytes * (copies - 1) / reports.len() as u64;
     let mut room = Vec::from_iter(reports.iter().map(|it| it.room.saturating_sub(coming) / (copies + 1)));
     let mut overflow = Vec::new();
@@ -174,13 +174,9 @@ pub(super) fn deal_pages(reports: &[Report], copies: u8) -> Vec<Deal> {
     deals
 }
 
-fn bytes_of(pages: PageSet) -> u64 {
-    (pages.len() * PAGE_SIZE) as u64
-}
-
 /// Takes these pages' bytes from `room`, if it has that many.
 fn take(room: &mut u64, pages: PageSet) -> bool {
-    room.checked_sub(bytes_of(pages)).map(|rest| *room = rest).is_some()
+    room.checked_sub((pages.len() * PAGE_SIZE) as u64).map(|rest| *room = rest).is_some()
 }
 
 #[cfg(test)]

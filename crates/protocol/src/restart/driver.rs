@@ -160,8 +160,7 @@ pub trait Driver {
 
     /// Ends the job, which cannot be carried on.
     fn stop(&self, reason: String) -> Over {
-        let ending = Ending { status: Ending::FAILED, reason: Some(reason) };
-        let _ = self.change(|state| state.agreement.end(ending));
+        let _ = self.change(|state| state.agreement.end(Ending::failed(reason)));
         Over
     }
 }

@@ -6,7 +6,7 @@
 
 use super::cut::{deal_pages, is_consistent};
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
-use super::{HAS_ENDED, IS_TOO_LARGE};
+use super::{Failure, HAS_ENDED, IS_TOO_LARGE};
 use crate::job::Ending;
 use lockclock_memory::PAGE_SIZE;
 use std::collections::{BTreeMap, BTreeSet};
@@ -176,15 +176,12 @@ impl<D: Driver> Initiator<'_, D> {
     /// What the first checkpoint would cost now.
     async fn guess_cost(&self) -> Result<Duration, Over> {
         let mut pages = BTreeMap::<_, usize>::new();
-        for (machine, masters) in
-            self.ask(Order::Weigh).await?.into_iter().flatten().flat_map(|it| it.masters)
-        {
-            *pages.entry(machine).or_default() +=
-                masters.blocks().map(|(_, pages)| pages.len()).sum::<usize>();
+        let reports = self.ask(Order::Weigh).await?.unwrap_or_default();
+        for (machine, masters) in reports.into_iter().flat_map(|it| it.masters) {
+            *pages.entry(machine).or_default() += masters.len();
         }
-        Ok(Duration::from_secs_f64(
-            (pages.into_values().max().unwrap_or(0) * PAGE_SIZE) as f64 / GUESSED_RATE,
-        ))
+        let bytes = pages.into_values().max().unwrap_or(0) * PAGE_SIZE;
+        Ok(Duration::from_secs_f64(bytes as f64 / GUESSED_RATE))
     }
 
     /// Shows what is left of the manifest's output, and gives its end once it is known to be out.
@@ -238,20 +235,10 @@ impl<D: Driver> Initiator<'_, D> {
     /// Tries to take a checkpoint, and gives the time that this has cost the job.
     async fn attempt(&mut self) -> Result<Duration, Over> {
         let (term, start) = (self.term, self.term.now());
-        let cut = self.cut().await?;
-        let _ = self.ask(Order::Go).await?;
-        let pause = term.now() - start;
-        let cut = match cut {
-            Ok((manifest, output)) => self.store(manifest, pause).await?.map(|manifest| (manifest, output)),
-            Err(what) => Err(what),
-        };
-        match cut {
-            Ok((manifest, output)) => {
-                let Cost { count, bytes_sent, bytes_kept, .. } = manifest.cost;
-                self.commit(manifest, output).await?;
-                info!(count, ?pause, whole = ?(term.now() - start), bytes_sent, bytes_kept, "took a checkpoint");
-            }
-            Err(what) => {
+        match self.take_checkpoint(start).await {
+            Ok(()) => {}
+            Err(Failure::Over) => return Err(Over),
+            Err(Failure::Obstacle(what)) => {
                 let _ = self.ask(Order::Abandon).await?;
                 let has_ended = term.change(|state| state.run.ending.is_some())?;
                 if !has_ended && what != HAS_ENDED && self.warnings.insert(what.clone()) {
@@ -263,20 +250,26 @@ impl<D: Driver> Initiator<'_, D> {
         Ok(term.now() - start)
     }
 
+    /// The workers go on after the cut, even if something was in its way.
+    async fn take_checkpoint(&mut self, start: Duration) -> Result<(), Failure> {
+        let cut = self.cut().await;
+        let _ = self.ask(Order::Go).await?;
+        let ((manifest, output), pause) = (cut?, self.term.now() - start);
+        let manifest = self.store(manifest, pause).await?;
+        let Cost { count, bytes_sent, bytes_kept, .. } = manifest.cost;
+        self.commit(manifest, output).await?;
+        info!(count, ?pause, whole = ?(self.term.now() - start), bytes_sent, bytes_kept, "took a checkpoint");
+        Ok(())
+    }
+
     /// Has the shares made and sent, and completes their manifest. Some holder may have no room, or the program may end.
-    async fn store(&self, manifest: Manifest, pause: Duration) -> Result<Outcome<Manifest>, Over> {
+    async fn store(&self, manifest: Manifest, pause: Duration) -> Result<Manifest, Failure> {
         let reports = self.ask(Order::Compose).await?.map_err(|what| self.term.stop(what))?;
         let deliveries = || reports.iter().flat_map(|it| &it.bytes_for);
         let bytes_for = |member| deliveries().filter(|it| it.0 == member).map(|it| it.1).sum::<u64>();
-        if self
-            .term
-            .incarnation()
-            .members
-            .iter()
-            .zip(&reports)
-            .any(|(&member, it)| bytes_for(member) > it.room)
-        {
-            return Ok(Err(IS_TOO_LARGE.into()));
+        let members = &self.term.incarnation().members;
+        if members.iter().zip(&reports).any(|(&member, it)| bytes_for(member) > it.room) {
+            return Err(Failure::Obstacle(IS_TOO_LARGE.into()));
         }
         let (bytes_sent, bytes_kept) =
             (deliveries().map(|it| it.1).sum(), reports.iter().map(|it| it.bytes_kept).sum());
@@ -284,45 +277,37 @@ impl<D: Driver> Initiator<'_, D> {
             Cost { count: self.manifest.cost.count + 1, pause, bytes_sent, bytes_kept, ..manifest.cost };
         let workers = reports.into_iter().flat_map(|it| it.workers).collect();
         match self.ask(Order::Store).await? {
-            Ok(_) => Ok(Ok(Manifest { cost, workers, ..manifest })),
-            Err(what) if what == HAS_ENDED => Ok(Err(what)),
-            Err(what) => Err(self.term.stop(what)),
+            Ok(_) => Ok(Manifest { cost, workers, ..manifest }),
+            Err(what) if what == HAS_ENDED => Err(Failure::Obstacle(what)),
+            Err(what) => Err(self.term.stop(what).into()),
         }
     }
 
     /// Stops the workers, and has each member read its local checkpoint. Gives the manifest, and how much output it covers.
-    async fn cut(&mut self) -> Result<Outcome<(Manifest, usize)>, Over> {
-        let roster = match self.pause().await? {
-            Ok(census) => census.roster,
-            Err(what) => return Ok(Err(what)),
-        };
+    async fn cut(&mut self) -> Result<(Manifest, usize), Failure> {
+        let roster = self.pause().await?.roster;
         let (id, taken) = (self.next_id(), Some(self.term.date()));
-        let reports = match self.ask(Order::Prepare(id)).await? {
-            Ok(reports) => reports,
-            Err(what) => return Ok(Err(what)),
-        };
+        let reports = self.ask(Order::Prepare(id)).await?.map_err(Failure::Obstacle)?;
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
         let (dealt, cost) =
             (deal_pages(&reports, self.term.rules().job.copies), Cost { taken, ..Cost::default() });
         let files = reports.into_iter().flat_map(|it| it.files).collect();
         let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0].machine).collect();
         let manifest = Manifest { id, savers, roster, input_read, files, cost, ..Manifest::default() };
-        Ok(self.ask(Order::Save(dealt)).await?.map(|_| (manifest, output)))
+        self.ask(Order::Save(dealt)).await?.map(|_| (manifest, output)).map_err(Failure::Obstacle)
     }
 
-    async fn pause(&self) -> Result<Outcome<Census>, Over> {
+    async fn pause(&self) -> Result<Census, Failure> {
         let (start, mut earlier) = (self.term.now(), Census::default());
         while self.term.now() - start < PAUSE_PATIENCE {
-            let later = match self.ask(Order::Pause).await? {
-                Ok(reports) => reports.into_iter().map(|it| it.census).fold(Census::default(), Census::join),
-                Err(what) => return Ok(Err(what)),
-            };
+            let reports = self.ask(Order::Pause).await?.map_err(Failure::Obstacle)?;
+            let later = reports.into_iter().map(|it| it.census).fold(Census::default(), Census::join);
             if is_consistent(&earlier, &later) {
-                return Ok(Ok(later));
+                return Ok(later);
             }
             earlier = later;
         }
         let who = earlier.straggler().map_or("the workers".into(), |it| self.term.rules().job.name_of(it));
-        Ok(Err(format!("{who} did not stand still in time")))
+        Err(Failure::Obstacle(format!("{who} did not stand still in time")))
     }
 }

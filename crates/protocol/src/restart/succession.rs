@@ -57,7 +57,7 @@ pub struct Holding {
 }
 
 /// One attempt to run the job to its end.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Incarnation {
     /// The first is 0.
     pub number: u32,
@@ -89,22 +89,8 @@ pub struct Incarnation {
 impl Incarnation {
     /// The first, on every machine.
     pub fn first(members: Vec<Peer>) -> Self {
-        let (founder, (checkpoint, shares, silent, cause)) = (members[0], Default::default());
-        Self {
-            number: 0,
-            heirs: members.clone(),
-            reserves: Vec::new(),
-            members,
-            founder,
-            origin: founder.boot,
-            checkpoint,
-            shares,
-            silent,
-            has_lost: false,
-            cause,
-            obstacle: None,
-            futile: 0,
-        }
+        let founder = members[0];
+        Self { heirs: members.clone(), members, founder, origin: founder.boot, ..Self::default() }
     }
 
     /// The ordinary job that it is. Its saved writes need no second copy, since any failure ends it.

@@ -11,6 +11,7 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 const STEP: Duration = Duration::from_millis(50);
 const COPIES: usize = 2;
 
+#[derive(Default)]
 struct Warden {
     me: Peer,
     born: Duration,
@@ -23,6 +24,7 @@ struct Warden {
     wakes: Duration,
 }
 
+#[derive(Default)]
 struct World {
     dice: Rng,
     now: Duration,
@@ -41,15 +43,8 @@ impl World {
         let me = Peer { machine: machine as u16, boot: self.dice.u64(..), disks: 0 };
         let agreement = Agreement::new(me, self.wardens.len() as u16, COPIES, TIMEOUT);
         let holding = Holding { checkpoint: Some(CheckpointId::default()), ..Holding::default() };
-        self.wardens[machine] = Some(Warden {
-            me,
-            born: self.now,
-            agreement,
-            holding,
-            number: None,
-            is_running: false,
-            wakes: self.now,
-        });
+        let (born, wakes) = (self.now, self.now);
+        self.wardens[machine] = Some(Warden { me, born, agreement, holding, wakes, ..Warden::default() });
     }
 
     fn strike(&mut self) {
@@ -75,21 +70,15 @@ impl World {
             }
         }
         let count = self.wardens.len();
-        for (from, warden) in self
-            .wardens
-            .iter_mut()
-            .enumerate()
-            .filter_map(|(from, it)| Some((from, it.as_mut().filter(|it| it.wakes <= self.now)?)))
-        {
+        for (from, warden) in self.wardens.iter_mut().enumerate() {
+            let Some(warden) = warden.as_mut().filter(|it| it.wakes <= self.now) else { continue };
             warden.follow(self.now);
             for to in (0..count).filter(|&to| to != from && self.cuts.get(&(from, to)) < Some(&self.now)) {
                 let (beat, delay) =
                     (warden.agreement.beat_for(to as u16, self.now - warden.born), self.dice.u32(0..4));
-                self.flying.extend((self.dice.u8(..100) >= loss).then_some((
-                    self.now + STEP * delay,
-                    to,
-                    beat,
-                )));
+                if self.dice.u8(..100) >= loss {
+                    self.flying.push((self.now + STEP * delay, to, beat));
+                }
             }
         }
         self.check();
@@ -164,9 +153,7 @@ impl World {
             );
         }
     }
-}
 
-impl World {
     /// Once all is quiet, the last incarnation to be chosen runs, if most of its members live.
     fn check_progress(&self) {
         let living = |of: &Incarnation| {
@@ -214,19 +201,9 @@ impl Warden {
 }
 
 fn run(seed: u64) {
-    let (mut dice, (now, flying, cuts, chosen, committing, shown)) =
-        (Rng::with_seed(seed), Default::default());
+    let mut dice = Rng::with_seed(seed);
     let (count, loss) = (dice.usize(3..=7), dice.u8(..30));
-    let mut world = World {
-        dice,
-        now,
-        wardens: (0..count).map(|_| None).collect(),
-        flying,
-        cuts,
-        chosen,
-        committing,
-        shown,
-    };
+    let mut world = World { dice, wardens: (0..count).map(|_| None).collect(), ..World::default() };
     (0..count).for_each(|machine| world.boot(machine));
     (0..30).for_each(|_| world.step(0));
     for _ in 0..200 {

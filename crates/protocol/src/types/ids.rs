@@ -31,6 +31,7 @@ id! {
 }
 id! {
     /// A rank, by its number, or a thread, in order of creation from `main`'s 0.
+    #[derive(Default)]
     WorkerId(u32)
 }
 id! {
@@ -52,6 +53,7 @@ id! {
 }
 id! {
     /// Microseconds on one node's monotonic clock. Times of different nodes are never compared.
+    #[derive(Default)]
     Time(u64)
 }
 

@@ -151,11 +151,12 @@ pub enum Mode {
 }
 
 /// Which mutexes pass on more than their own writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Consistency {
     /// None.
     Entry,
     /// Those that have met a condition variable.
+    #[default]
     Auto,
     /// All.
     Release,
@@ -260,4 +261,9 @@ pub struct Ending {
 impl Ending {
     /// The status of a job that was stopped by a failure, not by its program.
     pub const FAILED: i32 = 70;
+
+    /// The ending of such a job.
+    pub fn failed(reason: String) -> Self {
+        Self { status: Self::FAILED, reason: Some(reason) }
+    }
 }

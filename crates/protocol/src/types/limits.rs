@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 macro_rules! limits {
     ($($(#[$doc:meta])* $name:ident: $type:ty = $usual:expr, $shrunk:expr;)*) => {
         /// A job's limits: the same on every node and in every worker.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, smart_default::SmartDefault)]
         pub struct Limits {
-            $($(#[$doc])* pub $name: $type,)*
+            $($(#[$doc])* #[default($usual)] pub $name: $type,)*
         }
 
         impl Limits {
@@ -130,11 +130,5 @@ impl Limits {
     /// It will probably want about as many as a section changes, and a fault for them costs a round trip.
     pub(crate) fn push_limit(&self, section: usize) -> usize {
         self.pushed_bytes + section * self.pushed_half_sections / 2
-    }
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self::USUAL
     }
 }

@@ -3,7 +3,8 @@
 use super::{Message, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser};
 
 /// What a message is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantNames)]
+#[strum(serialize_all = "lowercase")]
 pub enum Purpose {
     /// Asking for tokens, and handing them over with their bytes.
     Grants,
@@ -23,36 +24,6 @@ pub enum Purpose {
     Files,
     /// New epochs, and the filling of new copies.
     Repair,
-}
-
-impl Purpose {
-    /// Every purpose, in order of number.
-    pub const ALL: [Self; 9] = [
-        Self::Grants,
-        Self::Releases,
-        Self::Replication,
-        Self::Fetches,
-        Self::Publications,
-        Self::Conditions,
-        Self::Barriers,
-        Self::Files,
-        Self::Repair,
-    ];
-
-    /// Its name in reports.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Grants => "grants",
-            Self::Releases => "releases",
-            Self::Replication => "replication",
-            Self::Fetches => "fetches",
-            Self::Publications => "publications",
-            Self::Conditions => "conditions",
-            Self::Barriers => "barriers",
-            Self::Files => "files",
-            Self::Repair => "repair",
-        }
-    }
 }
 
 impl Message {
@@ -75,10 +46,10 @@ impl Message {
                 | ToPageUser::Lent(_),
             ) => Purpose::Fetches,
             Self::LockHome(..) | Self::LockUser(..) => Purpose::Grants,
-            Self::PageHome(..) | Self::PageUser(..) | Self::WriteBack(..) | Self::Done(_) => {
+            Self::PageHome(..) | Self::PageUser(..) | Self::Discard(..) => Purpose::Publications,
+            Self::WriteBack(..) | Self::Done(_) | Self::Interrupt(_) | Self::Interrupted(_) => {
                 Purpose::Publications
             }
-            Self::Interrupt(_) | Self::Interrupted(_) | Self::Discard(..) => Purpose::Publications,
             Self::Mail { .. } => Purpose::Files,
             Self::Cond(..) | Self::Wake(_) => Purpose::Conditions,
             Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_)) => {

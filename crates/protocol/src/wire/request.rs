@@ -285,9 +285,10 @@ impl Reply {
 }
 
 /// An answer, and what it does to the worker's pages, in the order of the fields.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, smart_default::SmartDefault)]
 pub struct Done {
     /// How the request ended.
+    #[default(Ok(Answer::Done))]
     pub outcome: Outcome,
     /// The node's time, which is past every stamp that it has seen.
     pub time: Stamp,
@@ -340,27 +341,6 @@ pub struct Bypass {
     /// Those bytes.
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
-}
-
-impl Default for Done {
-    fn default() -> Self {
-        Self {
-            outcome: Ok(Answer::Done),
-            time: Stamp::ZERO,
-            stale: Vec::new(),
-            closed: Vec::new(),
-            granted: Vec::new(),
-            costly: Vec::new(),
-            bypasses: Vec::new(),
-            predicted: PageMap::default(),
-            is_large: false,
-            seats: Vec::new(),
-            bias: None,
-            publishing: false,
-            awaited: false,
-            pass: Pass::Single,
-        }
-    }
 }
 
 impl From<Outcome> for Done {

@@ -37,14 +37,16 @@ use std::ops::Range;
 use writes::Writes;
 
 /// The locks whose bytes a worker has met since its last publication.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 enum Used {
+    #[default]
     None,
     One(LockId),
     Many,
 }
 
 /// One worker's side of the protocol.
+#[derive(Default)]
 pub struct Worker {
     id: WorkerId,
     consistency: Consistency,
@@ -94,29 +96,8 @@ impl Worker {
             limits: job.limits,
             has_cache_limit: job.cache.is_some(),
             sections_stay_whole: job.outlives_workers(),
-            has_held_back: false,
             may_store: job.runs_ahead() && job.cache.is_none(),
-            has_stored: false,
-            expected: PageMap::default(),
-            time: Stamp::ZERO,
-            generation: 0,
-            mappings: Mappings::default(),
-            copies: Copies::default(),
-            tables: Default::default(),
-            writes: Writes::default(),
-            meetings: Meetings::default(),
-            bias: None,
-            written: BTreeMap::new(),
-            has_written: false,
-            used: Used::None,
-            publishing: BTreeSet::new(),
-            just_unlocked: None,
-            steps: VecDeque::new(),
-            outcome: None,
-            awaited: None,
-            deadline_passed: false,
-            next: false,
-            requests: VecDeque::new(),
+            ..Self::default()
         }
     }
 
@@ -202,7 +183,7 @@ impl Worker {
 
     /// Whether the worker holds `lock`.
     pub fn holds(&self, lock: LockId) -> bool {
-        self.writes.sections.iter().any(|section| section.lock == lock)
+        self.held().any(|held| held == lock)
     }
 
     /// The locks that the worker holds.

@@ -2,11 +2,11 @@
 
 use crate::LockId;
 use crate::barrier::Wishes;
-use crate::page::Fault;
+use crate::page::{Fault, Occasion};
 use crate::types::call::{Barrier, Outcome, Question};
 use crate::types::job::Exit;
 use crate::wire::RequestId;
-use crate::wire::request::Request;
+use crate::wire::request::{Request, Within, WriteBack};
 use lockclock_memory::{Address, Block, Changes, Clock, Page, PageMap, Stamp};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -50,6 +50,13 @@ pub(crate) enum Task {
     Wake(Option<Outcome>),
 }
 
+impl Task {
+    /// A publication that must look everywhere.
+    pub fn publish(occasion: Occasion, write_back: WriteBack, sequel: Sequel) -> Self {
+        Self::Publish(Publication { occasion, write_back, within: Within::Anywhere, sequel })
+    }
+}
+
 /// A release that waits for all that it depends on to be saved.
 pub(crate) struct Release {
     pub lock: LockId,
@@ -66,9 +73,9 @@ pub(crate) struct Release {
 }
 
 pub(crate) struct Publication {
-    pub occasion: crate::page::Occasion,
-    pub write_back: crate::wire::request::WriteBack,
-    pub within: crate::wire::request::Within,
+    pub occasion: Occasion,
+    pub write_back: WriteBack,
+    pub within: Within,
     pub sequel: Sequel,
 }
 

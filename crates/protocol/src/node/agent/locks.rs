@@ -8,8 +8,8 @@ use crate::page::PageUser;
 use crate::registry::Ask;
 use crate::types::bias::Bias;
 use crate::types::call::{Answer, Refusal};
+use crate::wire::ToLockUser;
 use crate::wire::request::{Done, Reply};
-use crate::wire::{ToCoordinator, ToLockUser};
 use crate::{LockId, WorkerId};
 use lockclock_memory::Clock;
 
@@ -136,7 +136,7 @@ impl Agent {
         if was_storing {
             let reason =
                 format!("{} ended inside an unlock, with its section half saved", cx.job.name_of(worker));
-            return cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Stop(reason)]));
+            return cx.ask_registry(Ask::Stop(reason));
         }
         while let Some(lock) = self.locks.abandon(worker, merge_into(&mut self.pages), cx) {
             self.advance_lock(lock, cx);

@@ -27,12 +27,15 @@ use crate::registry::Ask;
 use crate::types::call::{Answer, Outcome, Question, Refusal};
 use crate::types::job::Exit;
 use crate::wire::ToCoordinator;
-use crate::wire::request::{Done, Reply, Request, Within, WriteBack};
+use crate::wire::request::{Done, Reply, Request, WriteBack};
 use crate::{Epoch, WorkerId};
-use client::{Client, Publication, Release, Sequel, Task};
+use client::{Client, Release, Sequel, Task};
 use clients::Clients;
 use std::ops::ControlFlow::{self, Break, Continue};
 use warnings::Warnings;
+
+/// A worker's next task, or the one to wait with. There is none if the worker has been handed to another part.
+type Flow = ControlFlow<Option<Task>, Task>;
 
 #[derive(Default)]
 pub(crate) struct Agent {
@@ -132,7 +135,7 @@ impl Agent {
         self.warnings.forget(worker);
         // If the job ends with this worker, it must not wait for a page that may never come.
         if exit != Exit::Status(0) && cx.job.death_ends_job(worker) {
-            cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Exit(worker, exit)]));
+            cx.ask_registry(Ask::Exit(worker, exit));
         }
         self.advance(worker, cx);
         self.forget_departed(cx);
@@ -178,13 +181,7 @@ impl Agent {
         }
     }
 
-    /// Gives the next task, or the one to wait with. It gives none if the worker has been handed to another part.
-    fn step(
-        &mut self,
-        worker: WorkerId,
-        mut task: Task,
-        cx: &mut Context,
-    ) -> ControlFlow<Option<Task>, Task> {
+    fn step(&mut self, worker: WorkerId, mut task: Task, cx: &mut Context) -> Flow {
         let Client { exit, exit_sent, .. } = *self.clients.of(worker);
         let is_answered = cx.pending.count(worker) == 0;
         if let Task::Release(release) = &mut task
@@ -206,10 +203,8 @@ impl Agent {
                 if !left.is_empty() {
                     return Break(Some(task));
                 }
-                (
-                    Ok(Answer::Done),
-                    Done { predicted: stored.clone(), ..self.pages.take_back(worker, false, cx) },
-                )
+                let done = Done { predicted: stored.clone(), ..self.pages.take_back(worker, false, cx) };
+                (Ok(Answer::Done), done)
             }
             Task::Acquire(_) => {
                 self.pages.advance_publication(worker, cx);
@@ -242,7 +237,8 @@ impl Agent {
                 (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
             }
             Task::Publish(publication) if self.locks.await_shown_saved(worker, None, cx) => {
-                return Continue(Task::Publishing(self.begin_publication(worker, publication, cx)));
+                self.begin_publication(worker, &publication, cx);
+                return Continue(Task::Publishing(publication.sequel));
             }
             Task::Publishing(sequel) if self.pages.advance_publication(worker, cx) && is_answered => {
                 return self.follow_publication(worker, sequel, cx);
@@ -256,7 +252,7 @@ impl Agent {
             }
             Task::Dequeue if is_answered => (self.condvars.end_wait(worker), Done::default()),
             Task::Wake(outcome) if self.meshes.may_run(worker) => {
-                outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, Done::default(), cx));
+                outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, None, cx));
                 return Continue(Task::Idle);
             }
             Task::Question(Question::Leave { .. }) if !self.meshes.release(worker) => {
@@ -275,13 +271,7 @@ impl Agent {
             {
                 self.abandon(worker, cx);
                 planted::bug!(DeadTeamNotPublished => return self.follow_publication(worker, Sequel::Burial, cx));
-                let (occasion, write_back) = (Occasion::Other, WriteBack::Nothing);
-                return Continue(Task::Publish(Publication {
-                    occasion,
-                    write_back,
-                    within: Within::Anywhere,
-                    sequel: Sequel::Burial,
-                }));
+                return Continue(Task::publish(Occasion::Other, WriteBack::Nothing, Sequel::Burial));
             }
             _ => return Break(Some(task)),
         };
@@ -289,12 +279,7 @@ impl Agent {
         Continue(Task::Idle)
     }
 
-    fn follow_publication(
-        &mut self,
-        worker: WorkerId,
-        sequel: Sequel,
-        cx: &mut Context,
-    ) -> ControlFlow<Option<Task>, Task> {
+    fn follow_publication(&mut self, worker: WorkerId, sequel: Sequel, cx: &mut Context) -> Flow {
         match sequel {
             Sequel::Answer if worker == WorkerId::CHECKPOINTER => {
                 planted::bug!(CutMissesRelease => return Continue(Task::PendingRequests));
@@ -321,7 +306,7 @@ impl Agent {
         if let Some(exit) = client.exit
             && !client.retired
         {
-            cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Exit(worker, exit)]));
+            cx.ask_registry(Ask::Exit(worker, exit));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Where pages meet the workers that wait for them.
 
 use super::Agent;
-use super::client::{Publication, Sequel, Task};
+use super::client::{Publication, Task};
 use crate::context::Context;
 use crate::page::{Occasion, PageEvent};
 use crate::types::call::Refusal;
@@ -49,17 +49,12 @@ impl Agent {
     pub(super) fn begin_publication(
         &mut self,
         worker: WorkerId,
-        publication: Publication,
+        publication: &Publication,
         cx: &mut Context,
-    ) -> Sequel {
+    ) {
         self.locks.revoke_biases(cx);
-        self.pages.begin_publication(
-            worker,
-            self.team_of(worker),
-            publication.occasion,
-            &publication.within,
-            cx,
-        );
+        let team = self.team_of(worker);
+        self.pages.begin_publication(worker, team, publication.occasion, &publication.within, cx);
         if cx.flushes() && publication.occasion == Occasion::Barrier {
             // They then travel beside the arrival, and not after its round has begun.
             self.locks.submit_held_back(cx);
@@ -67,7 +62,6 @@ impl Agent {
         if let WriteBack::Used { except } = publication.write_back {
             self.locks.write_back_used(worker, except, cx);
         }
-        publication.sequel
     }
 
     /// The workers whose writes a publication of this one must find.

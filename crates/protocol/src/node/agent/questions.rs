@@ -22,13 +22,13 @@ impl Agent {
 
     pub(super) fn ask(&mut self, worker: WorkerId, question: Question, cx: &mut Context) {
         if let Some(answer) = self.recall(&question, cx) {
-            return self.resume(worker, Ok(answer), Done::default(), cx);
+            return self.resume(worker, Ok(answer), None, cx);
         }
         if let Question::Leave { .. } = question {
             self.abandon(worker, cx);
         }
         let number = self.await_answer(worker, question.clone());
-        cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Question(worker, number, question)]));
+        cx.ask_registry(Ask::Question(worker, number, question));
     }
 
     /// A worker has published, and goes to its team's mesh, if that has one, or else to the registry.
@@ -127,24 +127,24 @@ impl Agent {
         let members: Vec<WorkerId> = answers.iter().map(|&(worker, _)| worker).collect();
         self.barriers.pass(barrier, &members, answers.iter().all(|(_, outcome)| outcome.is_ok()), cx);
         for (worker, outcome) in answers {
-            let seats = self.barriers.seats_of(worker).to_vec();
             self.locks.pass_barrier(worker);
-            self.resume(worker, outcome, Done { seats, pass, ..Done::default() }, cx);
+            self.resume(worker, outcome, Some(pass), cx);
         }
     }
 
-    /// Answers a worker that has waited for the registry.
+    /// Answers a worker that has waited for the registry, which may have been to `pass` a barrier.
     pub(super) fn resume(
         &mut self,
         worker: WorkerId,
         outcome: Outcome,
-        Done { seats, pass, .. }: Done,
+        pass: Option<Pass>,
         cx: &mut Context,
     ) {
         let client = self.clients.of(worker);
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
         let pages = self.pages.take_back(worker, true, cx);
-        self.reply(worker, outcome, Done { seats, pass, ..pages }, cx);
+        let seats = if pass.is_some() { self.barriers.seats_of(worker).to_vec() } else { Vec::new() };
+        self.reply(worker, outcome, Done { seats, pass: pass.unwrap_or_default(), ..pages }, cx);
     }
 
     pub(super) fn handle_fact(&mut self, fact: Fact, cx: &mut Context) {
@@ -170,7 +170,7 @@ impl Agent {
                 self.warnings.handle_publishing(lock, cx);
             }
             Fact::Scratch(region) => {
-                cx.log_writer.iter_mut().for_each(|log_writer| log_writer.scratch.add(region.clone()))
+                cx.log_writer.iter_mut().for_each(|it| it.scratch.insert(region.clone()))
             }
             Fact::MarkedScratch(pages) => self.pages.scratch.handle_fact(pages),
             Fact::Ended(ending) => self.end(ending, cx),

@@ -7,7 +7,7 @@ use crate::context::{Context, Event};
 use crate::page::{Fault, Need, Occasion};
 use crate::types::call::{Answer, Question, Refusal};
 use crate::types::job::Exit;
-use crate::wire::request::{Done, Request, Unlocked, Within, WriteBack};
+use crate::wire::request::{Done, Request, Unlocked, WriteBack};
 use crate::wire::{Message, ToCondHome};
 use crate::{CondId, WorkerId};
 
@@ -55,9 +55,6 @@ impl Agent {
 
     fn begin_task(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
         let client = self.clients.of(worker);
-        let publish = |occasion, write_back, sequel| {
-            Task::Publish(Publication { occasion, write_back, within: Within::Anywhere, sequel })
-        };
         match request {
             Request::Fetch { address, access } => {
                 cx.counters.faults += 1;
@@ -72,7 +69,8 @@ impl Agent {
             Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after },
             Request::Discard(pages) => client.task = Task::Discard(pages, self.pages.last_request()),
             Request::Acquire { lock, wait, written, .. } if !self.pages.stamp_writes(&written, cx) => {
-                client.task = publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });
+                client.task =
+                    Task::publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });
             }
             Request::Acquire { lock, wait, written, unlocked } => {
                 client.wrote_in =
@@ -99,11 +97,8 @@ impl Agent {
                     Unlocked::PassedOn(within) => self.pages.pass_on(worker, within, cx),
                 }
                 let after = Default::default();
-                self.release(
-                    worker,
-                    Release { lock, changes, opened, keep, passes_on, is_posted, joined, after },
-                    cx,
-                );
+                let release = Release { lock, changes, opened, keep, passes_on, is_posted, joined, after };
+                self.release(worker, release, cx);
             }
             Request::Enqueue(cond) => {
                 self.condvars.begin_wait(worker, cond);
@@ -125,18 +120,17 @@ impl Agent {
                 let (occasion, write_back) = (Occasion::Barrier, WriteBack::Nothing);
                 client.task = Task::Publish(Publication { occasion, write_back, within, sequel });
             }
-            Request::Ask { question: question @ Question::Spawn { .. }, oldest } => {
-                client.oldest = oldest;
-                client.task =
-                    publish(Occasion::Spawn, WriteBack::Used { except: None }, Sequel::Ask(question));
-            }
-            Request::Ask { question: question @ Question::Leave { .. }, .. } => {
-                client.oldest = None;
-                client.task =
-                    publish(Occasion::Other, WriteBack::Used { except: None }, Sequel::Ask(question));
-            }
             Request::Ask { question, oldest } => {
-                (client.oldest, client.task) = (oldest, Task::Question(question))
+                let used = WriteBack::Used { except: None };
+                (client.oldest, client.task) = match question {
+                    Question::Spawn { .. } => {
+                        (oldest, Task::publish(Occasion::Spawn, used, Sequel::Ask(question)))
+                    }
+                    Question::Leave { .. } => {
+                        (None, Task::publish(Occasion::Other, used, Sequel::Ask(question)))
+                    }
+                    _ => (oldest, Task::Question(question)),
+                };
             }
             Request::Alive(other) => {
                 let pages = self.pages.take_back(worker, true, cx);

@@ -2,28 +2,11 @@
 
 use super::{Context, Engine, Event};
 use crate::disk::{AfterSync, DiskTask, Done, Progress, Record};
-use crate::replication::Startup;
-use crate::types::job::{Ending, Job};
 use crate::types::view::View;
 use crate::wire::{DiskMessage, Message};
 use crate::{Epoch, NodeId};
 
 impl Engine {
-    /// As [`Self::new`], for a job with `--data`. `nonce` must differ for each start.
-    pub fn with_disk(
-        me: NodeId,
-        job: Job,
-        view: View,
-        image: Box<dyn lockclock_memory::Image>,
-        resume: bool,
-        nonce: u64,
-    ) -> Self {
-        let mut engine = Self::idle(me, job, view, image);
-        engine.cx.log_writer = Some(Box::default());
-        engine.startup = Some(Box::new(Startup::new(resume, nonce)));
-        engine
-    }
-
     /// The next disk task for the disk, once the last is done. The later this is asked, the more share one sync.
     pub fn poll_disk_task(&mut self) -> Option<DiskTask> {
         let is_idle = self.cx.log_writer.as_ref().is_some_and(|log_writer| !log_writer.is_busy());
@@ -88,11 +71,7 @@ impl Engine {
                 self.home.restore(copies);
                 self.enter(self.cx.view.clone(), Epoch(0));
             }
-            Some(Err(reason)) if self.cx.is_founder() => {
-                self.halted = true;
-                self.agent.end(Ending { status: Ending::FAILED, reason: Some(reason) }, &mut self.cx);
-                self.cx.emit(Event::Finished);
-            }
+            Some(Err(reason)) if self.cx.is_founder() => self.fail(reason),
             Some(Err(reason)) => self.give_up(reason),
         }
     }

@@ -14,7 +14,7 @@ use crate::context::{Context, Event};
 pub use crate::context::{Counters, TICK};
 pub use crate::lock::LockStatus;
 use crate::registry::{Ask, Roster};
-use crate::replication::Startup;
+use crate::replication::{Data, Startup};
 use crate::types::job::{Death, Ending, Exit, Job, Mode, Shortage};
 use crate::types::view::View;
 use crate::wire::request::Request;
@@ -45,19 +45,20 @@ pub struct Engine {
 
 impl Engine {
     /// A node that founds the job, if the view is the first, or else joins it with nothing.
-    pub fn new(me: NodeId, job: Job, view: View, image: Box<dyn Image>) -> Self {
-        let mut engine = Self::idle(me, job, view.clone(), image);
-        engine.agent.start_first_workers(&mut engine.cx);
-        if view.epoch != Epoch::FIRST {
-            engine.enter(view, Epoch(0));
+    pub fn new(me: NodeId, job: Job, view: View, image: Box<dyn Image>, data: Option<Data>) -> Self {
+        let cx = Context::new(me, job, view.clone(), image);
+        let (home, startup) = (Home::new(&cx), data.map(|data| Box::new(Startup::new(data))));
+        let (agent, post, peers, early, parked) = Default::default();
+        let mut engine = Self { cx, agent, home, post, peers, early, parked, halted: false, startup };
+        if data.is_some() {
+            engine.cx.log_writer = Some(Box::default());
+        } else {
+            engine.agent.start_first_workers(&mut engine.cx);
+            if view.epoch != Epoch::FIRST {
+                engine.enter(view, Epoch(0));
+            }
         }
         engine
-    }
-
-    fn idle(me: NodeId, job: Job, view: View, image: Box<dyn Image>) -> Self {
-        let cx = Context::new(me, job, view, image);
-        let (agent, post, peers, early, parked) = Default::default();
-        Self { home: Home::new(&cx), cx, agent, post, peers, early, parked, halted: false, startup: None }
     }
 
     /// Enters a later epoch.
@@ -106,9 +107,7 @@ impl Engine {
         if !self.halted && self.startup.is_none() {
             match shortage {
                 Shortage::Pages(pages) => self.agent.pages.handle_shortage(pages, &mut self.cx),
-                Shortage::Fatal { capacity } => self
-                    .cx
-                    .tell_coordinator(ToCoordinator::Asks(vec![Ask::OutOfMemory(self.cx.me, capacity)])),
+                Shortage::Fatal { capacity } => self.cx.ask_registry(Ask::OutOfMemory(self.cx.me, capacity)),
             }
             self.run();
         }
@@ -125,18 +124,14 @@ impl Engine {
 
     /// What a checkpoint keeps of the registry, if this node is its primary.
     pub fn roster(&self) -> Option<Roster> {
-        let is_primary = self.cx.view.primary(ShardId::REGISTRY) == self.cx.me;
-        is_primary.then(|| self.home.registry().roster())
+        self.cx.is_primary(ShardId::REGISTRY).then(|| self.home.registry().roster())
     }
 
     /// The written pages of this node's shards, by the machine that has their master copies.
     pub fn masters(&self) -> BTreeMap<Machine, PageMap> {
         let mut masters = BTreeMap::<_, PageMap>::new();
         for (node, block, pages) in self.home.masters(&self.cx) {
-            masters
-                .entry(self.cx.job.machine_of(self.cx.job.slot_of(node)))
-                .or_default()
-                .add([(block, pages)]);
+            masters.entry(self.cx.job.machine_of_node(node)).or_default().add([(block, pages)]);
         }
         masters
     }
@@ -144,7 +139,7 @@ impl Engine {
     /// Has a job that has just been formed go on with the threads of a checkpoint.
     pub fn reinstate(&mut self, roster: Roster) {
         if self.cx.is_primary(ShardId::REGISTRY) {
-            self.cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Reinstate(roster)]));
+            self.cx.ask_registry(Ask::Reinstate(roster));
         }
         self.run();
     }
@@ -259,8 +254,13 @@ impl Engine {
             )
         };
         warn!(shards = lost.len(), ?machines, "halting, since some shards have no copy left");
+        self.fail(reason);
+    }
+
+    /// Ends the job without the registry.
+    fn fail(&mut self, reason: String) {
         self.halted = true;
-        self.agent.end(Ending { status: Ending::FAILED, reason: Some(reason) }, &mut self.cx);
+        self.agent.end(Ending::failed(reason), &mut self.cx);
         self.cx.emit(Event::Finished);
     }
 

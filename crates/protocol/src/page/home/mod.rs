@@ -76,7 +76,7 @@ impl Pages {
     ) -> Vec<(Block, PageSet)> {
         let mut known = PageMap::default();
         known.add(blocks_within(&self.directory, pages));
-        for shard in cx.view.shards().filter(|&shard| cx.is_primary(shard)) {
+        for shard in cx.own_shards() {
             known.add(blocks_within(chains.store(shard).blocks(), pages));
             for op in chains.unconfirmed(shard) {
                 if let Op::Write(PageWrite { block, .. }) = *op {

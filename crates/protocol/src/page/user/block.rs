@@ -47,7 +47,7 @@ pub(super) struct Gap {
 }
 
 /// What one worker has of one block.
-#[derive(PartialEq)]
+#[derive(Default, PartialEq)]
 pub(super) struct Reader {
     pub worker: WorkerId,
     /// The pages that it may read, and those that it may write outside sections.
@@ -73,21 +73,7 @@ pub(super) struct Reader {
 
 impl Reader {
     pub fn new(worker: WorkerId) -> Self {
-        let none = PageSet::NONE;
-        Self {
-            worker,
-            granted: none,
-            writable: none,
-            blank: none,
-            lingering: none,
-            retiring: none,
-            is_outdated: false,
-            long_writable: none,
-            changed: none,
-            publications: 0,
-            spent: 0,
-            compared_in: None,
-        }
+        Self { worker, ..Self::default() }
     }
 
     /// Counts a comparison, and tells whether those in vain have come to `limit`, which closing the block would have cost.

@@ -86,6 +86,7 @@ fn acknowledge_pieces(shard: ShardId, last: bool, cx: &mut Context) {
 }
 
 /// The copies that this node keeps.
+#[derive(Default)]
 pub(crate) struct Chains {
     replicas: Vec<Option<Box<Replica>>>,
     /// Shards with changes that are confirmed and not yet applied.
@@ -104,8 +105,7 @@ impl Chains {
             }
             Some(replica)
         };
-        let replicas = cx.view.shards().map(replica).collect();
-        Self { replicas, ripe: Vec::new(), untold: BTreeMap::new(), ticks: 0 }
+        Self { replicas: cx.view.shards().map(replica).collect(), ..Self::default() }
     }
 
     fn replica(&self, shard: ShardId) -> &Replica {
