@@ -11,4 +11,3 @@ pub mod numbers;
 pub mod pointers;
 mod polling;
 pub mod sequel;
-pub mod series;

@@ -206,7 +206,6 @@ pub fn before_spawn() {
     files::before(lockclock_sys::warden::Change::Spawn);
     static HAS_WARNED: AtomicBool = AtomicBool::new(false);
     flush_own();
-    remote::ahead::finish();
     if me() != MAIN && is_redirected() && !HAS_WARNED.swap(true, Relaxed) {
         runtime::warn(format_args!(
             "the program has redirected its output, but what a thread starts still writes to the job's; start it in main"
