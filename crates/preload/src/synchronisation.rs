@@ -7,6 +7,7 @@ use crate::base::context::{in_program, is_alone, me};
 use crate::base::{commons, single_thread};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::{Call, Outcome};
+use lockclock_protocol::{CondId, LockId};
 use std::sync::OnceLock;
 
 /// What the program's thread must do at each kind of moment.
@@ -38,8 +39,28 @@ pub fn synchronise(call: Call) -> Outcome {
     synchronise_until(call, None)
 }
 
+/// Makes a call that the runtime has no reason to refuse, such as for a lock that only our own code takes.
+pub fn insist(call: Call) {
+    synchronise(call).expect(
+        "the runtime's own locks are taken and given up in turn, and no barrier of its has lost a member",
+    );
+}
+
 pub fn publish() {
-    synchronise(Call::Publish).expect("a publication is never refused");
+    insist(Call::Publish);
+}
+
+/// Runs `work` in a section of a lock of the runtime's own. No handler may take the same lock meanwhile.
+pub fn locked<R>(lock: LockId, work: impl FnOnce() -> R) -> R {
+    insist(Call::Lock(lock));
+    let result = work();
+    insist(Call::UnlockOwn(lock));
+    result
+}
+
+/// Wakes those who wait under such a lock.
+pub fn signal(cond: CondId, all: bool) {
+    insist(Call::Signal { cond, all, publishes: false });
 }
 
 pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {

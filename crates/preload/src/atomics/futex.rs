@@ -8,7 +8,7 @@ use super::with_word;
 use crate::base::patience::deadline;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::synchronisation::{synchronise, synchronise_until};
+use crate::synchronisation::{signal, synchronise_until};
 use libc::{c_int, timespec};
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;
@@ -71,7 +71,6 @@ fn wait(word: usize, expected: u32, deadline: Option<Deadline>) -> Result<usize,
 
 /// It does not learn how many woke, and says that none did. Callers that ask, as Rust's `RwLock` does, then wake more.
 fn wake(word: usize, all: bool) -> Result<usize, Errno> {
-    with_word(word, |_| synchronise(Call::Signal { cond: queue_of(word), all, publishes: false }))
-        .expect("a signal is never refused");
+    with_word(word, |_| signal(queue_of(word), all));
     Ok(0)
 }

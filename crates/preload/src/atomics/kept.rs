@@ -12,14 +12,12 @@
 
 use super::execute::Effect;
 use super::{is_worker, may_save, runs};
-use crate::base::context::Solo;
+use crate::base::context::{Flag, Solo};
 use crate::heap;
 use crate::synchronisation::synchronise;
 use lockclock::runtime;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// The first tick may come at once, so it takes two to be sure of a whole period.
 const TICKS: u32 = 2;
@@ -32,7 +30,7 @@ struct Kept {
 
 static KEPT: Solo<Option<Kept>> = Solo::new(None);
 /// False only if nothing is kept. Every call and system call asks.
-static MAY_HAVE_ONE: AtomicBool = AtomicBool::new(false);
+static MAY_HAVE_ONE: Flag = Flag::new();
 
 /// Whether a lock can be kept now. A handler may return into a wait, and giving the lock up will save all that is written
 /// meanwhile.
@@ -43,7 +41,7 @@ pub fn is_possible() -> bool {
 /// Keeps a lock that is held, after an instruction with this effect.
 pub fn keep(lock: LockId, effect: Effect) {
     KEPT.with(|kept| *kept = Some(Kept { lock, effect, ticks: 0 }));
-    MAY_HAVE_ONE.store(true, Relaxed);
+    MAY_HAVE_ONE.set(true);
 }
 
 /// What this lock was kept after, if it was and `is_wanted`. If so, it is now the caller's.
@@ -85,7 +83,7 @@ fn call_quietly(call: Call) {
 }
 
 fn give_up_if(is_due: impl FnOnce(&mut Kept) -> bool, make: impl Fn(Call)) {
-    if MAY_HAVE_ONE.load(Relaxed) && is_worker() {
+    if MAY_HAVE_ONE.get() && is_worker() {
         runtime::holding_handlers(|| {
             if let Some(Kept { lock, .. }) = take_if(is_due) {
                 make(Call::UnlockOwn(lock));
@@ -97,6 +95,6 @@ fn give_up_if(is_due: impl FnOnce(&mut Kept) -> bool, make: impl Fn(Call)) {
 
 fn take_if(is_wanted: impl FnOnce(&mut Kept) -> bool) -> Option<Kept> {
     let kept = KEPT.with(|kept| kept.take_if(is_wanted))?;
-    MAY_HAVE_ONE.store(false, Relaxed);
+    MAY_HAVE_ONE.set(false);
     Some(kept)
 }

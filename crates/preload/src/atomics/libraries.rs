@@ -3,9 +3,11 @@
 //! Each worker has its own copy of such a table, which would keep nobody out. These interposers take a lock of the job's
 //! instead. They cannot hand private objects on, since a library that came with `dlopen` cannot be found from here.
 
-use super::{enter, is_jobs, is_worker, leave, lock_of, publish, with_word};
+use super::{is_jobs, is_worker, lock_of, publish, with_word};
 use crate::base::interposers::interposers;
 use crate::base::layout;
+use crate::synchronisation::insist;
+use lockclock_protocol::call::Call;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -39,14 +41,18 @@ fn atomically<T>(object: *mut u8, work: impl FnOnce() -> T) -> T {
 }
 
 fn lock_pointers() {
-    if is_worker() { enter(lock_of(POINTERS)) } else { lock_locally() }
+    if !is_worker() {
+        return lock_locally();
+    }
+    publish();
+    insist(Call::Lock(lock_of(POINTERS)));
 }
 
 fn unlock_pointers() {
     if !is_worker() {
         return unlock_locally();
     }
-    leave(lock_of(POINTERS));
+    insist(Call::UnlockOwn(lock_of(POINTERS)));
     publish();
 }
 

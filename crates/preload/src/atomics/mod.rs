@@ -29,7 +29,7 @@ use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
 use crate::base::{layout, single_thread};
 use crate::services::thread_locals;
-use crate::synchronisation::synchronise;
+use crate::synchronisation::{insist, locked};
 use execute::Effect;
 use iced_x86::Instruction;
 use libc::{REG_RIP, ucontext_t};
@@ -51,12 +51,11 @@ pub fn watch() -> Vec<Found> {
     sites::watch()
 }
 
-/// Follows this thread's creator in that.
-pub fn adopt(files: &[Found]) {
-    if !files.is_empty() {
-        spinning::start();
-        sites::adopt(files);
-    }
+/// Follows this thread's creator in that, and in its choice of locks.
+pub fn adopt(files: &[Found], has_one_lock: bool) {
+    spinning::start();
+    sites::adopt(files);
+    runs::HAS_ONE_LOCK.set(has_one_lock);
 }
 
 /// Does the work of the instruction that has trapped, and steps over it. False if the trap is none of ours.
@@ -128,7 +127,7 @@ fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Regi
         runs::begin();
     }
     if previous.is_none() {
-        acquire(lock);
+        insist(Call::Lock(lock));
     }
 
     // SAFETY: the program was about to do just this.
@@ -148,7 +147,7 @@ fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Regi
         kept::keep(lock, effect);
     } else {
         runs::time_ending(|| {
-            leave(lock);
+            insist(Call::UnlockOwn(lock));
             publish();
         });
     }
@@ -165,30 +164,9 @@ fn with_word<T>(word: usize, work: impl FnOnce(LockId) -> T) -> T {
     })
 }
 
-fn locked<T>(lock: LockId, work: impl FnOnce() -> T) -> T {
-    acquire(lock);
-    let result = work();
-    leave(lock);
-    result
-}
-
-fn enter(lock: LockId) {
-    publish();
-    acquire(lock);
-}
-
-fn acquire(lock: LockId) {
-    synchronise(Call::Lock(lock)).expect("no handler can find it held by its own worker");
-}
-
-fn leave(lock: LockId) {
-    synchronise(Call::UnlockOwn(lock)).expect("it was entered");
-}
-
 /// Passes on what this thread has written, and shows it what others have passed on.
 fn publish() {
-    let call = if may_save() { Call::Publish } else { Call::PublishAroundSections };
-    synchronise(call).expect("a publication is never refused");
+    insist(if may_save() { Call::Publish } else { Call::PublishAroundSections });
     refresh();
 }
 

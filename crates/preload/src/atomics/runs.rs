@@ -8,14 +8,12 @@
 //! load may see the updates late and in any order. That is OpenMP's default for `atomic`, which is *relaxed*.
 
 use crate::base::commons::Place;
-use crate::base::context::{Solo, is_alone};
+use crate::base::context::{Flag, Solo, is_alone};
 use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 /// Other threads wait while one keeps the lock from one atomic instruction to the next. So that gap counts as short only
@@ -27,9 +25,9 @@ const PROBATION: u8 = 16;
 /// After so many instructions, others have their turn.
 const LONGEST_RUN: u32 = 256;
 
-static HAS_ONE_LOCK: AtomicBool = AtomicBool::new(false);
+pub(super) static HAS_ONE_LOCK: Flag = Flag::new();
 /// False only if no gap is being timed. Every call and system call asks.
-static IS_IN_GAP: AtomicBool = AtomicBool::new(false);
+static IS_IN_GAP: Flag = Flag::new();
 
 struct Pace {
     /// By place in the program, the short gaps that must still come.
@@ -49,17 +47,12 @@ static PACE: Solo<Pace> = Solo::new(Pace {
 
 /// To be called before a team's thread is started. If it is the program's first, the program's atomics have one lock.
 pub fn choose_one_lock() {
-    HAS_ONE_LOCK.fetch_or(is_alone(), Relaxed);
-}
-
-/// Follows the choice that this thread's creator knew of.
-pub fn adopt(has_one_lock: bool) {
-    HAS_ONE_LOCK.store(has_one_lock, Relaxed);
+    HAS_ONE_LOCK.set(have_one_lock() || is_alone());
 }
 
 /// Whether the program's atomics have one lock. That never changes once it has a second thread.
 pub fn have_one_lock() -> bool {
-    HAS_ONE_LOCK.load(Relaxed)
+    HAS_ONE_LOCK.get()
 }
 
 /// Its name is odd, like that of a word's lock.
@@ -97,13 +90,13 @@ pub(super) fn time_ending(end: impl FnOnce()) {
 /// The program goes on from the instruction at `site`.
 pub(super) fn begin_gap(site: u64) {
     PACE.with(|pace| pace.latest = (site, runtime::time_without_faults()));
-    IS_IN_GAP.store(true, Relaxed);
+    IS_IN_GAP.set(true);
 }
 
 /// The program has come to an atomic instruction or a call.
 pub(super) fn end_gap() {
-    if IS_IN_GAP.load(Relaxed) && super::is_worker() {
-        IS_IN_GAP.store(false, Relaxed);
+    if IS_IN_GAP.get() && super::is_worker() {
+        IS_IN_GAP.set(false);
         PACE.with(|Pace { owed, latest: (site, ended), short_gap, .. }| {
             let is_short = runtime::time_without_faults().saturating_sub(*ended) < *short_gap;
             let owed = owed.entry(*site).or_insert(PROBATION);

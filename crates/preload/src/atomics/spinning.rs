@@ -8,7 +8,7 @@
 //! The timer shares its signal with the [interrupts](runtime::interrupts) of other threads' atomics.
 
 use super::{is_worker, kept, refresh, runs, sites};
-use crate::base::context::{Solo, in_program, is_alone, me};
+use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::{actions, commons, image, stop};
 use crate::synchronisation::note_polling;
 use crate::{heap, restart};
@@ -21,7 +21,7 @@ use lockclock_sys::source::Lines;
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 pub const TICK: c_int = INTERRUPT_SIGNAL;
@@ -39,9 +39,9 @@ const SIGHTINGS: u32 = 200;
 const FENCES_OF_A_POLL: u32 = 4;
 type TopOfStack = [u64; 32];
 
-static IS_WATCHED: AtomicBool = AtomicBool::new(false);
+static IS_WATCHED: Flag = Flag::new();
 /// Whether the thread has not synchronised since it last slept or yielded, or was found spinning.
-static IS_POLLING: AtomicBool = AtomicBool::new(false);
+static IS_POLLING: Flag = Flag::new();
 /// How often in a row it has come to a fence in one state, with no other call between.
 static SAME_FENCES: AtomicU32 = AtomicU32::new(0);
 static STATE_AT_FENCE: AtomicU64 = AtomicU64::new(0);
@@ -78,27 +78,27 @@ pub fn start() {
         if libc::syscall(libc::SYS_timer_create, libc::CLOCK_THREAD_CPUTIME_ID, &event, &mut timer) == 0 {
             let times = libc::itimerspec { it_interval: period, it_value: period };
             libc::syscall(libc::SYS_timer_settime, timer, 0, &times, 0usize);
-            IS_WATCHED.store(true, Relaxed);
+            IS_WATCHED.set(true);
         }
     });
 }
 
 /// Starts it again in a copy of the process, if it was running.
 pub fn restart() {
-    if IS_WATCHED.swap(false, Relaxed) || !is_alone() {
+    if IS_WATCHED.replace(false) || !is_alone() {
         start();
     }
 }
 
 /// Whether the thread's timer is running.
 pub fn is_watched() -> bool {
-    IS_WATCHED.load(Relaxed)
+    IS_WATCHED.get()
 }
 
 /// To be told of each call that the program's synchronisation makes.
 pub fn note_progress() {
     SAME_FENCES.store(0, Relaxed);
-    if IS_POLLING.swap(false, Relaxed) {
+    if IS_POLLING.replace(false) {
         WATCH.with(|watch| watch.deadline = None);
     }
 }
@@ -132,7 +132,7 @@ pub fn around_fence(context: &ucontext_t, fence: impl FnOnce()) {
 /// One that rests twice in a row may be waiting for the answer to a store of its own. But one that only rests between
 /// critical sections should not have to publish them.
 pub fn rest() {
-    if !is_alone() && IS_POLLING.swap(true, Relaxed) {
+    if !is_alone() && IS_POLLING.replace(true) {
         pass_on_stores();
     }
     refresh();
@@ -147,7 +147,7 @@ pub fn note_yield(context: &ucontext_t) {
         // SAFETY: that is the thread's stack.
         _ => unsafe { *(register(REG_RSP) as *const usize) }.wrapping_sub(1),
     };
-    if IS_POLLING.load(Relaxed) {
+    if IS_POLLING.get() {
         note_spin(site);
     }
 }
@@ -177,7 +177,7 @@ extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
         pass_on_stores();
         refresh();
         note_polling();
-        IS_POLLING.store(true, Relaxed);
+        IS_POLLING.set(true);
         note_spin(site);
     }
 }

@@ -9,9 +9,9 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 pub const MAIN: WorkerId = WorkerId(0);
 /// Whether this process is a worker of a threads program.
-pub static ACTIVE: AtomicBool = AtomicBool::new(false);
+pub static ACTIVE: Flag = Flag::new();
 /// Whether the program has ever had a thread besides `main`.
-pub static THREADED: AtomicBool = AtomicBool::new(false);
+pub static THREADED: Flag = Flag::new();
 
 thread_local! {
     pub static IS_PROGRAMS: Cell<bool> = const { Cell::new(false) };
@@ -20,7 +20,7 @@ thread_local! {
 
 /// Whether the caller is a threads program's own code, or a library working for it.
 pub fn in_program() -> bool {
-    ACTIVE.load(Relaxed) && IS_PROGRAMS.get() && !runtime::inside()
+    ACTIVE.get() && IS_PROGRAMS.get() && !runtime::inside()
 }
 
 pub fn me() -> WorkerId {
@@ -28,7 +28,7 @@ pub fn me() -> WorkerId {
 }
 
 pub fn is_alone() -> bool {
-    !THREADED.load(Relaxed)
+    !THREADED.get()
 }
 
 /// State of the program's thread. Its signal handlers wait while it is in use.
@@ -60,6 +60,35 @@ impl<T> ProcessWide<T> {
     }
 }
 
+/// Something that is so of this process, or not. Any thread or handler may ask, but the answer orders no other access.
+pub struct Flag(AtomicBool);
+
+impl Flag {
+    pub const fn new() -> Self {
+        Self(AtomicBool::new(false))
+    }
+
+    pub fn get(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+
+    pub fn set(&self, value: bool) {
+        self.0.store(value, Relaxed);
+    }
+
+    pub fn replace(&self, value: bool) -> bool {
+        self.0.swap(value, Relaxed)
+    }
+
+    /// Runs `work` with it set, and then puts it back as it was.
+    pub fn during<R>(&self, work: impl FnOnce() -> R) -> R {
+        let before = self.replace(true);
+        let result = work();
+        self.set(before);
+        result
+    }
+}
+
 /// Whether the calling thread is a deputy, which does other workers' RPCs.
 pub fn is_deputy() -> bool {
     IS_DEPUTY.get()
@@ -72,9 +101,9 @@ pub fn is_rank() -> bool {
     IS_RANK.load(SeqCst)
 }
 
-pub static IS_CHILD: AtomicBool = AtomicBool::new(false);
+pub static IS_CHILD: Flag = Flag::new();
 
 /// Whether this process is a worker's child, between `fork` and `exec`.
 pub fn is_child() -> bool {
-    IS_CHILD.load(Relaxed)
+    IS_CHILD.get()
 }

@@ -1,5 +1,6 @@
 //! C++'s standard streams, and its [hooks](HOOKS). They are a private library's globals, so each process has its own.
 
+use super::context::Flag;
 use super::layout;
 use libc::c_void;
 use lockclock::runtime;
@@ -7,8 +8,6 @@ use serde::{Deserialize, Serialize};
 use std::ffi::CStr;
 use std::mem::transmute;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 const NAMES: [&CStr; 4] = [c"_ZSt4cout", c"_ZSt4cerr", c"_ZSt4clog", c"_ZSt3cin"];
 pub const COUNT: usize = NAMES.len();
@@ -69,7 +68,7 @@ struct Library {
 
 static LIBRARY: OnceLock<Library> = OnceLock::new();
 /// As of when `std::cin` was last looked at. The stream itself may lie in a shared page.
-static IS_INPUT_PRIVATE: AtomicBool = AtomicBool::new(false);
+static IS_INPUT_PRIVATE: Flag = Flag::new();
 
 /// What a program may have set in one of the streams.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -116,12 +115,12 @@ fn global_locale(copy_locale: Method) -> usize {
 /// Warns, once, if the program has given C++'s library a locale. Other threads cannot follow, since it has parts
 /// that belong to one process.
 pub fn warn_of_locale() {
-    static HAS_WARNED: AtomicBool = AtomicBool::new(false);
-    let (Some(library), false) = (LIBRARY.get(), HAS_WARNED.load(Relaxed)) else { return };
+    static HAS_WARNED: Flag = Flag::new();
+    let (Some(library), false) = (LIBRARY.get(), HAS_WARNED.get()) else { return };
     // SAFETY: the streams are set up.
     let imbued = library.streams.map(|(ios, _)| unsafe { (*(ios as *const Ios)).locale });
     if imbued.into_iter().chain([global_locale(library.copy_locale)]).any(|it| it != library.classic_locale) {
-        HAS_WARNED.store(true, Relaxed);
+        HAS_WARNED.set(true);
         runtime::warn(format_args!(
             "std::locale::global, and imbue on a standard stream, hold only for the thread that calls them, so others \
              may format and parse differently; call them in each thread"
@@ -147,7 +146,7 @@ pub fn flush() {
 
 /// Whether `std::cin` reads ahead into a buffer that no other process has. A deputy may ask.
 pub fn is_input_private() -> bool {
-    IS_INPUT_PRIVATE.load(Relaxed)
+    IS_INPUT_PRIVATE.get()
 }
 
 impl Format {
@@ -160,7 +159,7 @@ impl Format {
         let is_first = streams.iter().any(|&(_, first)| first == buffer);
         let buffer = if is_first || buffer == 0 || is_programs(buffer) { Some(buffer) } else { None };
         if index == CIN {
-            IS_INPUT_PRIVATE.store(buffer.is_none(), Relaxed);
+            IS_INPUT_PRIVATE.set(buffer.is_none());
         }
         Some(Self { precision, flags, state, fill: if has_fill { fill } else { b' ' }, buffer })
     }

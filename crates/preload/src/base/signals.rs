@@ -3,6 +3,7 @@
 use super::context::{in_program, is_child};
 use super::system_call::SystemCall;
 use libc::{c_int, pid_t};
+use lockclock::runtime;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -66,6 +67,16 @@ pub fn send_here(thread: pid_t, signal: c_int) {
 
 pub fn raise(signal: c_int) {
     send_here(own_thread(), signal);
+}
+
+/// Whether a signal's handler is waiting for the call or the RPC in progress to end.
+pub fn is_signalled() -> bool {
+    runtime::deferred().next().is_some()
+}
+
+/// Whether a call that the waiting handlers have interrupted is to be made again after them.
+pub fn is_restarted() -> bool {
+    runtime::deferred().all(|signal| runtime::action_of(signal).sa_flags & libc::SA_RESTART != 0)
 }
 
 impl Sent {

@@ -7,27 +7,25 @@
 //! the job ends, so no section of its need be saved or discarded.
 
 use super::commons::{Place, Record};
-use super::context::{MAIN, Solo, in_program, me};
+use super::context::{Flag, MAIN, Solo, in_program, me};
 use lockclock::runtime;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 // SAFETY: zero is false.
 static HAS_OWN_THREADS: Record<bool> = unsafe { Record::at(Place::OwnThreads) };
 /// Whether this worker is leading a region, or has learnt that the program has threads of its own.
-static IN_COMPANY: AtomicBool = AtomicBool::new(false);
+static IN_COMPANY: Flag = Flag::new();
 /// The locks that `main` holds without the job's knowledge.
 static ELIDED: Solo<Vec<LockId>> = Solo::new(Vec::new());
 
 /// Whether the caller is `main`, and no other thread can be running the program's code.
 pub fn is_single() -> bool {
-    if IN_COMPANY.load(Relaxed) || !in_program() {
+    if IN_COMPANY.get() || !in_program() {
         return false;
     }
     let is_single = me() == MAIN && !HAS_OWN_THREADS.glance();
-    IN_COMPANY.store(!is_single, Relaxed);
+    IN_COMPANY.set(!is_single);
     is_single
 }
 
@@ -40,14 +38,12 @@ pub fn end() {
 
 /// Runs `region`, which has other threads work for this one and leaves them idle again.
 pub fn in_company(region: impl FnOnce()) {
-    let was = IN_COMPANY.swap(true, Relaxed);
-    region();
-    IN_COMPANY.store(was, Relaxed);
+    IN_COMPANY.during(region);
 }
 
 /// For the leader of such a region: says whether the others are at work, or all wait at a barrier that it has just passed.
 pub fn set_company(is_at_work: bool) {
-    IN_COMPANY.store(is_at_work, Relaxed);
+    IN_COMPANY.set(is_at_work);
 }
 
 /// Whether this worker holds the lock, in earnest or not.

@@ -5,12 +5,10 @@
 
 use super::is_thread;
 use super::library::{Function, function, procedures};
-use crate::base::context::{MAIN, in_program};
+use crate::base::context::{Flag, MAIN, in_program};
 use crate::remote;
 use crate::services::random::{FORTRANS as RAND, FORTRANS_MODULUS};
 use libc::c_int;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// The seed that GNU Fortran puts in the place of 0.
 const DEFAULT_SEED: u64 = 123_459_876;
@@ -20,7 +18,7 @@ const FRACTION_MASK: u32 = !0 << 9;
 /// More than any version's `RANDOM_SEED` uses.
 type Seed = [u64; 32];
 
-static HAS_STREAM: AtomicBool = AtomicBool::new(false);
+static HAS_STREAM: Flag = Flag::new();
 
 /// gfortran's descriptor of a seed: its address, offset, element's size, rank and type, span, stride and bounds.
 fn describe(seed: &mut Seed) -> [usize; 8] {
@@ -39,8 +37,8 @@ fn split_stream(_: ()) -> Option<Seed> {
 }
 
 fn take_stream() {
-    if !HAS_STREAM.load(Relaxed) && is_thread() {
-        HAS_STREAM.store(true, Relaxed);
+    if !HAS_STREAM.get() && is_thread() {
+        HAS_STREAM.set(true);
         if let Some(mut seed) = remote::try_ask(MAIN, split_stream, ()).flatten() {
             // SAFETY: that is `PUT`, of what the same library gave.
             unsafe {

@@ -11,7 +11,7 @@
 //! that out, and a page that this worker has cannot die with another.
 
 use super::class::{self, Class};
-use super::depot::{self, Batch};
+use super::depot;
 use super::large::{DISCARDED_BYTES, Large, TOLERATED_BYTES};
 use crate::base::stores::rewrite;
 use lockclock::runtime;
@@ -260,12 +260,9 @@ impl Stock {
         if self.used.is_empty() && self.fresh.is_empty() {
             self.batch_bytes = (2 * self.batch_bytes).clamp(FIRST_BATCH_BYTES, MAX_BATCH_BYTES);
             let count = (self.batch_bytes / class.size()).max(1);
-            for batch in depot::take(class, count, std::mem::take(written_off)) {
-                match batch {
-                    Batch::Fresh(blocks) => self.fresh = blocks,
-                    Batch::Used(blocks) => self.used.extend(blocks.step_by(class.size()).rev()),
-                }
-            }
+            let (used, fresh) = depot::take(class, count, std::mem::take(written_off));
+            self.used.extend(used.into_iter().flat_map(|run| run.step_by(class.size()).rev()));
+            self.fresh = fresh;
         }
         self.used.pop().map(|block| (block, false)).or_else(|| {
             let block = self.fresh.next()?;

@@ -35,14 +35,6 @@ struct Depot {
 // SAFETY: zeroes are a depot that has dealt nothing.
 static DEPOT: Record<Depot> = unsafe { Record::at(Place::Depot) };
 
-/// Blocks that lie end to end.
-pub enum Batch {
-    /// Never used, and so all zeroes everywhere.
-    Fresh(Range<usize>),
-    /// Large ones have been discarded.
-    Used(Range<usize>),
-}
-
 impl Depot {
     fn room(&self) -> usize {
         (runtime::welcome().job.memory as usize).saturating_sub(self.held)
@@ -66,13 +58,14 @@ fn draw<T>(take: impl FnOnce(&mut Depot) -> T) -> T {
     taken
 }
 
-/// At least one block and at most `count`, used ones first. Nothing if memory is exhausted. The taker has given
-/// up `written_off` bytes of blocks for good.
-pub fn take(class: Class, count: usize, written_off: usize) -> Vec<Batch> {
+/// At least one block and at most `count`: runs of used ones, of which the large have been discarded, or else a run of
+/// fresh ones, which are all zeroes everywhere. Nothing if memory is exhausted.
+/// The taker has given up `written_off` bytes of blocks for good.
+pub fn take(class: Class, count: usize, written_off: usize) -> (Vec<Range<usize>>, Range<usize>) {
     draw(|depot| {
         depot.held = depot.held.saturating_sub(written_off);
         let wanted = count.min(depot.room() / class.size()) * class.size();
-        let (mut batches, mut taken) = (Vec::new(), 0);
+        let (mut used, mut fresh, mut taken) = (Vec::new(), 0..0, 0);
         // Each class's list is on a page of its own, which would be fetched only to find it empty.
         while taken < wanted
             && depot.dealt[class.0] > 0
@@ -83,16 +76,16 @@ pub fn take(class: Class, count: usize, written_off: usize) -> Vec<Batch> {
                 depot.spare[class.0].push([cut, end]);
             }
             taken += cut - start;
-            batches.push(Batch::Used(start..cut));
+            used.push(start..cut);
         }
         let dealt = &mut depot.dealt[class.0];
         if taken == 0 && wanted > 0 && *dealt + wanted <= CLASS_BYTES {
-            batches.push(Batch::Fresh(class.start() + *dealt..class.start() + *dealt + wanted));
+            fresh = class.start() + *dealt..class.start() + *dealt + wanted;
             *dealt += wanted;
             taken = wanted;
         }
         depot.held += taken;
-        batches
+        (used, fresh)
     })
 }
 

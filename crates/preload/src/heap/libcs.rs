@@ -13,7 +13,9 @@ use lockclock_memory::PAGE_SIZE;
 const SMALLEST: usize = 16;
 const SIZES: usize = 13;
 const SHARE_BYTES: usize = LIBC_BYTES / SIZES.next_power_of_two();
-const _: () = assert!(SIZES * SHARE_BYTES <= pages::STREAM_AREA.start);
+/// The rest of the area is one more share, of the pages for streams.
+const STREAMS: usize = SIZES;
+const _: () = assert!(SIZES * SHARE_BYTES == pages::STREAM_AREA.start);
 
 struct Share {
     dealt: usize,
@@ -21,8 +23,8 @@ struct Share {
 }
 
 /// A deputy frees blocks too, when it closes a stream.
-static SHARES: ProcessWide<[Share; SIZES]> =
-    ProcessWide::new([const { Share { dealt: 0, spare: Vec::new() } }; SIZES]);
+static SHARES: ProcessWide<[Share; STREAMS + 1]> =
+    ProcessWide::new([const { Share { dealt: 0, spare: Vec::new() } }; STREAMS + 1]);
 
 pub fn start() {
     if let Err(error) = layout::map_private(&arenas::own().libc_area()) {
@@ -38,33 +40,37 @@ pub fn allocate(size: usize) -> Option<usize> {
         return page;
     }
     let index = (size.max(SMALLEST).checked_next_power_of_two()? / SMALLEST).ilog2() as usize;
+    if index < SIZES { take(index) } else { None }
+}
+
+/// A page for a new stream. With none left, the stream lies elsewhere, and stops the job if another thread uses it.
+pub fn reserve_page() -> Option<usize> {
+    take(STREAMS)
+}
+
+fn take(index: usize) -> Option<usize> {
     let start = arenas::own().libc_area().start + index * SHARE_BYTES;
+    let room = if index == STREAMS { pages::STREAM_AREA.len() } else { SHARE_BYTES };
     SHARES.with(|shares| {
-        let share = shares.get_mut(index)?;
-        share.spare.pop().or_else(|| {
-            if share.dealt >= SHARE_BYTES {
-                return None;
-            }
-            let block = start + share.dealt;
-            share.dealt += SMALLEST << index;
-            Some(block)
-        })
+        let Share { dealt, spare } = &mut shares[index];
+        spare
+            .pop()
+            .or_else(|| (*dealt < room).then(|| start + std::mem::replace(dealt, *dealt + size_of(start))))
     })
 }
 
 fn index_of(block: usize) -> usize {
-    block % LIBC_BYTES / SHARE_BYTES
+    STREAMS.min(block % LIBC_BYTES / SHARE_BYTES)
 }
 
 pub fn size_of(block: usize) -> usize {
     if pages::holds(block) { PAGE_SIZE } else { SMALLEST << index_of(block) }
 }
 
-/// Another worker's block stays with that worker.
+/// Takes back a block that libc has freed, or a page that it has not used. Another worker's stays with that worker.
 pub fn free(block: usize) {
-    match arenas::own().libc_area().contains(&block) {
-        true if pages::holds(block) => pages::free(block),
-        true => SHARES.with(|shares| shares[index_of(block)].spare.push(block)),
-        false => {}
+    if arenas::own().libc_area().contains(&block) {
+        pages::unlist(block);
+        SHARES.with(|shares| shares[index_of(block)].spare.push(block));
     }
 }

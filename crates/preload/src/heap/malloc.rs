@@ -1,7 +1,7 @@
 //! `malloc` and its relatives. Who calls them decides which heap serves, and an address tells which heap it is of.
 
 use super::{ALIGNMENT, handed, libcs};
-use crate::base::context::{in_program, is_deputy};
+use crate::base::context::{Flag, in_program, is_deputy};
 use crate::base::image;
 use crate::base::interposers::with_caller;
 use crate::base::layout::{self, Arena};
@@ -12,8 +12,6 @@ use lockclock_memory::PAGE_SIZE;
 use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 unsafe extern "C" {
     safe fn __libc_malloc(size: usize) -> *mut c_void;
@@ -39,17 +37,11 @@ struct Callers {
 }
 
 static CALLERS: OnceLock<Callers> = OnceLock::new();
-static IS_UNSHARED: AtomicBool = AtomicBool::new(false);
+static IS_UNSHARED: Flag = Flag::new();
 
 /// Runs a function of a library's so that what it allocates is private to the process.
 pub fn unshared<R>(work: impl FnOnce() -> R) -> R {
-    if !in_program() {
-        return work();
-    }
-    let before = IS_UNSHARED.swap(true, Relaxed);
-    let result = work();
-    IS_UNSHARED.store(before, Relaxed);
-    result
+    if in_program() { IS_UNSHARED.during(work) } else { work() }
 }
 
 pub fn start() {
@@ -64,9 +56,7 @@ impl Heap {
     fn for_caller(caller: usize) -> Self {
         match CALLERS.get() {
             // The loader comes first: it may be making room for the thread-local data that the rest looks at.
-            Some(callers)
-                if !callers.loader.contains(&caller) && in_program() && !IS_UNSHARED.load(Relaxed) =>
-            {
+            Some(callers) if !callers.loader.contains(&caller) && in_program() && !IS_UNSHARED.get() => {
                 if callers.libc.contains(&caller) && !handed::is_handing() {
                     Self::Libcs
                 } else {

@@ -5,7 +5,7 @@ mod class;
 mod depot;
 mod handed;
 mod large;
-mod libcs;
+pub mod libcs;
 pub mod malloc;
 pub mod pages;
 

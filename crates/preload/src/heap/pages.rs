@@ -1,6 +1,5 @@
 //! Where `FILE`s lie. libc takes each from `malloc`, which is ours, and is told beforehand what to answer.
 
-use crate::base::arenas;
 use crate::base::context::ProcessWide;
 use crate::base::layout::{self, Arena, LIBC_BYTES};
 use libc::FILE;
@@ -12,15 +11,8 @@ use std::ops::Range;
 /// The part of libc's area of an arena that is for streams.
 pub const STREAM_AREA: Range<usize> = LIBC_BYTES / 16 * 13..LIBC_BYTES;
 
-/// The pages that hold this worker's streams, and those that have held one.
-struct Pages {
-    open: BTreeSet<usize>,
-    spare: Vec<usize>,
-    dealt: usize,
-}
-
-static PAGES: ProcessWide<Pages> =
-    ProcessWide::new(Pages { open: BTreeSet::new(), spare: Vec::new(), dealt: 0 });
+/// The pages that hold this worker's streams.
+static OPEN: ProcessWide<BTreeSet<usize>> = ProcessWide::new(BTreeSet::new());
 
 thread_local! {
     /// What libc's next allocation for this thread is to be.
@@ -43,43 +35,23 @@ pub fn take_place(size: usize) -> Option<usize> {
     if size <= PAGE_SIZE { NEXT_BLOCK.take() } else { None }
 }
 
-/// A page for a new stream. With none left, the stream lies elsewhere, and stops the job if another thread uses it.
-pub fn reserve() -> Option<usize> {
-    let area = arenas::own().libc_area();
-    PAGES.with(|pages| {
-        pages.spare.pop().or_else(|| {
-            pages.dealt += 1;
-            Some(area.start + STREAM_AREA.start + (pages.dealt - 1) * PAGE_SIZE)
-                .filter(|page| area.contains(page))
-        })
-    })
-}
-
 /// Notes that a stream has been opened at this page.
 pub fn list(page: usize) {
-    PAGES.with(|pages| pages.open.insert(page));
+    OPEN.with(|open| open.insert(page));
 }
 
 /// Notes that it is about to be closed.
 pub fn unlist(page: usize) {
     if holds(page) {
-        PAGES.with(|pages| pages.open.remove(&page));
+        OPEN.with(|open| open.remove(&page));
     }
 }
 
-/// Takes back a page that libc has freed, or has not used.
-pub fn free(page: usize) {
-    PAGES.with(|pages| {
-        pages.open.remove(&page);
-        pages.spare.push(page);
-    });
-}
-
 pub fn is_open(page: usize) -> bool {
-    PAGES.with(|pages| pages.open.contains(&page))
+    OPEN.with(|open| open.contains(&page))
 }
 
 /// Runs `work` on each open stream. None can be closed meanwhile.
 pub fn for_each(work: impl Fn(*mut FILE)) {
-    PAGES.with(|pages| pages.open.iter().for_each(|&page| work(page as _)));
+    OPEN.with(|open| open.iter().for_each(|&page| work(page as _)));
 }

@@ -11,10 +11,8 @@ use crate::base::interposers::routed;
 use crate::base::program::{environ, program};
 use crate::base::{image, layout, single_thread};
 use crate::synchronisation;
-use crate::synchronisation::synchronise;
 use libc::{c_char, c_int, c_void};
 use lockclock::interpose::Next;
-use lockclock_protocol::call::Call;
 use std::ffi::CStr;
 use std::ptr::null_mut;
 use std::sync::atomic::AtomicUsize;
@@ -63,16 +61,11 @@ unsafe extern "C" fn open(name: *const c_char, mode: c_int) -> *mut c_void {
     // SAFETY: the caller's name is null or good.
     let name = (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) }.into());
     let (request, lock) = (Request { name, mode, caller: CALLER.load(Relaxed) }, Place::Loading.lock());
-    let is_outermost = !single_thread::holds(lock);
-    let call = |call| {
-        if is_outermost {
-            synchronise(call).expect("the lock is taken and given up in turn");
-        }
+    let load = || {
+        load_all();
+        loader::open(&request, Vec::new()).map(|(handle, arrivals)| list(request, handle, arrivals))
     };
-    call(Call::Lock(lock));
-    load_all();
-    let index = loader::open(&request, Vec::new()).map(|(handle, arrivals)| list(request, handle, arrivals));
-    call(Call::UnlockOwn(lock));
+    let index = if single_thread::holds(lock) { load() } else { synchronisation::locked(lock, load) };
     index.map_or(null_mut(), |index| (layout::HANDLES.start + index) as _)
 }
 

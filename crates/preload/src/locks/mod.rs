@@ -27,21 +27,21 @@ fn name_of<T>(object: *const T) -> Address {
 }
 
 /// Defines the functions that wait for an object (without end, not at all, until a time, and until a time by a given clock)
-/// by one that takes its name and a [`Patience`](crate::base::patience::Patience).
+/// by one that takes its name and a [`Patience`](crate::base::patience::Patience). `$knows_holder` is asked of a private one.
 macro_rules! waits {
-    ($type:ty => $wait:ident, [$($endless:ident)?], $trying:ident, $timed:ident, $clocked:ident) => {
-        $(waits!(@one $type, $wait, $endless(), Patience::Endless);)?
-        waits!(@one $type, $wait, $trying(), Patience::None);
-        waits!(@one $type, $wait, $timed(moment: *const libc::timespec), Patience::until(libc::CLOCK_REALTIME, moment));
+    ($type:ty, $knows_holder:expr => $wait:ident, [$($endless:ident)?], $trying:ident, $timed:ident, $clocked:ident) => {
+        $(waits!(@one $type, $knows_holder, $wait, $endless(), Patience::Endless);)?
+        waits!(@one $type, $knows_holder, $wait, $trying(), Patience::None);
+        waits!(@one $type, $knows_holder, $wait, $timed(moment: *const libc::timespec), Patience::until(libc::CLOCK_REALTIME, moment));
         waits!(
-            @one $type, $wait, $clocked(clock: libc::clockid_t, moment: *const libc::timespec), Patience::until(clock, moment)
+            @one $type, $knows_holder, $wait, $clocked(clock: libc::clockid_t, moment: *const libc::timespec), Patience::until(clock, moment)
         );
     };
-    (@one $type:ty, $wait:ident, $name:ident($($parameter:ident: $kind:ty),*), $patience:expr) => {
+    (@one $type:ty, $knows_holder:expr, $wait:ident, $name:ident($($parameter:ident: $kind:ty),*), $patience:expr) => {
         interposers! {
             fn [$name](object: *mut $type, $($parameter: $kind),*) -> c_int as real => match is_shared(object) {
-                true => $wait(name_of(object), $patience),
-                false => $crate::restart::owners::taking(object, || real(object, $($parameter),*)),
+                true => $wait(name_of(object), $patience).err().unwrap_or(0),
+                false => $crate::restart::owners::taking($knows_holder(object), || real(object, $($parameter),*)),
             };
         }
     };

@@ -5,12 +5,12 @@
 
 use super::{any_lock, is_shared, name_of, stalled, waits};
 use crate::base::context::ProcessWide;
-use crate::base::errors::status;
+use crate::base::errors::{errno, status};
 use crate::base::interposers::{interposers, with_caller};
 use crate::base::patience::Patience;
 use crate::base::single_thread::holds;
 use crate::base::stores::settle;
-use crate::restart::owners::{kind_of, leaving, taking};
+use crate::restart::owners::{kind_of, knows_holder, leaving, taking};
 use crate::synchronisation::{synchronise, synchronise_until};
 use libc::{c_int, pthread_mutex_t, pthread_mutexattr_t};
 use lockclock::next;
@@ -29,49 +29,40 @@ const EXPLICITLY_NORMAL: c_int = 512;
 static DEPTHS: ProcessWide<BTreeMap<LockId, u32>> = ProcessWide::new(BTreeMap::new());
 
 /// Takes a lock that this worker does not hold. A free one is taken whatever the time.
-pub(crate) fn acquire(lock: LockId, patience: Patience) -> c_int {
-    let try_or = |error| synchronise(Call::TryLock(lock)).map_or(error, |_| 0);
-    match patience {
-        Patience::Endless => status(synchronise(Call::Lock(lock))),
-        Patience::None => try_or(libc::EBUSY),
-        Patience::Invalid => try_or(libc::EINVAL),
-        Patience::Until(deadline) => status(synchronise_until(Call::Lock(lock), Some(deadline))),
-    }
+pub(crate) fn acquire(lock: LockId, patience: Patience) -> Result<(), c_int> {
+    let outcome = match patience {
+        Patience::Endless => synchronise(Call::Lock(lock)).map_err(errno),
+        Patience::None => synchronise(Call::TryLock(lock)).or(Err(libc::EBUSY)),
+        Patience::Invalid => synchronise(Call::TryLock(lock)).or(Err(libc::EINVAL)),
+        Patience::Until(deadline) => synchronise_until(Call::Lock(lock), Some(deadline)).map_err(errno),
+    };
+    outcome.map(drop)
 }
 
-fn lock(address: Address, patience: Patience) -> c_int {
+fn lock(address: Address, patience: Patience) -> Result<(), c_int> {
     let lock = LockId(address);
     match patience {
         _ if holds(lock) => lock_again(lock, patience),
-        Patience::None if stalled::is_stalled(lock) => libc::EBUSY,
-        _ => {
-            let error = acquire(lock, patience);
-            if error == 0 {
-                any_lock::note_lock(lock);
-            }
-            error
-        }
+        Patience::None if stalled::is_stalled(lock) => Err(libc::EBUSY),
+        _ => acquire(lock, patience).inspect(|()| any_lock::note_lock(lock)),
     }
 }
 
 #[cold]
-fn lock_again(lock: LockId, patience: Patience) -> c_int {
+fn lock_again(lock: LockId, patience: Patience) -> Result<(), c_int> {
     // SAFETY: the lock's name is the address of the caller's mutex.
     let kind = unsafe { kind_of(lock.0.0 as *mut pthread_mutex_t).read() };
     match (kind & TYPE_MASK, patience) {
         (libc::PTHREAD_MUTEX_RECURSIVE, _) => DEPTHS.with(move |depths| {
             let depth = depths.entry(lock).or_default();
-            depth.checked_add(1).map_or(libc::EAGAIN, |deeper| {
-                *depth = deeper;
-                0
-            })
+            depth.checked_add(1).map(|deeper| *depth = deeper).ok_or(libc::EAGAIN)
         }),
-        (_, Patience::None) => libc::EBUSY,
-        (libc::PTHREAD_MUTEX_ERRORCHECK, _) => libc::EDEADLK,
-        (_, Patience::Invalid) => libc::EINVAL,
+        (_, Patience::None) => Err(libc::EBUSY),
+        (libc::PTHREAD_MUTEX_ERRORCHECK, _) => Err(libc::EDEADLK),
+        (_, Patience::Invalid) => Err(libc::EINVAL),
         (_, Patience::Until(deadline)) => {
             deadline.sleep();
-            libc::ETIMEDOUT
+            Err(libc::ETIMEDOUT)
         }
         (_, Patience::Endless) => {
             runtime::warn(format_args!(
@@ -82,7 +73,7 @@ fn lock_again(lock: LockId, patience: Patience) -> c_int {
             if kind & EXPLICITLY_NORMAL != 0 {
                 Deadline::Monotonic(std::time::Duration::MAX).sleep();
             }
-            libc::EDEADLK
+            Err(libc::EDEADLK)
         }
     }
 }
@@ -107,18 +98,18 @@ unsafe extern "C" fn lock_from(mutex: *mut pthread_mutex_t, caller: usize) -> c_
     if !is_shared(mutex) {
         // SAFETY: our caller has promised what libc's function asks.
         return unsafe {
-            taking(mutex, || next!(fn pthread_mutex_lock(*mut pthread_mutex_t) -> c_int)(mutex))
+            taking(knows_holder(mutex), || next!(fn pthread_mutex_lock(*mut pthread_mutex_t) -> c_int)(mutex))
         };
     }
     runtime::called_from(caller);
-    lock(name_of(mutex), Patience::Endless)
+    lock(name_of(mutex), Patience::Endless).err().unwrap_or(0)
 }
 
 with_caller! {
     fn pthread_mutex_lock(*mut pthread_mutex_t) -> c_int = lock_from, "rsi";
 }
 
-waits!(pthread_mutex_t => lock, [], pthread_mutex_trylock, pthread_mutex_timedlock, pthread_mutex_clocklock);
+waits!(pthread_mutex_t, knows_holder => lock, [], pthread_mutex_trylock, pthread_mutex_timedlock, pthread_mutex_clocklock);
 
 interposers! {
     fn [pthread_mutex_init](mutex: *mut pthread_mutex_t, attributes: *const pthread_mutexattr_t) -> c_int as real
@@ -134,5 +125,5 @@ interposers! {
     fn [pthread_mutex_destroy](mutex: *mut pthread_mutex_t) -> c_int where is_shared(mutex)
         => if holds(LockId(name_of(mutex))) { libc::EBUSY } else { 0 };
     fn [pthread_mutex_unlock](mutex: *mut pthread_mutex_t) -> c_int as real
-        => if is_shared(mutex) { unlock(LockId(name_of(mutex))) } else { leaving(mutex, || real(mutex)) };
+        => if is_shared(mutex) { unlock(LockId(name_of(mutex))) } else { leaving(knows_holder(mutex), || real(mutex)) };
 }

@@ -4,8 +4,7 @@
 //! worker dies, its writes are discarded and the next caller runs it. A worker may read a fresh word beside
 //! stale data, so it trusts only a word that it has itself read under the lock.
 
-use super::name_of;
-use super::private_guard::PrivateGuard;
+use super::{name_of, private_guard};
 use crate::base::commons::{Place, Record};
 use crate::base::context::{Solo, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
@@ -155,10 +154,10 @@ fn word_of(guard: *mut u64) -> *mut u32 {
 
 interposers! {
     fn [__cxa_guard_acquire](guard: *mut u64) -> c_int
-        => if is_ours(guard) { begin(word_of(guard)).into() } else { PrivateGuard::at(guard).acquire().into() };
+        => if is_ours(guard) { begin(word_of(guard)).into() } else { private_guard::acquire(&*guard.cast()).into() };
     fn [__cxa_guard_release](guard: *mut u64) => {
         if !is_ours(guard) {
-            return PrivateGuard::at(guard).release();
+            return private_guard::leave(&*guard.cast(), true);
         }
         // Publishing would save the program's own open sections early, at a point that its author cannot see.
         finish(word_of(guard), runtime::inspect(|worker| worker.held().count()) == 1);
@@ -167,5 +166,5 @@ interposers! {
         }
     };
     fn [__cxa_guard_abort](guard: *mut u64)
-        => if is_ours(guard) { abandon(word_of(guard)) } else { PrivateGuard::at(guard).abort() };
+        => if is_ours(guard) { abandon(word_of(guard)) } else { private_guard::leave(&*guard.cast(), false) };
 }

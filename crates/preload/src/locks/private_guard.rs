@@ -13,40 +13,21 @@ const DONE: u32 = u32::from_ne_bytes([1, 0, 0, 0]);
 const RUNNING: u32 = u32::from_ne_bytes([0, 1, 0, 0]);
 const AWAITED: u32 = u32::from_ne_bytes([0, 1, 1, 0]);
 
-pub struct PrivateGuard<'a>(&'a AtomicU32);
-
-impl PrivateGuard<'_> {
-    /// # Safety
-    /// `guard` points at a guard variable, which outlives the result.
-    pub unsafe fn at(guard: *mut u64) -> Self {
-        // SAFETY: the caller's promise.
-        Self(unsafe { AtomicU32::from_ptr(guard.cast()) })
-    }
-
-    /// Whether the caller is to run the initialiser. It waits while another thread of this process does.
-    pub fn acquire(&self) -> bool {
-        loop {
-            match self.0.compare_exchange(NOT_BEGUN, RUNNING, SeqCst, SeqCst) {
-                Ok(_) => return true,
-                Err(RUNNING) => _ = self.0.compare_exchange(RUNNING, AWAITED, SeqCst, SeqCst),
-                Err(AWAITED) => _ = futex::wait(self.0, futex::Flags::PRIVATE, AWAITED, None),
-                Err(_) => return false,
-            }
+/// Whether the caller is to run the initialiser. It waits while another thread of this process does.
+pub fn acquire(guard: &AtomicU32) -> bool {
+    loop {
+        match guard.compare_exchange(NOT_BEGUN, RUNNING, SeqCst, SeqCst) {
+            Ok(_) => return true,
+            Err(RUNNING) => _ = guard.compare_exchange(RUNNING, AWAITED, SeqCst, SeqCst),
+            Err(AWAITED) => _ = futex::wait(guard, futex::Flags::PRIVATE, AWAITED, None),
+            Err(_) => return false,
         }
     }
+}
 
-    pub fn release(&self) {
-        self.leave(DONE);
-    }
-
-    /// The initialiser has thrown, so the next caller runs it again.
-    pub fn abort(&self) {
-        self.leave(NOT_BEGUN);
-    }
-
-    fn leave(&self, state: u32) {
-        if self.0.swap(state, SeqCst) == AWAITED {
-            _ = futex::wake(self.0, futex::Flags::PRIVATE, i32::MAX as u32);
-        }
+/// Unless the initialiser `is_done`, it has thrown, so the next caller runs it again.
+pub fn leave(guard: &AtomicU32, is_done: bool) {
+    if guard.swap(if is_done { DONE } else { NOT_BEGUN }, SeqCst) == AWAITED {
+        _ = futex::wake(guard, futex::Flags::PRIVATE, i32::MAX as u32);
     }
 }

@@ -50,13 +50,6 @@ fn seats(lock: Address) -> *mut u32 {
     lock.0 as *mut u32
 }
 
-fn take(lock: LockId, patience: Patience) -> Result<(), c_int> {
-    match acquire(lock, patience) {
-        0 => Ok(()),
-        error => Err(error),
-    }
-}
-
 fn leave(lock: LockId) {
     synchronise(Call::Unlock(lock)).expect("it was taken");
 }
@@ -70,29 +63,26 @@ fn is_writing(lock: Address) -> bool {
     single_thread::holds(LockId(lock))
 }
 
-fn read(lock: Address, patience: Patience) -> c_int {
+fn read(lock: Address, patience: Patience) -> Result<(), c_int> {
     if READING.with(|reading| reading.held.get_mut(&lock).map(|(_, depth)| *depth += 1)).is_some() {
-        return 0;
+        return Ok(());
     } else if is_writing(lock) {
-        return own_way(patience);
+        return Err(own_way(patience));
     }
-    let passed = take(LockId(lock), patience).or_else(|error| match patience {
+    acquire(LockId(lock), patience).or_else(|error| match patience {
         Patience::None => {
-            take(LockId(lock), Patience::Until(Deadline::after(READERS_PASSING))).map_err(|_| error)
+            acquire(LockId(lock), Patience::Until(Deadline::after(READERS_PASSING))).map_err(|_| error)
         }
         _ => Err(error),
+    })?;
+    let number = find_seat(lock);
+    leave(LockId(lock));
+    let number = number.ok_or(libc::EAGAIN)?;
+    READING.with(|reading| {
+        reading.held.insert(lock, (number, 1));
+        reading.last_seat = Some(number);
     });
-    let seated = passed.and_then(|()| {
-        let number = find_seat(lock);
-        leave(LockId(lock));
-        let number = number.ok_or(libc::EAGAIN)?;
-        READING.with(|reading| {
-            reading.held.insert(lock, (number, 1));
-            reading.last_seat = Some(number);
-        });
-        Ok(())
-    });
-    seated.err().unwrap_or(0)
+    Ok(())
 }
 
 /// Takes a seat. The gate is held.
@@ -102,7 +92,7 @@ fn find_seat(lock: Address) -> Option<u32> {
     let first = READING.with(|reading| reading.last_seat).unwrap_or(runtime::welcome().worker.0);
     let tried = (0..SEATS_TRIED.min(count)).map(|step| first.wrapping_add(step) % count);
     let number =
-        tried.chain(count..MAX_SEATS).find(|&number| take(seat(lock, number), Patience::None).is_ok())?;
+        tried.chain(count..MAX_SEATS).find(|&number| acquire(seat(lock, number), Patience::None).is_ok())?;
     if number >= count {
         // SAFETY: as above.
         unsafe { seats(lock).write_volatile(number + 1) };
@@ -110,20 +100,16 @@ fn find_seat(lock: Address) -> Option<u32> {
     Some(number)
 }
 
-fn write(lock: Address, patience: Patience) -> c_int {
+fn write(lock: Address, patience: Patience) -> Result<(), c_int> {
     if is_writing(lock) || READING.with(|reading| reading.held.contains_key(&lock)) {
-        return own_way(patience);
+        return Err(own_way(patience));
     }
     loop {
-        if let Err(error) = take(LockId(lock), patience) {
-            return error;
-        }
-        let Some(occupied) = first_occupied(lock, patience) else { return 0 };
+        acquire(LockId(lock), patience)?;
+        let Some(occupied) = first_occupied(lock, patience) else { return Ok(()) };
         leave(LockId(lock));
-        match take(occupied, patience) {
-            Ok(()) => leave(occupied),
-            Err(error) => return error,
-        }
+        acquire(occupied, patience)?;
+        leave(occupied);
     }
 }
 
@@ -137,7 +123,7 @@ fn first_occupied(lock: Address, patience: Patience) -> Option<LockId> {
     let count = unsafe { seats(lock).read_volatile() }.min(MAX_SEATS);
     (0..count)
         .map(|number| seat(lock, number))
-        .find(|&seat| take(seat, turn()).map(|()| leave(seat)).is_err())
+        .find(|&seat| acquire(seat, turn()).map(|()| leave(seat)).is_err())
 }
 
 fn unlock(lock: Address) -> c_int {
@@ -152,8 +138,8 @@ fn unlock(lock: Address) -> c_int {
 
 type Lock = pthread_rwlock_t;
 
-waits!(Lock => read, [pthread_rwlock_rdlock], pthread_rwlock_tryrdlock, pthread_rwlock_timedrdlock, pthread_rwlock_clockrdlock);
-waits!(Lock => write, [pthread_rwlock_wrlock], pthread_rwlock_trywrlock, pthread_rwlock_timedwrlock, pthread_rwlock_clockwrlock);
+waits!(Lock, |_| true => read, [pthread_rwlock_rdlock], pthread_rwlock_tryrdlock, pthread_rwlock_timedrdlock, pthread_rwlock_clockrdlock);
+waits!(Lock, |_| true => write, [pthread_rwlock_wrlock], pthread_rwlock_trywrlock, pthread_rwlock_timedwrlock, pthread_rwlock_clockwrlock);
 
 interposers! {
     fn [pthread_rwlock_init](lock: *mut Lock, attributes: *const pthread_rwlockattr_t) -> c_int where is_shared(lock) => {
@@ -162,5 +148,5 @@ interposers! {
     };
     fn [pthread_rwlock_destroy](lock: *mut Lock) -> c_int where is_shared(lock) => 0;
     fn [pthread_rwlock_unlock](lock: *mut Lock) -> c_int as real
-        => if is_shared(lock) { unlock(name_of(lock)) } else { leaving(lock, || real(lock)) };
+        => if is_shared(lock) { unlock(name_of(lock)) } else { leaving(true, || real(lock)) };
 }

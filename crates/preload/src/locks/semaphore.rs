@@ -3,9 +3,10 @@
 use super::{is_shared, name_of, waits};
 use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
+use crate::base::signals;
 use crate::base::stores::rewrite;
 use crate::synchronisation;
-use crate::synchronisation::{synchronise, synchronise_until};
+use crate::synchronisation::synchronise_until;
 use libc::{c_int, c_uint, sem_t};
 use lockclock::interpose::fail;
 use lockclock::runtime::{self, Deadline};
@@ -17,21 +18,16 @@ const SEM_VALUE_MAX: c_uint = c_int::MAX as c_uint;
 
 /// Runs `work` on the count under its lock. A signal handler may post, so none runs meanwhile.
 fn with_count<T>(address: Address, work: impl FnOnce(*mut c_uint) -> T) -> T {
-    runtime::holding_handlers(|| {
-        synchronise(Call::Lock(LockId(address))).expect("no handler can find it held by its own worker");
-        let result = work(address.0 as *mut c_uint);
-        synchronise(Call::UnlockOwn(LockId(address))).expect("the lock was taken above");
-        result
-    })
+    runtime::holding_handlers(|| synchronisation::locked(LockId(address), || work(address.0 as *mut c_uint)))
 }
 
-fn wait(address: Address, patience: Patience) -> c_int {
+/// Its error is the -1 that goes with `errno`.
+fn wait(address: Address, patience: Patience) -> Result<(), c_int> {
     loop {
         // SAFETY: the count is in the caller's semaphore.
         match with_count(address, |count| unsafe { take(address, count, patience) }) {
-            Ok(()) => return 0,
             Err(libc::ERESTART) => {}
-            Err(error) => return fail(error),
+            outcome => return outcome.map_err(fail),
         }
     }
 }
@@ -64,10 +60,9 @@ unsafe fn take(address: Address, count: *mut c_uint, patience: Patience) -> Resu
 
 /// As in Linux, a wait outlasts a handler only if it has no deadline and the handler has `SA_RESTART`.
 fn why_given_up(deadline: Option<Deadline>) -> c_int {
-    let restarts = |signal| runtime::action_of(signal).sa_flags & libc::SA_RESTART != 0;
     match deadline {
         Some(deadline) if deadline.has_passed() => libc::ETIMEDOUT,
-        None if runtime::deferred().all(restarts) => libc::ERESTART,
+        None if signals::is_restarted() => libc::ERESTART,
         _ => libc::EINTR,
     }
 }
@@ -78,14 +73,13 @@ fn post(address: Address) -> c_int {
     with_count(address, |count| unsafe {
         let more = Some(count.read_volatile() + 1).filter(|&more| more <= SEM_VALUE_MAX);
         count.write_volatile(more.ok_or(libc::EOVERFLOW)?);
-        synchronise(Call::Signal { cond: CondId(address), all: false, publishes: false })
-            .map(drop)
-            .map_err(crate::base::errors::errno)
+        synchronisation::signal(CondId(address), false);
+        Ok(())
     })
     .map_or_else(fail, |()| 0)
 }
 
-waits!(sem_t => wait, [sem_wait], sem_trywait, sem_timedwait, sem_clockwait);
+waits!(sem_t, |_| false => wait, [sem_wait], sem_trywait, sem_timedwait, sem_clockwait);
 
 interposers! {
     fn [sem_init](semaphore: *mut sem_t, across_processes: c_int, value: c_uint) -> c_int

@@ -13,7 +13,7 @@ use lockclock_protocol::call::Call;
 type Lock = *mut pthread_spinlock_t;
 
 interposers! {
-    fn [pthread_spin_lock](lock: Lock) -> c_int where is_shared(lock) => acquire(LockId(name_of(lock)), Patience::Endless);
-    fn [pthread_spin_trylock](lock: Lock) -> c_int where is_shared(lock) => acquire(LockId(name_of(lock)), Patience::None);
+    fn [pthread_spin_lock](lock: Lock) -> c_int where is_shared(lock) => acquire(LockId(name_of(lock)), Patience::Endless).err().unwrap_or(0);
+    fn [pthread_spin_trylock](lock: Lock) -> c_int where is_shared(lock) => acquire(LockId(name_of(lock)), Patience::None).err().unwrap_or(0);
     fn [pthread_spin_unlock](lock: Lock) -> c_int where is_shared(lock) => status(synchronise(Call::Unlock(LockId(name_of(lock)))));
 }

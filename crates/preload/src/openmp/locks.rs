@@ -5,10 +5,10 @@
 //! with the lock. Only if it has taken another lock meanwhile must it publish again before it unlocks.
 
 use super::exports::{call_site, exports};
-use super::{call, continuations, with_task};
+use super::{continuations, with_task};
 use crate::base::context::Solo;
 use crate::base::stop;
-use crate::synchronisation::synchronise;
+use crate::synchronisation::{insist, synchronise};
 use libc::{c_int, c_void};
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -33,7 +33,7 @@ fn named<T>(place: *const T) -> LockId {
 }
 
 fn acquire(lock: LockId, how: fn(LockId) -> Call) -> bool {
-    call(Call::Publish);
+    insist(Call::Publish);
     runtime::called_from(call_site());
     let taken = synchronise(how(lock)).is_ok();
     if taken {
@@ -89,9 +89,9 @@ extern "C" fn unset(place: *const c_void) {
     });
     if let Some(Held { has_had_inner, .. }) = released {
         if has_had_inner {
-            call(Call::Publish);
+            insist(Call::Publish);
         }
-        call(Call::UnlockOwn(lock));
+        insist(Call::UnlockOwn(lock));
     }
 }
 

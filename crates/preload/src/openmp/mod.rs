@@ -32,11 +32,9 @@ use crate::base::context::Solo;
 use crate::base::stop;
 use crate::heap;
 use crate::services::thread_locals;
-use crate::synchronisation::synchronise;
 use decks::Names;
 use libc::c_void;
 use lineage::Lineage;
-use lockclock_protocol::call::Call;
 use loops::Loop;
 use settings::Settings;
 use std::sync::atomic::AtomicU64;
@@ -125,11 +123,6 @@ pub fn borrow_leaders(address: usize) -> bool {
 
 fn team() -> Team {
     with_task(|task| task.team)
-}
-
-/// Makes a call that can be refused only after a death, which ends every job that runs OpenMP.
-fn call(call: Call) {
-    synchronise(call).expect("no worker has died");
 }
 
 /// Zeroed memory in the shared heap.

@@ -1,7 +1,7 @@
 //! `ordered`: a turn that passes from each chunk of a loop to the next, and from one such loop to the next.
 
-use super::call;
 use super::team::{Team, Turn};
+use crate::synchronisation::insist;
 use lockclock_protocol::call::Call;
 
 /// One member's state in an ordered loop. Chunks go round the team, so it knows whose turn follows its own.
@@ -44,7 +44,7 @@ impl Queue {
     pub fn end(&mut self, team: Team) {
         self.await_turn(team);
         let Some((chunk, _)) = self.running.take() else { return };
-        call(Call::Publish);
+        insist(Call::Publish);
         team.when(|guarded| {
             guarded.turn.0 += 1;
             Some(())

@@ -5,8 +5,9 @@
 //! mailbox is therefore never written again until all have read it.
 
 use super::exports::call_site;
-use super::{allocate, call, decks};
+use super::{allocate, decks};
 use crate::base::context::Solo;
+use crate::synchronisation::{insist, locked, signal};
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Barrier, Call, Question};
@@ -176,7 +177,7 @@ impl Team {
         self.history(|history| history.barriers += 1);
         runtime::called_from(call_site());
         // A record is never freed, so no other barrier will have its address.
-        call(Call::Ask(Question::Barrier(Barrier::At {
+        insist(Call::Ask(Question::Barrier(Barrier::At {
             address: self.address(),
             count: self.size,
             instance: 0,
@@ -186,21 +187,20 @@ impl Team {
     /// Tries `attempt` under the team's lock until it gives something. Between tries it waits to be [woken](Self::wake).
     pub fn when<R>(self, mut attempt: impl FnMut(&mut Guarded) -> Option<R>) -> R {
         let lock = LockId(self.address());
-        call(Call::Lock(lock));
-        let result = loop {
-            // SAFETY: a team of several has a record, and we hold its lock.
-            match attempt(unsafe { &mut (*self.record).guarded }) {
-                Some(result) => break result,
-                None => call(Call::Wait { cond: self.bell(self.number), lock, publishes: false }),
+        locked(lock, || {
+            loop {
+                // SAFETY: a team of several has a record, and we hold its lock.
+                match attempt(unsafe { &mut (*self.record).guarded }) {
+                    Some(result) => break result,
+                    None => insist(Call::Wait { cond: self.bell(self.number), lock, publishes: false }),
+                }
             }
-        };
-        call(Call::UnlockOwn(lock));
-        result
+        })
     }
 
     /// Has that member try again, if it is waiting in [`Self::when`].
     pub fn wake(self, number: u32) {
-        call(Call::Signal { cond: self.bell(number), all: true, publishes: false });
+        signal(self.bell(number), true);
     }
 
     /// Members beyond the record's bytes share their condition variables, which only wakes them needlessly.

@@ -21,7 +21,6 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// More than any encoded [`Request`].
 const REQUEST_BYTES: usize = 16;
@@ -48,7 +47,7 @@ static CHILD: OnceLock<Child> = OnceLock::new();
 /// Makes this process a worker's child. `shared` is all of that worker's shared memory.
 pub fn begin(parent: OwnedFd, shared: Vec<Range<usize>>) {
     let child = CHILD.get_or_init(|| Child { parent, shared });
-    IS_CHILD.store(true, Relaxed);
+    IS_CHILD.set(true);
     change_action(libc::SIGSEGV, |action| action.handler = (on_fault as *const ()).addr());
     for range in &child.shared {
         // SAFETY: the child is on a private stack, and its handler brings back what it touches.

@@ -25,7 +25,6 @@ use std::ffi::CStr;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::ptr::{from_ref, null};
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// How often a worker whose thread has ended looks whether others have waited for all its children.
@@ -45,7 +44,7 @@ thread_local! {
 pub fn start() {
     extern "C" fn become_child() {
         if let Some((parent, shared)) = FOR_CHILD.take() {
-            ACTIVE.store(false, Relaxed);
+            ACTIVE.set(false);
             child::begin(parent, shared);
         }
     }

@@ -12,7 +12,7 @@ use crate::services::{mappings, output, streams};
 use crate::threads::creation::{self, Launch};
 use crate::threads::{handles, join};
 use crate::trap::dispatch;
-use crate::{atomics, duties, heap, restart, synchronisation};
+use crate::{duties, heap, restart, synchronisation};
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock::interpose::IS_STAGED_BELOW;
 use lockclock::{next, runtime};
@@ -92,8 +92,6 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
     deputy::start();
     streams::start();
     adopt_thread();
-    atomics::adopt(&launch.atomics);
-    atomics::runs::adopt(launch.atomics_have_one_lock);
     handles::set_own(launch.handle);
     if let Some(surroundings) = &launch.surroundings {
         surroundings.restore();

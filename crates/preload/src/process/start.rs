@@ -14,7 +14,6 @@ use crate::{atomics, duties, heap, libraries, synchronisation};
 use libc::{c_char, c_int, c_void};
 use lockclock::runtime;
 use lockclock_sys::process::THREADS_VARIABLE;
-use std::sync::atomic::Ordering::Relaxed;
 use std::{env, ptr};
 
 interposers! {
@@ -43,7 +42,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     let launch = if me() == MAIN {
         Launch::of_main(run_main, arguments.cast())
     } else {
-        THREADED.store(true, Relaxed);
+        THREADED.set(true);
         postcard::from_bytes(&welcome.start).expect("the same library wrote it")
     };
     check_files(&launch.files);
@@ -60,7 +59,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     arenas::choose(launch.whole_stack_bytes(), &launch.lenders);
     heap::malloc::start();
     stack::share_lenders(&launch.lenders);
-    ACTIVE.store(true, Relaxed);
+    ACTIVE.set(true);
     lifecycle::run(launch)
 }
 

@@ -77,16 +77,6 @@ fn await_end<R>(worker: WorkerId) -> Option<R> {
     None
 }
 
-/// Whether a signal's handler is waiting for the RPC in progress to end.
-pub fn is_signalled() -> bool {
-    runtime::deferred().next().is_some()
-}
-
-/// Whether a call that the waiting handlers have interrupted is to be made again after them.
-pub fn is_restarted() -> bool {
-    runtime::deferred().all(|signal| runtime::action_of(signal).sa_flags & libc::SA_RESTART != 0)
-}
-
 fn exchange<A: Carried, R: Carried>(
     worker: WorkerId,
     work: Bulky<A, R>,

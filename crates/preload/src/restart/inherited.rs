@@ -1,18 +1,17 @@
 //! The descriptors that a worker had from its start. Their other ends, or their offsets, lie outside the job.
 
+use crate::base::context::Flag;
 use crate::base::system_call::borrow;
 use rustix::fs::{FileType, Stat, fstat};
 use rustix::io::{FdFlags, fcntl_getfd};
 use std::os::fd::RawFd;
 use std::sync::Mutex;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// The job's three streams, and any pipes and sockets of its launcher's, as the process had them from the start. A copy has its own in their place.
 static STREAMS: Mutex<Vec<(RawFd, Identity)>> = Mutex::new(Vec::new());
 /// The files, pipes and sockets besides the three streams that the job's command was given, and whether there are any.
 static EXTRAS: Mutex<Vec<Identity>> = Mutex::new(Vec::new());
-static HAS_EXTRAS: AtomicBool = AtomicBool::new(false);
+static HAS_EXTRAS: Flag = Flag::new();
 
 type Identity = (u64, u64);
 
@@ -41,7 +40,7 @@ pub fn note() {
         *number > libc::STDERR_FILENO && (is_file || is_stream(status)) && outlives_exec
     };
     let extras: Vec<_> = open_files().into_iter().filter(is_extra).map(|it| identity(&it.1)).collect();
-    HAS_EXTRAS.store(!extras.is_empty(), Relaxed);
+    HAS_EXTRAS.set(!extras.is_empty());
     *EXTRAS.lock().expect("never poisoned") = extras;
 }
 
@@ -52,7 +51,7 @@ pub fn streams() -> Vec<(RawFd, Identity)> {
 
 /// Whether the job's command was given more than the three streams.
 pub fn has_extras() -> bool {
-    HAS_EXTRAS.load(Relaxed)
+    HAS_EXTRAS.get()
 }
 
 /// The kind of what is open as `file`, if it is one of those.

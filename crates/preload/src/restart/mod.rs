@@ -5,6 +5,7 @@ pub mod files;
 pub mod inherited;
 pub mod owners;
 
+use crate::base::context::Flag;
 use crate::base::system_call::borrow;
 use lockclock::runtime::{self};
 use lockclock_sys::descriptor::out_of_the_way;
@@ -14,9 +15,9 @@ use std::io;
 use std::os::fd::{IntoRawFd, RawFd};
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
+use std::sync::atomic::{AtomicI32, AtomicU64};
 
-pub static IS_ACTIVE: AtomicBool = AtomicBool::new(false);
+pub static IS_ACTIVE: Flag = Flag::new();
 /// The name of the warden's socket, and the connection on which the program's thread speaks to it.
 pub static DOOR: Mutex<String> = Mutex::new(String::new());
 pub static CONTROL: AtomicI32 = AtomicI32::new(-1);
@@ -25,7 +26,7 @@ pub static REQUESTS: AtomicU64 = AtomicU64::new(0);
 
 /// Whether the job restarts.
 pub fn is_active() -> bool {
-    IS_ACTIVE.load(Relaxed)
+    IS_ACTIVE.get()
 }
 
 /// The warden kills its workers before it goes, so only a process that is about to die can find it gone.

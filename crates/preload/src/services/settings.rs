@@ -4,7 +4,7 @@
 //! OpenMP, whose threads are created once, and then serve regions between which `main` does all sorts of things.
 
 use crate::base::commons::{Place, Record};
-use crate::base::context::{Solo, in_program, is_alone};
+use crate::base::context::{Flag, Solo, in_program, is_alone};
 use crate::base::dispositions::Disposition;
 use crate::base::iostreams::{self, Format};
 use crate::base::program::environ;
@@ -17,8 +17,6 @@ use lockclock::runtime;
 use rustix::fs::Mode;
 use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, CString};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// More than there are kinds of setting.
 const KINDS: usize = 128;
@@ -65,9 +63,9 @@ static BOARD: Record<Board> = unsafe { Record::at(Place::Settings) };
 /// What this thread's settings were when it last synchronised.
 static KNOWN: Solo<Option<Settings>> = Solo::new(None);
 /// Whether a system call may have changed a setting that only another can read.
-static IS_KERNELS_CHANGED: AtomicBool = AtomicBool::new(false);
-static IS_SUSPENDED: AtomicBool = AtomicBool::new(false);
-static IS_PUT_OFF: AtomicBool = AtomicBool::new(false);
+static IS_KERNELS_CHANGED: Flag = Flag::new();
+static IS_SUSPENDED: Flag = Flag::new();
+static IS_PUT_OFF: Flag = Flag::new();
 
 fn locale() -> &'static CStr {
     // SAFETY: it only asks, and the name is used before the locale next changes.
@@ -174,8 +172,8 @@ impl Settings {
 
     fn post_changes(&mut self) {
         iostreams::warn_of_locale();
-        let asks_kernel = IS_KERNELS_CHANGED.load(Relaxed);
-        IS_KERNELS_CHANGED.store(false, Relaxed);
+        let asks_kernel = IS_KERNELS_CHANGED.get();
+        IS_KERNELS_CHANGED.set(false);
         let may_differ = |setting: &&mut Setting| asks_kernel || !matches!(setting, Setting::Folder(_));
         for (kind, setting) in self.all.iter_mut().take_while(may_differ).enumerate() {
             let Some(successor) = setting.successor() else { continue };
@@ -211,13 +209,13 @@ impl Settings {
 
 /// A handler may have interrupted a function that is using a setting.
 fn is_time() -> bool {
-    in_program() && !is_alone() && !runtime::in_handler() && !IS_SUSPENDED.load(Relaxed)
+    in_program() && !is_alone() && !runtime::in_handler() && !IS_SUSPENDED.get()
 }
 
 /// To be told of each system call of the program's.
 pub fn note_system_call(number: i64) {
     if [libc::SYS_chdir, libc::SYS_fchdir, libc::SYS_umask, libc::SYS_rt_sigaction].contains(&number) {
-        IS_KERNELS_CHANGED.store(true, Relaxed);
+        IS_KERNELS_CHANGED.set(true);
     }
 }
 
@@ -230,27 +228,18 @@ pub fn post_changes() {
 
 /// To be called after it has synchronised.
 pub fn follow() {
-    if is_time() && !IS_PUT_OFF.load(Relaxed) {
+    if is_time() && !IS_PUT_OFF.get() {
         let posts = BOARD.glance_at(|board| board.posts);
-        KNOWN.with(|known| match known {
-            Some(known) if known.posts < posts => known.follow(),
-            _ => {}
-        });
+        KNOWN.with(|known| known.as_mut().filter(|known| known.posts < posts).map(Settings::follow));
     }
 }
 
 /// Runs `work`, which changes a setting for itself and puts it back, without posting or following.
 pub fn suspended<R>(work: impl FnOnce() -> R) -> R {
-    IS_SUSPENDED.store(true, Relaxed);
-    let result = work();
-    IS_SUSPENDED.store(false, Relaxed);
-    result
+    IS_SUSPENDED.during(work)
 }
 
 /// Runs `work` without following, which takes a lock.
 pub fn putting_off<T>(work: impl FnOnce() -> T) -> T {
-    IS_PUT_OFF.store(true, Relaxed);
-    let result = work();
-    IS_PUT_OFF.store(false, Relaxed);
-    result
+    IS_PUT_OFF.during(work)
 }

@@ -6,7 +6,7 @@
 //! Why it is safe. The member drops that copy whenever it synchronises. A change that the leader makes in between
 //! would race with the member's reads.
 
-use crate::base::context::{Solo, me};
+use crate::base::context::{Flag, Solo, me};
 use crate::base::stack;
 use crate::remote;
 use lockclock::runtime;
@@ -14,8 +14,6 @@ use lockclock_protocol::WorkerId;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// The pages that hold one thread's thread-local data.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -27,7 +25,7 @@ pub struct ThreadLocals {
 
 static BORROWED: Solo<Option<ThreadLocals>> = Solo::new(None);
 /// False only if nothing is borrowed. Every call asks.
-static HAS_BORROWED: AtomicBool = AtomicBool::new(false);
+static HAS_BORROWED: Flag = Flag::new();
 
 pub fn own() -> ThreadLocals {
     let pages = stack::thread_local_pages();
@@ -58,16 +56,16 @@ pub fn borrow(leaders: ThreadLocals, address: usize) -> bool {
             mprotect(place, bytes, MprotectFlags::READ).expect("it has just been mapped");
         }
         BORROWED.with(|borrowed| *borrowed = Some(leaders));
-        HAS_BORROWED.store(true, Relaxed);
+        HAS_BORROWED.set(true);
         true
     })
 }
 
 /// Drops what was borrowed, since the leader may have changed its data.
 pub fn give_back() {
-    if HAS_BORROWED.load(Relaxed) {
+    if HAS_BORROWED.get() {
         BORROWED.with(|borrowed| {
-            HAS_BORROWED.store(false, Relaxed);
+            HAS_BORROWED.set(false);
             if let Some(ThreadLocals { start, bytes, .. }) = borrowed.take() {
                 // SAFETY: `borrow` mapped it, and another touch only faults again.
                 unsafe { munmap(start as _, bytes) }.expect("it is a mapping of whole pages");

@@ -5,10 +5,10 @@ use crate::base::image::Identity;
 use crate::base::program::{Routine, program};
 use crate::base::signal_set::Signals;
 use crate::base::{layout, single_thread, stack, stop};
+use crate::libraries;
 use crate::synchronisation::synchronise;
 use crate::threads::surroundings::Surroundings;
 use crate::threads::{handles, join};
-use crate::{atomics, libraries};
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock_protocol::call::{Call, Question, Refusal, Start};
 use lockclock_protocol::job::Place;
@@ -16,7 +16,6 @@ use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use std::mem::MaybeUninit;
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// Added to every stack, for the thread-local data and the frames that are not the program's.
 const STACK_EXTRA: usize = 1 << 20;
@@ -38,8 +37,6 @@ pub struct Launch {
     pub files: Vec<Identity>,
     /// The stacks of others that it can reach.
     pub lenders: Vec<Range<usize>>,
-    pub atomics: Vec<atomics::Found>,
-    pub atomics_have_one_lock: bool,
 }
 
 impl Launch {
@@ -55,8 +52,6 @@ impl Launch {
             surroundings: None,
             files,
             lenders: Vec::new(),
-            atomics: Vec::new(),
-            atomics_have_one_lock: false,
         }
     }
 
@@ -117,7 +112,7 @@ pub fn spawn(routine: Routine, argument: *mut c_void, stack_bytes: Option<usize>
     }
 }
 
-pub fn create(
+fn create(
     handle: pthread_t,
     routine: Routine,
     argument: *mut c_void,
@@ -128,12 +123,10 @@ pub fn create(
         handle,
         surroundings: Some(Surroundings::capture()),
         lenders: stack::lend(),
-        atomics: atomics::watch(),
-        atomics_have_one_lock: atomics::runs::have_one_lock(),
         ..Launch::new(routine, argument, stack_bytes)
     };
     let start = Start { bytes: postcard::to_stdvec(&launch).expect("a launch can be encoded"), place };
-    THREADED.store(true, Relaxed);
+    THREADED.set(true);
     synchronise(Call::Ask(Question::Spawn { start }))?;
     handles::add_child();
     Ok(())

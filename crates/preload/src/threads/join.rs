@@ -19,22 +19,16 @@ use std::time::Duration;
 /// How often a join with a deadline looks whether the thread has ended.
 const JOIN_POLL: Duration = Duration::from_millis(1);
 
-/// What `main` gave to `pthread_exit`. Its worker stays, to end the job, so the registry cannot tell that.
-#[derive(Clone, Copy)]
-struct MainsResult {
-    has_ended: bool,
-    value: u64,
-}
-
+/// Whether `main` has called `pthread_exit`, and with what. Its worker stays, to end the job, so the registry cannot tell that.
 // SAFETY: zeroes mean that it has not ended.
-static MAINS_RESULT: Record<MainsResult> = unsafe { Record::at(Place::MainsResult) };
+static MAINS_RESULT: Record<(bool, u64)> = unsafe { Record::at(Place::MainsResult) };
 /// The threads that this one knows to be detached, and those that it has joined.
 static DETACHED: Solo<BTreeSet<pthread_t>> = Solo::new(BTreeSet::new());
 static JOINED: Solo<BTreeSet<pthread_t>> = Solo::new(BTreeSet::new());
 
 /// Lets others join `main`, which has called `pthread_exit`.
 pub fn announce_mains_end(value: u64) {
-    MAINS_RESULT.with(|result| *result = MainsResult { has_ended: true, value });
+    MAINS_RESULT.with(|result| *result = (true, value));
     MAINS_RESULT.announce();
 }
 
@@ -49,7 +43,7 @@ fn check_joinable(thread: pthread_t) -> Result<(), c_int> {
 /// Whether a thread has yet to end.
 fn is_running(worker: WorkerId) -> bool {
     if worker == MAIN {
-        return !MAINS_RESULT.with(|result| result.has_ended);
+        return !MAINS_RESULT.with(|&mut (has_ended, _)| has_ended);
     }
     runtime::call(Call::Alive(worker)) == Ok(Answer::Alive(true))
 }
@@ -85,7 +79,7 @@ fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
         }
     }
     if worker == MAIN && me() != MAIN {
-        return Ok(MAINS_RESULT.wait_for(|result| if result.has_ended { Some(result.value) } else { None }));
+        return Ok(MAINS_RESULT.wait_for(|(has_ended, value)| has_ended.then_some(value)));
     }
     match await_worker(worker).map_err(errno)? {
         Answer::Joined(value) => Ok(value),
@@ -94,16 +88,15 @@ fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
 }
 
 unsafe fn join(thread: pthread_t, result: *mut *mut c_void, patience: Patience) -> c_int {
-    let joined = check_joinable(thread).and_then(|()| {
-        let value = await_end(handles::worker(thread).ok_or(libc::ESRCH)?, patience)?;
-        JOINED.with(|joined| joined.insert(thread));
-        // SAFETY: the caller's pointer is null or good.
-        if let Some(result) = unsafe { result.as_mut() } {
-            *result = value as _;
-        }
-        Ok(())
-    });
-    joined.err().unwrap_or(0)
+    let end = check_joinable(thread)
+        .and_then(|()| await_end(handles::worker(thread).ok_or(libc::ESRCH)?, patience));
+    let Ok(value) = end else { return end.unwrap_err() };
+    JOINED.with(|joined| joined.insert(thread));
+    // SAFETY: the caller's pointer is null or good.
+    if let Some(result) = unsafe { result.as_mut() } {
+        *result = value as _;
+    }
+    0
 }
 
 pub fn detach(thread: pthread_t) -> c_int {

@@ -5,9 +5,9 @@ use crate::base::context::in_program;
 use crate::base::interposers::interposers;
 use crate::base::program::program;
 use crate::base::signals;
-use crate::fortran;
 use crate::services::output;
 use crate::services::settings::Settings;
+use crate::{atomics, fortran};
 use libc::{c_int, c_long};
 use serde::{Deserialize, Serialize};
 use std::arch::asm;
@@ -28,6 +28,8 @@ pub struct Surroundings {
     floating_point: (u32, u16),
     sends_lines: bool,
     fortran: Option<fortran::Options>,
+    atomics: Vec<atomics::Found>,
+    atomics_have_one_lock: bool,
 }
 
 impl Surroundings {
@@ -43,12 +45,15 @@ impl Surroundings {
                 floating_point: (vector, x87),
                 sends_lines: output::sends_lines(),
                 fortran: fortran::Options::capture(),
+                atomics: atomics::watch(),
+                atomics_have_one_lock: atomics::runs::have_one_lock(),
             }
         }
     }
 
     /// To be called by the program's thread.
     pub fn restore(&self) {
+        atomics::adopt(&self.atomics, self.atomics_have_one_lock);
         self.settings.restore();
         if self.sends_lines {
             output::send_lines();

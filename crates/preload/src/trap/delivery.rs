@@ -10,7 +10,7 @@ use super::forwarded::Forwarded;
 use crate::base::context::{MAIN, in_program, is_alone, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
-use crate::base::signals::{Sent, mains_process, own_process, own_thread, programs_thread, raise};
+use crate::base::signals::{self, Sent, mains_process, own_process, own_thread, programs_thread, raise};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::{remote, restart, synchronisation};
 use libc::{c_int, pid_t};
@@ -156,7 +156,7 @@ pub fn wait_in_main(call: SystemCall) -> Emulated {
     let wait = |call| {
         let requests = restart::REQUESTS.load(Relaxed);
         let is_asked_to_pause = || restart::REQUESTS.load(Relaxed) != requests;
-        let interrupts = || has_own() || remote::is_signalled() || is_asked_to_pause();
+        let interrupts = || has_own() || signals::is_signalled() || is_asked_to_pause();
         let result = Forwarded::pack(call, Vec::new()).send(MAIN, interrupts);
         if is_asked_to_pause() {
             raise(PAUSE_SIGNAL);

@@ -7,7 +7,7 @@ use super::sequel::Sequel;
 use super::{channels, polling};
 use crate::base::signals;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::remote::{self, descriptors};
+use crate::remote::descriptors;
 use crate::services::output;
 use crate::synchronisation;
 use libc::c_int;
@@ -56,7 +56,7 @@ pub fn make_in(worker: WorkerId, call: SystemCall) -> Option<Result<usize, Errno
     loop {
         let rpc = Forwarded::pack(call, call.descriptors().collect());
         let (result, is_restarted) =
-            runtime::privately(|| Some((rpc.send(worker, remote::is_signalled)?, remote::is_restarted())))?;
+            runtime::privately(|| Some((rpc.send(worker, signals::is_signalled)?, signals::is_restarted())))?;
         if result != Err(Errno::INTR) || !is_restarted || call.awaits_event() {
             return Some(result);
         }

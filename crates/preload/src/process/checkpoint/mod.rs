@@ -6,7 +6,7 @@
 //! on from the middle of [`stand_still`]. Meanwhile, the warden hears of each change to [`files`] before it is made.
 //! All this holds for a `rank` too.
 
-use crate::base::context::{in_program, is_rank};
+use crate::base::context::{Flag, in_program, is_rank};
 use crate::base::signal_set::Signals;
 use crate::base::system_call::borrow;
 use crate::base::{actions, image, signals};
@@ -25,11 +25,10 @@ use std::env;
 use std::ops::Range;
 use std::os::fd::RawFd;
 use std::sync::LazyLock;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use surroundings::Surroundings;
 
-static ADJOURNS: AtomicBool = AtomicBool::new(false);
+static ADJOURNS: Flag = Flag::new();
 // SAFETY: it takes no pointer.
 static VDSO: LazyLock<Range<usize>> =
     LazyLock::new(|| image::code_around(unsafe { libc::getauxval(libc::AT_SYSINFO_EHDR) } as usize));
@@ -49,8 +48,8 @@ pub fn greet() {
     threads::find_id_word();
     threads::find_loaders_data();
     crate::restart::owners::start_counting();
-    ADJOURNS.store(env::var_os(warden::ADJOURNS_VARIABLE).is_some(), Relaxed);
-    IS_ACTIVE.store(true, Relaxed);
+    ADJOURNS.set(env::var_os(warden::ADJOURNS_VARIABLE).is_some());
+    IS_ACTIVE.set(true);
 }
 
 /// To be called by the program's thread, before it runs.
@@ -58,7 +57,7 @@ pub fn start() {
     if is_active() {
         pause::on_pause(if is_rank() { || rank::take_pause(stand_still) } else { stand_still });
         actions::keep_signal(PAUSE_SIGNAL, handle, libc::SA_RESTART);
-        if ADJOURNS.load(Relaxed) && runtime::action_of(libc::SIGTERM).sa_sigaction == libc::SIG_DFL {
+        if ADJOURNS.get() && runtime::action_of(libc::SIGTERM).sa_sigaction == libc::SIG_DFL {
             actions::keep_signal(libc::SIGTERM, handle_termination, libc::SA_RESTART);
             actions::hold_off(PAUSE_SIGNAL, libc::SIGTERM);
         }

@@ -16,7 +16,7 @@ use crate::base::{commons, stop};
 use crate::remote::identity::Identity;
 use crate::remote::opened::Trail;
 use crate::restart;
-use crate::synchronisation::synchronise;
+use crate::synchronisation::insist;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
@@ -113,8 +113,7 @@ impl Header {
         }
         let keeps_twin = matches!(occasion, Occasion::Reading | Occasion::Syncing);
         if !is_alone() {
-            let call = if commons::may_publish() { Call::Publish } else { Call::PublishAroundSections };
-            synchronise(call).expect("a publication is never refused");
+            insist(if commons::may_publish() { Call::Publish } else { Call::PublishAroundSections });
         }
         let written = self.locked(|header| {
             let foreign = unsaved::foreign(&part);

@@ -7,7 +7,7 @@
 //! worker do not count: its section is discarded, and the next write-back takes it out of the file too.
 
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::{is_alone, me};
+use crate::base::context::{Flag, is_alone, me};
 use crate::base::stop;
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
@@ -15,8 +15,6 @@ use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 const MAX_PAGES: usize = 1 << 24;
 const WORDS: usize = PAGE_SIZE / 64;
@@ -60,7 +58,7 @@ struct Entry {
 
 // SAFETY: zeroes are an empty list.
 static UNSAVED: Record<List<Entry, MAX_PAGES>> = unsafe { Record::at(Place::UnsavedStores) };
-static HAS_LISTED: AtomicBool = AtomicBool::new(false);
+static HAS_LISTED: Flag = Flag::new();
 
 /// The bytes that a write-back must leave alone, by page.
 #[derive(Default)]
@@ -112,7 +110,7 @@ pub fn list(pieces: &[Range<usize>]) {
     let entries = pages.map(|page| Entry { page, writer: me(), bytes: Bytes::own(page) });
     let entries: Vec<_> = entries.filter(|entry| !entry.bytes.is_empty()).collect();
     if !entries.is_empty() {
-        HAS_LISTED.store(true, Relaxed);
+        HAS_LISTED.set(true);
         let pages: BTreeSet<_> = entries.iter().map(|entry| entry.page).collect();
         let fits = UNSAVED.with(|list| {
             list.retain(|entry| entry.writer != me() || !pages.contains(&entry.page));
@@ -133,7 +131,7 @@ pub fn forget(mapping: Range<usize>) {
 
 /// Publishes what `call` is about to save, and takes that off the list.
 pub fn before(call: &Call) {
-    if !HAS_LISTED.load(Relaxed) {
+    if !HAS_LISTED.get() {
         return;
     }
     let publication = match *call {
@@ -147,7 +145,7 @@ pub fn before(call: &Call) {
                 entry.bytes = entry.bytes.combine(Bytes::own(entry.page), |listed, own| listed & own);
             }
             list.retain(|entry| !entry.bytes.is_empty());
-            HAS_LISTED.store(list.iter().any(|entry| entry.writer == me()), Relaxed);
+            HAS_LISTED.set(list.iter().any(|entry| entry.writer == me()));
         });
     }
 }

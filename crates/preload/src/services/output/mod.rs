@@ -9,7 +9,7 @@
 
 mod held;
 
-use crate::base::context::{MAIN, ProcessWide, in_program, is_alone, is_rank, me};
+use crate::base::context::{Flag, MAIN, ProcessWide, in_program, is_alone, is_rank, me};
 use crate::base::stream_fields::{__fpending, buffered, note_failure, stderr, stdout};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{iostreams, signals, stop};
@@ -22,8 +22,8 @@ use lockclock_protocol::call::Call;
 use rustix::io::Errno;
 use serde_bytes::ByteBuf;
 use std::os::fd::AsRawFd;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
 
 unsafe extern "C" {
@@ -45,7 +45,7 @@ struct Streams {
 static STREAMS: OnceLock<Streams> = OnceLock::new();
 static LINES: ProcessWide<[Held; 2]> = ProcessWide::new([Held::EMPTY; 2]);
 /// Whether some of what libc still has in its buffers may be on its way to `main`.
-static IS_SENDING: AtomicBool = AtomicBool::new(false);
+static IS_SENDING: Flag = Flag::new();
 /// How many calls on `stdout` this thread is in, and how many of those are `flockfile`s.
 static CALLS: AtomicUsize = AtomicUsize::new(0);
 static LOCKINGS: AtomicUsize = AtomicUsize::new(0);
@@ -177,7 +177,7 @@ pub fn flush_all() {
             _ = write_all(index, &line.take(line.len()));
         }
     });
-    if IS_SENDING.load(Relaxed) {
+    if IS_SENDING.get() {
         // SAFETY: the standard streams last as long as the process.
         unsafe { __fpurge(streams().files[0] as _) };
     }
@@ -204,9 +204,9 @@ pub fn before_use(descriptor: c_int) {
 /// Another program that a thread starts writes to that thread's own stream. Says so, if that is not where `main` writes.
 pub fn before_spawn() {
     files::before(lockclock_sys::warden::Change::Spawn);
-    static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+    static HAS_WARNED: Flag = Flag::new();
     flush_own();
-    if me() != MAIN && is_redirected() && !HAS_WARNED.swap(true, Relaxed) {
+    if me() != MAIN && is_redirected() && !HAS_WARNED.replace(true) {
         runtime::warn(format_args!(
             "the program has redirected its output, but what a thread starts still writes to the job's; start it in main"
         ));
@@ -253,9 +253,9 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
         } else if is_printer() || is_tagged() {
             print((index, text.into()))
         } else {
-            IS_SENDING.store(index == 0, Relaxed);
+            IS_SENDING.set(index == 0);
             let outcome = remote::try_ask(MAIN, print, (index, text.into())).unwrap_or(Ok(()));
-            IS_SENDING.store(false, Relaxed);
+            IS_SENDING.set(false);
             if outcome == Err(libc::EPIPE) {
                 signals::raise(libc::SIGPIPE);
             }

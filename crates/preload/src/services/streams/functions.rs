@@ -6,7 +6,7 @@ use super::{AT_END, FAILED, fields, standard_input};
 use crate::base::context::{in_program, is_deputy, me};
 use crate::base::interposers::interposers;
 use crate::base::stop;
-use crate::heap::pages;
+use crate::heap::{libcs, pages};
 use crate::remote;
 use crate::remote::descriptors;
 use libc::{FILE, c_char, c_int};
@@ -18,13 +18,13 @@ type Text = *const c_char;
 
 /// Runs a function that opens a stream, and gives the stream a page of its own.
 pub fn opening(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
-    let page = if in_program() || is_deputy() { pages::reserve() } else { None };
+    let page = if in_program() || is_deputy() { libcs::reserve_page() } else { None };
     let Some(page) = page else {
         return open();
     };
     match pages::placing(page, open) {
         (stream, _) if stream.addr() == page => pages::list(page),
-        (stream, is_used) => return if is_used { stream } else { (pages::free(page), stream).1 },
+        (stream, is_used) => return if is_used { stream } else { (libcs::free(page), stream).1 },
     }
     page as _
 }

@@ -2,7 +2,7 @@
 
 use super::visit::{Description, Operation, Report, Visit, describe};
 use super::*;
-use crate::base::context::{MAIN, Solo, in_program, me};
+use crate::base::context::{Flag, MAIN, Solo, in_program, me};
 use crate::base::{arenas, layout, signals, stop};
 use crate::remote::mapped;
 use crate::{remote, synchronisation};
@@ -12,8 +12,6 @@ use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// Writes are sent at the end of a line once there are so many, and at the end of any call after the second.
 const BATCH_BYTES: usize = 64 << 10;
@@ -46,9 +44,9 @@ unsafe extern "C" {
 }
 
 static PROXIES: Solo<BTreeMap<usize, Proxy>> = Solo::new(BTreeMap::new());
-static HAS_HELD_BACK: AtomicBool = AtomicBool::new(false);
+static HAS_HELD_BACK: Flag = Flag::new();
 /// Whether pushed-back bytes are being taken out of a proxy, which must then read no others.
-static IS_DRAINING: AtomicBool = AtomicBool::new(false);
+static IS_DRAINING: Flag = Flag::new();
 
 /// Has a thread's standard input ask for one byte at a time, as a proxy does.
 pub fn start() {
@@ -136,9 +134,9 @@ pub(super) fn streams() -> Vec<usize> {
 
 /// Sends the writes that are held back, as before anything that may sleep or be seen from outside.
 pub fn send_held_back() {
-    if HAS_HELD_BACK.load(Relaxed) {
+    if HAS_HELD_BACK.get() {
         PROXIES.with(|proxies| {
-            HAS_HELD_BACK.store(false, Relaxed);
+            HAS_HELD_BACK.set(false);
             let writers = proxies.values_mut().filter(|proxy| !proxy.held_back.is_empty());
             writers.for_each(|proxy| _ = proxy.visit(Operation::Nothing));
         });
@@ -184,11 +182,10 @@ impl Proxy {
         // SAFETY: as above.
         let Fields { flags, next_unread, end_of_unread, .. } = *unsafe { fields(self.stream) };
         if flags & HAS_PUSHBACK != 0 || next_unread < end_of_unread {
-            IS_DRAINING.store(true, Relaxed);
             // SAFETY: as above.
             let next = || u8::try_from(unsafe { getc_unlocked(self.stream as _) }).ok();
-            self.ahead = std::iter::from_fn(next).chain(self.ahead.drain(..)).collect();
-            IS_DRAINING.store(false, Relaxed);
+            self.ahead =
+                IS_DRAINING.during(|| std::iter::from_fn(next).chain(self.ahead.drain(..)).collect());
             *self.flags() = *self.flags() & !STATUS | flags & STATUS;
         }
     }
@@ -226,7 +223,7 @@ impl Proxy {
         }
         let (visit, written) = (self.pack(operation, *self.flags()), std::mem::take(&mut self.held_back));
         let (report, read) =
-            remote::ask_with(self.owner, Visit::run, visit, &[&written], remote::is_signalled)
+            remote::ask_with(self.owner, Visit::run, visit, &[&written], signals::is_signalled)
                 .unwrap_or((Report { result: Err(libc::EIO), flags: FAILED }, Vec::new()));
         self.real.flags = self.real.flags & !STATUS | report.flags & STATUS;
         *self.flags() = *self.flags() & !STATUS | report.flags & STATUS;
@@ -249,14 +246,14 @@ impl Proxy {
         let (result, mut read) = self.visit(operation);
         let wanted = count.min(read.len());
         self.ahead = read.split_off(wanted).into();
-        let is_final = |&error: &c_int| error != libc::EINTR || !remote::is_restarted();
+        let is_final = |&error: &c_int| error != libc::EINTR || !signals::is_restarted();
         (read, result.map(drop).map_err(|error| Some(error).filter(is_final)))
     }
 
     fn write(&mut self, bytes: &[u8]) -> Result<i64, c_int> {
         self.held_back.extend_from_slice(bytes);
         let ends_line = bytes.ends_with(b"\n");
-        HAS_HELD_BACK.store(true, Relaxed);
+        HAS_HELD_BACK.set(true);
         let is_line_due = self.real.flags & LINE_BUFFERED != 0 || self.held_back.len() >= BATCH_BYTES;
         let is_due = self.real.flags & UNBUFFERED != 0 || self.held_back.len() >= LARGEST_BATCH;
         if is_due || ends_line && is_line_due { self.visit(Operation::Nothing).0 } else { Ok(0) }
@@ -274,7 +271,7 @@ pub fn read_input(buffer: usize) -> Option<Result<usize, rustix::io::Errno>> {
 }
 
 unsafe fn read_byte(stream: usize, buffer: *mut u8) -> Result<usize, c_int> {
-    while !IS_DRAINING.load(Relaxed) {
+    while !IS_DRAINING.get() {
         match with(stream, |proxy| proxy.read(1)) {
             (read, Ok(())) => {
                 // SAFETY: the caller's promise.
