@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 /// Standard input so far.
 #[derive(Default)]
 pub struct Input {
+    /// Whether it is a file, and which, in the driver's own encoding. Only the first machine knows that by itself.
+    pub source: Option<Vec<u8>>,
     bytes: Vec<u8>,
     rest: Rest,
 }

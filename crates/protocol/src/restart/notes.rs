@@ -21,6 +21,8 @@ pub enum Note {
     Output(ByteBuf),
     /// Standard input from this offset on, and what follows it.
     Input(usize, ByteBuf, Rest),
+    /// Where that comes from.
+    InputSource(Vec<u8>),
     /// For the initiator, which passes it on to all, so that all have one order: what a member is about to change.
     Undo(Peer, CheckpointId, Vec<Record>),
     /// Your `Undo` is kept here.

@@ -184,6 +184,7 @@ impl State {
             }
             Note::Output(bytes) => self.run.output.extend_from_slice(&bytes),
             Note::Input(offset, bytes, rest) => self.input.add(offset, &bytes, rest),
+            Note::InputSource(source) => self.input.source = Some(source),
             Note::Undo(origin, interval, records) => {
                 if incarnation.members[0] == self.me {
                     let others = incarnation.members[1..].iter();

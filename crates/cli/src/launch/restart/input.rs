@@ -3,6 +3,7 @@
 use super::run::Feed;
 use super::state::{State, Term, Warden};
 use super::streams::{PIECE_BYTES, Streams};
+use crate::launch::ends::InputFile;
 use lockclock_protocol::restart::{Driver, Note, Over, Rest};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -53,12 +54,18 @@ pub fn read(take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
 
 /// Makes this warden's standard input the job's.
 pub fn keep_own(warden: &Arc<Warden>) {
+    let source = Some(postcard::to_stdvec(&warden.setting.ends.input).unwrap_or_default());
+    warden.with(|state| state.logic.input.source = source);
     let warden = warden.clone();
     read(move |offset, bytes, rest| warden.with(|state| state.logic.input.add(offset, bytes, rest)));
 }
 
 /// Sends all that this member has, or comes to have, to every other.
 pub fn spread(term: &Term) -> Result<(), Over> {
+    if term.warden.streams == Streams::Own {
+        let source = term.wait(|state| state.logic.input.source.clone())?;
+        term.broadcast(|| Note::InputSource(source.clone()))?;
+    }
     let mut offset = 0;
     loop {
         let (piece, rest) = term.wait(|state| {
@@ -79,10 +86,21 @@ pub fn spread(term: &Term) -> Result<(), Over> {
 
 /// What `main` is to read, from `position` on.
 pub fn open(term: &Term, position: usize) -> io::Result<OwnedFd> {
-    let Some(input) = &term.warden.setting.ends.input else { return Ok(pipe(term, position)?.into()) };
+    let Some(input) = file_of_job(term) else { return Ok(pipe(term, position)?.into()) };
     let mut file = input.open().map_or_else(|| copy(term), Ok)?;
     file.seek(SeekFrom::Start(position as u64))?;
     Ok(file.into())
+}
+
+/// The file from which the job's input was redirected. Without a head that is the first machine's, whatever this one's is.
+fn file_of_job(term: &Term) -> Option<InputFile> {
+    if term.warden.streams != Streams::Own {
+        return term.warden.setting.ends.input.clone();
+    }
+    let source = |state: &mut State| state.logic.input.source.clone();
+    let source =
+        if is_cut_off(term) { term.wait_for(LOSS_PATIENCE, source).ok()? } else { term.wait(source).ok() };
+    postcard::from_bytes(&source?).ok()?
 }
 
 /// A file in memory with all of the input, for a machine that lacks the job's own.
