@@ -176,14 +176,16 @@ fn program(worker: WorkerId, step: u64) -> Request {
     };
     let acquire =
         |lock, wait| Request::Acquire { lock, wait, written: Vec::new(), unlocked: Within::Anywhere };
-    let release = |lock, changes| Request::Release {
-        joined: 0,
-        lock,
-        changes,
-        opened: Vec::new(),
-        keep: false,
-        unlocked: Unlocked::PassedOn(Within::NOWHERE),
-        is_posted: false,
+    let release = |lock, changes| {
+        Request::Release(lockclock_protocol::request::Release {
+            joined: 0,
+            lock,
+            changes,
+            opened: Vec::new(),
+            keep: false,
+            unlocked: Unlocked::PassedOn(Within::NOWHERE),
+            is_posted: false,
+        })
     };
     let ask = |question| Request::Ask { question, oldest: None };
     match step % 16 {

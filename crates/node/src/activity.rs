@@ -3,7 +3,7 @@
 use crate::figures::{Figures, Stopwatch};
 use crate::snapshot::{LockUse, Wait, WorkerState};
 use lockclock_protocol::call::{Outcome, Question};
-use lockclock_protocol::request::Request;
+use lockclock_protocol::request::{Release, Request};
 use lockclock_protocol::{CondId, LockId, Time, WorkerId};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
@@ -71,7 +71,7 @@ impl Activity {
         self.requests += 1;
         let wait = match *request {
             Request::Acquire { lock, .. } => Wait::Lock(lock),
-            Request::Release { lock, ref changes, keep, is_posted, .. } => {
+            Request::Release(Release { lock, ref changes, keep, is_posted, .. }) => {
                 self.releasing = (!keep && !is_posted).then(|| changes.len() as u64);
                 // The next holder may start before this section is saved.
                 if !keep && let Some(index) = self.holds.iter().rposition(|&held| held == lock) {
@@ -127,7 +127,7 @@ pub struct Tally {
 impl Tally {
     /// Counts the time for which a lock was held, and a section that ends without an answer.
     pub fn handle_request(&mut self, worker: &mut Activity, request: &Request, now: Time) {
-        let Request::Release { lock, changes, is_posted, .. } = request else { return };
+        let Request::Release(Release { lock, changes, is_posted, .. }) = request else { return };
         if let Some((_, site, since)) = worker.grant.take_if(|grant| grant.0 == *lock)
             && let Some(usage) = self.locks.get_mut(lock)
         {

@@ -5,6 +5,7 @@
 
 use super::seat::{SEATS, Seat};
 use crate::WorkerId;
+use crate::context::Context;
 use crate::types::call::Barrier;
 use lockclock_memory::Image;
 use rustc_hash::FxHashMap;
@@ -12,9 +13,24 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The most seats that one worker keeps open. With one more, its oldest is closed.
 const SEATS_PER_WORKER: usize = 16;
+/// Barriers whose last meetings are remembered. With more, all are forgotten and learned again.
+const REMEMBERED_BARRIERS: usize = 4096;
+/// The most meetings in a row that a team can be made to pass through the registry before it is seated.
+const MOST_DOUBT: u32 = 1 << 10;
+
+/// What a node has seen of one barrier.
+#[derive(Default)]
+struct History {
+    /// Meetings in a row at which its own workers were the whole team.
+    local_meetings: u32,
+    /// How many such meetings go by before a seat is given. A seat that proves wrong costs its members a long wait.
+    doubt: u32,
+    is_seated: bool,
+}
 
 #[derive(Default)]
-pub(super) struct Seating {
+pub(crate) struct Seating {
+    histories: BTreeMap<Barrier, History>,
     members: BTreeMap<Seat, Vec<WorkerId>>,
     /// Each worker's seats, the oldest first.
     seats: FxHashMap<WorkerId, Vec<(Barrier, Seat)>>,
@@ -25,8 +41,27 @@ impl Seating {
         self.seats.get(&worker).map_or(&[], Vec::as_slice)
     }
 
+    /// The registry has let these workers of this node through a barrier together, which `is_sound` unless a death broke it.
+    pub fn pass(&mut self, barrier: Barrier, members: &[WorkerId], is_sound: bool, cx: &Context) {
+        members.iter().for_each(|&worker| self.leave_closed(worker, &*cx.image));
+        if self.histories.len() >= REMEMBERED_BARRIERS {
+            self.histories.clear();
+        }
+        let history = self.histories.entry(barrier).or_default();
+        let is_whole = matches!(barrier, Barrier::At { count, .. } if count as usize == members.len());
+        history.local_meetings = if is_whole { history.local_meetings.saturating_add(1) } else { 0 };
+        if history.is_seated && !is_whole {
+            history.doubt = (4 * history.doubt + 4).min(MOST_DOUBT);
+        }
+        // With `--data`, what a barrier publishes must reach the disks before it returns.
+        history.is_seated = is_sound && history.local_meetings > history.doubt && cx.log_writer.is_none();
+        if history.is_seated {
+            self.give(barrier, members, &*cx.image);
+        }
+    }
+
     /// Seats a team, unless the node has no seat left.
-    pub fn give(&mut self, barrier: Barrier, team: &[WorkerId], image: &dyn Image) {
+    fn give(&mut self, barrier: Barrier, team: &[WorkerId], image: &dyn Image) {
         let Some(seat) = (0..SEATS).map(Seat).find(|seat| !self.members.contains_key(seat)) else { return };
         seat.open(image);
         self.members.insert(seat, team.to_vec());
@@ -37,13 +72,23 @@ impl Seating {
         }
     }
 
-    /// Closes a worker's seat for a barrier, and tells whether it had one.
-    pub fn close(&self, worker: WorkerId, barrier: Barrier, image: &dyn Image) -> bool {
-        let seat = self.of(worker).iter().find(|&&(seated, _)| seated == barrier);
-        seat.inspect(|(_, seat)| seat.close(image)).is_some()
+    /// A worker has brought its arrival to the node, so its team must follow.
+    pub fn close(&self, worker: WorkerId, barrier: Barrier, image: &dyn Image) {
+        self.of(worker).iter().find(|&&(seated, _)| seated == barrier).inspect(|(_, seat)| seat.close(image));
     }
 
-    pub fn close_all(&self, image: &dyn Image) {
+    /// A worker has stale pages, which it must hear of when it next passes a barrier on a seat.
+    pub fn note_stale_pages(&self, worker: WorkerId, image: &dyn Image) {
+        self.of(worker).iter().for_each(|(_, seat)| seat.count_invalidation(image));
+    }
+
+    /// A worker's process has ended, so its teams must ask the registry what has become of their barriers.
+    pub fn handle_exit(&self, worker: WorkerId, image: &dyn Image) {
+        self.of(worker).iter().for_each(|(_, seat)| seat.close(image));
+    }
+
+    /// So must every team, once any worker has died. That one may have used their barriers too.
+    pub fn handle_death(&self, image: &dyn Image) {
         self.members.keys().for_each(|seat| seat.close(image));
     }
 

@@ -79,8 +79,8 @@ impl Locks {
         }
         for shard in cx.own_shards() {
             for op in chains.unconfirmed(shard) {
-                if let Op::Save(lock, release_batch, _) = op {
-                    self.queues.entry(*lock).or_default().unsaved.push(release_batch.clone());
+                if let Op::Save(lock, batch, _) = op {
+                    self.queues.entry(*lock).or_default().unsaved.push(batch.clone());
                 }
             }
         }
@@ -121,15 +121,14 @@ impl Locks {
         chains: &mut Chains,
         cx: &mut Context,
     ) {
-        let shard = cx.view.shard_of_lock(lock);
         let suspect = self.is_suspect(lock, cx);
         let queue = self.queues.entry(lock).or_default();
-        let saved = chains.store(shard).lock_state(lock).clock();
+        let saved = chains.lock_state(lock, cx).clock();
         match message {
-            ToLockHome::Acquire(token_request) => {
+            ToLockHome::Acquire(request) => {
                 debug!(%lock, node = from.0, queued = queue.places.len() + queue.pool.len(), "a node asks for the token");
                 queue.forget_through(from);
-                queue.pool.push((from, token_request));
+                queue.pool.push((from, request));
             }
             ToLockHome::Try(trier) => {
                 if !trier.is_queued {
@@ -156,13 +155,22 @@ impl Locks {
                 queue.places.push(Place { node: from, visit, since });
                 queue.out = true;
             }
-            ToLockHome::Submit(release_batch) => {
+            ToLockHome::Submit(batch) => {
                 queue.forget_before(from);
-                queue.early.push((release_batch, from));
+                queue.early.push((batch, from));
                 queue.log(lock, chains, cx);
             }
+            ToLockHome::Await(clock) if clock <= saved => {
+                cx.tell_lock_user(from, lock, ToLockUser::Saved(saved))
+            }
+            ToLockHome::Read { block, pages, since, through } if through <= saved => {
+                let bytes = chains.lock_state(lock, cx).read(block, pages, since);
+                cx.tell_lock_user(from, lock, ToLockUser::Bytes(bytes));
+            }
+            // These are answered from the lock state, and so wait until that has come far enough.
             ToLockHome::Await(_) | ToLockHome::Read { .. } => {
-                queue.answer_once_saved(from, lock, message, chains, cx)
+                queue.awaiting.push((from, message));
+                chains.hurry(cx.view.shard_of_lock(lock), cx);
             }
         }
         queue.extend(lock, chains, cx);
@@ -198,7 +206,7 @@ impl Locks {
 
     /// The clock of a lock's last release in the log, confirmed or not.
     pub fn logged(&self, lock: LockId, chains: &Chains, cx: &Context) -> Clock {
-        let saved = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock).clock();
+        let saved = chains.lock_state(lock, cx).clock();
         self.queues.get(&lock).map_or(saved, |queue| queue.logged(saved))
     }
 
@@ -214,35 +222,7 @@ impl Locks {
 
 impl Queue {
     fn logged(&self, saved: Clock) -> Clock {
-        self.unsaved.last().map_or(saved, |release_batch| release_batch.through)
-    }
-
-    /// Answers from the lock state, or waits until that has come far enough.
-    fn answer_once_saved(
-        &mut self,
-        from: NodeId,
-        lock: LockId,
-        message: ToLockHome,
-        chains: &mut Chains,
-        cx: &mut Context,
-    ) {
-        let shard = cx.view.shard_of_lock(lock);
-        let lock_state = chains.store(shard).lock_state(lock);
-        let saved = lock_state.clock();
-        match message {
-            ToLockHome::Await(clock) if clock <= saved => {
-                cx.tell_lock_user(from, lock, ToLockUser::Saved(saved))
-            }
-            ToLockHome::Read { block, pages, since, through } if through <= saved => {
-                let (changes, others) = lock_state.read(block, pages, since);
-                let covers = (since, saved);
-                cx.tell_lock_user(from, lock, ToLockUser::Bytes { block, pages, changes, others, covers });
-            }
-            _ => {
-                self.awaiting.push((from, message));
-                chains.hurry(shard, cx);
-            }
-        }
+        self.unsaved.last().map_or(saved, |batch| batch.through)
     }
 
     fn position(&self, node: NodeId, visit: Visit) -> Option<usize> {
@@ -275,24 +255,17 @@ impl Queue {
             if beside.is_none() && hops + 1 >= MACHINES_AHEAD {
                 return;
             }
-            let (node, token_request) = self.pool.remove(beside.unwrap_or(0));
-            self.join(lock, node, token_request, chains, cx);
+            let (node, request) = self.pool.remove(beside.unwrap_or(0));
+            self.join(lock, node, request, chains, cx);
         }
     }
 
-    fn join(
-        &mut self,
-        lock: LockId,
-        node: NodeId,
-        token_request: TokenRequest,
-        chains: &Chains,
-        cx: &mut Context,
-    ) {
-        let lock_state = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock);
+    fn join(&mut self, lock: LockId, node: NodeId, request: TokenRequest, chains: &Chains, cx: &mut Context) {
+        let lock_state = chains.lock_state(lock, cx);
         let saved = lock_state.clock();
         let last = self.places.last().copied();
         let least = last.map_or(Clock::ZERO, |last| last.since);
-        let mut since = token_request.known.min(saved);
+        let mut since = request.known.min(saved);
         if since < least {
             cx.tell_lock_user(node, lock, ToLockUser::CatchUp(lock_state.lock_update(since, &cx.job.limits)));
             since = saved;
@@ -302,16 +275,10 @@ impl Queue {
         }
         if let Some(last) = last {
             debug!(%lock, node = node.0, after = last.node.0, "a node is queued to get the token directly");
-            cx.tell_lock_user(
-                last.node,
-                lock,
-                ToLockUser::Follow(
-                    last.visit,
-                    Successor { node, since, saved, written_back: lock_state.written_back() },
-                ),
-            );
+            let successor = Successor { node, since, saved, written_back: lock_state.written_back() };
+            cx.tell_lock_user(last.node, lock, ToLockUser::Follow(last.visit, successor));
         }
-        self.places.push(Place { node, visit: token_request.visit, since });
+        self.places.push(Place { node, visit: request.visit, since });
     }
 
     /// Takes a try a step further. It joins only an empty queue, where it has nobody to wait for.
@@ -332,19 +299,17 @@ impl Queue {
     /// Logs the submitted releases whose turn has come.
     fn log(&mut self, lock: LockId, chains: &mut Chains, cx: &mut Context) {
         let shard = cx.view.shard_of_lock(lock);
-        let saved = chains.store(shard).lock_state(lock).clock();
-        while let Some(index) =
-            self.early.iter().position(|(release_batch, _)| release_batch.after <= self.logged(saved))
-        {
-            let (release_batch, from) = self.early.swap_remove(index);
-            if release_batch.through > self.logged(saved) {
-                debug!(%lock, node = from.0, clock = release_batch.through.0, "logging a release");
-                self.unsaved.push(release_batch.clone());
+        let saved = chains.lock_state(lock, cx).clock();
+        while let Some(index) = self.early.iter().position(|(batch, _)| batch.after <= self.logged(saved)) {
+            let (batch, from) = self.early.swap_remove(index);
+            if batch.through > self.logged(saved) {
+                debug!(%lock, node = from.0, clock = batch.through.0, "logging a release");
+                self.unsaved.push(batch.clone());
                 planted::bug!(SavedBeforeBackup
-                    => cx.tell_lock_user(from, lock, ToLockUser::Saved(release_batch.through)));
-                chains.append(shard, Op::Save(lock, release_batch, from), None, cx);
-            } else if release_batch.through > saved {
-                self.awaiting.push((from, ToLockHome::Await(release_batch.through)));
+                    => cx.tell_lock_user(from, lock, ToLockUser::Saved(batch.through)));
+                chains.append(shard, Op::Save(lock, batch, from), None, cx);
+            } else if batch.through > saved {
+                self.awaiting.push((from, ToLockHome::Await(batch.through)));
             } else {
                 cx.tell_lock_user(from, lock, ToLockUser::Saved(saved));
             }
@@ -359,7 +324,7 @@ impl Queue {
             return;
         }
         let Some(&first) = self.places.first() else { return };
-        let lock_state = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock);
+        let lock_state = chains.lock_state(lock, cx);
         if self.logged(lock_state.clock()) < self.due {
             return;
         }
@@ -368,10 +333,10 @@ impl Queue {
             lock_update = lock_state.lock_update(first.since.next(), &cx.job.limits);
             lock_update.since = first.since;
         });
-        for release_batch in &self.unsaved {
-            lock_update.changes.merge(&release_batch.changes);
-            lock_update.clock = release_batch.through;
-            lock_update.nested |= release_batch.nested;
+        for batch in &self.unsaved {
+            lock_update.changes.merge(&batch.changes);
+            lock_update.clock = batch.through;
+            lock_update.nested |= batch.nested;
         }
         let grants =
             self.regular.filter(|&(node, _)| node == first.node).map_or(1, |(_, n)| n.saturating_add(1));

@@ -3,8 +3,7 @@
 //! A lock has two sides. Its `home` keeps the queue of nodes that want it, and logs its releases in order. At every
 //! other node, the `user` holds a `token` for it, with which that node's workers take turns in their `sections`.
 //!
-//! Nothing here knows about pages. A lock's bytes leave as [`NewBytes`], and all else as a [`LockEvent`]
-//! or a [`Grant`]. The node passes them on.
+//! Nothing here knows about pages. A lock's bytes leave as [`NewBytes`], and a turn as a [`Grant`]. The node passes them on.
 
 mod condvars;
 mod guesses;
@@ -19,5 +18,5 @@ pub(crate) use condvars::Conds;
 pub(crate) use home::Locks;
 pub(crate) use token::NewBytes;
 pub use user::LockStatus;
-pub(crate) use user::{Grant, LockEvent, LockUser};
-pub(crate) use waiters::CondWaiters;
+pub(crate) use user::{Grant, LockUser};
+pub(crate) use waiters::Waiter;

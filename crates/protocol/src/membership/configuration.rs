@@ -157,12 +157,8 @@ impl Configuration {
     }
 
     fn seated(&self) -> Vec<NodeId> {
-        let mut nodes: Vec<_> = self
-            .occupants
-            .iter()
-            .filter(|occupant| occupant.vacated.is_none())
-            .map(|occupant| occupant.node)
-            .collect();
+        let seated = self.occupants.iter().filter(|occupant| occupant.vacated.is_none());
+        let mut nodes = Vec::from_iter(seated.map(|occupant| occupant.node));
         nodes.sort_unstable();
         nodes
     }
@@ -246,9 +242,8 @@ impl Configuration {
 
     /// How many voters suit the machines that are left.
     pub fn voters_wanted(&self) -> usize {
-        voters_for(
-            self.view.nodes().map(|node| self.job.machine_of_node(node)).collect::<BTreeSet<_>>().len(),
-        )
+        let machines = BTreeSet::from_iter(self.view.nodes().map(|node| self.job.machine_of_node(node)));
+        voters_for(machines.len())
     }
 
     /// How many shards lack a filled copy, plus one if a voter has yet to be replaced.

@@ -3,9 +3,8 @@
 
 use super::configuration::{Configuration, Formation, Generation, ViewChange};
 use crate::types::job::{Ending, Job};
-use crate::{Epoch, Machine, NodeId, ShardId, Slot, Time};
+use crate::{Epoch, Machine, NodeId, ShardId, Time};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
 
 /// The first byte of every control message, and of no link's packet.
 const MARK: u8 = 0x80;
@@ -115,15 +114,12 @@ pub struct Report {
     pub cut: Vec<(NodeId, NodeId)>,
 }
 
-/// Control messages on their way out.
-pub type Outbox = VecDeque<(Slot, ControlMessage)>;
+/// Whether a packet is about who is in the job, rather than a link's.
+pub fn is_control_packet(packet: &[u8]) -> bool {
+    packet.first() == Some(&MARK)
+}
 
 impl ControlMessage {
-    /// Whether a packet is a control message, rather than a link's.
-    pub fn is_in(packet: &[u8]) -> bool {
-        packet.first() == Some(&MARK)
-    }
-
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![MARK]).expect("a control message can be encoded")
     }
@@ -136,14 +132,14 @@ impl ControlMessage {
 impl ViewChanges {
     /// The view changes after the first `known`, as far as they fit into one message.
     pub fn after(known: usize, configuration: &Configuration) -> Self {
-        let mut bytes = 0;
-        let fitting = configuration.view_changes().iter().skip(known).enumerate().take_while(
-            |(earlier, view_change)| {
-                bytes += view_change.encode().len();
-                *earlier == 0 || bytes <= CONTROL_MESSAGE_BYTES
-            },
-        );
-        let view_changes = fitting.map(|(_, view_change)| view_change.clone()).collect();
+        let (mut view_changes, mut bytes) = (Vec::new(), 0);
+        for view_change in configuration.view_changes().iter().skip(known) {
+            bytes += view_change.encode().len();
+            if bytes > CONTROL_MESSAGE_BYTES && !view_changes.is_empty() {
+                break;
+            }
+            view_changes.push(view_change.clone());
+        }
         Self { first: known, view_changes, total: configuration.view_changes().len() }
     }
 

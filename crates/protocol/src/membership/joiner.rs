@@ -7,9 +7,10 @@
 //! call that names the process that makes it, so an old promise cannot be replayed: whoever held that slot earlier had
 //! gone before the job began.
 
-use super::configuration::{Configuration, Formation};
-use super::control_message::{ControlMessage, JoinRequest, Outbox, ViewChanges};
-use super::timing::{FORMATION_PATIENCE, Timing};
+use super::configuration::Formation;
+use super::control_message::{ControlMessage, JoinRequest, ViewChanges};
+use super::step::Step;
+use super::timing::FORMATION_PATIENCE;
 use crate::types::job::Job;
 use crate::{NodeId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,9 +33,7 @@ pub enum Entry {
 
 #[derive(Debug)]
 pub struct Joiner {
-    slot: Slot,
     boot: u64,
-    interval: Duration,
     promise: Option<Formation>,
     /// The formation that made the job, once it has been seen to run.
     running: Option<Formation>,
@@ -48,13 +47,11 @@ pub struct Joiner {
 }
 
 impl Joiner {
-    pub fn new(slot: Slot, boot: u64, job: &Job, timing: Timing, now: Time) -> Self {
+    pub fn new(boot: u64, step: &Step) -> Self {
+        let (workers_per_node, now) = (step.configuration.job().workers_per_node, step.now);
         Self {
-            slot,
             boot,
-            interval: timing.tick.min(LONGEST_JOIN_REQUEST_INTERVAL),
-            promise: (slot == FIRST_SLOT)
-                .then_some(Formation { boot, workers_per_node: job.workers_per_node }),
+            promise: (step.slot == FIRST_SLOT).then_some(Formation { boot, workers_per_node }),
             running: None,
             attempts: 0,
             join_request_at: now,
@@ -68,76 +65,58 @@ impl Joiner {
         self.join_request_at
     }
 
-    pub fn handle_timeout(
-        &mut self,
-        configuration: &Configuration,
-        now: Time,
-        outbox: &mut Outbox,
-    ) -> Option<Entry> {
+    pub fn handle_timeout(&mut self, step: &mut Step) -> Option<Entry> {
+        let (job, now) = (step.configuration.job(), step.now);
         if now < self.join_request_at {
             return None;
         }
         if now >= self.give_up_at {
-            return Some(Entry::Refused(
-                self.refusal.take().unwrap_or_else(|| self.why_not(configuration.job(), now)),
-            ));
+            return Some(Entry::Refused(self.refusal.take().unwrap_or_else(|| self.why_not(step))));
         }
-        self.join_request_at = now + self.interval;
+        self.join_request_at = now + step.timing.tick.min(LONGEST_JOIN_REQUEST_INTERVAL);
         self.attempts = self.attempts.wrapping_add(1);
         // The node that it asks may be dead, so each request also goes to another machine. And a node may not have
         // heard that the job has formed, so each pass over the machines asks a different one of their nodes.
-        let job = configuration.job();
         let each = usize::from(job.nodes_per_host);
         let (attempts, passes) = (usize::from(self.attempts), usize::from(self.attempts / job.machines));
-        let other = (self.slot.index() + attempts * each + passes % each) % usize::from(job.slots());
+        let other = (step.slot.index() + attempts * each + passes % each) % usize::from(job.slots());
         let mut targets = BTreeSet::from([FIRST_SLOT, Slot(other as u16)]);
         if self.running.is_some() {
-            targets.extend(configuration.voters().iter().map(|&voter| job.slot_of(voter)));
+            targets.extend(step.configuration.voters().iter().map(|&voter| job.slot_of(voter)));
         }
-        targets.into_iter().for_each(|target| self.request_to_join(target, configuration, outbox));
+        targets.into_iter().for_each(|target| self.request_to_join(target, step));
         None
     }
 
-    fn request_to_join(&self, target: Slot, configuration: &Configuration, outbox: &mut Outbox) {
-        let join_request = JoinRequest {
-            boot: self.boot,
-            job: configuration.job().clone(),
-            promise: self.promise,
-            known: configuration.view_changes().len(),
-        };
-        outbox.push_back((target, ControlMessage::JoinRequest(Box::new(join_request))));
+    fn request_to_join(&self, target: Slot, step: &mut Step) {
+        let (job, known) = (step.configuration.job().clone(), step.configuration.view_changes().len());
+        let join_request = JoinRequest { boot: self.boot, job, promise: self.promise, known };
+        step.outbox.push_back((target, ControlMessage::JoinRequest(Box::new(join_request))));
     }
 
-    pub fn handle_control_message(
-        &mut self,
-        from: Slot,
-        control_message: ControlMessage,
-        configuration: &mut Configuration,
-        now: Time,
-        outbox: &mut Outbox,
-    ) -> Option<Entry> {
-        match control_message {
+    pub fn handle_message(&mut self, from: Slot, message: ControlMessage, step: &mut Step) -> Option<Entry> {
+        match message {
             ControlMessage::JoinRequest(join_request)
-                if self.slot == FIRST_SLOT && self.running.is_none() =>
+                if step.slot == FIRST_SLOT && self.running.is_none() =>
             {
-                self.coordinate(from, &join_request, configuration.job(), now, outbox);
+                self.coordinate(from, &join_request, step);
             }
             ControlMessage::Call { boot, formation }
                 if boot == self.boot && self.promise.is_none() && self.running.is_none() =>
             {
                 debug!("promised to join the job that slot 0 is forming");
                 self.promise = Some(formation);
-                self.request_to_join(from, configuration, outbox);
+                self.request_to_join(from, step);
             }
             ControlMessage::Running(formation, news) => {
                 self.running = Some(formation);
-                configuration.adopt(formation);
-                return self.catch_up(from, news, configuration, outbox);
+                step.configuration.adopt(formation);
+                return self.catch_up(from, news, step);
             }
             ControlMessage::Refused { boot, reason } if boot == self.boot => {
                 return Some(Entry::Refused(reason));
             }
-            ControlMessage::ViewChanges(news) => return self.catch_up(from, news, configuration, outbox),
+            ControlMessage::ViewChanges(news) => return self.catch_up(from, news, step),
             _ => {}
         }
         None
@@ -145,41 +124,28 @@ impl Joiner {
 
     /// A process that promised to join the formation is a founder, however late it hears of that. If its machine has
     /// been dropped meanwhile, so has it.
-    fn catch_up(
-        &self,
-        from: Slot,
-        news: ViewChanges,
-        configuration: &mut Configuration,
-        outbox: &mut Outbox,
-    ) -> Option<Entry> {
+    fn catch_up(&self, from: Slot, news: ViewChanges, step: &mut Step) -> Option<Entry> {
         let formation = self.running?;
-        if news.tell(configuration) {
-            self.request_to_join(from, configuration, outbox);
+        if news.tell(&mut step.configuration) {
+            self.request_to_join(from, step);
         }
-        let founder = (self.promise == self.running).then(|| configuration.job().node_in(self.slot, 0));
-        founder
-            .or_else(|| configuration.admitted(self.slot, self.boot))
-            .map(|id| Entry::Member(id, formation))
+        let is_founder = self.promise == self.running;
+        let founder = step.configuration.job().node_in(step.slot, 0);
+        let id = if is_founder { founder } else { step.configuration.admitted(step.slot, self.boot)? };
+        Some(Entry::Member(id, formation))
     }
 
-    fn coordinate(
-        &mut self,
-        from: Slot,
-        join_request: &JoinRequest,
-        job: &Job,
-        now: Time,
-        outbox: &mut Outbox,
-    ) {
+    fn coordinate(&mut self, from: Slot, join_request: &JoinRequest, step: &mut Step) {
+        let (job, now, outbox) = (step.configuration.job(), step.now, &mut step.outbox);
         let formation = Formation { boot: self.boot, workers_per_node: job.workers_per_node };
         if self.refusal.is_none() && !join_request.job.agrees_with(job) {
             self.refusal = Some(mismatch(from, &join_request.job, job));
             self.give_up_at = now + REFUSAL_LINGER;
         }
         if let Some(reason) = self.refusal.clone() {
-            outbox.extend(
-                (from != self.slot)
-                    .then_some((from, ControlMessage::Refused { boot: join_request.boot, reason })),
-            );
+            if from != step.slot {
+                outbox.push_back((from, ControlMessage::Refused { boot: join_request.boot, reason }));
+            }
         } else if join_request.promise.is_none() {
             outbox.push_back((from, ControlMessage::Call { boot: join_request.boot, formation }));
         } else if join_request.promise == Some(formation) {
@@ -199,15 +165,15 @@ impl Joiner {
             .filter(move |slot| self.promised.get(slot).is_none_or(|&at| now - at > PROMISE_LIFE))
     }
 
-    fn why_not(&self, job: &Job, now: Time) -> String {
-        let waited = FORMATION_PATIENCE.as_secs();
+    fn why_not(&self, step: &Step) -> String {
+        let (job, now, waited) = (step.configuration.job(), step.now, FORMATION_PATIENCE.as_secs());
         if self.running.is_some() {
             return format!(
                 "the job is running, but did not let this machine back in within {waited} s: \
                  it has not given up the machine's last run yet, or has lost its majority"
             );
         }
-        let cause = match (self.slot, self.promise) {
+        let cause = match (step.slot, self.promise) {
             (FIRST_SLOT, _) => format!("{} did not check in", job.name_machines(self.missing(job, now))),
             (_, None) => "machine 0 did not answer".to_owned(),
             (_, Some(_)) => "machine 0 has stopped, or still waits for another machine".to_owned(),
@@ -269,12 +235,13 @@ mod tests {
     #[test]
     fn it_asks_every_node_in_time() {
         let job = job(3, 2, 2);
-        let (timing, configuration) = (Timing::new(job.failure_timeout), Configuration::new(&job));
-        let (mut joiner, mut outbox) = (Joiner::new(Slot(2), 7, &job, timing, Time(0)), Outbox::default());
+        let mut step = Step::new(Slot(2), &job, Time(0));
+        let mut joiner = Joiner::new(7, &step);
         for _ in 0..2 * job.slots() {
-            joiner.handle_timeout(&configuration, joiner.poll_timeout(), &mut outbox);
+            step.now = joiner.poll_timeout();
+            joiner.handle_timeout(&mut step);
         }
-        let targets: BTreeSet<Slot> = outbox.into_iter().map(|(target, _)| target).collect();
+        let targets: BTreeSet<Slot> = step.outbox.into_iter().map(|(target, _)| target).collect();
         assert_eq!(targets.len(), job.slots().into());
     }
 }

@@ -4,7 +4,7 @@
 //! lease has run out. This state is not replicated, since voters and joiners repeat their messages to a new leader.
 
 use super::configuration::{Configuration, ViewChange};
-use super::control_message::{CONTROL_MESSAGE_ENTRIES, Heartbeat, JoinRequest, Report};
+use super::control_message::{CONTROL_MESSAGE_ENTRIES, Heartbeat, Report};
 use super::failure_detector::FailureDetector;
 use super::raft_group::{Learner, Proposal};
 use super::timing::{HEARTBEAT_TICKS, LATE_TICKS, Timing};
@@ -58,36 +58,29 @@ impl LeaderPolicy {
         self.filled.extend(heartbeat.filled.iter().map(|&shard| (heartbeat.epoch, shard, heartbeat.from)));
     }
 
-    pub fn handle_join_request(
-        &mut self,
-        slot: Slot,
-        join_request: &JoinRequest,
-        configuration: &Configuration,
-    ) {
-        if configuration.is_open_to(slot, join_request.known) {
-            let since = self.applicants.get(&slot).map_or(self.ticks, |applicant| applicant.since);
-            self.applicants.insert(slot, Applicant { boot: join_request.boot, since, heard: self.ticks });
-        }
+    /// The process with this boot number asks for a slot that is open to it.
+    pub fn handle_applicant(&mut self, slot: Slot, boot: u64) {
+        let since = self.applicants.get(&slot).map_or(self.ticks, |applicant| applicant.since);
+        self.applicants.insert(slot, Applicant { boot, since, heard: self.ticks });
     }
 
     /// The most urgent proposal. Finished copies are recorded first, since a new epoch would start them again.
     pub fn decide(
         &mut self,
         configuration: &Configuration,
-        failure_detector: &FailureDetector,
+        detector: &FailureDetector,
         learner: Option<Learner>,
     ) -> Option<Proposal> {
-        let urgent =
-            self.record_fills(configuration).or_else(|| self.revoke_silent(configuration, failure_detector));
+        let urgent = self.record_fills(configuration).or_else(|| self.revoke_silent(configuration, detector));
         if urgent.is_some() || !configuration.revoked().is_empty() {
             return urgent.or_else(|| self.drop_expired(configuration)).map(Proposal::ViewChange);
         }
-        if let Some(proposal) = self.mend_voters(configuration, failure_detector, learner) {
+        if let Some(proposal) = self.mend_voters(configuration, detector, learner) {
             return Some(proposal);
         }
         let may_settle = configuration.placement().has_surplus() && configuration.placement().is_all_filled();
         let settle = || may_settle.then_some(ViewChange::Settle);
-        self.revoke_cut(configuration, failure_detector)
+        self.revoke_cut(configuration, detector)
             .or_else(settle)
             .or_else(|| self.admit(configuration))
             .map(Proposal::ViewChange)
@@ -102,34 +95,19 @@ impl LeaderPolicy {
     }
 
     fn drop_expired(&self, configuration: &Configuration) -> Option<ViewChange> {
-        let expired = self.agreed(configuration, |report| &report.expired);
-        configuration
-            .revoked()
-            .is_subset(&expired)
-            .then(|| ViewChange::Drop(configuration.revoked().iter().copied().collect()))
+        let (revoked, expired) = (configuration.revoked(), self.agreed(configuration, |it| &it.expired));
+        revoked.is_subset(&expired).then(|| ViewChange::Drop(revoked.iter().copied().collect()))
     }
 
     /// When a node is silent, all nodes of its machine are removed with it, unless the voter there is needed for a
     /// majority.
-    fn revoke_silent(
-        &self,
-        configuration: &Configuration,
-        failure_detector: &FailureDetector,
-    ) -> Option<ViewChange> {
-        let mut doomed = BTreeSet::new();
-        for node in self
-            .agreed(configuration, |report| &report.silent)
-            .into_iter()
-            .filter(|&node| configuration.is_in(node))
-        {
-            let with_machine = configuration
-                .nodes_on(configuration.job().machine_of_node(node))
-                .chain(doomed.clone())
-                .collect();
+    fn revoke_silent(&self, configuration: &Configuration, detector: &FailureDetector) -> Option<ViewChange> {
+        let (mut doomed, silent) = (BTreeSet::new(), self.agreed(configuration, |report| &report.silent));
+        for node in silent.into_iter().filter(|&node| configuration.is_in(node)) {
+            let machine = configuration.job().machine_of_node(node);
+            let with_machine = configuration.nodes_on(machine).chain(doomed.clone()).collect();
             let alone = doomed.iter().copied().chain([node]).collect();
-            let spared = [with_machine, alone]
-                .into_iter()
-                .find(|nodes| can_spare(nodes, configuration, failure_detector));
+            let spared = [with_machine, alone].into_iter().find(|it| can_spare(it, configuration, detector));
             doomed = spared.unwrap_or(doomed);
         }
         some(doomed.into_iter().filter(|&node| configuration.is_in(node)).collect()).map(ViewChange::Revoke)
@@ -140,7 +118,7 @@ impl LeaderPolicy {
     fn revoke_cut(
         &mut self,
         configuration: &Configuration,
-        failure_detector: &FailureDetector,
+        detector: &FailureDetector,
     ) -> Option<ViewChange> {
         if self.cut_ticks < GATHER_TICKS {
             return None;
@@ -157,7 +135,7 @@ impl LeaderPolicy {
         let is_hopeless = self.cut_ticks > self.timing.ticks_in(self.timing.patience());
         cut_from.retain(|&machine, _| {
             (is_hopeless || !configuration.placement().depends_on(machine))
-                && can_spare(&configuration.nodes_on(machine).collect(), configuration, failure_detector)
+                && can_spare(&configuration.nodes_on(machine).collect(), configuration, detector)
         });
         let (&machine, _) = cut_from.iter().max_by_key(|&(machine, others)| (others.len(), machine))?;
         self.cut_ticks = 0;
@@ -167,7 +145,7 @@ impl LeaderPolicy {
     fn mend_voters(
         &self,
         configuration: &Configuration,
-        failure_detector: &FailureDetector,
+        detector: &FailureDetector,
         learner: Option<Learner>,
     ) -> Option<Proposal> {
         let (voters, wanted) = (configuration.voters(), configuration.voters_wanted());
@@ -176,7 +154,7 @@ impl LeaderPolicy {
         {
             return Some(Proposal::Remove(learner.node));
         }
-        if !failure_detector.is_calm() {
+        if !detector.is_calm() {
             return None;
         }
         if let Some(&dead) = voters.iter().find(|&&voter| !configuration.is_in(voter)) {
@@ -184,15 +162,14 @@ impl LeaderPolicy {
         }
         if voters.len() > wanted {
             let others = voters.iter().copied().filter(|&voter| voter != self.me);
-            return others.max_by_key(|&voter| !failure_detector.hears(voter)).map(Proposal::Remove);
+            return others.max_by_key(|&voter| !detector.hears(voter)).map(Proposal::Remove);
         }
         if let Some(learner) = learner {
             return learner.caught_up.then_some(Proposal::Promote(learner.node));
         }
         let machine = |node| configuration.job().machine_of_node(node);
         let is_apart = |node| voters.iter().all(|&voter| machine(voter) != machine(node));
-        let candidates =
-            configuration.view().nodes().filter(|&node| failure_detector.hears(node) && is_apart(node));
+        let candidates = configuration.view().nodes().filter(|&node| detector.hears(node) && is_apart(node));
         candidates.take(wanted - voters.len()).next().map(Proposal::AddLearner)
     }
 
@@ -205,33 +182,21 @@ impl LeaderPolicy {
     }
 
     /// The nodes that a majority of this generation's voters name in one list of their reports.
-    fn agreed(
-        &self,
-        configuration: &Configuration,
-        list: impl Fn(&Report) -> &Vec<NodeId>,
-    ) -> BTreeSet<NodeId> {
+    fn agreed(&self, configuration: &Configuration, list: fn(&Report) -> &Vec<NodeId>) -> BTreeSet<NodeId> {
         let reports = configuration.voters().iter().filter_map(|voter| self.reports.get(voter));
         let mut votes: BTreeMap<NodeId, usize> = BTreeMap::new();
         for (_, report) in reports.filter(|(_, report)| report.generation == configuration.generation()) {
             list(report).iter().for_each(|&node| *votes.entry(node).or_default() += 1);
         }
-        votes
-            .into_iter()
-            .filter(|&(_, votes)| votes >= configuration.majority())
-            .map(|(node, _)| node)
-            .collect()
+        votes.retain(|_, votes| *votes >= configuration.majority());
+        votes.into_keys().collect()
     }
 }
 
 /// Whether a working majority of the voters is left without `nodes`.
-fn can_spare(
-    nodes: &BTreeSet<NodeId>,
-    configuration: &Configuration,
-    failure_detector: &FailureDetector,
-) -> bool {
-    let works = |&&voter: &&NodeId| {
-        configuration.is_in(voter) && failure_detector.hears(voter) && !nodes.contains(&voter)
-    };
+fn can_spare(nodes: &BTreeSet<NodeId>, configuration: &Configuration, detector: &FailureDetector) -> bool {
+    let works =
+        |&&voter: &&NodeId| configuration.is_in(voter) && detector.hears(voter) && !nodes.contains(&voter);
     configuration.voters().iter().filter(works).count() >= configuration.majority()
 }
 

@@ -1,10 +1,10 @@
 //! One process's way through a job: a joiner, then a member, and at last gone.
 
 use super::configuration::Configuration;
-use super::control_message::{ControlMessage, Outbox};
+use super::control_message::ControlMessage;
 use super::joiner::{Entry, Joiner};
-use super::local_member::{LocalMember, Step};
-use super::timing::Timing;
+use super::local_member::LocalMember;
+use super::step::Step;
 use crate::transport::{Links, Transmit};
 use crate::types::job::{Ending, Job};
 use crate::{Epoch, NodeId, ShardId, Slot, Time};
@@ -34,26 +34,21 @@ enum Stage {
 }
 
 pub struct Membership {
-    slot: Slot,
-    timing: Timing,
-    configuration: Configuration,
+    step: Step,
     stage: Stage,
-    /// Control messages made in the current step, some of them for this node itself.
-    outbox: Outbox,
     transmits: VecDeque<Transmit>,
     turns: VecDeque<Turn>,
 }
 
 impl Membership {
     pub fn new(slot: Slot, job: &Job, boot: u64, now: Time) -> Self {
-        let timing = Timing::new(job.failure_timeout);
-        let stage = Stage::Joiner(Joiner::new(slot, boot, job, timing, now));
-        let (outbox, transmits, turns) = Default::default();
-        Self { slot, timing, configuration: Configuration::new(job), stage, outbox, transmits, turns }
+        let step = Step::new(slot, job, now);
+        let stage = Stage::Joiner(Joiner::new(boot, &step));
+        Self { step, stage, transmits: VecDeque::new(), turns: VecDeque::new() }
     }
 
     pub fn configuration(&self) -> &Configuration {
-        &self.configuration
+        &self.step.configuration
     }
 
     fn local_member(&self) -> Option<&LocalMember> {
@@ -72,48 +67,41 @@ impl Membership {
     }
 
     pub fn heartbeat_interval(&self) -> Duration {
-        self.timing.heartbeat()
+        self.step.timing.heartbeat()
     }
 
     /// Control messages that tell the other voters that this node is busy.
     pub fn excuses(&self) -> impl Iterator<Item = Transmit> {
         let me = self.local_member().map(LocalMember::id);
-        let others = self.configuration.voters().iter().filter(move |&&voter| Some(voter) != me);
-        others.filter_map(move |&voter| {
-            Some(Transmit {
-                to: self.configuration.job().slot_of(voter),
-                bytes: ControlMessage::Busy(me?).encode(),
-            })
-        })
+        let others = self.step.configuration.voters().iter().filter(move |&&voter| Some(voter) != me);
+        others.filter_map(move |&voter| Some(self.packet_for(voter, &ControlMessage::Busy(me?))))
     }
 
-    /// Whether a packet is for [`Self::handle_packet`], rather than for a link.
-    pub fn owns(packet: &[u8]) -> bool {
-        ControlMessage::is_in(packet)
+    fn packet_for(&self, node: NodeId, message: &ControlMessage) -> Transmit {
+        Transmit { to: self.step.configuration.job().slot_of(node), bytes: message.encode() }
     }
 
     /// Returns whether the packet made sense.
     pub fn handle_packet(&mut self, from: Slot, packet: &[u8], now: Time) -> bool {
-        let Some(control_message) = ControlMessage::decode(packet) else { return false };
-        self.handle_control_message(from, control_message, now);
-        self.finish_step(now);
+        let Some(message) = ControlMessage::decode(packet) else { return false };
+        self.step.now = now;
+        self.handle_message(from, message);
+        self.finish_step();
         true
     }
 
     /// A link's packet came from `node`, which is not in the view. If that node has been removed, it is told so.
     pub fn handle_stranger(&mut self, node: NodeId) {
-        if self.configuration.is_out(node) {
+        if self.step.configuration.is_out(node) {
             debug!(node = node.0, "telling a dropped node that it is out");
-            self.transmits.push_back(Transmit {
-                to: self.configuration.job().slot_of(node),
-                bytes: ControlMessage::Out(node).encode(),
-            });
+            self.transmits.push_back(self.packet_for(node, &ControlMessage::Out(node)));
         }
     }
 
     /// A link has taken a bulk packet from this slot.
     pub fn handle_bulk(&mut self, from: Slot) {
-        let [sender, mine] = [from, self.slot].map(|slot| self.configuration.job().machine_of(slot));
+        let [sender, mine] =
+            [from, self.step.slot].map(|slot| self.step.configuration.job().machine_of(slot));
         if let Stage::LocalMember(local_member) = &mut self.stage
             && sender != mine
         {
@@ -138,32 +126,29 @@ impl Membership {
 
     /// `links` are asked which peers do not answer.
     pub fn handle_timeout(&mut self, links: Option<&Links>, now: Time) {
+        self.step.now = now;
         match &mut self.stage {
             Stage::Joiner(joiner) => {
-                let entry = joiner.handle_timeout(&self.configuration, now, &mut self.outbox);
-                self.enter(entry, now);
+                let entry = joiner.handle_timeout(&mut self.step);
+                self.enter(entry);
             }
-            Stage::LocalMember(local_member) if local_member.poll_timeout() <= now => {
-                let out_of_reach =
-                    links.into_iter().flat_map(|links| links.out_of_reach(self.timing.reach()));
-                local_member.handle_timeout(
-                    out_of_reach,
-                    &mut Step { configuration: &mut self.configuration, outbox: &mut self.outbox, now },
-                );
-                if let Some(reason) = local_member.why_stranded(&self.configuration) {
+            Stage::LocalMember(member) if member.poll_timeout() <= now => {
+                member.handle_timeout(links, &mut self.step);
+                if let Some(reason) = member.why_stranded(&self.step) {
                     self.end(Turn::Stranded(reason));
                 }
             }
             _ => return,
         }
-        self.finish_step(now);
+        self.finish_step();
     }
 
     /// Stops taking part. With an `ending`, it tells the others that the job is over and this node gone.
     pub fn leave(&mut self, ending: Option<Ending>) {
         self.stage = Stage::Gone;
         if let Some(bytes) = ending.map(|ending| ControlMessage::Farewell(ending).encode()) {
-            let others = self.configuration.view().members.iter().filter(|member| member.slot != self.slot);
+            let others =
+                self.step.configuration.view().members.iter().filter(|member| member.slot != self.step.slot);
             self.transmits.extend(others.map(|member| Transmit { to: member.slot, bytes: bytes.clone() }));
         }
     }
@@ -180,46 +165,28 @@ impl Membership {
         self.turns.pop_front()
     }
 
-    fn handle_control_message(&mut self, from: Slot, control_message: ControlMessage, now: Time) {
-        match (&mut self.stage, control_message) {
-            (Stage::Joiner(joiner), control_message) => {
-                let entry = joiner.handle_control_message(
-                    from,
-                    control_message,
-                    &mut self.configuration,
-                    now,
-                    &mut self.outbox,
-                );
-                self.enter(entry, now);
+    fn handle_message(&mut self, from: Slot, message: ControlMessage) {
+        match (&mut self.stage, message) {
+            (Stage::Joiner(joiner), message) => {
+                let entry = joiner.handle_message(from, message, &mut self.step);
+                self.enter(entry);
             }
-            (Stage::LocalMember(local_member), ControlMessage::Out(node)) if node == local_member.id() => {
+            (Stage::LocalMember(member), ControlMessage::Out(node)) if node == member.id() => {
                 self.resign(node)
             }
             (Stage::LocalMember(_), ControlMessage::Farewell(ending)) => {
                 self.turns.push_back(Turn::Farewell(from, ending))
             }
-            (Stage::LocalMember(local_member), control_message) => {
-                local_member.handle_control_message(
-                    from,
-                    control_message,
-                    &mut Step { configuration: &mut self.configuration, outbox: &mut self.outbox, now },
-                );
-            }
+            (Stage::LocalMember(member), message) => member.handle_message(from, message, &mut self.step),
             (Stage::Gone, _) => {}
         }
     }
 
-    fn enter(&mut self, entry: Option<Entry>, now: Time) {
+    fn enter(&mut self, entry: Option<Entry>) {
         match entry {
             Some(Entry::Member(id, formation)) => {
                 info!(id = id.0, "became a member");
-                self.stage = Stage::LocalMember(Box::new(LocalMember::new(
-                    id,
-                    formation,
-                    self.timing,
-                    &self.configuration,
-                    now,
-                )));
+                self.stage = Stage::LocalMember(Box::new(LocalMember::new(id, formation, &self.step)));
                 self.turns.push_back(Turn::Entered(id));
             }
             Some(Entry::Refused(reason)) => self.end(Turn::Refused(reason)),
@@ -228,8 +195,9 @@ impl Membership {
     }
 
     fn resign(&mut self, me: NodeId) {
-        let voters = self.configuration.voters().iter().map(|&voter| self.configuration.job().slot_of(voter));
-        self.outbox.extend(voters.map(|slot| (slot, ControlMessage::Resigned(me))));
+        for voter in self.step.configuration.voters().to_vec() {
+            self.step.send(voter, ControlMessage::Resigned(me));
+        }
         self.end(Turn::Expelled);
     }
 
@@ -239,20 +207,16 @@ impl Membership {
         self.turns.push_back(turn);
     }
 
-    fn finish_step(&mut self, now: Time) {
+    fn finish_step(&mut self) {
         loop {
-            if let Some(me) =
-                self.local_member().map(LocalMember::id).filter(|&me| self.configuration.is_out(me))
+            if let Some(me) = self.local_member().map(LocalMember::id)
+                && self.step.configuration.is_out(me)
             {
                 self.resign(me);
             }
-            match self.outbox.pop_front() {
-                Some((to, control_message)) if to == self.slot => {
-                    self.handle_control_message(to, control_message, now)
-                }
-                Some((to, control_message)) => {
-                    self.transmits.push_back(Transmit { to, bytes: control_message.encode() })
-                }
+            match self.step.outbox.pop_front() {
+                Some((to, message)) if to == self.step.slot => self.handle_message(to, message),
+                Some((to, message)) => self.transmits.push_back(Transmit { to, bytes: message.encode() }),
                 None => return,
             }
         }

@@ -1,16 +1,18 @@
 //! This node as a member. Every member sends heartbeats and learns view changes. A voter also runs a failure detector
 //! and Raft, and the voter that leads runs the leader's policy.
 
-use super::configuration::{Configuration, Formation, ViewChange, first_voters};
+use super::configuration::{Formation, ViewChange, first_voters};
 use super::control_message::{
-    CONTROL_MESSAGE_ENTRIES, ControlMessage, Grant, Heartbeat, JoinRequest, Outbox, ViewChanges,
+    CONTROL_MESSAGE_ENTRIES, ControlMessage, Grant, Heartbeat, JoinRequest, ViewChanges,
 };
 use super::failure_detector::FailureDetector;
 use super::joiner::mismatch;
 use super::leader_policy::LeaderPolicy;
 use super::lease::Lease;
 use super::raft_group::RaftGroup;
-use super::timing::{LATE_TICKS, Timing};
+use super::step::Step;
+use super::timing::LATE_TICKS;
+use crate::transport::Links;
 use crate::{Epoch, Machine, NodeId, ShardId, Slot, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,23 +21,9 @@ use tracing::{debug, info, warn};
 /// How soon a node without a lease first asks again. It backs off to once a tick.
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 
-/// What a member works with in one step.
-pub struct Step<'a> {
-    pub configuration: &'a mut Configuration,
-    pub outbox: &'a mut Outbox,
-    pub now: Time,
-}
-
-impl Step<'_> {
-    fn send(&mut self, to: NodeId, control_message: ControlMessage) {
-        self.outbox.push_back((self.configuration.job().slot_of(to), control_message));
-    }
-}
-
 pub struct LocalMember {
     me: NodeId,
     formation: Formation,
-    timing: Timing,
     tick_at: Time,
     heartbeat_at: Time,
     retry: Duration,
@@ -47,25 +35,19 @@ pub struct LocalMember {
     filled: BTreeSet<(Epoch, ShardId)>,
     bulk_from: BTreeSet<Machine>,
     out_of_reach: Vec<NodeId>,
-    failure_detector: Option<FailureDetector>,
+    detector: Option<FailureDetector>,
     /// Once made it is kept for life, even if this node stops being a voter, because Raft must never forget a vote.
     raft_group: Option<Box<RaftGroup>>,
-    leader_policy: Option<LeaderPolicy>,
+    policy: Option<LeaderPolicy>,
 }
 
 impl LocalMember {
-    pub fn new(
-        me: NodeId,
-        formation: Formation,
-        timing: Timing,
-        configuration: &Configuration,
-        now: Time,
-    ) -> Self {
-        let job = configuration.job();
+    pub fn new(me: NodeId, formation: Formation, step: &Step) -> Self {
+        let &Step { ref configuration, timing, now, .. } = step;
+        let (job, is_voter) = (configuration.job(), configuration.voters().contains(&me));
         Self {
             me,
             formation,
-            timing,
             tick_at: now + timing.tick,
             heartbeat_at: now,
             retry: FIRST_RETRY,
@@ -76,12 +58,9 @@ impl LocalMember {
             filled: BTreeSet::new(),
             bulk_from: BTreeSet::new(),
             out_of_reach: Vec::new(),
-            failure_detector: configuration
-                .voters()
-                .contains(&me)
-                .then(|| FailureDetector::new(timing, configuration, now)),
+            detector: is_voter.then(|| FailureDetector::new(timing, configuration, now)),
             raft_group: first_voters(job).contains(&me).then(|| Box::new(RaftGroup::new(me, job))),
-            leader_policy: None,
+            policy: None,
         }
     }
 
@@ -98,19 +77,14 @@ impl LocalMember {
     }
 
     /// Why it is time to give up, if it has been without a lease for too long.
-    pub fn why_stranded(&self, configuration: &Configuration) -> Option<String> {
-        let patience = self.timing.patience();
-        (self.ticks_unleased > self.timing.ticks_in(patience - self.timing.lease())).then(|| {
-            let job = configuration.job();
-            let unheard = self
-                .lease
-                .voters()
-                .filter(|&(_, deaf)| deaf > LATE_TICKS)
-                .map(|(voter, _)| job.slot_of(voter));
+    pub fn why_stranded(&self, step: &Step) -> Option<String> {
+        let (job, patience) = (step.configuration.job(), step.timing.patience());
+        (self.ticks_unleased > step.timing.ticks_in(patience - step.timing.lease())).then(|| {
+            let unheard = self.lease.voters().filter(|&(_, deaf)| deaf > LATE_TICKS);
             format!(
                 "lost {} for {} s, and so the majority that keeps the job together; unless only this machine \
                  was cut off, the saved writes whose copies were all on lost machines are lost with them",
-                job.name_machines(unheard),
+                job.name_machines(unheard.map(|(voter, _)| job.slot_of(voter))),
                 patience.as_secs()
             )
         })
@@ -128,8 +102,9 @@ impl LocalMember {
         self.tick_at.min(self.heartbeat_at)
     }
 
-    pub fn handle_timeout(&mut self, out_of_reach: impl Iterator<Item = NodeId>, step: &mut Step) {
+    pub fn handle_timeout(&mut self, links: Option<&Links>, step: &mut Step) {
         if self.tick_at <= step.now {
+            let out_of_reach = links.into_iter().flat_map(|links| links.out_of_reach(step.timing.reach()));
             self.out_of_reach = out_of_reach.take(CONTROL_MESSAGE_ENTRIES).collect();
             self.tick(step);
         }
@@ -141,7 +116,7 @@ impl LocalMember {
 
     fn tick(&mut self, step: &mut Step) {
         // A tick that is a little late does not shift the later ones. Ticks that were missed altogether are skipped.
-        self.tick_at = (self.tick_at + self.timing.tick).max(step.now + self.timing.tick / 2);
+        self.tick_at = (self.tick_at + step.timing.tick).max(step.now + step.timing.tick / 2);
         let leased = self.lease.holds(step.now);
         match (leased, self.ticks_unleased) {
             (false, 0) => warn!("the lease has run out, so workers are not served"),
@@ -151,10 +126,10 @@ impl LocalMember {
         self.ticks_unleased = if leased { 0 } else { self.ticks_unleased + 1 };
         self.lease.handle_tick();
         self.raft_group.iter_mut().for_each(|raft_group| raft_group.handle_tick());
-        self.leader_policy.iter_mut().for_each(LeaderPolicy::handle_tick);
-        if let Some(failure_detector) = &mut self.failure_detector {
-            failure_detector.handle_tick(leased);
-            failure_detector.excuse_the_flooded(step.configuration);
+        self.policy.iter_mut().for_each(LeaderPolicy::handle_tick);
+        if let Some(detector) = &mut self.detector {
+            detector.handle_tick(leased);
+            detector.excuse_the_flooded(&step.configuration);
         }
         self.report(step);
     }
@@ -165,12 +140,12 @@ impl LocalMember {
         }
         self.bulk_from.clear();
         if self.lease.holds(step.now) {
-            self.heartbeat_at = step.now + self.timing.heartbeat();
+            self.heartbeat_at = step.now + step.timing.heartbeat();
             self.retry = FIRST_RETRY;
             return;
         }
         self.heartbeat_at = step.now + self.retry;
-        self.retry = (self.retry * 2).min(self.timing.tick);
+        self.retry = (self.retry * 2).min(step.timing.tick);
         // All the voters that this node knows of may have been replaced. Any member can tell it who they are now.
         let members = &step.configuration.view().members;
         let other = members[(self.me.0 + self.ticks_unleased) as usize % members.len()].id;
@@ -198,46 +173,42 @@ impl LocalMember {
 
     fn report(&self, step: &mut Step) {
         let leader = self.raft_group.as_ref().and_then(|raft_group| raft_group.leader());
-        let Some((failure_detector, leader)) = self.failure_detector.as_ref().zip(leader) else { return };
-        let report = failure_detector.report(self.me, step.configuration, step.now);
+        let Some((detector, leader)) = self.detector.as_ref().zip(leader) else { return };
+        let report = detector.report(self.me, &step.configuration, step.now);
         if !report.is_empty() {
             debug!(?report, "reporting suspects to the leader");
             step.send(leader, ControlMessage::Report(report));
         }
     }
 
-    pub fn handle_control_message(&mut self, from: Slot, control_message: ControlMessage, step: &mut Step) {
-        match control_message {
+    pub fn handle_message(&mut self, from: Slot, message: ControlMessage, step: &mut Step) {
+        match message {
             // Heartbeats and grants are by far the most common, and what follows from them can wait for the next
             // tick.
             ControlMessage::Heartbeat(heartbeat) => return self.handle_heartbeat(&heartbeat, step),
             ControlMessage::Grant(grant) if grant.to == self.me => return self.handle_grant(&grant, step),
-            ControlMessage::Busy(node) => self
-                .failure_detector
-                .iter_mut()
-                .for_each(|failure_detector| failure_detector.handle_busy(node)),
-            ControlMessage::Resigned(node) => self
-                .failure_detector
-                .iter_mut()
-                .for_each(|failure_detector| failure_detector.handle_resignation(node)),
+            ControlMessage::Busy(node) => {
+                self.detector.iter_mut().for_each(|detector| detector.handle_busy(node))
+            }
+            ControlMessage::Resigned(node) => {
+                self.detector.iter_mut().for_each(|detector| detector.handle_resignation(node))
+            }
             ControlMessage::JoinRequest(join_request) => self.handle_join_request(from, &join_request, step),
             ControlMessage::ViewChanges(news) => {
-                if news.tell(step.configuration) {
+                if news.tell(&mut step.configuration) {
                     self.heartbeat_at = step.now;
                 }
             }
             ControlMessage::Report(report) => {
-                if let Some(leader_policy) = &mut self.leader_policy {
-                    leader_policy.handle_report(report);
+                if let Some(policy) = &mut self.policy {
+                    policy.handle_report(report);
                 }
             }
             ControlMessage::Raft { from, to, message }
                 if to == self.me && !step.configuration.is_out(from) =>
             {
-                let raft_group = self
-                    .raft_group
-                    .get_or_insert_with(|| Box::new(RaftGroup::new(to, step.configuration.job())));
-                raft_group.handle_message(&message);
+                let start = || Box::new(RaftGroup::new(to, step.configuration.job()));
+                self.raft_group.get_or_insert_with(start).handle_message(&message);
             }
             _ => return,
         }
@@ -249,27 +220,17 @@ impl LocalMember {
             return step.send(heartbeat.from, ControlMessage::Out(heartbeat.from));
         }
         if heartbeat.known < step.configuration.view_changes().len() {
-            step.send(
-                heartbeat.from,
-                ControlMessage::ViewChanges(ViewChanges::after(heartbeat.known, step.configuration)),
-            );
+            let news = ViewChanges::after(heartbeat.known, &step.configuration);
+            step.send(heartbeat.from, ControlMessage::ViewChanges(news));
         }
-        if let Some(failure_detector) = self.failure_detector.as_mut()
+        if let Some(detector) = self.detector.as_mut()
             && step.configuration.is_in(heartbeat.from)
         {
-            failure_detector.handle_heartbeat(heartbeat, step.configuration, step.now);
-            self.leader_policy.iter_mut().for_each(|leader_policy| leader_policy.handle_heartbeat(heartbeat));
-            let (generation, leads) = (step.configuration.generation(), self.leader_policy.is_some());
-            step.send(
-                heartbeat.from,
-                ControlMessage::Grant(Grant {
-                    from: self.me,
-                    to: heartbeat.from,
-                    sent: heartbeat.sent,
-                    generation,
-                    leads,
-                }),
-            );
+            detector.handle_heartbeat(heartbeat, &step.configuration, step.now);
+            self.policy.iter_mut().for_each(|policy| policy.handle_heartbeat(heartbeat));
+            let (generation, leads) = (step.configuration.generation(), self.policy.is_some());
+            let grant = Grant { from: self.me, to: heartbeat.from, sent: heartbeat.sent, generation, leads };
+            step.send(grant.to, ControlMessage::Grant(grant));
         }
     }
 
@@ -284,19 +245,18 @@ impl LocalMember {
     }
 
     fn handle_join_request(&mut self, from: Slot, join_request: &JoinRequest, step: &mut Step) {
-        let (configuration, job) = (&*step.configuration, step.configuration.job());
+        let (configuration, job) = (&step.configuration, step.configuration.job());
         let answer = if join_request.job.agrees_with(job) {
-            if let Some(leader_policy) = self.leader_policy.as_mut()
+            if let Some(policy) = self.policy.as_mut()
                 && join_request.promise != Some(self.formation)
+                && configuration.is_open_to(from, join_request.known)
             {
-                leader_policy.handle_join_request(from, join_request, configuration);
+                policy.handle_applicant(from, join_request.boot);
             }
             ControlMessage::Running(self.formation, ViewChanges::after(join_request.known, configuration))
         } else {
-            ControlMessage::Refused {
-                boot: join_request.boot,
-                reason: mismatch(from, &join_request.job, job),
-            }
+            let reason = mismatch(from, &join_request.job, job);
+            ControlMessage::Refused { boot: join_request.boot, reason }
         };
         step.outbox.push_back((from, answer));
     }
@@ -304,24 +264,19 @@ impl LocalMember {
     /// Lets Raft and the leader policy do all that they can, and acts on each view change before anything else happens.
     fn advance(&mut self, step: &mut Step) {
         loop {
-            self.raft_group
-                .iter_mut()
-                .for_each(|raft_group| raft_group.drive(step.configuration, step.outbox));
+            self.raft_group.iter_mut().for_each(|raft_group| raft_group.drive(step));
             self.follow(step);
-            let Some((raft_group, failure_detector)) =
-                self.raft_group.as_mut().filter(|it| it.leads()).zip(self.failure_detector.as_ref())
+            let Some((raft_group, detector)) =
+                self.raft_group.as_mut().filter(|it| it.leads()).zip(self.detector.as_ref())
             else {
-                self.leader_policy = None;
+                self.policy = None;
                 return;
             };
-            let leader_policy =
-                self.leader_policy.get_or_insert_with(|| LeaderPolicy::new(self.me, self.timing));
-            if !raft_group.may_propose(step.configuration) {
+            let policy = self.policy.get_or_insert_with(|| LeaderPolicy::new(self.me, step.timing));
+            if !raft_group.may_propose(&step.configuration) {
                 return;
             }
-            let Some(proposal) =
-                leader_policy.decide(step.configuration, failure_detector, raft_group.learner())
-            else {
+            let Some(proposal) = policy.decide(&step.configuration, detector, raft_group.learner()) else {
                 return;
             };
             raft_group.propose(&proposal);
@@ -329,7 +284,7 @@ impl LocalMember {
     }
 
     fn follow(&mut self, step: &mut Step) {
-        let configuration = &*step.configuration;
+        let configuration = &step.configuration;
         let new = &configuration.view_changes()[self.followed..];
         if new.is_empty() {
             return;
@@ -341,7 +296,7 @@ impl LocalMember {
             }
         }
         let is_urgent = new.iter().any(|view_change| !matches!(view_change, ViewChange::Filled(_)));
-        if is_urgent && self.leader_policy.is_some() {
+        if is_urgent && self.policy.is_some() {
             // Filled copies are announced only in answers to heartbeats, so a member may lack the changes just before
             // this one.
             let earlier = configuration.view_changes()[..self.followed].iter().rev();
@@ -358,11 +313,11 @@ impl LocalMember {
         });
         self.lease.follow(configuration);
         if configuration.voters().contains(&self.me) {
-            self.failure_detector
-                .get_or_insert_with(|| FailureDetector::new(self.timing, configuration, step.now))
+            self.detector
+                .get_or_insert_with(|| FailureDetector::new(step.timing, configuration, step.now))
                 .follow(configuration, step.now);
         } else {
-            self.failure_detector = None;
+            self.detector = None;
         }
         self.report(step);
     }

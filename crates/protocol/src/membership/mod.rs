@@ -18,15 +18,12 @@ mod lifecycle;
 mod local_member;
 mod placement;
 mod raft_group;
+mod step;
 #[cfg(test)]
 mod tests;
 mod timing;
 
 pub(crate) use control_message::ControlMessage;
+pub use control_message::is_control_packet;
 pub(crate) use lifecycle::{Membership, Turn};
 pub use timing::{FORMATION_PATIENCE, STRANDED_PATIENCE};
-
-/// Whether a packet is about who is in the job, rather than a link's.
-pub fn is_control_packet(packet: &[u8]) -> bool {
-    ControlMessage::is_in(packet)
-}

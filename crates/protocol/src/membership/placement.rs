@@ -40,12 +40,8 @@ impl Placement {
         );
         let [slots, machines, per_host] = [job.slots(), job.machines, job.nodes_per_host].map(usize::from);
         let backups = usize::from(job.chain_length()) - 1;
-        let rounds = job
-            .limits
-            .fewest_shards
-            .div_ceil(slots)
-            .max(job.limits.shards_per_slot)
-            .min(usize::from(u16::MAX) / slots);
+        let wanted = job.limits.fewest_shards.div_ceil(slots).max(job.limits.shards_per_slot);
+        let rounds = wanted.min(usize::from(u16::MAX) / slots);
         let chain = |shard: usize| {
             let (round, primary) = (shard / slots, shard % slots);
             let turn = (round * per_host + primary % per_host) * backups;

@@ -4,7 +4,8 @@
 //! adds a few hundred bytes to it.
 
 use super::configuration::{Configuration, ViewChange, first_voters};
-use super::control_message::{CONTROL_MESSAGE_BYTES, ControlMessage, Outbox};
+use super::control_message::{CONTROL_MESSAGE_BYTES, ControlMessage};
+use super::step::Step;
 use crate::NodeId;
 use crate::consensus::{self, Raft};
 use crate::types::job::Job;
@@ -96,15 +97,14 @@ impl RaftGroup {
         consensus::handle_message(&mut self.raft, bytes);
     }
 
-    /// Sends what Raft has to say, and adds what it has committed to `configuration`.
-    pub fn drive(&mut self, configuration: &mut Configuration, outbox: &mut Outbox) {
+    /// Sends what Raft has to say, and adds what it has committed to the configuration.
+    pub fn drive(&mut self, step: &mut Step) {
         let from = self.me;
         while let Some(committed) = consensus::poll(&mut self.raft, |to, message| {
-            let to = node_id(to);
-            outbox.push_back((configuration.job().slot_of(to), ControlMessage::Raft { from, to, message }));
+            step.send(node_id(to), ControlMessage::Raft { from, to: node_id(to), message })
         }) {
             for view_change in committed.iter().filter_map(|entry| self.apply(entry)).collect::<Vec<_>>() {
-                configuration.learn(self.view_changes, view_change);
+                step.configuration.learn(self.view_changes, view_change);
                 self.view_changes += 1;
             }
             // A voter can be elected while its own removal is in the log. Raft would then let it lead for ever.

@@ -19,13 +19,13 @@ pub use crate::context::Event;
 pub use crate::membership::{FORMATION_PATIENCE, STRANDED_PATIENCE};
 pub use crate::replication::Data;
 pub use crate::transport::{LARGEST_PACKET, Signal, Transmit};
-pub use status::{NodeState, NodeStatus, Status, Traffic};
+pub use status::{Status, Traffic};
 
 use crate::disk::{DiskTask, Done};
-use crate::membership::{Membership, Turn};
+use crate::membership::{Membership, Turn, is_control_packet};
 use crate::transport::{Links, Refusal};
 use crate::types::job::{Ending, Exit, Job, Shortage};
-use crate::types::view::{Member, View};
+use crate::types::view::View;
 use crate::wire::Peer;
 use crate::wire::request::Request;
 use crate::{NodeId, Slot, Time, WorkerId};
@@ -115,7 +115,7 @@ impl Node {
         self.now = now;
         let taken = if from.0 >= self.job().slots() || !self.is_active() {
             false
-        } else if Membership::owns(bytes) {
+        } else if is_control_packet(bytes) {
             self.membership.handle_packet(from, bytes, now)
         } else {
             self.handle_link_packet(from, bytes)
@@ -250,15 +250,11 @@ impl Node {
     pub fn status(&self) -> Status {
         let Some(service) = &self.service else { return Status::default() };
         let configuration = self.membership.configuration();
-        let describe = |&Member { id, slot }: &Member| NodeStatus {
-            id,
-            slot,
-            state: if configuration.is_joining(id) { NodeState::Joining } else { NodeState::Up },
-        };
         Status {
             id: Some(service.me),
             epoch: Some(service.epoch),
-            nodes: service.members.iter().map(describe).collect(),
+            nodes: service.members.clone(),
+            joining: configuration.view().nodes().filter(|&node| configuration.is_joining(node)).collect(),
             under_replicated: configuration.under_replicated(),
             leader: self.membership.leader(),
             voters: configuration.voters().to_vec(),

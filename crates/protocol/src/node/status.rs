@@ -1,8 +1,9 @@
 //! What a node tells about itself and the job.
 
 use crate::transport::Overhead;
+use crate::types::view::Member;
 use crate::wire::Purpose;
-use crate::{Epoch, NodeId, Slot};
+use crate::{Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 use strum::VariantNames;
 
@@ -14,7 +15,9 @@ pub struct Status {
     /// Its epoch, once it is a member.
     pub epoch: Option<Epoch>,
     /// The members. A slot that is not listed is down.
-    pub nodes: Vec<NodeStatus>,
+    pub nodes: Vec<Member>,
+    /// Those that came back, and are still copying their share of the shards.
+    pub joining: Vec<NodeId>,
     /// Shards that lack a filled copy. The view counts as one more while a voter is being replaced.
     pub under_replicated: usize,
     /// The voter that last claimed to lead.
@@ -23,26 +26,6 @@ pub struct Status {
     pub voters: Vec<NodeId>,
     /// Whether this node held its lease when it was last driven.
     pub leased: bool,
-}
-
-/// One member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeStatus {
-    /// Its incarnation.
-    pub id: NodeId,
-    /// Where it listens.
-    pub slot: Slot,
-    /// Whether it has its share of the shards.
-    pub state: NodeState,
-}
-
-/// Whether a member has its share of the shards.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum NodeState {
-    /// It has.
-    Up,
-    /// It came back, and is still copying them.
-    Joining,
 }
 
 /// What a node has sent, before sealing and the network's own headers.

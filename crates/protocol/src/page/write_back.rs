@@ -115,7 +115,7 @@ impl Batch {
         while bytes < cx.job.limits.write_back_window_bytes
             && let Some(lock) = todo.pop()
         {
-            let lock_state = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock);
+            let lock_state = chains.lock_state(lock, cx);
             for (page, diff) in lock_state.changes().iter() {
                 blocks.entry(page.block()).or_default().add(page, diff);
                 bytes += diff.len();

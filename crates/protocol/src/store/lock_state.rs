@@ -1,7 +1,7 @@
 //! A lock's saved state: the latest value of each byte bound to it. There is no history to trim.
 
 use super::extent::Extent;
-use super::lock_update::{LockUpdate, ReleaseBatch};
+use super::lock_update::{LockBytes, LockUpdate, ReleaseBatch};
 use crate::Limits;
 use lockclock_memory::{Block, Changes, Clock, Page, PageDiff, PageSet};
 use serde::{Deserialize, Serialize};
@@ -121,9 +121,11 @@ impl LockState {
     }
 
     /// What changed after `since` on some of a block's pages, and which of its other pages changed.
-    pub(crate) fn read(&self, block: Block, pages: PageSet, since: Clock) -> (Changes, PageSet) {
+    pub(crate) fn read(&self, block: Block, pages: PageSet, since: Clock) -> LockBytes {
         let changed = |page| self.changes.get(page).filter(|diff| diff.clock() > since);
-        let bytes = block.pages(pages).filter_map(|page| Some((page, changed(page)?.since(since)))).collect();
-        (bytes, block.pages(!pages).filter(|&page| changed(page).is_some()).collect())
+        let changes =
+            block.pages(pages).filter_map(|page| Some((page, changed(page)?.since(since)))).collect();
+        let others = block.pages(!pages).filter(|&page| changed(page).is_some()).collect();
+        LockBytes { block, pages, changes, others, covers: (since, self.clock) }
     }
 }

@@ -1,7 +1,7 @@
 //! A lock's releases in bulk: a [`ReleaseBatch`] on its way to be saved, and [`LockUpdate`] on its way to an acquirer.
 
 use super::extent::Extent;
-use lockclock_memory::{Changes, Clock};
+use lockclock_memory::{Block, Changes, Clock, PageSet};
 use serde::{Deserialize, Serialize};
 
 /// Consecutive releases of a lock, merged. They are saved together or not at all.
@@ -34,6 +34,21 @@ pub struct LockUpdate {
     pub lazy: Vec<Extent>,
     /// An unsaved release was made while its worker held another lock.
     pub nested: bool,
+}
+
+/// A lock's bytes on some of the pages that a lazy grant only named.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LockBytes {
+    /// The block.
+    pub block: Block,
+    /// The pages asked for.
+    pub pages: PageSet,
+    /// Their bytes.
+    pub changes: Changes,
+    /// The block's other pages that have changed.
+    pub others: PageSet,
+    /// What this answer covers: from the first clock, exclusive, through the second.
+    pub covers: (Clock, Clock),
 }
 
 impl LockUpdate {

@@ -11,7 +11,7 @@ mod op;
 pub use extent::Extent;
 pub(crate) use home_block::{BYGONE, HomeBlock};
 pub(crate) use lock_state::LockState;
-pub use lock_update::{LockUpdate, ReleaseBatch};
+pub use lock_update::{LockBytes, LockUpdate, ReleaseBatch};
 pub use op::{Op, PageWrite, Seq, Source};
 
 use crate::registry::Registry;

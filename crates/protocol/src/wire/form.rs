@@ -58,7 +58,7 @@ impl WellFormed for ToLockUser {
                 lock_update.is_well_formed() && large.iter().all(PageMap::is_well_formed)
             }
             Self::CatchUp(lock_update) => lock_update.is_well_formed(),
-            Self::Bytes { block, changes, .. } => block.is_well_formed() && changes.is_well_formed(),
+            Self::Bytes(bytes) => bytes.block.is_well_formed() && bytes.changes.is_well_formed(),
             _ => true,
         }
     }

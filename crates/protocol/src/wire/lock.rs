@@ -1,8 +1,8 @@
 //! The messages of a lock.
 
 use crate::NodeId;
-use crate::store::{LockUpdate, ReleaseBatch};
-use lockclock_memory::{Block, Changes, Clock, PageMap, PageSet};
+use crate::store::{LockBytes, LockUpdate, ReleaseBatch};
+use lockclock_memory::{Block, Clock, PageMap, PageSet};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -106,18 +106,7 @@ pub enum ToLockUser {
     /// Every release through this clock is on all copies.
     Saved(Clock),
     /// The answer to [`ToLockHome::Read`].
-    Bytes {
-        /// The block.
-        block: Block,
-        /// The pages asked for.
-        pages: PageSet,
-        /// Their bytes.
-        changes: Changes,
-        /// The block's other pages that have changed.
-        others: PageSet,
-        /// What this answer covers: from the first clock, exclusive, through the second.
-        covers: (Clock, Clock),
-    },
+    Bytes(LockBytes),
     /// Your witness has the release with this clock.
     Witnessed(Clock),
 }

@@ -15,7 +15,7 @@ mod purpose;
 pub mod request;
 mod route;
 
-pub use crate::store::{Extent, LockUpdate, Op, PageWrite, Piece, ReleaseBatch, Seq, Source};
+pub use crate::store::{Extent, LockBytes, LockUpdate, Op, PageWrite, Piece, ReleaseBatch, Seq, Source};
 pub use copy::ToCopy;
 pub use disk::DiskMessage;
 pub use error::{Inconsistency, PeerError};

@@ -34,7 +34,7 @@ impl Message {
             | Self::Witness { .. }
             | Self::LockUser(_, ToLockUser::Saved(_) | ToLockUser::Witnessed(_)) => Purpose::Releases,
             Self::LockHome(_, ToLockHome::Read { .. })
-            | Self::LockUser(_, ToLockUser::Bytes { .. })
+            | Self::LockUser(_, ToLockUser::Bytes(_))
             | Self::PageHome(_, ToPageHome::Fetch { .. } | ToPageHome::Surrender(..))
             | Self::PageUser(
                 _,

@@ -49,23 +49,7 @@ pub enum Request {
     /// My large section is ending. On which of these pages may I store its bytes myself, until my next request?
     Store(PageMap),
     /// Save this section.
-    Release {
-        /// Its lock.
-        lock: LockId,
-        /// The bytes bound to the lock.
-        changes: Changes,
-        /// The pages that the section could have stored to.
-        opened: Vec<Page>,
-        /// Go on holding the lock.
-        keep: bool,
-        /// What becomes of the worker's unlocked writes.
-        unlocked: Unlocked,
-        /// The lock is biased to the worker, which does not wait for an answer.
-        is_posted: bool,
-        /// How many later releases the node has [joined](Request::join) to this one.
-        #[serde(skip)]
-        joined: u32,
-    },
+    Release(Release),
     /// Put me in a condition variable's queue.
     Enqueue(CondId),
     /// Answer when I have been woken from that queue.
@@ -123,6 +107,26 @@ pub enum Request {
     },
 }
 
+/// A section that is to be saved.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Release {
+    /// Its lock.
+    pub lock: LockId,
+    /// The bytes bound to the lock.
+    pub changes: Changes,
+    /// The pages that the section could have stored to.
+    pub opened: Vec<Page>,
+    /// Go on holding the lock.
+    pub keep: bool,
+    /// What becomes of the worker's unlocked writes.
+    pub unlocked: Unlocked,
+    /// The lock is biased to the worker, which does not wait for an answer.
+    pub is_posted: bool,
+    /// How many later releases the node has [joined](Request::join) to this one.
+    #[serde(skip)]
+    pub joined: u32,
+}
+
 impl Request {
     /// Whether a [`Reply::Done`] answers it. If so, the worker has acted on the one before.
     pub fn is_answered(&self) -> bool {
@@ -132,36 +136,23 @@ impl Request {
 
     /// Whether it can lie on the line until another request follows, or the node comes to collect it.
     pub fn is_posted(&self) -> bool {
-        matches!(self, Self::Release { is_posted: true, .. })
+        matches!(self, Self::Release(release) if release.is_posted)
     }
 
     /// Makes one release of two that a worker has posted in a row, if that is what these are. Nobody can have been
     /// let in between them, and committing costs a node several times as much as this.
     pub fn join(&mut self, next: &Self) -> bool {
-        let (
-            Self::Release { lock, changes, opened, keep: false, unlocked, is_posted: true, joined },
-            Self::Release {
-                lock: same,
-                changes: later,
-                opened: more,
-                keep: false,
-                unlocked: also,
-                is_posted: true,
-                ..
-            },
-        ) = (self, next)
-        else {
-            return false;
-        };
-        if lock == same {
-            changes.merge(later);
-            opened.extend(more);
-            opened.sort_unstable();
-            opened.dedup();
-            unlocked.join(also);
-            *joined += 1;
+        let (Self::Release(first), Self::Release(next)) = (self, next) else { return false };
+        let are_such = first.lock == next.lock && [&*first, next].iter().all(|it| it.is_posted && !it.keep);
+        if are_such {
+            first.changes.merge(&next.changes);
+            first.opened.extend(&next.opened);
+            first.opened.sort_unstable();
+            first.opened.dedup();
+            first.unlocked.join(&next.unlocked);
+            first.joined += 1;
         }
-        lock == same
+        are_such
     }
 
     /// Whether it leaves the worker with no unlocked write that is still unpublished.
@@ -181,7 +172,7 @@ impl Request {
             Self::Discard(pages) => pages.iter().all(super::WellFormed::is_well_formed),
             Self::Store(pages) => super::WellFormed::is_well_formed(pages),
             Self::Acquire { written, .. } => written.iter().all(|&(block, _)| block < Page::END.block()),
-            Self::Release { changes, opened, .. } => {
+            Self::Release(Release { changes, opened, .. }) => {
                 changes.pages().chain(opened.iter().copied()).all(|page| page < Page::END)
                     && changes.latest() <= LAST_STAMP
             }

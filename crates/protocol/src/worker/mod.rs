@@ -25,7 +25,7 @@ pub use pause::{Redo, Resumption, Stance};
 
 use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question, Refusal};
 use crate::types::job::{Consistency, Job};
-use crate::wire::request::{Done, Reply, Request, Unlocked, Within, WriteBack};
+use crate::wire::request::{Done, Release, Reply, Request, Unlocked, Within, WriteBack};
 use crate::{Limits, LockId, WorkerId};
 use copies::Copies;
 use lockclock_memory::{Block, Changes, Page, PageDiff, PageMap, PageSet, Stamp};
@@ -387,7 +387,8 @@ impl Worker {
             self.writes.posted.merge(&changes);
             self.steps.push_front(Step::Rest);
         }
-        let request = Request::Release { lock, changes, opened, keep, unlocked, is_posted, joined: 0 };
+        let request =
+            Request::Release(Release { lock, changes, opened, keep, unlocked, is_posted, joined: 0 });
         if !is_posted {
             return Some(request);
         }

@@ -3,7 +3,6 @@
 use super::World;
 use crate::trace;
 use lockclock_protocol::job::Exit;
-use lockclock_protocol::node::NodeState;
 use lockclock_protocol::{Machine, Slot, WorkerId};
 use std::time::Duration;
 
@@ -139,7 +138,7 @@ impl World {
     pub fn is_healthy(&self) -> bool {
         self.nodes().all(|(slot, node)| {
             let status = node.status();
-            let is_member = |id| status.nodes.iter().any(|it| it.id == id && it.state == NodeState::Up);
+            let is_member = |id| status.nodes.iter().any(|it| it.id == id) && !status.joining.contains(&id);
             let running = self.nodes().map(|(_, node)| node.status().id);
             self.host(slot).paused_until <= self.now()
                 && (status.epoch, status.leased, status.under_replicated) == (Some(self.epoch), true, 0)

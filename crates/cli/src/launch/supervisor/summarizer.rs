@@ -5,7 +5,7 @@ use crate::launch::names::Names;
 use crate::launch::setting::Setting;
 use crate::status::picture::{self, Failure, LockPicture, NodePicture, Picture, State, WorkerPicture};
 use lockclock_node::snapshot::{LockUse, Snapshot, Wait};
-use lockclock_protocol::node::{NodeState, Status};
+use lockclock_protocol::node::Status;
 use lockclock_protocol::{LockId, Slot, WorkerId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -75,11 +75,11 @@ impl<'a> Summarizer<'a> {
         let member = status.and_then(|status| status.nodes.iter().find(|node| node.slot == slot));
         let snapshot = known.snapshot.as_ref();
         let own_id = snapshot.and_then(|snapshot| snapshot.status.id);
-        let state = match member.map(|member| member.state) {
+        let state = match status.zip(member) {
             _ if known.gone.is_some() && !known.ended => State::Down,
             _ if status.is_none() || (known.answered && own_id.is_none()) => State::Joining,
-            Some(NodeState::Up) => State::Up,
-            Some(NodeState::Joining) => State::Joining,
+            Some((status, member)) if status.joining.contains(&member.id) => State::Joining,
+            Some(_) => State::Up,
             None => State::Down,
         };
         let workers = match snapshot {

@@ -26,6 +26,9 @@ pub(crate) enum NewBytes<'a> {
     Omitted { lock: LockId, since: Clock, extent: &'a Extent },
 }
 
+/// That callback.
+pub(super) type Merge<'a> = &'a mut dyn FnMut(NewBytes, &mut Context);
+
 #[derive(Default)]
 pub(super) struct Token {
     pub releases: Releases,
@@ -167,7 +170,7 @@ impl Token {
         lock: LockId,
         mut changes: Changes,
         nested: bool,
-        merge: &mut impl FnMut(NewBytes, &mut Context),
+        merge: Merge,
         cx: &mut Context,
     ) -> Clock {
         assert!(self.holder().is_some(), "only a holder makes releases");
@@ -345,7 +348,7 @@ impl Token {
         lock: LockId,
         update: LockUpdate,
         keep: bool,
-        merge: &mut impl FnMut(NewBytes, &mut Context),
+        merge: Merge,
         cx: &mut Context,
     ) {
         let Whereabouts::Coming(request) = &mut self.whereabouts else { panic!("a token came unasked") };
@@ -368,13 +371,7 @@ impl Token {
         self.learn(lock, update, merge, cx);
     }
 
-    pub fn handle_catch_up(
-        &mut self,
-        lock: LockId,
-        update: LockUpdate,
-        merge: &mut impl FnMut(NewBytes, &mut Context),
-        cx: &mut Context,
-    ) {
+    pub fn handle_catch_up(&mut self, lock: LockId, update: LockUpdate, merge: Merge, cx: &mut Context) {
         if update.clock > self.releases.clock() {
             self.learn(lock, update, merge, cx);
             self.tidy(cx);
@@ -386,13 +383,7 @@ impl Token {
         }
     }
 
-    fn learn(
-        &mut self,
-        lock: LockId,
-        update: LockUpdate,
-        merge: &mut impl FnMut(NewBytes, &mut Context),
-        cx: &mut Context,
-    ) {
+    fn learn(&mut self, lock: LockId, update: LockUpdate, merge: Merge, cx: &mut Context) {
         let since = self.releases.clock();
         cx.counters.received_bytes += update.changes.len() as u64;
         cx.counters.lazy_grants += u64::from(!update.lazy.is_empty());

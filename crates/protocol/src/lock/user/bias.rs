@@ -64,7 +64,7 @@ impl LockUser {
     pub fn reconcile_bias(&mut self, worker: WorkerId, request: &Request, cx: &mut Context) {
         let Some(&Standing { lock, word, .. }) = self.biases.granted.get(&worker) else { return };
         match request {
-            Request::Release { is_posted: true, .. } => self.resume_section(worker, lock, cx),
+            _ if request.is_posted() => self.resume_section(worker, lock, cx),
             Request::Fetch { .. } if word.is_held(&*cx.image) => self.resume_section(worker, lock, cx),
             Request::Fetch { .. } => {}
             _ if request.is_answered() => self.revoke_bias(worker, cx),

@@ -11,12 +11,13 @@ mod witness;
 mod write_back;
 
 use super::sections::Sections;
-use super::token::{NewBytes, Token};
+use super::token::{Merge, Token};
 use crate::context::Context;
 use crate::types::job::Consistency;
-use crate::wire::ToLockUser;
+use crate::wire::request::Release;
+use crate::wire::{ToLockUser, Visit};
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Block, Changes, Clock, Page, PageMap, PageSet};
+use lockclock_memory::{Changes, Clock, Page, PageMap};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -34,16 +35,6 @@ pub struct LockStatus {
     pub holder: Option<WorkerId>,
     /// This node's workers that wait for it.
     pub waiters: Vec<WorkerId>,
-}
-
-/// What a message about a lock means for the rest of the node.
-pub(crate) enum LockEvent {
-    /// The token has come, or more of the lock's releases are saved.
-    Progressed,
-    /// These workers' tries have failed.
-    Refused(Vec<WorkerId>),
-    /// Bytes that a lazy grant left out. The fields are those of [`ToLockUser::Bytes`].
-    Read { block: Block, pages: PageSet, changes: Changes, others: PageSet, covers: (Clock, Clock) },
 }
 
 /// A local worker has become a lock's holder.
@@ -104,12 +95,8 @@ impl LockUser {
 
     pub fn statuses(&self) -> Vec<LockStatus> {
         let busy = self.tokens.iter().filter(|(_, token)| token.is_in_demand());
-        busy.map(|(&lock, token)| LockStatus {
-            lock,
-            holder: token.holder(),
-            waiters: token.waiters().collect(),
-        })
-        .collect()
+        busy.map(|(&lock, it)| LockStatus { lock, holder: it.holder(), waiters: it.waiters().collect() })
+            .collect()
     }
 
     pub fn held_by(&self, worker: WorkerId) -> impl Iterator<Item = LockId> {
@@ -147,33 +134,28 @@ impl LockUser {
         }
     }
 
-    pub fn handle_message(
-        &mut self,
-        lock: LockId,
-        message: ToLockUser,
-        mut merge: impl FnMut(NewBytes, &mut Context),
-        cx: &mut Context,
-    ) -> LockEvent {
+    pub fn handle_message(&mut self, lock: LockId, message: ToLockUser, merge: Merge, cx: &mut Context) {
         let token = self.token(lock);
         match message {
             ToLockUser::Token { lock_update, keep, large } => {
                 if let Some(large) = large {
                     token.large = large;
                 }
-                token.handle_token(lock, lock_update, keep, &mut merge, cx)
+                token.handle_token(lock, lock_update, keep, merge, cx)
             }
-            ToLockUser::CatchUp(update) => token.handle_catch_up(lock, update, &mut merge, cx),
+            ToLockUser::CatchUp(update) => token.handle_catch_up(lock, update, merge, cx),
             ToLockUser::Saved(clock) => token.handle_saved(lock, clock, cx),
             ToLockUser::Witnessed(clock) => token.releases.handle_witnessed(clock),
             ToLockUser::Probe(probe) => token.handle_probe(lock, probe, cx),
             ToLockUser::Follow(visit, successor) => token.handle_follow(visit, successor),
-            ToLockUser::Busy(visit) => return LockEvent::Refused(token.handle_busy(visit)),
-            ToLockUser::Bytes { block, pages, changes, others, covers } => {
-                return LockEvent::Read { block, pages, changes, others, covers };
-            }
+            ToLockUser::Busy(_) | ToLockUser::Bytes(_) => unreachable!("the agent takes those itself"),
         }
         self.note_progress(lock, cx);
-        LockEvent::Progressed
+    }
+
+    /// Gives the workers whose tries have failed.
+    pub fn handle_busy(&mut self, lock: LockId, visit: Visit) -> Vec<WorkerId> {
+        self.token(lock).handle_busy(visit)
     }
 
     /// Queues a worker for a lock, and gives the pages that its section will probably write. Gives nothing
@@ -273,20 +255,15 @@ impl LockUser {
 
     /// Makes a worker's release, and gives the clock that must be saved. Unless the worker is to `keep` the lock,
     /// it is then free, and must be [advanced](Self::advance).
-    pub fn commit(
-        &mut self,
-        worker: WorkerId,
-        (lock, changes, keep): (LockId, Changes, bool),
-        mut merge: impl FnMut(NewBytes, &mut Context),
-        cx: &mut Context,
-    ) -> Clock {
+    pub fn commit(&mut self, worker: WorkerId, release: Release, merge: Merge, cx: &mut Context) -> Clock {
+        let Release { lock, changes, keep, .. } = release;
         let nested = self.sections(worker).release(lock, &changes, keep);
         if self.revisits.is_usual() && !changes.is_empty() {
             self.token(lock).keep();
         }
         let is_witnessed = !nested && !keep && self.send_to_witness(lock, &changes, cx);
         let token = self.tokens.get_mut(&lock).expect("the lock is held");
-        let clock = token.commit(lock, changes, nested, &mut merge, cx);
+        let clock = token.commit(lock, changes, nested, merge, cx);
         if token.releases.are_held_back() {
             self.holding_back.insert(lock);
         }
@@ -300,19 +277,14 @@ impl LockUser {
     }
 
     /// Frees the innermost lock of a worker that will never unlock it. That lock must then be advanced.
-    pub fn abandon(
-        &mut self,
-        worker: WorkerId,
-        mut merge: impl FnMut(NewBytes, &mut Context),
-        cx: &mut Context,
-    ) -> Option<LockId> {
-        let held = self.sections.get_mut(&worker)?.held.pop()?;
+    pub fn abandon(&mut self, worker: WorkerId, merge: Merge, cx: &mut Context) -> LockId {
+        let held = self.sections(worker).held.pop().expect("the worker holds a lock");
         let token = self.tokens.get_mut(&held.lock).expect("the lock is held");
         // These bytes are saved already, so nobody need wait for this release.
-        token.commit(held.lock, Arc::unwrap_or_clone(held.owed.unwrap_or_default()), false, &mut merge, cx);
+        token.commit(held.lock, Arc::unwrap_or_clone(held.owed.unwrap_or_default()), false, merge, cx);
         token.releases.submit(held.lock, cx);
         token.end_section();
-        Some(held.lock)
+        held.lock
     }
 
     /// What holds between any two of a node's steps.

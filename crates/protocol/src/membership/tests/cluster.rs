@@ -2,7 +2,7 @@
 //! on: no node holds a lease once any view has dropped it.
 
 use crate::membership::configuration::Configuration;
-use crate::membership::{Membership, Turn};
+use crate::membership::{Membership, Turn, is_control_packet};
 use crate::testing::Dice;
 use crate::transport::{Links, Transmit};
 use crate::types::job::Job;
@@ -51,7 +51,7 @@ impl Process {
     fn step(&mut self, now: Time) -> Vec<Transmit> {
         let now = self.clock(now);
         for (from, bytes) in std::mem::take(&mut self.inbox) {
-            if Membership::owns(&bytes) {
+            if is_control_packet(&bytes) {
                 assert!(self.membership.handle_packet(from, &bytes, now));
             } else if let Some(links) = &mut self.links {
                 links.handle_packet(from, &bytes, now, |_, _| {}).ok();
@@ -122,7 +122,7 @@ impl Cluster {
     }
 
     fn slots_of(&self, machine: u16) -> impl Iterator<Item = usize> + use<> {
-        (machine * self.job.nodes_per_host..(machine + 1) * self.job.nodes_per_host).map(usize::from)
+        self.job.slots_on(crate::Machine(machine)).map(usize::from)
     }
 
     pub fn start(&mut self, machine: u16) {

@@ -2,12 +2,13 @@
 
 use crate::LockId;
 use crate::barrier::Wishes;
+use crate::lock::Waiter;
 use crate::page::{Fault, Occasion};
 use crate::types::call::{Barrier, Outcome, Question};
 use crate::types::job::Exit;
 use crate::wire::RequestId;
-use crate::wire::request::{Request, Within, WriteBack};
-use lockclock_memory::{Address, Block, Changes, Clock, Page, PageMap, Stamp};
+use crate::wire::request::{Release, Request, Within, WriteBack};
+use lockclock_memory::{Address, Block, Clock, Page, PageMap, Stamp};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -29,7 +30,8 @@ pub(crate) enum Task {
     Acquire(LockId),
     /// For those of the pages that a large section will store to that are still being claimed or fetched.
     Store(PageMap),
-    Release(Release),
+    /// For all that it depends on to be saved, and for the node's requests about pages through this one.
+    Release(Release, RequestId),
     Save(LockId, Clock),
     /// The same for a release that was posted, and is not answered.
     SavePosted(LockId, Clock),
@@ -57,21 +59,6 @@ impl Task {
     }
 }
 
-/// A release that waits for all that it depends on to be saved.
-pub(crate) struct Release {
-    pub lock: LockId,
-    pub changes: Changes,
-    pub opened: Vec<Page>,
-    pub keep: bool,
-    /// It waits for the publication of its worker's unlocked writes.
-    pub passes_on: bool,
-    pub is_posted: bool,
-    /// How many later ones are part of it.
-    pub joined: u32,
-    /// The last of the node's requests about pages that it waits for.
-    pub after: RequestId,
-}
-
 pub(crate) struct Publication {
     pub occasion: Occasion,
     pub write_back: WriteBack,
@@ -97,6 +84,7 @@ pub(crate) enum Sequel {
 #[derive(Default)]
 pub(crate) struct Client {
     pub task: Task,
+    pub waiter: Waiter,
     /// The requests that have come behind a posted release which has had to wait.
     pub backlog: VecDeque<Request>,
     /// A few of the blocks that it wrote before its last acquire.
@@ -120,7 +108,7 @@ impl Client {
     pub fn is_behind(&self) -> bool {
         matches!(
             self.task,
-            Task::Release(Release { is_posted: true, .. }) | Task::SavePosted(..) | Task::Wake(_)
+            Task::Release(Release { is_posted: true, .. }, _) | Task::SavePosted(..) | Task::Wake(_)
         )
     }
 

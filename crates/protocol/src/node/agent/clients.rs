@@ -46,6 +46,10 @@ impl Clients {
         self.table.iter().map(|(&worker, client)| (worker, client))
     }
 
+    pub fn waiters(&mut self) -> impl Iterator<Item = &mut crate::lock::Waiter> {
+        self.table.values_mut().map(|client| &mut client.waiter)
+    }
+
     /// The workers whose entries pass a test.
     pub fn select(&self, is_meant: impl Fn(&Client) -> bool) -> Vec<WorkerId> {
         self.iter().filter(|(_, client)| is_meant(client)).map(|(worker, _)| worker).collect()

@@ -1,15 +1,15 @@
 //! Where locks meet pages: a lock's bytes go into the image, and a grant goes to its worker with the pages that it needs.
 
 use super::Agent;
-use super::client::{Release, Task};
+use super::client::Task;
 use crate::context::{Context, Event};
-use crate::lock::{Grant, LockEvent, NewBytes};
+use crate::lock::{Grant, NewBytes};
 use crate::page::PageUser;
 use crate::registry::Ask;
 use crate::types::bias::Bias;
 use crate::types::call::{Answer, Refusal};
 use crate::wire::ToLockUser;
-use crate::wire::request::{Done, Reply};
+use crate::wire::request::{Done, Release, Reply, Unlocked};
 use crate::{LockId, WorkerId};
 use lockclock_memory::Clock;
 
@@ -23,16 +23,18 @@ fn merge_into(pages: &mut PageUser) -> impl FnMut(NewBytes, &mut Context) {
 
 impl Agent {
     pub(super) fn handle_lock(&mut self, lock: LockId, message: ToLockUser, cx: &mut Context) {
-        let event = self.locks.handle_message(lock, message, merge_into(&mut self.pages), cx);
-        match event {
-            LockEvent::Progressed => {}
-            LockEvent::Refused(workers) => self.refuse(workers, cx),
-            LockEvent::Read { block, pages, changes, others, covers } => {
-                cx.counters.received_bytes += changes.len() as u64;
-                self.pages.merge(&changes, lock, cx);
-                self.pages.narrow_gap(lock, block, pages, others, covers);
-                return self.retry_faults(block, cx);
+        match message {
+            ToLockUser::Busy(visit) => {
+                let refused = self.locks.handle_busy(lock, visit);
+                self.refuse(refused, cx);
             }
+            ToLockUser::Bytes(bytes) => {
+                cx.counters.received_bytes += bytes.changes.len() as u64;
+                self.pages.merge(&bytes.changes, lock, cx);
+                self.pages.narrow_gap(lock, &bytes);
+                return self.retry_faults(bytes.block, cx);
+            }
+            _ => self.locks.handle_message(lock, message, &mut merge_into(&mut self.pages), cx),
         }
         for worker in self.locks.take_watchers(lock) {
             self.advance(worker, cx);
@@ -83,45 +85,52 @@ impl Agent {
 
     /// Takes a worker's release, which is [committed](Self::commit) once all that it depends on is saved.
     pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
-        let Release { lock, changes, opened, keep, joined, after, .. } = &mut release;
+        let Release { lock, changes, opened, keep, unlocked, joined, .. } = &mut release;
+        match unlocked {
+            Unlocked::Ignored => {}
+            Unlocked::Withheld => {
+                self.warnings.note_withheld(worker, *lock);
+                // A signal made just after an unlock can find the next section begun.
+                if self.locks.is_publishing(*lock, cx) {
+                    self.warnings.handle_publishing(*lock, cx);
+                }
+            }
+            Unlocked::PassedOn(within) => self.pages.pass_on(worker, within, cx),
+        }
         cx.counters.sections += u64::from(*joined) + u64::from(!*keep);
         if self.locks.held_by(worker).all(|held| held == *lock) {
             self.pages.keep_private_writes(changes, cx);
         }
-        *after = self.pages.prepare_release(*lock, changes, opened, cx);
+        let after = self.pages.prepare_release(*lock, changes, opened, cx);
         self.pages.note_section(worker, changes.pages());
         self.locks.note_release(*lock, changes, std::mem::take(&mut self.clients.of(worker).stored), cx);
         let lies_beneath = |other| changes.pages().any(|page| self.pages.has_bytes_of(page, other));
         self.locks.write_back_handovers(worker, *lock, lies_beneath, cx);
-        self.clients.of(worker).task = Task::Release(release);
+        self.clients.of(worker).task = Task::Release(release, after);
     }
 
-    /// Whether all that a release depends on is safe. If not, the worker is advanced again when that may have changed.
-    pub(super) fn may_commit(&mut self, worker: WorkerId, release: &mut Release, cx: &mut Context) -> bool {
-        planted::bug!(UnlockOvertakesUnlockedWrites => release.passes_on = false);
-        if release.passes_on && !self.pages.advance_publication(worker, cx) {
+    /// Whether all that a task's release depends on is safe. If not, the worker is advanced again when that may have changed.
+    pub(super) fn may_commit(&mut self, worker: WorkerId, task: &mut Task, cx: &mut Context) -> bool {
+        let Task::Release(Release { lock, changes, opened, unlocked, .. }, after) = task else { return true };
+        planted::bug!(UnlockOvertakesUnlockedWrites => *unlocked = Unlocked::Ignored);
+        if matches!(unlocked, Unlocked::PassedOn(_)) && !self.pages.advance_publication(worker, cx) {
             return false;
         }
-        while self.pages.await_requests(worker, release.after) {
-            if !release
-                .opened
-                .iter()
-                .any(|&page| self.pages.needs_pin(page) && release.changes.get(page).is_some())
-            {
+        while self.pages.await_requests(worker, *after) {
+            if !opened.iter().any(|&page| self.pages.needs_pin(page) && changes.get(page).is_some()) {
                 return cx.pending.count(worker) == 0
-                    && self.locks.await_shown_saved(worker, Some(release.lock), cx);
+                    && self.locks.await_shown_saved(worker, Some(*lock), cx);
             }
             // A page has been marked as scratch while the release waited.
-            release.after =
-                self.pages.prepare_release(release.lock, &mut release.changes, &release.opened, cx);
+            *after = self.pages.prepare_release(*lock, changes, opened, cx);
         }
         false
     }
 
     /// Makes a worker's release, lets the next worker in, and gives the clock that must be saved.
     pub(super) fn commit(&mut self, worker: WorkerId, release: Release, cx: &mut Context) -> Clock {
-        let Release { lock, changes, keep, .. } = release;
-        let clock = self.locks.commit(worker, (lock, changes, keep), merge_into(&mut self.pages), cx);
+        let Release { lock, keep, .. } = release;
+        let clock = self.locks.commit(worker, release, &mut merge_into(&mut self.pages), cx);
         if !keep {
             self.advance_lock(lock, cx);
         }
@@ -138,7 +147,8 @@ impl Agent {
                 format!("{} ended inside an unlock, with its section half saved", cx.job.name_of(worker));
             return cx.ask_registry(Ask::Stop(reason));
         }
-        while let Some(lock) = self.locks.abandon(worker, merge_into(&mut self.pages), cx) {
+        while self.locks.holds_any(worker) {
+            let lock = self.locks.abandon(worker, &mut merge_into(&mut self.pages), cx);
             self.advance_lock(lock, cx);
         }
     }

@@ -47,7 +47,7 @@ impl Agent {
                 }
             }
             Message::Wake(worker) => {
-                self.condvars.handle_wake(worker);
+                self.clients.of(worker).waiter.handle_wake();
                 self.advance(worker, cx);
             }
             Message::Done(request_id) => self.handle_done(request_id, cx),
@@ -59,7 +59,7 @@ impl Agent {
         let request = cx.pending.finish(request_id);
         let worker = request.worker;
         if let Message::Cond(_, cond, ToCondHome::Enqueue(_)) = request.message {
-            self.condvars.handle_enqueued(worker, cond);
+            self.clients.of(worker).waiter.handle_enqueued(cond);
         }
         if cx.pending.count(worker) == 0 {
             self.locks.finish_write_backs(worker);

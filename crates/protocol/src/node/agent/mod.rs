@@ -19,17 +19,17 @@ mod requests;
 mod sweep;
 mod warnings;
 
-use crate::barrier::{BarrierUser, Meshes};
+use crate::barrier::{Arrivals, Meshes, Seating};
 use crate::context::{Context, Event};
-use crate::lock::{CondWaiters, LockUser};
+use crate::lock::{LockUser, Waiter};
 use crate::page::{Occasion, PageUser};
 use crate::registry::Ask;
 use crate::types::call::{Answer, Outcome, Question, Refusal};
 use crate::types::job::Exit;
 use crate::wire::ToCoordinator;
-use crate::wire::request::{Done, Reply, Request, WriteBack};
+use crate::wire::request::{Done, Release, Reply, Request, WriteBack};
 use crate::{Epoch, WorkerId};
-use client::{Client, Release, Sequel, Task};
+use client::{Client, Sequel, Task};
 use clients::Clients;
 use std::ops::ControlFlow::{self, Break, Continue};
 use warnings::Warnings;
@@ -41,10 +41,10 @@ type Flow = ControlFlow<Option<Task>, Task>;
 pub(crate) struct Agent {
     pub clients: Clients,
     pub locks: LockUser,
-    condvars: CondWaiters,
     pub pages: PageUser,
     discards: discards::Discards,
-    barriers: BarrierUser,
+    arrivals: Arrivals,
+    seating: Seating,
     meshes: Meshes,
     sweep: sweep::Sweep,
     /// How many of the registry's facts have come.
@@ -69,7 +69,6 @@ impl Agent {
     fn forget_departed(&mut self, cx: &Context) {
         for worker in self.clients.take_departed(cx) {
             self.locks.forget_worker(worker);
-            self.condvars.forget_worker(worker);
         }
     }
 
@@ -78,7 +77,8 @@ impl Agent {
             Task::Answer(Question::Barrier(barrier)) => Some(barrier),
             _ => None,
         };
-        self.barriers.check_invariants(barrier_of, cx);
+        self.arrivals.check_invariants(barrier_of);
+        self.seating.check_invariants(&*cx.image);
         self.locks.check_invariants(cx);
         self.pages.check_invariants();
     }
@@ -101,7 +101,7 @@ impl Agent {
                 self.advance_lock(lock, cx);
             } else if let Some(worker) = self.pages.take_outdated() {
                 // A worker with a seat or a bias synchronises without asking, so it must be told of its stale pages.
-                self.barriers.note_stale_pages(worker, cx);
+                self.seating.note_stale_pages(worker, &*cx.image);
                 planted::bug!(BiasHidesStalePages => continue);
                 self.locks.revoke_bias(worker, cx);
             } else {
@@ -124,13 +124,14 @@ impl Agent {
         client.exit = Some(exit);
         match std::mem::take(&mut client.task) {
             Task::Acquire(lock) => self.locks.withdraw(worker, lock),
-            task @ (Task::Release(_) | Task::Save(..) | Task::SavePosted(..)) => client.task = task,
+            task @ (Task::Release(..) | Task::Save(..) | Task::SavePosted(..)) => client.task = task,
             _ => {}
         }
         self.clients.of(worker).backlog.retain(Request::is_posted);
         self.locks.revoke_bias(worker, cx);
-        self.condvars.dequeue(worker, cx);
-        self.barriers.handle_exit(worker, cx);
+        self.clients.of(worker).waiter.dequeue(worker, cx);
+        self.seating.handle_exit(worker, &*cx.image);
+        self.arrivals.forget(worker);
         self.meshes.release(worker);
         self.warnings.forget(worker);
         // If the job ends with this worker, it must not wait for a page that may never come.
@@ -147,10 +148,10 @@ impl Agent {
         self.discards.enter(cx);
         cx.resend_requests();
         self.meshes.enter(cx);
-        self.clients.ask_again(|worker| !self.barriers.is_unsent(worker), cx);
-        self.barriers.send_due(self.pages.unacknowledged_updates(), cx);
+        self.clients.ask_again(|worker| !self.arrivals.is_unsent(worker), cx);
+        self.arrivals.send_due(self.pages.unacknowledged_updates(), cx);
         self.locks.enter(cx);
-        self.condvars.enter();
+        self.clients.waiters().for_each(Waiter::enter);
         self.advance_all(cx);
     }
 
@@ -184,9 +185,7 @@ impl Agent {
     fn step(&mut self, worker: WorkerId, mut task: Task, cx: &mut Context) -> Flow {
         let Client { exit, exit_sent, .. } = *self.clients.of(worker);
         let is_answered = cx.pending.count(worker) == 0;
-        if let Task::Release(release) = &mut task
-            && !self.may_commit(worker, release, cx)
-        {
+        if !self.may_commit(worker, &mut task, cx) {
             return Break(Some(task));
         }
         if let Task::Rewrite { range, after } = &mut task {
@@ -220,7 +219,7 @@ impl Agent {
             Task::Rewrite { range, .. } if range.is_empty() => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
-            Task::Release(release @ Release { is_posted: true, joined, .. }) => {
+            Task::Release(release @ Release { is_posted: true, joined, .. }, _) => {
                 let task = Task::SavePosted(release.lock, self.commit(worker, release, cx));
                 self.pages.press(worker);
                 self.locks.count_posted(worker, 1 + joined, cx);
@@ -229,7 +228,7 @@ impl Agent {
             Task::SavePosted(lock, clock) if self.locks.may_return(worker, lock, clock, cx) => {
                 return Continue(Task::Idle);
             }
-            Task::Release(release) => {
+            Task::Release(release, _) => {
                 return Continue(Task::Save(release.lock, self.commit(worker, release, cx)));
             }
             // The release may have made a page stale, which then lacks the worker's own bytes.
@@ -246,11 +245,11 @@ impl Agent {
             Task::PendingRequests if is_answered => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
-            Task::Sleep if self.condvars.should_wake(worker) => {
-                self.condvars.dequeue(worker, cx);
+            Task::Sleep if self.clients.of(worker).waiter.should_wake() => {
+                self.clients.of(worker).waiter.dequeue(worker, cx);
                 return Continue(Task::Dequeue);
             }
-            Task::Dequeue if is_answered => (self.condvars.end_wait(worker), Done::default()),
+            Task::Dequeue if is_answered => (self.clients.of(worker).waiter.end_wait(), Done::default()),
             Task::Wake(outcome) if self.meshes.may_run(worker) => {
                 outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, None, cx));
                 return Continue(Task::Idle);
@@ -299,7 +298,7 @@ impl Agent {
     /// Tells the registry of a worker's end, now that what it and its teams had written is published.
     fn bury(&mut self, worker: WorkerId, cx: &mut Context) {
         self.pages.forget_worker(worker, cx);
-        self.barriers.forget_worker(worker, cx);
+        self.seating.leave_closed(worker, &*cx.image);
         cx.bias_words.remove(&worker);
         let client = self.clients.of(worker);
         client.exit_sent = true;

@@ -22,7 +22,7 @@ impl Agent {
         for worker in self.pages.take_watchers() {
             self.advance(worker, cx);
         }
-        self.barriers.send_due(self.pages.unacknowledged_updates(), cx);
+        self.arrivals.send_due(self.pages.unacknowledged_updates(), cx);
         self.discards.answer_freezes(&self.pages, cx);
     }
 
@@ -69,6 +69,6 @@ impl Agent {
         if worker == WorkerId::CHECKPOINTER {
             return self.clients.select(|client| !client.exit_sent);
         }
-        self.barriers.team_of(worker)
+        self.seating.team_of(worker)
     }
 }

@@ -35,9 +35,9 @@ impl Agent {
     pub(super) fn arrive(&mut self, worker: WorkerId, barrier: Barrier, wishes: Wishes, cx: &mut Context) {
         let number = self.await_answer(worker, Question::Barrier(barrier));
         let needs_round = wishes.needs_round;
-        self.barriers.arrive(Arrival { worker, number, barrier, needs_round });
+        self.arrivals.arrive(Arrival { worker, number, barrier, needs_round });
         if !self.meshes.gather(worker, barrier, wishes) {
-            self.barriers.submit(worker, self.pages.unacknowledged_updates(), cx);
+            self.arrivals.submit(worker, self.pages.unacknowledged_updates(), cx);
         }
     }
 
@@ -116,7 +116,7 @@ impl Agent {
             }
             MeshEvent::Closed { waiting } => {
                 for worker in waiting {
-                    self.barriers.submit(worker, self.pages.unacknowledged_updates(), cx);
+                    self.arrivals.submit(worker, self.pages.unacknowledged_updates(), cx);
                 }
             }
         }
@@ -125,8 +125,9 @@ impl Agent {
     /// Answers this node's members of a team that has met, once or twice.
     fn pass(&mut self, barrier: Barrier, answers: Vec<(WorkerId, Outcome)>, pass: Pass, cx: &mut Context) {
         let members: Vec<WorkerId> = answers.iter().map(|&(worker, _)| worker).collect();
-        self.barriers.pass(barrier, &members, answers.iter().all(|(_, outcome)| outcome.is_ok()), cx);
+        self.seating.pass(barrier, &members, answers.iter().all(|(_, outcome)| outcome.is_ok()), cx);
         for (worker, outcome) in answers {
+            self.arrivals.forget(worker);
             self.locks.pass_barrier(worker);
             self.resume(worker, outcome, Some(pass), cx);
         }
@@ -143,7 +144,7 @@ impl Agent {
         let client = self.clients.of(worker);
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
         let pages = self.pages.take_back(worker, true, cx);
-        let seats = if pass.is_some() { self.barriers.seats_of(worker).to_vec() } else { Vec::new() };
+        let seats = if pass.is_some() { self.seating.of(worker).to_vec() } else { Vec::new() };
         self.reply(worker, outcome, Done { seats, pass: pass.unwrap_or_default(), ..pages }, cx);
     }
 
@@ -160,8 +161,8 @@ impl Agent {
                 cx.emit(Event::Died(death));
                 self.clients.retire(death.worker, None);
                 self.forget_departed(cx);
-                self.condvars.handle_death();
-                self.barriers.handle_death(cx);
+                self.clients.waiters().for_each(|waiter| waiter.handle_death());
+                self.seating.handle_death(&*cx.image);
                 self.advance_all(cx);
             }
             Fact::Publishing(lock) => {
@@ -179,7 +180,6 @@ impl Agent {
 
     pub(super) fn start(&mut self, worker: WorkerId, start: Vec<u8>, cx: &mut Context) {
         self.clients.add(worker, Task::Wake(None), cx);
-        self.condvars.add_worker(worker);
         cx.emit(Event::Start { worker, start });
         self.advance(worker, cx);
     }

@@ -1,13 +1,13 @@
 //! A worker's requests, and the tasks that they begin.
 
 use super::Agent;
-use super::client::{Client, Publication, Release, Sequel, Task};
+use super::client::{Publication, Sequel, Task};
 use crate::barrier::Wishes;
 use crate::context::{Context, Event};
 use crate::page::{Fault, Need, Occasion};
 use crate::types::call::{Answer, Question, Refusal};
 use crate::types::job::Exit;
-use crate::wire::request::{Done, Request, Unlocked, WriteBack};
+use crate::wire::request::{Done, Request, WriteBack};
 use crate::wire::{Message, ToCondHome};
 use crate::{CondId, WorkerId};
 
@@ -76,32 +76,16 @@ impl Agent {
                 client.wrote_in =
                     written.iter().map(|&(block, _)| block).take(cx.job.limits.kept_copies).collect();
                 self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
-                self.pages.pass_on(worker, unlocked, cx);
+                self.pages.pass_on(worker, &unlocked, cx);
                 self.acquire(worker, lock, wait, cx);
             }
             Request::Store(pages) => {
                 self.pages.claim_large(&pages, cx);
                 client.task = Task::Store(pages);
             }
-            Request::Release { lock, changes, opened, keep, unlocked, is_posted, joined } => {
-                let passes_on = matches!(unlocked, Unlocked::PassedOn(_));
-                match unlocked {
-                    Unlocked::Ignored => {}
-                    Unlocked::Withheld => {
-                        self.warnings.note_withheld(worker, lock);
-                        // A signal made just after an unlock can find the next section begun.
-                        if self.locks.is_publishing(lock, cx) {
-                            self.warnings.handle_publishing(lock, cx);
-                        }
-                    }
-                    Unlocked::PassedOn(within) => self.pages.pass_on(worker, within, cx),
-                }
-                let after = Default::default();
-                let release = Release { lock, changes, opened, keep, passes_on, is_posted, joined, after };
-                self.release(worker, release, cx);
-            }
+            Request::Release(release) => self.release(worker, release, cx),
             Request::Enqueue(cond) => {
-                self.condvars.begin_wait(worker, cond);
+                client.waiter.begin_wait(cond);
                 self.tell_cond_home(worker, cond, ToCondHome::Enqueue(worker), cx);
             }
             Request::Sleep => client.task = Task::Sleep,
@@ -113,7 +97,7 @@ impl Agent {
                 client.task = Task::Publish(Publication { occasion, write_back, within, sequel })
             }
             Request::Arrive { barrier, needs_round, stays, within, oldest } => {
-                self.barriers.unseat(worker, barrier, cx);
+                self.seating.close(worker, barrier, &*cx.image);
                 client.oldest = oldest;
                 // If there are locks to write back, the barrier's round does that.
                 let sequel = Sequel::Arrive(barrier, Wishes { needs_round, staying: stays.into() });
@@ -160,7 +144,7 @@ impl Agent {
             Task::Publish(Publication { sequel: ref mut sequel @ Sequel::Acquire { .. }, .. })
             | Task::Publishing(ref mut sequel @ Sequel::Acquire { .. }) => *sequel = Sequel::TimeOut,
             Task::Sleep => {
-                self.condvars.dequeue(worker, cx);
+                self.clients.of(worker).waiter.dequeue(worker, cx);
                 self.clients.of(worker).task = Task::Dequeue;
             }
             Task::Question(Question::Join(thread)) | Task::Answer(Question::Join(thread)) => {
@@ -172,20 +156,21 @@ impl Agent {
 
     /// Whether a sound worker could send this now. A program can scribble on its worker's memory.
     fn may_send(&self, worker: WorkerId, request: &Request, cx: &Context) -> bool {
+        let Some(client) = self.clients.get(worker) else { return false };
         let holds = |lock| self.locks.held_by(worker).any(|held| held == lock);
         match request {
             _ if !request.is_in_range() => false,
             Request::Cancel => true,
-            _ if !matches!(self.clients.get(worker), Some(Client { task: Task::Idle, .. })) => false,
+            _ if !matches!(client.task, Task::Idle) => false,
             // A job that resumes this one would have no tombstones.
             Request::Discard(_) => cx.log_writer.is_none(),
             Request::Ask { question: Question::Barrier(_), .. } => false,
             Request::Acquire { lock, .. } => !holds(*lock),
-            Request::Release { is_posted: true, keep, .. } if *keep || !cx.job.runs_ahead() => false,
-            Request::Release { lock, .. } => holds(*lock),
+            Request::Release(it) if it.is_posted && (it.keep || !cx.job.runs_ahead()) => false,
+            Request::Release(release) => holds(release.lock),
             Request::Store(_) => cx.job.runs_ahead() && self.locks.holds_any(worker),
-            Request::Enqueue(_) => !self.condvars.is_waiting(worker),
-            Request::Sleep => self.condvars.is_waiting(worker),
+            Request::Enqueue(_) => !client.waiter.is_waiting(),
+            Request::Sleep => client.waiter.is_waiting(),
             _ => true,
         }
     }

@@ -10,7 +10,7 @@ use super::block::CachedBlock;
 use super::state::State::{Absent, Cached, Fetching, Offered, Owned};
 use crate::LockId;
 use crate::context::Context;
-use crate::wire::{Borrowing, Extent, Fetched, ToLockHome, ToPageHome};
+use crate::wire::{Borrowing, Extent, Fetched, LockBytes, ToLockHome, ToPageHome};
 use lockclock_memory::{
     Address, Block, Changes, Clock, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp, runs,
 };
@@ -132,15 +132,9 @@ impl PageUser {
         }
     }
 
-    /// An answer about `asked` shows that, within `covers`, only `others` now lack anything of the lock.
-    pub fn narrow_gap(
-        &mut self,
-        lock: LockId,
-        block: Block,
-        asked: PageSet,
-        others: PageSet,
-        covers: (Clock, Clock),
-    ) {
+    /// An answer about some pages shows that, within `covers`, only `others` now lack anything of the lock.
+    pub fn narrow_gap(&mut self, lock: LockId, bytes: &LockBytes) {
+        let LockBytes { block, pages: asked, others, covers, .. } = *bytes;
         let Some(cached) = self.blocks.get_mut(&block) else { return };
         cached.gaps.retain(|gap| {
             if gap.lock == lock {

@@ -65,9 +65,9 @@ impl PageUser {
 
     /// Begins to publish the unlocked writes that a mutex is to pass on. The worker goes on meanwhile, and only its
     /// release waits. If none of their pages is tracked and nothing is on its way, that is over at once.
-    pub fn pass_on(&mut self, worker: WorkerId, within: Within, cx: &mut Context) {
-        if within != Within::NOWHERE {
-            self.begin_publication(worker, vec![worker], Occasion::Other, &within, cx);
+    pub fn pass_on(&mut self, worker: WorkerId, within: &Within, cx: &mut Context) {
+        if *within != Within::NOWHERE {
+            self.begin_publication(worker, vec![worker], Occasion::Other, within, cx);
             self.advance_publication(worker, cx);
         }
     }

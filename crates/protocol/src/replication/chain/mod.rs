@@ -11,9 +11,9 @@ use crate::context::Context;
 use crate::disk::{Entry, Record};
 
 use crate::registry::Registry;
-use crate::store::{Effect, Key, Store};
+use crate::store::{Effect, Key, LockState, Store};
 use crate::wire::{Message, Op, RequestId, Seq, ToCopy, ToLockUser};
-use crate::{NodeId, ShardId};
+use crate::{LockId, NodeId, ShardId};
 use std::collections::{BTreeMap, VecDeque};
 use tracing::debug;
 
@@ -118,6 +118,10 @@ impl Chains {
 
     pub fn store(&self, shard: ShardId) -> &Store {
         &self.replica(shard).store
+    }
+
+    pub fn lock_state(&self, lock: LockId, cx: &Context) -> &LockState {
+        self.store(cx.view.shard_of_lock(lock)).lock_state(lock)
     }
 
     pub fn store_mut(&mut self, shard: ShardId) -> &mut Store {
