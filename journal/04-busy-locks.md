@@ -91,4 +91,4 @@ for the nodes, and which spinning only gets in the way of.
 At 300,000 sections a second and Zipf 0.5, the busiest lock must move 1,065 times a second and the fifth 476 times. A
 hop between loaded machines takes 2 ms or more here, so those locks keep up only by gathering waiters, and their
 sections are more than 1% of all. That is the measured limit behind the missed 99th percentile in
-[PERFORMANCE.md](../docs/PERFORMANCE.md). Moving the section to the lock would avoid it, but a section is the user's code.
+[Entry 140](140-the-figures-of-0.1.md). Moving the section to the lock would avoid it, but a section is the user's code.

@@ -42,7 +42,7 @@ machines, single runs:
 | | scouts | | 34 | 294 | 10,165 | 6.4 |
 
 That rental had no stall of a second in either build, so these show the cost more than the gain; and the builds differ in other ways too.
-[PERFORMANCE.md](../docs/PERFORMANCE.md) has the runs on 64 machines. In the simulator, twenty sections across a dead path
+[Entry 140](140-the-figures-of-0.1.md) has the runs on 64 machines. In the simulator, twenty sections across a dead path
 take less than 200 ms in all.
 
 ## Decided on paper

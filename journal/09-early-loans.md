@@ -30,7 +30,7 @@ loans, on 32 machines. Loans also outlive epochs now.
 
 On a machine of its own that last comparison showed nothing. Over the 3 s after a kill, three runs each kept 0.66, 0.27 and 0.45
 of the earlier rate without early loans, and 0.45, 0.54 and 0.43 with them; the rate drifted too much in both. With 32 nodes
-there is little to fetch again. [PERFORMANCE.md](../docs/PERFORMANCE.md) has the runs with 256.
+there is little to fetch again. [Entry 140](140-the-figures-of-0.1.md) has the runs with 256.
 
 ## The same trap, once a term
 

@@ -22,7 +22,7 @@ The node asks Linux what is free every 20 ms, so a job that fits is left alone, 
 ## Figures
 
 On 8 real machines of 16 GiB, the free memory of the first fell to 899 MB and stayed near 1 GB. The model ran, in 54 s from launch to exit for 36 steps.
-Its 4.7 GiB on the wire were the velocities, each sent once. [PYTHON.md](../docs/PYTHON.md#what-it-costs) has later runs.
+Its 4.7 GiB on the wire were the velocities, each sent once. [Entry 142](142-the-figures-of-0.2.md#devito) has later runs.
 
 An array of 20 GB with no zeroes still killed the machine. A fault that waited for room was not answered, so its worker never let go of the
 pages that had been spilled, and each was then kept twice. With that mended the array took 91 s to fill and 44 s to read, and 941 MB or more stayed free.

@@ -1,7 +1,7 @@
 # The first figures of version 0.2
 
 This was the account of performance before entries [113](113-neighbours-share-a-home.md), [119](119-witnesses.md) and [180](180-sections-again.md). All are of release builds, and every digest equalled the native one.
-Those on 64 machines for `survey` are of `3166c7b`, as are those on one machine, and the rest are of `1e16991`. [PERFORMANCE.md](../docs/PERFORMANCE.md) has the final ones.
+Those on 64 machines for `survey` are of `3166c7b`, as are those on one machine, and the rest are of `1e16991`. [Entry 142](142-the-figures-of-0.2.md) has the final ones.
 
 ## On a cluster
 

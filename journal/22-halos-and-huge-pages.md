@@ -4,7 +4,7 @@ Later notes overturn two of its conclusions: on [sending early](60-halos-ahead.m
 
 All figures here come from a 32-core virtual machine that was fully loaded by other work. Wall times on it varied
 by a factor of two, so the comparisons are of processor time, with both sides run together or in turn.
-`docs/PERFORMANCE.md` has the wall times.
+[Entry 140](140-the-figures-of-0.1.md) has the wall times.
 
 ## The problem
 

@@ -37,7 +37,7 @@ The machine was saturated by other work throughout, so the changes were judged b
 | 12 shots, side by side, twice: without 5 | 57.9, 56.5 | 583,000, 582,000 |
 | with 5 | 56.1, 53.8 | 238,000, 237,000 |
 
-[PERFORMANCE.md](../docs/PERFORMANCE.md) has wall times from a quiet machine.
+[Entry 140](140-the-figures-of-0.1.md) has wall times from a quiet machine.
 
 ## Barriers with no round at all
 

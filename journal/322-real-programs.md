@@ -2,7 +2,7 @@
 
 **The problem.** In version 0.2 our own `survey` ran 45 times faster on 64 machines, and no public seismic code gained more than 1.7 times on 16.
 This entry says what [shared writers](320-pages-that-several-nodes-write.md), [the predictor](321-one-predictor.md), [discards](305-dead-memory.md),
-[reductions without a lock](217-reductions-without-a-lock.md) and cheaper large sections made of that. [PERFORMANCE.md](../docs/PERFORMANCE.md#programs-that-others-wrote) has the speed-ups. Most aims were missed.
+[reductions without a lock](217-reductions-without-a-lock.md) and cheaper large sections made of that. Most aims were missed.
 
 ## How it was measured
 
@@ -37,6 +37,40 @@ The rest is of `429fbf1`.
 | `survey --shots 1024` on 64, `restart`, and 0.2 just after | 59.5 and 55.8, with one digest |
 
 At `1b18445`, `model --threads 16 --megabytes 4096` took 34.7, 30.5 and 31.7 s on 4 machines.
+
+## The speed-ups, and their aims
+
+These are speed-ups under `--on-failure restart`, from launch to exit, over the median machine's native time. The machines are virtual, with four cores, and all of one rental.
+Native times differed by up to 1.9 times between them.
+
+| Program | On 4 machines | Aim | On 16 | Aim |
+|---|---|---|---|---|
+| Deepwave's scalar kernel | 1.5; 1.1; 1.4 | | 2.7; 1.9; 2.7 | 6: **missed** |
+| `migr`, of OpenSource | 1.4; 1.1; 1.4 | 2: **missed** | 0.5; 0.5; 0.6 | 2.2: **missed** |
+| simwave's 3-D kernel | 2.2; 2.0; 2.1 | 1.6 | 2.0; 1.7; 2.5 | 3: **missed** |
+| seismic-rtm | 1.4; 1.2; 1.3 | 1.5: **missed** | 0.7; 0.6; 1.0 | 2: **missed** |
+| seismic_cpml | 1.1; 1.0; 0.9 | 1.4: **missed** | 1.1; 0.9; 1.0 | 2: **missed** |
+
+Two programs of ours have the habits of those, and `survey` is the imaging job with 20,000 locks.
+
+| Program | On 4 machines | Aim | On 16 | Aim |
+|---|---|---|---|---|
+| `gradient --shots 512` | 3.2; 2.9; 3.0 | | 7.9; 6.3; 8.1 | 7: two runs of three |
+| with `--stack 1` | 2.7; 2.4; 2.6 | | 2.5; 2.3; 2.8 | 5: **missed** |
+| `solver` | 1.9; 1.5; 1.6 | 1.6: two of three | 1.6; 1.3; 1.9 | 2.2: **missed** |
+| a step of `solver --planes 1600 --side 384`, against one native run | | | 7.4; 6.3; 8.4 | 7: two of three |
+| `survey --shots 64`, each against one native run | | | 11.9; 11.9; 11.5 | |
+
+On 64 machines, `gradient --shots 2048 --batch 256` ran 18.3, 15.8 and 17.5 times faster than four native runs of 512 shots would. The aim is 20.
+`survey --shots 1024` made 143,000 sections a second there, and sent 1.9 KB for each. Of the acquires that had to ask their node, the slowest 1% waited over 5.4 ms.
+
+With `--nodes 4 --workers-per-node 4` and `restart`, runs at `--link 2ms` and `20ms` give these round trips, for three seeds.
+
+| | Version 0.2 | Now | Aim |
+|---|---|---|---|
+| a step of `solver --planes 202 --side 96 --steps 120` | 57 | 7.9; 7.3; 7.8 | 12 |
+| all of `gradient --shots 32 --batch 16 --samples 350` | 1,050 | 198; 240; 178 | 300 |
+| with `--stack 1`, [ten seeds](500-pages-that-follow-a-lock.md#whole-jobs) | | 141 to 213 | 300 |
 
 ## Where the time goes
 

@@ -43,7 +43,7 @@ The stale pages were the first guess and the lesser part; the order on the core 
 locks, nothing changed (p99 14 to 15 ms before, 12 to 17 after): there a visit has one turn, and the hop is all.
 
 On 64 machines, on another rental whose `records` at Zipf 0.5 ran as fast, Zipf 0.7 then gave 232,300 with a longest wait of
-0.76 s, and the first round of `hot` took 0.29 s. [PERFORMANCE.md](../docs/PERFORMANCE.md) has all those runs.
+0.76 s, and the first round of `hot` took 0.29 s. [Entry 140](140-the-figures-of-0.1.md) has all those runs.
 
 On an idle machine of 32 cores, as 32 nodes with 1,024 workers, 332cbef and the changed code ran in turn. Packed at Zipf 0.99 they made 64,300, 67,400 and
 67,100 sections a second, against 99,500, 130,000 and 130,500. With 8 nodes, which have cores to spare, nothing changed.

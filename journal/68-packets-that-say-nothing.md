@@ -48,7 +48,7 @@ The last two "after" rows also had [early discards](69-cold-code.md). So the gai
 113,500 and 120,900 before, and 100,200, 109,700, 108,500 and 113,500 after.
 
 On 64 machines, together with [a better build](69-cold-code.md), `records` went from 6.5 datagrams a section to between 6.1 and 6.3, and `scatter` from 13.8 to 11.9.
-[PERFORMANCE.md](../docs/PERFORMANCE.md) has the rates. Both still miss their aims.
+[Entry 140](140-the-figures-of-0.1.md) has the rates. Both still miss their aims.
 
 ## Not built
 

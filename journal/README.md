@@ -2,7 +2,7 @@
 
 Mostly one entry for each decision: the problem, what was tried with its numbers, and why one option won. An entry describes the code
 as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is. The numbers are only names, and have gaps.
-[The glossary](../docs/GLOSSARY.md#the-journals-words) maps the older entries' words to today's.
+[Entry 99](99-words.md#the-older-entries-words) maps the older entries' words to today's.
 
 ## Designs that were replaced
 
@@ -31,6 +31,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Patches: layers of masks over one buffer](10-patches.md)
 - [Stamps only where they matter](23-stamps-for-rivals-only.md)
 - [The field's words, and modules without cycles](80-words-and-layers.md)
+- [Fewer words of our own](99-words.md)
 - [Which mechanisms of pages and barriers stay](290-which-mechanisms-stay.md)
 - [Which mechanisms stay, on real machines](400-which-mechanisms-stay-on-real-machines.md)
 - [Three regimes](292-three-regimes.md)
@@ -234,6 +235,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)
 - [The figures of version 0.1](140-the-figures-of-0.1.md)
 - [The first figures of version 0.2](141-the-first-figures-of-0.2.md)
+- [The figures of version 0.2](142-the-figures-of-0.2.md)
 - [Programs that others wrote, on real machines](322-real-programs.md)
 - [Codes that deal shots to threads, on 16 machines](483-shots-on-real-machines.md)
 - [The peak, and a machine lost in it](462-the-peak.md)
