@@ -1,5 +1,5 @@
 /* The workload of `lockclock chaos` as a plain threads program: `lockclock chaos --threads ./chaos_threads`.
- * It keeps the records that docs/CHAOS.md describes, for the same checker.
+ * It keeps the records that crates/workloads/src/chaos/record.rs defines, for the same checker.
  *
  * main starts a team, which plays rounds until its barrier reports a death, and then starts the next. */
 #define _GNU_SOURCE

@@ -1,4 +1,4 @@
-//! A benchmark's verdict and figures, as JSON and for people. docs/PERFORMANCE.md explains each.
+//! A benchmark's verdict and figures, as JSON and for people. benchmarks/README.md explains each.
 
 use super::Settings;
 use super::histogram::Histogram;
