@@ -105,9 +105,7 @@ impl Locks {
     pub fn expects(&self, from: NodeId, lock: LockId, message: &ToLockHome) -> bool {
         let queue = || self.queues.get(&lock);
         match *message {
-            ToLockHome::Return(visit, ..) => {
-                queue().is_some_and(|queue| queue.position(from, visit).is_some())
-            }
+            ToLockHome::Return(visit, ..) => queue().is_some_and(|it| it.position(from, visit).is_some()),
             ToLockHome::Holding { .. } => queue().is_none_or(|queue| !queue.out),
             _ => true,
         }

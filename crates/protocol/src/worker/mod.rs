@@ -246,10 +246,10 @@ impl Worker {
             Step::Rest => self.rest(memory),
             Step::SaveOuter(inner) => self.save_outer(inner),
             Step::ForgetRepeated => self.writes.forget_repeated(),
-            Step::PublishTeam if self.meetings.must_publish => {
+            Step::PassOnTeam if self.meetings.must_publish => {
                 return self.publish(WriteBack::Nothing, memory);
             }
-            Step::PublishTeam => {}
+            Step::PassOnTeam => {}
             Step::Publish(except) => return self.publish(WriteBack::Used { except }, memory),
             Step::Meet(barrier) => self.meet(barrier, memory),
             Step::LeaveSeat(barrier) => return self.leave_seat(barrier, memory),

@@ -46,7 +46,7 @@ pub(super) enum Step {
     /// Follows the publication that spares other sections the bytes of a large release.
     ForgetRepeated,
     /// Publishes what barriers on seats have shown only to this node.
-    PublishTeam,
+    PassOnTeam,
     /// With the publishing mutex that is being unlocked, if any.
     Publish(Option<LockId>),
     /// Turns into one of the next two.
@@ -105,7 +105,7 @@ impl Worker {
             Call::Lock(lock) => self.plan_lock(lock),
             Call::TryLock(lock) => {
                 self.plan_comparison();
-                self.steps.extend([Step::PublishTeam, Step::Acquire { lock, wait: false, timed: true }]);
+                self.steps.extend([Step::PassOnTeam, Step::Acquire { lock, wait: false, timed: true }]);
             }
             Call::Unlock(lock) | Call::UnlockOwn(lock) => {
                 let publishing = self.writes.section(lock).ok_or(Refusal::NotHeld)?.publishing;
@@ -147,7 +147,7 @@ impl Worker {
             self.steps.extend([Step::Close, Step::Publish(Some(lock))]);
         }
         planted::bug!(TeamNotPublished => self.meetings.must_publish = false);
-        self.steps.extend([Step::PublishTeam, Step::Acquire { lock, wait: true, timed: true }]);
+        self.steps.extend([Step::PassOnTeam, Step::Acquire { lock, wait: true, timed: true }]);
     }
 
     /// The runtime's own locks hand over nothing of the program's, so they leave its sections alone.
@@ -193,7 +193,7 @@ impl Worker {
                 self.steps.extend([Step::SaveOuter(lock), Step::Publish(Some(lock))]);
             }
         }
-        self.steps.extend([Step::PublishTeam, Step::Send(Request::Signal { cond, all }.into())]);
+        self.steps.extend([Step::PassOnTeam, Step::Send(Request::Signal { cond, all }.into())]);
     }
 
     fn plan_publication(&mut self, last: Step) {
