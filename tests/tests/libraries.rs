@@ -64,6 +64,15 @@ fn a_loaded_librarys_thread_local_data_is_each_threads_own_and_stops_the_job_if_
 }
 
 #[test]
+fn a_thread_that_jumps_into_a_library_that_it_has_not_loaded_can_be_profiled() {
+    let sandbox = Sandbox::new();
+    let library = sandbox.compile("tests/programs/libraries/own_data.c", &["-fopenmp", "-shared", "-fPIC"]);
+    fs::rename(library, sandbox.path("libown_data.so")).unwrap();
+    sandbox.compile("tests/programs/libraries/own_data.c", &["-fopenmp", "-ldl"]);
+    assert_eq!(sandbox.run("run --profile -- ./own_data").success(), "10\n");
+}
+
+#[test]
 fn installed_libraries_share_their_globals_but_openblas_may_not_start_threads() {
     if !has_libraries(&["fftw3", "gsl", "openblas"]) {
         return;

@@ -54,7 +54,9 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     let (true, Some(access)) = (ours, access) else {
         // SAFETY: as above.
         let is_served = |serve: &fn(_, &mut _) -> _| serve(address.addr(), unsafe { &mut *context.cast() });
-        if !was_sent && ON_REAL_FAULT.get().is_some_and(is_served) {
+        let serve = || ON_REAL_FAULT.get().is_some_and(is_served);
+        // After a jump into a library that is not loaded yet, the unwinder would read that code, and fault again.
+        if !was_sent && if access.is_none() { site::without_unwinding(serve) } else { serve() } {
             return;
         }
         return signals::pass_on_fault(signal, info, context);

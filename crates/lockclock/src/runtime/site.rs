@@ -13,8 +13,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// Smaller allocations are not named in a profile, since finding their line would cost more than making them.
 const LEAST_NAMED_BYTES: usize = 16 << 10;
-/// Whether the stack is being unwound. If that faults, it must not be unwound again.
-static IS_UNWINDING: AtomicBool = AtomicBool::new(false);
+/// Set while the stack is being unwound, since that may fault, and during [`without_unwinding`].
+static MUST_NOT_UNWIND: AtomicBool = AtomicBool::new(false);
 
 /// Tells a profile that this thread begins the OpenMP region whose body is the function at that address.
 pub fn note_region(body: usize, is_leader: bool) {
@@ -49,10 +49,16 @@ pub(super) fn locate(guess: usize) -> Option<Code> {
 
 /// The program's innermost frames.
 pub(super) fn callers<const N: usize>() -> [Option<Code>; N] {
-    if !may_fault() || IS_UNWINDING.swap(true, Relaxed) {
+    if !may_fault() || MUST_NOT_UNWIND.load(Relaxed) {
         return [None; N];
     }
-    let found = pause::forbidden(Code::callers);
-    IS_UNWINDING.store(false, Relaxed);
-    found
+    without_unwinding(|| pause::forbidden(Code::callers))
+}
+
+/// Runs `work`, whose calls and faults do not look for their place on the stack.
+pub(super) fn without_unwinding<R>(work: impl FnOnce() -> R) -> R {
+    let before = MUST_NOT_UNWIND.swap(true, Relaxed);
+    let result = work();
+    MUST_NOT_UNWIND.store(before, Relaxed);
+    result
 }
