@@ -166,12 +166,12 @@ impl Context {
         }
     }
 
-    pub fn send_to_primary(&mut self, shard: ShardId, message: Message) {
-        self.send(self.view.primary(shard), message);
+    pub fn send_home(&mut self, message: Message) {
+        self.send(self.view.primary(message.home(&self.view).expect("it is for a home")), message);
     }
 
     pub fn tell_lock_home(&mut self, lock: LockId, message: ToLockHome) {
-        self.send_to_primary(self.view.shard_of_lock(lock), Message::LockHome(lock, message));
+        self.send_home(Message::LockHome(lock, message));
     }
 
     pub fn tell_lock_user(&mut self, to: NodeId, lock: LockId, message: ToLockUser) {
@@ -179,7 +179,7 @@ impl Context {
     }
 
     pub fn tell_page_home(&mut self, block: Block, message: ToPageHome) {
-        self.send_to_primary(self.view.shard_of_block(block), Message::PageHome(block, message));
+        self.send_home(Message::PageHome(block, message));
     }
 
     pub fn tell_page_user(&mut self, to: NodeId, block: Block, message: ToPageUser) {
@@ -191,7 +191,7 @@ impl Context {
     }
 
     pub fn tell_coordinator(&mut self, message: ToCoordinator) {
-        self.send_to_primary(ShardId::REGISTRY, Message::Coordinator(message));
+        self.send_home(Message::Coordinator(message));
     }
 
     pub fn ask_registry(&mut self, ask: Ask) {

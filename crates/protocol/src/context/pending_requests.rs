@@ -3,8 +3,8 @@
 //! Each is safe to repeat, and a new epoch sends them all again, in their first order.
 
 use super::Context;
+use crate::WorkerId;
 use crate::wire::{Message, RequestId};
-use crate::{LockId, ShardId, WorkerId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
@@ -43,36 +43,20 @@ impl PendingRequests {
 
 impl Context {
     /// Sends a request to its home, and remembers it until it is answered.
-    pub fn send_request(
-        &mut self,
-        worker: WorkerId,
-        message: impl FnOnce(RequestId) -> Message,
-    ) -> RequestId {
+    pub fn send_request(&mut self, worker: WorkerId, message: impl FnOnce(RequestId) -> Message) {
         self.pending.last.0 += 1;
         let id = self.pending.last;
         let message = message(id);
-        self.send_to_primary(self.shard_of_request(&message), message.clone());
+        self.send_home(message.clone());
         self.pending.by_id.insert(id, PendingRequest { worker, message });
         *self.pending.counts.entry(worker).or_default() += 1;
-        id
     }
 
     pub fn resend_requests(&mut self) {
         let requests = std::mem::take(&mut self.pending.by_id);
         for PendingRequest { message, .. } in requests.values() {
-            self.send_to_primary(self.shard_of_request(message), message.clone());
+            self.send_home(message.clone());
         }
         self.pending.by_id = requests;
-    }
-
-    fn shard_of_request(&self, message: &Message) -> ShardId {
-        let of_lock = |&(lock, _): &(LockId, _)| self.view.shard_of_lock(lock);
-        match message {
-            Message::Cond(_, cond, _) => self.view.shard_of_cond(*cond),
-            Message::WriteBack(_, locks) => {
-                locks.first().map(of_lock).expect("a write-back names some locks, all of one shard")
-            }
-            _ => unreachable!("no other message is sent as a request"),
-        }
     }
 }

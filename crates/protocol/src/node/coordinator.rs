@@ -99,13 +99,7 @@ impl Coordinator {
         }
     }
 
-    pub fn handle_message(
-        &mut self,
-        from: NodeId,
-        message: ToCoordinator,
-        registry: &Registry,
-        cx: &mut Context,
-    ) {
+    pub fn handle(&mut self, from: NodeId, message: ToCoordinator, registry: &Registry, cx: &mut Context) {
         match message {
             ToCoordinator::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, registry, cx)),
             ToCoordinator::Arrival(arrival) => self.arrive(arrival, cx),

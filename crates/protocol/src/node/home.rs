@@ -13,7 +13,7 @@ use crate::replication::chain::{Applied, Chains, Then};
 use crate::store::Effect;
 use crate::wire::{Message, Op, RequestId, ToPageUser};
 use crate::{Epoch, LockId, NodeId, ShardId};
-use lockclock_memory::{Block, Clock, Page, PageSet};
+use lockclock_memory::{Block, Clock, Page, PageMap, PageSet};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -115,7 +115,7 @@ impl Home {
                     self.handle_write_back(request, cx);
                 }
             }
-            Message::PageHome(block, message) => self.pages.handle(from, block, message, chains, cx),
+            Message::PageHome(block, message) => self.pages.at(block, chains, cx).handle(from, message),
             Message::Cond(id, cond, action) => {
                 self.conds.handle(from, cond, action, cx);
                 cx.send(from, Message::Done(id));
@@ -123,15 +123,13 @@ impl Home {
             Message::WriteBack(id, locks) => self.handle_write_back((from, id, locks), cx),
             Message::PageUser(_, ToPageUser::WrittenBack) => self.write_backs.handle_acknowledged(),
             Message::Copy(shard, message) => chains.handle_message(shard, message, cx),
-            Message::Coordinator(message) => {
-                self.coordinator.handle_message(from, message, &chains.store(ShardId::REGISTRY).registry, cx)
-            }
+            Message::Coordinator(message) => self.coordinator.handle(from, message, chains.registry(), cx),
             other => return Some(other),
         }
         None
     }
 
-    pub fn known_within(&self, pages: &[Range<Page>], cx: &Context) -> Vec<(Block, PageSet)> {
+    pub fn known_within(&self, pages: &[Range<Page>], cx: &Context) -> PageMap {
         self.pages.known_within(pages, &self.chains, cx)
     }
 
@@ -172,7 +170,7 @@ impl Home {
     }
 
     pub fn registry(&self) -> &crate::registry::Registry {
-        &self.chains.store(ShardId::REGISTRY).registry
+        self.chains.registry()
     }
 
     pub fn check_invariants(&self, cx: &Context) {
@@ -240,26 +238,24 @@ impl Home {
     }
 
     fn act(&mut self, Applied { shard, op, effect, then }: Applied, cx: &mut Context) {
-        if let (Op::Write(write), Effect::Changed(pages)) = (&op, &effect) {
-            return self.pages.handle_written(write, *pages, then, &mut self.chains, cx);
-        }
-        if let Op::Own(block, pages, owner) = op {
-            return self.pages.handle_owned((block, pages, owner), then, &mut self.chains, cx);
-        }
-        match (then, self.stage) {
-            (Some(Then::WriteBack), _) => self.write_backs.handle_acknowledged(),
-            (Some(Then::Recover), Stage::Confirming(shards)) => {
+        let chains = &mut self.chains;
+        match (op, effect, &then, self.stage) {
+            (Op::Write(write), Effect::Changed(pages), ..) => {
+                self.pages.at(write.block, chains, cx).handle_written(&write, pages, then)
+            }
+            (Op::Own(block, pages, owner), ..) => {
+                self.pages.at(block, chains, cx).handle_owned(pages, owner, then)
+            }
+            (Op::Save(lock, ..), ..) => self.locks.handle_saved(lock, chains, cx),
+            (Op::Mark, _, Some(Then::WriteBack), _) => self.write_backs.handle_acknowledged(),
+            (Op::Mark, _, Some(Then::Recover), Stage::Confirming(shards)) => {
                 // A tombstone must be later than the bytes that dead nodes have left, too.
-                cx.time = cx.time.max(self.chains.store(shard).latest());
+                cx.time = cx.time.max(chains.store(shard).latest());
                 self.confirming(shards - 1)
             }
-            _ => {}
-        }
-        match (op, effect) {
-            (Op::Save(lock, ..), _) => self.locks.handle_saved(lock, &mut self.chains, cx),
             // What is inherited is not given out: its askers ask again, once the coordinator knows them all.
-            (_, Effect::Answered(workers)) if self.is_serving() => {
-                self.coordinator.handle_applied(workers, &self.chains.store(shard).registry, cx);
+            (_, Effect::Answered(workers), _, Stage::Noticing(_) | Stage::Serving) => {
+                self.coordinator.handle_applied(workers, chains.registry(), cx)
             }
             _ => {}
         }

@@ -58,8 +58,8 @@ impl HomeBlock {
         owners
     }
 
-    pub(crate) fn owned_by(&self, node: NodeId) -> PageSet {
-        self.owners.iter().filter(|(_, (_, owner))| *owner == Some(node)).map(|(&page, _)| page).collect()
+    pub(crate) fn owned_by(&self, is_meant: impl Fn(NodeId) -> bool) -> PageSet {
+        self.owners.iter().filter(|(_, (_, it))| it.is_some_and(&is_meant)).map(|(&page, _)| page).collect()
     }
 
     /// The pages that have never had a byte or an owner.
@@ -115,9 +115,7 @@ impl HomeBlock {
         });
         match write.source {
             Source::Publication(_) => {}
-            Source::WriteBack => {
-                self.saved |= write.changes.pages().collect();
-            }
+            Source::WriteBack => self.saved |= write.changes.pages().collect(),
             Source::Pin(pages) => self.saved |= pages,
             Source::Surrender(pages) => self.set_owner(seq, write.block, pages, None),
             Source::Discard(pages) => {
@@ -159,12 +157,6 @@ impl HomeBlock {
             self.owned &= !PageSet::of(page);
             self.owned |= if owner.is_some() { PageSet::of(page) } else { PageSet::NONE };
         }
-    }
-
-    /// The pages that went with a node of a job that has been resumed.
-    pub(crate) fn bygone(&self) -> PageSet {
-        let is_bygone = |owner: &Option<NodeId>| owner.is_some_and(|owner| owner == BYGONE);
-        self.owners.iter().filter(|(_, (_, owner))| is_bygone(owner)).map(|(&page, _)| page).collect()
     }
 
     /// The job is resumed, without these regions and without any owner. Tells whether anything is left.

@@ -9,52 +9,38 @@ use std::time::Duration;
 /// Where the shared address space starts in every worker. Regions are dealt from it.
 pub const SHARED_BASE: Address = Address(0x2000_0000_0000);
 
-macro_rules! id {
-    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+macro_rules! ids {
+    ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {
+        $(#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
         $(#[$doc])*
-        pub struct $name(pub $inner);
+        pub struct $name(pub $inner);)*
     };
 }
 
-id! {
+ids! {
     /// A machine, by its place in the host list. Its nodes fail together.
-    Machine(u16)
-}
-id! {
+    Machine(u16);
     /// A place for a node, with a fixed network address: `machine * nodes_per_host + k`.
-    Slot(u16)
-}
-id! {
+    Slot(u16);
     /// One incarnation of a node. Founders have their slot's number; one that comes back gets a new one.
-    NodeId(u32)
-}
-id! {
+    NodeId(u32);
     /// A rank, by its number, or a thread, in order of creation from `main`'s 0.
     #[derive(Default)]
-    WorkerId(u32)
-}
-id! {
+    WorkerId(u32);
     /// A share of the locks and pages, which is placed and copied as one.
-    ShardId(u16)
-}
-id! {
+    ShardId(u16);
     /// The number of a view. It is also the generation of every token granted under that view.
-    Epoch(u32)
-}
-id! {
+    Epoch(u32);
     /// A mutex, named by its address.
     #[serde(from = "Nearby", into = "Nearby")]
-    LockId(Address)
-}
-id! {
+    LockId(Address);
     /// A condition variable, named by its address.
-    CondId(Address)
-}
-id! {
+    CondId(Address);
     /// Microseconds on one node's monotonic clock. Times of different nodes are never compared.
     #[derive(Default)]
-    Time(u64)
+    Time(u64);
+    /// A place in a node's image where a team of its workers meets at a barrier, by its number on that node.
+    Seat(u32);
 }
 
 /// A lock's name as it is encoded. Most are aligned and near the start of the job's memory, and then take five bytes.
@@ -115,10 +101,6 @@ impl Sub for Time {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
 }
-
-/// A place in a node's image where a team of its workers meets at a barrier, by its number on that node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Seat(pub u32);
 
 impl WorkerId {
     /// Not a worker of the program's: each node's own, by which it saves and loads pages for a checkpoint.

@@ -67,8 +67,7 @@ impl WellFormed for ToLockUser {
 impl ToPageHome {
     fn stays_in(&self, block: Block) -> bool {
         match self {
-            Self::Publish(_, changes) => is_of(block, changes),
-            Self::WriteBack(changes) => is_of(block, changes),
+            Self::Publish(_, changes) | Self::WriteBack(changes) => is_of(block, changes),
             Self::Surrender(_, surrender) => surrender.contents.is_sound(),
             _ => true,
         }
@@ -129,18 +128,11 @@ impl WellFormed for Piece {
                 state.clock().is_well_formed() && state.changes().is_well_formed() && state.is_consistent()
             }
             Self::Block(block, home_block) => {
+                let mut diffs = home_block.diffs();
                 block.is_well_formed()
-                    && home_block
-                        .diffs()
-                        .all(|(page, diff)| page.block() == *block && diff.latest().is_well_formed())
+                    && diffs.all(|(page, it)| page.block() == *block && it.latest().is_well_formed())
             }
         }
-    }
-}
-
-impl WellFormed for ReleaseBatch {
-    fn is_well_formed(&self) -> bool {
-        self.after <= self.through && self.through.is_well_formed() && self.changes.is_well_formed()
     }
 }
 
@@ -153,50 +145,26 @@ impl WellFormed for LockUpdate {
     }
 }
 
-impl WellFormed for Changes {
-    fn is_well_formed(&self) -> bool {
-        self.iter().all(|(page, diff)| page.is_well_formed() && diff.latest().is_well_formed())
-    }
+/// Declares the types that have one short rule each, as `type: pattern => rule;`.
+macro_rules! rules {
+    ($($type:ty: $value:pat => $rule:expr;)*) => {
+        $(impl WellFormed for $type {
+            fn is_well_formed(&self) -> bool {
+                let $value = self;
+                $rule
+            }
+        })*
+    };
 }
 
-impl WellFormed for Page {
-    fn is_well_formed(&self) -> bool {
-        *self < Page::END
-    }
-}
-
-impl WellFormed for Range<Page> {
-    fn is_well_formed(&self) -> bool {
-        self.start < self.end && self.end.is_well_formed()
-    }
-}
-
-impl WellFormed for PageMap {
-    fn is_well_formed(&self) -> bool {
-        self.blocks().all(|(block, _)| block.is_well_formed())
-    }
-}
-
-impl WellFormed for Block {
-    fn is_well_formed(&self) -> bool {
-        *self < Page::END.block()
-    }
-}
-
-impl WellFormed for Clock {
-    fn is_well_formed(&self) -> bool {
-        self.0 <= LAST_COUNT
-    }
-}
-
-impl WellFormed for Stamp {
-    fn is_well_formed(&self) -> bool {
-        self.0 <= LAST_COUNT
-    }
-}
-
-impl WellFormed for Seq {
-    fn is_well_formed(&self) -> bool {
-        self.0 <= LAST_COUNT
-    }
+rules! {
+    Clock: Clock(count) => *count <= LAST_COUNT;
+    Stamp: Stamp(count) => *count <= LAST_COUNT;
+    Seq: Seq(count) => *count <= LAST_COUNT;
+    Page: page => *page < Page::END;
+    Block: block => *block < Page::END.block();
+    Range<Page>: Range { start, end } => start < end && end.is_well_formed();
+    PageMap: pages => pages.blocks().all(|(block, _)| block.is_well_formed());
+    Changes: all => all.iter().all(|(page, diff)| page.is_well_formed() && diff.latest().is_well_formed());
+    ReleaseBatch: it => it.after <= it.through && it.through.is_well_formed() && it.changes.is_well_formed();
 }

@@ -5,23 +5,31 @@ use crate::types::view::View;
 use crate::{LockId, NodeId, ShardId};
 
 impl Message {
+    /// The shard whose primary this is for, if it is for a home.
+    pub(crate) fn home(&self, view: &View) -> Option<ShardId> {
+        match self {
+            Self::LockHome(lock, _) => Some(view.shard_of_lock(*lock)),
+            Self::WriteBack(_, locks) => locks.first().map(|&(lock, _)| view.shard_of_lock(lock)),
+            Self::PageHome(block, _) => Some(view.shard_of_block(*block)),
+            Self::Cond(_, cond, _) => Some(view.shard_of_cond(*cond)),
+            Self::Coordinator(_) => Some(ShardId::REGISTRY),
+            _ => None,
+        }
+    }
+
     /// Whether these two nodes have the roles that this message needs.
     pub(crate) fn may_pass(&self, from: NodeId, to: NodeId, view: &View) -> bool {
         let is_home = |&lock: &LockId| view.primary(view.shard_of_lock(lock)) == to;
         match self {
             _ if self.is_timeless() => true,
-            Self::LockHome(lock, _) => is_home(lock),
             Self::WriteBack(_, locks) => locks.iter().all(|(lock, _)| is_home(lock)),
-            Self::PageHome(block, _) => view.primary(view.shard_of_block(*block)) == to,
             Self::PageUser(_, ToPageUser::Relay { .. } | ToPageUser::Lent(_)) => true,
             Self::PageUser(block, _) => view.primary(view.shard_of_block(*block)) == from,
-            Self::Cond(_, cond, _) => view.primary(view.shard_of_cond(*cond)) == to,
-            Self::Coordinator(_) => view.primary(ShardId::REGISTRY) == to,
             Self::FromCoordinator(_) => view.primary(ShardId::REGISTRY) == from,
             Self::Copy(shard, message) => {
                 message.may_pass(*shard, from, to, view) && message.is_of(*shard, view)
             }
-            _ => true,
+            _ => self.home(view).is_none_or(|shard| view.primary(shard) == to),
         }
     }
 }

@@ -88,8 +88,8 @@ impl Discards {
                 let homed = home.known_within(&dead, cx);
                 cx.dead_bytes.freeze(worker, &dead);
                 self.used.insert(worker, pages.let_go(&dead, cx));
-                pages.clear_at_home(homed, cx);
-                self.unanswered.push((from, worker, pages.last_request()));
+                pages.clear_at_home(&homed, cx);
+                self.unanswered.push((from, worker, pages.in_flight.last()));
                 self.answer_freezes(pages, cx);
                 false
             }
@@ -112,7 +112,7 @@ impl Discards {
     pub fn answer_freezes(&mut self, pages: &PageUser, cx: &mut Context) {
         let is_due = |&mut (.., last): &mut (_, _, RequestId)| {
             planted::bug!(FreezeAnsweredEarly => return true);
-            pages.are_acknowledged(last)
+            pages.in_flight.are_done(last)
         };
         for (node, worker, _) in self.unanswered.extract_if(.., is_due) {
             cx.send(node, Message::Discard(worker, Discarding::Frozen(cx.time)));

@@ -32,7 +32,7 @@ impl Agent {
                 cx.counters.received_bytes += bytes.changes.len() as u64;
                 self.pages.merge(&bytes.changes, lock, cx);
                 self.pages.narrow_gap(lock, &bytes);
-                return self.retry_faults(bytes.block, cx);
+                return self.retry_faults(bytes.block, None, cx);
             }
             _ => self.locks.handle_message(lock, message, &mut merge_into(&mut self.pages), cx),
         }
@@ -85,44 +85,44 @@ impl Agent {
 
     /// Takes a worker's release, which is [committed](Self::commit) once all that it depends on is saved.
     pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
-        let Release { lock, changes, opened, keep, unlocked, joined, .. } = &mut release;
-        match unlocked {
+        let lock = release.lock;
+        match &release.unlocked {
             Unlocked::Ignored => {}
             Unlocked::Withheld => {
-                self.warnings.note_withheld(worker, *lock);
+                self.warnings.note_withheld(worker, lock);
                 // A signal made just after an unlock can find the next section begun.
-                if self.locks.is_publishing(*lock, cx) {
-                    self.warnings.handle_publishing(*lock, cx);
+                if self.locks.is_publishing(lock, cx) {
+                    self.warnings.handle_publishing(lock, cx);
                 }
             }
             Unlocked::PassedOn(within) => self.pages.pass_on(worker, within, cx),
         }
-        cx.counters.sections += u64::from(*joined) + u64::from(!*keep);
-        if self.locks.held_by(worker).all(|held| held == *lock) {
-            self.pages.keep_private_writes(changes, cx);
+        cx.counters.sections += u64::from(release.joined) + u64::from(!release.keep);
+        if self.locks.held_by(worker).all(|held| held == lock) {
+            self.pages.keep_private_writes(&mut release.changes, cx);
         }
-        let after = self.pages.prepare_release(*lock, changes, opened, cx);
+        let (after, changes) = (self.pages.prepare_release(&mut release, cx), &release.changes);
         self.pages.note_section(worker, changes.pages());
-        self.locks.note_release(*lock, changes, std::mem::take(&mut self.clients.of(worker).stored), cx);
+        self.locks.note_release(lock, changes, std::mem::take(&mut self.clients.of(worker).stored), cx);
         let lies_beneath = |other| changes.pages().any(|page| self.pages.has_bytes_of(page, other));
-        self.locks.write_back_handovers(worker, *lock, lies_beneath, cx);
+        self.locks.write_back_handovers(worker, lock, lies_beneath, cx);
         self.clients.of(worker).task = Task::Release(release, after);
     }
 
     /// Whether all that a task's release depends on is safe. If not, the worker is advanced again when that may have changed.
     pub(super) fn may_commit(&mut self, worker: WorkerId, task: &mut Task, cx: &mut Context) -> bool {
-        let Task::Release(Release { lock, changes, opened, unlocked, .. }, after) = task else { return true };
-        planted::bug!(UnlockOvertakesUnlockedWrites => *unlocked = Unlocked::Ignored);
-        if matches!(unlocked, Unlocked::PassedOn(_)) && !self.pages.advance_publication(worker, cx) {
+        let Task::Release(release, after) = task else { return true };
+        planted::bug!(UnlockOvertakesUnlockedWrites => release.unlocked = Unlocked::Ignored);
+        if matches!(release.unlocked, Unlocked::PassedOn(_)) && !self.pages.advance_publication(worker, cx) {
             return false;
         }
-        while self.pages.await_requests(worker, *after) {
+        while self.pages.in_flight.await_through(worker, *after) {
+            let Release { lock, ref changes, ref opened, .. } = *release;
             if !opened.iter().any(|&page| self.pages.needs_pin(page) && changes.get(page).is_some()) {
-                return cx.pending.count(worker) == 0
-                    && self.locks.await_shown_saved(worker, Some(*lock), cx);
+                return cx.pending.count(worker) == 0 && self.locks.await_shown_saved(worker, Some(lock), cx);
             }
             // A page has been marked as scratch while the release waited.
-            *after = self.pages.prepare_release(*lock, changes, opened, cx);
+            *after = self.pages.prepare_release(release, cx);
         }
         false
     }

@@ -99,7 +99,7 @@ impl Agent {
             if let Some((lock, refused)) = self.locks.take_unbiased() {
                 self.refuse(refused, cx);
                 self.advance_lock(lock, cx);
-            } else if let Some(worker) = self.pages.take_outdated() {
+            } else if let Some(worker) = self.pages.accounts.take_outdated() {
                 // A worker with a seat or a bias synchronises without asking, so it must be told of its stale pages.
                 self.seating.note_stale_pages(worker, &*cx.image);
                 planted::bug!(BiasHidesStalePages => continue);
@@ -149,7 +149,7 @@ impl Agent {
         cx.resend_requests();
         self.meshes.enter(cx);
         self.clients.ask_again(|worker| !self.arrivals.is_unsent(worker), cx);
-        self.arrivals.send_due(self.pages.unacknowledged_updates(), cx);
+        self.arrivals.send_due(self.pages.in_flight.updates(), cx);
         self.locks.enter(cx);
         self.clients.waiters().for_each(Waiter::enter);
         self.advance_all(cx);
@@ -209,7 +209,7 @@ impl Agent {
                 self.pages.advance_publication(worker, cx);
                 return Break(Some(task));
             }
-            Task::Discard(ref pages, after) if self.pages.await_requests(worker, after) => {
+            Task::Discard(ref pages, after) if self.pages.in_flight.await_through(worker, after) => {
                 self.discards.begin(worker, pages, &mut self.pages, cx);
                 return Continue(Task::Discarding);
             }
@@ -221,7 +221,7 @@ impl Agent {
             }
             Task::Release(release @ Release { is_posted: true, joined, .. }, _) => {
                 let task = Task::SavePosted(release.lock, self.commit(worker, release, cx));
-                self.pages.press(worker);
+                self.pages.accounts.press(worker);
                 self.locks.count_posted(worker, 1 + joined, cx);
                 return Continue(task);
             }

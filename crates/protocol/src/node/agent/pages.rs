@@ -3,7 +3,7 @@
 use super::Agent;
 use super::client::{Publication, Task};
 use crate::context::Context;
-use crate::page::{Occasion, PageEvent};
+use crate::page::{Occasion, Publisher};
 use crate::types::call::Refusal;
 use crate::wire::request::WriteBack;
 use crate::wire::{ToPageUser, ToSharer};
@@ -15,32 +15,28 @@ impl Agent {
         if let ToPageUser::Sharing(ToSharer::Update(..)) = message {
             self.locks.revoke_biases(cx);
         }
-        match self.pages.handle_message(from, block, message, cx) {
-            PageEvent::Progressed => self.retry_faults(block, cx),
-            PageEvent::Lost(page, owner) => self.handle_lost(page, owner, cx),
-        }
-        for worker in self.pages.take_watchers() {
+        let lost =
+            if let ToPageUser::Lost { page, owner, .. } = message { Some((page, owner)) } else { None };
+        self.pages.handle_message(from, block, message, cx);
+        self.retry_faults(block, lost, cx);
+        for worker in self.pages.in_flight.take_watchers() {
             self.advance(worker, cx);
         }
-        self.arrivals.send_due(self.pages.unacknowledged_updates(), cx);
+        self.arrivals.send_due(self.pages.in_flight.updates(), cx);
         self.discards.answer_freezes(&self.pages, cx);
     }
 
-    pub(super) fn retry_faults(&mut self, block: Block, cx: &mut Context) {
+    /// Has the faults on a block ask again. Those on a page that is `lost` with its owner are ended.
+    pub(super) fn retry_faults(&mut self, block: Block, lost: Option<(Page, NodeId)>, cx: &mut Context) {
         for worker in self.pages.take_waiters(block) {
-            self.advance(worker, cx);
-        }
-    }
-
-    /// Ends the faults on a lost page, and has the block's other faults ask again.
-    fn handle_lost(&mut self, page: Page, owner: NodeId, cx: &mut Context) {
-        for worker in self.pages.take_waiters(page.block()) {
-            match &self.clients.of(worker).task {
-                Task::Rewrite { range, .. } if range.start.page() == page => {
+            match (&self.clients.of(worker).task, lost) {
+                (Task::Rewrite { range, .. }, Some((page, _))) if range.start.page() == page => {
                     let pages = self.pages.take_back(worker, false, cx);
                     self.reply(worker, Err(Refusal::Lost(page)), pages, cx)
                 }
-                Task::Fault(fault) if fault.page() == page => cx.stop_for_loss(page, owner),
+                (Task::Fault(fault), Some((page, owner))) if fault.page() == page => {
+                    cx.stop_for_loss(page, owner)
+                }
                 _ => self.advance(worker, cx),
             }
         }
@@ -53,8 +49,8 @@ impl Agent {
         cx: &mut Context,
     ) {
         self.locks.revoke_biases(cx);
-        let team = self.team_of(worker);
-        self.pages.begin_publication(worker, team, publication.occasion, &publication.within, cx);
+        let publisher = Publisher { worker, team: self.team_of(worker), occasion: publication.occasion };
+        self.pages.begin_publication(publisher, &publication.within, cx);
         if cx.flushes() && publication.occasion == Occasion::Barrier {
             // They then travel beside the arrival, and not after its round has begun.
             self.locks.submit_held_back(cx);

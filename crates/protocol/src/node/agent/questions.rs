@@ -37,7 +37,7 @@ impl Agent {
         let needs_round = wishes.needs_round;
         self.arrivals.arrive(Arrival { worker, number, barrier, needs_round });
         if !self.meshes.gather(worker, barrier, wishes) {
-            self.arrivals.submit(worker, self.pages.unacknowledged_updates(), cx);
+            self.arrivals.submit(worker, self.pages.in_flight.updates(), cx);
         }
     }
 
@@ -89,12 +89,12 @@ impl Agent {
     pub(super) fn advance_meshes(&mut self, cx: &mut Context) {
         loop {
             if self.meshes.wants_to_arrive() {
-                self.meshes.arrive(self.pages.unacknowledged_updates(), self.clients.awake(), cx);
+                self.meshes.arrive(self.pages.in_flight.updates(), self.clients.awake(), cx);
             }
             if !self.meshes.is_stirred() {
                 return;
             }
-            while let Some(event) = self.meshes.poll(self.pages.last_request(), cx) {
+            while let Some(event) = self.meshes.poll(self.pages.in_flight.last(), cx) {
                 self.handle_mesh_event(event, cx);
             }
             self.pages.set_quiesced(self.meshes.is_quiesced());
@@ -116,7 +116,7 @@ impl Agent {
             }
             MeshEvent::Closed { waiting } => {
                 for worker in waiting {
-                    self.arrivals.submit(worker, self.pages.unacknowledged_updates(), cx);
+                    self.arrivals.submit(worker, self.pages.in_flight.updates(), cx);
                 }
             }
         }

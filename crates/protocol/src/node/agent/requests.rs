@@ -67,7 +67,7 @@ impl Agent {
                 self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
             }
             Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after },
-            Request::Discard(pages) => client.task = Task::Discard(pages, self.pages.last_request()),
+            Request::Discard(pages) => client.task = Task::Discard(pages, self.pages.in_flight.last()),
             Request::Acquire { lock, wait, written, .. } if !self.pages.stamp_writes(&written, cx) => {
                 client.task =
                     Task::publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });

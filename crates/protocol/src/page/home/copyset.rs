@@ -5,8 +5,7 @@
 
 use crate::NodeId;
 use crate::context::Context;
-use crate::wire::ToPageUser;
-use lockclock_memory::{Block, PageSet};
+use lockclock_memory::PageSet;
 use smallvec::SmallVec;
 
 #[derive(Default)]
@@ -57,25 +56,16 @@ impl Copyset {
         });
     }
 
-    /// Tells every cacher but the writer, and gives those told.
-    pub fn send_notices(
-        &mut self,
-        (block, changed): (Block, PageSet),
-        writer: Option<NodeId>,
-        notice_batch: u64,
-        cx: &mut Context,
-    ) -> Vec<NodeId> {
-        let mut told = Vec::new();
+    /// Has every cacher of pages that have `changed` told of those, but for the node that they were written `by`.
+    pub fn outdate(&mut self, changed: PageSet, by: Option<NodeId>, mut tell: impl FnMut(NodeId, PageSet)) {
         self.cachers.retain(|(node, cached)| {
             let pages = *cached & changed;
-            if !pages.is_empty() && Some(*node) != writer {
+            if !pages.is_empty() && Some(*node) != by {
                 *cached &= !pages;
-                cx.tell_page_user(*node, block, ToPageUser::WriteNotice { notice_batch, pages });
-                told.push(*node);
+                tell(*node, pages);
             }
             !cached.is_empty()
         });
-        told
     }
 
     pub fn count_publication(&mut self, changed: PageSet, is_whole: bool) {

@@ -10,7 +10,6 @@ mod copyset;
 mod notice_batches;
 mod owners;
 
-use crate::NodeId;
 use crate::context::Context;
 use crate::replication::chain::{Chains, Then};
 use crate::store::HomeBlock;
@@ -18,8 +17,9 @@ use crate::types::blocks_within;
 use crate::wire::{
     Borrowing, Claim, Claimed, Fetched, Message, Op, PageWrite, RequestId, Source, ToPageHome, ToPageUser,
 };
+use crate::{NodeId, ShardId};
 use copyset::Copyset;
-use lockclock_memory::{Block, Clock, Page, PageMap, PageSet};
+use lockclock_memory::{Block, Changes, Clock, Page, PageMap, PageSet};
 use notice_batches::NoticeBatches;
 use owners::{Handovers, wants};
 use rustc_hash::FxHashMap;
@@ -39,8 +39,13 @@ pub(crate) struct Pages {
     pub notice_batches: NoticeBatches,
 }
 
-fn acknowledgement(block: Block, id: RequestId, offer: PageSet) -> Message {
-    Message::PageUser(block, ToPageUser::Acknowledged(id, offer))
+/// The home, while it handles something about one block.
+pub(crate) struct AtBlock<'a> {
+    block: Block,
+    shard: ShardId,
+    home: &'a mut Pages,
+    chains: &'a mut Chains,
+    cx: &'a mut Context,
 }
 
 /// Only a lock keeps bytes beyond the discard of their pages. All others have arrived before those thaw.
@@ -68,12 +73,7 @@ impl Pages {
     }
 
     /// Those of these pages of which it has a record, or is about to.
-    pub fn known_within(
-        &self,
-        pages: &[Range<Page>],
-        chains: &Chains,
-        cx: &Context,
-    ) -> Vec<(Block, PageSet)> {
+    pub fn known_within(&self, pages: &[Range<Page>], chains: &Chains, cx: &Context) -> PageMap {
         let mut known = PageMap::default();
         known.add(blocks_within(&self.directory, pages));
         for shard in cx.own_shards() {
@@ -84,108 +84,93 @@ impl Pages {
                 }
             }
         }
-        known.blocks().collect()
+        known
     }
 
-    fn entry(&mut self, block: Block) -> &mut DirectoryEntry {
-        self.directory.entry(block).or_default()
+    pub fn at<'a>(&'a mut self, block: Block, chains: &'a mut Chains, cx: &'a mut Context) -> AtBlock<'a> {
+        AtBlock { block, shard: cx.view.shard_of_block(block), home: self, chains, cx }
+    }
+}
+
+impl AtBlock<'_> {
+    fn entry(&mut self) -> &mut DirectoryEntry {
+        self.parts().0
     }
 
-    pub fn handle(
-        &mut self,
-        from: NodeId,
-        block: Block,
-        message: ToPageHome,
-        chains: &mut Chains,
-        cx: &mut Context,
-    ) {
-        let shard = cx.view.shard_of_block(block);
+    fn parts(&mut self) -> (&mut DirectoryEntry, &HomeBlock, &mut Context) {
+        let stored = self.chains.store(self.shard).home_block(self.block);
+        (self.home.directory.entry(self.block).or_default(), stored, self.cx)
+    }
+
+    fn log(&mut self, op: Op, then: Then) {
+        self.chains.append(self.shard, op, Some(then), self.cx);
+    }
+
+    pub fn handle(&mut self, from: NodeId, message: ToPageHome) {
         match message {
             ToPageHome::Noticed { notice_batch } => {
-                self.notice_batches.handle_noticed(shard, notice_batch, from, cx)
+                self.home.notice_batches.handle_noticed(self.shard, notice_batch, from, self.cx)
             }
-            ToPageHome::Using(pages) => self.entry(block).copyset.handle_using(from, pages),
-            ToPageHome::Forgotten => self.handle_forgotten(from, block),
-            ToPageHome::Claim(id, claim) => self.handle_claim(from, block, id, claim, chains, cx),
+            ToPageHome::Using(pages) => self.entry().copyset.handle_using(from, pages),
+            ToPageHome::Forgotten => {
+                let entry = self.entry();
+                entry.copyset.handle_forgotten(from);
+                if entry.copyset.is_empty() && entry.handovers.is_empty() {
+                    self.home.directory.remove(&self.block);
+                }
+            }
+            ToPageHome::Claim(id, claim) => self.handle_claim(from, id, claim),
             ToPageHome::Moved(id, pages) => {
-                self.entry(block).handovers.reserve(pages);
-                chains.append(shard, Op::Own(block, pages, from), Some(Then::Owned(id, None)), cx);
+                self.entry().handovers.reserve(pages);
+                self.log(Op::Own(self.block, pages, from), Then::Owned(id, None));
             }
             ToPageHome::Fetch { need, ahead, have, borrowing: Some(borrowing) } => {
-                let stored = chains.store(shard).home_block(block);
                 let lend = |pages| ToPageUser::Lend(from, Borrowing { pages, ..borrowing });
-                let rest = !self.entry(block).forward(block, from, borrowing.pages, lend, stored, cx);
+                let rest = !self.forward(from, borrowing.pages, lend);
                 let borrowing = Some(Borrowing { pages: borrowing.pages & rest, ..borrowing });
-                let fetch = ToPageHome::Fetch { need: need & rest, ahead: ahead & rest, have, borrowing };
-                self.serve(block, (from, fetch), chains, cx);
+                self.serve(
+                    from,
+                    ToPageHome::Fetch { need: need & rest, ahead: ahead & rest, have, borrowing },
+                );
             }
             ToPageHome::Pin(id, mut pin) => {
-                for (owner, owned) in chains.store(shard).home_block(block).owners() {
-                    if !cx.view.has(owner) {
-                        pin.unchanged &= !owned;
-                    }
-                }
-                self.serve(block, (from, ToPageHome::Pin(id, pin)), chains, cx);
+                let (_, stored, cx) = self.parts();
+                pin.unchanged &= !stored.owned_by(|owner| !cx.view.has(owner));
+                self.serve(from, ToPageHome::Pin(id, pin));
             }
-            _ => self.serve(block, (from, message), chains, cx),
-        }
-    }
-
-    fn handle_forgotten(&mut self, from: NodeId, block: Block) {
-        let entry = self.entry(block);
-        entry.copyset.handle_forgotten(from);
-        if entry.copyset.is_empty() && entry.handovers.is_empty() {
-            self.directory.remove(&block);
+            _ => self.serve(from, message),
         }
     }
 
     /// Passes on the part of a claim that is for owned pages, and grants what it can of the rest.
-    fn handle_claim(
-        &mut self,
-        claimant: NodeId,
-        block: Block,
-        id: RequestId,
-        claim: Claim,
-        chains: &mut Chains,
-        cx: &mut Context,
-    ) {
-        let shard = cx.view.shard_of_block(block);
-        let (entry, stored) = (self.entry(block), chains.store(shard).home_block(block));
-        if !(claim.pages() & entry.handovers.in_transit()).is_empty() {
-            return entry.handovers.parked.push((claimant, ToPageHome::Claim(id, claim)));
+    fn handle_claim(&mut self, claimant: NodeId, id: RequestId, claim: Claim) {
+        let handovers = &mut self.entry().handovers;
+        if !(claim.pages() & handovers.in_transit()).is_empty() {
+            return handovers.parked.push((claimant, ToPageHome::Claim(id, claim)));
         }
-        let admit =
-            |pages| ToPageUser::Admit(claimant, Claim { homed: PageSet::NONE, shared: pages, ..claim });
-        let forwarded = entry.forward(block, claimant, claim.pages(), admit, stored, cx);
-        let changing = chains.unconfirmed(shard).fold(PageSet::NONE, |all, op| match op {
-            Op::Write(write) if write.block == block => all | write.pages(),
+        let admit = |shared| ToPageUser::Admit(claimant, Claim { homed: PageSet::NONE, shared, ..claim });
+        let kept = claim.pages() & !self.forward(claimant, claim.pages(), admit);
+        let changing = self.chains.unconfirmed(self.shard).fold(PageSet::NONE, |all, op| match op {
+            Op::Write(write) if write.block == self.block => all | write.pages(),
             _ => all,
         });
+        let (entry, stored, _) = self.parts();
         let up_to_date = entry.copyset.cached_by(|node| node == claimant) & !changing;
         let granted = claim.homed & up_to_date & entry.invited(stored);
         entry.handovers.reserve(granted);
         let private = granted & stored.unwritten() & !entry.copyset.used_by_others(claimant);
-        let claimed =
-            Claimed { granted, private, refused: claim.pages() & !granted & !forwarded, time: stored.time() };
-        let then = Some(Then::Owned(id, Some(claimed)));
+        let claimed = Claimed { granted, private, refused: kept & !granted, time: stored.time() };
+        let then = Then::Owned(id, Some(claimed));
         if granted.is_empty() {
-            self.handle_owned((block, granted, claimant), then, chains, cx);
+            self.handle_owned(granted, claimant, Some(then));
         } else {
-            chains.append(shard, Op::Own(block, granted, claimant), then, cx);
+            self.log(Op::Own(self.block, granted, claimant), then);
         }
     }
 
     /// Answers a request or logs it, unless it must wait for owned pages.
-    fn serve(
-        &mut self,
-        block: Block,
-        (from, mut message): (NodeId, ToPageHome),
-        chains: &mut Chains,
-        cx: &mut Context,
-    ) {
-        let shard = cx.view.shard_of_block(block);
-        let (entry, stored) =
-            (self.directory.entry(block).or_default(), chains.store(shard).home_block(block));
+    fn serve(&mut self, from: NodeId, mut message: ToPageHome) {
+        let (block, (entry, stored, cx)) = (self.block, self.parts());
         drop_dead_bytes(block, &mut message, cx);
         // Every living owner gives up pages that are being discarded, unasked and without their bytes.
         if let ToPageHome::Clear(_, pages) = message
@@ -196,132 +181,99 @@ impl Pages {
         let (need, ahead) = wants(&message, stored);
         if !(need & entry.away(stored)).is_empty() {
             entry.handovers.parked.push((from, message));
-            return entry.handovers.recall(block, need, ahead, stored, cx);
+            return self.recall(need, ahead);
         }
-        let low_watermark = cx.low_watermark;
-        let write = |changes, source| Op::Write(PageWrite { block, changes, source, low_watermark });
-        let (op, then) = match message {
-            ToPageHome::Fetch { have, .. } => {
-                return entry.fetch(from, block, need | ahead, &have, stored, cx);
-            }
-            ToPageHome::Publish(id, changes) => {
-                (write(changes, Source::Publication(from)), Then::Published(from, id))
-            }
-            ToPageHome::WriteBack(changes) => (write(changes, Source::WriteBack), Then::WrittenBack(from)),
-            ToPageHome::Pin(id, _) => {
-                let op = write(Arc::default(), Source::Pin(need));
-                (op, Then::Acknowledge(from, id))
-            }
-            ToPageHome::Clear(id, pages) => {
-                (write(Arc::default(), Source::Discard(pages)), Then::Acknowledge(from, id))
-            }
+        let (id, changes, source) = match message {
+            ToPageHome::Fetch { have, .. } => return self.fetch(from, need | ahead, &have),
+            ToPageHome::Publish(id, changes) => (id, changes, Source::Publication(from)),
+            ToPageHome::WriteBack(changes) => (RequestId::default(), changes, Source::WriteBack),
+            ToPageHome::Pin(id, _) => (id, Arc::default(), Source::Pin(need)),
+            ToPageHome::Clear(id, pages) => (id, Arc::default(), Source::Discard(pages)),
             ToPageHome::Surrender(id, surrender) => {
-                let (pages, changes) = entry.handovers.handle_surrender(block, &surrender, from, stored);
+                let pages =
+                    entry.handovers.handle_surrender(surrender.pages & stored.owned_by(|it| it == from));
                 entry.copyset.list_borrowers(&surrender.sharers, pages, cx);
-                let op = write(Arc::new((&changes).into()), Source::Surrender(pages));
-                (op, Then::Acknowledge(from, id))
+                let diff = |page| (page, stored.diff(page, &surrender.contents.page(page)));
+                let changes: Changes = block.pages(pages & surrender.changed).map(diff).collect();
+                (id, Arc::new((&changes).into()), Source::Surrender(pages))
             }
             _ => unreachable!("nothing else waits for a page"),
         };
-        chains.append(shard, op, Some(then), cx);
+        let write = PageWrite { block, changes, source, low_watermark: cx.low_watermark };
+        self.log(Op::Write(write), Then::Acknowledge(from, id));
     }
 
-    /// A write has been confirmed, and has changed these pages.
-    pub fn handle_written(
-        &mut self,
-        write: &PageWrite,
-        changed: PageSet,
-        then: Option<Then>,
-        chains: &mut Chains,
-        cx: &mut Context,
-    ) {
-        let (block, shard) = (write.block, cx.view.shard_of_block(write.block));
-        let writer = if let Source::Publication(node) = write.source { Some(node) } else { None };
-        let returned = if let Source::Surrender(pages) = write.source { pages } else { PageSet::NONE };
-        self.begin_notice_batch(block, changed | returned, writer, cx);
-        if let Source::Discard(pages) = write.source {
-            self.entry(block).copyset.forget(pages);
-        }
-        let answer = match then {
-            Some(Then::Published(node, id)) => {
-                let entry = self.entry(block);
-                entry.copyset.count_publication(changed, write.changes.is_whole());
-                let offer = changed & entry.invited(chains.store(shard).home_block(block));
-                Some((node, acknowledgement(block, id, offer)))
-            }
-            Some(Then::Acknowledge(node, id)) => {
-                let pinned = if let Source::Pin(pages) = write.source { pages } else { PageSet::NONE };
-                Some((node, acknowledgement(block, id, pinned)))
-            }
-            Some(Then::WrittenBack(node)) => Some((node, Message::PageUser(block, ToPageUser::WrittenBack))),
-            _ => None,
-        };
-        self.notice_batches.then_send(shard, answer);
-        if !returned.is_empty() {
-            self.entry(block).handovers.handle_returned(returned);
-            self.retry(block, chains, cx);
-        }
-        self.notice_batches.advance(shard, cx);
-    }
-
-    /// Sends notices to every cacher of these pages but their writer.
-    fn begin_notice_batch(&mut self, block: Block, pages: PageSet, writer: Option<NodeId>, cx: &mut Context) {
-        let number = self.notice_batches.last() + 1;
-        let unheard = self.entry(block).copyset.send_notices((block, pages), writer, number, cx);
-        self.notice_batches.begin(cx.view.shard_of_block(block), unheard);
-    }
-
-    /// It is confirmed that a node owns these pages. It hears so before any reader is sent to it.
-    pub fn handle_owned(
-        &mut self,
-        (block, pages, owner): (Block, PageSet, NodeId),
-        then: Option<Then>,
-        chains: &mut Chains,
-        cx: &mut Context,
-    ) {
-        let shard = cx.view.shard_of_block(block);
-        self.begin_notice_batch(block, pages, Some(owner), cx);
-        if let Some(Then::Owned(id, claimed)) = then {
-            claimed.inspect(|&claimed| cx.tell_page_user(owner, block, ToPageUser::Claimed(claimed)));
-            self.notice_batches.then_send(shard, Some((owner, acknowledgement(block, id, PageSet::NONE))));
-        }
-        if !pages.is_empty() {
-            let entry = self.entry(block);
-            entry.handovers.handle_owned(pages);
-            entry.copyset.unlist(pages);
-            self.retry(block, chains, cx);
-        }
-        self.notice_batches.advance(shard, cx);
-    }
-
-    fn retry(&mut self, block: Block, chains: &mut Chains, cx: &mut Context) {
-        for (from, message) in std::mem::take(&mut self.entry(block).handovers.parked) {
-            self.handle(from, block, message, chains, cx);
-        }
-    }
-}
-
-impl DirectoryEntry {
-    fn fetch(
-        &mut self,
-        from: NodeId,
-        block: Block,
-        asked: PageSet,
-        have: &[(Page, Clock)],
-        stored: &HomeBlock,
-        cx: &mut Context,
-    ) {
+    fn fetch(&mut self, from: NodeId, asked: PageSet, have: &[(Page, Clock)]) {
         if asked.is_empty() {
             return;
         }
-        let given = asked & !self.away(stored);
-        self.copyset.list(from, given);
-        let invited = given & self.invited(stored);
-        let (version, changes) = (stored.version(), stored.read(block, given, have));
-        cx.tell_page_user(
-            from,
-            block,
-            ToPageUser::Fetched(Fetched { asked, given, invited, version, changes }),
-        );
+        let (block, (entry, stored, cx)) = (self.block, self.parts());
+        let given = asked & !entry.away(stored);
+        entry.copyset.list(from, given);
+        let (invited, changes) = (given & entry.invited(stored), stored.read(block, given, have));
+        let fetched = Fetched { asked, given, invited, version: stored.version(), changes };
+        cx.tell_page_user(from, block, ToPageUser::Fetched(fetched));
+    }
+
+    /// A write has been confirmed, and has changed these pages.
+    pub fn handle_written(&mut self, write: &PageWrite, changed: PageSet, then: Option<Then>) {
+        let writer = if let Source::Publication(node) = write.source { Some(node) } else { None };
+        let returned = if let Source::Surrender(pages) = write.source { pages } else { PageSet::NONE };
+        self.begin_notice_batch(changed | returned, writer);
+        if let Source::Discard(pages) = write.source {
+            self.entry().copyset.forget(pages);
+        }
+        if let Some(Then::Acknowledge(node, id)) = then {
+            let answer = match write.source {
+                Source::Publication(_) => {
+                    let (entry, stored, _) = self.parts();
+                    entry.copyset.count_publication(changed, write.changes.is_whole());
+                    ToPageUser::Acknowledged(id, changed & entry.invited(stored))
+                }
+                Source::WriteBack => ToPageUser::WrittenBack,
+                Source::Pin(pinned) => ToPageUser::Acknowledged(id, pinned),
+                Source::Surrender(_) | Source::Discard(_) => ToPageUser::Acknowledged(id, PageSet::NONE),
+            };
+            self.home.notice_batches.then_send(self.shard, node, Message::PageUser(self.block, answer));
+        }
+        if !returned.is_empty() {
+            self.entry().handovers.handle_returned(returned);
+            self.retry();
+        }
+        self.home.notice_batches.advance(self.shard, self.cx);
+    }
+
+    /// Sends notices to every cacher of these pages but their writer.
+    fn begin_notice_batch(&mut self, pages: PageSet, writer: Option<NodeId>) {
+        let (notice_batch, mut unheard) = (self.home.notice_batches.last() + 1, Vec::new());
+        let (block, (entry, _, cx)) = (self.block, self.parts());
+        entry.copyset.outdate(pages, writer, |node, pages| {
+            cx.tell_page_user(node, block, ToPageUser::WriteNotice { notice_batch, pages });
+            unheard.push(node);
+        });
+        self.home.notice_batches.begin(self.shard, unheard);
+    }
+
+    /// It is confirmed that a node owns these pages. It hears so before any reader is sent to it.
+    pub fn handle_owned(&mut self, pages: PageSet, owner: NodeId, then: Option<Then>) {
+        self.begin_notice_batch(pages, Some(owner));
+        if let Some(Then::Owned(id, claimed)) = then {
+            claimed.inspect(|&it| self.cx.tell_page_user(owner, self.block, ToPageUser::Claimed(it)));
+            let answer = Message::PageUser(self.block, ToPageUser::Acknowledged(id, PageSet::NONE));
+            self.home.notice_batches.then_send(self.shard, owner, answer);
+        }
+        if !pages.is_empty() {
+            let entry = self.entry();
+            entry.handovers.handle_owned(pages);
+            entry.copyset.unlist(pages);
+            self.retry();
+        }
+        self.home.notice_batches.advance(self.shard, self.cx);
+    }
+
+    fn retry(&mut self) {
+        for (from, message) in std::mem::take(&mut self.entry().handovers.parked) {
+            self.handle(from, message);
+        }
     }
 }

@@ -1,11 +1,11 @@
 //! A block's owned pages, at their home: who may claim them, where readers are sent, and how they come back.
 
-use super::DirectoryEntry;
+use super::{AtBlock, DirectoryEntry};
 use crate::NodeId;
 use crate::context::Context;
-use crate::store::HomeBlock;
-use crate::wire::{Surrender, ToPageHome, ToPageUser};
-use lockclock_memory::{Block, Changes, Page, PageSet};
+use crate::store::{BYGONE, HomeBlock};
+use crate::wire::{ToPageHome, ToPageUser};
+use lockclock_memory::{Page, PageSet};
 
 /// The pages of a block that are changing hands, and the requests that wait for them.
 #[derive(Default)]
@@ -38,40 +38,11 @@ impl Handovers {
         self.recalled &= !pages;
     }
 
-    /// Asks for the needed pages back, and for what their owners have of those read ahead.
-    pub fn recall(
-        &mut self,
-        block: Block,
-        need: PageSet,
-        ahead: PageSet,
-        stored: &HomeBlock,
-        cx: &mut Context,
-    ) {
-        for page in block.pages(need) {
-            let wanted = (need | ahead) & !self.in_transit();
-            let Some(owner) = stored.owner(page).filter(|_| wanted.contains(page)) else { continue };
-            if cx.view.has(owner) {
-                let pages = wanted & stored.owned_by(owner);
-                self.recalled |= pages;
-                cx.tell_page_user(owner, block, ToPageUser::Recall(pages));
-            } else {
-                self.refuse(page, owner, stored, cx);
-            }
-        }
-    }
-
-    /// Gives the surrendered pages that are still that owner's, and what it wrote on them.
-    pub fn handle_surrender(
-        &mut self,
-        block: Block,
-        surrender: &Surrender,
-        owner: NodeId,
-        stored: &HomeBlock,
-    ) -> (PageSet, Changes) {
-        let pages = surrender.pages & stored.owned_by(owner) & !self.surrendered;
+    /// Gives those of an owner's pages that it has not surrendered before.
+    pub fn handle_surrender(&mut self, pages: PageSet) -> PageSet {
+        let pages = pages & !self.surrendered;
         self.surrendered |= pages;
-        let changed = block.pages(pages & surrender.changed);
-        (pages, changed.map(|page| (page, stored.diff(page, &surrender.contents.page(page)))).collect())
+        pages
     }
 
     /// It is confirmed that these pages are back.
@@ -104,34 +75,44 @@ impl DirectoryEntry {
 
     /// The same, but for those that have died with their owners.
     pub(super) fn with_living_owners(&self, stored: &HomeBlock, cx: &Context) -> PageSet {
-        let living = stored.owners().into_iter().filter(|&(owner, _)| cx.view.has(owner));
-        living.fold(self.handovers.reserved, |all, (_, pages)| all | pages)
+        stored.owned_by(|owner| cx.view.has(owner)) | self.handovers.reserved
     }
 
     /// The homed pages that a node may come to own.
     pub(super) fn invited(&self, stored: &HomeBlock) -> PageSet {
         (stored.unwritten() | self.copyset.often_published()) & !stored.saved() & !self.away(stored)
     }
+}
+
+impl AtBlock<'_> {
+    /// Asks for the needed pages back, and for what their owners have of those read ahead.
+    pub(super) fn recall(&mut self, need: PageSet, ahead: PageSet) {
+        let (block, (DirectoryEntry { handovers, .. }, stored, cx)) = (self.block, self.parts());
+        for page in block.pages(need) {
+            let wanted = (need | ahead) & !handovers.in_transit();
+            let Some(owner) = stored.owner(page).filter(|_| wanted.contains(page)) else { continue };
+            if cx.view.has(owner) {
+                let pages = wanted & stored.owned_by(|it| it == owner);
+                handovers.recalled |= pages;
+                cx.tell_page_user(owner, block, ToPageUser::Recall(pages));
+            } else {
+                handovers.refuse(page, owner, stored, cx);
+            }
+        }
+    }
 
     /// Passes a node's request on to the living owners of some of its pages, and gives those pages.
-    pub(super) fn forward(
-        &mut self,
-        block: Block,
-        node: NodeId,
-        pages: PageSet,
-        request: impl Fn(PageSet) -> ToPageUser,
-        stored: &HomeBlock,
-        cx: &mut Context,
-    ) -> PageSet {
+    pub fn forward(&mut self, node: NodeId, pages: PageSet, ask: impl Fn(PageSet) -> ToPageUser) -> PageSet {
+        let (block, (entry, stored, cx)) = (self.block, self.parts());
         let mut forwarded = PageSet::NONE;
         for (owner, owned) in stored.owners() {
-            let pages = pages & owned & !self.handovers.in_transit();
+            let pages = pages & owned & !entry.handovers.in_transit();
             if !pages.is_empty() && owner != node && cx.view.has(owner) {
-                cx.tell_page_user(owner, block, request(pages));
+                cx.tell_page_user(owner, block, ask(pages));
                 forwarded |= pages;
             }
         }
-        self.copyset.list_user(node, forwarded);
+        entry.copyset.list_user(node, forwarded);
         forwarded
     }
 }
@@ -142,7 +123,7 @@ pub(super) fn wants(message: &ToPageHome, stored: &HomeBlock) -> (PageSet, PageS
         ToPageHome::Fetch { need, ahead, .. } => (*need, *ahead),
         // A page that was lost before the job was resumed stays lost, and stops only those who touch it.
         ToPageHome::WriteBack(changes) => {
-            (changes.pages().collect::<PageSet>() & !stored.bygone(), PageSet::NONE)
+            (changes.pages().collect::<PageSet>() & !stored.owned_by(|owner| owner == BYGONE), PageSet::NONE)
         }
         ToPageHome::Publish(_, changes) => (changes.pages().collect(), PageSet::NONE),
         ToPageHome::Pin(_, pin) => (pin.changed | pin.unchanged, PageSet::NONE),

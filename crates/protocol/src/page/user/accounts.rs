@@ -58,26 +58,26 @@ impl Account {
 }
 
 #[derive(Default)]
-pub(super) struct Accounts {
+pub(crate) struct Accounts {
     accounts: FxHashMap<WorkerId, Account>,
     /// Workers whose lists of outdated blocks have stopped being empty.
     newly_outdated: Vec<WorkerId>,
 }
 
 impl Accounts {
-    pub fn of(&mut self, worker: WorkerId) -> &mut Account {
+    pub(super) fn of(&mut self, worker: WorkerId) -> &mut Account {
         self.accounts.entry(worker).or_default()
     }
 
     /// The pages of a block that workers are going from section to section on.
-    pub fn in_sections(&self, block: Block, cached: &CachedBlock) -> PageSet {
+    pub(super) fn in_sections(&self, block: Block, cached: &CachedBlock) -> PageSet {
         let accounts = cached.readers.iter().filter_map(|reader| self.accounts.get(&reader.worker));
         let pages = accounts.flat_map(|account| &account.latest_section);
         pages.copied().filter(|page| page.block() == block).collect()
     }
 
     /// Has every worker that has some of these pages look at their block when it next synchronises.
-    pub fn outdate(&mut self, block: Block, cached: &mut CachedBlock, pages: PageSet) {
+    pub(super) fn outdate(&mut self, block: Block, cached: &mut CachedBlock, pages: PageSet) {
         for reader in cached.readers.iter_mut().filter(|reader| !(reader.granted & pages).is_empty()) {
             if !std::mem::replace(&mut reader.is_outdated, true) {
                 let outdated = &mut self.accounts.entry(reader.worker).or_default().outdated;
@@ -90,7 +90,7 @@ impl Accounts {
     }
 
     /// Has every worker that could be storing to these pages look at them when it next publishes.
-    pub fn expose(&mut self, block: Block, cached: &CachedBlock, pages: PageSet) {
+    pub(super) fn expose(&mut self, block: Block, cached: &CachedBlock, pages: PageSet) {
         for reader in
             cached.readers.iter().filter(|reader| !((reader.writable | reader.retiring) & pages).is_empty())
         {
@@ -99,14 +99,14 @@ impl Accounts {
     }
 
     /// Has every worker give up the right to write these pages, with its next answer.
-    pub fn close(&mut self, block: Block, cached: &CachedBlock, pages: PageSet) {
+    pub(super) fn close(&mut self, block: Block, cached: &CachedBlock, pages: PageSet) {
         for reader in cached.readers.iter().filter(|reader| !(reader.writable & pages).is_empty()) {
             self.of(reader.worker).closing.push((block, reader.writable & pages));
         }
     }
 
     /// Ends every grant of these pages here and now. Each worker hears of that with its next answer.
-    pub fn cancel_grants(&mut self, block: Block, cached: &mut CachedBlock, pages: PageSet) {
+    pub(super) fn cancel_grants(&mut self, block: Block, cached: &mut CachedBlock, pages: PageSet) {
         self.outdate(block, cached, pages);
         for reader in &mut cached.readers {
             if !(reader.granted & pages).is_empty() {
@@ -128,6 +128,7 @@ impl Accounts {
         self.accounts.values_mut().for_each(|account| account.blocks.retain(&is_known));
     }
 
+    /// Has a worker give up its stale pages with its next answer, whatever that is for.
     pub fn press(&mut self, worker: WorkerId) {
         self.of(worker).is_pressed = true;
     }
@@ -138,7 +139,7 @@ impl Accounts {
 
     /// Whether to evict a block would free nothing for now. A worker that sleeps does not let go of its pages, and the
     /// checkpointer needs all of its own at once.
-    pub fn would_keep(&self, cached: &CachedBlock) -> bool {
+    pub(super) fn would_keep(&self, cached: &CachedBlock) -> bool {
         let is_deaf = |worker| self.accounts.get(&worker).is_some_and(|account| account.is_deaf);
         cached
             .readers
@@ -146,6 +147,7 @@ impl Accounts {
             .any(|it| it.worker == WorkerId::CHECKPOINTER || (it.has_any() && is_deaf(it.worker)))
     }
 
+    /// One of the workers that have come to have stale pages.
     pub fn take_outdated(&mut self) -> Option<WorkerId> {
         self.newly_outdated.pop()
     }

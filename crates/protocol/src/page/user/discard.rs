@@ -57,9 +57,9 @@ impl PageUser {
     }
 
     /// Has this node's own home clear pages, as soon as their owners have given them up.
-    pub fn clear_at_home(&mut self, pages: Vec<(Block, PageSet)>, cx: &mut Context) {
-        self.discarded.add(pages.iter().copied());
-        pages.into_iter().for_each(|(block, pages)| _ = self.send(block, Sent::Clear(pages), cx));
+    pub fn clear_at_home(&mut self, pages: &PageMap, cx: &mut Context) {
+        self.discarded.add(pages.blocks());
+        pages.blocks().for_each(|(block, pages)| _ = self.send(block, Sent::Clear(pages), cx));
     }
 
     /// The pages that may have become zeroes with no store, since the last call.

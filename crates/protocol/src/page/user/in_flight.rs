@@ -73,7 +73,7 @@ impl Sent {
 }
 
 #[derive(Default)]
-pub(super) struct InFlight {
+pub(crate) struct InFlight {
     requests: BTreeMap<RequestId, (Block, Sent)>,
     updates: BTreeMap<RequestId, NodeId>,
     by_block: BTreeSet<(Block, RequestId)>,
@@ -85,14 +85,14 @@ pub(super) struct InFlight {
 
 impl InFlight {
     /// Notes a request, and sends it if it is for the block's home.
-    pub fn begin(&mut self, block: Block, sent: Sent, cx: &mut Context) -> RequestId {
+    pub(super) fn begin(&mut self, block: Block, sent: Sent, cx: &mut Context) -> RequestId {
         self.last.0 += 1;
         self.insert(self.last, block, sent, cx);
         self.last
     }
 
     /// The same, in place of a request that was waiting.
-    pub fn replace(&mut self, id: RequestId, block: Block, sent: Sent, cx: &mut Context) {
+    pub(super) fn replace(&mut self, id: RequestId, block: Block, sent: Sent, cx: &mut Context) {
         self.finish(id);
         self.insert(id, block, sent, cx);
     }
@@ -115,7 +115,7 @@ impl InFlight {
     }
 
     /// Takes out a request that has been acknowledged.
-    pub fn finish(&mut self, id: RequestId) -> Sent {
+    pub(super) fn finish(&mut self, id: RequestId) -> Sent {
         let (block, sent) = self.requests.remove(&id).expect("a request is acknowledged once");
         self.updates.remove(&id);
         self.by_block.remove(&(block, id));
@@ -184,6 +184,14 @@ impl InFlight {
         self.requests.values().filter_map(oldest).min()
     }
 
+    /// Whether every request through this one is acknowledged. If not, the worker becomes a watcher.
+    pub fn await_through(&mut self, worker: WorkerId, through: RequestId) -> bool {
+        if !self.are_done(through) {
+            self.watch(worker);
+        }
+        self.are_done(through)
+    }
+
     /// Has a worker look again once another request is acknowledged.
     pub fn watch(&mut self, worker: WorkerId) {
         if !self.watchers.contains(&worker) {
@@ -196,6 +204,7 @@ impl InFlight {
         self.has_progressed = true;
     }
 
+    /// The workers that wait for requests to be acknowledged, if some have been.
     pub fn take_watchers(&mut self) -> Vec<WorkerId> {
         if std::mem::take(&mut self.has_progressed) { std::mem::take(&mut self.watchers) } else { Vec::new() }
     }
@@ -212,11 +221,8 @@ impl InFlight {
             }
             sent.send(id, *block, cx);
             if sent.sharer().is_some_and(|node| !cx.view.has(node)) {
-                orphans.push((
-                    *block,
-                    id,
-                    if let Sent::Offer(_, pages) = *sent { pages } else { PageSet::NONE },
-                ));
+                let offered = if let Sent::Offer(_, pages) = *sent { pages } else { PageSet::NONE };
+                orphans.push((*block, id, offered));
             }
         }
         orphans

@@ -34,7 +34,7 @@ mod writer;
 
 pub(crate) use fault::{Fault, Need};
 pub(crate) use forget::ENTRIES_SHARE;
-pub(crate) use publish::Occasion;
+pub(crate) use publish::{Occasion, Publisher};
 
 use crate::context::Context;
 use crate::wire::{Claim, Message, RequestId, ToPageHome, ToPageUser, ToSharer};
@@ -49,20 +49,12 @@ use state::State::{Absent, Cached, Fetching, Owned, Shared};
 use std::collections::BTreeMap;
 use unpublished::Unpublished;
 
-/// What a message about a block means for the rest of the node.
-pub(crate) enum PageEvent {
-    /// Something has come that the faults on this block may have waited for.
-    Progressed,
-    /// A page that was asked for has died with its owner.
-    Lost(Page, NodeId),
-}
-
 #[derive(Default)]
 pub(crate) struct PageUser {
     blocks: FxHashMap<Block, Box<CachedBlock>>,
-    accounts: Accounts,
+    pub accounts: Accounts,
     unpublished: Unpublished,
-    in_flight: InFlight,
+    pub in_flight: InFlight,
     /// The lent pages that a worker has stopped writing since they were last compared. Its neighbours may not have.
     loose: BTreeMap<Block, PageSet>,
     cache: evict::Cache,
@@ -92,19 +84,10 @@ impl PageUser {
         }
     }
 
-    pub fn handle_message(
-        &mut self,
-        from: NodeId,
-        block: Block,
-        message: ToPageUser,
-        cx: &mut Context,
-    ) -> PageEvent {
+    pub fn handle_message(&mut self, from: NodeId, block: Block, message: ToPageUser, cx: &mut Context) {
         match message {
             ToPageUser::Fetched(fetched) => self.handle_fetched(block, &fetched, cx),
-            ToPageUser::Lost { asked, page, owner } => {
-                self.end_fetch(block, asked, cx);
-                return PageEvent::Lost(page, owner);
-            }
+            ToPageUser::Lost { asked, .. } => self.end_fetch(block, asked, cx),
             ToPageUser::WriteNotice { notice_batch, pages } => {
                 self.handle_notice(block, pages, cx);
                 cx.send(from, Message::PageHome(block, ToPageHome::Noticed { notice_batch }));
@@ -133,11 +116,8 @@ impl PageUser {
                 self.answer_pauses(block, cx);
             }
             ToPageUser::Sharing(ToSharer::Resume(resume)) => self.handle_resume(from, block, &resume, cx),
-            ToPageUser::WrittenBack => {
-                unreachable!("write-backs are the home's")
-            }
+            ToPageUser::WrittenBack => unreachable!("write-backs are the home's"),
         }
-        PageEvent::Progressed
     }
 
     pub fn check_invariants(&self) {
@@ -251,20 +231,5 @@ impl PageUser {
     /// The workers whose faults wait on a block, and should look again.
     pub fn take_waiters(&mut self, block: Block) -> Vec<WorkerId> {
         self.blocks.get_mut(&block).map(|cached| std::mem::take(&mut cached.waiters)).unwrap_or_default()
-    }
-
-    /// The workers that wait for requests to be acknowledged, if some have been.
-    pub fn take_watchers(&mut self) -> Vec<WorkerId> {
-        self.in_flight.take_watchers()
-    }
-
-    /// Has a worker give up its stale pages with its next answer, whatever that is for.
-    pub fn press(&mut self, worker: WorkerId) {
-        self.accounts.press(worker);
-    }
-
-    /// One of the workers that have come to have stale pages.
-    pub fn take_outdated(&mut self) -> Option<WorkerId> {
-        self.accounts.take_outdated()
     }
 }

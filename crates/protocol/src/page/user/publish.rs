@@ -9,13 +9,13 @@
 use super::PageUser;
 use super::in_flight::Sent;
 use super::state::State::Owned;
+use crate::WorkerId;
 use crate::context::Context;
 use crate::types::job::Mode;
 use crate::wire::RequestId;
-use crate::wire::request::Within;
-use crate::{LockId, NodeId, WorkerId};
+use crate::wire::request::{Release, Within};
 use lockclock_memory::{Block, Changes, Page, PageSet, Stamp};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// A homed page's twin must be put together first, so comparing it takes as long as so many lent pages.
@@ -31,13 +31,16 @@ pub(crate) enum Occasion {
     Other,
 }
 
-/// A publication that is under way.
-pub(super) struct Publication {
+/// Who publishes, and what for.
+pub(crate) struct Publisher {
+    pub worker: WorkerId,
     /// The workers whose writes it must find.
-    team: Vec<WorkerId>,
-    occasion: Occasion,
-    stage: Stage,
+    pub team: Vec<WorkerId>,
+    pub occasion: Occasion,
 }
+
+/// A publication that is under way.
+pub(super) struct Publication(Publisher, Stage);
 
 enum Stage {
     /// These blocks are left.
@@ -46,38 +49,39 @@ enum Stage {
 }
 
 impl PageUser {
-    /// Begins a publication, which must find the writes of every worker of this `team`.
-    pub fn begin_publication(
-        &mut self,
-        worker: WorkerId,
-        team: Vec<WorkerId>,
-        occasion: Occasion,
-        within: &Within,
-        cx: &Context,
-    ) {
-        let mut blocks = self.blocks_to_compare(worker, &team, occasion, within, cx);
-        let publication = &mut self.accounts.of(worker).publication;
-        if let Some(Publication { stage: Stage::Comparing(earlier), .. }) = publication.take() {
+    /// Begins a publication, which must find the writes of every worker of its team.
+    pub fn begin_publication(&mut self, publisher: Publisher, within: &Within, cx: &Context) {
+        let mut blocks = BTreeSet::from_iter(self.unpublished.blocks().chain(self.loose.keys().copied()));
+        for &member in &publisher.team {
+            blocks.extend(self.accounts.of(member).watched.iter().filter(|&&block| within.contains(block)));
+        }
+        self.age_skipped(&publisher, &blocks, cx);
+        let account = self.accounts.of(publisher.worker);
+        if publisher.occasion == Occasion::Spawn {
+            blocks.extend(&account.writing);
+        }
+        if let Some(Publication(_, Stage::Comparing(earlier))) = account.publication.take() {
             blocks.extend(earlier);
         }
-        *publication = Some(Publication { team, occasion, stage: Stage::Comparing(blocks) });
+        account.publication = Some(Publication(publisher, Stage::Comparing(blocks)));
     }
 
     /// Begins to publish the unlocked writes that a mutex is to pass on. The worker goes on meanwhile, and only its
     /// release waits. If none of their pages is tracked and nothing is on its way, that is over at once.
     pub fn pass_on(&mut self, worker: WorkerId, within: &Within, cx: &mut Context) {
         if *within != Within::NOWHERE {
-            self.begin_publication(worker, vec![worker], Occasion::Other, within, cx);
+            let publisher = Publisher { worker, team: vec![worker], occasion: Occasion::Other };
+            self.begin_publication(publisher, within, cx);
             self.advance_publication(worker, cx);
         }
     }
 
     /// Takes a worker's publication as far as it can go, and tells whether it is complete. If not, the worker becomes
-    /// one of the [watchers](Self::take_watchers).
+    /// one of the [watchers](super::InFlight::take_watchers).
     pub fn advance_publication(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
         let Some(mut publication) = self.accounts.of(worker).publication.take() else { return true };
         loop {
-            let Publication { team, occasion, stage } = &mut publication;
+            let Publication(publisher, stage) = &mut publication;
             match stage {
                 Stage::Comparing(blocks) if self.in_flight.pages() < cx.job.limits.publishing_pages => {
                     match blocks.first() {
@@ -86,7 +90,7 @@ impl PageUser {
                         }
                         Some(&block) => {
                             blocks.pop_first();
-                            self.publish_block(worker, team, *occasion, block, cx);
+                            self.publish_block(publisher, block, cx);
                         }
                         None => *stage = Stage::AwaitingAcknowledgements(self.in_flight.last()),
                     }
@@ -94,7 +98,8 @@ impl PageUser {
                 Stage::AwaitingAcknowledgements(last) if self.in_flight.are_done(*last) => return true,
                 // The barrier itself waits for the borrowers. On a mesh, their bytes and the signals then travel together.
                 Stage::AwaitingAcknowledgements(last)
-                    if *occasion == Occasion::Barrier && self.in_flight.are_done_but_for_updates(*last) =>
+                    if publisher.occasion == Occasion::Barrier
+                        && self.in_flight.are_done_but_for_updates(*last) =>
                 {
                     return true;
                 }
@@ -106,50 +111,18 @@ impl PageUser {
         false
     }
 
-    fn blocks_to_compare(
-        &mut self,
-        worker: WorkerId,
-        team: &[WorkerId],
-        occasion: Occasion,
-        within: &Within,
-        cx: &Context,
-    ) -> BTreeSet<Block> {
-        let mut blocks: BTreeSet<Block> =
-            self.unpublished.blocks().chain(self.loose.keys().copied()).collect();
-        for &member in team {
-            blocks.extend(self.accounts.of(member).watched.iter().filter(|&&block| within.contains(block)));
-        }
-        self.age_skipped(worker, occasion, &blocks, cx);
-        if occasion == Occasion::Spawn {
-            blocks.extend(&self.accounts.of(worker).writing);
-        }
-        blocks
-    }
-
     /// A block that is not `compared` costs nothing, so the worker keeps its right to write there for longer.
-    fn age_skipped(
-        &mut self,
-        worker: WorkerId,
-        occasion: Occasion,
-        compared: &BTreeSet<Block>,
-        cx: &Context,
-    ) {
-        let account = self.accounts.of(worker);
+    fn age_skipped(&mut self, publisher: &Publisher, compared: &BTreeSet<Block>, cx: &Context) {
+        let account = self.accounts.of(publisher.worker);
         account.publications += 1;
         if account.publications.is_multiple_of(cx.job.limits.skips_per_comparison.into()) {
             let skipped: Vec<_> = account.watched.difference(compared).copied().collect();
-            skipped.into_iter().for_each(|block| self.close_idle(worker, occasion, block, cx));
+            skipped.into_iter().for_each(|block| self.close_idle(publisher, block, cx));
         }
     }
 
-    fn publish_block(
-        &mut self,
-        worker: WorkerId,
-        team: &[WorkerId],
-        occasion: Occasion,
-        block: Block,
-        cx: &mut Context,
-    ) {
+    fn publish_block(&mut self, publisher: &Publisher, block: Block, cx: &mut Context) {
+        let &Publisher { worker, ref team, .. } = publisher;
         let (loose, publication) = (self.loose.remove(&block), self.accounts.of(worker).publications);
         let cached = self.block(block);
         let members = cached.readers.iter().filter(|reader| team.contains(&reader.worker));
@@ -163,7 +136,7 @@ impl PageUser {
         self.update_sharers(block, pages | abandoned, cx);
         self.capture(block, pages, cx);
         self.send_unpublished(block, cx);
-        self.close_idle(worker, occasion, block, cx);
+        self.close_idle(publisher, block, cx);
     }
 
     pub(super) fn send_unpublished(&mut self, block: Block, cx: &mut Context) {
@@ -182,7 +155,7 @@ impl PageUser {
     ///
     /// A tracked page is compared at every publication for as long as it can be written. An owned page is free until
     /// it is lent, when it needs a twin. So it is closed once, at its first publication, in case it was only being filled.
-    fn close_idle(&mut self, worker: WorkerId, occasion: Occasion, block: Block, cx: &Context) {
+    fn close_idle(&mut self, &Publisher { worker, occasion, .. }: &Publisher, block: Block, cx: &Context) {
         let (cached, account) = (self.blocks.entry(block).or_default(), self.accounts.of(worker));
         let tracked = cached.tracked();
         let patience =
@@ -255,17 +228,12 @@ impl PageUser {
     ///
     /// A twin cannot see a store of the value that was already there. If a worker here put that value there, unlocked,
     /// nobody else has it. And a saved write needs the bytes around it to be as safe as itself.
-    pub fn prepare_release(
-        &mut self,
-        lock: LockId,
-        changes: &mut Changes,
-        opened: &[Page],
-        cx: &mut Context,
-    ) -> RequestId {
-        opened.iter().for_each(|&page| self.unpublished.carry(page, lock, changes));
+    pub fn prepare_release(&mut self, release: &mut Release, cx: &mut Context) -> RequestId {
+        let Release { lock, changes, opened, .. } = release;
+        opened.iter().for_each(|&page| self.unpublished.carry(page, *lock, changes));
         self.pin(opened, changes, cx);
         let mut must_wait = false;
-        for &page in opened {
+        for &mut page in opened {
             let (block, pages) = (page.block(), PageSet::of(page));
             if changes.get(page).is_some() {
                 self.make_homed(block, pages, cx);
@@ -274,28 +242,6 @@ impl PageUser {
             must_wait |= self.block(block).requests > 0;
         }
         if must_wait { self.in_flight.last() } else { RequestId::default() }
-    }
-
-    /// Whether every request through this one is acknowledged. If not, the worker becomes a watcher.
-    pub fn await_requests(&mut self, worker: WorkerId, through: RequestId) -> bool {
-        let are_done = self.in_flight.are_done(through);
-        if !are_done {
-            self.in_flight.watch(worker);
-        }
-        are_done
-    }
-
-    pub fn are_acknowledged(&self, through: RequestId) -> bool {
-        self.in_flight.are_done(through)
-    }
-
-    /// The updates that have yet to be acknowledged, each with its borrower.
-    pub fn unacknowledged_updates(&self) -> &BTreeMap<RequestId, NodeId> {
-        self.in_flight.updates()
-    }
-
-    pub fn last_request(&self) -> RequestId {
-        self.in_flight.last()
     }
 
     /// The earliest stamp among the unlocked writes that are not yet at their homes.

@@ -19,12 +19,10 @@ use tracing::debug;
 
 /// What the primary does when a change is confirmed. It is dropped with its epoch.
 pub(crate) enum Then {
+    /// With the sender of a write. A write-back has no number of its own.
     Acknowledge(NodeId, RequestId),
-    Published(NodeId, RequestId),
     /// With the answer to a claim, unless the pages have moved.
     Owned(RequestId, Option<crate::wire::Claimed>),
-    /// With the sender of a write-back.
-    WrittenBack(NodeId),
     WriteBack,
     Recover,
 }
@@ -118,6 +116,10 @@ impl Chains {
 
     pub fn store(&self, shard: ShardId) -> &Store {
         &self.replica(shard).store
+    }
+
+    pub fn registry(&self) -> &Registry {
+        &self.store(ShardId::REGISTRY).registry
     }
 
     pub fn lock_state(&self, lock: LockId, cx: &Context) -> &LockState {
