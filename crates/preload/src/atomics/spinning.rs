@@ -217,10 +217,7 @@ fn note_spin(site: usize) {
 }
 
 fn place_of(site: usize) -> String {
-    runtime::privately(|| source_of(site)).unwrap_or_else(|| format!("{site:#x}"))
-}
-
-fn source_of(site: usize) -> Option<String> {
-    let object = image::around(site)?;
-    Lines::of(object.path())?.at((site - object.base()) as u64)
+    let source =
+        || image::around(site).and_then(|file| Lines::of(file.path())?.at((site - file.base) as u64));
+    runtime::privately(source).unwrap_or_else(|| format!("{site:#x}"))
 }

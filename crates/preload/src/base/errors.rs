@@ -22,3 +22,8 @@ pub fn errno(refusal: Refusal) -> c_int {
 pub fn status<T>(outcome: Result<T, Refusal>) -> c_int {
     outcome.map_or_else(errno, |_| 0)
 }
+
+/// The calling thread's `errno`.
+pub fn last_error() -> c_int {
+    std::io::Error::last_os_error().raw_os_error().unwrap_or(libc::EIO)
+}

@@ -10,7 +10,7 @@ const CHARACTER: u8 = 6;
 
 /// gfortran's descriptor of an array. Only `rank` dimensions exist.
 #[repr(C)]
-struct Array<const RANK: usize> {
+pub struct Array<const RANK: usize> {
     start: *mut u8,
     offset: isize,
     element_bytes: usize,
@@ -28,6 +28,15 @@ struct Dimension {
     stride: isize,
     first: isize,
     last: isize,
+}
+
+impl Array<1> {
+    /// Describes so many elements that lie end to end.
+    pub fn of(start: *mut u8, kind: u8, element_bytes: usize, count: usize) -> Self {
+        let (span, dimensions) =
+            (element_bytes as isize, [Dimension { stride: 1, first: 1, last: count as isize }]);
+        Self { start, offset: -1, element_bytes, version: 0, rank: 1, kind, attribute: 0, span, dimensions }
+    }
 }
 
 /// How to tell an item's size from the two numbers that come with it.
@@ -123,21 +132,8 @@ impl Item {
     pub unsafe fn transfer(&mut self, block: usize) -> Option<()> {
         self.bytes.reserve(1);
         let (start, [first, second]) = (self.bytes.as_mut_ptr(), self.numbers);
-        let array = self.elements.map(|(kind, element_bytes, count)| {
-            let (span, dimensions) =
-                (element_bytes as isize, [Dimension { stride: 1, first: 1, last: count as isize }]);
-            Array {
-                start,
-                offset: -1,
-                element_bytes,
-                version: 0,
-                rank: 1,
-                kind,
-                attribute: 0,
-                span,
-                dimensions,
-            }
-        });
+        let array =
+            self.elements.map(|(kind, element_bytes, count)| Array::of(start, kind, element_bytes, count));
         let item = array.as_ref().map_or(start.addr(), |array| std::ptr::from_ref(array).addr());
         // SAFETY: the caller's promise, and the copy is as large as the item.
         unsafe { self.function.find()?(block, item, first, second) };

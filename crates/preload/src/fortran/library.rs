@@ -15,7 +15,7 @@ use std::sync::OnceLock;
 pub type Real = unsafe extern "C" fn(usize, usize, usize, usize) -> usize;
 
 /// One of libgfortran's functions.
-pub struct Function(Next);
+pub struct Function(pub Next);
 
 /// How an RPC names one.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -24,8 +24,9 @@ pub struct Reference(usize);
 /// The [`Function`] of this name.
 macro_rules! function {
     ($name:ident) => {{
-        static FUNCTION: $crate::fortran::library::Function =
-            $crate::fortran::library::Function::named(concat!(stringify!($name), "\0"));
+        use $crate::fortran::library::Function;
+        static FUNCTION: Function =
+            Function(lockclock::interpose::Next::new(concat!(stringify!($name), "\0")));
         &FUNCTION
     }};
 }
@@ -50,15 +51,6 @@ pub(super) use procedures;
 static LIBRARY: OnceLock<CString> = OnceLock::new();
 
 impl Function {
-    /// `name` ends with a zero byte.
-    pub const fn named(name: &'static str) -> Self {
-        Self(Next::new(name))
-    }
-
-    pub fn name(&self) -> &'static CStr {
-        self.0.name()
-    }
-
     pub fn reference(&'static self) -> Reference {
         Reference(std::ptr::from_ref(self).expose_provenance())
     }
@@ -73,7 +65,7 @@ impl Function {
     }
 
     pub fn get(&self) -> Real {
-        self.find().unwrap_or_else(|| runtime::fatal(format_args!("libgfortran has no {:?}", self.name())))
+        self.find().unwrap_or_else(|| runtime::fatal(format_args!("libgfortran has no {:?}", self.0.name())))
     }
 
     fn find(&self) -> Option<Real> {
@@ -94,7 +86,7 @@ impl Reference {
 
 fn library() -> Option<&'static CStr> {
     let is_it = |name: &&CStr| name.to_string_lossy().contains("/libgfortran");
-    let find = || image::objects().iter().map(image::Object::name).find(is_it).map(CStr::to_owned);
+    let find = || image::objects().iter().map(|object| object.name).find(is_it).map(CStr::to_owned);
     LIBRARY.get().or_else(|| find().map(|name| LIBRARY.get_or_init(|| name))).map(CString::as_c_str)
 }
 

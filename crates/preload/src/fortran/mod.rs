@@ -24,7 +24,9 @@ use library::{Function, Reference, function, procedures};
 use parameters::{Block, Form, Parameters, Results, Statement};
 use std::ptr::from_mut;
 
-const STANDARD_UNITS: [c_int; 2] = [0, 6];
+fn standard_index(unit: c_int) -> Option<usize> {
+    [0, 6].iter().position(|&standard| standard == unit)
+}
 
 // SAFETY: zeroes mean that neither unit has been opened or closed.
 static IS_REDIRECTED: Record<[bool; 2]> = unsafe { Record::at(Place::StandardUnits) };
@@ -43,8 +45,7 @@ fn is_thread() -> bool {
 
 /// Whether this thread's transfers on a unit are to be made in `main`.
 fn is_remote(unit: c_int) -> bool {
-    let standard = STANDARD_UNITS.iter().position(|&standard| standard == unit);
-    is_thread() && standard.is_none_or(|index| IS_REDIRECTED.glance()[index])
+    is_thread() && standard_index(unit).is_none_or(|index| IS_REDIRECTED.glance()[index])
 }
 
 fn ask<A: Carried, R: Carried>(work: fn(A) -> Option<R>, argument: A) -> R {
@@ -58,10 +59,8 @@ fn ask<A: Carried, R: Carried>(work: fn(A) -> Option<R>, argument: A) -> R {
 /// To be called before a statement on this unit is made in `main`.
 fn refuse_if_mapped(unit: c_int, may_write: bool) {
     if mapped::are_any() {
-        let (descriptor, _) = ask(
-            run_intrinsic,
-            (function!(_gfortran_fnum_i4).reference(), [Some(unit as u64), None, None, None]),
-        );
+        let unit = [Some(unit as u64), None, None, None];
+        let (descriptor, _) = ask(run_intrinsic, (function!(_gfortran_fnum_i4).reference(), unit));
         mapped::refuse_deputy(descriptor as c_int, may_write, "main's Fortran unit");
     }
 }
@@ -74,7 +73,7 @@ fn execute(statement: Statement) {
              open it without that"
         ));
     }
-    if let Some(index) = STANDARD_UNITS.iter().position(|&standard| standard == unit)
+    if let Some(index) = standard_index(unit)
         && in_program()
         && matches!(form, Form::Open | Form::Close)
     {
@@ -142,7 +141,7 @@ procedures! {
         _gfortran_fstat_i4_sub, _gfortran_fstat_i8, _gfortran_fstat_i8_sub,
     ] -> usize = |real, arguments| {
         if is_thread() {
-            stop(format_args!("called {}, which works only in main; use READ, WRITE or INQUIRE", real.name().to_string_lossy()));
+            stop(format_args!("called {}, which works only in main; use READ, WRITE or INQUIRE", real.0.name().to_string_lossy()));
         }
         real.call(arguments)
     };

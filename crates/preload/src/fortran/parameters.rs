@@ -193,12 +193,8 @@ impl Statement {
         unsafe {
             (*self.block).flags &= !ENDING;
             if let Some((status, message)) = error {
-                function!(_gfortran_generate_error).get()(
-                    self.address(),
-                    status as usize,
-                    message.as_ptr().addr(),
-                    0,
-                );
+                let raise = function!(_gfortran_generate_error).get();
+                raise(self.address(), status as usize, message.as_ptr().addr(), 0);
             }
         }
     }

@@ -4,7 +4,8 @@
 //! thread takes the stream that `main`'s library gives to its deputy. GNU's `RAND` is one sequence, as C's is.
 
 use super::is_thread;
-use super::library::{Function, function, procedures};
+use super::items::Array;
+use super::library::{Function, Real, Reference, function, procedures};
 use crate::base::context::{Flag, MAIN, in_program};
 use crate::remote;
 use crate::services::random::{FORTRANS as RAND, FORTRANS_MODULUS};
@@ -12,6 +13,8 @@ use libc::c_int;
 
 /// The seed that GNU Fortran puts in the place of 0.
 const DEFAULT_SEED: u64 = 123_459_876;
+/// The type of a seed's elements.
+const INTEGER: u8 = 1;
 /// The bits of an `IRAND` that a `RAND` keeps.
 const FRACTION_MASK: u32 = !0 << 9;
 
@@ -20,30 +23,22 @@ type Seed = [u64; 32];
 
 static HAS_STREAM: Flag = Flag::new();
 
-/// gfortran's descriptor of a seed: its address, offset, element's size, rank and type, span, stride and bounds.
-fn describe(seed: &mut Seed) -> [usize; 8] {
-    const RANK_ONE_OF_INTEGERS: usize = 1 << 32 | 1 << 40;
-    [seed.as_mut_ptr().addr(), usize::MAX, 8, RANK_ONE_OF_INTEGERS, 8, 1, 1, seed.len()]
-}
-
-/// For a deputy.
-fn split_stream(_: ()) -> Option<Seed> {
-    let mut seed = Seed::default();
-    // SAFETY: that is `GET`, and the seed has room.
-    unsafe {
-        function!(_gfortran_random_seed_i8).reference().find()?(0, 0, describe(&mut seed).as_ptr().addr(), 0)
-    };
-    Some(seed)
+/// Calls `RANDOM_SEED` with the seed as one of its arguments: 1 for `PUT`, or 2 for `GET`.
+fn random_seed(function: Real, argument: usize, mut seed: Seed) -> Seed {
+    let (array, mut given) = (Array::of(seed.as_mut_ptr().cast(), INTEGER, 8, seed.len()), [0; 3]);
+    given[argument] = (&raw const array).expose_provenance();
+    // SAFETY: the seed has room, and one that is put is what the same library gave.
+    unsafe { function(given[0], given[1], given[2], 0) };
+    seed
 }
 
 fn take_stream() {
     if !HAS_STREAM.get() && is_thread() {
         HAS_STREAM.set(true);
-        if let Some(mut seed) = remote::try_ask(MAIN, split_stream, ()).flatten() {
-            // SAFETY: that is `PUT`, of what the same library gave.
-            unsafe {
-                function!(_gfortran_random_seed_i8).get()(0, describe(&mut seed).as_ptr().addr(), 0, 0)
-            };
+        let split = |function: Reference| Some(random_seed(function.find()?, 2, Seed::default()));
+        let function = function!(_gfortran_random_seed_i8);
+        if let Some(seed) = remote::try_ask(MAIN, split, function.reference()).flatten() {
+            random_seed(function.get(), 1, seed);
         }
     }
 }

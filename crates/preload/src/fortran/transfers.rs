@@ -30,14 +30,6 @@ struct Part {
     ends: bool,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Progress {
-    /// The item of a `READ`.
-    read: ByteBuf,
-    /// The statement is over, perhaps early.
-    results: Option<Results>,
-}
-
 /// A statement of this thread's that is made in `main`.
 struct Remote {
     statement: Statement,
@@ -75,8 +67,8 @@ thread_local! {
 }
 
 impl Part {
-    /// For a deputy.
-    fn run(mut self) -> Option<Progress> {
+    /// For a deputy. Gives the item of a `READ`, and the results if the statement is over, perhaps early.
+    fn run(mut self) -> Option<(ByteBuf, Option<Results>)> {
         let [begin, end] = match self.reads {
             true => [function!(_gfortran_st_read), function!(_gfortran_st_read_done)],
             false => [function!(_gfortran_st_write), function!(_gfortran_st_write_done)],
@@ -98,10 +90,10 @@ impl Part {
         };
         if self.ends || begun.block.has_failed() {
             begun.end();
-            return Some(Progress { read, results: Some(begun.block.results()) });
+            return Some((read, Some(begun.block.results())));
         }
         BEGUN.with_borrow_mut(|others| others.insert(self.statement, begun));
-        Some(Progress { read, results: None })
+        Some((read, None))
     }
 }
 
@@ -118,7 +110,7 @@ impl Remote {
     /// Sends its next part, and stores what that has read in `place`.
     fn send(&mut self, place: Option<&Place>) {
         let next = Part { statement: self.next.statement, reads: self.next.reads, ..Part::default() };
-        let Progress { read, results } = ask(Part::run, std::mem::replace(&mut self.next, next));
+        let (read, results) = ask(Part::run, std::mem::replace(&mut self.next, next));
         (self.gathered_bytes, self.is_over) = (0, results.is_some());
         place.inspect(|place| place.store(&read));
         results.into_iter().for_each(|results| self.statement.store(results));

@@ -13,12 +13,14 @@ use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
+type Block = *mut c_void;
+
 unsafe extern "C" {
-    safe fn __libc_malloc(size: usize) -> *mut c_void;
-    safe fn __libc_calloc(count: usize, size: usize) -> *mut c_void;
-    safe fn __libc_memalign(alignment: usize, size: usize) -> *mut c_void;
-    fn __libc_realloc(block: *mut c_void, size: usize) -> *mut c_void;
-    fn __libc_free(block: *mut c_void);
+    safe fn __libc_malloc(size: usize) -> Block;
+    safe fn __libc_calloc(count: usize, size: usize) -> Block;
+    safe fn __libc_memalign(alignment: usize, size: usize) -> Block;
+    fn __libc_realloc(block: Block, size: usize) -> Block;
+    fn __libc_free(block: Block);
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,7 +49,7 @@ pub fn unshared<R>(work: impl FnOnce() -> R) -> R {
 pub fn start() {
     libcs::start();
     CALLERS.get_or_init(|| Callers {
-        libc: image::code_around(next!(fn malloc(usize) -> *mut c_void) as usize),
+        libc: image::code_around(next!(fn malloc(usize) -> Block) as usize),
         loader: image::loaders_code(),
     });
 }
@@ -68,7 +70,7 @@ impl Heap {
         }
     }
 
-    fn of(block: *mut c_void) -> Self {
+    fn of(block: Block) -> Self {
         match layout::arena_use(block.addr()) {
             _ if CALLERS.get().is_none() => Self::Native,
             _ if layout::is_heap(block.addr()) => Self::Shared,
@@ -77,7 +79,7 @@ impl Heap {
         }
     }
 
-    fn allocate(self, size: usize, alignment: usize, zeroed: bool) -> *mut c_void {
+    fn allocate(self, size: usize, alignment: usize, zeroed: bool) -> Block {
         let ours = match self {
             Self::Shared => {
                 return super::allocate(size, alignment, zeroed).map_or_else(exhausted, |block| block as _);
@@ -98,46 +100,41 @@ impl Heap {
     }
 }
 
-fn exhausted() -> *mut c_void {
+fn exhausted() -> Block {
     fail(libc::ENOMEM);
     null_mut()
 }
 
 with_caller! {
-    fn malloc(usize) -> *mut c_void = allocate, "rsi";
-    fn calloc(usize, usize) -> *mut c_void = allocate_zeroed, "rdx";
-    fn realloc(*mut c_void, usize) -> *mut c_void = resize, "rdx";
-    fn reallocarray(*mut c_void, usize, usize) -> *mut c_void = resize_array, "rcx";
-    fn memalign(usize, usize) -> *mut c_void = allocate_aligned, "rdx";
-    fn aligned_alloc(usize, usize) -> *mut c_void = allocate_aligned, "rdx";
-    fn posix_memalign(*mut *mut c_void, usize, usize) -> c_int = allocate_into, "rcx";
-    fn valloc(usize) -> *mut c_void = allocate_pages, "rsi";
-    fn pvalloc(usize) -> *mut c_void = allocate_pages, "rsi";
+    fn malloc(usize) -> Block = allocate, "rsi";
+    fn calloc(usize, usize) -> Block = allocate_zeroed, "rdx";
+    fn realloc(Block, usize) -> Block = resize, "rdx";
+    fn reallocarray(Block, usize, usize) -> Block = resize_array, "rcx";
+    fn memalign(usize, usize) -> Block = allocate_aligned, "rdx";
+    fn aligned_alloc(usize, usize) -> Block = allocate_aligned, "rdx";
+    fn posix_memalign(*mut Block, usize, usize) -> c_int = allocate_into, "rcx";
+    fn valloc(usize) -> Block = allocate_pages, "rsi";
+    fn pvalloc(usize) -> Block = allocate_pages, "rsi";
 }
 
-extern "C" fn allocate(size: usize, caller: usize) -> *mut c_void {
+extern "C" fn allocate(size: usize, caller: usize) -> Block {
     Heap::for_caller(caller).allocate(size, ALIGNMENT, false)
 }
 
-extern "C" fn allocate_zeroed(count: usize, size: usize, caller: usize) -> *mut c_void {
+extern "C" fn allocate_zeroed(count: usize, size: usize, caller: usize) -> Block {
     Heap::for_caller(caller).allocate(count.saturating_mul(size), ALIGNMENT, true)
 }
 
-extern "C" fn allocate_aligned(alignment: usize, size: usize, caller: usize) -> *mut c_void {
+extern "C" fn allocate_aligned(alignment: usize, size: usize, caller: usize) -> Block {
     let alignment = alignment.max(ALIGNMENT).checked_next_power_of_two();
     alignment.map_or_else(exhausted, |alignment| Heap::for_caller(caller).allocate(size, alignment, false))
 }
 
-extern "C" fn allocate_pages(size: usize, caller: usize) -> *mut c_void {
+extern "C" fn allocate_pages(size: usize, caller: usize) -> Block {
     allocate_aligned(PAGE_SIZE, size.checked_next_multiple_of(PAGE_SIZE).unwrap_or(size), caller)
 }
 
-unsafe extern "C" fn allocate_into(
-    place: *mut *mut c_void,
-    alignment: usize,
-    size: usize,
-    caller: usize,
-) -> c_int {
+unsafe extern "C" fn allocate_into(place: *mut Block, alignment: usize, size: usize, caller: usize) -> c_int {
     if !alignment.is_power_of_two() || alignment < size_of::<usize>() {
         return libc::EINVAL;
     }
@@ -150,18 +147,13 @@ unsafe extern "C" fn allocate_into(
     0
 }
 
-unsafe extern "C" fn resize_array(
-    block: *mut c_void,
-    count: usize,
-    size: usize,
-    caller: usize,
-) -> *mut c_void {
+unsafe extern "C" fn resize_array(block: Block, count: usize, size: usize, caller: usize) -> Block {
     // SAFETY: it asks the same of its caller.
     unsafe { resize(block, count.saturating_mul(size), caller) }
 }
 
 /// A shared block stays shared, and one that the program resizes becomes so.
-unsafe extern "C" fn resize(block: *mut c_void, size: usize, caller: usize) -> *mut c_void {
+unsafe extern "C" fn resize(block: Block, size: usize, caller: usize) -> Block {
     let (from, wanted) = (Heap::of(block), Heap::for_caller(caller));
     let to = if from == Heap::Shared && wanted == Heap::Libcs { from } else { wanted };
     // SAFETY: the caller's block is null or good, and the new one is at least `size` long.
@@ -188,7 +180,7 @@ unsafe extern "C" fn resize(block: *mut c_void, size: usize, caller: usize) -> *
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn free(block: *mut c_void) {
+unsafe extern "C" fn free(block: Block) {
     match Heap::of(block) {
         // SAFETY: the caller's block is null or good.
         Heap::Native => unsafe { __libc_free(block) },
@@ -200,11 +192,11 @@ unsafe extern "C" fn free(block: *mut c_void) {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn malloc_usable_size(block: *mut c_void) -> usize {
+unsafe extern "C" fn malloc_usable_size(block: Block) -> usize {
     match Heap::of(block) {
         Heap::Shared => super::block_around(block.addr()).map_or(0, |block| block.len()),
         Heap::Libcs => libcs::size_of(block.addr()),
         // SAFETY: the caller's block is null or good.
-        Heap::Native => unsafe { next!(fn malloc_usable_size(*mut c_void) -> usize)(block) },
+        Heap::Native => unsafe { next!(fn malloc_usable_size(Block) -> usize)(block) },
     }
 }

@@ -6,7 +6,7 @@ use super::catalogue::{self, Load, Request};
 use super::loader::{self, Arrival, DLOPEN, original};
 use super::{HANDLES, handle_of, is_programs, load_all, load_each, take_in};
 use crate::base::commons::Place;
-use crate::base::context::in_program;
+use crate::base::context::{in_program, me};
 use crate::base::interposers::routed;
 use crate::base::program::{environ, program};
 use crate::base::{image, layout, single_thread};
@@ -90,9 +90,8 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize 
     });
     needs.extend(earlier);
     let files = arrivals.iter().filter_map(|arrival| arrival.new_file.clone()).collect();
-    let index = catalogue::add(&Load { request, files, needs });
+    let index = catalogue::add(&Load { request, maker: me(), files, needs });
     HANDLES.with(|handles| handles.insert(index, handle));
-    catalogue::note_made_here(index);
     construct(&arrivals);
     synchronisation::publish();
     earlier.unwrap_or(index)

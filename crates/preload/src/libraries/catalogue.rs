@@ -5,15 +5,13 @@ use crate::base::context::Solo;
 use crate::base::stop;
 use crate::{heap, synchronisation};
 use lockclock::runtime;
+use lockclock_protocol::WorkerId;
 use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, CString, OsStr};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 
 const MAX_LOADS: usize = 1 << 20;
-
-/// The loads that this worker has added to the catalogue.
-static MADE_HERE: Solo<Vec<usize>> = Solo::new(Vec::new());
 
 /// The arguments of a `dlopen`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +26,7 @@ pub struct Request {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Load {
     pub request: Request,
+    pub maker: WorkerId,
     /// The files that it brought in.
     pub files: Vec<File>,
     /// The earlier loads without which it would mean something else.
@@ -117,16 +116,12 @@ pub fn load_around(address: usize) -> Option<usize> {
     })
 }
 
-/// The file that was found at `path`, or that lies at `real_path`, and its load.
-pub fn file_at(path: &CStr, real_path: Option<&CStr>) -> Option<(usize, File)> {
+/// The file that was found at `path`, or that lies at `real_path`, and the worker that loaded it.
+pub fn file_at(path: &CStr, real_path: Option<&CStr>) -> Option<(WorkerId, File)> {
     let is_it =
         |file: &&File| *file.path == *path || real_path.is_some() && file.real_path.as_deref() == real_path;
-    KNOWN.with(|known| {
-        known
-            .iter()
-            .enumerate()
-            .find_map(|(index, load)| Some((index, load.files.iter().find(is_it)?.clone())))
-    })
+    let find = |load: &Load| Some((load.maker, load.files.iter().find(is_it)?.clone()));
+    KNOWN.with(|known| known.iter().find_map(find))
 }
 
 impl File {
@@ -146,12 +141,4 @@ impl Load {
     pub fn covers(&self, address: usize) -> bool {
         self.files.iter().any(|file| file.place.contains(&address))
     }
-}
-
-pub fn note_made_here(load: usize) {
-    MADE_HERE.with(|loads| loads.push(load));
-}
-
-pub fn was_made_here(load: usize) -> bool {
-    MADE_HERE.with(|loads| loads.contains(&load))
 }

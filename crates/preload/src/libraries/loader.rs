@@ -5,7 +5,7 @@
 
 use super::catalogue::{self, File, Request, Stored};
 use super::is_private;
-use crate::base::context::Solo;
+use crate::base::context::{Solo, me};
 use crate::base::image::{self, Object, Withheld};
 use crate::base::own_addresses::for_library;
 use crate::base::stop;
@@ -141,7 +141,7 @@ impl Progress {
         let real_path = std::fs::canonicalize(OsStr::from_bytes(path.to_bytes())).ok();
         let real_path = real_path.and_then(|path| CString::new(path.into_os_string().into_vec()).ok());
         let (listed, is_copy) = match catalogue::file_at(&path, real_path.as_deref()) {
-            Some((load, file)) => (Some(file), !catalogue::was_made_here(load)),
+            Some((maker, file)) => (Some(file), maker != me()),
             None => (self.last_resort(path.to_bytes()), true),
         };
         let is_copy = is_copy && listed.is_some();

@@ -39,7 +39,7 @@ unsafe extern "C" fn withhold(_: c_int, _: Strings, environment: Strings) {
         let withhold = |it: Object| (it.unsealed(|| unsafe { it.withhold_constructors() }), it);
         SHARED.get_or_init(|| libraries.into_iter().map(withhold).collect());
     } else if let Some(library) = libraries.first() {
-        CONSTRUCTED_EARLY.get_or_init(|| library.name());
+        CONSTRUCTED_EARLY.get_or_init(|| library.name);
     }
 }
 

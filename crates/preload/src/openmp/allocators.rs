@@ -3,28 +3,22 @@
 
 use super::exports::{exports, original};
 use super::with_task;
-use crate::base::context::Solo;
 use lockclock::interpose::Next;
 use std::mem::transmute;
+use std::sync::OnceLock;
 
 static SET_DEFAULT: Next = Next::new("omp_set_default_allocator\0");
 static GET_DEFAULT: Next = Next::new("omp_get_default_allocator\0");
-/// What libgomp was last told, and what it had before it was told anything.
-static TOLD: Solo<(Option<usize>, usize)> = Solo::new((None, 0));
+/// What libgomp had before it was told anything.
+static INITIAL: OnceLock<usize> = OnceLock::new();
 
 pub fn make_default(allocator: Option<usize>) {
-    let (last, mut initial) = TOLD.with(|told| *told);
-    if allocator == last {
-        return;
+    if allocator.is_some() || INITIAL.get().is_some() {
+        // SAFETY: each takes at most one word, and only the first's result is used.
+        let [get, set]: [extern "C" fn(usize) -> usize; 2] =
+            unsafe { transmute([&GET_DEFAULT, &SET_DEFAULT].map(original)) };
+        set(allocator.unwrap_or(*INITIAL.get_or_init(|| get(0))));
     }
-    // SAFETY: each takes at most one word, and only the first's result is used.
-    let [get, set]: [extern "C" fn(usize) -> usize; 2] =
-        unsafe { transmute([&GET_DEFAULT, &SET_DEFAULT].map(original)) };
-    if last.is_none() {
-        initial = get(0);
-    }
-    set(allocator.unwrap_or(initial));
-    TOLD.with(|told| *told = (allocator, initial));
 }
 
 extern "C" fn set_default(allocator: usize) {

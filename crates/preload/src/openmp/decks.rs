@@ -61,27 +61,9 @@ pub struct Deal {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Name {
     /// The address of the region's body.
-    region: usize,
+    pub region: usize,
     /// `None` for the region's first loop, which so keeps its name while its bounds move.
-    chunks: Option<u64>,
-}
-
-/// Names the loops that a thread meets in one region.
-#[derive(Clone, Copy, Default)]
-pub struct Names {
-    region: usize,
-    has_given_one: bool,
-}
-
-impl Names {
-    pub fn new(region: usize) -> Self {
-        Self { region, has_given_one: false }
-    }
-
-    pub fn next(&mut self, chunks: u64) -> Name {
-        let is_first = !std::mem::replace(&mut self.has_given_one, true);
-        Name { region: self.region, chunks: if is_first { None } else { Some(chunks) } }
-    }
+    pub chunks: Option<u64>,
 }
 
 /// What a team remembers of its loops.
@@ -158,7 +140,7 @@ mod tests {
 
     fn first_deal() -> (History, Decks, Deal) {
         let mut history = History::default();
-        let deal = history.begin(Names::new(1).next(0)).unwrap();
+        let deal = history.begin(Name { region: 1, chunks: None }).unwrap();
         // SAFETY: zeroes are decks that nobody is in.
         (history, unsafe { std::mem::zeroed() }, deal)
     }

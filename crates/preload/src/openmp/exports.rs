@@ -52,3 +52,8 @@ pub fn choose(function: &Next, ours: *const (), caller: usize) -> usize {
     set_call_site(caller);
     ours.addr()
 }
+
+/// For a function that has nothing to do. It tells the forms that can be cancelled that they have not been.
+pub extern "C" fn nothing() -> bool {
+    false
+}

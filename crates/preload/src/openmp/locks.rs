@@ -4,7 +4,7 @@
 //! So a thread publishes before it takes one, which others need not wait for. What it writes inside then goes
 //! with the lock. Only if it has taken another lock meanwhile must it publish again before it unlocks.
 
-use super::exports::{call_site, exports};
+use super::exports::{call_site, exports, nothing};
 use super::{continuations, with_task};
 use crate::base::context::Solo;
 use crate::base::stop;
@@ -95,9 +95,6 @@ extern "C" fn unset(place: *const c_void) {
     }
 }
 
-/// A lock's bytes are never looked at.
-extern "C" fn nothing() {}
-
 extern "C" fn begin_critical() {
     set((&raw const UNNAMED[0]).cast());
 }
@@ -132,6 +129,7 @@ gated! {
     gated_atomic = begin_atomic;
 }
 
+// Nothing sets up or destroys a lock, since its bytes are never looked at.
 exports! {
     gated_named_critical: GOMP_critical_name_start;
     gated_critical: GOMP_critical_start;

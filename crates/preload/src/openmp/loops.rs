@@ -1,6 +1,7 @@
 //! One thread's way through a loop that the runtime schedules. Plain static loops never come here.
 
 use super::dealer::{self, Draw, Hand};
+use super::decks::Name;
 use super::ordered::Queue;
 use super::schedule::{Chunks, Iterations, Schedule};
 use super::team::Team;
@@ -61,7 +62,9 @@ impl Loop {
             _ if team.is_alone() => block(0..count),
             Ordering::Dependent => block(0..if team.is_leader() { count } else { 0 }),
             Ordering::Independent if schedule.is_free() => {
-                let name = with_task(|task| task.loop_names.next(count));
+                let (region, is_later) =
+                    with_task(|task| (task.region, std::mem::replace(&mut task.has_met_loop, true)));
+                let name = Name { region, chunks: is_later.then_some(count) };
                 Hand::new(team, name, count).map_or(block(dealer::block(team, count)), Source::Dealt)
             }
             _ => Source::RoundRobin(team.number.into()),

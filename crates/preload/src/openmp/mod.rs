@@ -32,7 +32,6 @@ use crate::base::context::Solo;
 use crate::base::stop;
 use crate::heap;
 use crate::services::thread_locals;
-use decks::Names;
 use libc::c_void;
 use lineage::Lineage;
 use loops::Loop;
@@ -65,7 +64,9 @@ struct Task {
     team: Team,
     /// The loop, or the sections, that it is working through.
     current_loop: Option<Loop>,
-    loop_names: Names,
+    /// The address of its region's body, and whether it has met a loop there that may be dealt.
+    region: usize,
+    has_met_loop: bool,
     /// What it has allocated for its team's last construct.
     scratch: Option<*mut c_void>,
     reductions: Reductions,
@@ -73,23 +74,20 @@ struct Task {
 }
 
 impl Task {
-    fn new(settings: Settings, lineage: Lineage, team: Team, reductions: Reductions) -> Self {
+    /// That of a thread outside all regions, which has these settings.
+    fn initial(settings: Settings) -> Self {
         Self {
             serial: 0,
             settings,
-            lineage,
-            team,
+            lineage: Lineage::default(),
+            team: Team::ALONE,
             current_loop: None,
-            loop_names: Names::default(),
+            region: 0,
+            has_met_loop: false,
             scratch: None,
-            reductions,
+            reductions: Reductions::NONE,
             is_final: false,
         }
-    }
-
-    /// That of a thread outside all regions.
-    fn initial() -> Self {
-        Self::new(Settings::from_environment(), Lineage::default(), Team::ALONE, Reductions::NONE)
     }
 
     /// Runs `work` as this task, and then goes back to the one before.
@@ -113,7 +111,7 @@ fn switch_to(next: Option<Task>) -> Option<Task> {
 
 /// Looks at the running task, or changes it. `work` must neither synchronise nor call the program.
 fn with_task<R>(work: impl FnOnce(&mut Task) -> R) -> R {
-    TASK.with(|task| work(task.get_or_insert_with(Task::initial)))
+    TASK.with(|task| work(task.get_or_insert_with(|| Task::initial(Settings::from_environment()))))
 }
 
 /// Serves a fault at `address`, if it is on the thread-local data of this thread's leader.

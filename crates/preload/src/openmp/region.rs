@@ -1,6 +1,5 @@
 //! A region, as each member of its team runs it.
 
-use super::decks::Names;
 use super::lineage::Lineage;
 use super::loops::{self, Plan};
 use super::settings::Settings;
@@ -36,10 +35,12 @@ impl Region {
         if number > 0 {
             runtime::note_region(self.address(), false);
         }
-        let task = Task::new(self.settings, self.lineage.within(team), team, self.reductions);
-        Task { loop_names: Names::new(self.address()), ..task }.run(|| {
-            self.first_loop.inspect(|&plan| loops::begin(plan));
-            continuations::run(self.body, team, self.was_single, stays);
-        });
+        let (lineage, region) = (self.lineage.within(team), self.address());
+        Task { lineage, team, region, reductions: self.reductions, ..Task::initial(self.settings) }.run(
+            || {
+                self.first_loop.inspect(|&plan| loops::begin(plan));
+                continuations::run(self.body, team, self.was_single, stays);
+            },
+        );
     }
 }

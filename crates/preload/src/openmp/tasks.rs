@@ -1,6 +1,6 @@
 //! Tasks. Each runs at once, in the thread that makes it, which meets every dependence and leaves nothing to wait for.
 
-use super::exports::exports;
+use super::exports::{exports, nothing};
 use super::schedule::{Iterations, share};
 use super::task_reductions::Reductions;
 use super::team::Team;
@@ -108,8 +108,6 @@ extern "C" fn taskloop<const SIGNED: bool>(
     };
     Template { body: Body(function, data), constructor, bytes, alignment, flags }.run_loop(iterations, size);
 }
-
-extern "C" fn nothing() {}
 
 exports! {
     task: GOMP_task;

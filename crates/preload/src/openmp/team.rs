@@ -138,13 +138,13 @@ impl Team {
     }
 
     /// The page on which this member leaves its snapshot.
-    pub fn snapshot_page(self) -> *mut u8 {
+    pub fn snapshot<Page>(self) -> *mut Page {
         self.record.wrapping_add(1).wrapping_byte_add(self.number as usize * PAGE_SIZE).cast()
     }
 
     /// The page on which the leader tells it what has become of that.
-    pub fn changes_page(self) -> *mut u8 {
-        self.snapshot_page().wrapping_byte_add(self.size as usize * PAGE_SIZE)
+    pub fn changes<Page>(self) -> *mut Page {
+        self.snapshot::<Page>().wrapping_byte_add(self.size as usize * PAGE_SIZE)
     }
 
     /// A barrier that brings every member what the leader has composed.
@@ -177,11 +177,8 @@ impl Team {
         self.history(|history| history.barriers += 1);
         runtime::called_from(call_site());
         // A record is never freed, so no other barrier will have its address.
-        insist(Call::Ask(Question::Barrier(Barrier::At {
-            address: self.address(),
-            count: self.size,
-            instance: 0,
-        })));
+        let barrier = Barrier::At { address: self.address(), count: self.size, instance: 0 };
+        insist(Call::Ask(Question::Barrier(barrier)));
     }
 
     /// Tries `attempt` under the team's lock until it gives something. Between tries it waits to be [woken](Self::wake).

@@ -1,7 +1,7 @@
 //! The constructs by which a team divides work, in all the forms in which the compiler calls for them: loops,
 //! `sections` and `single`.
 
-use super::exports::exports;
+use super::exports::{exports, nothing};
 use super::loops::Ordering::*;
 use super::loops::{self, Ordering, Plan};
 use super::region::Region;
@@ -93,13 +93,7 @@ extern "C" fn parallel_loop<const KIND: u32>(
     chunk: u64,
 ) {
     let plan = Plan::new(Iterations::signed(first, end, step), schedule(KIND, chunk), Independent);
-    lead_with(plan, Body(function, data), threads);
-}
-
-fn lead_with(plan: Plan, body: Body, threads: u32) {
-    let mut region = Region::new(body, threads);
-    region.first_loop = Some(plan);
-    region.lead();
+    Region { first_loop: Some(plan), ..Region::new(Body(function, data), threads) }.lead();
 }
 
 /// Sections are numbered from 1, and dealt like the iterations of a loop.
@@ -108,7 +102,7 @@ fn sections(count: u32) -> Plan {
 }
 
 extern "C" fn parallel_sections(function: Function, data: *mut c_void, threads: u32, count: u32) {
-    lead_with(sections(count), Body(function, data), threads);
+    Region { first_loop: Some(sections(count)), ..Region::new(Body(function, data), threads) }.lead();
 }
 
 extern "C" fn start_sections(count: u32) -> u32 {
@@ -141,11 +135,6 @@ extern "C" fn start_copying_single() -> *mut c_void {
 
 extern "C" fn end_copying_single(variables: *mut c_void) {
     team().broadcast(|| variables);
-}
-
-/// It tells the forms that can be cancelled that they have not been.
-extern "C" fn nothing() -> bool {
-    false
 }
 
 exports! {

@@ -3,6 +3,7 @@
 //! A device's number differs between the machines that mount one file system, and machines that were cloned from
 //! one image give the same inode numbers to different files. The kernel's handle of a file has neither fault.
 
+use crate::base::system_call::SystemCall;
 use lockclock::runtime;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{Stat, fstat};
@@ -33,21 +34,14 @@ impl Identity {
         let (status, file) = (status(file)?, file.as_raw_fd());
         let ask = move || {
             let mut handle = Handle { length: MAX_HANDLE_BYTES as u32, kind: 0, bytes: [0; _] };
-            let (number, mut mount) = (libc::SYS_name_to_handle_at, 0);
+            let mut mount: libc::c_int = 0;
+            let (place, mount) = (&raw mut handle as usize, &raw mut mount as usize);
+            let arguments = [file as usize, c"".as_ptr().addr(), place, mount, libc::AT_EMPTY_PATH as usize];
             // SAFETY: both are private, and the handle says how much room it has.
-            let result = unsafe {
-                libc::syscall(
-                    number,
-                    file,
-                    c"".as_ptr(),
-                    &raw mut handle,
-                    &raw mut mount,
-                    libc::AT_EMPTY_PATH,
-                )
-            };
-            (result == 0).then(|| FxBuildHasher.hash_one(&handle))
+            unsafe { SystemCall::new(libc::SYS_name_to_handle_at, arguments) }.make_raw().ok()?;
+            Some(FxBuildHasher.hash_one(&handle))
         };
-        let handle = runtime::on_private_stack(move || runtime::privately(ask));
+        let handle = runtime::on_private_stack(ask);
         Ok(Self { inode: status.st_ino, handle: handle.unwrap_or(status.st_dev) })
     }
 }

@@ -3,7 +3,6 @@
 //! A thread that is brought back from a checkpoint has another id, and libc would not let it unlock those. So no
 //! checkpoint is taken meanwhile.
 
-use crate::base::context::Flag;
 use libc::{c_int, pthread_mutex_t};
 use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,7 +12,6 @@ const KIND_OFFSET: usize = 16;
 /// The bits of a mutex's kind that are all zero in one that does not look at its holder.
 const PARTICULAR: c_int = 0x7F;
 
-static IS_COUNTING: Flag = Flag::new();
 static COUNT: AtomicIsize = AtomicIsize::new(0);
 
 /// Whether a mutex bears its holder's id. A read-write lock always does, and a semaphore never.
@@ -29,17 +27,13 @@ pub(crate) fn kind_of(mutex: *mut pthread_mutex_t) -> *mut c_int {
     mutex.wrapping_byte_add(KIND_OFFSET).cast()
 }
 
-pub(crate) fn start_counting() {
-    IS_COUNTING.set(true);
-}
-
 pub(crate) fn is_any_held() -> bool {
     COUNT.load(SeqCst) > 0
 }
 
 /// Has libc take a lock.
 pub(crate) fn taking(knows_holder: bool, take: impl FnOnce() -> c_int) -> c_int {
-    if !(IS_COUNTING.get() && knows_holder) {
+    if !(super::is_active() && knows_holder) {
         return take();
     }
     COUNT.fetch_add(1, SeqCst);
@@ -51,7 +45,7 @@ pub(crate) fn taking(knows_holder: bool, take: impl FnOnce() -> c_int) -> c_int 
 /// Has libc unlock one.
 pub(crate) fn leaving(knows_holder: bool, leave: impl FnOnce() -> c_int) -> c_int {
     let error = leave();
-    if IS_COUNTING.get() && knows_holder && error == 0 {
+    if super::is_active() && knows_holder && error == 0 {
         COUNT.fetch_sub(1, SeqCst);
     }
     error

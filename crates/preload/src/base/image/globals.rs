@@ -1,19 +1,11 @@
 //! Which bytes of a loaded file are its global variables.
 
 use super::{Object, WORD};
-use libc::Elf64_Sym;
+use libc::{Elf64_Rela, Elf64_Sym};
 use lockclock_memory::PAGE_SIZE;
 use object::elf::*;
 use std::ffi::CStr;
 use std::ops::Range;
-
-#[repr(C)]
-struct Relocation {
-    offset: usize,
-    kind: u32,
-    symbol: u32,
-    addend: isize,
-}
 
 /// Some pages of a file's globals.
 pub struct Globals {
@@ -60,8 +52,8 @@ impl Object {
         tables.chain(dynamic).any(|table| segment.contains(&table))
     }
 
-    fn relocations(&self) -> impl Iterator<Item = &Relocation> {
-        self.table::<Relocation>(DT_RELA, DT_RELASZ).iter().chain(self.table(DT_JMPREL, DT_PLTRELSZ))
+    fn relocations(&self) -> impl Iterator<Item = &Elf64_Rela> {
+        self.table::<Elf64_Rela>(DT_RELA, DT_RELASZ).iter().chain(self.table(DT_JMPREL, DT_PLTRELSZ))
     }
 
     /// The variables of libraries that the loader has moved here.
@@ -82,23 +74,25 @@ impl Object {
 
     fn named_places(&self, kind: u32) -> impl Iterator<Item = (&'static CStr, Range<usize>)> {
         let symbols = self.address(DT_SYMTAB).unwrap_or(0) as *const Elf64_Sym;
-        self.relocations().filter(move |relocation| relocation.kind == kind).map(move |relocation| {
+        self.relocations().filter(move |it| it.r_info as u32 == kind).map(move |relocation| {
             // SAFETY: such a relocation names a symbol of the table.
-            let (symbol, start) =
-                (unsafe { *symbols.add(relocation.symbol as usize) }, self.base + relocation.offset);
+            let symbol = unsafe { *symbols.add((relocation.r_info >> u32::BITS) as usize) };
+            let start = self.base + relocation.r_offset as usize;
             (self.text(symbol.st_name as usize), start..start + symbol.st_size as usize)
         })
     }
 
     fn loaders_parts(&self) -> impl Iterator<Item = Range<usize>> {
-        let words = |relocation: &Relocation| match relocation.kind {
+        let words = |relocation: &Elf64_Rela| match relocation.r_info as u32 {
             R_X86_64_GLOB_DAT | R_X86_64_JUMP_SLOT | R_X86_64_IRELATIVE | R_X86_64_DTPMOD64
             | R_X86_64_TPOFF64 => Some(1),
             R_X86_64_TLSDESC => Some(2),
             _ => None,
         };
         self.relocations()
-            .filter_map(move |relocation| Some((self.base + relocation.offset, words(relocation)?)))
+            .filter_map(move |relocation| {
+                Some((self.base + relocation.r_offset as usize, words(relocation)?))
+            })
             .chain(self.address(DT_PLTGOT).map(|table| (table, 3)))
             .map(|(start, words)| start..start + words * WORD)
             .chain(self.segments(libc::PT_DYNAMIC).map(|(_, range)| range))

@@ -11,7 +11,7 @@ use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Sym, c_int, c_void, dl_phdr_info};
 use lockclock_memory::PAGE_SIZE;
 use object::NativeEndian;
 use object::elf::*;
-use object::read::elf::{GnuHashTable, HashTable, NoteIterator};
+use object::read::elf::{GnuHashTable, HashTable, Note, NoteIterator};
 use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, OsStr};
 use std::hash::{DefaultHasher, Hasher};
@@ -25,8 +25,9 @@ const WORD: usize = size_of::<usize>();
 
 /// One loaded file. Those loaded at the start stay for the life of the process.
 pub struct Object {
-    name: &'static CStr,
-    base: usize,
+    pub name: &'static CStr,
+    /// What the loader has added to each address in the file.
+    pub base: usize,
     headers: &'static [Elf64_Phdr],
     /// The number of its thread-local data.
     pub module: usize,
@@ -84,10 +85,6 @@ pub fn file_name(path: &[u8]) -> &[u8] {
 }
 
 impl Object {
-    pub fn name(&self) -> &'static CStr {
-        self.name
-    }
-
     /// Its name, without the folder. The executable's is empty.
     pub fn file_name(&self) -> &[u8] {
         file_name(self.name.to_bytes())
@@ -95,16 +92,8 @@ impl Object {
 
     /// A path that leads to it.
     pub fn path(&self) -> &Path {
-        Path::new(if self.name.is_empty() {
-            "/proc/self/exe".as_ref()
-        } else {
-            OsStr::from_bytes(self.name.to_bytes())
-        })
-    }
-
-    /// What the loader has added to each address in the file.
-    pub fn base(&self) -> usize {
-        self.base
+        let name = if self.name.is_empty() { c"/proc/self/exe" } else { self.name };
+        Path::new(OsStr::from_bytes(name.to_bytes()))
     }
 
     /// Its segments of one kind, and where each lies.
@@ -128,18 +117,14 @@ impl Object {
 
     /// `None` for the kernel's own, which is no file.
     pub fn identity(&self) -> Option<Identity> {
-        let build = self.build_id().map(<[u8]>::to_vec);
         let hash = || {
             let mut hasher = DefaultHasher::new();
             hasher.write(&std::fs::read(self.path()).unwrap_or_default());
             hasher.finish().to_le_bytes().into()
         };
-        let name = self.name.to_string_lossy().into_owned();
-        (!name.starts_with("linux-vdso")).then(|| Identity {
-            name,
-            base: self.base,
-            build: build.unwrap_or_else(hash),
-        })
+        let (name, build) =
+            (self.name.to_string_lossy().into_owned(), || self.build_id().map_or_else(hash, Vec::from));
+        (!name.starts_with("linux-vdso")).then(|| Identity { name, base: self.base, build: build() })
     }
 
     /// Whether it is `liblockclock.so`.
@@ -212,11 +197,9 @@ impl Object {
         self.segments(PT_NOTE).find_map(|(header, place)| {
             let notes = self.loaded_from(place.start)?.get(..place.len())?;
             let mut notes = NoteIterator::<Elf>::new(NativeEndian, header.p_align, notes).ok()?.flatten();
-            Some(
-                notes
-                    .find(|it| it.name() == ELF_NOTE_GNU && it.n_type(NativeEndian) == NT_GNU_BUILD_ID)?
-                    .desc(),
-            )
+            let is_id =
+                |it: &Note<Elf>| it.name() == ELF_NOTE_GNU && it.n_type(NativeEndian) == NT_GNU_BUILD_ID;
+            notes.find(is_id).map(|note| note.desc())
         })
     }
 

@@ -58,16 +58,6 @@ static TOP: AtomicUsize = AtomicUsize::new(0);
 /// What [`switch`] switches to.
 static OTHER: Solo<Option<Processor>> = Solo::new(None);
 
-impl Team {
-    fn snapshot(self) -> *mut Snapshot {
-        self.snapshot_page().cast()
-    }
-
-    fn changes(self) -> *mut Snapshot {
-        self.changes_page().cast()
-    }
-}
-
 impl Processor {
     fn of(context: &ucontext_t) -> Self {
         // SAFETY: the kernel saves these with every signal.
@@ -127,7 +117,7 @@ pub(super) fn run_body(Body(function, data): Body) {
 pub fn take(team: Team, tail: &Tail, context: &ucontext_t) -> bool {
     if team.is_leader() {
         // SAFETY: only the leader writes this page. It will run its own tail, so the number is enough.
-        unsafe { (*team.snapshot()).barrier = team.next_barrier() };
+        unsafe { (*team.snapshot::<Snapshot>()).barrier = team.next_barrier() };
         return true;
     }
     let (processor, top) = (Processor::of(context), TOP.load(Relaxed));
@@ -147,7 +137,7 @@ pub fn take(team: Team, tail: &Tail, context: &ucontext_t) -> bool {
         return false;
     }
     // SAFETY: only this member writes its page, and the leader has done with the last snapshot.
-    let snapshot = unsafe { &mut *team.snapshot() };
+    let snapshot = unsafe { &mut *team.snapshot::<Snapshot>() };
     (snapshot.barrier, snapshot.processor) = (team.next_barrier(), processor);
     // SAFETY: every thread has one.
     (snapshot.canary, snapshot.bottom, snapshot.words) = (unsafe { *canary() }, bottom, words);
@@ -176,7 +166,7 @@ pub fn skip_to_end(context: &mut ucontext_t) {
 /// Whether a member has left a snapshot for the barrier of that number.
 pub fn is_for(member: Team, barrier: u64) -> bool {
     // SAFETY: the page is in the team's record.
-    unsafe { (&raw const (*member.snapshot()).barrier).read_volatile() == barrier }
+    unsafe { (&raw const (*member.snapshot::<Snapshot>()).barrier).read_volatile() == barrier }
 }
 
 /// In the leader: runs the tails of members that have left snapshots for the barrier just passed.
@@ -192,11 +182,8 @@ pub fn visit_all(members: impl Iterator<Item = Team>, end: End) {
     let make = || Stack::new().expect("a stack costs only address space");
     let spare = SPARE.with(|spare| *spare.get_or_insert_with(make));
     let work = move || {
-        let usual = swap_signal_stack(stack_t {
-            ss_sp: spare.bottom().cast(),
-            ss_flags: 0,
-            ss_size: Stack::BYTES / 2,
-        });
+        let lower_half = stack_t { ss_sp: spare.bottom().cast(), ss_flags: 0, ss_size: Stack::BYTES / 2 };
+        let usual = swap_signal_stack(lower_half);
         members.into_iter().for_each(|member| visit(member, end));
         swap_signal_stack(usual);
     };
@@ -219,7 +206,7 @@ fn swap_signal_stack(new: stack_t) -> stack_t {
 
 fn visit(member: Team, end: End) {
     // SAFETY: the member has written it before the barrier, and now waits.
-    let snapshot = unsafe { &*member.snapshot() };
+    let snapshot = unsafe { &*member.snapshot::<Snapshot>() };
     let Snapshot { bottom, words, .. } = *snapshot;
     let pages =
         bottom / PAGE_SIZE * PAGE_SIZE - ROOM_FOR_CALLS..(bottom + words * WORD).next_multiple_of(PAGE_SIZE);
@@ -239,12 +226,8 @@ fn visit(member: Team, end: End) {
         IS_VISITING.store(false, Relaxed);
         if end == End::Barrier {
             let after = OTHER.with(Option::take).expect("the switch back has left it");
-            note_changes(
-                snapshot,
-                after,
-                from_raw_parts(bottom as *const usize, words),
-                &mut *member.changes(),
-            );
+            let frames = from_raw_parts(bottom as *const usize, words);
+            note_changes(snapshot, after, frames, &mut *member.changes());
         }
         rustix::mm::munmap(pages.start as _, pages.len()).expect("it is a mapping of whole pages");
     }
@@ -266,7 +249,7 @@ fn note_changes(before: &Snapshot, after: Processor, frames: &[usize], changes: 
 /// Has this member go on from where the leader left its tail, which is in the call of the barrier.
 pub fn take_over(team: Team, context: &mut ucontext_t) {
     // SAFETY: the leader has written the changes before the second barrier, and the snapshot is this member's.
-    let (before, changes) = unsafe { (&*team.snapshot(), &*team.changes()) };
+    let (before, changes) = unsafe { (&*team.snapshot::<Snapshot>(), &*team.changes::<Snapshot>()) };
     let mut registers = Registers(&mut context.uc_mcontext.gregs);
     for register in KEPT_BY_CALLS {
         registers.set(register, (before.processor.get(register) ^ changes.processor.get(register)) as u64);

@@ -46,8 +46,7 @@ pub fn greet() {
     crate::restart::inherited::note();
     LazyLock::force(&VDSO);
     threads::find_id_word();
-    threads::find_loaders_data();
-    crate::restart::owners::start_counting();
+    LazyLock::force(&threads::LOADERS_DATA);
     ADJOURNS.set(env::var_os(warden::ADJOURNS_VARIABLE).is_some());
     IS_ACTIVE.set(true);
 }

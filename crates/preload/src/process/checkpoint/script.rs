@@ -35,7 +35,7 @@ fn step<const N: usize>(number: i64, arguments: [usize; N], result: usize) -> St
 
 /// Becomes the blueprint's process, whose bytes come from `socket`. `handover` is a message for that process.
 pub fn run(blueprint: &Blueprint, socket: RawFd, handover: &[u8]) -> io::Result<Infallible> {
-    let own = image::objects().into_iter().find(Object::is_this_library).map(|it| it.base());
+    let own = image::objects().into_iter().find(Object::is_this_library).map(|it| it.base);
     let is_own = |it: &Mapping| matches!(it.backing, Backing::File(_, 0, _)) && Some(it.range.start) == own;
     if !blueprint.mappings.iter().any(is_own) {
         return Err(io::Error::other(

@@ -13,7 +13,7 @@ use rustix::thread::futex;
 use std::arch::{asm, naked_asm};
 use std::mem::MaybeUninit;
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI32, AtomicU32, AtomicUsize};
 use std::time::Duration;
@@ -30,9 +30,8 @@ const RECORD_WORDS: usize = 512;
 #[repr(C)]
 struct Thread {
     stack: AtomicUsize,
-    /// Where libc keeps its record and its thread-local data, and its id within that.
+    /// Where libc keeps its record and its thread-local data.
     record: AtomicUsize,
-    id_word: AtomicUsize,
     /// Set last.
     id: AtomicI32,
 }
@@ -44,7 +43,9 @@ static COUNT: AtomicUsize = AtomicUsize::new(0);
 static ROUND: AtomicU32 = AtomicU32::new(0);
 /// Where in its record of a thread libc keeps the thread's id.
 static ID_OFFSET: AtomicUsize = AtomicUsize::new(0);
-static LOADERS_DATA: OnceLock<Range<usize>> = OnceLock::new();
+/// Where the system's loader keeps its locks. It must be found before any pause.
+pub static LOADERS_DATA: LazyLock<Range<usize>> =
+    LazyLock::new(|| image::around(image::loaders_code().start).map_or(0..0, |it| it.span(libc::PF_W)));
 
 /// Learns where libc keeps a thread's id, by asking for the clock of a record whose words are numbered. To search a real
 /// record for the id will not do: half of a pointer can be the same number.
@@ -64,15 +65,9 @@ pub fn find_id_word() {
     ID_OFFSET.store(offset, SeqCst);
 }
 
-/// Notes where the system's loader keeps its locks.
-pub fn find_loaders_data() {
-    let loader = image::around(image::loaders_code().start);
-    LOADERS_DATA.get_or_init(|| loader.map_or(0..0, |it| it.span(libc::PF_W)));
-}
-
 /// Whether a thread that stands still, or the caller, holds a lock that knows it by its id, as the loader's do.
 fn is_any_owner() -> bool {
-    let data = LOADERS_DATA.get().expect("it is found before any pause");
+    let data = &*LOADERS_DATA;
     // SAFETY: the loader's data can be read, and every other thread stands still.
     let words = unsafe { std::slice::from_raw_parts((data.start / 8 * 8) as *const i32, data.len() / 4) };
     let is_ours = |id| id == signals::own_thread() || listed().iter().any(|it| it.id.load(SeqCst) == id);
@@ -102,7 +97,6 @@ pub fn suspend(wait: &mut dyn FnMut()) -> bool {
         return false;
     };
     thread.record.store(record, SeqCst);
-    thread.id_word.store(record + ID_OFFSET.load(SeqCst), SeqCst);
     let mut work = || {
         thread.id.store(id, SeqCst);
         wait();
@@ -220,13 +214,14 @@ pub extern "C" fn revive() -> ! {
         | CLONE_SETTLS
         | CLONE_PARENT_SETTID
         | CLONE_CHILD_CLEARTID;
+    let id_word = |thread: &Thread| thread.record.load(SeqCst) + ID_OFFSET.load(SeqCst);
     let is_first = |thread: &&Thread| thread.record.load(SeqCst) == own_record();
     let first = listed().iter().find(is_first).expect("the first thread's record lies where it did");
     // SAFETY: each thread goes on where it stood, with its own stack and record, and libc's note of its id is renewed.
     unsafe {
-        *(first.id_word.load(SeqCst) as *mut i32) = signals::own_thread();
+        *(id_word(first) as *mut i32) = signals::own_thread();
         for thread in listed().iter().filter(|thread| !is_first(thread)) {
-            let (id_word, mut result) = (thread.id_word.load(SeqCst), SYS_clone);
+            let (id_word, mut result) = (id_word(thread), SYS_clone);
             asm!(
                 "syscall", "test rax, rax", "jnz 2f", "mov rdi, rsp", "jmp {resume}", "2:",
                 resume = sym resume, inout("rax") result, in("rdi") FLAGS as usize, in("rsi") thread.stack.load(SeqCst),

@@ -1,6 +1,7 @@
 //! A `DIR` works from any thread. Programs cannot look inside one, so each function on it is simply an RPC.
 
 use crate::base::context::{Solo, in_program};
+use crate::base::errors::last_error;
 use crate::base::interposers::interposers;
 use crate::base::layout::{self, Arena};
 use crate::base::{arenas, stop};
@@ -40,20 +41,14 @@ fn run(
             let entry = if reads { (result as *const dirent64).as_ref() } else { None };
             let bytes =
                 entry.map_or(&[][..], |entry| std::slice::from_raw_parts(result as _, entry.d_reclen.into()));
-            match std::io::Error::last_os_error().raw_os_error() {
-                Some(error @ 1..) => Err(error),
-                _ => Ok((result, ByteBuf::from(bytes))),
-            }
+            if last_error() == 0 { Ok((result, ByteBuf::from(bytes))) } else { Err(last_error()) }
         })
     }
 }
 
 fn visit(function: Function, folder: *mut DIR, position: c_long, reads: bool) -> (c_long, ByteBuf) {
-    let outcome = remote::ask(
-        arenas::tenant_at(folder.addr()),
-        run,
-        (function as usize, folder.addr(), position, reads),
-    );
+    let owner = arenas::tenant_at(folder.addr());
+    let outcome = remote::ask(owner, run, (function as usize, folder.addr(), position, reads));
     let Some(outcome) = outcome.unwrap_or(Some(Err(libc::EBADF))) else {
         stop(format_args!(
             "used a DIR that one thread made from another's descriptor; open both in one thread"

@@ -48,7 +48,7 @@ pub fn lock(stream: *mut FILE) -> c_int {
 pub fn unlock(stream: *mut FILE) {
     proxy::with(stream.addr(), |proxy| {
         proxy.depth = proxy.depth.saturating_sub(1);
-        if proxy.depth == 0 && proxy.is_locked() {
+        if proxy.depth == 0 && proxy.is_locked {
             proxy.settle();
         }
     });
@@ -80,10 +80,6 @@ fn apply(stream: *mut FILE, operation: Operation) -> c_int {
     visit(stream, operation).map_or_else(fail, |result| result as c_int)
 }
 
-fn flush(stream: *mut FILE) -> c_int {
-    apply(stream, Operation::Flush)
-}
-
 fn close(stream: *mut FILE, operation: Operation, close_own: impl FnOnce() -> c_int) -> c_int {
     if !is_foreign(stream) {
         pages::unlist(stream.addr());
@@ -111,7 +107,7 @@ interposers! {
         if stream.is_null() && in_program() {
             flush_others();
         }
-        if is_foreign(stream) { flush(stream) } else { real(stream) }
+        if is_foreign(stream) { apply(stream, Operation::Flush) } else { real(stream) }
     };
     fn [fclose](stream: *mut FILE) -> c_int as real => close(stream, Operation::Close, || real(stream));
     fn [pclose](stream: *mut FILE) -> c_int as real => close(stream, Operation::ClosePipe, || real(stream));
@@ -120,7 +116,7 @@ interposers! {
 /// `fflush(NULL)` reaches every thread's streams.
 fn flush_others() {
     let outputs = proxy::streams().into_iter().filter(|&stream| stream != standard_input());
-    outputs.for_each(|stream| _ = flush(stream as _));
+    outputs.for_each(|stream| _ = apply(stream as _, Operation::Flush));
     for owner in descriptors::owners().into_iter().filter(|&owner| owner != me()) {
         remote::try_ask(owner, |()| super::flush_own(), ());
     }

@@ -28,7 +28,7 @@ pub(super) struct Proxy {
     ahead: VecDeque<u8>,
     /// How many times the program has locked it, and whether the deputy holds the real lock.
     pub depth: usize,
-    is_locked: bool,
+    pub is_locked: bool,
 }
 
 #[repr(C)]
@@ -76,13 +76,7 @@ pub fn build_at(address: usize) -> bool {
 
 fn build(stream: usize) {
     let owner = if stream == standard_input() { MAIN } else { arenas::tenant_at(stream) };
-    let lost = Description {
-        flags: FAILED,
-        descriptor: -2,
-        orientation: -1,
-        is_channel: false,
-        is_read_ahead_by_cin: false,
-    };
+    let lost = Description { flags: FAILED, descriptor: -2, orientation: -1, ..Description::default() };
     let Some(real) = remote::ask(owner, describe, stream).unwrap_or(Some(lost)) else {
         stop(format_args!("used a FILE at {stream:#x}, which has been closed"));
     };
@@ -197,10 +191,6 @@ impl Proxy {
         if self.is_locked || differs || !self.ahead.is_empty() || !self.held_back.is_empty() {
             _ = self.visit(Operation::Nothing);
         }
-    }
-
-    pub fn is_locked(&self) -> bool {
-        self.is_locked
     }
 
     /// Forgets a stream that has been closed.

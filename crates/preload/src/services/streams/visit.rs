@@ -1,11 +1,11 @@
 //! What a deputy does with one of its process's streams, for a thread that has a proxy of it.
 
 use super::*;
+use crate::base::errors::last_error;
 use crate::base::iostreams;
 use crate::remote;
 use crate::remote::descriptors;
 use lockclock::interpose::fail;
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::cell::RefCell;
@@ -50,7 +50,7 @@ pub struct Report {
     pub flags: c_int,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Description {
     pub flags: c_int,
     pub descriptor: c_int,
@@ -77,10 +77,6 @@ fn exists(stream: usize) -> bool {
     stream == standard_input() || pages::is_open(stream)
 }
 
-fn errno() -> c_int {
-    std::io::Error::last_os_error().raw_os_error().unwrap_or(libc::EIO)
-}
-
 /// `None` if there is no such stream.
 pub fn describe(stream: usize) -> Option<Description> {
     // SAFETY: it is open, and these words are only read.
@@ -95,7 +91,7 @@ pub fn describe(stream: usize) -> Option<Description> {
 pub fn open((descriptor, mode): (c_int, CString)) -> Result<usize, c_int> {
     // SAFETY: the mode is a C string.
     let stream = unsafe { libc::fdopen(descriptor, mode.as_ptr()) };
-    if stream.is_null() { Err(errno()) } else { Ok(stream.addr()) }
+    if stream.is_null() { Err(last_error()) } else { Ok(stream.addr()) }
 }
 
 impl Visit {
@@ -113,7 +109,7 @@ impl Visit {
             fields(self.stream).flags = fields(self.stream).flags & !self.cleared | self.raised;
             self.unread.iter().rev().for_each(|&byte| _ = libc::ungetc(byte.into(), stream));
             let count = libc::fwrite(written.as_ptr().cast(), 1, written.len(), stream);
-            let written = if count == written.len() { Ok(()) } else { Err(errno()) };
+            let written = if count == written.len() { Ok(()) } else { Err(last_error()) };
             let closes = matches!(self.operation, Operation::Close | Operation::ClosePipe);
             if closes {
                 funlockfile(stream);
@@ -154,7 +150,7 @@ impl Operation {
                 Self::ClosePipe => libc::pclose(stream).into(),
             }
         };
-        if result < 0 { Err(errno()) } else { Ok(result) }
+        if result < 0 { Err(last_error()) } else { Ok(result) }
     }
 }
 
@@ -166,11 +162,11 @@ unsafe fn read_bytes(stream: *mut FILE, count: usize, read: &mut Vec<u8>) -> i64
         let failed_before = fields(stream.addr()).flags & FAILED;
         fields(stream.addr()).flags &= !(AT_END | FAILED);
         let (count, error) =
-            remote::interruptibly(|| (libc::fread(read.as_mut_ptr().cast(), 1, count, stream), errno()));
+            remote::interruptibly(|| (libc::fread(read.as_mut_ptr().cast(), 1, count, stream), last_error()));
         read.truncate(count);
         let flags = &mut fields(stream.addr()).flags;
         let has_failed = *flags & FAILED != 0;
-        *flags = if error == Errno::INTR.raw_os_error() { *flags & !FAILED } else { *flags } | failed_before;
+        *flags = if error == libc::EINTR { *flags & !FAILED } else { *flags } | failed_before;
         if has_failed { fail(error).into() } else { 0 }
     }
 }
