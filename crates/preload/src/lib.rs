@@ -6,6 +6,10 @@
 //! and the heap, and runs `main`, or a thread's routine, in a second thread of the process: the *program's thread*. The first
 //! thread only waits for it. All that the program does is then seen in one of three ways: as a fault, as a
 //! call of one of our interposers, or as a system call in [`process::handler`].
+#![allow(
+    non_upper_case_globals,
+    reason = "libc's numbers of system calls, such as `SYS_read`, are used as patterns"
+)]
 
 mod api;
 mod atomics;

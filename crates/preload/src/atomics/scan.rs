@@ -65,7 +65,7 @@ fn functions(object: &Object) -> Option<Vec<Range<usize>>> {
     Some(functions)
 }
 
-fn decoder(code: &[u8]) -> Decoder<'_> {
+pub fn decoder(code: &[u8]) -> Decoder<'_> {
     Decoder::with_ip(64, code, code.as_ptr().addr() as u64, DecoderOptions::NONE)
 }
 

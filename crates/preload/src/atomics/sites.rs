@@ -8,7 +8,7 @@ use crate::base::context::ProcessWide;
 use crate::base::image::{self, Object};
 use crate::base::stop;
 use crate::heap;
-use iced_x86::{Decoder, DecoderOptions, Instruction};
+use iced_x86::Instruction;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use rustix::mm::{MprotectFlags, mprotect};
@@ -33,18 +33,11 @@ pub struct Found {
     list: (usize, usize),
 }
 
-/// An instruction that traps.
-#[derive(Clone, Copy)]
-struct Site {
-    kind: Kind,
-    original: [u8; LONGEST_INSTRUCTION],
-}
-
 struct Sites {
     /// The files that have been dealt with.
     files: Vec<Found>,
-    /// By address.
-    traps: BTreeMap<usize, Site>,
+    /// The instructions that trap, by address.
+    traps: BTreeMap<usize, (Instruction, Kind)>,
 }
 
 /// Threads that libraries started before `main` run the same code, so this is not the program's thread's alone.
@@ -94,12 +87,7 @@ fn is_local(object: &Object) -> bool {
 
 fn set_traps(file: Found, found: &[(usize, Kind)]) {
     let code = file.code.clone();
-    let traps = found.iter().map(|&(site, kind)| {
-        let (mut original, length) = ([0; LONGEST_INSTRUCTION], LONGEST_INSTRUCTION.min(code.end - site));
-        // SAFETY: the bytes lie in the file's code.
-        original[..length].copy_from_slice(unsafe { scan::bytes(site..site + length) });
-        (site, Site { kind, original })
-    });
+    let traps = found.iter().map(|&(site, kind)| (site, (decode(site..code.end), kind)));
     SITES.with(|sites| {
         sites.traps.extend(traps);
         sites.files.push(file);
@@ -127,11 +115,7 @@ fn protect(code: &Range<usize>, more: MprotectFlags) {
 
 /// The instruction in whose place there is a trap at `address`.
 pub fn instruction_at(address: usize) -> Option<(Instruction, Kind)> {
-    SITES.with(|sites| {
-        let site = sites.traps.get(&address)?;
-        let mut decoder = Decoder::with_ip(64, &site.original, address as u64, DecoderOptions::NONE);
-        Some((decoder.decode(), site.kind))
-    })
+    SITES.with(|sites| sites.traps.get(&address).copied())
 }
 
 /// The instruction at an address of the program's code as it was compiled, with its kind if it traps.
@@ -141,7 +125,11 @@ pub fn decode_at(address: usize) -> (Instruction, Option<Kind>) {
     }
     let end =
         SITES.with(|sites| sites.files.iter().find(|it| it.code.contains(&address)).map(|it| it.code.end));
+    (decode(address..end.unwrap_or(address)), None)
+}
+
+/// The first instruction in a part of a file's code.
+fn decode(Range { start, end }: Range<usize>) -> Instruction {
     // SAFETY: the bytes lie in a file's code, or there are none.
-    let code = unsafe { scan::bytes(address..end.unwrap_or(address).min(address + LONGEST_INSTRUCTION)) };
-    (Decoder::with_ip(64, code, address as u64, DecoderOptions::NONE).decode(), None)
+    scan::decoder(unsafe { scan::bytes(start..end.min(start + LONGEST_INSTRUCTION)) }).decode()
 }

@@ -7,8 +7,8 @@ use super::context::is_alone;
 use super::layout::COMMONS;
 use lockclock::runtime;
 use lockclock_memory::Address;
+use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
-use lockclock_protocol::{CondId, LockId};
 use std::marker::PhantomData;
 
 /// The address space of one record. Only what is touched costs anything.
@@ -45,12 +45,12 @@ pub enum Place {
 }
 
 impl Place {
-    fn address(self) -> Address {
-        Address((COMMONS.start + self as usize * RECORD_BYTES) as u64)
+    fn address(self) -> usize {
+        COMMONS.start + self as usize * RECORD_BYTES
     }
 
     pub fn lock(self) -> LockId {
-        LockId(self.address())
+        LockId(Address(self.address() as u64))
     }
 }
 
@@ -65,62 +65,32 @@ impl<T> Record<T> {
         Self(place, PhantomData)
     }
 
-    fn address(&self) -> Address {
-        self.0.address()
-    }
-
     /// The record as of what has been published to this worker.
     pub fn glance(&self) -> T
     where
         T: Copy,
     {
         // SAFETY: the place is this record's.
-        unsafe { (self.address().0 as *const T).read_volatile() }
+        unsafe { (self.0.address() as *const T).read_volatile() }
     }
 
     /// What `look` finds in it, likewise. A part that is being changed must only give a wrong answer.
     pub fn glance_at<R>(&self, look: impl FnOnce(&T) -> R) -> R {
         // SAFETY: the place is this record's. The compiler cannot know that it is the same as last time.
-        look(unsafe { &*std::hint::black_box(self.address().0 as *const T) })
+        look(unsafe { &*std::hint::black_box(self.0.address() as *const T) })
     }
 
     /// For a record that all its users guard with some other lock than its own.
     pub fn set_under_another_lock(&self, value: T) {
         // SAFETY: the place is this record's.
-        unsafe { (self.address().0 as *mut T).write_volatile(value) }
+        unsafe { (self.0.address() as *mut T).write_volatile(value) }
     }
 
     /// Runs `work` on the record, with signal handlers held off. Until there is a second thread this takes
     /// no lock, since the first `pthread_create` publishes what was written.
     pub fn with<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
         // SAFETY: the place is this record's, and no other worker uses it while we hold its lock.
-        self.locked(|| work(unsafe { &mut *(self.address().0 as *mut T) }))
-    }
-
-    /// Waits until `probe` finds something in the record. Whoever changes it must [`Self::announce`] that.
-    pub fn wait_for<R>(&self, probe: impl Fn(T) -> Option<R>) -> R
-    where
-        T: Copy,
-    {
-        let (cond, lock) = (CondId(self.address()), LockId(self.address()));
-        self.locked(|| {
-            loop {
-                // SAFETY: as in `with`.
-                match probe(unsafe { (self.address().0 as *const T).read_volatile() }) {
-                    Some(found) => return found,
-                    None => call(Call::Wait { cond, lock, publishes: false }),
-                }
-            }
-        })
-    }
-
-    /// Wakes all who wait for the record to change.
-    pub fn announce(&self) {
-        call(Call::Signal { cond: CondId(self.address()), all: true, publishes: false });
-    }
-
-    fn locked<R>(&self, work: impl FnOnce() -> R) -> R {
-        locked(self.address().0 as usize, work)
+        locked(self.0.address(), || work(unsafe { &mut *(self.0.address() as *mut T) }))
     }
 }
 

@@ -27,8 +27,6 @@ pub struct Program {
     pub files: Vec<Identity>,
     /// How many real machines the job has.
     pub machines: u16,
-    /// The address of the environment that the process began with, which is private.
-    first_environment: usize,
 }
 
 impl Program {
@@ -45,17 +43,7 @@ impl Program {
         let files = objects.iter().filter_map(Object::identity).collect();
         let executable = objects.into_iter().next().expect("the executable is loaded");
         constructors.extend(construct.map_or_else(|| executable.constructors(), |all| vec![all]));
-        // SAFETY: the process has only this thread.
-        let first_environment = unsafe { environ }.addr();
-        PROGRAM.get_or_init(|| Self {
-            main,
-            constructors,
-            arguments,
-            executable,
-            files,
-            machines,
-            first_environment,
-        });
+        PROGRAM.get_or_init(|| Self { main, constructors, arguments, executable, files, machines });
     }
 }
 
@@ -65,9 +53,11 @@ pub fn program() -> &'static Program {
     PROGRAM.get().expect("it is set before the program runs")
 }
 
+/// The environment that the process began with, which is private.
 pub fn first_environment() -> impl Iterator<Item = &'static CStr> {
-    // SAFETY: it lies on the process's first stack, which stays.
-    unsafe { strings(program().first_environment as _) }
+    let (count, arguments) = program().arguments;
+    // SAFETY: it follows the arguments on the process's first stack, which stays.
+    unsafe { strings((arguments as *const *const c_char).add(count as usize + 1)) }
 }
 
 /// The strings of a list that ends with null.

@@ -54,6 +54,14 @@ impl Signals {
         old
     }
 
+    /// Runs `work` with the mask so changed.
+    pub fn during<R>(self, how: c_int, work: impl FnOnce() -> R) -> R {
+        let blocked = self.change_mask(how);
+        let result = work();
+        blocked.block_exactly();
+        result
+    }
+
     pub fn has(self, signal: c_int) -> bool {
         self.without(signal).0 != self.0
     }

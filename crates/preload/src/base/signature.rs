@@ -101,7 +101,6 @@ impl SystemCall {
     }
 }
 
-#[allow(non_upper_case_globals)]
 impl SystemCall {
     fn on_descriptor(self) -> Option<Signature> {
         let [_, b, c, d, ..] = self.arguments;

@@ -19,7 +19,6 @@ fn span(descriptor: usize, offset: Option<u64>, length: u64) -> Option<Span> {
     Some(Span { descriptor: descriptor as c_int, offset, length })
 }
 
-#[allow(non_upper_case_globals)]
 impl SystemCall {
     /// What it reads, or puts on the disk.
     pub fn source(self) -> Option<Span> {

@@ -31,7 +31,6 @@ impl Deref for SystemCall {
 /// What a system call gives, if it was done here and the kernel is not to see it.
 pub type Emulated = Option<Result<usize, Errno>>;
 
-#[allow(non_upper_case_globals)]
 impl SystemCall {
     /// The arguments that are not given are zero.
     ///

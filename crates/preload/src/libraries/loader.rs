@@ -114,7 +114,6 @@ pub fn steer(call: SystemCall, site: usize) -> Emulated {
 }
 
 impl Progress {
-    #[allow(non_upper_case_globals)]
     fn make(&mut self, call: SystemCall) -> rustix::io::Result<usize> {
         use libc::{SYS_close, SYS_fstat, SYS_mmap, SYS_newfstatat, SYS_openat, SYS_stat};
         let [first, second, third, ..] = call.arguments;

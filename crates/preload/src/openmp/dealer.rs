@@ -24,14 +24,6 @@ pub struct Hand {
     began: Option<Duration>,
 }
 
-/// What a member is to run.
-pub enum Draw {
-    /// This chunk, and then draw again.
-    One(u64),
-    /// These, and no more.
-    Last(Range<u64>),
-}
-
 /// A member's block of a loop that is not dealt.
 pub fn block(team: Team, chunks: u64) -> Range<u64> {
     share(chunks, team.size.into(), team.number.into())
@@ -46,12 +38,13 @@ impl Hand {
         Some(Self { deal: team.history(|history| history.deals.begin(name))?, began: None })
     }
 
-    pub fn draw(&mut self, team: Team, chunks: u64) -> Draw {
+    /// The chunks that this member is to run next, and whether it is then to draw again.
+    pub fn draw(&mut self, team: Team, chunks: u64) -> (Range<u64>, bool) {
         let took = self.began.map(|began| time_without_faults().saturating_sub(began));
         match team.when(|guarded| guarded.decks.draw(self.deal, took, team.size, chunks)) {
             Card::Chunk(chunk) => {
                 self.began = Some(time_without_faults());
-                Draw::One(chunk)
+                (chunk..chunk + 1, true)
             }
             Card::Verdict { is_long, dealt, must_wake } => {
                 if must_wake {
@@ -59,7 +52,7 @@ impl Hand {
                 }
                 team.history(|history| history.deals.end(self.deal, is_long));
                 let Range { start, end } = block(team, chunks);
-                Draw::Last(start.max(dealt)..end)
+                (start.max(dealt)..end, false)
             }
         }
     }

@@ -1,6 +1,6 @@
 //! One thread's way through a loop that the runtime schedules. Plain static loops never come here.
 
-use super::dealer::{self, Draw, Hand};
+use super::dealer::{self, Hand};
 use super::decks::Name;
 use super::ordered::Queue;
 use super::schedule::{Chunks, Iterations, Schedule};
@@ -82,8 +82,8 @@ impl Loop {
             }
             Source::Block(start, end) => *start..*end,
             Source::Dealt(hand) => match hand.draw(team, count) {
-                Draw::One(chunk) => return chunk..chunk + 1,
-                Draw::Last(chunks) => chunks,
+                (chunks, true) => return chunks,
+                (chunks, false) => chunks,
             },
         };
         self.source = Source::Block(0, 0);

@@ -150,7 +150,6 @@ impl Child {
 pub fn watch(call: SystemCall) -> Emulated {
     use libc::*;
     let (child, first) = (CHILD.get()?, call.arguments[0] as c_int);
-    #[allow(non_upper_case_globals)]
     match call.number {
         SYS_close if first == child.parent.as_raw_fd() => return Some(Ok(0)),
         SYS_rt_sigaction if first == SIGSEGV => return Some(Ok(0)),

@@ -127,7 +127,6 @@ fn refuse_impossible(call: SystemCall) {
     output::before_spawn();
 }
 
-#[allow(non_upper_case_globals)]
 fn emulate(call: SystemCall) -> Emulated {
     use libc::*;
     let [first, second, third, ..] = call.arguments;

@@ -109,8 +109,5 @@ pub const INTERRUPT: libc::c_int = libc::SIGSYS;
 
 /// Makes a call that may sleep for long, so that its caller can interrupt it.
 pub fn interruptibly<R>(call: impl FnOnce() -> R) -> R {
-    let blocked = Signals(0).with(INTERRUPT).change_mask(libc::SIG_UNBLOCK);
-    let result = call();
-    blocked.block_exactly();
-    result
+    Signals(0).with(INTERRUPT).during(libc::SIG_UNBLOCK, call)
 }

@@ -115,15 +115,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         }
         call.make_raw()
     };
-    undisturbed(|| pause::forbidden(make))
-}
-
-/// Runs `work` while the signal that asks for a pause waits.
-fn undisturbed<T>(work: impl FnOnce() -> T) -> T {
-    let blocked = Signals(0).with(PAUSE_SIGNAL).change_mask(SIG_BLOCK);
-    let result = work();
-    blocked.block_exactly();
-    result
+    Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
 }
 
 /// To be told before the runtime itself stores these bytes of a file, or at its offset. No pause may come between.
@@ -178,7 +170,6 @@ fn ask_for_lease(message: &FromWorker) {
 }
 
 /// Has `make` make a sleep again for as long as only a pause or an interrupt ends it, with what is left of its time.
-#[allow(non_upper_case_globals)]
 pub fn outlast_pauses(mut call: SystemCall, make: impl Fn(SystemCall) -> Emulated) -> Emulated {
     let mut left = [0_u64; 2];
     let left = &raw mut left;
@@ -214,7 +205,6 @@ pub fn outlast_pauses(mut call: SystemCall, make: impl Fn(SystemCall) -> Emulate
 ///
 /// # Safety
 /// `left` must be good for as long as the result is used, since the new timeout may lie there.
-#[allow(non_upper_case_globals)]
 unsafe fn shortened(call: SystemCall, spent: Duration, left: *mut [u64; 2]) -> SystemCall {
     let index = match call.number {
         SYS_poll | SYS_rt_sigtimedwait => 2,
@@ -239,7 +229,6 @@ unsafe fn shortened(call: SystemCall, spent: Duration, left: *mut [u64; 2]) -> S
 }
 
 /// What a call does to a file, pipe or socket that the job's command was given besides its three streams.
-#[allow(non_upper_case_globals)]
 fn use_of_extras(call: SystemCall) -> impl Iterator<Item = Change> {
     let indices: &[usize] = match call.number {
         SYS_sendfile => &[0, 1],
@@ -283,7 +272,6 @@ fn bytes(Span { descriptor: file, offset, length }: Span) -> Option<Change> {
     Some(Change::Bytes(file, start..start.saturating_add(length)))
 }
 
-#[allow(non_upper_case_globals)]
 fn change_of(call: SystemCall) -> Option<Change> {
     if let Some(span) = call.target() {
         return bytes(span);

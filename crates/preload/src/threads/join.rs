@@ -16,7 +16,7 @@ use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// How often a join with a deadline looks whether the thread has ended.
+/// How often a join with a deadline, or of `main`, looks whether the thread has ended.
 const JOIN_POLL: Duration = Duration::from_millis(1);
 
 /// Whether `main` has called `pthread_exit`, and with what. Its worker stays, to end the job, so the registry cannot tell that.
@@ -29,7 +29,6 @@ static JOINED: Solo<BTreeSet<pthread_t>> = Solo::new(BTreeSet::new());
 /// Lets others join `main`, which has called `pthread_exit`.
 pub fn announce_mains_end(value: u64) {
     MAINS_RESULT.with(|result| *result = (true, value));
-    MAINS_RESULT.announce();
 }
 
 /// An error, if it is known that the thread can be neither joined nor detached.
@@ -70,16 +69,17 @@ fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
     if worker == MAIN || is_running(worker) {
         publish_before_waiting();
     }
-    while worker != me() && !matches!(patience, Patience::Endless) && is_running(worker) {
+    let polls = worker == MAIN || !matches!(patience, Patience::Endless);
+    while worker != me() && polls && is_running(worker) {
         match patience {
             Patience::Until(deadline) if deadline.has_passed() => return Err(libc::ETIMEDOUT),
-            Patience::Until(_) => Deadline::after(JOIN_POLL).sleep(),
+            Patience::Until(_) | Patience::Endless => Deadline::after(JOIN_POLL).sleep(),
             Patience::Invalid => return Err(libc::EINVAL),
-            _ => return Err(libc::EBUSY),
+            Patience::None => return Err(libc::EBUSY),
         }
     }
     if worker == MAIN && me() != MAIN {
-        return Ok(MAINS_RESULT.wait_for(|(has_ended, value)| has_ended.then_some(value)));
+        return Ok(MAINS_RESULT.with(|&mut (_, value)| value));
     }
     match await_worker(worker).map_err(errno)? {
         Answer::Joined(value) => Ok(value),

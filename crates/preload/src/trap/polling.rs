@@ -32,7 +32,6 @@ fn bit(call: SystemCall, set: usize, number: c_int) -> Option<(&'static mut u8, 
     Some((call.places(1 + set).next()?.get_mut(number as usize / 8)?, 1 << (number % 8)))
 }
 
-#[allow(non_upper_case_globals)]
 impl Wait {
     /// `None` unless the call waits for another thread's descriptor.
     pub fn if_foreign(call: SystemCall) -> Option<Self> {

@@ -61,7 +61,6 @@ impl Opens {
     fn of(call: SystemCall) -> Option<Self> {
         use libc::*;
         let [first, second, third, fourth, ..] = call.arguments;
-        #[allow(non_upper_case_globals)]
         match call.number {
             SYS_open | SYS_openat | SYS_openat2 | SYS_creat | SYS_dup | SYS_socket | SYS_accept
             | SYS_accept4 | SYS_eventfd | SYS_eventfd2 | SYS_epoll_create | SYS_epoll_create1

@@ -111,7 +111,6 @@ pub fn create_thread(
 }
 
 /// Sees a system call of any of the rank's threads.
-#[allow(non_upper_case_globals)]
 pub fn consider(call: SystemCall) -> Emulated {
     let ([first, second, _, fourth, fifth, _], output) = (call.arguments, STDOUT_FILENO as usize);
     match call.number {
