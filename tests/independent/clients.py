@@ -24,10 +24,12 @@ class Client:
     judge: Callable  # of the folder, and whether the job finished: returns figures, or raises Violation
     aimed: float  # the share of faults that wait for a worker to be in a section
     input_lines: int = 0  # numbered lines, in a file that is the first machine's standard input
+    decoy: bool = False  # the other machines have another file of that length, and not an empty input
 
 
-def write_input(path, lines):
-    path.write_text("".join(f"{number:015}\n" for number in range(lines)))
+def write_input(path, lines, first=0):
+    path.write_text("".join(f"{number:015}\n" for number in range(first, first + lines)))
+    return path
 
 
 def named_arguments(settings, folder, first, workers):
@@ -209,6 +211,6 @@ def mosaics(openmp=False, **settings):
     return Client(name, partial(named_arguments, settings), judge_complaints, aimed=0)
 
 
-def rereads(lines=200_000, **settings):
+def rereads(lines=200_000, decoy=False, **settings):
     arguments = partial(named_arguments, {"lines": lines, **settings})
-    return Client("rereads", arguments, judge_complaints, aimed=0, input_lines=lines)
+    return Client("rereads", arguments, judge_complaints, aimed=0, input_lines=lines, decoy=decoy)

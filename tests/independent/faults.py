@@ -75,9 +75,10 @@ class Job:
         self.first_worker, self.tally = 0, Counter()
         self.read_so_far, self.rounds_so_far = Counter(), Counter()
         (folder / "key").write_bytes(os.urandom(32))
-        if scenario.client.input_lines:
-            machines[0].input = folder / "input"
-            write_input(machines[0].input, scenario.client.input_lines)
+        if lines := scenario.client.input_lines:
+            machines[0].input = write_input(folder / "input", lines)
+            for machine in machines[1:] if scenario.client.decoy else ():
+                machine.input = write_input(folder / "decoy", lines, first=1)
 
     def start(self, machine):
         scenario = self.scenario

@@ -16,6 +16,7 @@ from machines import Violation, cluster, crash, send, status, wait_until
 from scenarios import IMAGING
 
 FAULTS = ("kill", "cut", "kill-worker", "pause", "kill-node", "mute", "deafen")
+KILL_MAIN = "kill-main"  # its machine, once there is a checkpoint
 OFTEN = ("--checkpoint-every", "500ms")
 RESTARTING = {"threads": True, "on_failure": "restart", "timeout_s": 2, "options": OFTEN}
 RANKS = {"threads": False, "workers": 12, "per_node": 2}
@@ -71,6 +72,7 @@ for name, load in IMAGING.items():
 LOADS["rereads"] = {"client": rereads(), "workers": 6}
 LOADS["rereads-stream"] = {"client": rereads(stream=1), "workers": 12, "per_node": 2}
 LOADS["rereads-long"] = {"client": rereads(lines=3_000_000), "workers": 1}
+LOADS["rereads-decoy"] = {"client": rereads(stream=1, decoy=True), "workers": 6}
 
 
 def check_steps(output, said, count):
@@ -113,6 +115,9 @@ class RestartingJob(Job):
         time.sleep(self.random.uniform(0, 1))
         nodes = [node for node in wait_until("the job runs", self.nodes) if node["workers"]]
         host = self.random.choice([nodes[0], self.random.choice(nodes)])["host"]
+        if kind == KILL_MAIN:
+            wait_until("a checkpoint is whole", self.last_checkpoint)
+            kind, host = "kill", nodes[0]["host"]
         victim, before = next(each for each in self.machines if each.address == host), self.restarts()
         self.note(f"{kind} {victim.index}")
 
@@ -198,6 +203,8 @@ def checks(build, full, isolated, explore):
     scenarios = [Scenario("short-restart", 11 + explore, ("kill",), machines=4, workers=4, client=crew(), **RESTARTING)]
     cached = {**RESTARTING, **LOADS["stacks-cache"], "machines": 4, "workers": 4, "per_node": 1}
     scenarios.append(Scenario("short-restart-cache", 17 + explore, ("kill",), **cached))
+    reading = {**RESTARTING, "client": rereads(lines=20_000, decoy=True), "machines": 3, "workers": 3}
+    scenarios.append(Scenario("short-restart-input", 19 + explore, (KILL_MAIN,), **reading))
     for number, (name, load) in enumerate(LOADS.items() if full else ()):
         faults = (FAULTS * 2)[number % len(FAULTS) :][:5]
         scenarios.append(Scenario(f"restart-{name}", 600 + number + explore, faults, **{**RESTARTING, **load}))
