@@ -51,16 +51,23 @@ struct Occupant {
     vacated: Option<usize>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, getset::Getters, getset::CopyGetters)]
 pub struct Configuration {
+    #[getset(get = "pub")]
     job: Job,
+    #[getset(get = "pub")]
     view_changes: Vec<ViewChange>,
+    #[getset(get = "pub")]
     view: View,
+    #[getset(get = "pub")]
     placement: Placement,
     occupants: Vec<Occupant>,
+    #[getset(get = "pub")]
     revoked: BTreeSet<NodeId>,
     joining: BTreeSet<NodeId>,
+    #[getset(get = "pub")]
     voters: Vec<NodeId>,
+    #[getset(get_copy = "pub")]
     generation: Generation,
 }
 
@@ -175,36 +182,8 @@ impl Configuration {
         self.job.workers_per_node = formation.workers_per_node;
     }
 
-    pub fn job(&self) -> &Job {
-        &self.job
-    }
-
-    pub fn view_changes(&self) -> &[ViewChange] {
-        &self.view_changes
-    }
-
-    pub fn view(&self) -> &View {
-        &self.view
-    }
-
-    pub fn placement(&self) -> &Placement {
-        &self.placement
-    }
-
-    pub fn voters(&self) -> &[NodeId] {
-        &self.voters
-    }
-
-    pub fn generation(&self) -> Generation {
-        self.generation
-    }
-
     pub fn majority(&self) -> usize {
         self.voters.len() / 2 + 1
-    }
-
-    pub fn revoked(&self) -> &BTreeSet<NodeId> {
-        &self.revoked
     }
 
     /// Whether `node` is still taking over its share of the shards.

@@ -21,6 +21,7 @@ use tracing::{debug, info, warn};
 /// How soon a node without a lease first asks again. It backs off to once a tick.
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 
+#[derive(getset::CopyGetters)]
 pub struct LocalMember {
     me: NodeId,
     formation: Formation,
@@ -29,6 +30,7 @@ pub struct LocalMember {
     retry: Duration,
     lease: Lease,
     ticks_unleased: u32,
+    #[getset(get_copy = "pub")]
     leader: Option<NodeId>,
     /// The view changes that it has acted on.
     followed: usize,
@@ -66,10 +68,6 @@ impl LocalMember {
 
     pub fn id(&self) -> NodeId {
         self.me
-    }
-
-    pub fn leader(&self) -> Option<NodeId> {
-        self.leader
     }
 
     pub fn is_leased(&self, now: Time) -> bool {

@@ -10,9 +10,10 @@ use crate::{Epoch, Machine, NodeId, ShardId};
 use std::collections::BTreeMap;
 
 /// The chains as they will be in the next epoch: the current ones, with the fills recorded since.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, getset::Getters)]
 pub struct Placement {
     job: Job,
+    #[getset(get = "pub")]
     chains: Vec<Chain>,
     /// For each chain that has a copy too many, the one that is removed once the joiner's copy is filled.
     leaving: BTreeMap<usize, NodeId>,
@@ -65,10 +66,6 @@ impl Placement {
             }
         }
         self.chains.clone()
-    }
-
-    pub fn chains(&self) -> &[Chain] {
-        &self.chains
     }
 
     /// Whether `node` has a copy of `shard` that is not known to be filled.

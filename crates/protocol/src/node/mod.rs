@@ -62,6 +62,7 @@ enum Phase {
 }
 
 /// One node of a job, with no I/O of its own.
+#[derive(getset::Getters)]
 pub struct Node {
     packet_limit: usize,
     now: Time,
@@ -74,6 +75,8 @@ pub struct Node {
     from_workers: VecDeque<(WorkerId, FromWorker)>,
     to_workers: VecDeque<Event>,
     events: VecDeque<Event>,
+    /// What this node has sent.
+    #[getset(get = "pub")]
     traffic: Traffic,
     data: Option<Data>,
 }
@@ -268,11 +271,6 @@ impl Node {
     /// If an invariant is broken.
     pub fn check_invariants(&self) {
         self.engine().inspect(|engine| engine.check_invariants());
-    }
-
-    /// What this node has sent.
-    pub fn traffic(&self) -> &Traffic {
-        &self.traffic
     }
 
     /// The engine, once this node is a member.

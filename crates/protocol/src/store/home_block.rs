@@ -15,33 +15,24 @@ use std::ops::Range;
 pub(crate) const BYGONE: NodeId = NodeId(u32::MAX);
 
 /// One block's pages.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, getset::CopyGetters)]
 pub struct HomeBlock {
     /// Counts the changes at this copy. It means nothing at another.
+    #[getset(get_copy = "pub(crate)")]
     version: Clock,
     pages: BTreeMap<Page, PageDiff>,
     /// Pages that hold a saved write or have been pinned, and so are never owned.
+    #[getset(get_copy = "pub(crate)")]
     saved: PageSet,
     /// Each page's last change of owner. While a page is owned, its bytes here are its twin.
     owners: BTreeMap<Page, (Seq, Option<NodeId>)>,
+    #[getset(get_copy = "pub(crate)")]
     owned: PageSet,
     /// Each page's last discard. A piece from before that must not bring the page back.
     discards: Vec<(Seq, PageSet)>,
 }
 
 impl HomeBlock {
-    pub(crate) fn version(&self) -> Clock {
-        self.version
-    }
-
-    pub(crate) fn saved(&self) -> PageSet {
-        self.saved
-    }
-
-    pub(crate) fn owned(&self) -> PageSet {
-        self.owned
-    }
-
     pub(crate) fn owner(&self, page: Page) -> Option<NodeId> {
         self.owners.get(&page)?.1
     }

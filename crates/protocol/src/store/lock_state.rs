@@ -8,15 +8,18 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// One lock's bytes.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, getset::CopyGetters, getset::Getters)]
 pub struct LockState {
+    #[getset(get_copy = "pub(crate)")]
     clock: Clock,
     /// Bytes through this clock are in their pages, and forgotten here.
+    #[getset(get_copy = "pub(crate)")]
     written_back: Clock,
     /// The last release that was made while another lock was held.
     nested: Clock,
     /// Bytes in the last release.
     section: usize,
+    #[getset(get = "pub(crate)")]
     changes: Changes,
     /// Pages by their last change, so that a grant costs only what has changed. Empty while there is
     /// only one page, as for most locks, which then have no tree to miss the cache on.
@@ -25,18 +28,6 @@ pub struct LockState {
 }
 
 impl LockState {
-    pub(crate) fn clock(&self) -> Clock {
-        self.clock
-    }
-
-    pub(crate) fn written_back(&self) -> Clock {
-        self.written_back
-    }
-
-    pub(crate) fn changes(&self) -> &Changes {
-        &self.changes
-    }
-
     /// Whether it has bytes that are bound to another lock too, and not yet in their pages.
     pub(crate) fn has_nested_bytes(&self) -> bool {
         self.nested > self.written_back

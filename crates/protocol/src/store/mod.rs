@@ -47,11 +47,12 @@ pub(crate) enum Effect {
     Answered(Vec<WorkerId>),
 }
 
-#[derive(Default)]
+#[derive(Default, getset::Getters)]
 pub(crate) struct Store {
     locks: FxHashMap<LockId, LockState>,
     /// The locks that have bytes.
     dirty: BTreeSet<LockId>,
+    #[getset(get = "pub")]
     blocks: FxHashMap<Block, HomeBlock>,
     /// Empty, except in the registry's shard.
     pub registry: Registry,
@@ -66,10 +67,6 @@ impl Store {
     pub fn home_block(&self, block: Block) -> &HomeBlock {
         static UNUSED: LazyLock<HomeBlock> = LazyLock::new(HomeBlock::default);
         self.blocks.get(&block).unwrap_or_else(|| &UNUSED)
-    }
-
-    pub fn blocks(&self) -> &FxHashMap<Block, HomeBlock> {
-        &self.blocks
     }
 
     /// The greatest stamp of any byte.

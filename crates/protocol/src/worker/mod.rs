@@ -46,7 +46,7 @@ enum Used {
 }
 
 /// One worker's side of the protocol.
-#[derive(Default)]
+#[derive(Default, getset::CopyGetters)]
 pub struct Worker {
     id: WorkerId,
     consistency: Consistency,
@@ -60,7 +60,11 @@ pub struct Worker {
     has_stored: bool,
     /// The pages that the last section under its latest lock stored in that way.
     expected: PageMap,
+    /// A time later than every write that the worker had seen or made at its last lock call or publication.
+    #[getset(get_copy = "pub")]
     time: Stamp,
+    /// Changes whenever a release takes bytes from the worker, or its node takes pages back.
+    #[getset(get_copy = "pub")]
     generation: u64,
     mappings: Mappings,
     copies: Copies,
@@ -159,16 +163,6 @@ impl Worker {
     pub fn poll_outcome(&mut self) -> Option<Outcome> {
         self.outcome
             .take_if(|_| self.awaited.is_none() && self.meetings.waiting.is_none() && self.steps.is_empty())
-    }
-
-    /// A time later than every write that the worker had seen or made at its last lock call or publication.
-    pub fn time(&self) -> Stamp {
-        self.time
-    }
-
-    /// Changes whenever a release takes bytes from the worker, or its node takes pages back.
-    pub fn generation(&self) -> u64 {
-        self.generation
     }
 
     /// Those of these pages that it may have stored to in this generation.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 /// About what a diff takes besides its bytes.
 const DIFF_BYTES: usize = 256;
 
-#[derive(Default)]
+#[derive(Default, getset::CopyGetters)]
 pub(in crate::lock) struct Releases {
     /// The node's pages have the lock's bytes, or gaps for them, through `known.clock`. The changes themselves are
     /// kept only while they may have to be passed on or submitted.
@@ -26,6 +26,7 @@ pub(in crate::lock) struct Releases {
     sent_to_witness: Clock,
     witnessed: Clock,
     /// Through this clock the lock is known to be written back.
+    #[getset(get_copy = "pub")]
     written_back: Clock,
     /// Bytes in the last section that was made here.
     section: usize,
@@ -66,10 +67,6 @@ impl Releases {
 
     pub fn are_all_saved(&self) -> bool {
         self.is_saved(self.clock())
-    }
-
-    pub fn written_back(&self) -> Clock {
-        self.written_back
     }
 
     pub fn note_written_back(&mut self, clock: Clock) {

@@ -13,11 +13,12 @@ use crate::wire::ToCoordinator;
 use lockclock_memory::Stamp;
 use rustc_hash::FxHashMap;
 
-#[derive(Default)]
+#[derive(Default, getset::CopyGetters)]
 pub(crate) struct Clients {
     table: FxHashMap<WorkerId, Client>,
     /// With the value of each that has left, and did not die.
     retired: FxHashMap<WorkerId, Option<u64>>,
+    #[getset(get_copy = "pub")]
     has_job_ended: bool,
 }
 
@@ -139,9 +140,5 @@ impl Clients {
 
     pub fn end_job(&mut self) {
         self.has_job_ended = true;
-    }
-
-    pub fn has_job_ended(&self) -> bool {
-        self.has_job_ended
     }
 }

@@ -15,9 +15,11 @@ struct NoticeBatch {
     acknowledgement: Option<(NodeId, Message)>,
 }
 
-#[derive(Default)]
+#[derive(Default, getset::CopyGetters)]
 pub struct NoticeBatches {
     by_shard: BTreeMap<ShardId, VecDeque<NoticeBatch>>,
+    /// The number of the last notice batch begun.
+    #[getset(get_copy = "pub")]
     last: u64,
 }
 
@@ -32,11 +34,6 @@ impl NoticeBatches {
             });
             cx.is_primary(shard) && !batches.is_empty()
         });
-    }
-
-    /// The number of the last notice batch begun.
-    pub fn last(&self) -> u64 {
-        self.last
     }
 
     /// Whether every notice through this notice batch has been acknowledged.

@@ -72,12 +72,18 @@ impl Sent {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, getset::CopyGetters, getset::Getters)]
 pub(crate) struct InFlight {
     requests: BTreeMap<RequestId, (Block, Sent)>,
+    /// The updates that have yet to be acknowledged, each with its sharer.
+    #[getset(get = "pub")]
     updates: BTreeMap<RequestId, NodeId>,
     by_block: BTreeSet<(Block, RequestId)>,
+    /// The latest request so far.
+    #[getset(get_copy = "pub")]
     last: RequestId,
+    /// Pages on their way to their homes.
+    #[getset(get_copy = "pub")]
     pages: usize,
     watchers: Vec<WorkerId>,
     has_progressed: bool,
@@ -152,16 +158,6 @@ impl InFlight {
         self.about(block).any(|sent| sent.sharer().is_some() || matches!(sent, Sent::Moved { .. }))
     }
 
-    /// The latest request so far.
-    pub fn last(&self) -> RequestId {
-        self.last
-    }
-
-    /// Pages on their way to their homes.
-    pub fn pages(&self) -> usize {
-        self.pages
-    }
-
     pub fn are_done(&self, through: RequestId) -> bool {
         self.requests.first_key_value().is_none_or(|(&id, _)| id > through)
     }
@@ -169,11 +165,6 @@ impl InFlight {
     /// The same, but for updates.
     pub fn are_done_but_for_updates(&self, through: RequestId) -> bool {
         self.requests.range(..=through).all(|(_, (_, sent))| matches!(sent, Sent::Update(_)))
-    }
-
-    /// The updates that have yet to be acknowledged, each with its sharer.
-    pub fn updates(&self) -> &BTreeMap<RequestId, NodeId> {
-        &self.updates
     }
 
     /// The earliest stamp among the bytes on their way.

@@ -16,15 +16,18 @@ const BACKOFF: u16 = 4;
 /// A change costs at least one part in this many of a page, for its message.
 const LEAST_COST: usize = 16;
 
-#[derive(Default)]
+#[derive(Default, getset::CopyGetters)]
 pub(super) struct Subscription {
     /// The pages that workers have used outside sections, and those of them that have changed since.
     used: PageSet,
+    #[getset(get_copy = "pub")]
     expired: PageSet,
+    #[getset(get_copy = "pub")]
     pages: PageSet,
     /// The pages that workers here have written since the last test, and which so need none.
     written: PageSet,
     /// The pages under test, and the bytes that have come for them since it began.
+    #[getset(get_copy = "pub")]
     unproven: PageSet,
     wasted: usize,
     /// Changes that may still pass before the next test, and how many could after the last.
@@ -36,21 +39,9 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
-    pub fn pages(&self) -> PageSet {
-        self.pages
-    }
-
-    pub fn expired(&self) -> PageSet {
-        self.expired
-    }
-
     /// The pages whose diffs it asks for when it fetches them.
     pub fn wanted(&self) -> PageSet {
         if self.wait == 0 { self.pages | self.expired } else { self.pages }
-    }
-
-    pub fn unproven(&self) -> PageSet {
-        self.unproven
     }
 
     /// The run of expired pages that this one is in. They were used together, and so probably will be again.

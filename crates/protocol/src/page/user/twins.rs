@@ -7,22 +7,21 @@ use crate::Limits;
 use lockclock_memory::{Block, Image, Page, PageBytes, PageDiff, PageSet, Stamp};
 use std::collections::BTreeMap;
 
-#[derive(Default)]
+#[derive(Default, getset::CopyGetters)]
 pub(super) struct Twins {
     twins: BTreeMap<Page, Box<PageBytes>>,
+    #[getset(get_copy = "pub")]
     pages: PageSet,
     /// The pages that were closed because they did not change, and those of them that have been opened again.
+    #[getset(get_copy = "pub")]
     idle: PageSet,
     reopened: PageSet,
     /// The publications for which a page may stay open without a change. It grows whenever one was closed in vain.
+    #[getset(get_copy = "pub")]
     patience: u16,
 }
 
 impl Twins {
-    pub fn pages(&self) -> PageSet {
-        self.pages
-    }
-
     pub fn get(&self, page: Page) -> Option<&PageBytes> {
         self.twins.get(&page).map(Box::as_ref)
     }
@@ -67,17 +66,9 @@ impl Twins {
         diff
     }
 
-    pub fn patience(&self) -> u16 {
-        self.patience
-    }
-
     /// These pages could be written for as long as [`Self::patience`] allows, and did not change.
     pub fn note_idle(&mut self, pages: PageSet) {
         self.idle |= pages & self.pages;
-    }
-
-    pub fn idle(&self) -> PageSet {
-        self.idle
     }
 
     /// A worker asks to write these pages. If they were idle, it stores the values that are already there, as it does
