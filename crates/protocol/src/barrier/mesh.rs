@@ -353,13 +353,8 @@ impl Mesh {
 
     /// Passes on the end, by the way that signals take. Gives the nodes that were told.
     pub fn announce_end(&self, cx: &mut Context) -> Vec<NodeId> {
-        let targets: Vec<_> = self
-            .stages
-            .iter()
-            .flat_map(|stage| &stage.targets)
-            .copied()
-            .filter(|&node| cx.view.has(node))
-            .collect();
+        let targets = self.stages.iter().flat_map(|stage| &stage.targets);
+        let targets: Vec<_> = targets.copied().filter(|&node| cx.view.has(node)).collect();
         for &node in &targets {
             cx.send(node, Message::Mesh(self.id, ToMesh::Closed { end: self.end }));
         }

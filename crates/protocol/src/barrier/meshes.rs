@@ -38,7 +38,8 @@ pub(crate) struct Meshes {
 }
 
 impl Meshes {
-    pub fn found(&mut self, founding: Founding, cx: &mut Context) {
+    /// Joins a new mesh. It is closed at once unless it `is_whole`, with all of this node's members still running.
+    pub fn found(&mut self, founding: Founding, is_whole: bool, cx: &mut Context) {
         let id = founding.id;
         self.by_member.extend(founding.members.iter().map(|&member| ((member, founding.barrier), id)));
         self.meshes.insert(id, Mesh::new(founding, cx));
@@ -46,6 +47,9 @@ impl Meshes {
         self.ready.insert(id);
         for (from, id, message) in std::mem::take(&mut self.early) {
             self.take_message(from, id, message, cx);
+        }
+        if !is_whole {
+            self.close(id);
         }
     }
 

@@ -201,10 +201,7 @@ impl Writes {
 
     /// The earliest stamp of any byte that a release has yet to take.
     pub fn oldest(&self) -> Option<lockclock_memory::Stamp> {
-        self.sections
-            .iter()
-            .flat_map(|section| section.pages.values().flatten())
-            .filter_map(|diff| diff.oldest())
-            .min()
+        let diffs = self.sections.iter().flat_map(|section| section.pages.values().flatten());
+        diffs.filter_map(|diff| diff.oldest()).min()
     }
 }

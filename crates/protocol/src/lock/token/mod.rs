@@ -245,10 +245,8 @@ impl Token {
         if !stays && stay.turns >= cx.job.limits.turns_per_visit {
             return None;
         }
-        let holder = self
-            .tries
-            .take_winner()
-            .or_else(|| (!self.waiters.is_empty()).then(|| self.waiters.remove(0)))?;
+        let first_waiter = || (!self.waiters.is_empty()).then(|| self.waiters.remove(0));
+        let holder = self.tries.take_winner().or_else(first_waiter)?;
         (stay.usage, stay.turns) = (Usage::Held(holder), stay.turns.saturating_add(1));
         Some(holder)
     }
@@ -266,10 +264,8 @@ impl Token {
                 if self.tries.begin_asking() =>
             {
                 let token_request = TokenRequest { visit, known: self.releases.clock() };
-                cx.tell_lock_home(
-                    lock,
-                    ToLockHome::Try(Trier { node: cx.me, token_request, is_queued: true }),
-                );
+                let trier = Trier { node: cx.me, token_request, is_queued: true };
+                cx.tell_lock_home(lock, ToLockHome::Try(trier));
             }
             _ => {}
         }

@@ -141,12 +141,8 @@ impl Releases {
     pub fn submit(&mut self, lock: LockId, cx: &mut Context) {
         if let Some(Gathered { after, nested }) = self.gathered.take() {
             self.awaited = self.clock();
-            let batch = ReleaseBatch {
-                after,
-                through: self.awaited,
-                changes: self.known.changes.since(after),
-                nested,
-            };
+            let changes = self.known.changes.since(after);
+            let batch = ReleaseBatch { after, through: self.awaited, changes, nested };
             cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(batch)));
         }
     }

@@ -23,7 +23,18 @@ pub(super) struct Ahead {
 impl LockUser {
     /// Whether a worker may go on from its release. If not, it becomes one of the lock's watchers.
     pub fn may_return(&mut self, worker: WorkerId, lock: LockId, clock: Clock, cx: &mut Context) -> bool {
-        self.may_run_ahead(lock, cx) || self.await_second_copy(worker, lock, clock, cx)
+        if self.may_run_ahead(lock, cx) {
+            return true;
+        }
+        let token = self.token(lock);
+        if token.releases.is_saved(clock) || !token.releases.is_with_witness(clock) {
+            return self.await_saved(worker, lock, clock, cx);
+        }
+        let is_witnessed = token.releases.is_witnessed(clock);
+        if !is_witnessed {
+            token.watch(worker);
+        }
+        is_witnessed
     }
 
     /// Whether an unlock may return before its release is saved.

@@ -10,7 +10,7 @@
 use super::LockUser;
 use crate::context::Context;
 use crate::wire::{Message, ReleaseBatch, ToLockHome, ToLockUser};
-use crate::{LockId, NodeId, WorkerId};
+use crate::{LockId, NodeId};
 use lockclock_memory::{Changes, Clock};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -63,25 +63,6 @@ impl LockUser {
         true
     }
 
-    /// Whether the unlock that waits for this clock may return. If not, its worker becomes one of the lock's watchers.
-    pub(super) fn await_second_copy(
-        &mut self,
-        worker: WorkerId,
-        lock: LockId,
-        clock: Clock,
-        cx: &mut Context,
-    ) -> bool {
-        let token = self.token(lock);
-        if token.releases.is_saved(clock) || !token.releases.is_with_witness(clock) {
-            return self.await_saved(worker, lock, clock, cx);
-        }
-        let is_witnessed = token.releases.is_witnessed(clock);
-        if !is_witnessed {
-            token.watch(worker);
-        }
-        is_witnessed
-    }
-
     /// Keeps another node's release.
     pub fn handle_witness(&mut self, from: NodeId, release: Release, saved: u32, cx: &mut Context) {
         let kept = self.witnessing.kept.entry(from).or_default();
@@ -96,9 +77,9 @@ impl LockUser {
         planted::bug!(WitnessSubmitsOnce => inherited.clear());
         inherited.extend(kept.into_values().flatten());
         planted::bug!(WitnessKeepsSilent => inherited.clear());
-        inherited
-            .iter()
-            .for_each(|(lock, release)| cx.tell_lock_home(*lock, ToLockHome::Submit(release.clone())));
+        for (lock, release) in &inherited {
+            cx.tell_lock_home(*lock, ToLockHome::Submit(release.clone()));
+        }
         self.witnessing.inherited = inherited;
     }
 

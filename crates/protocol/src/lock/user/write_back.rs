@@ -46,16 +46,11 @@ impl LockUser {
             let (through, saved) = (gaps.entry(lock).or_default(), token.releases.saved());
             *through = if token.releases.are_all_saved() { saved.max(*through) } else { saved };
         }
-        self.write_back_through(worker, gaps, cx);
+        self.write_back_through(worker, gaps.into_iter().collect(), cx);
     }
 
     /// Writes back each lock, unless that has been done through the clock beside it, which is submitted.
-    fn write_back_through(
-        &mut self,
-        worker: WorkerId,
-        locks: impl IntoIterator<Item = (LockId, Clock)>,
-        cx: &mut Context,
-    ) {
+    fn write_back_through(&mut self, worker: WorkerId, locks: Vec<(LockId, Clock)>, cx: &mut Context) {
         let mut by_shard = BTreeMap::<ShardId, Vec<_>>::new();
         for (lock, clock) in locks {
             if clock > self.token(lock).releases.written_back() {

@@ -67,31 +67,4 @@ impl Agent {
         }
         self.advance(worker, cx);
     }
-
-    pub fn handle_from_coordinator(&mut self, message: FromCoordinator, cx: &mut Context) {
-        match message {
-            FromCoordinator::Facts { facts, time } => {
-                cx.time = cx.time.max(time);
-                facts.into_iter().for_each(|fact| self.handle_fact(fact, cx));
-            }
-            FromCoordinator::Answers(answers) => self.handle_answers(answers, cx),
-            FromCoordinator::FoundMesh(founding) => {
-                let is_whole = founding.members.iter().all(|&member| self.clients.is_running(member));
-                let id = founding.id;
-                self.meshes.found(founding, cx);
-                if !is_whole {
-                    self.meshes.close(id);
-                }
-            }
-            FromCoordinator::CloseMesh(id) => self.meshes.close(id),
-            FromCoordinator::MeshHadRound(id) => self.meshes.handle_round_over(id),
-            FromCoordinator::Flush => self.locks.begin_flush(cx),
-            FromCoordinator::Settled => {
-                self.locks.handle_settled();
-                // With `--data` they have waited until now, when all that was restored is in its pages.
-                self.start_first_workers(cx);
-            }
-            _ => unreachable!("the engine takes the others itself"),
-        }
-    }
 }

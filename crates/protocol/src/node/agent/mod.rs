@@ -45,7 +45,7 @@ pub(crate) struct Agent {
     discards: discards::Discards,
     arrivals: Arrivals,
     seating: Seating,
-    meshes: Meshes,
+    pub meshes: Meshes,
     sweep: sweep::Sweep,
     /// How many of the registry's facts have come.
     pub facts: u32,

@@ -63,7 +63,7 @@ impl Agent {
         }
     }
 
-    pub(super) fn handle_answers(&mut self, answers: Vec<(WorkerId, u64, Outcome)>, cx: &mut Context) {
+    pub fn handle_answers(&mut self, answers: Vec<(WorkerId, u64, Outcome)>, cx: &mut Context) {
         let mut teams = BTreeMap::<Barrier, Vec<_>>::new();
         for (worker, number, outcome) in answers {
             match *self.clients.of(worker) {
@@ -148,7 +148,7 @@ impl Agent {
         self.reply(worker, outcome, Done { seats, pass: pass.unwrap_or_default(), ..pages }, cx);
     }
 
-    pub(super) fn handle_fact(&mut self, fact: Fact, cx: &mut Context) {
+    pub fn handle_fact(&mut self, fact: Fact, cx: &mut Context) {
         self.facts += 1;
         match fact {
             Fact::Spawned(worker, node, start) if node == cx.me => self.start(worker, start, cx),

@@ -360,8 +360,9 @@ impl Engine {
     fn handle_from_coordinator(&mut self, message: FromCoordinator) {
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match message {
-            FromCoordinator::Facts { .. } => {
-                agent.handle_from_coordinator(message, cx);
+            FromCoordinator::Facts { facts, time } => {
+                cx.time = cx.time.max(time);
+                facts.into_iter().for_each(|fact| agent.handle_fact(fact, cx));
                 self.post.handle_facts(|worker| agent.clients.presence(worker), cx);
             }
             FromCoordinator::Round { time, low_watermark } => {
@@ -373,11 +374,20 @@ impl Engine {
             FromCoordinator::Settled => {
                 home.handle_settled(cx);
                 cx.unreported_fills.take().into_iter().flatten().for_each(|shard| cx.report_filled(shard));
-                agent.handle_from_coordinator(message, cx);
+                agent.locks.handle_settled();
+                // With `--data` they have waited until now, when all that was restored is in its pages.
+                agent.start_first_workers(cx);
             }
             FromCoordinator::Farewell => cx.tell_coordinator(ToCoordinator::Heard),
             FromCoordinator::Dismiss => cx.emit(Event::Finished),
-            _ => agent.handle_from_coordinator(message, cx),
+            FromCoordinator::Flush => agent.locks.begin_flush(cx),
+            FromCoordinator::Answers(answers) => agent.handle_answers(answers, cx),
+            FromCoordinator::FoundMesh(founding) => {
+                let is_whole = founding.members.iter().all(|&member| agent.clients.is_running(member));
+                agent.meshes.found(founding, is_whole, cx);
+            }
+            FromCoordinator::CloseMesh(id) => agent.meshes.close(id),
+            FromCoordinator::MeshHadRound(id) => agent.meshes.handle_round_over(id),
         }
     }
 }

@@ -132,9 +132,9 @@ impl PageUser {
         let merged: Vec<_> =
             cached.frames.iter_mut().map(|(&page, frame)| (page, std::mem::take(&mut frame.locks))).collect();
         for (page, locks) in merged {
-            locks
-                .into_iter()
-                .for_each(|(lock, clock)| cached.widen_gap(lock, PageSet::of(page), Clock::ZERO, clock));
+            for (lock, clock) in locks {
+                cached.widen_gap(lock, PageSet::of(page), Clock::ZERO, clock);
+            }
         }
         // A gap's reader had the lock's earlier bytes only in the frames.
         cached.gaps.iter_mut().for_each(|gap| gap.since = Clock::ZERO);
@@ -171,7 +171,7 @@ impl PageUser {
             return self.recharge(block, cx);
         }
         cx.counters.pages_spilled += owned.len() as u64;
-        self.surrender_keeping(block, owned, cached.writers(), cx);
+        self.surrender(block, owned, cached.writers(), cx);
         self.evict(block, cx);
     }
 

@@ -118,7 +118,7 @@ impl PageUser {
         cached.twins.remove(written);
         self.invalidate(block, foreign);
         self.capture(block, written, cx);
-        self.surrender(block, plain, cx);
+        self.surrender(block, plain, PageSet::ALL, cx);
     }
 
     /// Notes pages whose changes under a lock, after `since`, this node has not been sent.
@@ -175,10 +175,8 @@ impl PageUser {
             cached.states.change(asked, Absent, Fetching);
             cached.listed = true;
             let borrowing = (!pages.is_empty()).then_some(Borrowing { pages, subscribed, is_direct });
-            cx.tell_page_home(
-                block,
-                ToPageHome::Fetch { need: needed, ahead: asked & !needed, have, borrowing },
-            );
+            let fetch = ToPageHome::Fetch { need: needed, ahead: asked & !needed, have, borrowing };
+            cx.tell_page_home(block, fetch);
         }
         self.read_gaps(block, need, ahead, cx);
     }
@@ -188,10 +186,8 @@ impl PageUser {
         let cached = self.block(block);
         for gap in cached.gaps.iter_mut().filter(|gap| !(need & gap.pages & !gap.reading).is_empty()) {
             let pages = (need | ahead) & gap.pages & !gap.reading;
-            cx.tell_lock_home(
-                gap.lock,
-                ToLockHome::Read { block, pages, since: gap.since, through: gap.through },
-            );
+            let read = ToLockHome::Read { block, pages, since: gap.since, through: gap.through };
+            cx.tell_lock_home(gap.lock, read);
             gap.reading |= pages;
         }
     }
@@ -212,11 +208,8 @@ impl PageUser {
                 cached.merge_fetched(page, &PageDiff::default(), cx);
             }
         }
-        cached
-            .frames
-            .iter_mut()
-            .filter(|(page, _)| given.contains(**page))
-            .for_each(|(_, frame)| frame.version = fetched.version);
+        let frames = cached.frames.iter_mut().filter(|(page, _)| given.contains(**page));
+        frames.for_each(|(_, frame)| frame.version = fetched.version);
         cached.states.change(given, Fetching, Cached);
         let invited = fetched.invited & given & (unmentioned | cached.ownership.habitual);
         cached.claims.invited = (cached.claims.invited & !given) | invited;

@@ -96,7 +96,7 @@ impl PageUser {
                 self.handle_answer(block, id, pages, cx)
             }
             ToPageUser::Claimed(claimed) => self.handle_claimed(block, &claimed, cx),
-            ToPageUser::Recall(pages) => self.surrender(block, pages, cx),
+            ToPageUser::Recall(pages) => self.surrender(block, pages, PageSet::ALL, cx),
             ToPageUser::Lend(reader, borrowing) => {
                 self.handle_change(block, Change::Lend(reader, borrowing), cx)
             }
@@ -206,7 +206,7 @@ impl PageUser {
         }
         for (block, id, offered) in orphans {
             // Only the home's log can say whether the heir had taken them over. If not, they are as they were.
-            self.surrender(block, offered, cx);
+            self.surrender(block, offered, PageSet::ALL, cx);
             self.handle_answer(block, id, PageSet::NONE, cx);
         }
         blocks.into_iter().for_each(|block| self.make_changes(block, cx));

@@ -193,18 +193,9 @@ impl PageUser {
 
     /// Makes owned pages homed. Workers that are writing them go on, and what they write after this snapshot is
     /// published like any other write to a homed page.
-    pub(super) fn surrender(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
-        self.surrender_keeping(block, pages, PageSet::ALL, cx);
-    }
-
-    /// The same, but only the pages that are `kept` get frames. The others must be evicted at once.
-    pub(super) fn surrender_keeping(
-        &mut self,
-        block: Block,
-        pages: PageSet,
-        kept: PageSet,
-        cx: &mut Context,
-    ) {
+    ///
+    /// Only the pages that are `kept` get frames. The others must be evicted at once.
+    pub(super) fn surrender(&mut self, block: Block, pages: PageSet, kept: PageSet, cx: &mut Context) {
         let cached = self.blocks.entry(block).or_default();
         let pages = cached.states.change(pages, Owned, Absent) | cached.states.change(pages, Offered, Absent);
         if pages.is_empty() {

@@ -92,11 +92,8 @@ impl PageUser {
         let bytes = (update.diff.len() + update.unchanged.len() * PAGE_SIZE) / written.len().max(1);
         let wanted = cached.subscription.note_change(written & (shared | owned), bytes, &cx.job.limits);
         cached.ownership.note_change(written, wanted);
-        self.accounts.outdate(
-            block,
-            cached,
-            (written & owned & !wanted) | (wanted & cached.subscription.unproven()),
-        );
+        let doubtful = (written & owned & !wanted) | (wanted & cached.subscription.unproven());
+        self.accounts.outdate(block, cached, doubtful);
         self.expire(block, update.stale & shared, cx);
         cx.tell_sharer(writer, block, ToSharer::Answer(id, written & !(wanted | fetching)));
     }

@@ -65,10 +65,7 @@ impl Admissions {
 
     pub fn pause(&mut self, owner: NodeId, id: RequestId) {
         self.unanswered.push((owner, id));
-        self.admissions
-            .iter_mut()
-            .filter(|admission| admission.owner == owner)
-            .for_each(|it| it.is_paused = true);
+        self.admissions.iter_mut().for_each(|admission| admission.is_paused |= admission.owner == owner);
     }
 
     fn resume(&mut self, owner: NodeId, pages: PageSet, listed: &[Sharer]) {
@@ -97,9 +94,8 @@ impl PageUser {
             return;
         }
         for (owner, id) in std::mem::take(&mut cached.admissions.unanswered) {
-            cached
-                .admissions
-                .remove(cached.admissions.from(owner) & cached.states[Absent] & !cached.twins.pages());
+            let unused = cached.admissions.from(owner) & cached.states[Absent] & !cached.twins.pages();
+            cached.admissions.remove(unused);
             cx.tell_sharer(owner, block, ToSharer::Answer(id, cached.admissions.from(owner)));
         }
     }
