@@ -208,7 +208,7 @@ pub enum FromCoordinator {
 }
 
 impl Message {
-    /// Whether this holds in any epoch. Discarding a cached page is always safe, pages stay in use, and a mesh finishes
+    /// Whether this holds in any epoch. Discarding a cached page is always safe, and a mesh finishes
     /// the meeting that it has begun.
     pub(crate) fn is_timeless(&self) -> bool {
         matches!(
@@ -218,7 +218,7 @@ impl Message {
                 | Self::Interrupted(_)
                 | Self::Mesh(..)
                 | Self::PageUser(_, ToPageUser::WriteNotice { .. } | ToPageUser::Sharing(_))
-                | Self::PageHome(_, ToPageHome::Noticed { .. } | ToPageHome::Using(_))
+                | Self::PageHome(_, ToPageHome::Noticed { .. })
         )
     }
 

@@ -31,9 +31,6 @@ pub enum ToPageHome {
     Moved(RequestId, PageSet),
     /// Take these pages back.
     Surrender(RequestId, Arc<Surrender>),
-    /// These are all the pages that my workers may still read or write without asking you, or have unsent
-    /// bytes on. It goes to a new primary.
-    Using(PageSet),
     /// I keep nothing more of the block, and want no notices.
     Forgotten,
     /// I have had a notice.

@@ -79,14 +79,9 @@ impl Copyset {
         self.published[2]
     }
 
-    pub fn handle_using(&mut self, node: NodeId, pages: PageSet) {
-        self.users.retain(|(user, _)| *user != node);
-        self.users.extend((!pages.is_empty()).then_some((node, pages)));
-    }
-
     pub fn handle_forgotten(&mut self, node: NodeId) {
         self.cachers.retain(|(cacher, _)| *cacher != node);
-        self.handle_using(node, PageSet::NONE);
+        self.users.retain(|(user, _)| *user != node);
     }
 
     pub fn is_empty(&self) -> bool {

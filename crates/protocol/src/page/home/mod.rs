@@ -2,8 +2,8 @@
 //!
 //! Why it is safe. A page is served only from confirmed bytes, and whoever is served is listed. A write is
 //! acknowledged only when every node listed has had a notice, of it and of every write before it. The list
-//! is not replicated: when a shard changes primary, every node takes all its pages as noticed, and says which it
-//! still uses. A page is owned only once that is confirmed, and its home then neither serves nor changes it until it
+//! is not replicated: when a shard changes primary, every node takes all its pages as noticed, and none counts as
+//! private again. A page is owned only once that is confirmed, and its home then neither serves nor changes it until it
 //! has been surrendered. A change of owner counts as a write.
 
 mod copyset;
@@ -17,7 +17,7 @@ use crate::types::blocks_within;
 use crate::wire::{
     Borrowing, Claim, Claimed, Fetched, Message, Op, PageWrite, RequestId, Source, ToPageHome, ToPageUser,
 };
-use crate::{NodeId, ShardId};
+use crate::{Epoch, NodeId, ShardId};
 use copyset::Copyset;
 use lockclock_memory::{Block, Changes, Clock, Page, PageMap, PageSet};
 use notice_batches::NoticeBatches;
@@ -111,7 +111,6 @@ impl AtBlock<'_> {
             ToPageHome::Noticed { notice_batch } => {
                 self.home.notice_batches.handle_noticed(self.shard, notice_batch, from, self.cx)
             }
-            ToPageHome::Using(pages) => self.entry().copyset.handle_using(from, pages),
             ToPageHome::Forgotten => {
                 let entry = self.entry();
                 entry.copyset.handle_forgotten(from);
@@ -154,11 +153,14 @@ impl AtBlock<'_> {
             Op::Write(write) if write.block == self.block => all | write.pages(),
             _ => all,
         });
+        // A primary that has taken the shard over does not know who still has old copies.
+        let is_heir = self.cx.view.has_new_primary(self.shard, Epoch::FIRST);
         let (entry, stored, _) = self.parts();
         let up_to_date = entry.copyset.cached_by(|node| node == claimant) & !changing;
         let granted = claim.homed & up_to_date & entry.invited(stored);
         entry.handovers.reserve(granted);
-        let private = granted & stored.unwritten() & !entry.copyset.used_by_others(claimant);
+        let used = if is_heir { PageSet::ALL } else { entry.copyset.used_by_others(claimant) };
+        let private = granted & stored.unwritten() & !used;
         let claimed = Claimed { granted, private, refused: kept & !granted, time: stored.time() };
         let then = Then::Owned(id, Some(claimed));
         if granted.is_empty() {

@@ -184,7 +184,7 @@ impl PageUser {
     }
 
     /// Fetches and claims of the last epoch are void, and so are copies from owners, which may have died. A new primary
-    /// does not know who uses its pages.
+    /// does not know who has its pages.
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
         let orphans = self.in_flight.enter(cx);
         let mut blocks: Vec<Block> = self.blocks.keys().copied().collect();
@@ -198,10 +198,6 @@ impl PageUser {
                 cached.frames.values_mut().for_each(|frame| frame.version = Clock::ZERO);
             }
             self.invalidate(block, if has_moved { PageSet::ALL } else { shared });
-            let used = self.in_use(block);
-            if has_moved && !used.is_empty() {
-                cx.tell_page_home(block, ToPageHome::Using(used));
-            }
             self.renew_claims(block, cx);
         }
         for (block, id, offered) in orphans {
@@ -215,17 +211,6 @@ impl PageUser {
     /// The pages that have stamped bytes which their home may lack.
     fn unsent(&self, block: Block) -> PageSet {
         self.unpublished.pages(block) | self.in_flight.publishing(block)
-    }
-
-    /// The pages that this node's workers could write, or may have written, without their home hearing first.
-    fn in_use(&self, block: Block) -> PageSet {
-        let Some(cached) = self.blocks.get(&block) else { return PageSet::NONE };
-        let held = cached
-            .readers
-            .iter()
-            .fold(cached.writers(), |all, reader| all | reader.granted | reader.lingering);
-        let had = cached.states[Shared] | cached.states[Cached] | cached.states[Fetching];
-        held | had | cached.twins.pages() | cached.locked() | self.unpublished.pages(block)
     }
 
     /// The workers whose faults wait on a block, and should look again.
