@@ -227,9 +227,10 @@ mod tests {
     }
 
     #[test]
-    fn an_endless_extent_is_refused() {
-        let (first, through) = (Address(0).page(), lockclock_memory::Clock(1));
-        let lazy = vec![Extent { first, count: 1 << 50, through, sieve: Vec::new() }];
+    fn an_extent_beyond_the_address_space_is_refused() {
+        use lockclock_memory::{Block, Clock, PageSet};
+        let through = Clock(1);
+        let lazy = vec![Extent { block: Block(1 << 50), pages: PageSet::ALL, through }];
         let update = LockUpdate { saved: through, clock: through, lazy, ..LockUpdate::default() };
         let mut cluster = Cluster::new(Limits::USUAL);
         cluster.deliver(

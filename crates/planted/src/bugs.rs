@@ -91,7 +91,7 @@ pub enum Bug {
     /// The primary tells a releaser that it is saved, before the backup has the bytes.
     SavedBeforeBackup,
     /// A lazy grant names only one changed page of each block.
-    SieveForgetsAPage,
+    ExtentForgetsAPage,
     /// Recovery does not write back a nested release of a page or two.
     SmallNestedReleaseDirty,
     /// A merge takes every byte that it is given, whatever the stamps say.

@@ -1,7 +1,6 @@
 //! A lock's saved state: the latest value of each byte bound to it. There is no history to trim.
 
-use super::extent::Extent;
-use super::lock_update::{LockBytes, LockUpdate, ReleaseBatch};
+use super::lock_update::{Extent, LockBytes, LockUpdate, ReleaseBatch};
 use crate::Limits;
 use lockclock_memory::{Block, Changes, Clock, Page, PageDiff, PageSet};
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,6 @@
 //! A lock's releases in bulk: a [`ReleaseBatch`] on its way to be saved, and [`LockUpdate`] on its way to an acquirer.
 
-use super::extent::Extent;
-use lockclock_memory::{Block, Changes, Clock, PageSet};
+use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
 use serde::{Deserialize, Serialize};
 
 /// Consecutive releases of a lock, merged. They are saved together or not at all.
@@ -51,6 +50,38 @@ pub struct LockBytes {
     pub covers: (Clock, Clock),
 }
 
+/// Where in one block a lock's bytes have changed, for a grant that does not bring them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The block.
+    pub block: Block,
+    /// The pages.
+    pub pages: PageSet,
+    /// They last changed at this clock or before.
+    pub through: Clock,
+}
+
+impl Extent {
+    /// One page.
+    pub(crate) fn of(page: Page, through: Clock) -> Self {
+        Self { block: page.block(), pages: PageSet::of(page), through }
+    }
+
+    /// The same pages, in one extent for each block.
+    pub(crate) fn join(mut extents: Vec<Self>) -> Vec<Self> {
+        extents.sort_by_key(|extent| extent.block);
+        extents.dedup_by(|next, joined| {
+            if next.block == joined.block {
+                planted::bug!(ExtentForgetsAPage => joined.pages = PageSet::NONE);
+                (joined.pages, joined.through) =
+                    (joined.pages | next.pages, joined.through.max(next.through));
+            }
+            next.block == joined.block
+        });
+        extents
+    }
+}
+
 impl LockUpdate {
     /// Leaves out what a node that has everything through `clock` does not need.
     pub(crate) fn trim(&mut self, clock: Clock) {
@@ -73,5 +104,20 @@ impl LockUpdate {
             self.lazy = Extent::join(pages.chain(self.lazy.drain(..)).collect());
             self.changes.forget_through(self.saved);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scattered_pages_are_named_exactly_however_they_are_joined() {
+        let of = |pages: &[u64]| Vec::from_iter(pages.iter().map(|&page| Extent::of(Page(page), Clock(1))));
+        let first = Extent::join(of(&[190, 63, 127, 128, 900]));
+        assert_eq!(first.len(), 4);
+        let all = Extent::join([of(&[10, 127, 129, 250]), first].concat());
+        let named = Vec::from_iter(all.iter().flat_map(|it| it.block.pages(it.pages)));
+        assert_eq!(named, [10, 63, 127, 128, 129, 190, 250, 900].map(Page));
     }
 }

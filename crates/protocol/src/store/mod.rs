@@ -2,16 +2,14 @@
 //!
 //! Locks and blocks merge in any order, so a new copy can take pieces while the log goes on.
 
-mod extent;
 mod home_block;
 mod lock_state;
 mod lock_update;
 mod op;
 
-pub use extent::Extent;
 pub(crate) use home_block::{BYGONE, HomeBlock};
 pub(crate) use lock_state::LockState;
-pub use lock_update::{LockBytes, LockUpdate, ReleaseBatch};
+pub use lock_update::{Extent, LockBytes, LockUpdate, ReleaseBatch};
 pub use op::{Op, PageWrite, Seq, Source};
 
 use crate::registry::Registry;

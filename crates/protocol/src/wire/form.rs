@@ -141,7 +141,7 @@ impl WellFormed for LockUpdate {
         self.saved <= self.clock
             && self.clock.is_well_formed()
             && self.changes.is_well_formed()
-            && self.lazy.iter().all(|extent| extent.first.is_well_formed() && extent.is_bounded())
+            && self.lazy.iter().all(|extent| extent.block.is_well_formed())
     }
 }
 

@@ -80,8 +80,8 @@ impl Releases {
 
     /// The bytes that they take on the heap. A diff of one byte takes some lines.
     pub(super) fn cost(&self) -> usize {
-        let lazy = self.known.lazy.iter().map(|extent| size_of_val(extent) + size_of_val(&extent.sieve[..]));
-        self.known.changes.len() + self.known.changes.page_count() * DIFF_BYTES + lazy.sum::<usize>()
+        let lazy = size_of_val(&self.known.lazy[..]);
+        self.known.changes.len() + self.known.changes.page_count() * DIFF_BYTES + lazy
     }
 
     /// Adds a release that is made here. Its bytes have the next clock.

@@ -123,13 +123,12 @@ impl PageUser {
 
     /// Notes pages whose changes under a lock, after `since`, this node has not been sent.
     pub fn add_gaps(&mut self, lock: LockId, since: Clock, extent: &Extent, cx: &mut Context) {
-        for (block, pages) in extent.blocks().filter(|(_, pages)| !pages.is_empty()) {
-            self.make_homed(block, pages, cx);
-            let cached = self.blocks.entry(block).or_default();
-            cached.widen_gap(lock, pages, since, extent.through);
-            cached.claims.disturb(pages);
-            self.accounts.outdate(block, cached, pages);
-        }
+        let Extent { block, pages, through } = *extent;
+        self.make_homed(block, pages, cx);
+        let cached = self.blocks.entry(block).or_default();
+        cached.widen_gap(lock, pages, since, through);
+        cached.claims.disturb(pages);
+        self.accounts.outdate(block, cached, pages);
     }
 
     /// An answer about some pages shows that, within `covers`, only `others` now lack anything of the lock.
