@@ -65,16 +65,8 @@ impl<T> Record<T> {
         Self(place, PhantomData)
     }
 
-    /// The record as of what has been published to this worker.
-    pub fn glance(&self) -> T
-    where
-        T: Copy,
-    {
-        // SAFETY: the place is this record's.
-        unsafe { (self.0.address() as *const T).read_volatile() }
-    }
-
-    /// What `look` finds in it, likewise. A part that is being changed must only give a wrong answer.
+    /// What `look` finds in the record, as of what has been published to this worker. A part that is being changed must only
+    /// give a wrong answer.
     pub fn glance_at<R>(&self, look: impl FnOnce(&T) -> R) -> R {
         // SAFETY: the place is this record's. The compiler cannot know that it is the same as last time.
         look(unsafe { &*std::hint::black_box(self.0.address() as *const T) })

@@ -24,14 +24,14 @@ pub fn is_single() -> bool {
     if IN_COMPANY.get() || !in_program() {
         return false;
     }
-    let is_single = me() == MAIN && !HAS_OWN_THREADS.glance();
+    let is_single = me() == MAIN && !HAS_OWN_THREADS.glance_at(|&has| has);
     IN_COMPANY.set(!is_single);
     is_single
 }
 
 /// To be called before any `pthread_create`, which passes the news on.
 pub fn end() {
-    if !HAS_OWN_THREADS.glance() {
+    if !HAS_OWN_THREADS.glance_at(|&has| has) {
         HAS_OWN_THREADS.with(|has| *has = true);
     }
 }

@@ -45,7 +45,7 @@ fn is_thread() -> bool {
 
 /// Whether this thread's transfers on a unit are to be made in `main`.
 fn is_remote(unit: c_int) -> bool {
-    is_thread() && standard_index(unit).is_none_or(|index| IS_REDIRECTED.glance()[index])
+    is_thread() && standard_index(unit).is_none_or(|index| IS_REDIRECTED.glance_at(|units| units[index]))
 }
 
 fn ask<A: Carried, R: Carried>(work: fn(A) -> Option<R>, argument: A) -> R {

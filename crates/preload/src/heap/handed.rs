@@ -1,26 +1,17 @@
 //! The functions of libc that allocate memory for the program to keep. While one runs, libc's allocations
 //! come from the shared heap.
 
+use crate::base::context::{Flag, in_program};
 use crate::base::interposers::{interposers, variadic};
 use libc::{c_char, c_int, c_void};
-use std::cell::Cell;
 
 type Text = *const c_char;
 type Pointer = *mut c_void;
 
-thread_local! {
-    static HANDING: Cell<bool> = const { Cell::new(false) };
-}
-
-pub fn is_handing() -> bool {
-    HANDING.get()
-}
+pub static IS_HANDING: Flag = Flag::new();
 
 fn handing<R>(work: impl FnOnce() -> R) -> R {
-    let before = HANDING.replace(true);
-    let result = work();
-    HANDING.set(before);
-    result
+    if in_program() { IS_HANDING.during(work) } else { work() }
 }
 
 interposers! {

@@ -59,7 +59,7 @@ impl Heap {
         match CALLERS.get() {
             // The loader comes first: it may be making room for the thread-local data that the rest looks at.
             Some(callers) if !callers.loader.contains(&caller) && in_program() && !IS_UNSHARED.get() => {
-                if callers.libc.contains(&caller) && !handed::is_handing() {
+                if callers.libc.contains(&caller) && !handed::IS_HANDING.get() {
                     Self::Libcs
                 } else {
                     Self::Shared

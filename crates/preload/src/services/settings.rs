@@ -72,10 +72,10 @@ fn locale() -> &'static CStr {
     unsafe { CStr::from_ptr(libc::setlocale(libc::LC_ALL, std::ptr::null())) }
 }
 
-fn file_mask() -> libc::mode_t {
+pub fn file_mask() -> Mode {
     let mask = rustix::process::umask(Mode::RWXG | Mode::RWXO);
     rustix::process::umask(mask);
-    mask.bits()
+    mask
 }
 
 impl Setting {
@@ -104,7 +104,7 @@ impl Setting {
                 Self::TimeZone(_) => Self::TimeZone(timezone),
                 Self::Locale(_) => Self::Locale(locale().into()),
                 Self::Folder(_) => Self::Folder(rustix::process::getcwd(Vec::new()).ok()),
-                Self::FileMask(_) => Self::FileMask(file_mask()),
+                Self::FileMask(_) => Self::FileMask(file_mask().bits()),
                 Self::Standard(_) => Self::Standard([stdin, stdout, stderr].map(<*mut FILE>::addr)),
                 &Self::Iostream(index, _) => Self::Iostream(index, Format::of(index)),
                 &Self::Hook(index, _) => Self::Hook(index, iostreams::hook(index)),

@@ -10,7 +10,7 @@ static REST: Record<*mut c_char> = unsafe { Record::at(Place::Tokens) };
 
 interposers! {
     fn [strtok](text: *mut c_char, delimiters: *const c_char) -> *mut c_char where in_program() => {
-        let mut rest = REST.glance();
+        let mut rest = REST.glance_at(|&rest| rest);
         let token = libc::strtok_r(text, delimiters, &mut rest);
         REST.set_under_another_lock(rest);
         token

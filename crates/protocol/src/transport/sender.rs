@@ -130,7 +130,7 @@ impl Sender {
         }
         if flags.contains(Flags::MENDED) {
             rtt_estimator.handle_loss();
-            self.resend_overdue(now, rtt_estimator);
+            self.resend_burst(now, |segment| now - segment.last_sent > segment.patience(now, rtt_estimator));
         }
         sent
     }
@@ -176,10 +176,10 @@ impl Sender {
         }
     }
 
-    fn resend_overdue(&mut self, now: Time, rtt_estimator: &RttEstimator) {
+    /// Sends again the first segments that have not arrived, if they are `chosen`.
+    fn resend_burst(&mut self, now: Time, chosen: impl Fn(&Segment) -> bool) {
         for index in 0..self.flight.len().min(RESEND_BURST) {
-            let segment = &self.flight[index];
-            if !segment.arrived && now - segment.last_sent > segment.patience(now, rtt_estimator) {
+            if !self.flight[index].arrived && chosen(&self.flight[index]) {
                 self.resend(index, now);
             }
         }
@@ -187,11 +187,7 @@ impl Sender {
 
     /// A detour to the peer has begun, so what is in flight is worth sending again.
     pub fn resend_small(&mut self, now: Time) {
-        for index in 0..self.flight.len().min(RESEND_BURST) {
-            if !self.flight[index].arrived && !self.flight[index].bulk {
-                self.resend(index, now);
-            }
-        }
+        self.resend_burst(now, |segment| !segment.bulk);
     }
 
     fn resend(&mut self, index: usize, now: Time) {

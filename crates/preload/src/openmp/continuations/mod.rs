@@ -51,16 +51,16 @@ struct Part {
     may_defer: bool,
     /// The number of the barrier that it has passed before the program called for it.
     passed_early: Option<u64>,
-    /// The long tail that it is running, and the processor time that it had used by then.
-    long_tail: Option<(Start, Duration)>,
     /// Where its last barrier was called for, or else the body.
     latest_site: usize,
-    polling: Polling,
+    lap: Lap,
 }
 
 /// What a thread has done since the last barrier.
 #[derive(Clone, Copy, Default)]
-struct Polling {
+struct Lap {
+    /// The long tail that it is running, and the processor time that it had used by then.
+    long_tail: Option<(Start, Duration)>,
     polls: u32,
     last_look: Option<Instant>,
     has_found: bool,
@@ -83,17 +83,8 @@ fn set_part(part: Option<Part>) {
 pub(super) fn run(body: Body, team: Team, was_single: bool, stays: bool) {
     let (outer, address) = (part(), body.0 as usize);
     let may_defer = was_single && !team.is_alone() && team.history(|it| !it.objections.contains(&address));
-    let (latest_site, polling) = (address, Polling::default());
-    set_part(Some(Part {
-        team,
-        body: address,
-        stays,
-        may_defer,
-        passed_early: None,
-        long_tail: None,
-        latest_site,
-        polling,
-    }));
+    let (latest_site, lap) = (address, Lap::default());
+    set_part(Some(Part { team, body: address, stays, may_defer, passed_early: None, latest_site, lap }));
     if may_defer && !team.is_leader() {
         snapshot::run_body(body);
     } else {
@@ -123,7 +114,7 @@ fn pass(end: End) {
     let Some(Part { team, passed_early, .. }) = part().filter(|part| !part.team.is_alone()) else { return };
     let number = passed_early.or_else(|| meet(end)).or_else(|| meet(end)).expect("one objection is the last");
     let Some(part) = part().filter(|part| part.may_defer) else { return };
-    if let Some((start, began)) = part.long_tail
+    if let Some((start, began)) = part.lap.long_tail
         && processor_time() - began > LONGEST_WORK
     {
         tail::rule_out(start, part.body);
@@ -137,8 +128,8 @@ fn pass(end: End) {
             wait(team);
         }
     }
-    let (latest_site, polling) = (call_site(), Polling::default());
-    set_part(Some(Part { passed_early: None, long_tail: None, latest_site, polling, ..part }));
+    let (latest_site, lap) = (call_site(), Lap::default());
+    set_part(Some(Part { passed_early: None, latest_site, lap, ..part }));
 }
 
 fn processor_time() -> Duration {
@@ -231,7 +222,7 @@ fn defer(start: Start, context: &mut ucontext_t) -> bool {
     if team.is_leader() {
         run_continuations(part, number, tail.end);
         let long_tail = if tail.is_long { Some((start, processor_time())) } else { None };
-        set_part(Some(Part { passed_early: Some(number), long_tail, ..part }));
+        set_part(Some(Part { passed_early: Some(number), lap: Lap { long_tail, ..part.lap }, ..part }));
         return false;
     }
     match tail.end {
@@ -241,7 +232,7 @@ fn defer(start: Start, context: &mut ucontext_t) -> bool {
         }
         End::Barrier => {
             team.barrier();
-            set_part(Some(Part { polling: Polling::default(), ..part }));
+            set_part(Some(Part { lap: Lap::default(), ..part }));
             snapshot::take_over(team, context);
         }
     }
@@ -262,7 +253,7 @@ pub fn note_polling() {
         return;
     }
     let Some(mut part @ Part { team, passed_early: None, .. }) = part() else { return };
-    let Polling { polls, last_look, has_found } = &mut part.polling;
+    let Lap { polls, last_look, has_found, .. } = &mut part.lap;
     *polls += 1;
     let is_due =
         *polls >= POLLS_PER_LOOK && last_look.get_or_insert_with(Instant::now).elapsed() >= BETWEEN_LOOKS;

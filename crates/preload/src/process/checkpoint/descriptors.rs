@@ -115,24 +115,20 @@ impl Descriptors {
             *number = lift(*number)?.into_raw_fd();
         }
         let streams = [lift(0)?, lift(1)?, lift(2)?];
+        // The program's standard error may not be open yet.
+        let complain = |why: String| (rustix::stdio::dup2_stderr(&streams[2]), io::Error::other(why)).1;
         for (number, flags, source) in &self.0 {
             let file = match source {
                 Source::Inherited(original) => fcntl_dupfd_cloexec(&streams[*original as usize], above)?,
                 Source::Input(offset) => {
-                    seek(&streams[0], SeekFrom::Start(*offset)).map_err(|_| {
-                        _ = rustix::stdio::dup2_stderr(&streams[2]);
-                        io::Error::other("its standard input was a file; redirect it from that file again")
-                    })?;
+                    let advice = "its standard input was a file; redirect it from that file again";
+                    seek(&streams[0], SeekFrom::Start(*offset)).map_err(|_| complain(advice.into()))?;
                     fcntl_dupfd_cloexec(&streams[0], above)?
                 }
                 Source::SameAs(other) => fcntl_dupfd_cloexec(borrow(*other), above)?,
                 Source::Path { path, flags, offset, proof } => {
-                    let explain = |error| io::Error::other(format!("{}: {error}", path.to_string_lossy()));
-                    let reopened = reopen(path, *flags, *offset, proof).map_err(explain);
-                    fcntl_dupfd_cloexec(
-                        reopened.inspect_err(|_| _ = rustix::stdio::dup2_stderr(&streams[2]))?,
-                        above,
-                    )?
+                    let explain = |error| complain(format!("{}: {error}", path.to_string_lossy()));
+                    fcntl_dupfd_cloexec(reopen(path, *flags, *offset, proof).map_err(explain)?, above)?
                 }
             };
             let flags = if flags.contains(FdFlags::CLOEXEC) { DupFlags::CLOEXEC } else { DupFlags::empty() };

@@ -3,6 +3,7 @@
 use crate::atomics::spinning;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::SystemCall;
+use crate::services::settings;
 use libc::*;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::fs::Mode;
@@ -54,8 +55,6 @@ impl Surroundings {
         } else if pending.without(PAUSE_SIGNAL).without(spinning::TICK).0 != 0 {
             return Err("has a signal pending".into());
         }
-        let creation_mask = rustix::process::umask(Mode::empty());
-        rustix::process::umask(creation_mask);
         Ok(Self {
             actions: std::array::from_fn(|index| action(index as c_int + 1)),
             handlers_stack: read(|old| call(SYS_sigaltstack, [0, old, 0, 0])),
@@ -63,7 +62,7 @@ impl Surroundings {
             limits: std::array::from_fn(|resource| read(|old| call(SYS_getrlimit, [resource, old, 0, 0]))),
             directory: rustix::process::getcwd(Vec::new())
                 .map_err(|_| "is in a directory that has been removed")?,
-            creation_mask,
+            creation_mask: settings::file_mask(),
         })
     }
 
