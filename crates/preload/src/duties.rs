@@ -4,8 +4,10 @@
 //! give that up, so no service needs to know of another.
 
 use crate::openmp::continuations;
+use crate::remote::ahead;
 use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
+use crate::trap::series;
 use crate::{atomics, heap};
 use lockclock_protocol::call::Call;
 
@@ -25,12 +27,14 @@ pub fn before(call: &Call) {
     hand_over(call);
     mappings::unsaved::before(call);
     streams::discard_all();
+    series::end();
     thread_locals::give_back();
     atomics::spinning::note_progress();
 }
 
 /// The part that can be done in the middle of a function on a stream.
 fn hand_over(call: &Call) {
+    ahead::finish();
     output::before(call);
     settings::post_changes();
     random::give_back();

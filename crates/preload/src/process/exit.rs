@@ -9,6 +9,7 @@ use crate::base::interposers::interposers;
 use crate::base::layout::{self, Arena};
 use crate::base::{arenas, stop, trampolines};
 use crate::services::{mappings, output, streams};
+use crate::trap::series;
 use crate::{fortran, libraries};
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
@@ -38,6 +39,7 @@ pub fn start() {
     }
     runtime::at_exit(|_| {
         streams::send_held_back();
+        series::end();
         mappings::transfers::before_exit();
         output::flush_own();
     });

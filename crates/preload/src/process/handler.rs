@@ -19,7 +19,7 @@ use crate::services::{mappings, settings, streams};
 use crate::synchronisation;
 use crate::trap::dispatch::is_watched;
 use crate::trap::sequel::Sequel;
-use crate::trap::{attachments, channels, delivery, forward, numbers, pointers};
+use crate::trap::{attachments, channels, delivery, forward, numbers, pointers, series};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, ucontext_t};
 use lockclock::runtime;
 
@@ -71,6 +71,9 @@ fn consider(call: SystemCall) -> Emulated {
     pointers::refuse_others(call);
     if !only_allocates(call) && call.number != libc::SYS_rt_sigreturn {
         streams::send_held_back();
+        if let sent @ Some(_) = series::go_on(call) {
+            return sent;
+        }
     }
     make_for_program(call)
 }

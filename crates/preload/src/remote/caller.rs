@@ -1,6 +1,6 @@
 //! The caller's end of an RPC.
 
-use super::pieces::{Kind, Line, Message};
+use super::pieces::{Kind, Line};
 use crate::base::context::{MAIN, Solo};
 use lockclock::runtime::{self, Deadline, mail};
 use lockclock_protocol::call::{Answer, Call, Question};
@@ -22,7 +22,7 @@ pub fn forget_nodes() {
 }
 
 /// Finding `main` takes no call, so a signal handler can print while its thread waits.
-fn locate(worker: WorkerId) -> Option<Peer> {
+pub fn locate(worker: WorkerId) -> Option<Peer> {
     let ask = || match runtime::call(Call::Ask(Question::Locate(worker))) {
         Ok(Answer::Node(node)) => Some(node),
         _ => None,
@@ -35,22 +35,16 @@ fn locate(worker: WorkerId) -> Option<Peer> {
     Some(Peer { worker, node })
 }
 
-struct Caller<'a> {
+pub struct Caller<'a> {
     peer: Peer,
     interrupts: &'a dyn Fn() -> bool,
 }
 
-/// Sends a request, and waits for its response. `None` if the worker's process has ended.
-pub fn exchange(
-    worker: WorkerId,
-    head: &[u8],
-    bulk: &[&[u8]],
-    interrupts: &dyn Fn() -> bool,
-) -> Option<Message> {
-    let mut caller = Caller { peer: locate(worker)?, interrupts };
-    mail::expect(worker);
-    caller.send_whole(head, bulk)?;
-    caller.receive_whole()
+impl<'a> Caller<'a> {
+    pub fn new(peer: Peer, interrupts: &'a dyn Fn() -> bool) -> Self {
+        mail::expect(peer.worker);
+        Self { peer, interrupts }
+    }
 }
 
 impl Line for Caller<'_> {

@@ -1,11 +1,12 @@
 //! RPCs: work that one thread has done in another's process, because what it needs exists only there.
 //!
-//! The caller sleeps until its RPC is done.
+//! The caller sleeps until its RPC is done, unless it is a write that goes [`ahead`].
 //! In the other process a [deputy](crate::process::deputy) thread does it, so it does not matter
 //! whether that process's own thread is computing, blocked or gone. A deputy never touches shared memory: an RPC
 //! carries all that it needs. Every worker has this library at one address, so an RPC is just a function, named by
 //! its pointer, and an argument.
 
+pub mod ahead;
 mod caller;
 pub mod descriptors;
 pub mod identity;
@@ -19,11 +20,12 @@ pub use caller::forget_nodes;
 use crate::base::context::me;
 use crate::base::signal_set::Signals;
 use crate::synchronisation;
+use caller::{Caller, locate};
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Call, Question};
-use pieces::Message;
+use pieces::{Line, Message};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::mem::transmute;
@@ -37,6 +39,16 @@ impl<T: Serialize + DeserializeOwned> Carried for T {}
 pub type Bulky<A, R> = fn(A, &mut Vec<u8>) -> R;
 /// Runs such a function on its encoded argument, and gives its encoded result.
 type Runner = fn(usize, &[u8], &mut Vec<u8>) -> Vec<u8>;
+
+fn encode<A: Carried, R: Carried>(work: Bulky<A, R>, argument: A) -> Vec<u8> {
+    let runner: Runner = |work, argument, bulk| {
+        // SAFETY: it is the function that was encoded with this runner.
+        let work = unsafe { transmute::<usize, Bulky<A, R>>(work) };
+        let result = work(postcard::from_bytes(argument).expect("the same library wrote it"), bulk);
+        postcard::to_stdvec(&(result, descriptors::take_released())).expect("a result can be encoded")
+    };
+    postcard::to_stdvec(&(runner as usize, work as usize, argument)).expect("an argument can be encoded")
+}
 
 /// For a deputy: does an RPC, and gives the response.
 pub fn run(Message { head, mut bulk }: Message) -> Message {
@@ -57,7 +69,7 @@ pub fn try_ask<A: Carried, R: Carried>(worker: WorkerId, work: fn(A) -> R, argum
     }
     // SAFETY: as in `run`.
     let call: Bulky<_, R> = |(work, argument), _| unsafe { transmute::<usize, fn(A) -> R>(work)(argument) };
-    Some(exchange(worker, call, (work as usize, argument), &[], &|| false)?.0)
+    Some(exchange(worker, &encode(call, (work as usize, argument)), &[], &|| false)?.0)
 }
 
 /// Like [`ask`], with bulk each way. An RPC that [sleeps](interruptibly) fails with `EINTR` once `interrupts` says so.
@@ -68,7 +80,18 @@ pub fn ask_with<A: Carried, R: Carried>(
     bulk: &[&[u8]],
     interrupts: impl Fn() -> bool,
 ) -> Option<(R, Vec<u8>)> {
-    exchange(worker, work, argument, bulk, &interrupts).or_else(|| await_end(worker))
+    exchange(worker, &encode(work, argument), bulk, &interrupts).or_else(|| await_end(worker))
+}
+
+/// Has `worker` do a write, and does not wait for that. It must be [allowed](ahead::is_allowed).
+pub fn send_ahead<A: Carried>(
+    worker: WorkerId,
+    work: Bulky<A, Result<(), c_int>>,
+    argument: A,
+    bulk: &[&[u8]],
+) {
+    synchronisation::before_rpc();
+    runtime::privately(|| ahead::send(worker, &encode(work, argument), bulk));
 }
 
 /// If a worker's end is the job's, the program must not see an error and report it as the cause.
@@ -77,24 +100,18 @@ fn await_end<R>(worker: WorkerId) -> Option<R> {
     None
 }
 
-fn exchange<A: Carried, R: Carried>(
+fn exchange<R: Carried>(
     worker: WorkerId,
-    work: Bulky<A, R>,
-    argument: A,
+    head: &[u8],
     bulk: &[&[u8]],
     interrupts: &dyn Fn() -> bool,
 ) -> Option<(R, Vec<u8>)> {
-    let runner: Runner = |work, argument, bulk| {
-        // SAFETY: it is the function that was encoded with this runner.
-        let work = unsafe { transmute::<usize, Bulky<A, R>>(work) };
-        let result = work(postcard::from_bytes(argument).expect("the same library wrote it"), bulk);
-        postcard::to_stdvec(&(result, descriptors::take_released())).expect("a result can be encoded")
-    };
-    let head =
-        postcard::to_stdvec(&(runner as usize, work as usize, argument)).expect("an argument can be encoded");
     synchronisation::before_rpc();
     let exchange = || {
-        let Message { head, bulk } = caller::exchange(worker, &head, bulk, interrupts)?;
+        ahead::wait();
+        let mut caller = Caller::new(locate(worker)?, interrupts);
+        caller.send_whole(head, bulk)?;
+        let Message { head, bulk } = caller.receive_whole()?;
         let (result, released): (_, Vec<c_int>) =
             postcard::from_bytes(&head).expect("the same library wrote it");
         descriptors::release(&released);

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 const PIECE_BYTES: usize = 256 << 10;
 /// How many pieces may be unacknowledged.
 const WINDOW: usize = 8;
+pub const WINDOW_BYTES: usize = WINDOW * PIECE_BYTES;
 
 /// What one mail between a caller and its deputy is. That is said by its last byte.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -114,7 +115,6 @@ mod tests {
 
     #[test]
     fn a_whole_of_any_length_arrives_within_the_window_and_leaves_no_mail() {
-        const WINDOW_BYTES: usize = WINDOW * PIECE_BYTES;
         for length in [9, PIECE_BYTES, PIECE_BYTES + 1, WINDOW_BYTES, WINDOW_BYTES + 1, 3 * WINDOW_BYTES] {
             let (there, back) = (sync_channel(WINDOW), sync_channel(WINDOW));
             let (mut sender, mut receiver) = (End(there.0, back.1), End(back.0, there.1));

@@ -4,7 +4,7 @@
 
 use super::forwarded::Forwarded;
 use super::sequel::Sequel;
-use super::{channels, polling};
+use super::{channels, polling, series};
 use crate::base::signals;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::descriptors;
@@ -48,7 +48,7 @@ fn make_for_program(owner: WorkerId, call: SystemCall) -> Option<Result<usize, E
         signals::raise(libc::SIGPIPE);
     }
     synchronisation::refresh();
-    Some(sequel.follow(owner, result))
+    Some(sequel.follow(owner, result).inspect(|_| series::note(owner, call)))
 }
 
 /// Makes a call in another worker's process. A signal's handler interrupts it, as if it were made here.

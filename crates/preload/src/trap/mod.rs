@@ -11,3 +11,4 @@ pub mod numbers;
 pub mod pointers;
 mod polling;
 pub mod sequel;
+pub mod series;

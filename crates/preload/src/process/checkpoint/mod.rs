@@ -109,6 +109,7 @@ fn is_adjourned_by_termination(blocked: Signals) -> bool {
 fn stand_still() {
     runtime::privately(|| {
         let blocked = Signals::ALL_BUT_TRAPS.block_exactly();
+        remote::ahead::wait();
         let mut order = ToWorker::LookAgain;
         while let ToWorker::LookAgain = order {
             order = ask_control(&FromWorker::Paused(pause::settle()));

@@ -17,9 +17,9 @@ use crate::base::interposers::interposers;
 use crate::base::program::program;
 use crate::base::system_call::{SystemCall, borrow};
 use crate::base::{commons, layout, stop};
-use crate::remote::descriptors;
 use crate::remote::identity::status;
 use crate::remote::opened::{Opened, Reopened};
+use crate::remote::{ahead, descriptors};
 use crate::{heap, synchronisation};
 use file::Occasion;
 use header::{Header, Kind};
@@ -234,6 +234,9 @@ fn map_for_program(
     let is_fixed = flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0;
     if length == 0 || is_fixed && !place.addr().is_multiple_of(PAGE_SIZE) {
         return Some(Err(Errno::INVAL));
+    }
+    if file.is_some() {
+        ahead::finish();
     }
     if let Some(earlier) = file.and_then(|_| MappedFile::here(descriptor)) {
         earlier.write_back(offset as u64..(offset as u64).saturating_add(length as u64));

@@ -246,3 +246,16 @@ pub fn refuse_handlers_writes() {
         ));
     }
 }
+
+/// Whether this thread can write to files with no look at their mappings, until it calls [`after_unwatched_writes`].
+pub fn are_surely_none() -> bool {
+    writers::is_enrolled() && !are_any()
+}
+
+/// Has the mappings that were made meanwhile show what has been written through these descriptors.
+pub fn after_unwatched_writes(descriptors: impl Iterator<Item = c_int>) {
+    if !are_surely_none() {
+        writers::enrol();
+        descriptors.filter_map(MappedFile::of).for_each(|mapped| mapped.catch_up(0..u64::MAX));
+    }
+}

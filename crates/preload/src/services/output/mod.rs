@@ -206,6 +206,7 @@ pub fn before_spawn() {
     files::before(lockclock_sys::warden::Change::Spawn);
     static HAS_WARNED: Flag = Flag::new();
     flush_own();
+    remote::ahead::finish();
     if me() != MAIN && is_redirected() && !HAS_WARNED.replace(true) {
         runtime::warn(format_args!(
             "the program has redirected its output, but what a thread starts still writes to the job's; start it in main"

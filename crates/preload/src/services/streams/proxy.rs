@@ -4,7 +4,7 @@ use super::visit::{Description, Operation, Report, Visit, describe};
 use super::*;
 use crate::base::context::{Flag, MAIN, Solo, in_program, me};
 use crate::base::{arenas, layout, signals, stop};
-use crate::remote::mapped;
+use crate::remote::{ahead, mapped};
 use crate::{remote, synchronisation};
 use libc::{c_char, c_void, off_t};
 use lockclock::interpose::fail;
@@ -189,7 +189,7 @@ impl Proxy {
         self.drain();
         let differs = (self.real.flags ^ *self.flags()) & STATUS != 0;
         if self.is_locked || differs || !self.ahead.is_empty() || !self.held_back.is_empty() {
-            _ = self.visit(Operation::Nothing);
+            _ = self.catch_up();
         }
     }
 
@@ -244,9 +244,25 @@ impl Proxy {
         self.held_back.extend_from_slice(bytes);
         let ends_line = bytes.ends_with(b"\n");
         HAS_HELD_BACK.set(true);
-        let is_line_due = self.real.flags & LINE_BUFFERED != 0 || self.held_back.len() >= BATCH_BYTES;
-        let is_due = self.real.flags & UNBUFFERED != 0 || self.held_back.len() >= LARGEST_BATCH;
-        if is_due || ends_line && is_line_due { self.visit(Operation::Nothing).0 } else { Ok(0) }
+        if self.real.flags & UNBUFFERED != 0 || ends_line && self.real.flags & LINE_BUFFERED != 0 {
+            self.visit(Operation::Nothing).0
+        } else if ends_line && self.held_back.len() >= BATCH_BYTES || self.held_back.len() >= LARGEST_BATCH {
+            self.catch_up()
+        } else {
+            Ok(0)
+        }
+    }
+
+    /// Has the real stream catch up with this one. It need not wait for a regular file.
+    fn catch_up(&mut self) -> Result<i64, c_int> {
+        if !(self.real.is_file && ahead::is_allowed()) {
+            return self.visit(Operation::Nothing).0;
+        }
+        let visit = self.pack(Operation::Nothing, *self.flags());
+        self.real.flags = self.real.flags & !STATUS | *self.flags() & STATUS;
+        let run = |visit: Visit, bulk: &mut _| visit.run(bulk).result.map(drop);
+        remote::send_ahead(self.owner, run, visit, &[&std::mem::take(&mut self.held_back)]);
+        Ok(0)
     }
 }
 

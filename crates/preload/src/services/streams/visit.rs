@@ -56,6 +56,7 @@ pub struct Description {
     pub descriptor: c_int,
     pub orientation: c_int,
     pub is_channel: bool,
+    pub is_file: bool,
     pub is_read_ahead_by_cin: bool,
 }
 
@@ -84,7 +85,8 @@ pub fn describe(stream: usize) -> Option<Description> {
         exists(stream).then(|| unsafe { fields(stream) })?;
     let is_read_ahead_by_cin = stream == standard_input() && iostreams::is_input_private();
     let is_channel = descriptors::is_channel(descriptor);
-    Some(Description { flags, descriptor, orientation, is_channel, is_read_ahead_by_cin })
+    let is_file = descriptors::regular(descriptor).is_some();
+    Some(Description { flags, descriptor, orientation, is_channel, is_file, is_read_ahead_by_cin })
 }
 
 /// `fdopen`.
