@@ -118,7 +118,8 @@ impl PageUser {
             let Some(cached) = self.blocks.get(&block) else { return PageSet::NONE };
             let Some(reader) = cached.find_reader(worker) else { return PageSet::NONE };
             // A page that was closed because it had stopped changing still leads up to the next, as in a table of traces.
-            let closed = if history == History::Kept { PageSet::NONE } else { reader.long_writable };
+            let idle = reader.long_writable & cached.twins.idle();
+            let closed = if history == History::Kept { PageSet::NONE } else { idle };
             let had = if fault.access() == Access::Write { reader.writable | closed } else { reader.granted };
             if is_halo { had & !cached.states[Owned] } else { had }
         };

@@ -30,6 +30,8 @@ const SLACK: i64 = 4 * PAGE;
 const MOST_ROWS: i64 = 256;
 /// So few rows that keep growing are arrays, which a loop goes through side by side.
 const MOST_ARRAYS: i64 = 32;
+/// A wider row is an array too. Otherwise, once it had been read whole, any later fault in it would fetch all the rest.
+const WIDEST_ROW: i64 = 2 * HUGE_PAGES as i64 * PAGE;
 /// One row is granted ahead for so many that have been passed.
 const PASSED_PER_GRANTED: i64 = 4;
 
@@ -168,7 +170,9 @@ impl Sweep {
             }
         }
         self.width = self.width.max(offset + 1);
-        if self.width > 4 * self.first_width + SLACK || self.width + PAGE > self.stride.abs() {
+        if self.width > (4 * self.first_width + SLACK).min(WIDEST_ROW)
+            || self.width + PAGE > self.stride.abs()
+        {
             return None;
         }
         Some(self.forecast(byte, offset, limits))
@@ -341,6 +345,15 @@ mod tests {
             let (waits, fetched) = Walker::default().walk(rows(1_000_000, 44, stride, 150 * PAGE));
             assert!(waits <= 8 && fetched <= 2 * 44 * 150, "{stride}: {waits} and {fetched}");
         }
+    }
+
+    #[test]
+    fn one_fault_in_arrays_that_were_once_read_whole_fetches_little() {
+        let mut walker = Walker::default();
+        walker.walk(rows(1_000_000, 6, 40_000 * PAGE, 6000 * PAGE).step_by(16));
+        let mut walker = Walker { predictor: walker.predictor, ..Walker::default() };
+        let (_, fetched) = walker.walk([(1_000_000 + 2 * 40_000 + 100) * PAGE as u64]);
+        assert!(fetched <= 8, "{fetched}");
     }
 
     #[test]
