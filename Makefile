@@ -115,7 +115,7 @@ $(OPENMP_YARDSTICKS): build/%: benchmarks/%.c benchmarks/common.h | build
 	$(CC) $(CFLAGS) -fopenmp -o $@ $< -lm
 
 build/wire_floor: benchmarks/wire_floor.c | build
-	$(CC) $(CFLAGS) -o $@ $<
+	$(CC) $(CFLAGS) -o $@ $< -lm
 
 build/threads_records: benchmarks/threads_records.c benchmarks/records.h | build
 	$(CC) $(CFLAGS) -pthread -o $@ $< -lm

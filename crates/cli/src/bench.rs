@@ -46,6 +46,11 @@ pub struct BenchOptions {
     /// for stencil, no sections]
     #[arg(long, value_name = "N", value_parser = between(0.001, 1e9))]
     rate: Option<f64>,
+    /// Divide the arrivals among equal groups of consecutive workers in these proportions, such as their machines'
+    /// speeds [default: evenly]
+    // It keeps a slow machine's queue from being the 99th percentile (journal 632). Off, since `--rate` alone means even shares.
+    #[arg(long, value_name = "N,N,...", requires = "rate", value_delimiter = ',', value_parser = between(0.001, 1e9))]
+    shares: Vec<f64>,
     /// All workers meet at a barrier this often
     #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(1..=86_400_000))]
     barrier_ms: Option<u64>,
@@ -120,6 +125,7 @@ impl BenchOptions {
             skew: self.skew,
             affinity: self.affinity,
             rate: self.rate,
+            shares: self.shares.clone(),
             barrier_ms: self.barrier_ms,
         })
     }

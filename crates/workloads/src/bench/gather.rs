@@ -5,7 +5,7 @@
 use super::Error;
 use super::roll::Roll;
 use super::sections::Sections;
-use super::tally::Tally;
+use super::tally::{Tally, Worker};
 use lockclock::Mutex;
 use zerocopy::FromBytes;
 
@@ -38,11 +38,13 @@ impl Pool {
 
 /// Gives the lowest living rank the sum of the living workers' tallies.
 pub fn audit_and_pool(sections: &Sections, tally: &Tally) -> Result<Option<Tally>, Error> {
+    let acquire_p99_us = tally.acquire.quantile_us(0.99);
+    let me = Worker { rank: lockclock::rank(), sections: tally.sections(), acquire_p99_us };
     let mut attempt = 0;
     loop {
         attempt += 1;
         let Some(roll) = Roll::call(&format!("audit {attempt}"), tally.all_sections)? else { continue };
-        let mut mine = Tally { workers: 1, ..tally.clone() };
+        let mut mine = Tally { workers: vec![me], ..tally.clone() };
         mine.audited_sections = mine.note(sections.guarded.audit(&roll)).unwrap_or(0);
 
         let count = POOLS.min(lockclock::ranks().isqrt()) as usize;

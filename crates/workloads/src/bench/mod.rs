@@ -51,6 +51,8 @@ pub struct Settings {
     pub affinity: f64,
     /// Sections that arrive each second, at all workers together. Without it, a worker never pauses.
     pub rate: Option<f64>,
+    /// How the arrivals are divided among equal groups of consecutive workers. Without any, they are divided evenly.
+    pub shares: Vec<f64>,
     /// How often all workers meet at a barrier between their sections.
     pub barrier_ms: Option<u64>,
 }

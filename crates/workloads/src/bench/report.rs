@@ -3,7 +3,7 @@
 use super::Settings;
 use super::histogram::Histogram;
 use super::meter::Wire;
-use super::tally::{TICK, Tally};
+use super::tally::{TICK, Tally, Worker};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -34,6 +34,7 @@ pub struct Report {
     acquirer_bytes: Option<u64>,
     bytes_by_purpose: BTreeMap<String, u64>,
     timeline: Timeline,
+    by_worker: Vec<Worker>,
 }
 
 #[derive(Debug, Serialize)]
@@ -77,11 +78,12 @@ fn times(total: &Tally) -> BTreeMap<String, u64> {
 
 impl Report {
     pub(super) fn new(settings: &Settings, mut total: Tally, wire: Option<Wire>) -> Self {
-        let dead_workers = lockclock::ranks() - total.workers;
+        let dead_workers = lockclock::ranks() - total.workers.len() as u32;
         let error = verdict(&total, dead_workers);
         let ticks = (settings.seconds / TICK.as_secs_f64()).round() as usize;
         total.timeline.resize(total.timeline.len().max(ticks), Default::default());
-        let sections = total.timeline.iter().map(|tick| tick.sections).sum();
+        total.workers.sort_by_key(|worker| worker.rank);
+        let sections = total.sections();
         let per_second = |sections: u64, seconds: f64| (sections as f64 / seconds).round() as u64;
         let to_acquirers = |wire: &Wire| {
             ACQUIRER_PURPOSES.iter().filter_map(|&purpose| wire.bytes_by_purpose.get(purpose)).sum()
@@ -94,7 +96,7 @@ impl Report {
             dead_workers,
             sections,
             sections_per_s: per_second(sections, settings.seconds),
-            steps: total.step.count() / u64::from(total.workers),
+            steps: total.step.count() / total.workers.len() as u64,
             times: times(&total),
             changed_bytes: total.changed_bytes,
             halo_bytes: total.halo_bytes,
@@ -111,6 +113,7 @@ impl Report {
                     .collect(),
                 longest_section_us: total.timeline.iter().map(|tick| tick.longest_us).collect(),
             },
+            by_worker: total.workers,
         }
     }
 

@@ -16,9 +16,17 @@ pub struct Tick {
     pub longest_us: u64,
 }
 
+/// One worker's own figures, which show whether a few workers do all the waiting.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Worker {
+    pub rank: u32,
+    pub sections: u64,
+    pub acquire_p99_us: u64,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
-    pub workers: u32,
+    pub workers: Vec<Worker>,
     /// Sections run, inside the window or not.
     pub all_sections: u64,
     /// Sections that the audit found in the data.
@@ -49,6 +57,11 @@ impl Tally {
         answer.ok()
     }
 
+    /// The sections that were saved inside the window.
+    pub fn sections(&self) -> u64 {
+        self.timeline.iter().map(|tick| tick.sections).sum()
+    }
+
     pub fn count_section(&mut self, since_start: Duration, took: Duration) {
         let tick = Tick { sections: 1, longest_us: took.as_micros() as u64 };
         self.add_tick(since_start.div_duration_f64(TICK) as usize, tick);
@@ -62,7 +75,7 @@ impl Tally {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        self.workers += other.workers;
+        self.workers.extend(&other.workers);
         self.all_sections += other.all_sections;
         self.audited_sections += other.audited_sections;
         self.wrong_answers += other.wrong_answers;

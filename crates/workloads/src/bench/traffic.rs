@@ -74,7 +74,10 @@ pub struct Arrivals {
 impl Arrivals {
     pub fn new(settings: &Settings, rank: u32, ranks: u32, origin: Instant) -> Option<Self> {
         let random = SmallRng::seed_from_u64(!mix(settings.seed) ^ u64::from(rank));
-        let mut arrivals = Self { random, mean_gap_s: f64::from(ranks) / settings.rate?, next: origin };
+        let group = |rank: u32| rank as usize * settings.shares.len() / ranks as usize;
+        let share = |rank| settings.shares.get(group(rank)).copied().unwrap_or(1.0);
+        let rate = settings.rate? * share(rank) / (0..ranks).map(share).sum::<f64>();
+        let mut arrivals = Self { random, mean_gap_s: rate.recip(), next: origin };
         arrivals.advance();
         Some(arrivals)
     }
@@ -103,6 +106,7 @@ mod tests {
             skew,
             affinity,
             rate: Some(8000.0),
+            shares: Vec::new(),
             barrier_ms: None,
         }
     }
@@ -127,5 +131,13 @@ mod tests {
         let mut arrivals = Arrivals::new(&settings(0.0, 0.0), 3, 8, origin).unwrap();
         (0..100_000).for_each(|_| arrivals.advance());
         assert!(((arrivals.next_due() - origin).as_secs_f64() - 100.0).abs() < 2.0);
+    }
+
+    #[test]
+    fn shares_divide_the_rate_among_groups_of_workers() {
+        let settings = Settings { shares: vec![1.0, 3.0], ..settings(0.0, 0.0) };
+        let rate =
+            |rank| Arrivals::new(&settings, rank, 4, Instant::now()).unwrap().mean_gap_s.recip().round();
+        assert_eq!([0, 1, 2, 3].map(rate), [1000.0, 1000.0, 3000.0, 3000.0]);
     }
 }
