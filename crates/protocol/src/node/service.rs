@@ -4,6 +4,7 @@ use super::Traffic;
 use super::engine::{Engine, TICK};
 use crate::transport::{Links, Refusal};
 use crate::types::view::{Member, View};
+use crate::wire::{Message, ToPageUser};
 use crate::{Epoch, NodeId, Slot, Time};
 
 /// The encoding buffer is kept for the next message, unless it has grown beyond this.
@@ -70,7 +71,9 @@ impl Service {
         for (to, message) in self.engine.outbox().iter() {
             self.buffer.clear();
             postcard::to_io(message, &mut self.buffer).expect("a message can be encoded");
-            traffic.count_message(message.purpose(), self.links.send(*to, &self.buffer));
+            let is_notice = matches!(message, Message::PageUser(_, ToPageUser::WriteNotice { .. }));
+            let send = if is_notice { Links::send_notice } else { Links::send };
+            traffic.count_message(message.purpose(), send(&mut self.links, *to, &self.buffer));
         }
         self.engine.outbox().clear();
         if self.buffer.capacity() > KEPT_BUFFER {

@@ -88,6 +88,8 @@ pub struct Links {
     room: usize,
     by_slot: Vec<Option<Link>>,
     ready: VecDeque<Slot>,
+    /// The peers that have been sent a notice since their last packet came.
+    notified: BTreeSet<Slot>,
     alarms: BinaryHeap<Reverse<(Time, Slot)>>,
     rtt_estimator: RttEstimator,
     paths: Paths,
@@ -107,6 +109,7 @@ impl Links {
             room: packet_limit.min(LARGEST_PACKET) - HEADER_ROOM,
             by_slot: (0..job.slots()).map(|_| None).collect(),
             ready: VecDeque::new(),
+            notified: BTreeSet::new(),
             alarms: BinaryHeap::new(),
             rtt_estimator: RttEstimator::new(job),
             paths: Paths::new(job.slot_of(me), job),
@@ -127,6 +130,7 @@ impl Links {
                 );
             }
         }
+        self.notified.clear();
         self.rtt_estimator.ask_for(ASKS_PER_CHANGE * peers.len());
         for peer in peers {
             self.by_slot[self.job.slot_of(peer).index()].get_or_insert_with(|| Link {
@@ -146,11 +150,23 @@ impl Links {
 
     /// Queues a message, of any size. One for a node that is not a member is dropped. Tells how many of its bytes will travel.
     pub fn send(&mut self, to: NodeId, message: &[u8]) -> usize {
-        let slot = self.job.slot_of(to);
-        let Some(link) = self.by_slot[slot.index()].as_mut().filter(|link| link.peer == to) else { return 0 };
-        let count = link.sender.push(message);
-        self.wake(slot);
-        count
+        self.wake(self.job.slot_of(to));
+        self.push(to, message)
+    }
+
+    /// The same for a notice, which is answered at once. While many peers owe such answers, a second notice for one of them
+    /// waits for that peer's next packet, as in Nagle's algorithm. Otherwise a round sends a packet for each copy of each page.
+    pub fn send_notice(&mut self, to: NodeId, message: &[u8]) -> usize {
+        if self.notified.insert(self.job.slot_of(to)) || self.notified.len() <= self.job.limits.notified_peers
+        {
+            self.wake(self.job.slot_of(to));
+        }
+        self.push(to, message)
+    }
+
+    fn push(&mut self, to: NodeId, message: &[u8]) -> usize {
+        let link = self.by_slot[self.job.slot_of(to).index()].as_mut().filter(|link| link.peer == to);
+        link.map_or(0, |link| link.sender.push(message))
     }
 
     /// Takes in a packet, and delivers each message that it completes.
@@ -241,6 +257,7 @@ impl Links {
         let is_new = packet.segment.is_some_and(|(sequence, _)| link.receiver.lacks(sequence));
         let acknowledged = link.sender.handle_ack(packet.ack, packet.flags, now, &mut self.rtt_estimator);
         link.receiver.handle_packet(&packet, now, &mut self.rtt_estimator, |message| deliver(peer, message));
+        self.notified.remove(&from);
         self.wake(from);
         match (relay, acknowledged) {
             (None, Some(sent)) => self.paths.handle_acknowledged(from, sent, &self.rtt_estimator),

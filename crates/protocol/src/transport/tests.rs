@@ -177,3 +177,31 @@ fn packets_of_other_incarnations_are_refused() {
     assert_eq!(offer(end(3, 0), &packet), Err(Refusal::NotForMe));
     assert_eq!(offer(end(1, 0), &packet[..1]), Err(Refusal::Malformed));
 }
+
+#[test]
+fn among_many_peers_further_notices_wait_for_the_answer_to_the_first() {
+    let job = job(40, 1, 2);
+    let new = |me| {
+        let mut links = Links::new(NodeId(me), &job, PACKET_LIMIT);
+        links.set_members((0..40).map(NodeId));
+        links
+    };
+    let notify = |home: &mut Links, peers: u32| {
+        (1..=peers).for_each(|peer| _ = home.send_notice(NodeId(peer), b"notice"));
+        Vec::from_iter(std::iter::from_fn(|| home.poll_transmit(Time(0))))
+    };
+    let (mut home, mut peer) = (new(0), new(1));
+    assert_eq!([(); 3].map(|()| notify(&mut home, 4).len()), [4, 4, 4]);
+
+    home = new(0);
+    let waves = [(); 3].map(|()| notify(&mut home, 39));
+    assert_eq!(waves.each_ref().map(Vec::len), [39, 0, 0]);
+
+    let mut heard = 0;
+    peer.handle_packet(Slot(0), &waves[0][0].bytes, Time(0), |_, _| heard += 1).unwrap();
+    peer.send(NodeId(0), b"answer");
+    home.handle_packet(Slot(1), &peer.poll_transmit(Time(0)).unwrap().bytes, Time(0), |_, _| {}).unwrap();
+    let rest = home.poll_transmit(Time(0)).unwrap();
+    peer.handle_packet(Slot(0), &rest.bytes, Time(0), |_, _| heard += 1).unwrap();
+    assert_eq!((heard, home.poll_transmit(Time(0))), (3, None));
+}

@@ -75,6 +75,8 @@ limits! {
     publishing_pages: usize = 2048, 3;
     /// The same for spills. Faults wait while the machine wants as many again.
     spilling_pages: usize = 8192, 3;
+    /// With notices on their way to more nodes than this, further ones for the same nodes wait, and leave together.
+    notified_peers: usize = 16, 1;
     /// Publications for which a homed page may be written without a change. By then, comparing has cost as much as a fault.
     idle_publications: u16 = 16, 2;
     /// So many publications that skip a block count as one of those.
