@@ -110,6 +110,8 @@ pub enum Bug {
     TeamNotPublished,
     /// It publishes its own writes, and not its team's.
     TeamPartlyPublished,
+    /// A rank's death is announced while a round is under way that began before its last save.
+    DeathOvertakesRound,
     /// A node forgets a dead worker without publishing what it wrote before its last barrier on a seat.
     DeadTeamNotPublished,
     /// A release's bytes leave with its node's next publication, saved or not.

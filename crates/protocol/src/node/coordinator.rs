@@ -2,14 +2,14 @@
 //!
 //! Why it is safe. If a waiter at a barrier may know of saved writes that are not in their pages, all are answered only
 //! after a round that began after that one arrived. In a round every lock writes back what it has saved.
-//! A death is logged only after a round too. The coordinator keeps nothing that matters: a new epoch has a new one, and
-//! agents ask again.
+//! A worker's end is logged only after a round too. A rank's death may come first, but then no barrier is passed until
+//! after one. The coordinator keeps nothing that matters: a new epoch has a new one, and agents ask again.
 
 use crate::barrier::Planner;
 use crate::context::{Context, TICK};
 use crate::registry::{Ask, Life, Registry};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
-use crate::types::job::Exit;
+use crate::types::job::{Exit, Mode};
 use crate::wire::{Arrival, FromCoordinator, MeshId, Message, ToCoordinator};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::{Page, Stamp};
@@ -68,6 +68,8 @@ pub(crate) struct Coordinator {
     planner: Planner,
     /// Barriers that have passed since the last round began. Now and then one is run, to move the low watermark on.
     roundless: u32,
+    /// Whether a round has ended in this epoch, and since the last death that went ahead of one.
+    has_had_round: bool,
     /// The floor of the last round. What is earlier was then saved or published, so it is at its page's
     /// home once one more round has passed; and then the floor becomes the low watermark.
     floor: Stamp,
@@ -151,7 +153,7 @@ impl Coordinator {
         }
         for (barrier, Team { needs_round, replies }) in teams {
             self.roundless += 1;
-            let needs_round = needs_round || has_stragglers;
+            let needs_round = needs_round || has_stragglers || (registry.deaths > 0 && !self.has_had_round);
             let members = replies.iter().map(|&(node, (worker, ..))| (node, worker)).collect();
             let is_plain = !needs_round && self.arrivals.values().all(|other| other.barrier != barrier);
             self.planner.handle_meeting(barrier, members, is_plain, cx);
@@ -204,9 +206,15 @@ impl Coordinator {
             Ask::Exit(worker, exit) if exit != Exit::Status(0) && cx.job.death_ends_job(worker) => {
                 self.asks.push(ask)
             }
-            Ask::Exit(worker, _) => {
+            Ask::Exit(worker, exit) => {
                 self.arrivals.remove(&worker);
-                self.next.deaths.push(ask);
+                // A round voids every copy of all that locks have written, so it is put off if nobody can join the dead.
+                // But one that is under way may yet seat a team, which would then never come for the next.
+                let goes_ahead =
+                    exit != Exit::Status(0) && cx.job.mode != Mode::Threads && self.round.is_none();
+                planted::bug!(DeathOvertakesRound => let goes_ahead = exit != Exit::Status(0));
+                self.has_had_round &= !goes_ahead;
+                if goes_ahead { &mut self.asks } else { &mut self.next.deaths }.push(ask);
             }
             _ => self.asks.push(ask),
         }
@@ -287,6 +295,7 @@ impl Coordinator {
         round.floor = round.floor.min(floor);
         round.outstanding -= 1;
         if let Some(round) = self.round.take_if(|round| round.outstanding == 0) {
+            self.has_had_round = true;
             self.low_watermark = std::mem::replace(&mut self.floor, round.floor);
             answer(round.waiting.answers, cx);
             for (mesh, node) in round.waiting.meshes {

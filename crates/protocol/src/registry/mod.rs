@@ -113,7 +113,7 @@ pub(crate) struct Record {
 pub struct Registry {
     pub(crate) workers: Vec<Record>,
     pub(crate) living: usize,
-    deaths: usize,
+    pub(crate) deaths: usize,
     /// A threads program that has not said so would go on with a dead thread's share missing.
     handles_deaths: bool,
     regions: BTreeMap<(Term, String), (Address, u64)>,

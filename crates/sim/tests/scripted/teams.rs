@@ -1,11 +1,11 @@
 //! Seated teams that use locks between their barriers. Workers 2 and 3 are on machine 1, and 4 and 5 on machine 2.
 
-use crate::story::{Story, after, read};
+use crate::story::{Story, after, barrier_of, read};
 use lockclock_memory::Address;
-use lockclock_protocol::call::Call;
+use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::job::OnFailure;
-use lockclock_protocol::{CondId, LockId};
-use lockclock_sim::program::Patience;
+use lockclock_protocol::{CondId, LockId, WorkerId};
+use lockclock_sim::program::{Patience, Thread};
 
 struct Scene {
     story: Story,
@@ -228,5 +228,41 @@ fn a_team_sees_what_was_saved_while_a_woken_member_waited_for_its_mutex() {
     story.does(4, async move |t| t.unlock(mutex).await);
     story.finishes(waiter);
     story.meet(&[2, 3]);
+    assert_eq!(story.gets(3, x), 5);
+}
+
+#[test]
+fn a_rank_s_death_needs_no_round_until_a_team_meets() {
+    let Scene { mut story, x, lock, .. } = Scene::new(OnFailure::Continue);
+    story.writes(8, lock, x, 5);
+    story.crash(4);
+    story.mourns(2, 8);
+    assert_eq!(story.total(|counters| counters.written_back_bytes), 0);
+
+    story.meet(&[2, 3]);
+    assert_eq!(story.gets(3, x), 5);
+    story.meet_on_seat(&[2, 3]);
+}
+
+#[test]
+pub fn a_team_that_is_seated_after_a_death_sees_what_the_dead_saved_during_its_round() {
+    let mut story = Story::in_pairs(OnFailure::Continue);
+    let (x, y) = (story.page_at(&[1]), story.page_at(&[2]));
+    let (lock, other) = (story.lock_at(&[3], x), story.lock_at(&[1], y));
+    assert_eq!((story.gets(3, x), story.gets(8, y)), (0, 0));
+    story.writes(0, other, y, 1);
+    // The round cannot end until machine 4 is heard to have had its notice.
+    story.cut(4, 2);
+    let barrier = barrier_of(&[2, 3]);
+    let meet = async move |t: Thread| t.ask(Question::Barrier(barrier)).await;
+    let errands = [2, 3].map(|worker| story.blocks(worker, meet));
+    story.writes(6, lock, x, 5);
+    story.world.kill(WorkerId(6));
+    story.settle();
+    story.world.mend();
+    errands.into_iter().for_each(|errand| _ = story.finishes(errand));
+    story.mourns(3, 6);
+    story.meet(&[2, 3]);
+
     assert_eq!(story.gets(3, x), 5);
 }
