@@ -22,6 +22,8 @@ pub enum Bug {
     SectionStoredOverLockedBytes,
     /// A lock is granted again, though its dead holder may have stored part of a large section.
     HalfStoredSectionFreed,
+    /// A node merges what a page's frame lacked, though that frame has since become a twin.
+    FetchOutlivesItsFrame,
     /// A node keeps a loan that was on its way when its pages were discarded.
     DeadLoanKept,
     /// A node says that it has frozen pages, while their bytes are still on their way from it.

@@ -14,6 +14,7 @@ mod loans;
 mod meshes;
 mod neighbours;
 mod nested;
+mod overtaking;
 #[cfg(feature = "planted-bugs")]
 mod planted_bugs;
 mod races;

@@ -213,6 +213,8 @@ impl CachedBlock {
     /// Forgets the frames of these pages.
     pub fn drop_frames(&mut self, pages: PageSet) {
         self.frames.retain(|&page, _| !pages.contains(page));
+        self.loans.frameless |= pages & self.states[Fetching];
+        planted::bug!(FetchOutlivesItsFrame => self.loans.frameless = PageSet::NONE);
         self.states.change(pages, Cached, Absent);
         self.imaged &= !pages;
         self.claims.invited &= !pages;

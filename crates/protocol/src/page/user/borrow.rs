@@ -16,6 +16,8 @@ use lockclock_memory::{Block, Excerpts, PageDiff, PageSet, Stamp, runs};
 pub(super) struct Loans {
     /// The pages of which the home has since given notice.
     spoiled: PageSet,
+    /// The pages whose frames have gone since. The home may answer with only what those lacked, which is then of no use.
+    pub frameless: PageSet,
     /// The pages of which a writer has, and the latest time of those updates.
     overtaken: PageSet,
     overtaken_at: Stamp,
@@ -115,6 +117,7 @@ impl PageUser {
         let cached = self.block(block);
         cached.states.change(pages, Fetching, Absent);
         cached.loans.spoiled &= !pages;
+        cached.loans.frameless &= !pages;
         cached.loans.overtaken &= !pages;
         for (reader, pages, time) in std::mem::take(&mut cached.loans.relays) {
             self.handle_relay(block, (reader, pages, time), cx);

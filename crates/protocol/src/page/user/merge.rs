@@ -192,7 +192,8 @@ impl PageUser {
     }
 
     pub(super) fn handle_fetched(&mut self, block: Block, fetched: &Fetched, cx: &mut Context) {
-        let given = fetched.given & self.block(block).states[Fetching];
+        let cached = self.block(block);
+        let given = fetched.given & cached.states[Fetching] & !cached.loans.frameless;
         self.make_homed(block, given, cx);
         let cached = self.blocks.entry(block).or_default();
         let (mut unmentioned, living) = (given, given & !cx.dead_bytes.frozen(block));
