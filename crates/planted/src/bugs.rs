@@ -24,6 +24,8 @@ pub enum Bug {
     HalfStoredSectionFreed,
     /// A node merges what a page's frame lacked, though that frame has since become a twin.
     FetchOutlivesItsFrame,
+    /// An owner lends a page whose other writer has died with a diff on its way.
+    LentWithoutLostDiff,
     /// A node keeps a loan that was on its way when its pages were discarded.
     DeadLoanKept,
     /// A node says that it has frozen pages, while their bytes are still on their way from it.

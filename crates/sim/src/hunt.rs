@@ -60,6 +60,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::JoinerLacksTombstones,
     Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,
+    Bug::LentWithoutLostDiff,
     Bug::MeshForgetsOtherBorrowers,
     Bug::RedoneUnderAllLocks,
     Bug::QuiescenceIgnored,

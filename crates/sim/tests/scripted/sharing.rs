@@ -244,3 +244,26 @@ fn narrow_rows_stay_homed_though_their_pages_are_published_many_times() {
     assert!((0..ROWS).all(|row| story.gets(2, word(row, 9)) == 1));
     assert_eq!((story.total(|it| it.pages_claimed), story.total(|it| it.pages_surrendered)), (2, 0));
 }
+
+#[test]
+pub fn a_page_is_not_lent_without_the_diff_that_died_with_its_writer() {
+    let mut story =
+        Story::with(5, 4, |setup| (setup.job.regime, setup.mortal) = (OnFailure::Stop.into(), false));
+    let (x, team) = (story.page_at(&[0, 4]), [1, 2, 3]);
+    let y = after(x, 8);
+    for value in 1..=8 {
+        story.sets(1, x, value);
+        story.sets(2, y, value);
+        story.meet(&team);
+    }
+    story.sets(2, y, 9);
+    story.cut(2, 1);
+    let meet = async move |t: Thread| t.ask(Question::Barrier(barrier_of(&team))).await;
+    let _writers = [1, 2].map(|worker| story.starts(worker, meet));
+    assert!(story.does(3, meet).is_ok());
+    story.crash(2);
+    let reader = story.blocks(3, async move |t| t.get(y).await);
+
+    story.stops();
+    assert!(!story.is_done(&reader));
+}

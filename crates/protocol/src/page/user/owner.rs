@@ -44,6 +44,8 @@ pub(super) struct Ownership {
     declined: PageSet,
     /// The pages that will go home then with no bytes, since they have been discarded.
     dead: PageSet,
+    /// A writer that has been dropped. A mesh may have let others pass while its last diffs were on their way here.
+    lost_writer: Option<NodeId>,
 }
 
 impl Ownership {
@@ -66,6 +68,10 @@ impl Ownership {
     pub fn enter(&mut self, cx: &Context) {
         self.changes.retain(|change| matches!(change, Change::Surrender(..)));
         self.paused.retain(|&node| cx.view.has(node));
+        let lost_writer =
+            self.sharers.writers().find(|&node| !cx.view.has(node) && !cx.job.outlives_workers());
+        planted::bug!(LentWithoutLostDiff => let lost_writer = None);
+        self.lost_writer = self.lost_writer.or(lost_writer);
         self.sharers.retain_nodes(|node| cx.view.has(node));
     }
 }
@@ -77,7 +83,9 @@ impl PageUser {
         let busy = cached.ownership.sharers.writable() | cached.states[Offered];
         planted::bug!(LentWithoutPause => let busy = cached.states[Offered]);
         match change {
-            Change::Lend(reader, borrowing) if (borrowing.pages & busy).is_empty() => {
+            Change::Lend(reader, borrowing)
+                if (borrowing.pages & busy).is_empty() && cached.ownership.lost_writer.is_none() =>
+            {
                 self.lend(block, reader, borrowing, cx)
             }
             _ => {
@@ -92,6 +100,9 @@ impl PageUser {
         let ownership = &mut self.block(block).ownership;
         if !ownership.is_changing() && ownership.paused.is_empty() {
             return;
+        }
+        if let Some(writer) = ownership.lost_writer.filter(|_| ownership.is_changing()) {
+            return cx.stop_for_loss(block.start(), writer);
         }
         let running: Vec<_> =
             ownership.sharers.writers().filter(|it| !ownership.paused.contains(it)).collect();
