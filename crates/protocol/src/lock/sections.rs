@@ -70,9 +70,8 @@ impl Sections {
         self.is_writing_back_all = except.is_none();
         let mut locks = std::mem::take(&mut self.used);
         self.used.extend(except.and_then(|lock| locks.take(&lock)));
-        let held = &self.held;
-        self.used_publishing
-            .retain(|&lock| Some(lock) == except || held.iter().any(|held| held.lock == lock));
+        let is_held = |lock| self.held.iter().any(|held| held.lock == lock);
+        self.used_publishing.retain(|&lock| Some(lock) == except || is_held(lock));
         locks
     }
 

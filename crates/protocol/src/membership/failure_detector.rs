@@ -37,14 +37,14 @@ pub struct FailureDetector {
 impl FailureDetector {
     pub fn new(timing: Timing, configuration: &Configuration, now: Time) -> Self {
         let members = configuration.view().nodes().map(|node| (node, Watched::default())).collect();
-        let inherited = now + timing.promise();
+        let inherited = now + timing.promise;
         Self { timing, generation: configuration.generation(), inherited, members, hauling: BTreeSet::new() }
     }
 
     pub fn follow(&mut self, configuration: &Configuration, now: Time) {
         if self.generation != configuration.generation() {
             self.generation = configuration.generation();
-            self.inherited = now + self.timing.promise();
+            self.inherited = now + self.timing.promise;
         }
         self.members.retain(|&node, _| configuration.view().has(node));
         for node in configuration.view().nodes() {
@@ -55,7 +55,7 @@ impl FailureDetector {
     /// Promises a lease to the sender, which must be a member and not revoked.
     pub fn handle_heartbeat(&mut self, heartbeat: &Heartbeat, configuration: &Configuration, now: Time) {
         let watched = self.members.get_mut(&heartbeat.from).expect("every member is watched");
-        watched.promised = Some(now + self.timing.promise());
+        watched.promised = Some(now + self.timing.promise);
         watched.silence = watched.silence.min(heartbeat.deaf.saturating_sub(HEARTBEAT_TICKS + 1));
         watched.steady = if heartbeat.leased { watched.steady } else { 0 };
         watched.out_of_reach.clone_from(&heartbeat.out_of_reach);

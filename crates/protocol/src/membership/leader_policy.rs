@@ -132,7 +132,7 @@ impl LeaderPolicy {
             cut_from.entry(one).or_default().insert(other);
             cut_from.entry(other).or_default().insert(one);
         }
-        let is_hopeless = self.cut_ticks > self.timing.ticks_in(self.timing.patience());
+        let is_hopeless = self.cut_ticks > self.timing.ticks_in(self.timing.patience);
         cut_from.retain(|&machine, _| {
             (is_hopeless || !configuration.placement().depends_on(machine))
                 && can_spare(&configuration.nodes_on(machine).collect(), configuration, detector)

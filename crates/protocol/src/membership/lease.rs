@@ -52,7 +52,7 @@ impl Lease {
             return 0;
         };
         if grant.generation == self.generation {
-            grantor.until = grantor.until.max(grant.sent + self.timing.lease());
+            grantor.until = grantor.until.max(grant.sent + self.timing.lease);
         }
         let deaf = std::mem::take(&mut grantor.deaf);
         let mut ends: Vec<Time> = self.grantors.iter().map(|grantor| grantor.until).collect();

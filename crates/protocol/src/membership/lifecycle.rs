@@ -67,7 +67,7 @@ impl Membership {
     }
 
     pub fn heartbeat_interval(&self) -> Duration {
-        self.step.timing.heartbeat()
+        self.step.timing.heartbeat
     }
 
     /// Control messages that tell the other voters that this node is busy.

@@ -76,8 +76,8 @@ impl LocalMember {
 
     /// Why it is time to give up, if it has been without a lease for too long.
     pub fn why_stranded(&self, step: &Step) -> Option<String> {
-        let (job, patience) = (step.configuration.job(), step.timing.patience());
-        (self.ticks_unleased > step.timing.ticks_in(patience - step.timing.lease())).then(|| {
+        let (job, patience) = (step.configuration.job(), step.timing.patience);
+        (self.ticks_unleased > step.timing.ticks_in(patience - step.timing.lease)).then(|| {
             let unheard = self.lease.voters().filter(|&(_, deaf)| deaf > LATE_TICKS);
             format!(
                 "lost {} for {} s, and so the majority that keeps the job together; unless only this machine \
@@ -102,7 +102,7 @@ impl LocalMember {
 
     pub fn handle_timeout(&mut self, links: Option<&Links>, step: &mut Step) {
         if self.tick_at <= step.now {
-            let out_of_reach = links.into_iter().flat_map(|links| links.out_of_reach(step.timing.reach()));
+            let out_of_reach = links.into_iter().flat_map(|links| links.out_of_reach(step.timing.reach));
             self.out_of_reach = out_of_reach.take(CONTROL_MESSAGE_ENTRIES).collect();
             self.tick(step);
         }
@@ -138,7 +138,7 @@ impl LocalMember {
         }
         self.bulk_from.clear();
         if self.lease.holds(step.now) {
-            self.heartbeat_at = step.now + step.timing.heartbeat();
+            self.heartbeat_at = step.now + step.timing.heartbeat;
             self.retry = FIRST_RETRY;
             return;
         }

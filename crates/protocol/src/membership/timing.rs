@@ -22,45 +22,31 @@ const LONGEST_TICK: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
-    timeout: Duration,
     pub tick: Duration,
+    /// The time from one heartbeat to the next.
+    pub heartbeat: Duration,
+    /// How long a node acts on a grant, from when it *sent* the heartbeat.
+    pub lease: Duration,
+    /// How long a voter honours a grant, from when it *received* the heartbeat: the failure timeout. It outlasts the lease
+    /// even if the voter's clock runs a quarter faster than the node's.
+    pub promise: Duration,
+    /// How long a link goes unanswered before its node complains. By then a dead peer has been dropped.
+    pub reach: Duration,
+    /// How long a node does without a majority before it gives up.
+    pub patience: Duration,
 }
 
 impl Timing {
     pub fn new(timeout: Duration) -> Self {
-        Self { timeout, tick: (timeout / TICKS_PER_TIMEOUT).clamp(SHORTEST_TICK, LONGEST_TICK) }
-    }
-
-    /// The time from one heartbeat to the next.
-    pub fn heartbeat(&self) -> Duration {
-        self.tick * HEARTBEAT_TICKS
-    }
-
-    /// How long a node acts on a grant, from when it *sent* the heartbeat.
-    pub fn lease(&self) -> Duration {
-        self.timeout * 4 / 5
-    }
-
-    /// How long a voter honours a grant, from when it *received* the heartbeat. It outlasts the lease
-    /// even if the voter's clock runs a quarter faster than the node's.
-    pub fn promise(&self) -> Duration {
-        self.timeout
-    }
-
-    /// How long a link goes unanswered before its node complains. By then a dead peer has been dropped.
-    pub fn reach(&self) -> Duration {
-        self.timeout * 3 / 2
+        let tick = (timeout / TICKS_PER_TIMEOUT).clamp(SHORTEST_TICK, LONGEST_TICK);
+        let (lease, reach, patience) = (timeout * 4 / 5, timeout * 3 / 2, timeout + STRANDED_PATIENCE);
+        Self { tick, heartbeat: tick * HEARTBEAT_TICKS, lease, promise: timeout, reach, patience }
     }
 
     /// A node that is silent for longer has failed. A pause may begin just before a heartbeat is due, so this allows
     /// for one more heartbeat than the failure timeout does.
     pub fn silence_ticks(&self) -> u32 {
-        self.ticks_in(self.timeout) + HEARTBEAT_TICKS + 1
-    }
-
-    /// How long a node does without a majority before it gives up.
-    pub fn patience(&self) -> Duration {
-        self.timeout + STRANDED_PATIENCE
+        self.ticks_in(self.promise) + HEARTBEAT_TICKS + 1
     }
 
     pub fn ticks_in(&self, span: Duration) -> u32 {

@@ -5,7 +5,7 @@
 
 use super::coordinator::Coordinator;
 use crate::context::Context;
-use crate::disk::{AfterSync, Kept, LogWriter};
+use crate::disk::AfterSync;
 use crate::lock::{Conds, Locks};
 use crate::page::home::Pages;
 use crate::page::write_back::{Occasion, WriteBacks};
@@ -14,7 +14,6 @@ use crate::store::Effect;
 use crate::wire::{Message, Op, RequestId, ToPageUser};
 use crate::{Epoch, LockId, NodeId, ShardId};
 use lockclock_memory::{Block, Clock, Page, PageMap, PageSet};
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -37,7 +36,7 @@ enum Stage {
 #[derive(Default)]
 pub(crate) struct Home {
     stage: Stage,
-    chains: Chains,
+    pub chains: Chains,
     locks: Locks,
     pages: Pages,
     conds: Conds,
@@ -76,7 +75,7 @@ impl Home {
             Message::LockHome(lock, message) => self.locks.expects(from, *lock, message),
             Message::PageUser(_, ToPageUser::WrittenBack) => self.write_backs.expects_answer(),
             Message::Copy(shard, message) => self.chains.expects(*shard, message),
-            Message::Coordinator(message) => self.coordinator.expects(message, self.registry()),
+            Message::Coordinator(message) => self.coordinator.expects(message, self.chains.registry()),
             _ => true,
         }
     }
@@ -153,14 +152,6 @@ impl Home {
         std::mem::take(&mut self.round_finished)
     }
 
-    pub fn restore(&mut self, copies: BTreeMap<ShardId, Kept>) {
-        self.chains.restore(copies);
-    }
-
-    pub fn checkpoint(&self, log_writer: &mut LogWriter<Message>) {
-        self.chains.checkpoint(log_writer);
-    }
-
     pub fn handle_after_sync(&mut self, after_sync: AfterSync<Message>, cx: &mut Context) {
         match (&after_sync, self.stage) {
             // Some member may not have this view on its disk yet. The mark that ends this stage is synced too.
@@ -169,14 +160,10 @@ impl Home {
         }
     }
 
-    pub fn registry(&self) -> &crate::registry::Registry {
-        self.chains.registry()
-    }
-
     pub fn check_invariants(&self, cx: &Context) {
         self.locks.check_invariants();
         if cx.is_primary(ShardId::REGISTRY) {
-            self.registry().check_invariants();
+            self.chains.registry().check_invariants();
             self.coordinator.check_invariants(cx);
         }
     }

@@ -2,7 +2,6 @@
 
 use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
-use std::fmt;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
@@ -32,6 +31,8 @@ ids! {
     /// The number of a view. It is also the generation of every token granted under that view.
     Epoch(u32);
     /// A mutex, named by its address.
+    #[derive(derive_more::Display)]
+    #[display("{:#x}", _0.0)]
     #[serde(from = "Nearby", into = "Nearby")]
     LockId(Address);
     /// A condition variable, named by its address.
@@ -67,12 +68,6 @@ impl Slot {
     /// Its place in a table of all slots.
     pub fn index(self) -> usize {
         self.0.into()
-    }
-}
-
-impl fmt::Display for LockId {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{:#x}", self.0.0)
     }
 }
 

@@ -2,7 +2,6 @@
 
 use crate::{Limits, Machine, NodeId, Slot, WorkerId};
 use serde::{Deserialize, Serialize};
-use std::fmt;
 use std::num::{NonZeroU16, NonZeroU64};
 use std::time::Duration;
 
@@ -195,26 +194,18 @@ pub enum OnFailure {
     Continue,
 }
 
-/// How a worker's process ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// How a worker's process ended. Its text goes on a sentence whose subject is the worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
 pub enum Exit {
     /// By itself, with this status.
+    #[display("exited with status {_0}")]
     Status(i32),
     /// By this signal.
+    #[display("was killed by signal {_0}{}", signal_name(*_0))]
     Signal(i32),
     /// With its machine.
+    #[display("was lost with its machine")]
     MachineLost,
-}
-
-/// Goes on a sentence whose subject is the worker.
-impl fmt::Display for Exit {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match *self {
-            Self::Status(status) => write!(f, "exited with status {status}"),
-            Self::Signal(signal) => write!(f, "was killed by signal {signal}{}", signal_name(signal)),
-            Self::MachineLost => write!(f, "was lost with its machine"),
-        }
-    }
 }
 
 fn signal_name(signal: i32) -> &'static str {

@@ -159,10 +159,8 @@ impl Worker {
         if publishing {
             self.then(Step::Publish(Some(lock)));
         }
-        self.then(Step::Release {
-            lock,
-            ending: if is_programs { Ending::Unlock } else { Ending::UnlockOwn },
-        });
+        let ending = if is_programs { Ending::Unlock } else { Ending::UnlockOwn };
+        self.then(Step::Release { lock, ending });
     }
 
     /// The worker joins the queue while it still holds the mutex, so no wake-up can be lost.

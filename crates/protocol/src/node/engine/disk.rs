@@ -14,7 +14,7 @@ impl Engine {
             return None;
         }
         let Some(startup) = &mut self.startup else {
-            self.home.checkpoint(self.cx.log_writer());
+            self.home.chains.checkpoint(self.cx.log_writer());
             return self.cx.log_writer().take_batch();
         };
         startup.poll_disk_task(&self.cx).or_else(|| self.cx.log_writer().take_batch())
@@ -68,7 +68,7 @@ impl Engine {
             None => {}
             Some(Ok(copies)) => {
                 self.startup = None;
-                self.home.restore(copies);
+                self.home.chains.restore(copies);
                 self.enter(self.cx.view.clone(), Epoch(0));
             }
             Some(Err(reason)) if self.cx.is_founder() => self.fail(reason),

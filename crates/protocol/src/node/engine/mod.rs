@@ -124,7 +124,7 @@ impl Engine {
 
     /// What a checkpoint keeps of the registry, if this node is its primary.
     pub fn roster(&self) -> Option<Roster> {
-        self.cx.is_primary(ShardId::REGISTRY).then(|| self.home.registry().roster())
+        self.cx.is_primary(ShardId::REGISTRY).then(|| self.home.chains.registry().roster())
     }
 
     /// The written pages of this node's shards, by the machine that has their master copies.

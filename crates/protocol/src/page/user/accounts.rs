@@ -112,15 +112,7 @@ impl Accounts {
             if !(reader.granted & pages).is_empty() {
                 self.of(reader.worker).discarded.push((block, reader.granted & pages));
             }
-            for had in [
-                &mut reader.granted,
-                &mut reader.blank,
-                &mut reader.writable,
-                &mut reader.retiring,
-                &mut reader.long_writable,
-            ] {
-                *had &= !pages;
-            }
+            reader.forget(pages);
         }
     }
 
@@ -141,10 +133,8 @@ impl Accounts {
     /// checkpointer needs all of its own at once.
     pub(super) fn would_keep(&self, cached: &CachedBlock) -> bool {
         let is_deaf = |worker| self.accounts.get(&worker).is_some_and(|account| account.is_deaf);
-        cached
-            .readers
-            .iter()
-            .any(|it| it.worker == WorkerId::CHECKPOINTER || (it.has_any() && is_deaf(it.worker)))
+        let keeps = |it: &Reader| it.worker == WorkerId::CHECKPOINTER || (it.has_any() && is_deaf(it.worker));
+        cached.readers.iter().any(keeps)
     }
 
     /// One of the workers that have come to have stale pages.

@@ -90,6 +90,13 @@ impl Reader {
         self.spent *= usize::from((pages & self.writable).is_empty());
     }
 
+    pub fn forget(&mut self, pages: PageSet) {
+        let Self { granted, blank, writable, retiring, long_writable, .. } = self;
+        for had in [granted, blank, writable, retiring, long_writable] {
+            *had &= !pages;
+        }
+    }
+
     pub fn has_any(&self) -> bool {
         !(self.granted | self.lingering | self.retiring).is_empty()
     }
