@@ -63,6 +63,8 @@ limits! {
     checkpoint_blocks: usize = 16, 2;
     /// The most pages that are fetched ahead of one fault.
     read_ahead_pages: u64 = 8192, 3;
+    /// After so many faults for scattered loads, with no publication between, each brings its whole block.
+    lone_loads: u64 = 256, 2;
     /// A page goes into the image if a section wants it, or its neighbour, within so many bypasses of the last time.
     recent_bypasses: usize = 64, 1;
     /// So many pages are worth asking another reader to pass on, which takes one hop more.

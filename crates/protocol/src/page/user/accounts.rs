@@ -45,6 +45,8 @@ pub(super) struct Account {
     /// The pages that its large section has sent for, and that it has yet to be granted.
     pub coming: PageMap,
     pub predictor: Predictor,
+    /// Its faults for loads that nothing led up to, since its last publication.
+    pub lone_loads: u64,
     /// Its last load was of blank pages, so memory for those that follow would be wasted.
     pub reads_blanks: bool,
 }

@@ -102,15 +102,13 @@ impl PageUser {
     }
 
     fn forecast(&mut self, worker: WorkerId, fault: &Fault, history: History, cx: &mut Context) -> Forecast {
+        let (page, block) = (fault.page(), fault.page().block());
+        let whole_block = || vec![block.start()..block.next().start()];
         if worker == WorkerId::CHECKPOINTER {
             // All that it wants has been asked for.
-            let (page, block) = (fault.page(), fault.page().block());
-            return Forecast::trusting(
-                [page..page.next()].into(),
-                [block.start()..block.next().start()].into(),
-            );
+            return Forecast::trusting(vec![page..page.next()], whole_block());
         }
-        let own = self.block(fault.page().block()).states[Owned];
+        let own = self.block(block).states[Owned];
         // What a node owns does not lead up to another's page that it has had before. So a slab that ends in a halo is
         // not taken to go on through its neighbour's.
         let is_halo = history != History::New && !own.contains(fault.page());
@@ -130,6 +128,14 @@ impl PageUser {
         }
         let sweep = self.accounts.of(worker).predictor.follow(fault.address, run, &cx.job.limits);
         let forecast = sweep.unwrap_or_else(|| run.forecast(&cx.job.limits));
+        if forecast.is_lone && history == History::New && fault.need == Need::Unlocked(Access::Read) {
+            // A worker that looks things up all over a table will come to need most of it.
+            let lone_loads = &mut self.accounts.of(worker).lone_loads;
+            *lone_loads += 1;
+            if *lone_loads > cx.job.limits.lone_loads {
+                return Forecast::trusting(whole_block(), whole_block());
+            }
+        }
         let needs_memory = fault.access() == Access::Write || !self.accounts.of(worker).reads_blanks;
         if needs_memory && cx.job.cache.is_none() {
             forecast.expected.clone().into_iter().for_each(|pages| cx.image.expect(pages));

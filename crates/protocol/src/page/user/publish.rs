@@ -114,7 +114,7 @@ impl PageUser {
     /// A block that is not `compared` costs nothing, so the worker keeps its right to write there for longer.
     fn age_skipped(&mut self, publisher: &Publisher, compared: &BTreeSet<Block>, cx: &Context) {
         let account = self.accounts.of(publisher.worker);
-        account.publications += 1;
+        (account.publications, account.lone_loads) = (account.publications + 1, 0);
         if account.publications.is_multiple_of(cx.job.limits.skips_per_comparison.into()) {
             let skipped: Vec<_> = account.watched.difference(compared).copied().collect();
             skipped.into_iter().for_each(|block| self.close_idle(publisher, block, cx));
