@@ -41,6 +41,13 @@ fn records_paced_between_barriers() {
 }
 
 #[test]
+fn shares_divide_the_arrivals_and_an_unpaced_warmup_uses_none_up() {
+    let report = bench("records --workers 2 --rate 100 --shares 1,9 --warmup 0.5 --unpaced-warmup");
+    let [few, many] = [0, 1].map(|rank| report["by_worker"][rank]["sections"].as_u64().unwrap());
+    assert!(few < many && few + many < 200, "{report}");
+}
+
+#[test]
 fn scatter_with_places_written_more_than_once() {
     bench("scatter --workers 6 --locks 2");
     bench("scatter --workers 6");

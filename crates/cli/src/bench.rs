@@ -48,9 +48,13 @@ pub struct BenchOptions {
     rate: Option<f64>,
     /// Divide the arrivals among equal groups of consecutive workers in these proportions, such as their machines'
     /// speeds [default: evenly]
-    // It keeps a slow machine's queue from being the 99th percentile (journal 632). Off, since `--rate` alone means even shares.
+    // For machines of unequal speeds, whose slowest would otherwise make the tail (journal 632). Off, since it needs those speeds.
     #[arg(long, value_name = "N,N,...", requires = "rate", value_delimiter = ',', value_parser = between(0.001, 1e9))]
     shares: Vec<f64>,
+    /// Warm up without pauses, so that the arrivals begin with the measurement, and with no backlog
+    // For a job so large that it is too slow for the rate until it is warm (journal 632). Off, since `--rate` alone never lets a worker off.
+    #[arg(long, requires = "rate")]
+    unpaced_warmup: bool,
     /// All workers meet at a barrier this often
     #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(1..=86_400_000))]
     barrier_ms: Option<u64>,
@@ -126,6 +130,7 @@ impl BenchOptions {
             affinity: self.affinity,
             rate: self.rate,
             shares: self.shares.clone(),
+            unpaced_warmup: self.unpaced_warmup,
             barrier_ms: self.barrier_ms,
         })
     }

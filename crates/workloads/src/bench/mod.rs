@@ -53,6 +53,8 @@ pub struct Settings {
     pub rate: Option<f64>,
     /// How the arrivals are divided among equal groups of consecutive workers. Without any, they are divided evenly.
     pub shares: Vec<f64>,
+    /// Whether workers never pause in the warm-up, and the arrivals begin with the window.
+    pub unpaced_warmup: bool,
     /// How often all workers meet at a barrier between their sections.
     pub barrier_ms: Option<u64>,
 }

@@ -25,21 +25,24 @@ pub struct Sections {
     pub guarded: Box<dyn Guarded>,
     choices: Choices,
     arrivals: Option<Arrivals>,
+    paced_from: Instant,
     window: Window,
 }
 
 impl Sections {
     pub fn new(settings: &Settings, guarded: Box<dyn Guarded>, window: Window) -> Self {
         let (rank, ranks) = (lockclock::rank(), lockclock::ranks());
-        let arrivals = Arrivals::new(settings, rank, ranks, window.origin);
-        Self { guarded, choices: Choices::new(settings, rank, ranks), arrivals, window }
+        let paced_from = if settings.unpaced_warmup { window.start } else { window.origin };
+        let arrivals = Arrivals::new(settings, rank, ranks, paced_from);
+        Self { guarded, choices: Choices::new(settings, rank, ranks), arrivals, paced_from, window }
     }
 
     /// Runs sections as they arrive, or back to back, and returns at the deadline or soon after.
     pub fn run_until(&mut self, deadline: Instant, tally: &mut Tally) -> Result<(), Error> {
         loop {
             let now = Instant::now();
-            let due = self.arrivals.as_ref().map_or(now, Arrivals::next_due);
+            let due =
+                self.arrivals.as_ref().filter(|_| now >= self.paced_from).map_or(now, Arrivals::next_due);
             sleep_until(due.min(deadline));
             if due.max(now) >= deadline {
                 return Ok(());
@@ -81,7 +84,9 @@ impl Sections {
             tally.changed_bytes += changed;
             tally.count_section(saved - self.window.start, saved - due);
         }
-        if let Some(arrivals) = &mut self.arrivals {
+        if let Some(arrivals) = &mut self.arrivals
+            && due >= self.paced_from
+        {
             arrivals.advance();
         }
         Ok(())

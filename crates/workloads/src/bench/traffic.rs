@@ -107,6 +107,7 @@ mod tests {
             affinity,
             rate: Some(8000.0),
             shares: Vec::new(),
+            unpaced_warmup: false,
             barrier_ms: None,
         }
     }
