@@ -28,7 +28,7 @@ struct Kept {
     ticks: u32,
 }
 
-static KEPT: Solo<Option<Kept>> = Solo::new(None);
+static KEPT: Solo<Option<Kept>> = Solo::new();
 /// False only if nothing is kept. Every call and system call asks.
 static MAY_HAVE_ONE: Flag = Flag::new();
 

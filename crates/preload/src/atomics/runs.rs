@@ -12,6 +12,7 @@ use crate::base::context::{Flag, Solo, is_alone};
 use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
+use smart_default::SmartDefault;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
@@ -29,21 +30,18 @@ pub(super) static HAS_ONE_LOCK: Flag = Flag::new();
 /// False only if no gap is being timed. Every call and system call asks.
 static IS_IN_GAP: Flag = Flag::new();
 
+#[derive(SmartDefault)]
 struct Pace {
     /// By place in the program, the short gaps that must still come.
     owed: BTreeMap<u64, u8>,
     /// The latest instruction's place, and when it ended.
     latest: (u64, Duration),
     length: u32,
+    #[default(*SHORT_GAP.start())]
     short_gap: Duration,
 }
 
-static PACE: Solo<Pace> = Solo::new(Pace {
-    owed: BTreeMap::new(),
-    latest: (0, Duration::ZERO),
-    length: 0,
-    short_gap: *SHORT_GAP.start(),
-});
+static PACE: Solo<Pace> = Solo::new();
 
 /// To be called before a team's thread is started. If it is the program's first, the program's atomics have one lock.
 pub fn choose_one_lock() {

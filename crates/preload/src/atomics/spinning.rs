@@ -46,6 +46,7 @@ static IS_POLLING: Flag = Flag::new();
 static SAME_FENCES: AtomicU32 = AtomicU32::new(0);
 static STATE_AT_FENCE: AtomicU64 = AtomicU64::new(0);
 
+#[derive(Default)]
 struct Watch {
     /// Hashes of the registers at the latest ticks.
     states: [u64; STATES_KEPT],
@@ -55,8 +56,7 @@ struct Watch {
     is_named: bool,
 }
 
-static WATCH: Solo<Watch> =
-    Solo::new(Watch { states: [0; STATES_KEPT], fresh_states: 0, deadline: None, is_named: false });
+static WATCH: Solo<Watch> = Solo::new();
 
 /// Starts the calling thread's timer. If there is none to be had, the thread goes unwatched.
 pub fn start() {

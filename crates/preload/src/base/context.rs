@@ -31,19 +31,19 @@ pub fn is_alone() -> bool {
     !THREADED.get()
 }
 
-/// State of the program's thread. Its signal handlers wait while it is in use.
-pub struct Solo<T>(RefCell<T>);
+/// State of the program's thread, which begins as its type's default. Its signal handlers wait while it is in use.
+pub struct Solo<T>(RefCell<Option<T>>);
 
 // SAFETY: only the program's thread uses it, and the process's first thread once that one has ended.
 unsafe impl<T> Sync for Solo<T> {}
 
-impl<T> Solo<T> {
-    pub const fn new(state: T) -> Self {
-        Self(RefCell::new(state))
+impl<T: Default> Solo<T> {
+    pub const fn new() -> Self {
+        Self(RefCell::new(None))
     }
 
     pub fn with<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
-        runtime::privately(|| work(&mut self.0.borrow_mut()))
+        runtime::privately(|| work(self.0.borrow_mut().get_or_insert_default()))
     }
 }
 

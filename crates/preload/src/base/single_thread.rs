@@ -17,7 +17,7 @@ static HAS_OWN_THREADS: Record<bool> = unsafe { Record::at(Place::OwnThreads) };
 /// Whether this worker is leading a region, or has learnt that the program has threads of its own.
 static IN_COMPANY: Flag = Flag::new();
 /// The locks that `main` holds without the job's knowledge.
-static ELIDED: Solo<Vec<LockId>> = Solo::new(Vec::new());
+static ELIDED: Solo<Vec<LockId>> = Solo::new();
 
 /// Whether the caller is `main`, and no other thread can be running the program's code.
 pub fn is_single() -> bool {

@@ -17,6 +17,7 @@ const FRAME_SLACK: usize = 2 * PAGE_SIZE;
 /// How much of `main`'s stack stays private until it creates a thread.
 const MAINS_PRIVATE_BYTES: usize = 16 << 20;
 
+#[derive(Default)]
 struct Stacks {
     /// The part of this thread's that holds the program's frames. libc keeps thread-local data above it.
     own: Range<usize>,
@@ -25,7 +26,7 @@ struct Stacks {
     lenders: Vec<Range<usize>>,
 }
 
-static STACKS: Solo<Stacks> = Solo::new(Stacks { own: 0..0, private_from: 0, lenders: Vec::new() });
+static STACKS: Solo<Stacks> = Solo::new();
 
 /// Maps this worker's stack. Nothing is mapped below it, so that an overflow faults.
 pub fn make(bytes: usize) -> Range<usize> {

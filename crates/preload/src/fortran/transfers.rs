@@ -39,7 +39,7 @@ struct Remote {
     is_over: bool,
 }
 
-static STATEMENTS: Solo<BTreeMap<usize, Remote>> = Solo::new(BTreeMap::new());
+static STATEMENTS: Solo<BTreeMap<usize, Remote>> = Solo::new();
 /// How many procedures for derived types are running. Their statements are part of one that is made here.
 static DERIVED_DEPTH: AtomicUsize = AtomicUsize::new(0);
 

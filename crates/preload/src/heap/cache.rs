@@ -19,6 +19,7 @@ use lockclock_memory::{Address, PAGE_SIZE, Page};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question, Refusal};
 use lockclock_protocol::job::OnFailure;
+use smart_default::SmartDefault;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -32,6 +33,7 @@ const NEGLIGIBLE_BYTES: usize = 32 << 10;
 /// Blocks that can be remembered as recently handed out.
 const RECENT: usize = 1 << 12;
 
+#[derive(Default)]
 struct Stock {
     fresh: Range<usize>,
     used: Vec<usize>,
@@ -44,13 +46,16 @@ struct Waiting {
     blocks: Vec<usize>,
 }
 
+#[derive(SmartDefault)]
 pub struct Cache {
-    stocks: [Stock; class::COUNT],
+    #[default(std::iter::repeat_with(Stock::default).take(class::COUNT).collect())]
+    stocks: Vec<Stock>,
     /// Counts the worker's synchronisations.
     generation: u64,
     /// Blocks with the generation in which they were handed out, by a hash of their address. Likewise the last
     /// bytes of pages that were found sound.
-    recent: [(usize, u64); RECENT],
+    #[default(vec![(0, 0); RECENT])]
+    recent: Vec<(usize, u64)>,
     /// The locks held in this generation, once they have been asked for.
     held: Option<Vec<LockId>>,
     waiting: Vec<Waiting>,
@@ -70,21 +75,6 @@ pub enum Contents {
 }
 
 impl Cache {
-    pub const fn new() -> Self {
-        let stocks = [const { Stock { fresh: 0..0, used: Vec::new(), batch_bytes: 0 } }; class::COUNT];
-        Self {
-            stocks,
-            generation: 0,
-            recent: [(0, 0); RECENT],
-            held: None,
-            waiting: Vec::new(),
-            unsaved: BTreeSet::new(),
-            lost: BTreeSet::new(),
-            written_off: 0,
-            large: Large::new(),
-        }
-    }
-
     /// A block of a class, or else a vast one of this size. If memory is exhausted, the dead blocks make room.
     pub fn take(&mut self, class: Option<Class>, size: usize) -> Option<(usize, Contents)> {
         self.settle();

@@ -22,6 +22,7 @@ pub const DISCARDED_BYTES: usize = 64 << 10;
 /// So many dead bytes are not yet worth their round trips. Fresh blocks are dealt meanwhile.
 pub const TOLERATED_BYTES: usize = 8 << 20;
 
+#[derive(Default)]
 pub struct Large {
     /// The blocks that have been handed out since the worker last synchronised, each with its size and the worker's
     /// generation then.
@@ -54,16 +55,6 @@ fn most_own_bytes() -> usize {
 }
 
 impl Large {
-    pub const fn new() -> Self {
-        Self {
-            handed: BTreeMap::new(),
-            own: BTreeSet::new(),
-            own_bytes: 0,
-            dead: Vec::new(),
-            discarded: Vec::new(),
-        }
-    }
-
     pub fn hand_out(&mut self, block: usize, size: usize) {
         if size >= PAGED_BYTES {
             self.handed.insert(block, (size, runtime::inspect(|worker| worker.generation())));

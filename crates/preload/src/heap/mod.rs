@@ -23,7 +23,7 @@ const ALIGNMENT: usize = 16;
 /// A larger block that `calloc` deals again may have hardly been touched, so it is discarded and not filled.
 const FILLED_BYTES: usize = 16 << 20;
 
-static CACHE: Solo<Cache> = Solo::new(Cache::new());
+static CACHE: Solo<Cache> = Solo::new();
 
 /// A block of at least `size` bytes, or `None` if the job's memory is exhausted.
 pub fn allocate(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {

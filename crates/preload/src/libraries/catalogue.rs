@@ -66,7 +66,7 @@ impl Stored {
 
 // SAFETY: zeroes are an empty list.
 static LOADS: Record<List<Stored, MAX_LOADS>> = unsafe { Record::at(Place::Loads) };
-static KNOWN: Solo<Vec<Load>> = Solo::new(Vec::new());
+static KNOWN: Solo<Vec<Load>> = Solo::new();
 
 /// Lists a load, and gives its index.
 pub fn add(load: &Load) -> usize {

@@ -56,7 +56,7 @@ struct Progress {
 }
 
 pub(super) static DLOPEN: Next = Next::new("dlopen\0");
-static PROGRESS: Solo<Option<Progress>> = Solo::new(None);
+static PROGRESS: Solo<Option<Progress>> = Solo::new();
 static LOADERS_CODE: OnceLock<Range<usize>> = OnceLock::new();
 
 /// Has the loader serve the request. If it fails, `dlerror` says why.

@@ -30,9 +30,9 @@ use std::ops::Range;
 const RUNTIMES: &str = "ld libc libm libmvec libdl libpthread libgcc_s libstdc++ libgfortran libquadmath libgomp libatomic liblockclock";
 
 /// This process's handle for each load of the catalogue that it has made or begun.
-static HANDLES: Solo<BTreeMap<usize, *mut c_void>> = Solo::new(BTreeMap::new());
+static HANDLES: Solo<BTreeMap<usize, *mut c_void>> = Solo::new();
 /// The extents of the files whose globals this worker shares.
-static SHARED_FILES: Solo<Vec<Range<usize>>> = Solo::new(Vec::new());
+static SHARED_FILES: Solo<Vec<Range<usize>>> = Solo::new();
 
 fn is_runtime(path: &[u8]) -> bool {
     let stem = image::file_name(path).split(|byte| b".-".contains(byte)).next().unwrap_or_default();

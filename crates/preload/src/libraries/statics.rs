@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 type TimeText = [c_char; 26];
 
 /// Each thread's copy of each function's result, by that function's address. None is ever freed.
-static COPIES: Solo<BTreeMap<usize, usize>> = Solo::new(BTreeMap::new());
+static COPIES: Solo<BTreeMap<usize, usize>> = Solo::new();
 
 /// # Safety
 /// `function` must take this argument, or none, and give null or a good pointer.

@@ -15,7 +15,7 @@ use libc::{c_int, c_void};
 use lockclock::{next, runtime};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use std::arch::naked_asm;
 
 /// The bit of the unwinder's actions which says that frames are now being left.
@@ -29,6 +29,7 @@ const FIRST_COMMON_MARK: u32 = 1 << 31;
 // SAFETY: zero means that none has been used.
 static COMMON_MARKS: Record<u32> = unsafe { Record::at(Place::OnceMarks) };
 
+#[derive(Default)]
 struct State {
     /// What each finished word held. It differs if the memory has since been used for another.
     seen: FxHashMap<usize, u32>,
@@ -37,8 +38,7 @@ struct State {
     marks: u16,
 }
 
-static STATE: Solo<State> =
-    Solo::new(State { seen: FxHashMap::with_hasher(FxBuildHasher), running: Vec::new(), marks: 0 });
+static STATE: Solo<State> = Solo::new();
 
 fn is_ours<T>(object: *mut T) -> bool {
     super::is_shared(object) && in_program()

@@ -18,7 +18,7 @@ use std::arch::naked_asm;
 
 /// The locks that have no place in the program. This library lies at the same address in every worker.
 static UNNAMED: [u64; 2] = [0; 2];
-static HELD: Solo<Vec<Held>> = Solo::new(Vec::new());
+static HELD: Solo<Vec<Held>> = Solo::new();
 
 struct Held {
     lock: LockId,

@@ -101,7 +101,7 @@ impl Task {
     }
 }
 
-static TASK: Solo<Option<Task>> = Solo::new(None);
+static TASK: Solo<Option<Task>> = Solo::new();
 
 /// Gives the task that was running.
 fn switch_to(next: Option<Task>) -> Option<Task> {

@@ -38,7 +38,7 @@ impl Pool {
 }
 
 /// This thread's pools, by the number of teams that it is in when it uses each.
-static POOLS: Solo<BTreeMap<usize, Pool>> = Solo::new(BTreeMap::new());
+static POOLS: Solo<BTreeMap<usize, Pool>> = Solo::new();
 
 /// Where this thread was asked to run, if it is a pool's.
 static GIVEN_PLACE: OnceLock<Option<Place>> = OnceLock::new();

@@ -12,7 +12,7 @@ use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Barrier, Call, Question};
 use lockclock_protocol::{CondId, LockId};
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::mem::MaybeUninit;
 
 /// Room for whatever is broadcast with one barrier.
@@ -62,7 +62,7 @@ pub struct History {
     pub heralds: FxHashSet<usize>,
 }
 
-static HISTORIES: Solo<FxHashMap<*mut Record, History>> = Solo::new(FxHashMap::with_hasher(FxBuildHasher));
+static HISTORIES: Solo<FxHashMap<*mut Record, History>> = Solo::new();
 
 /// A team, as one of its members sees it.
 #[derive(Clone, Copy)]

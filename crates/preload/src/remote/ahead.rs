@@ -18,6 +18,7 @@ use std::collections::VecDeque;
 /// Each write counts as so much larger, which bounds the number of small ones.
 const LEAST_BYTES: usize = 1 << 10;
 
+#[derive(Default)]
 struct Ahead {
     to: Option<Peer>,
     /// The size of each request that has yet to be answered, and their sum.
@@ -33,8 +34,7 @@ enum Failure {
     Gone(WorkerId),
 }
 
-static AHEAD: Solo<Ahead> =
-    Solo::new(Ahead { to: None, sizes: VecDeque::new(), bytes: 0, failure: None, released: Vec::new() });
+static AHEAD: Solo<Ahead> = Solo::new();
 /// False only if there is nothing to wait for or to report. Every call and system call asks.
 static MAY_HAVE_ANY: Flag = Flag::new();
 

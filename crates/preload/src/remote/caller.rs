@@ -14,7 +14,7 @@ use std::time::Duration;
 /// How often a caller looks whether its RPC should be interrupted, and says so again if it should.
 const INTERRUPT_POLL: Duration = Duration::from_millis(10);
 
-static NODES: Solo<BTreeMap<WorkerId, NodeId>> = Solo::new(BTreeMap::new());
+static NODES: Solo<BTreeMap<WorkerId, NodeId>> = Solo::new();
 
 /// Says that workers may have moved, as they do when the job restarts.
 pub fn forget_nodes() {

@@ -50,7 +50,7 @@ static LEASES: Record<Leases> = unsafe { Record::at(Place::Descriptors) };
 static LEASED: Mutex<Leased> = Mutex::new(Leased { numbers: BTreeSet::new(), has_thread_ended: false });
 static ALL_CLOSED: Condvar = Condvar::new();
 /// Others' leases, as this worker last saw them. One is out of date only if that worker's thread has ended.
-static OWNERS: Solo<BTreeMap<c_int, WorkerId>> = Solo::new(BTreeMap::new());
+static OWNERS: Solo<BTreeMap<c_int, WorkerId>> = Solo::new();
 
 fn with_leased<R>(work: impl FnOnce(&mut Leased) -> R) -> R {
     runtime::privately(|| work(&mut LEASED.lock().expect("never poisoned")))

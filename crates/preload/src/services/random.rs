@@ -8,6 +8,7 @@ use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Solo, in_program, is_alone};
 use crate::base::interposers::interposers;
 use libc::{c_char, c_double, c_int, c_long, c_uint, c_ushort};
+use smart_default::SmartDefault;
 use std::collections::VecDeque;
 
 /// So many of a thread's draws take one number each.
@@ -61,17 +62,18 @@ pub struct Generator<T> {
     spare: List<u64, MAX_SPARE>,
 }
 
+#[derive(SmartDefault)]
 struct Taken {
     numbers: VecDeque<u64>,
     draws: usize,
     /// The size of the next batch. It doubles until the thread synchronises.
+    #[default(1)]
     batch: usize,
 }
 
 impl<T> Sequence<T> {
     pub const fn new(generator: Record<Generator<T>>, step: fn(&mut T) -> u64) -> Self {
-        let taken = Solo::new(Taken { numbers: VecDeque::new(), draws: 0, batch: 1 });
-        Self { generator, step, taken }
+        Self { generator, step, taken: Solo::new() }
     }
 
     pub fn draw(&self) -> u64 {
@@ -151,7 +153,7 @@ interposers! {
     fn [mrand48]() -> c_long where in_program() => ((CONGRUENTIAL.draw() >> 16) as i32).into();
     fn [srand48](seed: c_long) where in_program() => CONGRUENTIAL.seed(|state| *state = u64::from(seed as u32) << 16 | SEED_SUFFIX);
     fn [seed48](seed: &[c_ushort; 3]) -> *mut u64 where in_program() => {
-        static PREVIOUS: Solo<u64> = Solo::new(0);
+        static PREVIOUS: Solo<u64> = Solo::new();
         let seed = seed.iter().rev().fold(0, |high, &part| high << 16 | u64::from(part));
         let previous = CONGRUENTIAL.seed(|state| std::mem::replace(state, seed));
         PREVIOUS.with(|kept| {

@@ -61,7 +61,7 @@ struct Board {
 // SAFETY: zeroes mean that nothing has been posted.
 static BOARD: Record<Board> = unsafe { Record::at(Place::Settings) };
 /// What this thread's settings were when it last synchronised.
-static KNOWN: Solo<Option<Settings>> = Solo::new(None);
+static KNOWN: Solo<Option<Settings>> = Solo::new();
 /// Whether a system call may have changed a setting that only another can read.
 static IS_KERNELS_CHANGED: Flag = Flag::new();
 static IS_SUSPENDED: Flag = Flag::new();

@@ -23,7 +23,7 @@ pub struct ThreadLocals {
     bytes: usize,
 }
 
-static BORROWED: Solo<Option<ThreadLocals>> = Solo::new(None);
+static BORROWED: Solo<Option<ThreadLocals>> = Solo::new();
 /// False only if nothing is borrowed. Every call asks.
 static HAS_BORROWED: Flag = Flag::new();
 

@@ -23,8 +23,8 @@ const JOIN_POLL: Duration = Duration::from_millis(1);
 // SAFETY: zeroes mean that it has not ended.
 static MAINS_RESULT: Record<(bool, u64)> = unsafe { Record::at(Place::MainsResult) };
 /// The threads that this one knows to be detached, and those that it has joined.
-static DETACHED: Solo<BTreeSet<pthread_t>> = Solo::new(BTreeSet::new());
-static JOINED: Solo<BTreeSet<pthread_t>> = Solo::new(BTreeSet::new());
+static DETACHED: Solo<BTreeSet<pthread_t>> = Solo::new();
+static JOINED: Solo<BTreeSet<pthread_t>> = Solo::new();
 
 /// Lets others join `main`, which has called `pthread_exit`.
 pub fn announce_mains_end(value: u64) {

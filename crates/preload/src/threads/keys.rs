@@ -17,7 +17,7 @@ type Destructor = Option<unsafe extern "C" fn(*mut c_void)>;
 
 // SAFETY: zeroes are an empty list.
 static DESTRUCTORS: Record<List<Destructor, MAX_KEYS>> = unsafe { Record::at(Place::Keys) };
-static VALUES: Solo<BTreeMap<pthread_key_t, *mut c_void>> = Solo::new(BTreeMap::new());
+static VALUES: Solo<BTreeMap<pthread_key_t, *mut c_void>> = Solo::new();
 
 fn is_ours(key: pthread_key_t) -> bool {
     key >= FIRST_KEY && in_program()

@@ -23,7 +23,7 @@ enum Progress {
     Ahead(WorkerId),
 }
 
-static SERIES: Solo<BTreeMap<c_int, Progress>> = Solo::new(BTreeMap::new());
+static SERIES: Solo<BTreeMap<c_int, Progress>> = Solo::new();
 /// False only if there is none. Every call and system call asks.
 static MAY_HAVE_ANY: Flag = Flag::new();
 

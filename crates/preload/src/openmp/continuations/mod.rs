@@ -66,7 +66,7 @@ struct Lap {
     has_found: bool,
 }
 
-static PART: Solo<Option<Part>> = Solo::new(None);
+static PART: Solo<Option<Part>> = Solo::new();
 /// False only if the part may not defer. Every lock asks.
 static MAY_DEFER: AtomicBool = AtomicBool::new(false);
 

@@ -56,7 +56,7 @@ pub static IS_VISITING: AtomicBool = AtomicBool::new(false);
 /// The stack pointer with which this member called its region's body.
 static TOP: AtomicUsize = AtomicUsize::new(0);
 /// What [`switch`] switches to.
-static OTHER: Solo<Option<Processor>> = Solo::new(None);
+static OTHER: Solo<Option<Processor>> = Solo::new();
 
 impl Processor {
     fn of(context: &ucontext_t) -> Self {
@@ -174,7 +174,7 @@ pub fn is_for(member: Team, barrier: u64) -> bool {
 /// The caller may be a handler. To the kernel a thread on a visit has left its alternate stack, and the next signal would
 /// overwrite that handler's frames. So traps have the lower half of a spare stack meanwhile, this has the upper, and other signals wait.
 pub fn visit_all(members: impl Iterator<Item = Team>, end: End) {
-    static SPARE: Solo<Option<Stack>> = Solo::new(None);
+    static SPARE: Solo<Option<Stack>> = Solo::new();
     let members: Vec<_> = members.collect();
     if members.is_empty() {
         return;

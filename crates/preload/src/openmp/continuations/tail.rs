@@ -13,7 +13,7 @@ use crate::base::context::Solo;
 use crate::base::image;
 use iced_x86::{FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, Register};
 use lockclock::runtime;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use std::ffi::{CStr, c_void};
 
 /// The most instructions in a tail, and in the way from a failed swap to the next try.
@@ -79,9 +79,7 @@ impl Tail {
 }
 
 /// By the start and the region's body.
-type Findings = FxHashMap<(Start, usize), Option<Tail>>;
-
-static FINDINGS: Solo<Findings> = Solo::new(Findings::with_hasher(FxBuildHasher));
+static FINDINGS: Solo<FxHashMap<(Start, usize), Option<Tail>>> = Solo::new();
 
 /// The tail that begins there, if there is one, in the region with this body.
 pub fn from(start: Start, body: usize, is_leader: bool) -> Option<Tail> {

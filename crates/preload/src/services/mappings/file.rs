@@ -33,7 +33,7 @@ const STORES_PER_LEASE_CHECK: usize = 256;
 
 /// A descriptor of the file of each writable mapping that this worker has made, by the mapping's address.
 /// It follows the file through `rename` and `unlink`.
-static KEPT: Solo<BTreeMap<usize, OwnedFd>> = Solo::new(BTreeMap::new());
+static KEPT: Solo<BTreeMap<usize, OwnedFd>> = Solo::new();
 
 /// Why a part of a mapping is written back.
 #[derive(Clone, Copy, PartialEq)]

@@ -23,7 +23,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 /// The inodes of files that signal handlers have written to, without being sure that they were not mapped.
-static HANDLERS_FILES: Solo<BTreeSet<u64>> = Solo::new(BTreeSet::new());
+static HANDLERS_FILES: Solo<BTreeSet<u64>> = Solo::new();
 
 /// Adds a shared mapping of this file to the job's list.
 pub fn list(header: &Header) -> Result<(), Errno> {

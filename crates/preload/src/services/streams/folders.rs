@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 type Function = unsafe extern "C" fn(*mut DIR, c_long) -> c_long;
 
 /// The latest entry of each foreign folder that this thread reads.
-static ENTRIES: Solo<BTreeMap<usize, Box<dirent64>>> = Solo::new(BTreeMap::new());
+static ENTRIES: Solo<BTreeMap<usize, Box<dirent64>>> = Solo::new();
 
 /// An entry must be copied before another deputy reads the next.
 static READING: std::sync::Mutex<()> = std::sync::Mutex::new(());

@@ -43,7 +43,7 @@ unsafe extern "C" {
     fn fopencookie(cookie: usize, mode: *const c_char, functions: Functions) -> *mut FILE;
 }
 
-static PROXIES: Solo<BTreeMap<usize, Proxy>> = Solo::new(BTreeMap::new());
+static PROXIES: Solo<BTreeMap<usize, Proxy>> = Solo::new();
 static HAS_HELD_BACK: Flag = Flag::new();
 /// Whether pushed-back bytes are being taken out of a proxy, which must then read no others.
 static IS_DRAINING: Flag = Flag::new();
