@@ -162,6 +162,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Bulk goes beside an errand](423-bulk-beside-an-errand.md)
 - [A handler's return unblocks too](420-a-handlers-return-unblocks.md)
 - [One of each in `preload`](421-one-of-each-in-preload.md)
+- [`preload` once more](610-preload-once-more.md)
 - [The shortcuts of `preload` again, on programs that others wrote](422-preloads-shortcuts-again.md)
 
 ## OpenMP and atomics
