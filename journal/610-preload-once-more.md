@@ -9,7 +9,7 @@ The release needs `protocol` and `preload` under 46,400 lines, and `preload` was
 
 | There were | There is | Before | After |
 |---|---|---|---|
-| two dozen atomic flags, four of them set and put back by hand; five copies of "lock, work, unlock"; two forms of a wait's result; two allocators in libc's area; a trait for one question about a lock | `Flag`; `synchronisation::locked`; a `Result`; one list of shares; a `bool` | 19,483 | 19,346 |
+| two dozen atomic flags, four of them set and put back by hand; four copies of "lock, work, unlock"; two forms of a wait's result; two allocators in libc's area; a trait for one question about a lock | `Flag`; `synchronisation::locked`; a `Result`; one list of shares; a `bool` | 19,483 | 19,346 |
 | our own type for a relocation; two descriptors of a Fortran array; three functions that do nothing; a list of the loads made here; a thread's id's address beside its record; types that held two fields for one caller | libc's; `Array::of`; one; the load's maker; their sum; the fields | 19,346 | 19,180 |
 | the bytes of each trapped instruction, decoded at every trap; a condition variable that only a join of `main` used; a copy of the first environment's address; two ways to change the mask for a while | the decoded instruction; the poll that a timed join uses; the word after the arguments; `Signals::during` | 19,180 | 19,109 |
 | two ways to glance at a record, two to read the file mask, and two to mark a call of libc's | one of each | 19,109 | 19,078 |
