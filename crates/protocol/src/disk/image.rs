@@ -24,7 +24,7 @@ pub(crate) struct Kept {
 #[derive(Debug)]
 pub struct OutOfOrder;
 
-#[derive(Default)]
+#[derive(Default, getset::CopyGetters)]
 pub(crate) struct Image {
     /// `None` if the folder is empty or damaged.
     pub lineage: Option<Lineage>,
@@ -35,20 +35,17 @@ pub(crate) struct Image {
     /// The shards that the last checkpoint lacks, unless it is complete.
     pub uncovered: Option<Vec<ShardId>>,
     /// Some checkpoint has all its pieces.
-    complete: bool,
+    #[getset(get_copy = "pub")]
+    is_complete: bool,
 }
 
 impl Image {
     pub fn blank(lineage: Lineage) -> Self {
-        Self { lineage: Some(lineage), complete: true, ..Self::default() }
+        Self { lineage: Some(lineage), is_complete: true, ..Self::default() }
     }
 
     pub fn damaged(how: String) -> Self {
         Self { damage: Some(how), ..Self::default() }
-    }
-
-    pub fn is_complete(&self) -> bool {
-        self.complete
     }
 
     pub fn replay(&mut self, record: &Record) -> Result<(), OutOfOrder> {
@@ -65,7 +62,7 @@ impl Image {
             Record::Covered(shard) => {
                 self.uncovered.as_mut().ok_or(OutOfOrder)?.retain(|other| other != shard)
             }
-            Record::Complete => (self.complete, self.uncovered) = (true, None),
+            Record::Complete => (self.is_complete, self.uncovered) = (true, None),
             Record::Attempt => self.filling.clear(),
             Record::Entered(label) => {
                 self.whole.retain(|&shard, _| label.keeps(shard));
@@ -85,7 +82,7 @@ impl Image {
     }
 
     fn replay_entry(&mut self, shard: ShardId, entry: &Entry) -> Result<(), OutOfOrder> {
-        let is_whole = self.complete && !self.filling.contains_key(&shard);
+        let is_whole = self.is_complete && !self.filling.contains_key(&shard);
         let kept = self.filling.get_mut(&shard).or(self.whole.get_mut(&shard));
         match entry {
             Entry::Seed(seq, registry) => {

@@ -31,7 +31,7 @@ pub enum Entry {
     Refused(String),
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Joiner {
     boot: u64,
     promise: Option<Formation>,
@@ -49,16 +49,8 @@ pub struct Joiner {
 impl Joiner {
     pub fn new(boot: u64, step: &Step) -> Self {
         let (workers_per_node, now) = (step.configuration.job().workers_per_node, step.now);
-        Self {
-            boot,
-            promise: (step.slot == FIRST_SLOT).then_some(Formation { boot, workers_per_node }),
-            running: None,
-            attempts: 0,
-            join_request_at: now,
-            give_up_at: now + FORMATION_PATIENCE,
-            promised: BTreeMap::new(),
-            refusal: None,
-        }
+        let promise = (step.slot == FIRST_SLOT).then_some(Formation { boot, workers_per_node });
+        Self { boot, promise, join_request_at: now, give_up_at: now + FORMATION_PATIENCE, ..Self::default() }
     }
 
     pub fn poll_timeout(&self) -> Time {

@@ -23,7 +23,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(5);
 
 #[derive(getset::CopyGetters)]
 pub struct LocalMember {
-    me: NodeId,
+    #[getset(get_copy = "pub")]
+    id: NodeId,
     formation: Formation,
     tick_at: Time,
     heartbeat_at: Time,
@@ -48,7 +49,7 @@ impl LocalMember {
         let &Step { ref configuration, timing, now, .. } = step;
         let (job, is_voter) = (configuration.job(), configuration.voters().contains(&me));
         Self {
-            me,
+            id: me,
             formation,
             tick_at: now + timing.tick,
             heartbeat_at: now,
@@ -64,10 +65,6 @@ impl LocalMember {
             raft_group: first_voters(job).contains(&me).then(|| Box::new(RaftGroup::new(me, job))),
             policy: None,
         }
-    }
-
-    pub fn id(&self) -> NodeId {
-        self.me
     }
 
     pub fn is_leased(&self, now: Time) -> bool {
@@ -146,7 +143,7 @@ impl LocalMember {
         self.retry = (self.retry * 2).min(step.timing.tick);
         // All the voters that this node knows of may have been replaced. Any member can tell it who they are now.
         let members = &step.configuration.view().members;
-        let other = members[(self.me.0 + self.ticks_unleased) as usize % members.len()].id;
+        let other = members[(self.id.0 + self.ticks_unleased) as usize % members.len()].id;
         if self.ticks_unleased > 0 && !step.configuration.voters().contains(&other) {
             self.heartbeat_to(other, self.ticks_unleased, step);
         }
@@ -156,7 +153,7 @@ impl LocalMember {
         let epoch = step.configuration.view().epoch;
         let filled = self.filled.iter().filter(|filled| filled.0 == epoch).map(|filled| filled.1);
         let heartbeat = Heartbeat {
-            from: self.me,
+            from: self.id,
             sent: step.now,
             known: step.configuration.view_changes().len(),
             deaf,
@@ -172,7 +169,7 @@ impl LocalMember {
     fn report(&self, step: &mut Step) {
         let leader = self.raft_group.as_ref().and_then(|raft_group| raft_group.leader());
         let Some((detector, leader)) = self.detector.as_ref().zip(leader) else { return };
-        let report = detector.report(self.me, &step.configuration, step.now);
+        let report = detector.report(self.id, &step.configuration, step.now);
         if !report.is_empty() {
             debug!(?report, "reporting suspects to the leader");
             step.send(leader, ControlMessage::Report(report));
@@ -184,7 +181,7 @@ impl LocalMember {
             // Heartbeats and grants are by far the most common, and what follows from them can wait for the next
             // tick.
             ControlMessage::Heartbeat(heartbeat) => return self.handle_heartbeat(&heartbeat, step),
-            ControlMessage::Grant(grant) if grant.to == self.me => return self.handle_grant(&grant, step),
+            ControlMessage::Grant(grant) if grant.to == self.id => return self.handle_grant(&grant, step),
             ControlMessage::Busy(node) => {
                 self.detector.iter_mut().for_each(|detector| detector.handle_busy(node))
             }
@@ -203,7 +200,7 @@ impl LocalMember {
                 }
             }
             ControlMessage::Raft { from, to, message }
-                if to == self.me && !step.configuration.is_out(from) =>
+                if to == self.id && !step.configuration.is_out(from) =>
             {
                 let start = || Box::new(RaftGroup::new(to, step.configuration.job()));
                 self.raft_group.get_or_insert_with(start).handle_message(&message);
@@ -227,7 +224,7 @@ impl LocalMember {
             detector.handle_heartbeat(heartbeat, &step.configuration, step.now);
             self.policy.iter_mut().for_each(|policy| policy.handle_heartbeat(heartbeat));
             let (generation, leads) = (step.configuration.generation(), self.policy.is_some());
-            let grant = Grant { from: self.me, to: heartbeat.from, sent: heartbeat.sent, generation, leads };
+            let grant = Grant { from: self.id, to: heartbeat.from, sent: heartbeat.sent, generation, leads };
             step.send(grant.to, ControlMessage::Grant(grant));
         }
     }
@@ -270,7 +267,7 @@ impl LocalMember {
                 self.policy = None;
                 return;
             };
-            let policy = self.policy.get_or_insert_with(|| LeaderPolicy::new(self.me, step.timing));
+            let policy = self.policy.get_or_insert_with(|| LeaderPolicy::new(self.id, step.timing));
             if !raft_group.may_propose(&step.configuration) {
                 return;
             }
@@ -302,15 +299,15 @@ impl LocalMember {
                 .take_while(|view_change| matches!(view_change, ViewChange::Filled(_)))
                 .take(LATE_TICKS as usize);
             let news = ViewChanges::after(self.followed - fills.count(), configuration);
-            let others = configuration.view().members.iter().filter(|member| member.id != self.me);
+            let others = configuration.view().members.iter().filter(|member| member.id != self.id);
             step.outbox.extend(others.map(|member| (member.slot, ControlMessage::ViewChanges(news.clone()))));
         }
         self.followed = configuration.view_changes().len();
         self.filled.retain(|&(epoch, shard)| {
-            epoch == configuration.view().epoch && configuration.placement().awaits(shard, self.me)
+            epoch == configuration.view().epoch && configuration.placement().awaits(shard, self.id)
         });
         self.lease.follow(configuration);
-        if configuration.voters().contains(&self.me) {
+        if configuration.voters().contains(&self.id) {
             self.detector
                 .get_or_insert_with(|| FailureDetector::new(step.timing, configuration, step.now))
                 .follow(configuration, step.now);

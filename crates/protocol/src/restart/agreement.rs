@@ -290,11 +290,8 @@ impl Agreement {
         }
         machines.sort_by_key(|(peer, _)| current.place_of(*peer));
         let is_spare = |beat: &&Beat| current.place_of(beat.from).is_none() && beat.name == self.own.name;
-        let mut spares: Vec<_> = self
-            .heard
-            .values()
-            .filter(|(beat, came)| is_spare(&beat) && now < *came + self.timeout / 2)
-            .collect();
+        let fresh = self.heard.values().filter(|(_, came)| now < *came + self.timeout / 2);
+        let mut spares = Vec::from_iter(fresh.filter(|(beat, _)| is_spare(&beat)));
         spares.sort_by_key(|(_, came)| std::cmp::Reverse(*came));
         for (Beat { from, .. }, _) in spares {
             if machines.iter().all(|(peer, _)| peer.machine != from.machine) {
@@ -335,10 +332,7 @@ impl Agreement {
 
     fn silent(&self, now: Duration) -> Vec<Peer> {
         let came = |peer| self.heard.get(peer).map_or(self.entered, |(_, came)| self.entered.max(*came));
-        self.members()
-            .iter()
-            .filter(|&peer| *peer != self.own.from && now >= came(peer) + self.timeout)
-            .copied()
-            .collect()
+        let others = self.members().iter().filter(|&&peer| peer != self.own.from);
+        others.filter(|&peer| now >= came(peer) + self.timeout).copied().collect()
     }
 }

@@ -3,11 +3,15 @@
 use serde::{Deserialize, Serialize};
 
 /// Standard input so far.
-#[derive(Default)]
+#[derive(Default, getset::Getters)]
 pub struct Input {
     /// Whether it is a file, and which, in the driver's own encoding. Only the first machine knows that by itself.
     pub source: Option<Vec<u8>>,
+    /// From its start.
+    #[getset(get = "pub")]
     bytes: Vec<u8>,
+    /// What follows those.
+    #[getset(get = "pub")]
     rest: Rest,
 }
 
@@ -32,16 +36,6 @@ pub struct Digest {
 }
 
 impl Input {
-    /// From its start.
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes
-    }
-
-    /// What follows those.
-    pub fn rest(&self) -> &Rest {
-        &self.rest
-    }
-
     /// Takes a piece, which may be known already.
     pub fn add(&mut self, offset: usize, bytes: &[u8], rest: Rest) {
         if let Some(new) = self.bytes.len().checked_sub(offset).and_then(|known| bytes.get(known..)) {

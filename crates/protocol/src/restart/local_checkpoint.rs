@@ -14,24 +14,18 @@ use std::sync::Arc;
 const STRIPE_PAGES: u64 = 512;
 
 /// One member's shares of one checkpoint.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, getset::CopyGetters, getset::Getters)]
 pub struct LocalCheckpoint {
+    #[getset(get_copy = "pub(super)")]
     checkpoint: CheckpointId,
     /// With their numbers, in order.
+    #[getset(get = "pub(super)")]
     shares: Vec<(usize, Arc<Share>)>,
 }
 
 impl LocalCheckpoint {
     pub(super) fn new(checkpoint: CheckpointId, shares: Vec<(usize, Arc<Share>)>) -> Self {
         Self { checkpoint, shares }
-    }
-
-    pub(super) fn checkpoint(&self) -> CheckpointId {
-        self.checkpoint
-    }
-
-    pub(super) fn shares(&self) -> &[(usize, Arc<Share>)] {
-        &self.shares
     }
 
     /// Each worker, with the number of its share.

@@ -191,10 +191,9 @@ impl Shares {
 
     /// Takes the next piece of a share.
     pub fn take(&mut self, Piece { id, base, pages, rest }: Piece) {
-        let begin = || {
-            base.map_or(Some(Share::default()), |base| {
-                self.whole.get(&(base, id.1)).map(|it| Share::clone(it))
-            })
+        let begin = || match base {
+            Some(base) => self.whole.get(&(base, id.1)).map(|it| Share::clone(it)),
+            None => Some(Share::default()),
         };
         // The base may be gone if the program ended while this was on its way.
         let Some(mut share) = self.partial.remove(&id).or_else(begin) else { return };

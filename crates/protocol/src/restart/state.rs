@@ -190,11 +190,8 @@ impl State {
                     let others = incarnation.members[1..].iter();
                     others.for_each(|&to| self.post(to, Note::Undo(origin, interval, records.clone())));
                 }
-                self.heritage
-                    .as_mut()
-                    .expect("workers run only when all have it")
-                    .undo
-                    .add(interval, records);
+                let heritage = self.heritage.as_mut().expect("workers run only when all have it");
+                heritage.undo.add(interval, records);
                 self.post(origin, Note::Noted);
             }
             Note::Adjourn => self.run.is_adjourning = true,

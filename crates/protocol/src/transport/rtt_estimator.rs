@@ -31,11 +31,13 @@ const RETRIES_PER_TIMEOUT: u32 = 20;
 const ASKS_PER_LOSS: usize = 200;
 const MOST_ASKS_OWED: usize = 2_000;
 
-#[derive(Debug)]
+#[derive(Debug, Default, getset::CopyGetters)]
 pub struct RttEstimator {
     pub ack_delay: Duration,
     round_trip: Duration,
     deviation: Duration,
+    /// How long to wait for an acknowledgement that was asked for.
+    #[getset(get_copy = "pub")]
     retry: Duration,
     longest_backoff: Duration,
     asks: usize,
@@ -52,9 +54,7 @@ impl RttEstimator {
             deviation: FIRST_ROUND_TRIP / 2,
             retry: FIRST_ROUND_TRIP * 3,
             longest_backoff: (job.failure_timeout / RETRIES_PER_TIMEOUT).min(LONGEST_RETRY),
-            asks: 0,
-            bulk_slow_until: Time(0),
-            hurried: false,
+            ..Self::default()
         }
     }
 
@@ -84,11 +84,6 @@ impl RttEstimator {
         let asks = self.asks > 0 || self.hurried;
         self.asks = self.asks.saturating_sub(1);
         asks
-    }
-
-    /// How long to wait for an acknowledgement that was asked for.
-    pub fn retry(&self) -> Duration {
-        self.retry
     }
 
     /// How much longer to wait for one that was not.

@@ -45,7 +45,7 @@ pub struct Outgoing<'a> {
     pub segment: Option<(u64, &'a [u8])>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, getset::CopyGetters)]
 pub struct Sender {
     framer: Framer,
     /// Framed messages. The first `cut` bytes are already in segments.
@@ -63,6 +63,7 @@ pub struct Sender {
     last_progress: Option<Time>,
     /// How long the peer has not answered. It is summed from the waits between retransmissions, so a pause of this
     /// node adds nothing.
+    #[getset(get_copy = "pub")]
     unanswered: Duration,
 }
 
@@ -79,10 +80,6 @@ impl Sender {
 
     pub fn is_drained(&self) -> bool {
         self.flight.is_empty() && self.stream.is_empty()
-    }
-
-    pub fn unanswered(&self) -> Duration {
-        self.unanswered
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

@@ -87,7 +87,9 @@ pub struct Worker {
     /// The step whose request is outstanding.
     awaited: Option<Step>,
     deadline_passed: bool,
-    next: bool,
+    /// Whether the worker's turn is near, at a lock that is on its node.
+    #[getset(get_copy = "pub")]
+    is_next: bool,
     requests: VecDeque<Request>,
 }
 
@@ -118,11 +120,11 @@ impl Worker {
         match reply {
             Reply::Mail(..) => unreachable!("mail is not for the page logic"),
             Reply::Next => {
-                self.next = true;
+                self.is_next = true;
                 self.warm_copies(memory);
             }
             Reply::Done(done) => {
-                self.next = false;
+                self.is_next = false;
                 let step = self.awaited.take().expect("the node answers only what was asked");
                 self.finish(&step, done, memory);
                 self.advance(memory);
@@ -168,11 +170,6 @@ impl Worker {
     /// Those of these pages that it may have stored to in this generation.
     pub fn touched(&self, pages: Range<Page>) -> Vec<Range<Page>> {
         self.mappings.granted_within(pages)
-    }
-
-    /// Whether the worker's turn is near, at a lock that is on its node.
-    pub fn is_next(&self) -> bool {
-        self.next
     }
 
     /// Whether the worker holds `lock`.
