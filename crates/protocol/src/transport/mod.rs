@@ -91,7 +91,7 @@ pub struct Links {
     /// The peers that have been sent a notice since their last packet came.
     notified: BTreeSet<Slot>,
     alarms: BinaryHeap<Reverse<(Time, Slot)>>,
-    rtt_estimator: RttEstimator,
+    rtt: RttEstimator,
     paths: Paths,
     /// Pings, pongs and relayed packets that are ready to leave. Each answers an input, and all leave with the next
     /// poll.
@@ -111,7 +111,7 @@ impl Links {
             ready: VecDeque::new(),
             notified: BTreeSet::new(),
             alarms: BinaryHeap::new(),
-            rtt_estimator: RttEstimator::new(job),
+            rtt: RttEstimator::new(job),
             paths: Paths::new(job.slot_of(me), job),
             signals: VecDeque::new(),
             overhead: Overhead::default(),
@@ -131,7 +131,7 @@ impl Links {
             }
         }
         self.notified.clear();
-        self.rtt_estimator.ask_for(ASKS_PER_CHANGE * peers.len());
+        self.rtt.ask_for(ASKS_PER_CHANGE * peers.len());
         for peer in peers {
             self.by_slot[self.job.slot_of(peer).index()].get_or_insert_with(|| Link {
                 peer,
@@ -192,9 +192,7 @@ impl Links {
             (None, _) => return self.handle_link_packet(from, relay, bytes, now, deliver),
             (Some(Signal::Detour { .. }), _) => return Err(Refusal::Malformed),
             (Some(Signal::Ping(sent)), _) => self.signal(from, relay, Signal::Pong(sent)),
-            (Some(Signal::Pong(sent)), None) => {
-                self.paths.handle_pong(from, now - sent, &mut self.rtt_estimator)
-            }
+            (Some(Signal::Pong(sent)), None) => self.paths.handle_pong(from, now - sent, &mut self.rtt),
             (Some(Signal::Pong(sent)), Some(relay)) => {
                 if self.paths.handle_scout(from, relay, sent) {
                     self.resend_to(self.job.machine_of(from), now);
@@ -255,12 +253,12 @@ impl Links {
             return Err(Refusal::NotForMe);
         }
         let is_new = packet.segment.is_some_and(|(sequence, _)| link.receiver.lacks(sequence));
-        let acknowledged = link.sender.handle_ack(packet.ack, packet.flags, now, &mut self.rtt_estimator);
-        link.receiver.handle_packet(&packet, now, &mut self.rtt_estimator, |message| deliver(peer, message));
+        let acknowledged = link.sender.handle_ack(packet.ack, packet.flags, now, &mut self.rtt);
+        link.receiver.handle_packet(&packet, now, &mut self.rtt, |message| deliver(peer, message));
         self.notified.remove(&from);
         self.wake(from);
         match (relay, acknowledged) {
-            (None, Some(sent)) => self.paths.handle_acknowledged(from, sent, &self.rtt_estimator),
+            (None, Some(sent)) => self.paths.handle_acknowledged(from, sent, &self.rtt),
             (Some(relay), _) if is_new && self.paths.handle_overtaken(from, relay, now) => {
                 self.resend_to(self.job.machine_of(from), now)
             }
@@ -279,12 +277,12 @@ impl Links {
             self.alarms.pop();
             if let Some(link) = self.by_slot[slot.index()].as_mut().filter(|link| link.alarm == Some(at)) {
                 link.alarm = None;
-                link.sender.handle_timeout(now, &self.rtt_estimator);
+                link.sender.handle_timeout(now, &self.rtt);
                 self.wake(slot);
             }
         }
         let is_peer = |slot: Slot| self.by_slot[slot.index()].is_some();
-        for Step { ping, scout } in self.paths.handle_timeout(now, &self.rtt_estimator, is_peer) {
+        for Step { ping, scout } in self.paths.handle_timeout(now, &self.rtt, is_peer) {
             self.signal(ping, None, Signal::Ping(now));
             if scout.is_some() {
                 self.signal(ping, scout, Signal::Ping(now));
@@ -310,8 +308,7 @@ impl Links {
         let link = self.by_slot[to.index()].as_mut()?;
         let ack_is_due = link.receiver.poll_timeout().is_some_and(|at| at <= now);
         let bare = || ack_is_due.then_some(Outgoing { flags: Flags::default(), segment: None });
-        let Outgoing { flags, segment } =
-            link.sender.poll(self.room, now, &mut self.rtt_estimator).or_else(bare)?;
+        let Outgoing { flags, segment } = link.sender.poll(self.room, now, &mut self.rtt).or_else(bare)?;
         let (ack, owed) = link.receiver.take_ack();
         let generations = (self.job.generation_of(self.me), self.job.generation_of(link.peer));
         let bytes = Packet { flags: flags | owed, generations, ack, segment }.encode();
@@ -325,7 +322,7 @@ impl Links {
             self.overhead.resent_bytes += carried as u64;
         }
         if carried > 0 {
-            self.paths.handle_sent(to, now, &self.rtt_estimator);
+            self.paths.handle_sent(to, now, &self.rtt);
         }
         if let Some(relay) = self.paths.relay(to)
             && carried <= self.room
@@ -356,7 +353,7 @@ impl Links {
 
     /// From now on, acknowledges everything at once and asks the same of others.
     pub fn hurry(&mut self, now: Time) {
-        self.rtt_estimator.hurried = true;
+        self.rtt.hurried = true;
         for slot in (0..self.job.slots()).map(Slot) {
             if let Some(link) = &mut self.by_slot[slot.index()] {
                 link.receiver.hurry(now);

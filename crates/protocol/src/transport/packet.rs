@@ -89,12 +89,8 @@ impl<'a> Packet<'a> {
 }
 
 /// Appends a varint.
-pub fn put_number(out: &mut Vec<u8>, mut number: u64) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
+pub fn put_number(out: &mut Vec<u8>, number: u64) {
+    postcard::to_io(&number, out).expect("a vector has room for it");
 }
 
 /// Takes a varint off the front, if a whole one is there.

@@ -102,28 +102,28 @@ impl Paths {
     }
 
     /// A segment leaves.
-    pub fn handle_sent(&mut self, to: Slot, now: Time, rtt_estimator: &RttEstimator) {
+    pub fn handle_sent(&mut self, to: Slot, now: Time, rtt: &RttEstimator) {
         let Some(path) = self.path(to) else { return };
         path.last_sent = now;
         if path.doubt.is_none() {
-            self.doubt(to, now, now + self.unproven_wait() + rtt_estimator.retry());
+            self.doubt(to, now, now + self.unproven_wait() + rtt.retry());
         }
     }
 
     /// An acknowledgement has come straight back, of a segment that left at `sent`.
-    pub fn handle_acknowledged(&mut self, by: Slot, sent: Time, rtt_estimator: &RttEstimator) {
+    pub fn handle_acknowledged(&mut self, by: Slot, sent: Time, rtt: &RttEstimator) {
         let Some(path) = self.path(by) else { return };
         let proven = path.doubt.take_if(|doubt| doubt.relay.is_none() && doubt.since <= sent).is_some();
         let last_sent = path.last_sent;
         if proven && sent < last_sent {
-            self.doubt(by, last_sent, last_sent + self.unproven_wait() + rtt_estimator.retry());
+            self.doubt(by, last_sent, last_sent + self.unproven_wait() + rtt.retry());
         }
     }
 
-    pub fn handle_pong(&mut self, from: Slot, round_trip: Duration, rtt_estimator: &mut RttEstimator) {
+    pub fn handle_pong(&mut self, from: Slot, round_trip: Duration, rtt: &mut RttEstimator) {
         if self.path(from).and_then(|path| path.doubt.take()).is_some() {
             // The time that a stalled packet took is no measure of the usual round trip.
-            rtt_estimator.handle_round_trip(round_trip.min(2 * rtt_estimator.retry()));
+            rtt.handle_round_trip(round_trip.min(2 * rtt.retry()));
         }
     }
 
@@ -159,14 +159,14 @@ impl Paths {
     pub fn handle_timeout(
         &mut self,
         now: Time,
-        rtt_estimator: &RttEstimator,
+        rtt: &RttEstimator,
         is_peer: impl Fn(Slot) -> bool,
     ) -> Vec<Step> {
         if self.alarm.is_none_or(|alarm| now < alarm) {
             return Vec::new();
         }
-        let steps = (0..self.job.machines)
-            .filter_map(|machine| self.step(Machine(machine), now, rtt_estimator, &is_peer));
+        let steps =
+            (0..self.job.machines).filter_map(|machine| self.step(Machine(machine), now, rtt, &is_peer));
         let steps = steps.collect();
         self.alarm =
             self.by_machine.iter().filter_map(|path| Some(path.doubt?.due.max(now + SHORTEST_WAIT))).min();
@@ -177,7 +177,7 @@ impl Paths {
         &mut self,
         machine: Machine,
         now: Time,
-        rtt_estimator: &RttEstimator,
+        rtt: &RttEstimator,
         is_peer: impl Fn(Slot) -> bool,
     ) -> Option<Step> {
         let index = usize::from(machine.0);
@@ -189,7 +189,7 @@ impl Paths {
             via != machine && via != self.home && is_peer(slot) && doubt.is_none_or(|doubt| doubt.pings == 0)
         };
         let scout = if doubt.pings > 0 { self.choose(0..self.job.slots(), is_clear) } else { None };
-        let wait = rtt_estimator.backoff(doubt.pings).max(SHORTEST_WAIT);
+        let wait = rtt.backoff(doubt.pings).max(SHORTEST_WAIT);
         (doubt.due, doubt.pings, doubt.unanswered) = (now + wait, doubt.pings + 1, doubt.unanswered + wait);
         self.by_machine[index].doubt = Some(doubt);
         Some(Step { ping, scout })

@@ -35,7 +35,7 @@ impl Receiver {
         &mut self,
         packet: &Packet,
         now: Time,
-        rtt_estimator: &mut RttEstimator,
+        rtt: &mut RttEstimator,
         mut deliver: impl FnMut(&[u8]),
     ) {
         if packet.flags.contains(Flags::ASK) {
@@ -47,7 +47,7 @@ impl Receiver {
         };
         if packet.flags.contains(Flags::RESENT) {
             self.owed |= Flags::MENDED;
-            rtt_estimator.handle_loss();
+            rtt.handle_loss();
         }
         if sequence == self.next {
             self.consume(bytes, &mut deliver);
@@ -59,10 +59,10 @@ impl Receiver {
         }
         self.unacknowledged += 1;
         let gap = !self.early.is_empty() && !packet.flags.contains(Flags::BEHIND_BULK);
-        if gap || self.unacknowledged >= ACK_EVERY || rtt_estimator.hurried {
+        if gap || self.unacknowledged >= ACK_EVERY || rtt.hurried {
             self.ack_at = Some(now);
         } else {
-            self.ack_at.get_or_insert(now + rtt_estimator.ack_delay);
+            self.ack_at.get_or_insert(now + rtt.ack_delay);
         }
     }
 

@@ -34,8 +34,8 @@ struct Segment {
 }
 
 impl Segment {
-    fn patience(&self, now: Time, rtt_estimator: &RttEstimator) -> Duration {
-        if self.bulk { rtt_estimator.bulk_retry(self.resends, now) } else { rtt_estimator.retry() }
+    fn patience(&self, now: Time, rtt: &RttEstimator) -> Duration {
+        if self.bulk { rtt.bulk_retry(self.resends, now) } else { rtt.retry() }
     }
 }
 
@@ -86,7 +86,7 @@ impl Sender {
         self.retry_at
     }
 
-    pub fn handle_timeout(&mut self, now: Time, rtt_estimator: &RttEstimator) {
+    pub fn handle_timeout(&mut self, now: Time, rtt: &RttEstimator) {
         if self.retry_at.is_none_or(|at| now < at) {
             return;
         }
@@ -96,19 +96,13 @@ impl Sender {
             self.resend(0, now);
         }
         self.tries += 1;
-        let wait = rtt_estimator.backoff(self.tries);
+        let wait = rtt.backoff(self.tries);
         self.unanswered += wait;
         self.retry_at = Some(now + wait);
     }
 
     /// Gives the time at which the newest segment that this acknowledges was first sent.
-    pub fn handle_ack(
-        &mut self,
-        ack: Ack,
-        flags: Flags,
-        now: Time,
-        rtt_estimator: &mut RttEstimator,
-    ) -> Option<Time> {
+    pub fn handle_ack(&mut self, ack: Ack, flags: Flags, now: Time, rtt: &mut RttEstimator) -> Option<Time> {
         let arrived = ack.next.checked_sub(self.first).filter(|&n| n <= self.flight.len() as u64)?;
         let newest = (arrived as usize).checked_sub(1).map(|index| &self.flight[index]);
         let sent = newest.map(|newest| newest.first_sent);
@@ -116,26 +110,26 @@ impl Sender {
             let timed =
                 flags.contains(Flags::ANSWER) && !flags.contains(Flags::MENDED) && self.flight_bulks == 0;
             if timed && newest.asked {
-                rtt_estimator.handle_round_trip(now - newest.first_sent);
+                rtt.handle_round_trip(now - newest.first_sent);
             }
-            self.retire(arrived as usize, now, rtt_estimator);
+            self.retire(arrived as usize, now, rtt);
         } else if flags.contains(Flags::ANSWER) {
-            self.handle_empty_answer(now, rtt_estimator);
+            self.handle_empty_answer(now, rtt);
         }
         if ack.beyond != 0 {
-            self.fill_gaps(ack.beyond, now, rtt_estimator);
+            self.fill_gaps(ack.beyond, now, rtt);
         }
         if flags.contains(Flags::MENDED) {
-            rtt_estimator.handle_loss();
-            self.resend_burst(now, |segment| now - segment.last_sent > segment.patience(now, rtt_estimator));
+            rtt.handle_loss();
+            self.resend_burst(now, |segment| now - segment.last_sent > segment.patience(now, rtt));
         }
         sent
     }
 
-    fn retire(&mut self, count: usize, now: Time, rtt_estimator: &mut RttEstimator) {
+    fn retire(&mut self, count: usize, now: Time, rtt: &mut RttEstimator) {
         for segment in self.flight.drain(..count) {
             if segment.bulk && segment.resends == 0 {
-                rtt_estimator.handle_bulk_trip(segment.first_sent, now);
+                rtt.handle_bulk_trip(segment.first_sent, now);
             }
             self.flight_bytes -= segment.bytes.len();
             self.flight_bulks -= usize::from(segment.bulk);
@@ -145,28 +139,28 @@ impl Sender {
         self.unanswered = Duration::ZERO;
         self.last_progress = Some(now);
         let ends = self.flight.front().zip(self.flight.back());
-        self.retry_at = ends.map(|(front, back)| front.due.min(back.due).max(now + rtt_estimator.retry()));
+        self.retry_at = ends.map(|(front, back)| front.due.min(back.due).max(now + rtt.retry()));
     }
 
     /// The peer answers, yet lacks the first segment in flight. If that is bulk, it is slow or its TCP connection
     /// broke.
-    fn handle_empty_answer(&mut self, now: Time, rtt_estimator: &RttEstimator) {
+    fn handle_empty_answer(&mut self, now: Time, rtt: &RttEstimator) {
         let Some(front) = self.flight.front() else { return };
         if !front.bulk || front.resends < BULK_TRIES {
             self.unanswered = Duration::ZERO;
         }
         let since = self.last_progress.map_or(front.last_sent, |progress| progress.max(front.last_sent));
-        if front.bulk && now - since > front.patience(now, rtt_estimator) {
+        if front.bulk && now - since > front.patience(now, rtt) {
             self.resend(0, now);
         }
     }
 
-    fn fill_gaps(&mut self, beyond: u64, now: Time, rtt_estimator: &RttEstimator) {
+    fn fill_gaps(&mut self, beyond: u64, now: Time, rtt: &RttEstimator) {
         let reported = (beyond.ilog2() as usize + 2).min(self.flight.len());
         for index in 0..reported {
             let segment = &mut self.flight[index];
             segment.arrived |= index > 0 && beyond >> (index - 1) & 1 == 1;
-            let untried = segment.resends == 0 || now - segment.last_sent > rtt_estimator.retry();
+            let untried = segment.resends == 0 || now - segment.last_sent > rtt.retry();
             if !segment.arrived && !segment.bulk && untried {
                 self.resend(index, now);
             }
@@ -195,12 +189,12 @@ impl Sender {
     }
 
     /// The next thing to send, in packets that carry `room` bytes unless they are bulk.
-    pub fn poll(&mut self, room: usize, now: Time, rtt_estimator: &mut RttEstimator) -> Option<Outgoing<'_>> {
+    pub fn poll(&mut self, room: usize, now: Time, rtt: &mut RttEstimator) -> Option<Outgoing<'_>> {
         let behind = Flags::BEHIND_BULK.when(self.flight_bulks > 0);
         while let Some(sequence) = self.to_resend.pop_front() {
             if let Some(index) = sequence.checked_sub(self.first) {
                 if self.tries == 0 && !self.flight[index as usize].bulk {
-                    self.retry_by(now + rtt_estimator.retry());
+                    self.retry_by(now + rtt.retry());
                 }
                 let segment = Some((sequence, &self.flight[index as usize].bytes[..]));
                 return Some(Outgoing { flags: Flags::RESENT | Flags::ASK | behind, segment });
@@ -214,22 +208,21 @@ impl Sender {
             return None;
         }
         let sequence = self.first + self.flight.len() as u64;
-        let segment = self.launch(room, now, rtt_estimator);
+        let segment = self.launch(room, now, rtt);
         Some(Outgoing {
             flags: Flags::ASK.when(segment.asked) | behind,
             segment: Some((sequence, &segment.bytes)),
         })
     }
 
-    fn launch(&mut self, room: usize, now: Time, rtt_estimator: &mut RttEstimator) -> &Segment {
+    fn launch(&mut self, room: usize, now: Time, rtt: &mut RttEstimator) -> &Segment {
         let bulk = self.stream.len() - self.cut > SMALL_BURST * room;
         let bytes = self.cut_off(if bulk { LARGEST_PACKET - HEADER_ROOM } else { room });
         self.flight_bytes += bytes.len();
         self.flight_bulks += usize::from(bulk);
-        let asked = bulk || rtt_estimator.take_ask();
+        let asked = bulk || rtt.take_ask();
         let prompt = asked && self.flight_bulks == 0;
-        let due =
-            now + rtt_estimator.retry() + if prompt { Duration::ZERO } else { rtt_estimator.unasked_wait() };
+        let due = now + rtt.retry() + if prompt { Duration::ZERO } else { rtt.unasked_wait() };
         if self.tries == 0 {
             self.retry_by(due);
         }

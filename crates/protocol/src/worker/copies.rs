@@ -110,15 +110,9 @@ impl Copies {
         self.copies.entry(page).and_modify(|copy| copy.is_for_store = true);
     }
 
-    /// Makes consecutive absent pages copies.
-    pub fn make(
-        &mut self,
-        first: Page,
-        pages: &mut [PageBytes],
-        is_for_load: bool,
-        memory: &mut impl Memory,
-    ) {
-        for (page, bytes) in (first.0..).map(Page).zip(&*pages) {
+    /// Takes twins of consecutive absent pages, which are about to become copies.
+    pub fn add(&mut self, first: Page, pages: &[PageBytes], is_for_load: bool) {
+        for (page, bytes) in (first.0..).map(Page).zip(pages) {
             if self.disappointments.contains(&page) {
                 self.disappointments.clear();
             }
@@ -126,7 +120,6 @@ impl Copies {
             self.copies
                 .insert(page, Copy { twin, changes: 0, patience: 0, is_for_load, is_for_store: false });
         }
-        memory.install(first, pages);
     }
 
     /// A copy has been made for a store outside any section.

@@ -125,7 +125,8 @@ impl Worker {
         for (page, bytes) in (first.0..).map(Page).zip(&mut *pages) {
             self.writes.overlay(page, bytes);
         }
-        self.copies.make(first, pages, access == Access::Read, memory);
+        self.copies.add(first, pages, access == Access::Read);
+        memory.install(first, pages);
     }
 
     /// The copies that were made from bypasses. The node would not say when they are stale.

@@ -96,8 +96,6 @@ pub(crate) struct Client {
     pub oldest: Option<Stamp>,
     /// It has no unsent byte, and will make none, with a stamp earlier than this.
     pub floor: Stamp,
-    /// The registry knows that it has finished or died.
-    pub retired: bool,
     /// How its process ended, and whether the registry has been sent that.
     pub exit: Option<Exit>,
     pub exit_sent: bool,
@@ -114,6 +112,6 @@ impl Client {
 
     /// The entry of a worker that [has departed](super::clients). How it ended no longer matters.
     pub fn departed() -> Self {
-        Self { retired: true, exit: Some(Exit::Status(0)), exit_sent: true, ..Self::default() }
+        Self { exit: Some(Exit::Status(0)), exit_sent: true, ..Self::default() }
     }
 }

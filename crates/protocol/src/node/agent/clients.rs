@@ -92,7 +92,7 @@ impl Clients {
             }
             if let Some(exit) = client.exit
                 && client.exit_sent
-                && !client.retired
+                && !self.has_retired(worker)
             {
                 asks.push(Ask::Exit(worker, exit));
             }
@@ -104,21 +104,18 @@ impl Clients {
 
     /// No worker here has an unsent byte, or will make one, with a stamp earlier than this.
     pub fn floor(&self) -> Option<Stamp> {
-        let floor = |client: &Client| match client.task {
-            _ if client.exit_sent || client.retired => None,
+        let floor = |(worker, client): (WorkerId, &Client)| match client.task {
+            _ if client.exit_sent || self.has_retired(worker) => None,
             // Its answer will bring it the node's time.
             Task::Answer(_) => client.oldest,
             _ => Some(client.floor),
         };
-        self.table.values().filter_map(floor).min()
+        self.iter().filter_map(floor).min()
     }
 
     /// A worker of any node has left with a value, or has died.
     pub fn retire(&mut self, worker: WorkerId, value: Option<u64>) {
         self.retired.insert(worker, value);
-        if let Some(client) = self.table.get_mut(&worker) {
-            client.retired = true;
-        }
     }
 
     pub fn has_retired(&self, worker: WorkerId) -> bool {
@@ -133,7 +130,7 @@ impl Clients {
     /// Forgets the workers that have departed, and gives them.
     pub fn take_departed(&mut self, cx: &Context) -> Vec<WorkerId> {
         let has_departed = |&worker: &WorkerId, client: &mut Client| {
-            client.retired && client.exit_sent && cx.pending.count(worker) == 0
+            client.exit_sent && self.retired.contains_key(&worker) && cx.pending.count(worker) == 0
         };
         self.table.extract_if(has_departed).map(|(worker, _)| worker).collect()
     }

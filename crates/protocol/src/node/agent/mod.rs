@@ -303,7 +303,7 @@ impl Agent {
         let client = self.clients.of(worker);
         client.exit_sent = true;
         if let Some(exit) = client.exit
-            && !client.retired
+            && !self.clients.has_retired(worker)
         {
             cx.ask_registry(Ask::Exit(worker, exit));
         }

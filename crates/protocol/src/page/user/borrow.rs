@@ -11,6 +11,9 @@ use crate::context::Context;
 use crate::wire::{Lent, ToPageUser};
 use lockclock_memory::{Block, Excerpts, PageDiff, PageSet, Stamp, runs};
 
+/// A reader, the pages that it has asked for, and their owner's time.
+pub(super) type Loan = (NodeId, PageSet, Stamp);
+
 /// The loans of a block's pages that are on their way to a node.
 #[derive(Default)]
 pub(super) struct Loans {
@@ -23,8 +26,8 @@ pub(super) struct Loans {
     overtaken_at: Stamp,
     /// Another sharer has failed to pass pages on.
     wants_direct: bool,
-    /// Pages to pass on once they have come, each with their reader and their owner's time.
-    relays: Vec<(NodeId, PageSet, Stamp)>,
+    /// Pages to pass on once they have come.
+    relays: Vec<Loan>,
 }
 
 impl Loans {
@@ -67,14 +70,8 @@ impl PageUser {
     }
 
     /// Sends a reader the pages `given`, as the other nodes know them.
-    pub(super) fn send_lent(
-        &mut self,
-        block: Block,
-        reader: NodeId,
-        (asked, given): (PageSet, PageSet),
-        time: Stamp,
-        cx: &mut Context,
-    ) {
+    pub(super) fn send_lent(&mut self, block: Block, loan: Loan, given: PageSet, cx: &mut Context) {
+        let (reader, asked, time) = loan;
         let twins = &self.blocks.entry(block).or_default().twins;
         let mut contents = Excerpts::with_room(given.len());
         for (page, now) in block.pages(given).zip(cx.image.gather(block, given, &mut self.buffer)) {
@@ -119,18 +116,18 @@ impl PageUser {
         cached.loans.spoiled &= !pages;
         cached.loans.frameless &= !pages;
         cached.loans.overtaken &= !pages;
-        for (reader, pages, time) in std::mem::take(&mut cached.loans.relays) {
-            self.handle_relay(block, (reader, pages, time), cx);
+        for relay in std::mem::take(&mut cached.loans.relays) {
+            self.handle_relay(block, relay, cx);
         }
         self.recharge(block, cx);
     }
 
     /// The owner of some pages has this node pass them on to another reader.
-    pub(super) fn handle_relay(&mut self, block: Block, relay: (NodeId, PageSet, Stamp), cx: &mut Context) {
-        let ((reader, pages, time), cached) = (relay, self.block(block));
+    pub(super) fn handle_relay(&mut self, block: Block, relay: Loan, cx: &mut Context) {
+        let ((_, pages, _), cached) = (relay, self.block(block));
         if (pages & cached.states[Fetching]).is_empty() {
             let given = pages & cached.states[Shared];
-            self.send_lent(block, reader, (pages, given), time, cx);
+            self.send_lent(block, relay, given, cx);
         } else {
             cached.loans.relays.push(relay);
         }

@@ -109,7 +109,8 @@ impl PageUser {
             ToPageUser::Relay { reader, pages, time } => self.handle_relay(block, (reader, pages, time), cx),
             ToPageUser::Lent(lent) => self.handle_lent(block, &lent, cx),
             ToPageUser::Sharing(ToSharer::Update(id, update)) => {
-                self.handle_update((from, id), block, &update, cx)
+                let unwanted = self.handle_update(block, &update, cx);
+                cx.tell_sharer(from, block, ToSharer::Answer(id, unwanted));
             }
             ToPageUser::Sharing(ToSharer::Pause(id)) => {
                 self.block(block).admissions.pause(from, id);

@@ -160,7 +160,7 @@ impl PageUser {
         }
         cached.twins.make(block, given & written, &mut self.buffer, &mut *cx.image);
         self.accounts.expose(block, cached, given);
-        self.send_lent(block, reader, (asked, given), time, cx);
+        self.send_lent(block, (reader, asked, time), given, cx);
     }
 
     /// Offers a writer those of the pages that it has `claimed` which this node has done with. It subscribes to the

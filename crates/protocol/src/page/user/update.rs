@@ -10,9 +10,8 @@ use super::PageUser;
 use super::in_flight::Sent;
 use super::sharers::Delivery;
 use super::state::State::{Fetching, Offered, Owned, Shared};
-use crate::NodeId;
 use crate::context::Context;
-use crate::wire::{RequestId, ToSharer, Update};
+use crate::wire::{ToSharer, Update};
 use lockclock_memory::{Block, EncodedDiff, PAGE_SIZE, PageSet};
 use std::borrow::Cow;
 
@@ -56,14 +55,8 @@ impl PageUser {
         }
     }
 
-    /// Takes in another node's writes, and answers with the pages whose diffs this node could do without.
-    pub(super) fn handle_update(
-        &mut self,
-        (writer, id): (NodeId, RequestId),
-        block: Block,
-        update: &Update,
-        cx: &mut Context,
-    ) {
+    /// Takes in another node's writes, and gives the pages whose diffs this node could do without.
+    pub(super) fn handle_update(&mut self, block: Block, update: &Update, cx: &mut Context) -> PageSet {
         cx.time = cx.time.max(update.time);
         let cached = self.blocks.entry(block).or_default();
         let (sent, states) = (update.diff.pages().collect::<PageSet>(), &cached.states);
@@ -95,6 +88,6 @@ impl PageUser {
         let doubtful = (written & owned & !wanted) | (wanted & cached.subscription.unproven());
         self.accounts.outdate(block, cached, doubtful);
         self.expire(block, update.stale & shared, cx);
-        cx.tell_sharer(writer, block, ToSharer::Answer(id, written & !(wanted | fetching)));
+        written & !(wanted | fetching)
     }
 }
