@@ -26,6 +26,14 @@ A field that is still zero sends no diffs, and so the subscription was hardly ev
 All but the first row also have a second change. Pages that a worker had once been able to write counted towards the run before its store, which [a table of traces needs](520-sharing-by-use.md). But `main` had filled every array, so its
 first store to each fetched 8,000 pages. Now only pages that were closed for being idle count. By itself that cut the first step's comparisons from 236,000 to 143,000, and left later steps as they were.
 
+| 30 steps on 16 real machines, `restart`, `quick` build, taken in turn | Seconds |
+|---|---|
+| Neither change | 47.7; 35.0 |
+| The bound on a row | 32.9; 26.1 |
+| Both | 26.2; 24.2 |
+
+The second change made no clear difference to simwave (11.1 and 10.6 s without it, 15.8 and 10.4 with it) or to `solver` (10.2 and 7.7, against 12.4 and 7.5). The two longer runs fell in one minute.
+
 **Wrong guess.** We spent three of those options on the comparisons that remained, taking them for more unused subscriptions. They are real: the loop that sums the energy has other bounds than the stencil, and so reads several planes of the next node's.
 
 ## A table that all threads read at random
@@ -39,3 +47,11 @@ Now a worker that has had 256 such faults for loads, with no publication between
 | After | 6,599 | 10,035 | 505 | 9.5 |
 
 A program that looks up only a small part of a huge table now moves up to eight times the bytes. We have not met one, and have not timed that.
+
+## Fewer packets at a barrier: no gain
+
+seismic-rtm's threads all write one page, so at each barrier every node sends every other an update, an answer and a signal. On 8 emulated nodes that was 3.7 packets for each pair, where one would do.
+To learn the most that could be gained, we held all small updates and all answers until another message left for the same node, or for 10 ms. That halved the packets (41,077 against 87,731 in 500 steps).
+
+On 16 real machines 1,200 steps took 10.6, 10.9, 10.6 and 11.5 s with that, and 9.5, 9.0, 11.7 and 12.7 without. So it is not the packets that a barrier waits for, as [holding the updates alone](520-sharing-by-use.md#what-was-tried-and-lost) had suggested too.
+The trial would have held up every unlock that follows a barrier, and was never committed.
