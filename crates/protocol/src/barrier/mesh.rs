@@ -75,8 +75,11 @@ struct Heard {
 
 /// Members that have passed a meeting.
 pub(crate) struct Passage {
+    pub barrier: Barrier,
     pub members: Vec<WorkerId>,
     pub pass: Pass,
+    /// This node has the serial waiter, which is the first of them.
+    pub has_serial: bool,
 }
 
 pub(super) struct Mesh {
@@ -335,7 +338,8 @@ impl Mesh {
         if self.is_first(cx) && self.meetings.is_multiple_of(cx.job.limits.barriers_per_round.into()) {
             cx.tell_coordinator(ToCoordinator::Stepped);
         }
-        Passage { members: std::mem::take(&mut self.gathered), pass }
+        let members = std::mem::take(&mut self.gathered);
+        Passage { barrier: self.barrier, members, pass, has_serial: self.is_first(cx) }
     }
 
     /// Enters no further exchange, and completes none from `end` on. Tells whether that ends the mesh sooner than was known.

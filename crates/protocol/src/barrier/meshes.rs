@@ -12,10 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// What has become of some members' arrivals.
 pub(crate) enum MeshEvent {
-    /// They have passed. If this node `has_serial` waiter, that is the first of them.
-    Passed { barrier: Barrier, passage: Passage, has_serial: bool },
+    Passed(Passage),
     /// They must go to the registry.
-    Closed { waiting: Vec<WorkerId> },
+    Closed {
+        waiting: Vec<WorkerId>,
+    },
 }
 
 #[derive(Default)]
@@ -145,11 +146,7 @@ impl Meshes {
             self.quiesced.take_if(|&mut quiesced| quiesced == id && (!mesh.is_quiesced() || mesh.is_over()));
             if let Some(passage) = passed {
                 self.ready.insert(id);
-                return Some(MeshEvent::Passed {
-                    barrier: mesh.barrier,
-                    passage,
-                    has_serial: mesh.is_first(cx),
-                });
+                return Some(MeshEvent::Passed(passage));
             }
             if self.closing.remove(&id) || mesh.is_over() {
                 self.unnoted.extend(mesh.announce_end(cx));

@@ -37,12 +37,8 @@ pub struct Counters {
     pub received_bytes: u64,
     /// Tokens that it was given.
     pub tokens: u64,
-    /// Tokens that it asked for before any worker wanted them.
-    pub tokens_guessed: u64,
     /// Releases that it sent to its witness.
     pub witnessed: u64,
-    /// Tokens that it passed straight to another node.
-    pub tokens_passed: u64,
     /// Grants that named pages instead of bringing their bytes.
     pub lazy_grants: u64,
     /// Faults that its workers brought to it.

@@ -8,14 +8,9 @@ use crate::wire::{Message, RequestId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
-pub(crate) struct PendingRequest {
-    pub worker: WorkerId,
-    pub message: Message,
-}
-
 #[derive(Default)]
 pub(crate) struct PendingRequests {
-    by_id: BTreeMap<RequestId, PendingRequest>,
+    by_id: BTreeMap<RequestId, (WorkerId, Message)>,
     /// How many each worker has, if any.
     counts: FxHashMap<WorkerId, usize>,
     last: RequestId,
@@ -30,14 +25,14 @@ impl PendingRequests {
         self.by_id.contains_key(&id)
     }
 
-    /// Takes out a request that has been answered.
-    pub fn finish(&mut self, id: RequestId) -> PendingRequest {
-        let request = self.by_id.remove(&id).expect("a request is answered once in its epoch");
-        match self.count(request.worker) - 1 {
-            0 => self.counts.remove(&request.worker),
-            rest => self.counts.insert(request.worker, rest),
+    /// Takes out a request that has been answered, and gives it with its worker.
+    pub fn finish(&mut self, id: RequestId) -> (WorkerId, Message) {
+        let (worker, message) = self.by_id.remove(&id).expect("a request is answered once in its epoch");
+        match self.count(worker) - 1 {
+            0 => self.counts.remove(&worker),
+            rest => self.counts.insert(worker, rest),
         };
-        request
+        (worker, message)
     }
 }
 
@@ -48,13 +43,13 @@ impl Context {
         let id = self.pending.last;
         let message = message(id);
         self.send_home(message.clone());
-        self.pending.by_id.insert(id, PendingRequest { worker, message });
+        self.pending.by_id.insert(id, (worker, message));
         *self.pending.counts.entry(worker).or_default() += 1;
     }
 
     pub fn resend_requests(&mut self) {
         let requests = std::mem::take(&mut self.pending.by_id);
-        for PendingRequest { message, .. } in requests.values() {
+        for (_, message) in requests.values() {
             self.send_home(message.clone());
         }
         self.pending.by_id = requests;

@@ -28,11 +28,8 @@ impl Position {
     }
 
     fn checksum(self, fields: &[u8]) -> [u8; 4] {
-        let mut hasher = crc32fast::Hasher::new();
-        [&self.segment.to_le_bytes(), &self.offset.to_le_bytes(), fields]
-            .iter()
-            .for_each(|it| hasher.update(it));
-        hasher.finalize().to_le_bytes()
+        let covered = [&self.segment.to_le_bytes(), &self.offset.to_le_bytes(), fields].concat();
+        crc32fast::hash(&covered).to_le_bytes()
     }
 
     fn sign(self, fields: &[&[u8]]) -> Vec<u8> {
@@ -44,7 +41,8 @@ impl Position {
     /// The fields after `start`, if the header begins with that and is intact.
     fn verify<'a>(self, header: &'a [u8], start: &[u8]) -> Option<&'a [u8]> {
         let (fields, checksum) = header.split_last_chunk()?;
-        if self.checksum(fields) == *checksum { fields.strip_prefix(start) } else { None }
+        let rest = fields.strip_prefix(start)?;
+        (self.checksum(fields) == *checksum).then_some(rest)
     }
 }
 
@@ -61,33 +59,28 @@ impl SegmentHeader {
 
     pub fn decode(bytes: &[u8], at: Position) -> Option<Self> {
         let (format, follows) = at.verify(bytes, MAGIC)?.split_first_chunk()?;
-        Some(Self {
-            format: u32::from_le_bytes(*format),
-            follows: u64::from_le_bytes(follows.try_into().ok()?),
-        })
+        let follows = u64::from_le_bytes(follows.try_into().ok()?);
+        Some(Self { format: u32::from_le_bytes(*format), follows })
     }
 }
 
 #[derive(PartialEq)]
 pub struct FrameHeader {
     pub length: u64,
-    checksum: u32,
+    checksum: [u8; 4],
 }
 
 impl FrameHeader {
     pub fn of(records: &[u8]) -> Self {
-        Self { length: records.len() as u64, checksum: crc32fast::hash(records) }
+        Self { length: records.len() as u64, checksum: crc32fast::hash(records).to_le_bytes() }
     }
 
     pub fn encode(&self, at: Position) -> Vec<u8> {
-        at.sign(&[MARK, &self.length.to_le_bytes(), &self.checksum.to_le_bytes()])
+        at.sign(&[MARK, &self.length.to_le_bytes(), &self.checksum])
     }
 
     pub fn decode(bytes: &[u8], at: Position) -> Option<Self> {
         let (length, checksum) = at.verify(bytes, MARK)?.split_first_chunk()?;
-        Some(Self {
-            length: u64::from_le_bytes(*length),
-            checksum: u32::from_le_bytes(checksum.try_into().ok()?),
-        })
+        Some(Self { length: u64::from_le_bytes(*length), checksum: checksum.try_into().ok()? })
     }
 }

@@ -12,11 +12,9 @@ mod sections;
 mod token;
 mod tries;
 mod user;
-mod waiters;
 
-pub(crate) use condvars::Conds;
+pub(crate) use condvars::{Conds, Waiter};
 pub(crate) use home::Locks;
 pub(crate) use token::NewBytes;
 pub use user::LockStatus;
 pub(crate) use user::{Grant, LockUser};
-pub(crate) use waiters::Waiter;

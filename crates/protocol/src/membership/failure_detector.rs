@@ -111,10 +111,8 @@ impl FailureDetector {
 
     pub fn report(&self, from: NodeId, configuration: &Configuration, now: Time) -> Report {
         let limit = self.timing.silence_ticks();
-        let silent = self
-            .members
-            .iter()
-            .filter(|&(&node, watched)| watched.silence > limit && configuration.is_in(node));
+        let silent =
+            self.members.iter().filter(|&(&node, it)| it.silence > limit && configuration.is_in(node));
         let has_expired = |node: &NodeId| {
             let watched = &self.members[node];
             watched.resigned || (self.inherited <= now && watched.promised <= Some(now))

@@ -102,18 +102,14 @@ impl Membership {
     pub fn handle_bulk(&mut self, from: Slot) {
         let [sender, mine] =
             [from, self.step.slot].map(|slot| self.step.configuration.job().machine_of(slot));
-        if let Stage::LocalMember(local_member) = &mut self.stage
-            && sender != mine
-        {
-            local_member.handle_bulk(sender);
+        if sender != mine {
+            self.step.bulk_from.insert(sender);
         }
     }
 
     /// This node's copy of `shard` became whole in `epoch`.
     pub fn handle_filled(&mut self, shard: ShardId, epoch: Epoch) {
-        if let Stage::LocalMember(local_member) = &mut self.stage {
-            local_member.handle_filled(shard, epoch);
-        }
+        self.step.filled.insert((epoch, shard));
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

@@ -13,8 +13,7 @@ use super::raft_group::RaftGroup;
 use super::step::Step;
 use super::timing::LATE_TICKS;
 use crate::transport::Links;
-use crate::{Epoch, Machine, NodeId, ShardId, Slot, Time};
-use std::collections::BTreeSet;
+use crate::{NodeId, Slot, Time};
 use std::time::Duration;
 use tracing::{debug, info, warn};
 
@@ -35,8 +34,6 @@ pub struct LocalMember {
     leader: Option<NodeId>,
     /// The view changes that it has acted on.
     followed: usize,
-    filled: BTreeSet<(Epoch, ShardId)>,
-    bulk_from: BTreeSet<Machine>,
     out_of_reach: Vec<NodeId>,
     detector: Option<FailureDetector>,
     /// Once made it is kept for life, even if this node stops being a voter, because Raft must never forget a vote.
@@ -58,8 +55,6 @@ impl LocalMember {
             ticks_unleased: 0,
             leader: None,
             followed: configuration.view_changes().len(),
-            filled: BTreeSet::new(),
-            bulk_from: BTreeSet::new(),
             out_of_reach: Vec::new(),
             detector: is_voter.then(|| FailureDetector::new(timing, configuration, now)),
             raft_group: first_voters(job).contains(&me).then(|| Box::new(RaftGroup::new(me, job))),
@@ -83,14 +78,6 @@ impl LocalMember {
                 patience.as_secs()
             )
         })
-    }
-
-    pub fn handle_filled(&mut self, shard: ShardId, epoch: Epoch) {
-        self.filled.insert((epoch, shard));
-    }
-
-    pub fn handle_bulk(&mut self, from: Machine) {
-        self.bulk_from.insert(from);
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -133,7 +120,7 @@ impl LocalMember {
         for (voter, deaf) in self.lease.voters() {
             self.heartbeat_to(voter, deaf, step);
         }
-        self.bulk_from.clear();
+        step.bulk_from.clear();
         if self.lease.holds(step.now) {
             self.heartbeat_at = step.now + step.timing.heartbeat;
             self.retry = FIRST_RETRY;
@@ -151,14 +138,14 @@ impl LocalMember {
 
     fn heartbeat_to(&self, to: NodeId, deaf: u32, step: &mut Step) {
         let epoch = step.configuration.view().epoch;
-        let filled = self.filled.iter().filter(|filled| filled.0 == epoch).map(|filled| filled.1);
+        let filled = step.filled.iter().filter(|filled| filled.0 == epoch).map(|filled| filled.1);
         let heartbeat = Heartbeat {
             from: self.id,
             sent: step.now,
             known: step.configuration.view_changes().len(),
             deaf,
             leased: self.lease.holds(step.now),
-            bulk_from: self.bulk_from.iter().copied().take(CONTROL_MESSAGE_ENTRIES).collect(),
+            bulk_from: step.bulk_from.iter().copied().take(CONTROL_MESSAGE_ENTRIES).collect(),
             out_of_reach: self.out_of_reach.clone(),
             filled: filled.take(CONTROL_MESSAGE_ENTRIES).collect(),
             epoch,
@@ -303,7 +290,7 @@ impl LocalMember {
             step.outbox.extend(others.map(|member| (member.slot, ControlMessage::ViewChanges(news.clone()))));
         }
         self.followed = configuration.view_changes().len();
-        self.filled.retain(|&(epoch, shard)| {
+        step.filled.retain(|&(epoch, shard)| {
             epoch == configuration.view().epoch && configuration.placement().awaits(shard, self.id)
         });
         self.lease.follow(configuration);

@@ -31,18 +31,12 @@ struct Team {
 }
 
 /// What waits for a round.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 struct Waiting {
     answers: Vec<Reply>,
     deaths: Vec<Ask>,
     /// Each with its first node.
     meshes: Vec<(MeshId, NodeId)>,
-}
-
-impl Waiting {
-    fn is_empty(&self) -> bool {
-        self.answers.is_empty() && self.deaths.is_empty() && self.meshes.is_empty()
-    }
 }
 
 struct Round {
@@ -267,7 +261,7 @@ impl Coordinator {
             self.farewells = Some(members);
             cx.broadcast(&Message::FromCoordinator(FromCoordinator::Farewell));
         }
-        let wanted = self.roundless >= cx.job.limits.barriers_per_round || !self.next.is_empty();
+        let wanted = self.roundless >= cx.job.limits.barriers_per_round || self.next != Waiting::default();
         if wanted && self.round.is_none() && !registry.ended {
             let waiting = std::mem::take(&mut self.next);
             self.roundless = 0;

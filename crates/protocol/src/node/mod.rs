@@ -31,7 +31,7 @@ use crate::wire::request::Request;
 use crate::{NodeId, Slot, Time, WorkerId};
 use engine::Engine;
 use lockclock_memory::Image;
-use service::{PacketError, Service};
+use service::Service;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tracing::{debug, info};
@@ -130,15 +130,16 @@ impl Node {
     fn handle_link_packet(&mut self, from: Slot, bytes: &[u8]) -> bool {
         let Some(service) = &mut self.service else { return false };
         match service.handle_packet(from, bytes, self.now) {
-            Ok(()) => {
-                if bytes.len() > self.packet_limit {
+            Ok(None) => { if bytes.len() > self.packet_limit {
                     self.membership.handle_bulk(from);
                 }
                 return true;
             }
-            Err(PacketError::Refused(Refusal::Stranger(node))) => self.membership.handle_stranger(node),
-            Err(PacketError::Refused(refusal)) => debug!(from = from.0, "refusing a packet: {refusal}"),
-            Err(trouble @ PacketError::Unreadable(_)) => self.stop(Event::GaveUp(trouble.to_string())),
+            Ok(Some(NodeId(peer))) => self.stop(Event::GaveUp(format!(
+                "node {peer} sent a message that cannot be read; run the same version of lockclock on every machine"
+            ))),
+Err(Refusal::Stranger(node)) => self.membership.handle_stranger(node),
+Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
         }
         false
     }

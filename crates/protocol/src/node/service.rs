@@ -10,17 +10,6 @@ use crate::{Epoch, NodeId, Slot, Time};
 /// The encoding buffer is kept for the next message, unless it has grown beyond this.
 const KEPT_BUFFER: usize = 1 << 20;
 
-/// Why a packet had no effect, or too little.
-#[derive(Debug, thiserror::Error)]
-pub enum PacketError {
-    #[error(transparent)]
-    Refused(#[from] Refusal),
-    #[error(
-        "node {0} sent a message that cannot be read; run the same version of lockclock on every machine"
-    )]
-    Unreadable(u32),
-}
-
 pub struct Service {
     pub me: NodeId,
     pub epoch: Epoch,
@@ -46,13 +35,14 @@ impl Service {
         std::mem::replace(&mut self.members, view.members.clone())
     }
 
-    pub fn handle_packet(&mut self, from: Slot, bytes: &[u8], now: Time) -> Result<(), PacketError> {
-        let mut outcome = Ok(());
+    /// Gives the packet's sender, if one of its messages cannot be read.
+    pub fn handle_packet(&mut self, from: Slot, bytes: &[u8], now: Time) -> Result<Option<NodeId>, Refusal> {
+        let mut unreadable = None;
         self.links.handle_packet(from, bytes, now, |peer, bytes| match postcard::from_bytes(bytes) {
-            Ok(message) if outcome.is_ok() => self.engine.handle_message(peer, message),
-            _ => outcome = Err(PacketError::Unreadable(peer.0)),
+            Ok(message) if unreadable.is_none() => self.engine.handle_message(peer, message),
+            _ => unreadable = Some(peer),
         })?;
-        outcome
+        Ok(unreadable)
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

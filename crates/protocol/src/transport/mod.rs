@@ -66,6 +66,7 @@ pub struct Overhead {
     pub resent_bytes: u64,
     pub resent_packets: u64,
     pub bare_acks: u64,
+    /// Detours begun so far.
     pub detours: u64,
 }
 
@@ -81,7 +82,7 @@ struct Link {
 }
 
 /// One node's links to all other members.
-#[derive(Debug)]
+#[derive(Debug, getset::CopyGetters)]
 pub struct Links {
     me: NodeId,
     job: Job,
@@ -96,6 +97,7 @@ pub struct Links {
     /// Pings, pongs and relayed packets that are ready to leave. Each answers an input, and all leave with the next
     /// poll.
     signals: VecDeque<Transmit>,
+    #[getset(get_copy = "pub")]
     overhead: Overhead,
 }
 
@@ -195,7 +197,7 @@ impl Links {
             (Some(Signal::Pong(sent)), None) => self.paths.handle_pong(from, now - sent, &mut self.rtt),
             (Some(Signal::Pong(sent)), Some(relay)) => {
                 if self.paths.handle_scout(from, relay, sent) {
-                    self.resend_to(self.job.machine_of(from), now);
+                    self.begin_detour(self.job.machine_of(from), now);
                 }
             }
         }
@@ -229,8 +231,9 @@ impl Links {
         self.signals.push_back(Transmit { to: relay, bytes });
     }
 
-    fn resend_to(&mut self, machine: Machine, now: Time) {
+    fn begin_detour(&mut self, machine: Machine, now: Time) {
         info!(machine = machine.0, "a path has stalled, so packets also go by way of a third machine");
+        self.overhead.detours += 1;
         for slot in self.job.slots_on(machine).map(Slot) {
             self.by_slot[slot.index()].iter_mut().for_each(|link| link.sender.resend_small(now));
             self.wake(slot);
@@ -260,7 +263,7 @@ impl Links {
         match (relay, acknowledged) {
             (None, Some(sent)) => self.paths.handle_acknowledged(from, sent, &self.rtt),
             (Some(relay), _) if is_new && self.paths.handle_overtaken(from, relay, now) => {
-                self.resend_to(self.job.machine_of(from), now)
+                self.begin_detour(self.job.machine_of(from), now)
             }
             _ => {}
         }
@@ -372,9 +375,5 @@ impl Links {
         let unanswered =
             |link: &Link| link.sender.unanswered().max(self.paths.detoured(self.job.slot_of(link.peer)));
         self.by_slot.iter().flatten().filter(move |link| unanswered(link) > patience).map(|link| link.peer)
-    }
-
-    pub fn overhead(&self) -> Overhead {
-        Overhead { detours: self.paths.detours, ..self.overhead }
     }
 }

@@ -53,21 +53,12 @@ pub struct Paths {
     alarm: Option<Time>,
     /// Counts the choices of a relay or of a node to ping, so that they rotate.
     turn: usize,
-    /// Detours begun so far.
-    pub detours: u64,
 }
 
 impl Paths {
     pub fn new(me: Slot, job: &Job) -> Self {
         let by_machine = vec![Path { last_sent: Time(0), doubt: None }; job.machines.into()];
-        Self {
-            job: job.clone(),
-            home: job.machine_of(me),
-            by_machine,
-            alarm: None,
-            turn: me.index(),
-            detours: 0,
-        }
+        Self { job: job.clone(), home: job.machine_of(me), by_machine, alarm: None, turn: me.index() }
     }
 
     /// The place in `by_machine` of the path that leads to a slot.
@@ -130,9 +121,7 @@ impl Paths {
     /// A scout has come back through `relay`. Tells whether that begins a detour.
     pub fn handle_scout(&mut self, from: Slot, relay: Slot, sent: Time) -> bool {
         let doubt = self.path(from).and_then(|path| path.doubt.as_mut()).filter(|doubt| doubt.since <= sent);
-        let begins = doubt.is_some_and(|doubt| doubt.relay.replace(relay).is_none());
-        self.detours += u64::from(begins);
-        begins
+        doubt.is_some_and(|doubt| doubt.relay.replace(relay).is_none())
     }
 
     /// A segment has come through `relay` first. Tells whether that begins a detour back the same way.

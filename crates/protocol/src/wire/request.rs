@@ -334,12 +334,6 @@ pub struct Bypass {
     pub bytes: Vec<u8>,
 }
 
-impl From<Outcome> for Done {
-    fn from(outcome: Outcome) -> Self {
-        Self { outcome, ..Self::default() }
-    }
-}
-
 /// What the answer to an arrival stands for. A mesh may pass two meetings at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Pass {

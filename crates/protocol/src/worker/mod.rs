@@ -221,9 +221,6 @@ impl Worker {
                 pages.iter().for_each(|range| self.undo(range, memory));
                 return Some(Request::Discard(pages.clone()));
             }
-            Step::Rewrite { ref range, after } => {
-                return Some(Request::Rewrite { range: range.clone(), after });
-            }
             Step::AgeCopies => self.age_copies(memory),
             Step::StoreUnlocked => return self.store_unlocked(memory),
             // An answer has taken back a copy that a signal handler had written. Left for later, those bytes would
@@ -292,7 +289,9 @@ impl Worker {
             self.meetings.set_seats(&done.seats);
             self.meetings.pass = done.pass;
         }
-        if let (Step::Rewrite { range, .. }, Ok(_)) = (step, done.outcome) {
+        if let (Step::Send(request), Ok(_)) = (step, done.outcome)
+            && let Request::Rewrite { range, .. } = &**request
+        {
             self.rewrite_unreleased(range, memory);
         }
         if let Step::StoreSection = step {

@@ -5,7 +5,7 @@ use crate::types::call::{Access, Barrier, Call, Question, Refusal};
 use crate::types::job::Consistency;
 use crate::wire::request::{Pass, Request};
 use crate::{CondId, LockId};
-use lockclock_memory::{Address, Page, Stamp};
+use lockclock_memory::{Address, Page};
 use std::ops::Range;
 
 /// One step of a call, which needs at most one request.
@@ -22,10 +22,6 @@ pub(super) enum Step {
     Close,
     Discard(Vec<Range<Page>>),
     Undo(Range<Page>),
-    Rewrite {
-        range: Range<Address>,
-        after: Stamp,
-    },
     /// Takes what is bound to none to the image.
     StoreUnlocked,
     /// Must follow a comparison at once: during any wait, a signal handler may write to a copy.
@@ -77,9 +73,8 @@ impl Step {
     /// Whether the program may rely on seeing other workers' writes once this is answered.
     pub fn shows_writes(&self) -> bool {
         match self {
-            Self::Acquire { .. } | Self::Rewrite { .. } => true,
-            Self::LeaveSeat(_) | Self::Arrive(_) | Self::Ask(_) => true,
-            Self::Send(request) => matches!(**request, Request::Alive(_)),
+            Self::Acquire { .. } | Self::LeaveSeat(_) | Self::Arrive(_) | Self::Ask(_) => true,
+            Self::Send(request) => matches!(**request, Request::Alive(_) | Request::Rewrite { .. }),
             _ => false,
         }
     }
@@ -95,7 +90,7 @@ impl Worker {
             Call::Rewrite { range, after } => {
                 self.has_written = true;
                 self.mappings.note_written(range.start.page().block());
-                self.then(Step::Rewrite { range, after });
+                self.then(Step::Send(Request::Rewrite { range, after }.into()));
             }
             Call::Discard(pages) => self.then(Step::Discard(pages)),
             Call::Stay => self.meetings.stays = true,

@@ -194,12 +194,6 @@ impl Token {
         self.releases.clock()
     }
 
-    pub fn handle_saved(&mut self, lock: LockId, clock: Clock, cx: &mut Context) {
-        self.releases.note_saved(clock);
-        self.tidy(cx);
-        self.releases.submit_next(lock, cx);
-    }
-
     /// Keeps no more bytes than may still be needed.
     fn tidy(&mut self, cx: &Context) {
         match self.whereabouts {
@@ -284,7 +278,6 @@ impl Token {
     /// Sends for a token that no worker wants yet. It stays when it comes, until another node asks.
     pub fn ask_on_a_guess(&mut self, lock: LockId, cx: &mut Context) {
         if matches!(self.whereabouts, Whereabouts::Away) && self.is_unwanted() {
-            cx.counters.tokens_guessed += 1;
             self.ask(lock, Reason::Guess, cx);
         }
     }
@@ -303,7 +296,6 @@ impl Token {
             let lock_update = self.releases.update_for(successor, cx);
             let token = ToLockUser::Token { lock_update, keep: false, large: Some(self.large.clone()) };
             cx.tell_lock_user(successor.node, lock, token);
-            cx.counters.tokens_passed += 1;
         }
         // Behind the token, since the whole queue waits for that.
         self.releases.submit(lock, cx);
@@ -339,14 +331,28 @@ impl Token {
         token.clock >= clock.max(self.releases.clock())
     }
 
-    pub fn handle_token(
-        &mut self,
-        lock: LockId,
-        update: LockUpdate,
-        keep: bool,
-        merge: Merge,
-        cx: &mut Context,
-    ) {
+    pub fn handle_message(&mut self, lock: LockId, message: ToLockUser, merge: Merge, cx: &mut Context) {
+        match message {
+            ToLockUser::Token { lock_update, keep, large } => {
+                if let Some(large) = large {
+                    self.large = large;
+                }
+                self.handle_token(lock, lock_update, keep, merge, cx)
+            }
+            ToLockUser::CatchUp(update) => self.handle_catch_up(lock, update, merge, cx),
+            ToLockUser::Saved(clock) => {
+                self.releases.note_saved(clock);
+                self.tidy(cx);
+                self.releases.submit_next(lock, cx);
+            }
+            ToLockUser::Witnessed(clock) => self.releases.handle_witnessed(clock),
+            ToLockUser::Probe(probe) => self.handle_probe(lock, probe, cx),
+            ToLockUser::Follow(visit, successor) => self.whereabouts.follow(visit, successor),
+            ToLockUser::Busy(_) | ToLockUser::Bytes(_) => unreachable!("the agent takes those itself"),
+        }
+    }
+
+    fn handle_token(&mut self, lock: LockId, update: LockUpdate, keep: bool, merge: Merge, cx: &mut Context) {
         let Whereabouts::Coming(request) = &mut self.whereabouts else { panic!("a token came unasked") };
         if update.since > self.releases.clock() {
             request.early = Some(Box::new(update));
@@ -367,7 +373,7 @@ impl Token {
         self.learn(lock, update, merge, cx);
     }
 
-    pub fn handle_catch_up(&mut self, lock: LockId, update: LockUpdate, merge: Merge, cx: &mut Context) {
+    fn handle_catch_up(&mut self, lock: LockId, update: LockUpdate, merge: Merge, cx: &mut Context) {
         if update.clock > self.releases.clock() {
             self.learn(lock, update, merge, cx);
             self.tidy(cx);
@@ -392,12 +398,8 @@ impl Token {
         self.releases.replace(update);
     }
 
-    pub fn handle_follow(&mut self, visit: Visit, successor: Successor) {
-        self.whereabouts.follow(visit, successor);
-    }
-
     /// Says whether another node's [try](super::tries) must fail, or helps it on its way.
-    pub fn handle_probe(&mut self, lock: LockId, probe: Probe, cx: &mut Context) {
+    fn handle_probe(&mut self, lock: LockId, probe: Probe, cx: &mut Context) {
         let Probe { trier, visit, is_first } = probe;
         let (is_busy, is_current) = (self.is_in_demand(), self.whereabouts.visit() == Some(visit));
         planted::bug!(TryRefusedByAPlace => let is_busy = is_busy || (is_current && self.whereabouts.reason().is_some()));

@@ -135,21 +135,7 @@ impl LockUser {
     }
 
     pub fn handle_message(&mut self, lock: LockId, message: ToLockUser, merge: Merge, cx: &mut Context) {
-        let token = self.token(lock);
-        match message {
-            ToLockUser::Token { lock_update, keep, large } => {
-                if let Some(large) = large {
-                    token.large = large;
-                }
-                token.handle_token(lock, lock_update, keep, merge, cx)
-            }
-            ToLockUser::CatchUp(update) => token.handle_catch_up(lock, update, merge, cx),
-            ToLockUser::Saved(clock) => token.handle_saved(lock, clock, cx),
-            ToLockUser::Witnessed(clock) => token.releases.handle_witnessed(clock),
-            ToLockUser::Probe(probe) => token.handle_probe(lock, probe, cx),
-            ToLockUser::Follow(visit, successor) => token.handle_follow(visit, successor),
-            ToLockUser::Busy(_) | ToLockUser::Bytes(_) => unreachable!("the agent takes those itself"),
-        }
+        self.token(lock).handle_message(lock, message, merge, cx);
         self.note_progress(lock, cx);
     }
 

@@ -56,9 +56,8 @@ impl Agent {
     }
 
     fn handle_done(&mut self, request_id: RequestId, cx: &mut Context) {
-        let request = cx.pending.finish(request_id);
-        let worker = request.worker;
-        if let Message::Cond(_, cond, ToCondHome::Enqueue(_)) = request.message {
+        let (worker, request) = cx.pending.finish(request_id);
+        if let Message::Cond(_, cond, ToCondHome::Enqueue(_)) = request {
             self.clients.of(worker).waiter.handle_enqueued(cond);
         }
         if cx.pending.count(worker) == 0 {

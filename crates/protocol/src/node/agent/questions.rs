@@ -106,7 +106,7 @@ impl Agent {
 
     fn handle_mesh_event(&mut self, event: MeshEvent, cx: &mut Context) {
         match event {
-            MeshEvent::Passed { barrier, passage: Passage { members, pass }, has_serial } => {
+            MeshEvent::Passed(Passage { barrier, members, pass, has_serial }) => {
                 cx.counters.mesh_meetings += u64::from(has_serial);
                 let passed =
                     |(place, member)| (member, Ok(Answer::Passed { serial: has_serial && place == 0 }));

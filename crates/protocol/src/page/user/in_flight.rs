@@ -35,10 +35,11 @@ pub(super) enum Sent {
 impl Sent {
     /// The pages whose bytes it carries to their home.
     fn weight(&self) -> usize {
-        match self {
-            Self::Publish { diff, .. } => diff.page_count(),
-            _ => self.surrendered().len(),
-        }
+        self.published().map_or(self.surrendered().len(), |(diff, _)| diff.page_count())
+    }
+
+    fn published(&self) -> Option<(&EncodedDiff, Stamp)> {
+        if let Self::Publish { diff, oldest } = self { Some((diff, *oldest)) } else { None }
     }
 
     fn surrendered(&self) -> PageSet {
@@ -137,10 +138,7 @@ impl InFlight {
 
     /// A block's pages that have stamped bytes on their way to their home.
     pub fn publishing(&self, block: Block) -> PageSet {
-        let pages = |sent: &Sent| {
-            if let Sent::Publish { diff, .. } = sent { diff.pages().collect() } else { PageSet::NONE }
-        };
-        self.about(block).fold(PageSet::NONE, |all, sent| all | pages(sent))
+        self.about(block).filter_map(Sent::published).flat_map(|(diff, _)| diff.pages()).collect()
     }
 
     /// A block's pages that are on their way back to their home.
@@ -169,10 +167,7 @@ impl InFlight {
 
     /// The earliest stamp among the bytes on their way.
     pub fn oldest(&self) -> Option<Stamp> {
-        let oldest = |(_, sent): &(Block, Sent)| {
-            if let Sent::Publish { oldest, .. } = sent { Some(*oldest) } else { None }
-        };
-        self.requests.values().filter_map(oldest).min()
+        self.requests.values().filter_map(|(_, sent)| Some(sent.published()?.1)).min()
     }
 
     /// Whether every request through this one is acknowledged. If not, the worker becomes a watcher.

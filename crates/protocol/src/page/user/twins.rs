@@ -34,10 +34,9 @@ impl Twins {
     /// Makes twins of those of these pages that have none.
     pub fn make(&mut self, block: Block, pages: PageSet, buffer: &mut Vec<PageBytes>, image: &mut dyn Image) {
         let pages = pages & !self.pages;
-        block
-            .pages(pages)
-            .zip(image.gather(block, pages, buffer))
-            .for_each(|(page, now)| self.insert(page, now));
+        for (page, now) in block.pages(pages).zip(image.gather(block, pages, buffer)) {
+            self.insert(page, now);
+        }
     }
 
     pub fn remove(&mut self, pages: PageSet) {
