@@ -19,6 +19,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 | keepers, spares and delegations | nothing ([290](290-which-mechanisms-stay.md)) |
 | yielding, resting and reclaiming a page, and the rule for interleaved rows | pages that several nodes write ([320](320-pages-that-several-nodes-write.md)) |
 | deferred rounds with their causal pasts, gathered arrivals, early notices, notices that name locks, and batches of new threads | nothing ([400](400-which-mechanisms-stay-on-real-machines.md)) |
+| extents with sieves, and telling a new primary which pages are in use | a block's pages, and nothing ([600](600-a-shorter-protocol.md)) |
 | three predictors | one ([321](321-one-predictor.md)) |
 | recognising a box like the last | nothing ([483](483-shots-on-real-machines.md#what-went-again)) |
 | streaks and samples | memory that the program marks as scratch ([291](291-marked-scratch.md)) |
@@ -35,6 +36,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Which mechanisms of pages and barriers stay](290-which-mechanisms-stay.md)
 - [Which mechanisms stay, on real machines](400-which-mechanisms-stay-on-real-machines.md)
 - [Three regimes](292-three-regimes.md)
+- [A shorter protocol](600-a-shorter-protocol.md)
 
 ## The shared image
 
