@@ -37,7 +37,7 @@ struct tiler {
 
 /* What a lane is in one step. */
 struct lane {
-    long block, index, lanes, weave, key, guard, lock, turns;
+    long block, index, lanes, weave, key, guard, lock, turns, is_wiped;
 };
 
 static struct {
@@ -54,7 +54,7 @@ static struct {
     _Alignas(64) int flag;
 } locks[LOCKS];
 
-static long seed, steps, kilobytes, children;
+static long seed, block_count, steps, kilobytes, children;
 static char guards[16], wipes[16];
 static uint8_t wishes[2][MOST];
 static pthread_barrier_t barrier;
@@ -114,9 +114,11 @@ static void leave(const struct lane *lane) {
 }
 
 static struct lane describe(long block, long index, long step) {
-    long spell = HASH(1, block, (step + block) / PICK(HASH(2, block, step / 120), 1, 2, 5, 12, 40));
+    long length = PICK(HASH(2, block, step / 120), 1, 2, 5, 12, 40), spell = HASH(1, block, (step + block) / length);
+    if (HASH(43) % 2 && (step + block) % PICK(HASH(44), 2, 3, 7) == 0) /* a step in which the block is only wiped */
+        return (struct lane){block, index, .lanes = 1, .key = HASH(45, block, step), .guard = 'o', .turns = 1, .is_wiped = 1};
     long lanes = PICK(HASH(3, spell), 1, 1, 1, 2, 3, workers < LANES ? workers : LANES), key = HASH(4, spell, index);
-    struct lane lane = {block, index, lanes, PICK(HASH(5, spell), 1, 7, 100, 0, 0), key, 0, HASH(6, key) % LOCKS, 1};
+    struct lane lane = {block, index, lanes, PICK(HASH(5, spell), 1, 7, 100, 0, 0), key, 0, HASH(6, key) % LOCKS, 1, 0};
     lane.guard = guards[HASH(7, HASH(8, spell) % 2 ? spell : key) % strlen(guards)];
     if (lane.guard == 'h') lane.guard = (step + HASH(9, key)) % 2 ? 'o' : 'r';
     if (lane.guard != 'o') lane.turns = HASH(10, key, step) % (lanes > 3 ? 3 : PICK(HASH(11, key), 2, 4, MOST_TURNS));
@@ -170,13 +172,16 @@ static uint8_t *allocate(const struct model *model, int is_zeroed) {
     return is_zeroed ? calloc(1, bytes) : malloc(bytes);
 }
 
-/* Half of the blocks come back in their former size, and so most likely at their former address. */
+/* For some seeds every block is as large as may be, since a thread keeps smaller ones for a while when they are freed. */
 static void shape(struct model *model, long key) {
-    model->cell_bytes = PICK(HASH(19, key), 1, 61, 520, 1001, 1001, PAGE, PAGE, LARGEST_CELL);
+    int is_largest = HASH(42) % 3 == 0;
+    model->cell_bytes = is_largest ? LARGEST_CELL : PICK(HASH(19, key), 1, 61, 520, 1001, 1001, PAGE, PAGE, LARGEST_CELL);
     long most = (kilobytes << 10) / model->cell_bytes;
-    model->cells = 1 + HASH(20, key) % (most < 1 ? 1 : most < CELLS ? most : CELLS);
+    most = most < 1 ? 1 : most < CELLS ? most : CELLS;
+    model->cells = is_largest ? most : 1 + HASH(20, key) % most;
 }
 
+/* Half of the blocks come back in their former size, and so most likely at their former address. */
 static void renew(struct tiler *me, long block, long key, char way, int is_mine) {
     struct model *model = &me->models[block], old = *model;
     uint8_t **bytes = &blocks[block].bytes;
@@ -223,11 +228,11 @@ static void change(struct tiler *me, const struct lane *lane, int is_mine) {
     enum change kind = HASH(25, HASH(26, key) % 4 ? lane->key : key) % (CHANGES + 2) % CHANGES;
     long place = kind == SAME_WINDOW ? lane->key : key, first = 0, end = model->cells;
     if (kind > SAME) first = HASH(27, place) % end, end = first + (kind == ONE_CELL ? 1 : 1 + HASH(28, place) % (end - first));
-    char way = HASH(29, key) % PICK(HASH(30), 3, 8, 8, 30) ? 0 : wipes[HASH(31, key) % strlen(wipes)];
+    char way = !lane->is_wiped && HASH(29, key) % PICK(HASH(30), 3, 8, 8, 30) ? 0 : wipes[HASH(31, key) % strlen(wipes)];
     if (way == 'd' || (way && lane->lanes == 1)) {
         way == 'd' ? discard(me, lane, first, end, is_mine) : renew(me, lane->block, key, way, is_mine);
         me->wipes += is_mine;
-        if (HASH(32, key) % 2) return;
+        if (lane->is_wiped || HASH(32, key) % 2) return;
     }
     for (long cell = first; kind != NOTHING && cell < end && cell < model->cells; cell++) {
         if (!belongs(model, lane, cell)) continue;
@@ -253,7 +258,7 @@ static void take_turn(struct tiler *me, const struct lane *lane, long key) {
     look(me, lane, key);
     if (lane->guard == 'r') return;
     change(me, lane, 1);
-    if (!(key % 8)) check(me, lane, 0, CELLS, 1);
+    if (!(key % PICK(HASH(46), 1, 8))) check(me, lane, 0, CELLS, 1);
 }
 
 struct errand {
@@ -277,8 +282,8 @@ static void delegate(struct errand errand) {
 static void take_step(struct tiler *me) {
     long held = -1, nest_odds = PICK(HASH(33), 2, 10, 1000);
     me->step++;
-    for (long at = 0; at < BLOCKS; at++) {
-        long block = (at + me->worker.index) % BLOCKS;
+    for (long at = 0; at < block_count; at++) {
+        long block = (at + me->worker.index) % block_count;
         for (long index = 0; index < describe(block, 0, me->step).lanes; index++) {
             struct lane lane = describe(block, index, me->step);
             for (long turn = 0; turn < lane.turns; turn++) {
@@ -299,7 +304,7 @@ static void take_step(struct tiler *me) {
         }
     }
     if (held >= 0) unlock_mutex(held);
-    for (long block = 0; block < BLOCKS; block++) {
+    for (long block = 0; block < block_count; block++) {
         for (long index = 0; index < describe(block, 0, me->step).lanes; index++) {
             struct lane lane = describe(block, index, me->step);
             if (lane.guard != 'r') catch_up(me, &lane, lane.turns);
@@ -323,7 +328,7 @@ static int step_together(struct tiler *me) {
 /* Each version differs from the one before in all bytes, in every fourth or in a few. */
 static void begin(struct tiler *me, long index) {
     *me = (struct tiler){.worker = enrol(index)};
-    for (long block = 0; block < BLOCKS; block++) shape(&me->models[block], block);
+    for (long block = 0; block < block_count; block++) shape(&me->models[block], block);
     for (int version = 1; version < VERSIONS; version++)
         for (long at = 0; at < PERIOD + LARGEST_CELL; at++) {
             int differs = at % PERIOD % PICK(version, 1, 1, 4, 100) == 0;
@@ -332,8 +337,8 @@ static void begin(struct tiler *me, long index) {
 }
 
 static void audit(struct tiler *me) {
-    for (long block = 0; block < BLOCKS; block++)
-        if (workers <= LANES || block == me->worker.index % (4 * BLOCKS))
+    for (long block = 0; block < block_count; block++)
+        if (workers <= LANES || block == me->worker.index % (4 * block_count))
             check(me, &(struct lane){.block = block, .lanes = 1, .guard = 'r'}, 0, CELLS, 1);
     record(&me->worker, "K mosaic_changes %ld\nK mosaic_wipes %ld\nK audits 1\nE\n", me->changes, me->wipes);
 }
@@ -389,8 +394,9 @@ int main(int count, char **arguments) {
     seed = atol(setting("seed", setting("job_seed", "1"))), steps = atol(setting("steps", "1000000"));
     kilobytes = atol(setting("kilobytes", "3000")), children = atol(setting("children", "0"));
     if (workers > MOST) return fputs("the mosaic has too many threads\n", stderr), 2;
+    block_count = workers > LANES ? BLOCKS : PICK(HASH(47), 1, 2, BLOCKS); /* With few, a change follows sooner on the last. */
     choose(guards, setting("guards", "ohrmmmwbsac")), choose(wipes, setting("wipes", "dcfrm"));
-    for (long block = 0; block < BLOCKS; block++) {
+    for (long block = 0; block < block_count; block++) {
         struct model model = {0};
         shape(&model, block), blocks[block].bytes = allocate(&model, 1);
     }

@@ -19,6 +19,7 @@ import signal
 import subprocess
 import sys
 import time
+import zlib
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -158,7 +159,7 @@ class Machine:
         earlier = [each for each in SERIES[: SERIES.index(job)] if job.folder == (each.folder or each.name)]
         client, *arguments = job.program.format(**sizes).split()
         defaults = [f"folder={records}", f"first={len(earlier) * sizes['few'] * (client == 'peak')}", "seconds=3600"]
-        defaults.append(f"job_seed={int(settings.begin) + SERIES.index(job)}")
+        defaults.append(f"job_seed={zlib.crc32(f'{settings.begin} {records.name}'.encode())}")  # the same when resumed
         command = [settings.bin / "lockclock", "run", "--hosts", settings.hosts, "--host-index", str(settings.index)]
         command += ["--key-file", settings.key_file, "--name", job.name, "--workers-per-node", str(CORES)]
         command += ["--count-main", *job.options.format(**sizes).split(), "--", settings.bin / client]
