@@ -61,6 +61,7 @@ class Scenario:
     per_node: int = 1  # consecutive workers that stay together
     on_failure: str = "continue"
     fatal: str = None  # a last fault, which must end a job that does not outlive its workers
+    kernels: int = 0  # the machines seem to run so many releases of Linux
     counter: str = None  # one of the job's own, which must have risen for the run to prove anything
 
 
@@ -75,6 +76,8 @@ class Job:
         self.first_worker, self.tally = 0, Counter()
         self.read_so_far, self.rounds_so_far = Counter(), Counter()
         (folder / "key").write_bytes(os.urandom(32))
+        for machine in machines if scenario.kernels else ():
+            machine.tell_of_release(f"7.{machine.index % scenario.kernels}.0")
         if lines := scenario.client.input_lines:
             machines[0].input = write_input(folder / "input", lines)
             for machine in machines[1:] if scenario.client.decoy else ():

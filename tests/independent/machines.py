@@ -96,7 +96,16 @@ class Machine:
         path = self.log.with_suffix(".meminfo")
         with path.open("r+" if path.exists() else "w") as file:
             file.write(f"MemTotal: {megabytes << 10:12} kB\nMemAvailable: {megabytes << 10:12} kB\n")
-        self.disguise = ["unshare", "--mount", "sh", "-c", f'mount --bind {path} /proc/meminfo && exec "$@"', "-"]
+        self.substitute(path, "/proc/meminfo")
+
+    def tell_of_release(self, release):
+        """From its next start on, it seems to run that release of Linux."""
+        path = self.log.with_suffix(".release")
+        path.write_text(f"{release}\n")
+        self.substitute(path, "/proc/sys/kernel/osrelease")
+
+    def substitute(self, path, original):
+        self.disguise = ["unshare", "--mount", "sh", "-c", f'mount --bind {path} {original} && exec "$@"', "-"]
 
     def running(self):
         return self.launcher is not None and self.launcher.poll() is None

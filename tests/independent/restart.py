@@ -73,6 +73,8 @@ LOADS["rereads"] = {"client": rereads(), "workers": 6}
 LOADS["rereads-stream"] = {"client": rereads(stream=1), "workers": 12, "per_node": 2}
 LOADS["rereads-long"] = {"client": rereads(lines=3_000_000), "workers": 1}
 LOADS["rereads-decoy"] = {"client": rereads(stream=1, decoy=True), "workers": 6}
+for name in "crew", "atomics", "mosaics", "ranks-ledger":
+    LOADS[f"kernels-{name}"] = {**LOADS[name], "kernels": 3}
 
 
 def check_steps(output, said, count):
