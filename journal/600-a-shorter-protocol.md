@@ -63,5 +63,5 @@ No difference shows. The runs are too short for a lock to have changed hundreds 
 | Waking waiters ahead | it [doubles `hot`](180-sections-again.md) where cores are to spare |
 | Bypasses | `scatter` was 14 and 17% slower without them ([400](400-which-mechanisms-stay-on-real-machines.md)) |
 | Front coding, and the short form of a lock's name | `records` sends 4.4 bytes for each changed byte, which is just our aim |
-| The checks of a peer's messages | [SECURITY.md](../docs/SECURITY.md) relies on them |
+| The checks of a peer's messages | they turn a damaged machine into a failure with a reason ([84](84-limits-switches-and-refusals.md)), and the fuzzer tests that |
 | One import for many names, or unit tests outside `src` | the count would fall, and nothing else |
