@@ -279,24 +279,21 @@ impl PageDiff {
     /// The page must be writable.
     #[allow(unsafe_code, reason = "no reference can be had to memory that other processes change")]
     pub unsafe fn store_to(&self, page: *mut u8) {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(processor) = line::Avx512::detect() {
-            for mask in self.masks() {
-                // SAFETY: a mask's lines lie within the page.
-                unsafe {
-                    processor.store(
-                        page.add(mask.span().start * LINE_SIZE),
-                        self.values.of(mask.span()),
-                        mask.bits(),
-                    )
-                };
-            }
-            return;
+        for mask in self.masks() {
+            let lines = mask.span();
+            // SAFETY: a mask's lines lie within the page.
+            unsafe { line::store(page.add(lines.start * LINE_SIZE), self.values.of(lines), mask.bits()) };
         }
-        for (offset, bytes) in self.runs() {
-            // SAFETY: a run lies within the page, and a copy stores no byte outside its destination.
-            unsafe { page.add(offset).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
-        }
+    }
+
+    /// The same as [`Self::diff`] and then [`Self::store_to`], with no diff in between.
+    ///
+    /// # Safety
+    /// The page must be writable.
+    #[allow(unsafe_code, reason = "no reference can be had to memory that other processes change")]
+    pub unsafe fn store_changes(twin: &PageBytes, now: &PageBytes, page: *mut u8) {
+        // SAFETY: the caller's promise.
+        unsafe { line::store(page, line::of(now), &line::differences(twin, now)) }
     }
 
     /// The page that has these values, and zeroes elsewhere.

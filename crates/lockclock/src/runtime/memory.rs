@@ -146,6 +146,11 @@ impl Memory for SharedMemory {
         diff.write_to(unsafe { &mut *(page.start().0 as *mut PageBytes) });
     }
 
+    fn store_changes(&mut self, page: Page, twin: &PageBytes) {
+        let now = unsafe { self.holes.hide(page, &*(page.start().0 as *const PageBytes)) };
+        self.image.store_changes(page, twin, now);
+    }
+
     fn discard(&mut self, pages: Range<Page>, around: Range<Page>) {
         let around = if self.covers(&around) { around } else { pages.clone() };
         self.note(&pages, false);

@@ -17,18 +17,6 @@ impl Avx512 {
         // It implies the other features that are used here.
         is_x86_feature_detected!("avx512vbmi2").then_some(Self(()))
     }
-
-    /// Stores the bytes that `bits` picks, and touches no others.
-    ///
-    /// # Safety
-    /// So many lines must be writable at `to`.
-    #[target_feature(enable = "avx512bw")]
-    pub unsafe fn store(self, to: *mut u8, from: &[Line], bits: &[u64]) {
-        for (index, (line, &bits)) in from.iter().zip(bits).enumerate().filter(|(_, (_, bits))| **bits != 0) {
-            // SAFETY: the caller's promise.
-            unsafe { _mm512_mask_storeu_epi8(to.add(index * LINE_SIZE).cast(), bits, load(line)) };
-        }
-    }
 }
 
 #[inline(always)]

@@ -21,9 +21,9 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod portable;
+mod store;
 
-#[cfg(target_arch = "x86_64")]
-pub use avx512::Avx512;
+pub use store::store;
 
 use crate::{PAGE_SIZE, PageBytes};
 

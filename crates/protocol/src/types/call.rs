@@ -250,6 +250,9 @@ pub trait Memory {
     /// Stores a diff's bytes in a copy, and touches no others.
     fn patch(&mut self, page: Page, diff: &PageDiff);
 
+    /// Stores in the image the bytes in which a copy differs from its `twin`, and touches no others.
+    fn store_changes(&mut self, page: Page, twin: &PageBytes);
+
     /// Makes copies absent.
     /// The other pages `around` them are absent. If those fill a page table, it is freed too.
     fn discard(&mut self, pages: Range<Page>, around: Range<Page>);

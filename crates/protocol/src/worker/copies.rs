@@ -144,19 +144,15 @@ impl Copies {
         diff
     }
 
-    /// How many bytes comparing a page would give, if it is a copy.
-    pub fn changed_bytes(&self, page: Page, memory: &impl Memory) -> usize {
-        self.copies.get(&page).map_or(0, |copy| PageDiff::len_of_diff(&copy.twin, memory.bytes(page)))
-    }
-
-    /// Those bytes.
-    pub fn changes_of(&self, page: Page, memory: &impl Memory) -> Option<PageDiff> {
-        Some(PageDiff::diff(&self.copies.get(&page)?.twin, memory.bytes(page), Stamp::ZERO))
+    pub fn twin(&self, page: Page) -> Option<&PageBytes> {
+        self.copies.get(&page).map(|copy| &*copy.twin)
     }
 
     /// What comparing each copy would give.
     pub fn changes(&self, memory: &impl Memory) -> impl Iterator<Item = (Page, PageDiff)> {
-        self.iter().filter_map(|page| Some((page, self.changes_of(page, memory)?)))
+        self.copies
+            .iter()
+            .map(|(&page, it)| (page, PageDiff::diff(&it.twin, memory.bytes(page), Stamp::ZERO)))
     }
 
     /// Takes into a copy the bytes in which `fresh` differs from its twin. What the program has stored since the last

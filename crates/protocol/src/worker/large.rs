@@ -10,7 +10,7 @@
 use super::Worker;
 use crate::types::call::Memory;
 use crate::wire::request::Request;
-use lockclock_memory::{Page, PageMap, runs};
+use lockclock_memory::{Page, PageDiff, PageMap, runs};
 use std::ops::Range;
 
 /// The pages that a section has changed are taken with a margin of one part in so many, which spares the next its faults.
@@ -63,7 +63,9 @@ impl Worker {
     }
 
     fn changed_bytes(&self, page: Page, memory: &impl Memory) -> usize {
-        self.copies.changed_bytes(page, memory) + self.writes.unreleased(page).map_or(0, |diff| diff.len())
+        let in_copy =
+            self.copies.twin(page).map_or(0, |twin| PageDiff::len_of_diff(twin, memory.bytes(page)));
+        in_copy + self.writes.unreleased(page).map_or(0, |diff| diff.len())
     }
 
     /// Stores the section's bytes on the pages that the node has allowed. The others go with the release.
@@ -72,8 +74,8 @@ impl Worker {
             if let Some(earlier) = self.writes.unbind(page) {
                 memory.image().store(page, &earlier);
             }
-            if let Some(diff) = self.copies.changes_of(page, memory) {
-                memory.image().store(page, &diff);
+            if let Some(twin) = self.copies.twin(page) {
+                memory.store_changes(page, twin);
             }
         }
         self.drop_copies(pages.pages().filter(|&page| self.copies.has(page)).collect(), memory);

@@ -206,6 +206,11 @@ impl Memory for Pages {
         diff.write_to(bytes);
     }
 
+    fn store_changes(&mut self, page: Page, twin: &PageBytes) {
+        let diff = PageDiff::diff(twin, self.bytes(page), lockclock_memory::Stamp::ZERO);
+        self.image.store(page, &diff);
+    }
+
     fn discard(&mut self, pages: Range<Page>, around: Range<Page>) {
         self.remove(pages, true);
         self.vacate(around);

@@ -67,6 +67,13 @@ impl ImageFile {
     pub fn lasting_word(&self, word: Word) -> &'static AtomicU32 {
         &self.words[word.0 as usize]
     }
+
+    /// Stores in a page the bytes in which `now` differs from `twin`, and touches no others.
+    pub fn store_changes(&mut self, page: Page, twin: &PageBytes, now: &PageBytes) {
+        self.prepare(page..page.next());
+        // SAFETY: the window holds the page.
+        unsafe { PageDiff::store_changes(twin, now, self.windows.on(&self.file, page.start())) }
+    }
 }
 
 impl AsFd for ImageFile {
