@@ -150,9 +150,8 @@ impl Copies {
 
     /// What comparing each copy would give.
     pub fn changes(&self, memory: &impl Memory) -> impl Iterator<Item = (Page, PageDiff)> {
-        self.copies
-            .iter()
-            .map(|(&page, it)| (page, PageDiff::diff(&it.twin, memory.bytes(page), Stamp::ZERO)))
+        let changes = |page, copy: &Copy| PageDiff::diff(&copy.twin, memory.bytes(page), Stamp::ZERO);
+        self.copies.iter().map(move |(&page, copy)| (page, changes(page, copy)))
     }
 
     /// Takes into a copy the bytes in which `fresh` differs from its twin. What the program has stored since the last

@@ -30,6 +30,8 @@ const SLACK: i64 = 4 * PAGE;
 const MOST_ROWS: i64 = 256;
 /// So few rows that keep growing are arrays, which a loop goes through side by side.
 const MOST_ARRAYS: i64 = 32;
+/// The pages of a narrower row are mostly other workers'.
+const NARROW: i64 = 2 * PAGE;
 /// A wider row is an array too. Otherwise, once it had been read whole, any later fault in it would fetch all the rest.
 const WIDEST_ROW: i64 = 2 * HUGE_PAGES as i64 * PAGE;
 /// One row is granted ahead for so many that have been passed.
@@ -136,6 +138,8 @@ struct Sweep {
     passed: i64,
     /// The most rows that it has had.
     rows: i64,
+    /// How often the worker has come back for the next part of each row, since the rows stopped being narrow.
+    returns: i64,
 }
 
 impl Sweep {
@@ -145,19 +149,25 @@ impl Sweep {
         (0..=reach).contains(&((row - self.row) * self.passed.signum()))
     }
 
-    /// The row that a byte is in or near, and how far along that. Only a row that it is going through can grow.
+    /// The row that a byte is in or near, and how far along that. A row that grows is granted as much again, and a worker
+    /// that has gone through many rows may come back for the next part of each. So either can be twice as wide as is known.
+    /// But if it keeps coming back for a page or less, the rows are arrays.
     fn locate(&self, byte: i64) -> Option<(i64, i64)> {
         let early = SLACK.min((self.stride.abs() - self.width) / 2);
         let row = (byte - self.first + early).div_euclid(self.stride.abs()) * self.stride.signum();
         let offset = byte - self.first - row * self.stride;
-        let is_known = (0..self.rows + self.rows / 4).contains(&row) && (0..self.width).contains(&offset);
-        (is_known || self.leads_to(row) && row >= 0 && offset < self.width + SLACK).then_some((row, offset))
+        let widest = 2 * self.width + SLACK;
+        let may_return = self.rows > MOST_ARRAYS && 2 * PAGE * self.returns < self.width + SLACK;
+        let known = 0..if may_return { widest } else { self.width };
+        let is_known = (0..self.rows + self.rows / 4).contains(&row) && known.contains(&offset);
+        (is_known || self.leads_to(row) && row >= 0 && offset < widest).then_some((row, offset))
     }
 
     /// Takes in a fault, unless its row has grown so much that it must be an array of its own.
     fn follow(&mut self, byte: i64, run: Run, limits: &Limits) -> Option<Forecast> {
         let (row, mut offset) = self.locate(byte)?;
         let step = row - self.row;
+        self.returns += i64::from(offset >= self.width && !self.leads_to(row) && self.width >= NARROW);
         if step != 0 {
             self.passed = if self.leads_to(row) { self.passed + step } else { step.signum() };
             (self.row, self.rows) = (row, self.rows.max(row + 1));
@@ -194,7 +204,7 @@ impl Sweep {
         };
         let fetch = rows(ahead, PAGE + self.width / (2 * passed));
         let grant = rows(ahead.min(passed / PASSED_PER_GRANTED), 0);
-        Forecast { is_narrow: self.width < 2 * PAGE, ..Forecast::trusting(fetch, grant) }
+        Forecast { is_narrow: self.width < NARROW, ..Forecast::trusting(fetch, grant) }
     }
 }
 
@@ -258,7 +268,7 @@ impl Predictor {
             let first =
                 self.rows.iter().skip(age + 1).find(|row| is_near(second.start - row.start, stride))?.start;
             let stride = (byte - first) / 2;
-            Some(Sweep { first, stride, width, first_width: width, row: 2, passed: 2, rows: 3 })
+            Some(Sweep { first, stride, width, first_width: width, row: 2, passed: 2, rows: 3, returns: 0 })
         })
     }
 }
@@ -340,10 +350,14 @@ mod tests {
     }
 
     #[test]
-    fn wide_rows_are_followed_too() {
+    fn wide_rows_are_followed_too_and_then_the_next_part_of_each() {
         for stride in [39_000_000, -39_000_000] {
-            let (waits, fetched) = Walker::default().walk(rows(1_000_000, 44, stride, 150 * PAGE));
-            assert!(waits <= 8 && fetched <= 2 * 44 * 150, "{stride}: {waits} and {fetched}");
+            let mut walker = Walker::default();
+            for first in [1_000_000, 1_000_150, 1_000_300, 1_000_450] {
+                let (waits, fetched) = walker.walk(rows(first, 44, stride, 150 * PAGE));
+                assert!(waits <= 8 && fetched <= 2 * 44 * 150, "{stride}, {first}: {waits} and {fetched}");
+            }
+            assert!(walker.faults <= 4 * 44, "{stride}: {}", walker.faults);
         }
     }
 
@@ -358,15 +372,14 @@ mod tests {
 
     #[test]
     fn long_arrays_at_even_distances_are_not_taken_for_rows() {
-        for order in [[0, 1, 2, 3], [3, 2, 0, 1], [1, 2, 3, 0], [2, 1, 0, 3]] {
-            let pages = (0..2000).flat_map(|page| order.map(|array| (10_000 * (array + 1) + page) * 4096));
-            let mut walker = Walker::default();
-            let (waits, fetched) = walker.walk(pages);
-            assert!(
-                waits <= 16 && fetched <= 2 * 4 * 2000 && walker.faults <= 300,
-                "{waits}, {fetched}, {}",
-                walker.faults
-            );
+        for order in
+            [vec![0, 1, 2, 3], vec![3, 2, 0, 1], vec![1, 2, 3, 0], vec![2, 1, 0, 3], (0..64).collect()]
+        {
+            let at = |page: u64| order.iter().map(move |array| (10_000 * (array + 1) + page) * 4096);
+            let (mut walker, arrays) = (Walker::default(), order.len());
+            let (waits, fetched) = walker.walk((0..2000).flat_map(at));
+            assert!(waits <= 4 * arrays && fetched <= 2 * arrays * 2000, "{order:?}: {waits} and {fetched}");
+            assert!(walker.faults <= 75 * arrays, "{order:?}: {}", walker.faults);
         }
     }
 }
