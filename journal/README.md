@@ -242,5 +242,6 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [The figures of version 0.2](142-the-figures-of-0.2.md)
 - [Programs that others wrote, on real machines](322-real-programs.md)
 - [Codes that deal shots to threads, on 16 machines](483-shots-on-real-machines.md)
+- [Several shots to a thread, and what is left on 16 machines](620-several-shots-to-a-thread.md)
 - [Programs that nobody tuned for](640-programs-that-nobody-tuned-for.md)
 - [The peak, and a machine lost in it](462-the-peak.md)
