@@ -12,6 +12,7 @@ A row of speedups.csv has the seconds of each run, with spaces between. A run th
 import collections
 import csv
 import json
+import math
 import pathlib
 import re
 import statistics
@@ -73,8 +74,10 @@ def gain(row):
     runs = row["seconds"].split()
     native = float(row["native_seconds"])
     value = native / statistics.median(float(run.lstrip(">")) for run in runs)
-    is_bound = 2 * row["seconds"].count(">") >= len(runs)
-    return value, "under " * is_bound + f"{value:.{0 if value >= 10 else 1 if value >= 0.2 else 2}f}"
+    decimals = max(0, 1 - math.floor(math.log10(value)))
+    if 2 * row["seconds"].count(">") >= len(runs):
+        return value, f"under {math.ceil(value * 10**decimals) / 10**decimals:.{decimals}f}"
+    return value, f"{value:.{decimals}f}"
 
 
 def grouped(rows, *columns):
@@ -86,20 +89,20 @@ def grouped(rows, *columns):
 
 def speedup(rows):
     programs = grouped(rows, "program", "origin", "mode")
-    _, axis = pyplot.subplots(figsize=(8, 0.9 + 0.42 * len(programs)), layout="constrained")
+    _, axis = pyplot.subplots(figsize=(8, 0.9 + 0.4 * len(programs)), layout="constrained")
     for line, sizes in enumerate(programs.values()):
         for machines, row in sizes.items():
             value, text = gain(row)
             height = line + (list(MACHINES).index(machines) - 1) * 0.28
             axis.barh(height, value - 1, 0.26, left=1, color=MACHINES[machines])
             axis.annotate(f" {text} ", (value, height), ha="left" if value >= 1 else "right", va="center", fontsize=8)
-    names = [f"{program}{' (ours)' * (origin == 'ours')}, {mode}" for program, origin, mode in programs]
+    names = [f"{program} ({origin}), {mode}" for program, origin, mode in programs]
     axis.set_yticks(range(len(names)), names)
     axis.set(xscale="log", xlabel="times as fast as the native program on one machine", ylim=(len(names) - 0.4, -0.6))
     values = [gain(row)[0] for row in rows]
     ticks = [2**power for power in range(-6, 7)]
     axis.set_xticks(ticks, [f"{tick}" if tick >= 1 else f"1/{1 / tick:.0f}" for tick in ticks])
-    axis.set_xlim(min(values + [1]) / 1.7, max(values) * 1.3)
+    axis.set_xlim(min(values + [1]) / 3.5, max(values) * 1.5)
     axis.xaxis.set_minor_locator(ticker.NullLocator())
     axis.axvline(1, color="black", linewidth=0.8)
     keys = [patches.Patch(color=colour, label=f"{machines} machines") for machines, colour in MACHINES.items()]
@@ -113,10 +116,11 @@ def table(rows):
 
     heads = ["Program", "Input", "Mode", "Native, s", *(f"{n} machines" for n in MACHINES), "First row of the profile"]
     lines = ["| " + " | ".join(heads) + " |", "|---" * len(heads) + "|"]
-    for (program, size, mode, native), sizes in grouped(rows, "program", "input", "mode", "native_seconds").items():
+    inputs = grouped(rows, "program", "origin", "input", "mode", "native_seconds")
+    for (program, origin, size, mode, native), sizes in inputs.items():
         cells = [cell(sizes[machines]) if machines in sizes else "" for machines in MACHINES]
         profile = "; ".join(f"on {machines}, {row['profile']}" for machines, row in sizes.items() if row["profile"])
-        lines.append("| " + " | ".join([program, size, f"`{mode}`", native, *cells, profile]) + " |")
+        lines.append("| " + " | ".join([f"{program} ({origin})", size, f"`{mode}`", native, *cells, profile]) + " |")
     return "".join(line + "\n" for line in lines)
 
 
