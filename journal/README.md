@@ -67,6 +67,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Three rivals on the wire](05-rivals-on-the-wire.md)
 - [Packets that say next to nothing](68-packets-that-say-nothing.md)
 - [Two packets that a large job can do without](461-packets-among-many-nodes.md)
+- [Notices that leave together](631-notices-that-leave-together.md)
 - [Lending a page to the one lock that writes it](06-loans.md) (replaced by [290](290-which-mechanisms-stay.md))
 - [Loans from the start, and for good](09-early-loans.md) (replaced by [290](290-which-mechanisms-stay.md))
 - [A store that changes nothing](59-stores-that-change-nothing.md) (replaced by [86](86-one-image-for-each-node.md))
@@ -221,12 +222,14 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Stories and planted bugs for a shared image](97-stories-for-a-shared-image.md)
 - [Invariants at each step, and what 50,000 seeds found](293-invariants.md)
 - [What a lost page may cost](98-what-a-lost-page-may-cost.md)
+- [A rank's death needs no round](630-a-death-without-a-round.md)
 - [Two deaths that a job went on after](255-deaths-that-end-a-job.md)
 - [Limits as settings, bugs as switches, and messages that cannot be right](84-limits-switches-and-refusals.md)
 - [The second independent check](130-the-second-independent-check.md)
 - [The third independent check](330-the-third-independent-check.md)
 - [A handler's write that came late](218-a-handlers-write-that-came-late.md)
 - [Three wrong answers that needed no fault](200-three-wrong-answers.md)
+- [Two races of pages that several nodes write](633-two-races-of-pages-that-several-write.md)
 - [Random programs on real processes](270-random-programs.md)
 - [The figures of version 0.1](140-the-figures-of-0.1.md)
 - [The first figures of version 0.2](141-the-first-figures-of-0.2.md)

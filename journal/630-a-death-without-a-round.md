@@ -1,0 +1,29 @@
+# A rank's death needs no round
+
+## The problem
+
+When a machine lost power at the peak, the job [stalled twice](462-the-peak.md#a-machine-loses-power), for a second each time, and then ran slowly for two more. The second stall was the round that came before any death was announced.
+It wrote back all 20,000 locks, so every node gave up every page, and fetched each again. Nobody had asked to see those bytes without their locks.
+
+## Who needs that round
+
+The contract has a death settle which writes were saved, and recovery has done that before the round begins. It has them seen without their locks only after a barrier. Besides, a thread that joins a dead one will expect to read what that had saved.
+
+| Considered | |
+|---|---|
+| Write back only the locks that the dead had used | Within a minute, one machine has used them all |
+| Only those that still have the dead's bytes | A barrier must also show what the dead had heard of. And a page would go back to before the dead's write, where another had overwritten that |
+| Have a node give up a page that only one section wanted | Two more packets in every section, to spare a rare round |
+| Run the round when a worker first asks who is alive | Every program that handles deaths would still stall |
+| Have a worker that has been told of a death ask for a round at its next barrier | Built, and wrong. A barrier of all the living shows what the dead had saved, even if none of them has asked. An old story caught it |
+| Log the death at once, and let no barrier pass until a round has | **Chosen**, for ranks. It is one flag at the coordinator |
+
+A death already closes every seat, so each team comes to the coordinator. But a round that is under way may have begun before the dead's last save, and its answers would seat a team after that closing. So a death that finds a round running waits for the next, as before.
+
+Threads are as they were. `main` nearly always waits in a join, so their round would come at once anyway. So are ranks that exit with status 0, which is a publication.
+
+A rank that finds `lockclock_alive` false now sees the dead's saved writes by taking their locks, or after a barrier. Before, it saw them anyway, which no document promised.
+
+## What it gains
+
+RESULTS
