@@ -26,4 +26,13 @@ A rank that finds `lockclock_alive` false now sees the dead's saved writes by ta
 
 ## What it gains
 
-RESULTS
+16 machines as 128 nodes, 2,048 workers, and 36,000 arrivals a second at 6,000 spread locks, under `continue`. Single runs of `quick` builds in one rental, in which one machine lost power.
+Each time just its 128 workers died, and the audit found every saved section. The second build also has [notices that leave together](631-notices-that-leave-together.md), but no round runs in its window, so that counts only in the last column.
+
+| | Thousands of sections a second, by 100 ms, from the end of the first stall | 95% of the backlog is gone after, s | Longest section, s | Pages fetched | Packets sent again, also to the dead |
+|---|---|---|---|---|---|
+| before | 9, 45, **12, 17**, 33, 40, 42, 40, 47, 49 | 5.1 | 2.6 | 1,029,000 | 128,000 |
+| after | 6, 37, 69, 64, 70, 65, 65, 61, 56, 51 | 2.6 | 1.7 | 767,000 | 33,000 |
+
+So the round was the second stall. What is left is the failure timeout, and 0.2 s more. On 64 nodes, in another rental and with a first form of this change, the dip was only 0.2 s long, and went too.
+It had not been run on 256 nodes at the time of writing. A program that meets at a barrier after the death pays for the round then.

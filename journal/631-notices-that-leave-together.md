@@ -5,14 +5,14 @@
 On 256 nodes, a run of `records` [sent 0.6 to 1.1 million packets again](462-the-peak.md), against 9,000 in version 0.2, and all after its window. That is where the audit's barrier has its round.
 
 Version 0.2 left a lock's bytes with the lock, and told the page's home so. Since that mechanism was removed, a round writes back every lock, and each write sends a notice to every node that has the page.
-The 78 write-backs that a home gets come from as many nodes, and are confirmed one by one. So it sent up to 78 waves of 255 packets, and each was answered: 40,000 packets from a node that makes some 7,000 in a second.
-Queues then outgrow the timeout, and each of a node's 255 links sends again up to twenty times in a second.
+The 78 write-backs that a home gets come from as many nodes, and are confirmed one by one. So it sent up to 78 waves of 255 packets, and each was answered: 40,000 packets from each node, where `wire_floor` sends about 8,000 in a second.
+Queues then presumably outgrow the timeout, and each of a node's 255 links sends again up to twenty times in a second.
 
 ## The options
 
 | Considered | |
 |---|---|
-| Bring back the old mechanism | Over 300 lines. It would also spare the fetches after a round, which this does not |
+| Bring back the old mechanism | About 550 lines. It would also spare the fetches after a round, which this does not |
 | Have a backup confirm write-backs only at its tick | Every barrier after a section would wait for ticks, 160 ms on 256 nodes |
 | Park write-backs while many notices are unanswered | Most are logged before the first notice leaves |
 | Hold notices in the home | They would change places with its other messages, and every proof about pages assumes that they do not |
@@ -31,4 +31,4 @@ It applies only while more than 16 peers owe answers, so a halo or a small job n
 | before | 38,845 | 84 | 270 |
 | after | 1,210 | 0 | 201 |
 
-It has not been run on 256 nodes at the time of writing. On 64, the same runs without a barrier sent 33 to 183 packets again.
+It had not been run on 256 nodes at the time of writing. On 64, runs of `records` with only the audit's barrier now send 33 to 235 packets again.

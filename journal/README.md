@@ -248,3 +248,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Several shots to a thread, and what is left on 16 machines](620-several-shots-to-a-thread.md)
 - [Programs that nobody tuned for](640-programs-that-nobody-tuned-for.md)
 - [The peak, and a machine lost in it](462-the-peak.md)
+- [Which workers wait, when arrivals are paced](632-which-workers-wait.md)
