@@ -26,6 +26,10 @@ pub enum Bug {
     FetchOutlivesItsFrame,
     /// An owner lends a page whose other writer has died with a diff on its way.
     LentWithoutLostDiff,
+    /// A node lets its members through a barrier without the updates that died with their writer.
+    DeadWritersMarkerSkipped,
+    /// A node looks for a large section's pages in a block that a sweep has forgotten.
+    ForgottenBlockAwaited,
     /// A node keeps a loan that was on its way when its pages were discarded.
     DeadLoanKept,
     /// A node says that it has frozen pages, while their bytes are still on their way from it.

@@ -25,7 +25,7 @@ const NEED_FAULTS: &[Bug] = &[
     Bug::UnsavedBytesPublished,
 ];
 
-/// Bugs in checkpoints, which only a job that takes them can show.
+/// Bugs in checkpoints, which only a job that takes them can show, and those that such jobs show soonest.
 const NEED_RESTARTS: &[Bug] = &[
     Bug::ChangedBeforeLogged,
     Bug::CheckpointKeepsDeadBytes,
@@ -33,6 +33,7 @@ const NEED_RESTARTS: &[Bug] = &[
     Bug::CountedBeforeWhole,
     Bug::CutMissesRelease,
     Bug::CutSplitsBarrier,
+    Bug::ForgottenBlockAwaited,
     Bug::OutputLetOutEarly,
     Bug::ProposalIgnored,
     Bug::PutOffForgetsWrites,
@@ -58,6 +59,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::SerialPhaseEndsAsTwoMeetings,
     Bug::DoublePassCountedTwice,
     Bug::JoinerLacksTombstones,
+    Bug::DeadWritersMarkerSkipped,
     Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,
     Bug::LentWithoutLostDiff,

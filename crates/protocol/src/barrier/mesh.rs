@@ -100,6 +100,8 @@ pub(super) struct Mesh {
     heard: [Heard; 2],
     /// During a serial phase, the news of the exchange before.
     serial_phase: Option<News>,
+    /// The nodes that it has ever had updates for.
+    borrowers: BTreeSet<NodeId>,
     /// The first exchange that is known never to complete.
     end: u64,
     meetings: u64,
@@ -124,6 +126,7 @@ impl Mesh {
             stage: 0,
             heard: Default::default(),
             serial_phase: None,
+            borrowers: BTreeSet::new(),
             end: u64::MAX,
             meetings: 0,
         };
@@ -165,6 +168,7 @@ impl Mesh {
         heard.is_quiet = self.is_flat && stays && !has_outsiders;
         heard.news.has_outsiders |= has_outsiders;
         for borrower in borrowers {
+            self.borrowers.insert(borrower);
             heard.news.updates.insert((cx.me, borrower));
             if !(is_first && heard.is_quiet) {
                 cx.send(borrower, Message::Mesh(self.id, ToMesh::Marker { exchange: self.exchange }));
@@ -257,7 +261,7 @@ impl Mesh {
         None
     }
 
-    /// Sends the signals that are due. A dropped owner's marker is not needed, since its loans have ended.
+    /// Sends the signals that are due. A marker that has died with its node is waited for until the job ends.
     fn has_heard_all(&mut self, cx: &mut Context) -> bool {
         let release = self.heard[0].release;
         let have_all_entered = match release {
@@ -268,8 +272,10 @@ impl Mesh {
         };
         planted::bug!(MeshOvertakesUpdates => return have_all_entered);
         let Heard { news, markers, .. } = &self.heard[0];
-        let is_awaited =
-            |&(owner, borrower): &_| borrower == cx.me && !markers.contains(&owner) && cx.view.has(owner);
+        let is_awaited = |&(writer, borrower): &_| {
+            planted::bug!(DeadWritersMarkerSkipped if !cx.view.has(writer) => return false);
+            borrower == cx.me && !markers.contains(&writer)
+        };
         have_all_entered && !news.updates.iter().any(is_awaited)
     }
 
@@ -355,10 +361,10 @@ impl Mesh {
         self.end <= self.exchange || (self.end != u64::MAX && self.phase == Phase::Greeting)
     }
 
-    /// Passes on the end, by the way that signals take. Gives the nodes that were told.
-    pub fn announce_end(&self, cx: &mut Context) -> Vec<NodeId> {
-        let targets = self.stages.iter().flat_map(|stage| &stage.targets);
-        let targets: Vec<_> = targets.copied().filter(|&node| cx.view.has(node)).collect();
+    /// Passes on the end, behind this node's signals and markers. Gives the nodes that were told.
+    pub fn announce_end(&self, cx: &mut Context) -> BTreeSet<NodeId> {
+        let targets = self.stages.iter().flat_map(|stage| &stage.targets).chain(&self.borrowers);
+        let targets: BTreeSet<_> = targets.copied().filter(|&node| cx.view.has(node)).collect();
         for &node in &targets {
             cx.send(node, Message::Mesh(self.id, ToMesh::Closed { end: self.end }));
         }

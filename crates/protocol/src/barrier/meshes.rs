@@ -1,7 +1,7 @@
 //! The [meshes](super::mesh) that a node is part of.
 //!
 //! A mesh keeps no log, so it could not tell a team of a death. Only a job that ends with any of its workers has meshes. A
-//! node whose members have all left may still be dropped, so they leave only once its last signals have been received.
+//! node whose members have all left may still be dropped, so they leave only once all that it has sent has been received.
 
 use super::mesh::{Mesh, Passage, Wishes};
 use crate::context::Context;

@@ -53,6 +53,7 @@ catches! {
     early_death: DeathOvertakesRound by a_team_that_is_seated_after_a_death_sees_what_the_dead_saved_during_its_round,
     frameless_fetch: FetchOutlivesItsFrame by an_owner_s_admission_may_overtake_a_fetch_that_brings_only_what_a_frame_lacked,
     lost_diff: LentWithoutLostDiff by a_page_is_not_lent_without_the_diff_that_died_with_its_writer,
+    lost_marker: DeadWritersMarkerSkipped by an_owner_does_not_pass_a_barrier_without_the_diff_that_died_with_its_writer,
     missed_round: SeatTakenAfterLock by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
     buried_reuse: RewriteBuriesOwnBytes by a_block_that_is_reused_within_a_section_keeps_the_bytes_that_equal_its_old_ones,
     early_unlock: UnlockOvertakesUnlockedWrites by a_mutex_does_not_overtake_the_buffer_that_it_hands_over,

@@ -267,3 +267,27 @@ pub fn a_page_is_not_lent_without_the_diff_that_died_with_its_writer() {
     story.stops();
     assert!(!story.is_done(&reader));
 }
+
+#[test]
+pub fn an_owner_does_not_pass_a_barrier_without_the_diff_that_died_with_its_writer() {
+    let mut story =
+        Story::with(5, 4, |setup| (setup.job.regime, setup.mortal) = (OnFailure::Stop.into(), false));
+    let (x, team) = (story.page_at(&[0, 4]), [1, 2, 3]);
+    let y = after(x, 8);
+    for value in 1..=8 {
+        story.sets(3, x, value);
+        story.sets(2, y, value);
+        story.meet(&team);
+    }
+    story.sets(2, y, 9);
+    story.cut(2, 3);
+    let meet = async move |t: Thread| t.ask(Question::Barrier(barrier_of(&team))).await;
+    // It signals only the first node, which releases the others.
+    story.does(2, async |t| t.just(Call::Stay).await);
+    let _others = [1, 2].map(|worker| story.starts(worker, meet));
+    let owner = story.blocks(3, meet);
+    story.crash(2);
+
+    story.stops();
+    assert!(!story.is_done(&owner));
+}

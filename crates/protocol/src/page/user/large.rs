@@ -36,7 +36,10 @@ impl PageUser {
     /// each as it does.
     pub(super) fn await_large(&mut self, worker: WorkerId, cx: &mut Context) -> Option<Done> {
         let coming = &self.accounts.of(worker).coming;
-        if coming.blocks().all(|(block, pages)| (pages & !self.blocks[&block].states[Fetching]).is_empty()) {
+        let fetching =
+            |block| self.blocks.get(&block).map_or(PageSet::NONE, |cached| cached.states[Fetching]);
+        planted::bug!(ForgottenBlockAwaited => coming.blocks().take(1).for_each(|(block, _)| _ = &self.blocks[&block]));
+        if coming.blocks().all(|(block, pages)| (pages & !fetching(block)).is_empty()) {
             coming.blocks().for_each(|(block, _)| self.blocks.entry(block).or_default().add_waiter(worker));
             return None;
         }
