@@ -33,9 +33,10 @@ HERE = Path(__file__).resolve().parent
 WRAP_RANKS = "-Wl,--wrap=lockclock_barrier,--wrap=lockclock_region"
 WRAP_UNLOCK = "-Wl,--wrap=pthread_mutex_unlock,--wrap=lockclock_region"
 ISOLATE = ["unshare", "--user", "--map-root-user", "--net"]
+NOT_IN_SHORT = ("atlas", "chains", "drawers", "folios", "gates", "mosaics_openmp", "regions", "scribes", "stills")
 
 
-def compile_clients(build, only=None):
+def compile_clients(build, is_wanted):
     ranks = [f"-I{ROOT / 'include'}", f"-L{BUILT}", "-llockclock"]
     clients = {
         "ledger": ["ledger.c", *ranks],
@@ -109,7 +110,7 @@ def compile_clients(build, only=None):
         "echo": ["echo.c"],
     }
     compiler = ["cc", "-O2", "-Wall", "-Wextra", "-pthread", "-o"]
-    commands = ([*compiler, build / name, *clients[name]] for name in only or clients)
+    commands = ([*compiler, build / name, *clients[name]] for name in filter(is_wanted, clients))
     with ThreadPoolExecutor() as pool:
         list(pool.map(partial(subprocess.run, cwd=HERE, check=True), commands))
 
@@ -154,7 +155,7 @@ def main():
     scratch = Path(tempfile.mkdtemp(prefix="lockclock-independent-"))
     build = scratch / "build"
     build.mkdir()
-    compile_clients(build)
+    compile_clients(build, lambda name: arguments.full or not name.startswith(NOT_IN_SHORT))
     scenarios = [replace(each, seed=each.seed + arguments.explore) for each in (FULL if arguments.full else SHORT)]
     checks = {each.name: partial(faults.run, each, build=build, isolated=isolated) for each in scenarios}
     for module in restart, relapse, witnesses, onset, choke:

@@ -284,7 +284,7 @@ def check(folder):
 
 def build(folder):
     folder.mkdir(parents=True, exist_ok=True)
-    compile_clients(folder, {job.program.split()[0] for job in SERIES})
+    compile_clients(folder, lambda name: any(name == job.program.split()[0] for job in SERIES))
     shutil.copy(LOCKCLOCK, folder), shutil.copy(BUILT / "liblockclock.so", folder)
 
 
