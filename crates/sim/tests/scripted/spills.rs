@@ -106,3 +106,22 @@ pub fn writers_that_have_evicted_a_page_do_not_keep_each_other_from_publishing()
 
     assert_eq!(writers.map(|writer| story.gets(2, after(x, 8 * u64::from(writer)))), [2; 3]);
 }
+
+#[test]
+fn a_load_can_have_two_pages_at_once_though_a_sleeper_keeps_all_the_other_blocks() {
+    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.limits.unspilled_blocks = 1);
+    let (kept, x) = ([[0, 4], [2, 4]].map(|homes| story.page_at(&homes)), story.page_at(&[3, 4]));
+    kept.into_iter().for_each(|page| story.sets(3, page, 1));
+    story.world.run_short(Slot(1), 1000);
+    story.settle();
+    kept.into_iter().for_each(|page| _ = story.gets(3, page));
+    let mut load = |address| {
+        story.world.run_short(Slot(1), 1000);
+        story.gets(2, address);
+        story.total(|it| it.faults)
+    };
+    load(x);
+    let faults = load(x.page().next().start());
+
+    assert_eq!(load(x), faults);
+}

@@ -159,7 +159,7 @@ impl PageUser {
         }
         self.fill_image(block, pages, cx);
         let (cached, account) = (self.blocks.entry(block).or_default(), self.accounts.of(worker));
-        (cached.used, cached.resident) = (true, cached.resident | pages);
+        (cached.used, cached.resident) = (Some(cx.counters.faults), cached.resident | pages);
         account.blocks.insert(block);
         let reader = cached.reader(worker);
         let had = if access == Access::Write { reader.writable } else { reader.granted & !reader.blank };

@@ -37,7 +37,7 @@ impl PageUser {
             let cleared = blank;
             planted::bug!(BlankPageUnprepared => let cleared = PageSet::NONE);
             runs(block.pages(cleared)).for_each(|run| cx.image.prepare(run));
-            cached.used = true;
+            cached.used = Some(cx.counters.faults);
             let reader = cached.reader(worker);
             (reader.granted, reader.blank) = (reader.granted | blank, reader.blank | blank);
             self.accounts.of(worker).blocks.insert(block);

@@ -125,9 +125,9 @@ pub(super) struct CachedBlock {
     pub waiters: Vec<WorkerId>,
     /// Requests that are on their way. A home sends a writer no notice of its own bytes, so the frames must stay.
     pub requests: u32,
-    /// Bytes that count against `--cache`, and whether it was used since eviction last passed.
+    /// Bytes that count against `--cache`, and at which of the node's faults it was last used, if since eviction passed.
     pub charge: usize,
-    pub used: bool,
+    pub used: Option<u64>,
     /// It has had memory since it was last evicted.
     pub is_queued: bool,
     /// The owned pages that will give their memory back, if they are still zeroes.

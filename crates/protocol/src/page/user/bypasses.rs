@@ -29,7 +29,7 @@ impl PageUser {
 
         let (offset, bytes) = cached.frames.get(&page).map_or((0, &[][..]), |frame| frame.bytes.span());
         done.bypasses.push(Bypass { page, offset: offset as u16, bytes: bytes.to_vec() });
-        cached.used = true;
+        cached.used = Some(cx.counters.faults);
         cached.reader(worker).lingering |= PageSet::of(page);
         self.accounts.of(worker).note_bypass(block);
         self.recharge(block, cx);

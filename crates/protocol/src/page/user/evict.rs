@@ -71,15 +71,17 @@ impl PageUser {
 
     /// Frees what is wanted, or all that can be. A fault that is being served could lose the page that has come for it.
     pub fn make_room(&mut self, cx: &mut Context) {
+        // One load may need two pages. What the last faults were granted stays, though all the other blocks cannot go.
+        let recent = 2 * cx.job.limits.least_blocks.min(cx.job.limits.unspilled_blocks) as u64;
         let mut skipped = 0;
         while self.cache.is_overfull(cx) && skipped <= MOST_SKIPPED.min(self.cache.queue.len()) {
             let block = self.cache.queue.pop_front().expect("it has too many");
             let cached = self.blocks.get_mut(&block).expect("a queued block is not forgotten");
             let written =
                 if self.cache.shortage > 0 { cached.imaged & cached.writers() } else { PageSet::NONE };
-            if std::mem::take(&mut cached.used) {
+            if cached.used.take_if(|&mut at| cx.counters.faults - at >= recent).is_some() {
                 self.cache.queue.push_back(block);
-            } else if cached.is_awaited() || self.accounts.would_keep(cached) {
+            } else if cached.used.is_some() || cached.is_awaited() || self.accounts.would_keep(cached) {
                 self.cache.queue.push_back(block);
                 skipped += 1;
             } else if !written.is_empty() && self.is_link_full(cx) {
