@@ -48,10 +48,8 @@ impl Context {
     }
 
     pub fn resend_requests(&mut self) {
-        let requests = std::mem::take(&mut self.pending.by_id);
-        for (_, message) in requests.values() {
-            self.send_home(message.clone());
+        for (_, message) in self.pending.by_id.clone().into_values() {
+            self.send_home(message);
         }
-        self.pending.by_id = requests;
     }
 }

@@ -105,9 +105,10 @@ impl Copies {
             && self.earlier_faults.is_some_and(|faults| faults <= most)
     }
 
-    /// A section has faulted to store to this copy.
-    pub fn note_section_store(&mut self, page: Page) {
-        self.copies.entry(page).and_modify(|copy| copy.is_for_store = true);
+    /// This copy has been made for a store, in a section or between two.
+    pub fn note_store(&mut self, page: Page, in_section: bool) {
+        let Some(copy) = self.copies.get_mut(&page) else { return };
+        if in_section { copy.is_for_store = true } else { copy.patience = UNLOCKED_PATIENCE }
     }
 
     /// Takes twins of consecutive absent pages, which are about to become copies.
@@ -120,11 +121,6 @@ impl Copies {
             self.copies
                 .insert(page, Copy { twin, changes: 0, patience: 0, is_for_load, is_for_store: false });
         }
-    }
-
-    /// A copy has been made for a store outside any section.
-    pub fn note_unlocked_store(&mut self, page: Page) {
-        self.copies.entry(page).and_modify(|copy| copy.patience = UNLOCKED_PATIENCE);
     }
 
     /// Gives what the program has changed in a copy since the last comparison.

@@ -52,10 +52,8 @@ impl Worker {
             self.copies.note_fault(self.writes.in_section());
             let count = if is_section_store { self.copies.write_ahead(page) } else { 1 };
             self.copy(page.block(), PageSet::run(page, count), access, memory);
-            if is_section_store {
-                self.copies.note_section_store(page);
-            } else if access == Access::Write {
-                self.copies.note_unlocked_store(page);
+            if access == Access::Write {
+                self.copies.note_store(page, is_section_store);
             }
             return None;
         }
