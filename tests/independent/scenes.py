@@ -77,6 +77,8 @@ RULES = {
     "ended_thread_does_not_count_for_a_barrier": Rule(slow=True),
     "team_hears_through_a_death": Rule(options=GO_ON),
     "team_hears_through_a_death_and_a_lock": Rule(options=GO_ON),
+    "lockless_pair_hears_through_a_death": Rule(options=GO_ON),
+    "lockless_loner_hears_through_a_death": Rule(options=GO_ON),
     "team_hears_what_the_dead_had_heard": Rule(options=GO_ON),
     "inner_mutex_saves_the_outer_section": Rule(("release",)),
     "early_unlock_is_never_missed": Rule(

@@ -74,6 +74,22 @@ SCENE(team_hears_through_a_death_and_a_lock) {
     hear("checked");
 }
 
+/* The team takes no lock, so nothing but the news of the death can make its barrier show the write. */
+static void step_past_a_death(int role, pthread_barrier_t *barrier) {
+    if (role == 1) write_once_it_steps(), die();
+    for (int step = 0; step < 30; step++) pthread_barrier_wait(barrier);
+    EXPECT(s->bulk[0], 0), pthread_barrier_wait(barrier);
+    if (role == 0) tell("stepping"), await_death(1);
+    pthread_barrier_wait(barrier), expect_bulk(s->bulk, PAGE, 7);
+}
+
+SCENE(lockless_pair_hears_through_a_death) { step_past_a_death(role, &s->pair); }
+
+SCENE(lockless_loner_hears_through_a_death) {
+    if (role == 2) return hear("checked");
+    step_past_a_death(role, &s->alone[0]), tell("checked");
+}
+
 SCENE(team_hears_what_the_dead_had_heard) {
     if (role == 2) write_once_it_steps(), pass_the_word(), hear("checked");
     if (role == 1) poll_under(B, &s->word[1], 1), tell("dying"), die();

@@ -460,10 +460,11 @@ def weaker_consistency(build, folder):
 
 def teams_that_never_meet(build, folder):
     """Without its own barrier, a role is not shown what it has only heard of."""
-    for scene in "team_hears_through_a_signal_and_a_lock", "team_is_shown_in_a_system_call":
+    chosen = dict.fromkeys(("team_hears_through_a_signal_and_a_lock", "team_is_shown_in_a_system_call"), ())
+    for scene, options in {**chosen, "lockless_loner_hears_through_a_death": scenes.GO_ON}.items():
         (folder / scene).mkdir()
         entry = "--consistency", "entry"
-        said = objection(scenes.play, build, scene, "no_teams", entry, scenes.Rule(), folder / scene)
+        said = objection(scenes.play, build, scene, "no_teams", entry, scenes.Rule(options=options), folder / scene)
         require("not 0x7" in said, f"{scene} did not notice: {said}")
 
 
