@@ -45,6 +45,7 @@ pub struct RunOptions {
     #[arg(long, value_name = "K", overrides_with = "workers_per_node")]
     pub workers_per_node: Option<NonZeroU16>,
     /// Count main as the first node's first worker, for programs in which it does a thread's share of the work
+    // It spares the first node one thread too many. Off, since most programs' main only waits (journal 95).
     #[arg(long)]
     pub count_main: bool,
     /// Run N copies of main, which share named regions, instead of spreading one main's threads
@@ -57,6 +58,8 @@ pub struct RunOptions {
     #[arg(long, value_enum, default_value_t = OnFailure::Stop)]
     pub on_failure: OnFailure,
     /// Keep no second copies, and let an unlock return at once; any machine's death then ends the job
+    // A section then waits for no round trip. Off, since promise 1 is the default; use it for a job that is short
+    // enough to run again (journal 110).
     #[arg(long)]
     pub run_ahead: bool,
     /// Silence after which a machine is given up [default: 1s with continue, 5s with restart, 60s with stop]
@@ -99,6 +102,7 @@ pub struct RunOptions {
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
     /// At exit, show which lines of the program the time went to, and why
+    // It names the line to mend in a slow job. Off, since it takes up to 2.5% more processor time (journal 281).
     #[arg(long)]
     pub profile: bool,
     /// Write a timeline of every worker and node to FILE, which Perfetto opens; FILE.I where machine I has a
@@ -125,6 +129,8 @@ pub struct RunOptions {
     #[arg(long, value_name = "true|false", hide_possible_values = true)]
     pub bind: Option<bool>,
     /// Keep address randomisation for ranks that outnumber the cores, which makes them slower
+    // It hardens a job that reads untrusted input. Off, since ranks that share a core then spoil each other's
+    // branch predictions (journal 57).
     #[arg(long)]
     pub random_addresses: bool,
     /// For tests: shrink every limit, so that a small program takes the paths of a large one
