@@ -249,3 +249,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Programs that nobody tuned for](640-programs-that-nobody-tuned-for.md)
 - [The peak, and a machine lost in it](462-the-peak.md)
 - [Which workers wait, when arrivals are paced](632-which-workers-wait.md)
+- [The release against earlier commits](670-the-release-against-earlier-commits.md)
