@@ -227,6 +227,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Limits as settings, bugs as switches, and messages that cannot be right](84-limits-switches-and-refusals.md)
 - [The second independent check](130-the-second-independent-check.md)
 - [The third independent check](330-the-third-independent-check.md)
+- [The independent check of 0.3](650-the-check-of-0.3.md)
 - [A handler's write that came late](218-a-handlers-write-that-came-late.md)
 - [Three wrong answers that needed no fault](200-three-wrong-answers.md)
 - [Two races of pages that several nodes write](633-two-races-of-pages-that-several-write.md)

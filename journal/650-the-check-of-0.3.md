@@ -1,0 +1,122 @@
+# The independent check of 0.3
+
+The promises were checked once more from outside, from the documents alone. Since [330](330-the-third-independent-check.md) the system had gained pages that
+follow a lock, subscriptions, eviction under `restart`, moves between kernels and a standard input that can be rewound.
+
+**Three violations were found: a wrong answer, a livelock and a stall.** The first two are mended. **The third is open.** The last run checked **`29731e4e`**.
+
+## What was run
+
+The one machine had 32 cores, and a load of 40 to 240 from all the work on it. Every round had fresh seeds.
+
+| Build | Run | Checks | Failed |
+|---|---|---|---|
+| `quick`, `a22066f7` to `4a0caa5e` | The full round, in three parts | 2,488 | 0 |
+| | `rereads`, on its first day | 5 | 3: bug 1 |
+| | Random programs, with killed and stalled processes | over 3,000 | 6 hangs: bug 2. One more was stopped at 120 s, and ended rightly in 138 s when it was given longer |
+| | Eight jobs of the series, on 12 real machines | 8 | 1: our script gave `--resume` other arguments, and was rightly refused |
+| Release, `29731e4e` | The full round | 2,453 | 1, which was not lockclock's (below) |
+| | Random programs, with 696 killed processes | 973 | 0 |
+| | The brief series, on 64 real machines | 15 | 1: bug 3 |
+
+The release's full round had 2.2 million sections, 763,000 barriers, 614 restarts, 969 rejoins, and 93 blackouts after which one disk was empty, old or damaged.
+
+In `halos-one-node-storm` a paused launcher died of SIGHUP. The shell that had started the round ended at that moment, and a paused `sleep` dies in the same way
+with no lockclock about. The check was run once more with the same seed, and passed.
+
+| On 64 machines | Mode | Faults | Checked |
+|---|---|---|---|
+| `peak`, 8,192 ranks | `continue` | kill, cut, pause, loss of power, a worker's death | 13,706,776 sections, up to 322,349 in a second |
+| `peak`, 1,024 ranks whose locks stay at their node | `continue` | kill, cut | 6,538,494 sections, up to 361,363 in a second |
+| `peak`, 1,024 ranks, three runs | `continue`, `--data` | loss of power, kill, two blackouts, an empty disk and an old one | 4,520,575 sections |
+| `chains`, 256 ranks | `continue` | kill, cut, pause | 1,460,839 reads |
+| `regions` and `mosaics`, 256 threads | `stop` | a short pause | 300 regions; 931 changes |
+| `rumours`, 248 ranks | `stop` | a short pause, and a kill | the job ended with an error |
+| `mosaics`, 256 threads | `--run-ahead` | two short pauses, two short cuts | 1,158 changes, 248 wipes |
+| `stacks`, 64 threads | `--run-ahead` | a short pause, and a kill | the job ended with an error |
+| `mosaics`, 256 OpenMP threads | `restart` | `main`'s machine killed; cut, pause, loss of power | 745 changes, four restarts |
+| `crew`, 256 threads, two runs | `restart`, `--data` | kill; a blackout and an empty disk | 14 steps, each printed once; slow, by bug 3 |
+| `rumours`, 248 threads | `restart` | `main`'s machine killed; cut | **the job stopped: bug 3** |
+
+## The promises
+
+[Entry 130](130-the-second-independent-check.md#the-promises) names the scene for each smaller rule. What is in bold is new. Every client has a self-test that makes it fail, and all those passed.
+
+| Promise | Checked by | Result |
+|---|---|---|
+| 1. A saved write outlives any one machine | `ledger`, `peak`, `atlas`, witnesses; kills, cuts, pauses | held |
+| 2. An acquirer sees every saved write, in order and whole, in every mode | the same; `stacks` and **`mosaics`** for sections of megabytes | held |
+| 3. A dead holder's section is discarded | the same, with faults aimed at holders; scenes | held |
+| 4. A barrier of all shows all that was saved | `ledger`, `peak`, `halos`; scenes | held |
+| 5. An acquire never serves stale data | splits and one-way cuts | held |
+| A machine that returns with an old, empty or damaged disk catches up; `--resume` | rejoins, reboots and blackouts, for ranks and under `restart` | held |
+| Neighbours, nested locks, after unlock, changing lock | `ledger`, `sweeps`, `stacks`, **`mosaics`**; scenes | held |
+| No wake-up is lost; hand-made barriers and queues | `parcels`, `gates`, `turns` | held |
+| `free` in a section | `parcels`, `stacks`, **`mosaics`**; scenes | held |
+| Each publication passes on all that was written or shown; inner publishing mutexes; each `--consistency` | `rumours`, `chains`, **`mosaics`**; scenes | held |
+| Under `auto` a plain mutex passes on unlocked writes | `batons`, **`mosaics`** | held |
+| Pages that several machines write, or rewrite with the same values | `quilts`, `ripples`, `gathers`, **`mosaics`** | held |
+| Freed and discarded memory comes back as zeroes | `slates`, `quilts`, `gathers`; **`mosaics`** with `realloc`, `mremap` and `MADV_DONTNEED` in sections | held; bug 0 came before |
+| A team sees what happened before, through a death too | `relay`, `rumours`, `chains`; **two scenes** whose teams take no lock, since [a death now has no round](630-a-death-without-a-round.md) | held |
+| Published bytes are on two machines; only marked pages may be lost, and never read as old | `halos`, `flood`, `stills`, `quilts` | held |
+| An unlock in doubt; an early look; a holder that is cut off | `atlas`, `peak`; scenes | held |
+| More failures than copies stop the job | witnesses; relapses | held |
+| `stop` and `--run-ahead`: a death ends the job, and is named | 134 lasting faults of seven kinds | held |
+| `continue`: `EOWNERDEAD`, and only after `lockclock_handles_deaths()` | scenes; threads clients | held |
+| A fault shorter than the timeout costs nobody | storms, choked links, cramped cores | held |
+| `restart`: any machine may die; output and files are as from one run; SIGTERM | nearly every client; relapses | held on up to 12 machines; **bug 3** on 64 |
+| `restart`: standard input goes on from the checkpoint, and a file can be rewound | **`rereads`**, by descriptor and by stream; once with 288 MB | **bug 1**, and then held |
+| `restart`: kernels may differ | **four clients** on machines that claim three releases | held; the kernel was really the same |
+| `--cache` and `--keep-free` change no answer, under `restart` too | spills; the imaging clients; random programs | **bug 2**, and then held |
+| Atomics, fences, futexes; a load that sees a sequentially consistent store | `chores`, **`mosaics`**; scenes | held |
+| OpenMP | `crew`, `regions`, `ripples`, `gathers`, **`mosaics`**; libgomp's tests | held |
+| Descriptors, streams, mappings, signals, children, settings | `chores`, `folios`, `scribes`, `couriers`, `drawers` | held |
+| The header, the command's statuses, reports and refusals; sealing | `command.py`, `wire.py` | held |
+| ssh, Slurm, Python, `dlopen`, the Rust crate, `--profile`, any figure of speed | | not checked here |
+
+## The bugs
+
+0. **`calloc` after `free` showed old bytes inside a section** (mended in `3f09595a`, before this check). `slates` found it, and still does in 2 of 6 short runs of the build before.
+   The simulator missed it because its image freed pages at once ([481](481-giving-memory-back.md)).
+1. **After the loss of `main`'s machine, `main` read the standard input of its new machine's command** (mended in `c690a0a8`). With `/dev/null` there the job stopped, and with another file it read that
+   without a word. It needs `restart`, `--host-index` and a file as input. Our earlier check of input had one command, and only killed processes. `short-restart-input` fails before the cure.
+2. **A node that was short of memory evicted the block on which its worker was faulting** (mended in `2937163c`). A load across two pages then fetched each in turn, for ever.
+   It showed only with `--keep-free` and `--shrunk-limits` together, but the usual limits allowed it too. No client here had had both options, and it takes an access that spans two pages.
+3. **On 64 machines the wardens took 10 s and more to agree on going back.** A second machine was cut off 11 s after the first had died, and the checkpoint, whose copies had not yet been restored, was lost.
+   With 64 commands on one overloaded machine it took from 12 s to over 45, and 0.4 s with 24. Raft's log showed leader after leader stepping down, amid tens of thousands of proposals.
+   The wardens have used Raft since [257](257-one-consensus.md), and the full round restarts jobs of at most seven machines.
+
+**What this check missed.** The simulator found that a page with several writers could lose bytes when an admission overtook a fetch, and two ways to miss a dead writer's last diff.
+Hundreds of runs of `mosaics` on those builds met none of them. Nor does `mosaics` find bug 0, in over 300 runs and after three changes made for that purpose. Races of a millisecond are still the simulator's to find.
+
+## GCC 12's tests
+
+These are the tests that pass natively, on 2 nodes of 2 workers, with 60 s each. Our choice of them differs a little from the earlier one, so version 0.2 was run again.
+
+| Suite | Build | Tests | Right | Refused | Timed out | Failed |
+|---|---|---|---|---|---|---|
+| libgomp | 0.2 | 915 | 881 | 31 | 1 | 2 |
+| | `29731e4e` | 915 | 878 | 33 | 2 | 2 |
+| libstdc++'s threads | 0.2 | 239 | 231 | 4 | 2 | 2 |
+| | `29731e4e` | 239 | 231 | 4 | 3 | 1 |
+
+- The two new refusals poll with `flush`, as the documents say.
+- **Integer `omp atomic` in a loop is far slower than in 0.2.** Side by side, `atomic-3` took 135 s for 2, and `teams-2` 63 s for 6. Both were right. libstdc++'s third timeout, `54185`, then took 158 s and 156.
+- The three failures are 0.2's too. One needs cancellation, and one expects `omp_pause_resource` to end the threads. One abandons a locked mutex on its stack, and then locks a new one at the same address; the job names that mutex.
+
+## The changed tests
+
+These are the changes to `tests` and `crates/sim/tests` since `02f7ce5`. **None was loosened without its mechanism having gone,** so nothing was restored.
+
+| Change | Verdict |
+|---|---|
+| `seeds.rs`: over half of the teams' barriers had to be on a seat; now over a quarter must be, and over a quarter at the registry | lower, since a team that has used a lock no longer keeps its seat. The seeds, the oracle and the other bounds are the same |
+| `deferred.rs` became `teams.rs` | every value that is read is still asserted. The counts of rounds, one story of a write-back's fetches and 14 planted bugs went with deferred rounds |
+| `spawns.rs`: creation now blocks, and the story of a burst is gone | went with creation ahead. That each thread is made once is still asserted |
+| `sharing.rs`: two stories take twice as many steps before a page has moved | as strict about answers. **They allow half the speed of adapting,** which [520](520-sharing-by-use.md) chose |
+| `command.py` no longer expects `restart` to refuse `--cache` and `--keep-free` | both now work, and are checked |
+| The golden trace of a killed holder has no round | follows its mechanism. Our two new scenes check the promise |
+| The test of writes that are sent ahead | removed with its mechanism, and put back with it unchanged |
+| The unit tests of extents and of the predictor | not read, since they lie in the system's source |
+
+Our own changes only add jobs, but for one: `rumours-stop` now comes last in the series.
