@@ -120,10 +120,14 @@ impl Agreement {
     /// Changes whenever the others should be told something at once.
     pub fn news(&self) -> impl PartialEq + use<> {
         let Beat { promise, name, vote, shown, ending, .. } = &self.own;
-        let has_messages = self.election.as_ref().is_some_and(Election::has_messages);
         // The first beats to a warden fail if it does not listen yet, and the founder hears when it does.
         let listeners = if name.is_none() && self.own.from.machine == 0 { self.heard.len() } else { 0 };
-        (*promise, *name, vote.clone(), *shown, ending.is_some(), has_messages, listeners)
+        (*promise, *name, vote.clone(), *shown, ending.is_some(), listeners)
+    }
+
+    /// The machines that should have a beat at once, news or not, for the sake of Raft's messages.
+    pub fn receivers(&self) -> impl Iterator<Item = u16> {
+        self.election.iter().flat_map(|it| &it.outbox).map(|&(place, _)| self.members()[place].machine)
     }
 
     /// What to send to a machine.
@@ -230,7 +234,8 @@ impl Agreement {
             None if self.election.is_none() => return,
             None => {}
         }
-        let proposal = self.compose(now);
+        let has_turn = self.election().is_some_and(|election| election.take_turn(turn));
+        let proposal = if has_turn { self.compose(now) } else { None };
         if let Some(next) = self.election().and_then(|election| election.advance(turn, proposal, now)) {
             self.enter(&next, now);
         }

@@ -158,7 +158,7 @@ impl Fleet {
         self.send_notes(me);
         let state = &mut self.warden(me).expect("it still lives").state;
         state.follow(now);
-        if state.agreement.news() != news {
+        if state.agreement.news() != news || state.agreement.receivers().next().is_some() {
             self.soon(me, Input::Tick(false));
         }
         result

@@ -18,6 +18,7 @@ use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{Beat, Driver, Note, Peer};
 use lockclock_sys::descendants::end_descendants;
 use serde_bytes::ByteBuf;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::thread;
@@ -214,6 +215,14 @@ fn beat(warden: &Warden) {
             (agreement.news(), agreement.current().is_some())
         });
         let gap = if is_formed { (timeout / BEATS).min(MAX_BEAT_GAP) } else { LAST_BEAT_TIME };
-        warden.wait(gap, |state| (state.logic.agreement.news() != news).then_some(()));
+        // Among many machines, a beat to all for each of Raft's messages would keep the leader from being heard in time.
+        warden.wait(gap, |state| {
+            let agreement = &mut state.logic.agreement;
+            let receivers = BTreeSet::from_iter(agreement.receivers());
+            for (machine, link) in links.iter().filter(|(machine, _)| receivers.contains(machine)) {
+                drop(link.send(agreement.beat_for(*machine, warden.now())));
+            }
+            (agreement.news() != news).then_some(())
+        });
     }
 }

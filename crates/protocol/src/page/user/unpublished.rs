@@ -39,9 +39,7 @@ impl Unpublished {
     }
 
     pub fn remove(&mut self, block: Block, pages: PageSet) {
-        self.0
-            .extract_if(block.start()..block.next().start(), |&page, _| pages.contains(page))
-            .for_each(drop);
+        block.pages(pages & self.pages(block)).for_each(|page| _ = self.0.remove(&page));
     }
 
     /// Adds to a release of `lock` what that lock has not yet carried of a page.
