@@ -153,12 +153,13 @@ impl Fleet {
         let now = self.now();
         let warden = self.warden(me).expect("only a living warden acts");
         let (now, news) = (warden.clock(now), warden.state.agreement.news());
+        let unsent = warden.state.agreement.receivers().count();
         let result = change(&mut warden.state, now);
         self.changes += 1;
         self.send_notes(me);
         let state = &mut self.warden(me).expect("it still lives").state;
         state.follow(now);
-        if state.agreement.news() != news || state.agreement.receivers().next().is_some() {
+        if state.agreement.news() != news || state.agreement.receivers().count() > unsent {
             self.soon(me, Input::Tick(false));
         }
         result
