@@ -45,6 +45,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A page that several nodes write stays with all of them](320-pages-that-several-nodes-write.md)
 - [Who shares a page is settled by use, in the first steps](520-sharing-by-use.md)
 - [Two ways of reading that the predictor mistook](660-a-scan-and-a-table.md)
+- [Four late bugs](661-four-late-bugs.md)
 - [One barrier](88-one-barrier.md) (continued in [90](90-meshes.md))
 - [A team's nodes meet among themselves](90-meshes.md) (continued in [170](170-regions-and-rounds-on-a-mesh.md))
 - [A halo's reader is its second copy](91-keepers.md) (replaced by [290](290-which-mechanisms-stay.md))
@@ -248,6 +249,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Codes that deal shots to threads, on 16 machines](483-shots-on-real-machines.md)
 - [Several shots to a thread, and what is left on 16 machines](620-several-shots-to-a-thread.md)
 - [Programs that nobody tuned for](640-programs-that-nobody-tuned-for.md)
+- [The release on real machines](680-the-release-on-real-machines.md)
 - [The peak, and a machine lost in it](462-the-peak.md)
 - [Which workers wait, when arrivals are paced](632-which-workers-wait.md)
 - [The release against earlier commits](670-the-release-against-earlier-commits.md)
