@@ -117,12 +117,12 @@ impl Header {
         }
         let written = self.locked(|header| {
             let foreign = unsaved::foreign(&part);
+            unsaved::list(&part);
             let changed: Vec<_> = header.changed(part).collect();
             let is_needed = !changed.is_empty() && (header.file.is_linked || occasion != Occasion::Exiting);
             if !is_needed && occasion != Occasion::Syncing {
                 return Ok(());
             }
-            unsaved::list(&changed);
             let write = |file: BorrowedFd| {
                 runtime::pause::forbidden(|| {
                     for piece in &changed {

@@ -101,12 +101,12 @@ pub fn foreign(part: &Range<usize>) -> Foreign {
     foreign
 }
 
-/// Lists this worker's unsaved bytes on the pages of these pieces, which it is about to write back.
-pub fn list(pieces: &[Range<usize>]) {
+/// Lists this worker's unsaved bytes on the pages of `part`. Even one that the file has already may differ from what others see.
+pub fn list(part: &Range<usize>) {
     if !applies() {
         return;
     }
-    let pages = pieces.iter().map(|piece| page_of(piece.start));
+    let pages = (page_of(part.start)..part.end).step_by(PAGE_SIZE);
     let entries = pages.map(|page| Entry { page, writer: me(), bytes: Bytes::own(page) });
     let entries: Vec<_> = entries.filter(|entry| !entry.bytes.is_empty()).collect();
     if !entries.is_empty() {
