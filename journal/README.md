@@ -45,7 +45,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A page that several nodes write stays with all of them](320-pages-that-several-nodes-write.md)
 - [Who shares a page is settled by use, in the first steps](520-sharing-by-use.md)
 - [Two ways of reading that the predictor mistook](660-a-scan-and-a-table.md)
-- [Four late bugs](661-four-late-bugs.md)
+- [Five late bugs](661-five-late-bugs.md)
 - [One barrier](88-one-barrier.md) (continued in [90](90-meshes.md))
 - [A team's nodes meet among themselves](90-meshes.md) (continued in [170](170-regions-and-rounds-on-a-mesh.md))
 - [A halo's reader is its second copy](91-keepers.md) (replaced by [290](290-which-mechanisms-stay.md))

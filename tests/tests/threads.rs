@@ -266,7 +266,7 @@ fn a_synced_byte_stays_in_the_file_though_a_neighbour_wrote_it_back() {
 #[test]
 fn a_byte_that_is_synced_within_a_section_stays_in_the_file() {
     let program = Program::new("kept_in_file.c");
-    for what in ["sections", "handed-on", "death"] {
+    for what in ["sections", "handed-on", "stored-again", "death"] {
         program.run("--on-failure continue --workers-per-node 2", what).success();
     }
 }

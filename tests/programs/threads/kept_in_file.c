@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 enum { TURNS = 120, PAGE = 4096 };
 static pthread_mutex_t mutexes[TEAM], common = PTHREAD_MUTEX_INITIALIZER;
@@ -99,6 +100,29 @@ static void *sync_and_die(void *unused) {
     return raise(SIGKILL), unused;
 }
 
+/* Directories order the two threads, since a mutex or a pipe would publish. */
+static void *flush_when_told(void *unused) {
+    while (access("synced", F_OK)) usleep(1000);
+    write_back();
+    CHECK(mkdir("flushed", 0700) == 0);
+    return unused;
+}
+
+/* The section's store is of the value that the file still has, while the other thread sees the one between. */
+static void store_what_the_file_has(void) {
+    rmdir("synced"), rmdir("flushed");
+    mapping[0] = 1;
+    pthread_t other = start(flush_when_told, NULL);
+    pthread_mutex_lock(&common);
+    mapping[0] = 0;
+    write_back();
+    CHECK(mkdir("synced", 0700) == 0);
+    while (access("flushed", F_OK)) usleep(1000);
+    CHECK(watch()[0] == 0);
+    pthread_mutex_unlock(&common);
+    CHECK(pthread_join(other, NULL) == 0);
+}
+
 int main(int argc, char **argv) {
     handle_deaths();
     CHECK(argc == 2 && ftruncate(open_file(), 0) == 0 && ftruncate(open_file(), PAGE) == 0);
@@ -107,6 +131,8 @@ int main(int argc, char **argv) {
         team(sync_in_section);
     } else if (!strcmp(argv[1], "handed-on")) {
         team(hand_on);
+    } else if (!strcmp(argv[1], "stored-again")) {
+        store_what_the_file_has();
     } else if (!strcmp(argv[1], "overwritten")) {
         team(store_and_overwrite);
     } else if (!strcmp(argv[1], "late")) {

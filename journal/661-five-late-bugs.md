@@ -1,6 +1,6 @@
-# Four late bugs
+# Five late bugs
 
-Two came from long runs of the simulator, and two from [the independent check](650-the-check-of-0.3.md), which has a fifth.
+Two came from long runs of the simulator, and three from [the independent check](650-the-check-of-0.3.md), which has one more.
 
 ## A barrier that passed without a dead writer's diff
 
@@ -39,3 +39,11 @@ To let only the leader propose would be simpler, but a leader that is cut off fr
 | After, three runs | 3.5; 3.6; 3.5 s |
 
 The two changes were not timed apart.
+
+## A section's store of the value that its file had
+
+**A wrong read, with no fault,** under `continue` only. A thread that syncs a mapped file within a section lists its unsaved bytes, so that other threads do not write older values back. It listed only the pages that it
+had to write. So suppose that the file has 0, the thread publishes 1, and then stores 0 in a section and syncs. Nothing differed from the file, and nothing was listed. Another thread's `msync` then put the 1 there.
+
+Every page that is synced is now listed. The tests' bytes had only ever counted up. The check's client steps up or down, and still met this in only 1 of 3 runs of 30 s. It was first seen during a cut link, so we looked for it in the notices, in vain.
+`stored-again` in `kept_in_file.c` fails every time without the mend.
