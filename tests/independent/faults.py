@@ -315,7 +315,9 @@ class Job:
 
     def strike(self, kind, isolated):
         """The fault lasts until the job has ended, which must be with an error that names a worker."""
-        victim = self.random.choice([machine for machine in self.machines if machine not in self.spared])
+        mortal = [machine for machine in self.machines if machine not in self.spared]
+        # A job outlives a machine that runs no worker. Some clients keep no record open.
+        victim = self.random.choice([each for each in mortal if any(open_records(each.processes()))] or mortal)
         self.note(f"{kind} {victim.index}, for good")
         time.sleep(self.random.uniform(0, self.scenario.dither_s))
 
