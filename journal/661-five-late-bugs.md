@@ -45,5 +45,5 @@ The two changes were not timed apart.
 **A wrong read, with no fault,** under `continue` only. A thread that syncs a mapped file within a section lists its unsaved bytes, so that other threads do not write older values back. It listed only the pages that it
 had to write. So suppose that the file has 0, the thread publishes 1, and then stores 0 in a section and syncs. Nothing differed from the file, and nothing was listed. Another thread's `msync` then put the 1 there.
 
-Every page that is synced is now listed. The tests' bytes had only ever counted up. The check's client steps up or down, and still met this in only 1 of 3 runs of 30 s. It was first seen during a cut link, so we looked for it in the notices, in vain.
+Every page that is synced is now listed. The tests' bytes had only ever counted up. The check's client steps up or down, and still met this in only 5 of 13 runs. It was first seen during a cut link, so we looked for it in the notices, in vain.
 `stored-again` in `kept_in_file.c` fails every time without the mend.
