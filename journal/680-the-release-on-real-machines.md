@@ -83,4 +83,4 @@ The floor made 364,170, 412,517 and 462,496, each just before a run. A share is 
 
 ![The rate and the longest section, through a loss of power](figures/power-loss-0.3.png)
 
-With even shares, a machine lost power 4.8 s into [the run](figures/power-loss-0.3.jsonl). Its 128 workers died, and no saved write was lost. The job stalled once. The backlog was 165,000 sections after 1.2 s, and 26,000 after 5 s, so **that aim is missed too**; 95% was gone after 13.5 s.
+With even shares, a machine lost power 4.8 s into [another run](figures/power-loss-0.3.jsonl), whose slowest machine was 27 s behind by then, and whose p99 was 25 s. Its 128 workers died, and no saved write was lost. The job stalled once. The backlog was 165,000 sections after 1.2 s, and 26,000 after 5 s, so **that aim is missed too**; 95% was gone after 13.5 s.
