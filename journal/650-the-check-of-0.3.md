@@ -3,8 +3,8 @@
 The promises were checked once more from outside, from the documents alone. Since [330](330-the-third-independent-check.md) the system had gained pages that
 follow a lock, subscriptions, eviction under `restart`, moves between kernels and a standard input that can be rewound.
 
-**Four violations were found: a wrong answer, a livelock, a stall and a stale read of a mapped file.** The first three are mended. **The fourth is open,** and 0.2 has it too.
-The last run checked **`1ec45efb`**, the release.
+**Four violations were found: a wrong answer, a livelock, a stall and a stale read of a mapped file.** All four are mended. 0.2 has the fourth too.
+The last run checked **`a04797e7`**, the release's last change to the system, and nothing failed.
 
 ## What was run
 
@@ -19,18 +19,21 @@ The one machine had 32 cores, and a load of 40 to 470 from all the work on it. E
 | `release`, `29731e4e` | The full round | 2,453 | 1, which was not lockclock's (below) |
 | | Random programs, with 696 killed processes | 973 | 0 |
 | | The brief series, on 64 real machines | 15 | 1: bug 3 |
-| `release`, **`1ec45efb`** | The full round | 2,453 | 2: **bug 4**, and an error of ours (below) |
+| `release`, `1ec45efb` | The full round | 2,453 | 2: **bug 4**, and an error of ours (below) |
 | | Random programs, with 426 killed processes | 515 | 0 |
 | | The loss of `main`'s machine among 64 commands on one machine | 3 | 0 |
 | | The brief series, on 64 real machines, with the same timetable | 15 | 0 |
+| `release`, **`a04797e7`** | The full round | 2,453 | 0 |
+| | Bug 4's runs, for 30 or 90 s. Ten of them also ran on `1ec45efb`, where three failed | 22 | 0 |
+| | The brief series, on 64 real machines, with the same timetable. `peak` made 12,632,719 sections, up to 295,826 in a second | 15 | 0 |
 
-The last full round had 1.5 million sections, 563,000 barriers, 612 restarts, 996 rejoins, and 93 blackouts after which one disk was empty, old or damaged.
+The last full round had 1.7 million sections, 513,000 barriers, 615 restarts, 984 rejoins and 93 blackouts. That on `1ec45efb` had 1.5 million sections, 563,000 barriers, 612 restarts, 996 rejoins, and 93 blackouts after which one disk was empty, old or damaged.
 
 On `29731e4e`, in `halos-one-node-storm`, a paused launcher died of SIGHUP. The shell that had started the round ended at that moment, and a paused `sleep` dies in the same way
 with no lockclock about. The check was run once more with the same seed, and passed.
 
 On `1ec45efb`, `couriers-stop-fatal` waited in vain for its job to end. Its seed had chosen to kill a machine that ran no worker, so the job
-[rightly went on](../docs/FAILURES.md), and all eight workers' records kept growing. The last fault now strikes a machine that has a worker. With that change and the same seeds, all 134 checks that end in such a fault passed.
+[rightly went on](../docs/FAILURES.md), and all eight workers' records kept growing. The last fault now strikes a machine that has a worker. With that change and the same seeds, all 134 checks that end in such a fault passed. A second reader found it as strict as before.
 
 | `1ec45efb` on 64 machines | Mode | Faults | Checked |
 |---|---|---|---|
@@ -80,7 +83,7 @@ On `29731e4e` the first two jobs had reached 322,349 and 361,363 sections in a s
 | `--cache` and `--keep-free` change no answer, under `restart` too | spills; the imaging clients; random programs | **bug 2**, and then held |
 | Atomics, fences, futexes; a load that sees a sequentially consistent store | `chores`, **`mosaics`**; scenes | held |
 | OpenMP | `crew`, `regions`, `ripples`, `gathers`, **`mosaics`**; libgomp's tests | held |
-| Descriptors, streams, mappings, signals, children, settings | `chores`, `folios`, `scribes`, `couriers`, `drawers` | held, but for mapped files under `continue`: **bug 4** |
+| Descriptors, streams, mappings, signals, children, settings | `chores`, `folios`, `scribes`, `couriers`, `drawers` | held, but for mapped files under `continue`: **bug 4**, and then held |
 | The header, the command's statuses, reports and refusals; sealing | `command.py`, `wire.py` | held |
 | ssh, Slurm, Python, `dlopen`, the Rust crate, `--profile`, any figure of speed | | not checked here |
 
@@ -97,9 +100,9 @@ On `29731e4e` the first two jobs had reached 322,349 and 361,363 sections in a s
    The wardens have used Raft since [257](257-one-consensus.md), and the full round restarts jobs of at most seven machines.
    Now Raft's messages go only to their receivers, and wardens take turns to propose. The 64 commands then went back 4.7, 4.8 and 3.9 s after the kill, with a failure timeout of 3 s.
    On the real machines, the nine restarts after a loss went back to checkpoints that were 3.4 to 5.7 s old.
-4. **Under `continue`, a thread's `pread` of a mapped file can miss its own last change. This is open.** In `folios-apart-deaths`, six threads on six machines each change their own bytes of two pages,
+4. **Under `continue`, a thread's `pread` of a mapped file could miss its own last change** (mended in `a04797e7`). In `folios-apart-deaths`, six threads on six machines each change their own bytes of two pages,
    by stores inside and outside sections and by `pwrite`, and all call `msync`. One had made its byte 3, and read 2 from the file. At exit the file had 3. Every wrong read was of the file, and off by one change.
-   The cause, as since found in the source: a section's store that equalled the file's byte was not listed, so another thread wrote the older published value back. No mend has been checked here.
+   The cause, as since found in the source: a section's store that equalled the file's byte was not listed, so another thread wrote the older published value back. [Entry 661](661-five-late-bugs.md) says why the tests had missed it.
    It recurred in 3 of 110 runs with faults, and it needs none. These runs had no fault, and lasted for 30 to 90 s on the loaded machine:
 
    | Build | Mode | Runs | Wrong |
