@@ -83,7 +83,7 @@ On `29731e4e` the first two jobs had reached 322,349 and 361,363 sections in a s
 | `--cache` and `--keep-free` change no answer, under `restart` too | spills; the imaging clients; random programs | **bug 2**, and then held |
 | Atomics, fences, futexes; a load that sees a sequentially consistent store | `chores`, **`mosaics`**; scenes | held |
 | OpenMP | `crew`, `regions`, `ripples`, `gathers`, **`mosaics`**; libgomp's tests | held |
-| Descriptors, streams, mappings, signals, children, settings | `chores`, `folios`, `scribes`, `couriers`, `drawers` | held, but for mapped files under `continue`: **bug 4**, and then held |
+| Descriptors, streams, mappings, signals, children, settings | `chores`, `folios`, `scribes`, `couriers`, `drawers` | **bug 4** for mapped files under `continue`, and then held |
 | The header, the command's statuses, reports and refusals; sealing | `command.py`, `wire.py` | held |
 | ssh, Slurm, Python, `dlopen`, the Rust crate, `--profile`, any figure of speed | | not checked here |
 
