@@ -52,12 +52,18 @@ fn loading_a_changed_library_again_stops_the_job() {
     assert!(complaint.contains("loaded twice") && complaint.contains("after it had changed"), "{complaint}");
 }
 
-#[test]
-fn a_loaded_librarys_thread_local_data_is_each_threads_own_and_stops_the_job_if_another_uses_it() {
+/// `own_data`, and the library that it loads.
+fn with_own_data() -> Sandbox {
     let sandbox = Sandbox::new();
     let library = sandbox.compile("tests/programs/libraries/own_data.c", &["-fopenmp", "-shared", "-fPIC"]);
     fs::rename(library, sandbox.path("libown_data.so")).unwrap();
     sandbox.compile("tests/programs/libraries/own_data.c", &["-fopenmp", "-ldl"]);
+    sandbox
+}
+
+#[test]
+fn a_loaded_librarys_thread_local_data_is_each_threads_own_and_stops_the_job_if_another_uses_it() {
+    let sandbox = with_own_data();
     assert_eq!(sandbox.run("run -- ./own_data").success(), "10\n");
     let complaint = sandbox.run("run -- ./own_data copy").failure();
     assert!(complaint.contains("thread-local data"), "{complaint}");
@@ -65,10 +71,7 @@ fn a_loaded_librarys_thread_local_data_is_each_threads_own_and_stops_the_job_if_
 
 #[test]
 fn a_thread_that_jumps_into_a_library_that_it_has_not_loaded_can_be_profiled() {
-    let sandbox = Sandbox::new();
-    let library = sandbox.compile("tests/programs/libraries/own_data.c", &["-fopenmp", "-shared", "-fPIC"]);
-    fs::rename(library, sandbox.path("libown_data.so")).unwrap();
-    sandbox.compile("tests/programs/libraries/own_data.c", &["-fopenmp", "-ldl"]);
+    let sandbox = with_own_data();
     assert_eq!(sandbox.run("run --profile -- ./own_data").success(), "10\n");
 }
 

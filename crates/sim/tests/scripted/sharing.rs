@@ -245,19 +245,26 @@ fn narrow_rows_stay_homed_though_their_pages_are_published_many_times() {
     assert_eq!((story.total(|it| it.pages_claimed), story.total(|it| it.pages_surrendered)), (2, 0));
 }
 
-#[test]
-pub fn a_page_is_not_lent_without_the_diff_that_died_with_its_writer() {
+/// Worker 2 has stepped on a page with its `owner`, has stored to it once more, and is then cut off from that one.
+/// Gives the team, and the word.
+fn with_a_diff_that_cannot_reach(owner: u16) -> (Story, [u32; 3], Address) {
     let mut story =
         Story::with(5, 4, |setup| (setup.job.regime, setup.mortal) = (OnFailure::Stop.into(), false));
     let (x, team) = (story.page_at(&[0, 4]), [1, 2, 3]);
     let y = after(x, 8);
     for value in 1..=8 {
-        story.sets(1, x, value);
+        story.sets(owner.into(), x, value);
         story.sets(2, y, value);
         story.meet(&team);
     }
     story.sets(2, y, 9);
-    story.cut(2, 1);
+    story.cut(2, owner);
+    (story, team, y)
+}
+
+#[test]
+pub fn a_page_is_not_lent_without_the_diff_that_died_with_its_writer() {
+    let (mut story, team, y) = with_a_diff_that_cannot_reach(1);
     let meet = async move |t: Thread| t.ask(Question::Barrier(barrier_of(&team))).await;
     let _writers = [1, 2].map(|worker| story.starts(worker, meet));
     assert!(story.does(3, meet).is_ok());
@@ -270,17 +277,7 @@ pub fn a_page_is_not_lent_without_the_diff_that_died_with_its_writer() {
 
 #[test]
 pub fn an_owner_does_not_pass_a_barrier_without_the_diff_that_died_with_its_writer() {
-    let mut story =
-        Story::with(5, 4, |setup| (setup.job.regime, setup.mortal) = (OnFailure::Stop.into(), false));
-    let (x, team) = (story.page_at(&[0, 4]), [1, 2, 3]);
-    let y = after(x, 8);
-    for value in 1..=8 {
-        story.sets(3, x, value);
-        story.sets(2, y, value);
-        story.meet(&team);
-    }
-    story.sets(2, y, 9);
-    story.cut(2, 3);
+    let (mut story, team, _) = with_a_diff_that_cannot_reach(3);
     let meet = async move |t: Thread| t.ask(Question::Barrier(barrier_of(&team))).await;
     // It signals only the first node, which releases the others.
     story.does(2, async |t| t.just(Call::Stay).await);
