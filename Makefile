@@ -9,7 +9,7 @@ TESTED_PROFILE ?= quick
 WHEEL_PROFILE  ?= release
 SEEDS          ?= 5000
 
-.PHONY: all quick demo product install wheel uninstall test needs planted-bugs random fuzz lint advisories yardsticks comparisons clean
+.PHONY: all quick demo product install wheel uninstall test needs privileged-tests known-bugs known-issues planted-bugs random fuzz lint advisories yardsticks comparisons clean
 
 # With link-time optimisation, which takes minutes: for benchmarks.
 all:
@@ -58,6 +58,16 @@ test: needs quick
 needs:
 	@tests/scripts/needs.sh
 
+# These two need root. The first must pass, and the second is expected to show its bugs.
+privileged-tests: quick
+	tests/scripts/cases.py privileged target/quick/lockclock
+
+known-bugs: quick
+	tests/scripts/cases.py known_bugs target/quick/lockclock
+
+known-issues:
+	tests/scripts/known_issues.py
+
 # Proves that the simulator still catches each bug of crates/planted. The first line builds its command too.
 planted-bugs:
 	$(CARGO) test --profile sim --package lockclock-sim --features planted-bugs --test scripted
@@ -76,6 +86,7 @@ lint:
 	$(CARGO) clippy --package lockclock-sim --features planted-bugs -- -D warnings
 	RUSTDOCFLAGS="-D warnings" $(CARGO) doc --workspace --no-deps --document-private-items
 	$(CARGO) deny check bans licenses sources
+	tests/scripts/known_issues.py --check
 
 # Apart from `lint`, because it downloads a database.
 advisories:

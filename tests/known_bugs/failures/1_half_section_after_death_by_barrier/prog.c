@@ -1,0 +1,1 @@
+../../../harness/half_section.c

@@ -1,0 +1,1 @@
+../../../harness/unscanned_atomics.c

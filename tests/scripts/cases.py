@@ -1,0 +1,75 @@
+#!/usr/bin/env python3
+"""Runs the cases of tests/known_bugs, which are expected to fail, or those of tests/privileged, which must pass.
+
+A case is a folder AREA/RANK_NAME with a script `run`. That exits with 1 if its bug shows, 0 if it does not, and 2 if it could not tell.
+"""
+import argparse
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+TESTS = Path(__file__).resolve().parent.parent
+PATIENCE_S = 420
+RIGHT, SHOWS, UNCLEAR = "right", "SHOWS", "UNCLEAR"
+
+
+def names_of(case):
+    return {case.parent.name, case.name, case.name[2:]}
+
+
+def choose(folder, words, ranks):
+    """The cases whose area or name is among `words`, worst first."""
+    cases = sorted((run.parent for run in folder.glob("*/*/run")), key=lambda case: case.name)
+    unknown = set(words).difference(*map(names_of, cases))
+    if unknown:
+        sys.exit(f"no such area or case: {', '.join(sorted(unknown))}")
+    return [case for case in cases if (not words or names_of(case) & set(words)) and (not ranks or case.name[0] in ranks)]
+
+
+def judge(case, arguments):
+    began = time.monotonic()
+    environment = {**os.environ, "PYTHONDONTWRITEBYTECODE": "1"}
+    with tempfile.TemporaryFile() as log:
+        streams = dict(stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        script = subprocess.Popen([case / "run", *arguments], env=environment, start_new_session=True, **streams)
+        try:
+            verdict = {0: RIGHT, 1: SHOWS}.get(script.wait(PATIENCE_S), UNCLEAR)
+        except subprocess.TimeoutExpired:
+            os.killpg(script.pid, signal.SIGKILL)
+            verdict = UNCLEAR
+        log.seek(0)
+        last_line = (log.read().decode(errors="replace").strip().splitlines() or [""])[-1]
+    print(f"{verdict:7} {case.parent.name}/{case.name} ({time.monotonic() - began:.0f} s): {last_line[:300]}", flush=True)
+    return verdict
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", choices=["known_bugs", "privileged"])
+    parser.add_argument("lockclock", type=Path, help="the command, with liblockclock.so beside it")
+    parser.add_argument("words", nargs="*", metavar="AREA_OR_CASE", help="run only these")
+    parser.add_argument("--ranks", default="", help="run only these ranks, as in 1 or 12")
+    parser.add_argument("--control", action="store_true", help="leave each trigger out")
+    parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="cases at once")
+    options = parser.parse_intermixed_args()
+    if os.geteuid() != 0:
+        sys.exit("these cases make namespaces, file systems and users' processes, so they need root")
+
+    arguments = [options.lockclock.resolve(), *(["control"] if options.control else [])]
+    cases = choose(TESTS / options.folder, options.words, options.ranks)
+    with ThreadPoolExecutor(options.jobs) as pool:
+        verdicts = list(pool.map(lambda case: judge(case, arguments), cases))
+    right, shown, unclear = map(verdicts.count, (RIGHT, SHOWS, UNCLEAR))
+    if options.folder == "known_bugs" and not options.control:
+        print(f"of {len(cases)} known bugs {shown} showed, as expected; {right} did not this time, and {unclear} could not tell")
+        return 0
+    print(f"{options.folder}: {right} passed, {shown + unclear} failed")
+    return int(right != len(cases))
+
+
+sys.exit(main())
