@@ -52,6 +52,8 @@ uninstall:
 # What is missing is said first, to fail early, and again last, where it is seen.
 test: needs quick
 	TESTED_PROFILE=$(TESTED_PROFILE) $(CARGO) test --profile quick --workspace --no-fail-fast
+	TESTED_PROFILE=$(TESTED_PROFILE) TESTED_CONSISTENCY=auto $(CARGO) test --profile quick --workspace --no-fail-fast \
+		--test threads --test openmp --test libraries --test packaged --test python --test imaging --test restart
 	TESTED_PROFILE=$(TESTED_PROFILE) tests/independent/run.py
 	@tests/scripts/needs.sh
 

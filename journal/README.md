@@ -37,6 +37,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Which mechanisms stay, on real machines](400-which-mechanisms-stay-on-real-machines.md)
 - [Three regimes](292-three-regimes.md)
 - [A shorter protocol](600-a-shorter-protocol.md)
+- [POSIX's answer by default](700-posix-by-default.md)
 
 ## The shared image
 

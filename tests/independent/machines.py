@@ -13,6 +13,8 @@ ROOT = Path(__file__).resolve().parents[2]
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 BUILT = TARGET / os.environ.get("TESTED_PROFILE", "release")
 LOCKCLOCK = str(BUILT / "lockclock")
+# `auto` takes the most shortcuts, and all that it promises holds under `release` too.
+CONSISTENCY = os.environ.get("TESTED_CONSISTENCY", "auto")
 HANG_S = 120  # not a speed limit: after this long, a wait counts as a hang
 NOWHERE = "02:00:00:00:00:99"
 bridges = itertools.count()
@@ -85,7 +87,8 @@ class Machine:
         setting = ["env", f"LOCKCLOCK_DETECTION={detection}"] if detection else []
         if cores:
             setting += ["taskset", "-c", ",".join(map(str, cores))]
-        options = ["--workers-per-node", 1, "--count-main", *options]  # A scenario's own K comes later, and prevails.
+        # A scenario's own options come later, and prevail.
+        options = ["--workers-per-node", 1, "--count-main", "--consistency", CONSISTENCY, *options]
         command = [*self.enter, *self.disguise, *setting, LOCKCLOCK, "run", "--host-index", self.index, *options]
         command += ["--", *program]
         with self.log.open("a") as log, self.input.open() as given:

@@ -35,6 +35,11 @@ static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
     directory
 });
 
+/// How a job's arguments begin. `TESTED_CONSISTENCY` is for those that name no consistency of their own.
+static RUN: LazyLock<String> = LazyLock::new(|| {
+    std::env::var("TESTED_CONSISTENCY").map_or("run ".to_owned(), |it| format!("run --consistency {it} "))
+});
+
 /// The root of the source tree.
 pub fn repository() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
@@ -159,7 +164,8 @@ impl Sandbox {
 
     /// Starts a shell script.
     pub fn shell(&self, script: &str) -> Running {
-        Running::start(self.command("bash").args(["-ec", script]))
+        let script = script.replace("lockclock run ", &format!("lockclock {}", *RUN));
+        Running::start(self.command("bash").args(["-ec", &script]))
     }
 
     /// The processes that are running here, by their working directory.
@@ -173,6 +179,8 @@ impl Sandbox {
     /// `lockclock` with these arguments, which are split at spaces. More can be added.
     pub fn lockclock(&self, arguments: &str) -> Command {
         let mut command = self.command(self.path("lockclock"));
+        let arguments =
+            arguments.strip_prefix("run ").map_or(arguments.to_owned(), |rest| RUN.clone() + rest);
         command.args(arguments.split_whitespace());
         command
     }

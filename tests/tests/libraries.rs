@@ -22,8 +22,8 @@ fn compare(program: &str, library_flags: &[&str], program_flags: &[&str]) {
         sandbox.shell("mkdir -p brief").finish().success();
         Running::start(command).finish().success()
     };
-    let mut job = sandbox.command(folder.path("lockclock"));
-    job.args(["run", "--nodes", "4", "--count-main", "--"]).arg(&path);
+    let mut job = folder.lockclock("run --nodes 4 --count-main --");
+    job.arg(&path).current_dir(sandbox.path(""));
     assert_eq!(output(&mut job), output(&mut sandbox.command(&path)));
 }
 

@@ -261,6 +261,16 @@ fn a_program_ends_while_its_pool_lives() {
 }
 
 #[test]
+fn polling_with_flush_needs_the_users_word_under_any_consistency() {
+    let mut program = Program::new("pipeline.c");
+    for consistency in ["entry", "auto", "release"] {
+        program.is_stopped(&format!("--consistency {consistency}"), "", "in a loop with `flush`");
+    }
+    program.variables = "LOCKCLOCK_FLUSH=first";
+    assert_eq!(program.run("", "first").success(), "stale 0 of 300\n");
+}
+
+#[test]
 fn what_cannot_work_stops_the_job_with_its_reason() {
     let program = Program::new("endings.c");
     program.is_stopped("", "killed", "thread 2");

@@ -4,6 +4,8 @@
 mod atomics;
 #[path = "threads/files.rs"]
 mod files;
+#[path = "threads/memory.rs"]
+mod memory;
 
 use lockclock_tests::{Finished, Running, Sandbox, eventually, installed};
 use std::fs;
@@ -214,7 +216,7 @@ fn publishing_mutexes_pass_on_unlocked_writes() {
 fn plain_mutexes_pass_on_unlocked_writes() {
     let program = Program::new("handoff.c");
     for options in ["", "--run-ahead", "--workers-per-node 2 --on-failure restart"] {
-        program.compare(options, "polling").success();
+        program.compare(&format!("--consistency auto {options}"), "polling").success();
     }
 }
 
@@ -519,7 +521,7 @@ fn a_barrier_that_lacked_threads_works_once_they_have_been_created() {
 #[test]
 fn a_section_that_spans_the_first_signal_is_warned_of_where_mutexes_hold_writes_back() {
     let program = Program::new("overlap.c");
-    assert_eq!(program.compare("", "").stderr, "");
+    assert_eq!(program.compare("--consistency auto", "").stderr, "");
     let job = program.compare("--on-failure continue", "");
     assert!(job.stderr.contains("--consistency release"), "{}", job.stderr);
 }

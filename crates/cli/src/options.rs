@@ -51,9 +51,9 @@ pub struct RunOptions {
     /// Run N copies of main, which share named regions, instead of spreading one main's threads
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_RANKS))]
     pub ranks: Option<u32>,
-    /// Which mutexes pass on more than their own writes
-    #[arg(long, value_enum, default_value_t = Consistency::Auto)]
-    pub consistency: Consistency,
+    /// Which mutexes pass on more than their own writes [default: release; auto with --ranks or continue]
+    #[arg(long, value_enum, overrides_with = "consistency")]
+    pub consistency: Option<Consistency>,
     /// What a worker's death does to the job
     #[arg(long, value_enum, default_value_t = OnFailure::Stop)]
     pub on_failure: OnFailure,
@@ -143,7 +143,7 @@ pub struct RunOptions {
 pub enum Consistency {
     /// None: each carries only its own writes
     Entry,
-    /// Those that have met a condition variable
+    /// Those that have met a condition variable; the others pass on unlocked writes too
     Auto,
     /// All, which is plain POSIX and slower
     Release,
@@ -206,6 +206,17 @@ impl RunOptions {
         Ok(Regime::OutliveWorkers(on_failure))
     }
 
+    /// A program that was written for one machine relies on all that POSIX promises. Ranks and programs that handle deaths
+    /// were written for this memory model.
+    fn consistency(&self) -> job::Consistency {
+        match self.consistency {
+            Some(Consistency::Entry) => job::Consistency::Entry,
+            Some(Consistency::Auto) => job::Consistency::Auto,
+            None if self.ranks.is_some() || self.on_failure == OnFailure::Continue => job::Consistency::Auto,
+            Some(Consistency::Release) | None => job::Consistency::Release,
+        }
+    }
+
     /// The settings of a job on this many machines.
     pub fn job(&self, machines: usize) -> anyhow::Result<Job> {
         let patience = match self.on_failure {
@@ -235,11 +246,7 @@ impl RunOptions {
             count_main: self.count_main,
             copies: self.copies,
             mode: self.ranks.map_or(Mode::Threads, Mode::Ranks),
-            consistency: match self.consistency {
-                Consistency::Entry => job::Consistency::Entry,
-                Consistency::Auto => job::Consistency::Auto,
-                Consistency::Release => job::Consistency::Release,
-            },
+            consistency: self.consistency(),
             regime: self.regime()?,
             failure_timeout,
             memory: self.memory.next_multiple_of(4096),

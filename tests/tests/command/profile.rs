@@ -62,7 +62,7 @@ fn steps_that_are_shorter_than_a_round_trip() {
 
 #[test]
 fn frees_that_every_machine_must_hear_of() {
-    let report = assert_found("frees", "--link 5ms --run-ahead", "allocate it once");
+    let report = assert_found("frees", "--link 5ms --run-ahead --consistency auto", "allocate it once");
     assert_eq!(report["profile"]["rows"][0]["kind"], "discard");
 }
 

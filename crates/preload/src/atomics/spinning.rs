@@ -15,7 +15,6 @@ use crate::{heap, restart};
 use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::Call;
-use lockclock_protocol::job::Consistency;
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
 use lockclock_sys::source::Lines;
 use rustc_hash::FxBuildHasher;
@@ -38,6 +37,8 @@ const SIGHTINGS: u32 = 200;
 /// A thread is polling if it comes to a fence so often in a row, with the same registers and the same top of its stack.
 const FENCES_OF_A_POLL: u32 = 4;
 type TopOfStack = [u64; 32];
+/// With the value `first`, the user's word that each writer flushes before it stores a flag that another polls.
+const FLUSH_VARIABLE: &str = "LOCKCLOCK_FLUSH";
 
 static IS_WATCHED: Flag = Flag::new();
 /// Whether the thread has not synchronised since it last slept or yielded, or was found spinning.
@@ -111,20 +112,21 @@ pub fn around_fence(context: &ucontext_t, fence: impl FnOnce()) {
     let top = unsafe { (register(REG_RSP) as *const TopOfStack).read_unaligned() };
     let state = FxBuildHasher.hash_one((state_of(context), top));
     let count = if STATE_AT_FENCE.swap(state, Relaxed) == state { SAME_FENCES.load(Relaxed) + 1 } else { 1 };
-    if count == FENCES_OF_A_POLL
-        && runs::have_one_lock()
-        && runtime::welcome().job.consistency == Consistency::Auto
-    {
+    if count == FENCES_OF_A_POLL && runs::have_one_lock() && !writers_flush_first() {
         stop(format_args!(
             "waits for a flag in a loop with `flush`, at {}. Across machines a plain store to the flag can overtake the \
              data that it guards. Store it with `omp atomic write seq_cst` and drop the `flush`; or, if the writer \
-             flushes just before that store, run with --consistency release",
+             flushes just before that store, set {FLUSH_VARIABLE}=first",
             place_of(register(REG_RIP))
         ));
     }
     fence();
     note_polling();
     SAME_FENCES.store(count, Relaxed);
+}
+
+fn writers_flush_first() -> bool {
+    runtime::privately(|| std::env::var_os(FLUSH_VARIABLE).is_some_and(|value| value == "first"))
 }
 
 /// To be told of each sleep and yield. Such a thread is often waiting for news, and its node may have some.

@@ -159,8 +159,9 @@ interposers! {
         if !is_ours(guard) {
             return private_guard::leave(&*guard.cast(), true);
         }
-        // Publishing would save the program's own open sections early, at a point that its author cannot see.
-        finish(word_of(guard), runtime::inspect(|worker| worker.held().count()) == 1);
+        // Publishing saves the program's own open sections so far, which a job that outlives its workers must not do.
+        let holds_no_other = runtime::inspect(|worker| worker.held().count()) == 1;
+        finish(word_of(guard), holds_no_other || !runtime::welcome().job.outlives_workers());
         if is_alone() {
             guard.cast::<u8>().write(1);
         }

@@ -186,6 +186,17 @@ impl Worker {
                 self.steps.extend([Step::SaveOuter(lock), Step::Publish(Some(lock))]);
             }
         }
+        // With no mutex held, no unlock follows that would show the woken thread why it was woken.
+        if publishes
+            && self.consistency != Consistency::Entry
+            && self.steps.is_empty()
+            && !self.writes.in_section()
+        {
+            // The woken thread takes the mutex that was just unlocked, which so need not be written back.
+            let unlocked = if let Used::One(lock) = self.used { Some(lock) } else { None };
+            self.plan_comparison();
+            self.then(Step::Publish(unlocked));
+        }
         self.steps.extend([Step::PassOnTeam, Step::Send(Request::Signal { cond, all }.into())]);
     }
 
