@@ -75,6 +75,7 @@ class Job:
         self.name = f"{scenario.name}-{os.getpid()}"
         self.first_worker, self.tally = 0, Counter()
         self.read_so_far, self.rounds_so_far = Counter(), Counter()
+        (folder / "key").touch(0o600)
         (folder / "key").write_bytes(os.urandom(32))
         for machine in machines if scenario.kernels else ():
             machine.tell_of_release(f"7.{machine.index % scenario.kernels}.0")

@@ -22,6 +22,7 @@ def frames(ports):
 def nothing_in_the_clear(build, folder):
     """Threads on other machines read main's arguments, so those cross the network. The last frame is a control."""
     secret, control, key, heard = os.urandom(16).hex(), os.urandom(16).hex(), os.urandom(32), bytearray()
+    (folder / "key").touch(0o600)
     (folder / "key").write_bytes(key)
     with cluster(3, folder, isolated=True) as machines:
         ports = [tap(machine) for machine in machines]
@@ -44,6 +45,7 @@ def nothing_in_the_clear(build, folder):
 def bulk_keeps_from_bbr(build, folder):
     """After a stall and some loss, BBR can crawl until a healthy machine is dropped. That comes too seldom for a
     fault to find it reliably, so this looks for the cause. It can fail only where BBR is the kernel's default."""
+    (folder / "key").touch(0o600)
     (folder / "key").write_bytes(os.urandom(32))
     with cluster(2, folder, isolated=True) as machines:
         options = ["--hosts", ",".join(each.address for each in machines), "--key-file", folder / "key", "--ranks", 2]

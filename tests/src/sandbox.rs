@@ -118,6 +118,15 @@ impl Sandbox {
         self.0.path().join(name)
     }
 
+    /// Writes a key file, which only the user who runs the jobs may read.
+    pub fn write_key(&self, name: &str, contents: impl AsRef<[u8]>) {
+        fs::write(self.path(name), contents).unwrap();
+        fs::set_permissions(self.path(name), fs::Permissions::from_mode(0o600)).unwrap();
+        if rustix::process::geteuid().is_root() {
+            std::os::unix::fs::chown(self.path(name), Some(NOBODY), Some(NOBODY)).unwrap();
+        }
+    }
+
     /// A job name that no other test has.
     pub fn job_name(&self) -> String {
         self.0.path().file_name().unwrap().to_string_lossy().into_owned()

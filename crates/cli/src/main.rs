@@ -74,10 +74,7 @@ enum Command {
     #[command(hide = true)]
     Node(launch::nodes::local::NodeOptions),
     #[command(hide = true)]
-    Relay {
-        #[arg(last = true, required = true)]
-        program: Vec<OsString>,
-    },
+    Relay,
     #[command(name = launch::restart::head::COMMAND, hide = true)]
     Warden,
     /// Measure a workload on a cluster, checking every answer
@@ -109,7 +106,7 @@ impl Command {
             Self::Examine => doctor::serve(),
             Self::Manual { share } => manual::write(Cli::command(), &share),
             Self::Node(options) => options.serve(),
-            Self::Relay { program } => launch::nodes::relay::serve(&program),
+            Self::Relay => launch::nodes::relay::serve(),
             Self::Warden => launch::restart::head::serve(),
             Self::Bench { bench, options } => bench::launch(&bench, options),
             Self::BenchRank { settings, json } => bench::run_rank(&settings, json),
@@ -119,6 +116,7 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    launch::signals::await_children();
     let Cli { started_by, command } = Cli::parse();
     let checked = started_by.as_deref().map_or(Ok(()), launch::nodes::ssh::check_version);
     ExitCode::from(checked.and_then(|()| command.execute()).unwrap_or_else(|error| {

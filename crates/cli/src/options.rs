@@ -121,7 +121,7 @@ pub struct RunOptions {
     /// Let a job stand whose workers are all blocked: for a debugger, or for a signal to wake them
     #[arg(long)]
     pub allow_deadlock: bool,
-    /// The largest IP packet to send by UDP [default: what the routes allow, up to 9000]
+    /// The largest IP packet to send [default: what the routes allow, and by UDP up to 9000]
     #[arg(long, value_name = "BYTES", value_parser = value_parser!(u16).range(1280..=9000))]
     pub mtu: Option<u16>,
     /// Keep each node and its workers to their own share of a machine's cores [default: if there is one

@@ -36,6 +36,8 @@ pub enum Order {
     },
     /// End the job on every node that can be reached, for a reason that the protocol cannot see.
     Stop(Ending),
+    /// Hear no more from this node, whose output can no longer be shown, so that the job drops it.
+    Shun(Slot),
     /// Do this for a checkpoint, while every worker stands still. The next follows [`Notice::ChoreDone`].
     Chore(Chore),
 }
@@ -117,4 +119,21 @@ pub fn messages<M: DeserializeOwned>(stream: impl Read) -> impl Iterator<Item = 
         stream.read_exact(&mut bytes).ok()?;
         postcard::from_bytes(&bytes).ok()
     })
+}
+
+/// Encodes a path by its bytes. Serde's own way refuses one that is not UTF-8.
+pub mod any_path {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use std::ffi::OsString;
+    use std::path::{Path, PathBuf};
+
+    /// For `#[serde(with)]`.
+    pub fn serialize<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
+        path.as_os_str().serialize(serializer)
+    }
+
+    /// Likewise.
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<PathBuf, D::Error> {
+        OsString::deserialize(deserializer).map(PathBuf::from)
+    }
 }

@@ -20,7 +20,7 @@ pub struct Plan {
     pub identity: [u8; 32],
     /// Where each slot listens.
     pub addresses: Vec<SocketAddr>,
-    /// The largest IP packet to send by UDP, if the routes are not to be trusted.
+    /// The largest IP packet to send, if the routes are not to be trusted.
     pub mtu: Option<usize>,
     /// With `--link`.
     pub link: Option<EmulatedNetwork>,
@@ -46,6 +46,7 @@ pub struct Plan {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Data {
     /// The directory, which has one folder for each node.
+    #[serde(with = "crate::control::any_path")]
     pub path: PathBuf,
     /// Whether to go on from what is there.
     pub resume: bool,

@@ -33,6 +33,9 @@ pub enum ProgramError {
     /// The installation is incomplete.
     #[error("cannot find {LIBRARY} beside the command or in ../lib; build it with `cargo build --release`")]
     NoLibrary,
+    /// The loader would misread its path.
+    #[error("cannot load {0}, since its path has one of `:;$`; install lockclock elsewhere")]
+    Unloadable(PathBuf),
 }
 
 /// The file that a shell would run for `name`.
@@ -83,6 +86,16 @@ fn c_string(text: impl AsRef<OsStr>) -> CString {
     CString::new(text.as_ref().as_bytes()).expect("arguments and variables hold no zero byte")
 }
 
+/// The loader splits `LD_PRELOAD` at spaces, and passes over what it cannot find, so the program would run natively.
+/// It does not split `LD_LIBRARY_PATH` there.
+fn name_to_preload(library: &Path) -> Result<&Path, ProgramError> {
+    let path = library.as_os_str().as_bytes();
+    if path.iter().any(|byte| b":;$".contains(byte)) {
+        return Err(ProgramError::Unloadable(library.into()));
+    }
+    Ok(if path.contains(&b' ') { Path::new(LIBRARY) } else { library })
+}
+
 impl Program {
     /// Finds the program and, for threads or checkpoints, the library to load into it.
     pub fn new(command: &[OsString], mode: Mode) -> Result<Self, ProgramError> {
@@ -99,7 +112,7 @@ impl Program {
             Ok(library) => {
                 prepend("LD_LIBRARY_PATH", library.parent().expect("a file lies in a directory"));
                 if preloads {
-                    prepend("LD_PRELOAD", &library);
+                    prepend("LD_PRELOAD", name_to_preload(&library)?);
                     variables.extend(threads.then(|| (THREADS_VARIABLE.into(), "1".into())));
                     variables.insert(BLAS_THREADS_VARIABLE.into(), "1".into());
                 }

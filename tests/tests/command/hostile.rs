@@ -72,3 +72,21 @@ fn the_status_socket_tells_another_user_nothing() {
     assert!(Running::start(&mut command).finish().success().contains("under_replicated"));
     assert_eq!(Running::start(command.uid(OTHER_USER)).finish().success(), "");
 }
+
+#[test]
+fn strangers_cannot_use_up_a_wardens_descriptors() {
+    let (sandbox, port) = (furnished(), crate::support::free_ports());
+    let options =
+        format!("--name {} --port {port} --on-failure restart --failure-timeout 1m", sandbox.job_name());
+    let job = sandbox.start(&format!("run {options} --ranks 3 -- ./counter stop"));
+    let warden = parent(node_pid(&await_workers(&sandbox, 3), 1));
+    let connect = |_| std::net::TcpStream::connect(("127.0.0.2", port + 1)).unwrap();
+    let strangers = Vec::from_iter((0..500).map(connect));
+    // The oldest is closed to make room, long before its handshake would time out.
+    strangers[0].set_read_timeout(Some(std::time::Duration::from_secs(40))).unwrap();
+    assert_eq!(std::io::Read::read(&mut &strangers[0], &mut [0]).unwrap(), 0);
+    let descriptors = || std::fs::read_dir(format!("/proc/{warden}/fd")).unwrap().count();
+    lockclock_tests::eventually("the oldest to be closed", || (descriptors() < 350).then_some(()));
+    stop(&sandbox);
+    assert!(job.finish().success().contains("total "));
+}

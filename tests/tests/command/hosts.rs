@@ -102,7 +102,8 @@ fn the_second_machine_tells_of_every_node_of_the_first_as_it_goes_and_returns() 
 #[test]
 fn a_wrong_key_or_other_options_are_named_on_every_machine() {
     let sandboxes = [furnished(), furnished()];
-    let mistakes = [("--key-file counter", "--key-file"), ("--key-file key --copies 3", "same command")];
+    sandboxes[0].write_key("other", [7; 32]);
+    let mistakes = [("--key-file other", "--key-file"), ("--key-file key --copies 3", "same command")];
     let jobs = [0, 1].map(|case| {
         let (port, options) = (free_ports(), ["--key-file key", "--key-file key", mistakes[case].0]);
         [0, 1, 2].map(|index| {
@@ -113,6 +114,17 @@ fn a_wrong_key_or_other_options_are_named_on_every_machine() {
         jobs.into_iter().for_each(|job| assert_one_message(job.finish(), &["127.0.0.3", remedy]));
     }
     sandboxes.iter().for_each(assert_nothing_left);
+}
+
+#[test]
+fn commands_whose_program_has_other_arguments_do_not_form_a_job() {
+    let (sandbox, port) = (furnished(), free_ports());
+    let start = |(index, count)| {
+        machine(&sandbox, port, index, &format!("--key-file key --ranks 3 -- ./counter {count}"))
+    };
+    for job in [(0, 10), (1, 10), (2, 1000)].map(start) {
+        assert_one_message(job.finish(), &["127.0.0.3", "arguments"]);
+    }
 }
 
 #[test]

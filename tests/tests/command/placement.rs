@@ -51,7 +51,7 @@ fn pythons_packages_are_told_of_every_machines_cores() {
         return;
     }
     let (sandbox, port) = (Sandbox::new(), free_ports());
-    std::fs::write(sandbox.path("key"), [7; 32]).unwrap();
+    sandbox.write_key("key", [7; 32]);
     let script = "import os; print(int(os.environ['OMP_NUM_THREADS']) // len(os.sched_getaffinity(0)))";
     let jobs = [0, 1].map(|index| {
         let options =

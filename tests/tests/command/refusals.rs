@@ -9,6 +9,8 @@ use std::net::{TcpListener, UdpSocket};
 fn each_mistake_is_named() {
     let sandbox = furnished();
     fs::write(sandbox.path("empty"), "").unwrap();
+    sandbox.write_key("short", "a");
+    fs::write(sandbox.path("open"), [7; 32]).unwrap();
     let two = "--hosts 127.0.0.1,127.0.0.2";
     let cases = [
         ("run -- ./absent".into(), "cannot find the program ./absent"),
@@ -19,6 +21,8 @@ fn each_mistake_is_named() {
         ("run --report /absent/r.json -- true".into(), "cannot write the report"),
         ("run --key-file absent -- true".into(), "cannot read the key file"),
         ("run --key-file empty -- true".into(), "is empty"),
+        ("run --key-file short -- true".into(), "fewer than 16 bytes"),
+        ("run --key-file open -- true".into(), "open to other users"),
         ("run --hosts @absent -- true".into(), "host file"),
         ("run --hosts @empty -- true".into(), "no machine"),
         ("run --port 65535 --nodes-per-host 2 -- true".into(), "lower --port"),

@@ -63,7 +63,7 @@ fn one_trace_and_one_log_cover_every_machine() {
 fn the_key_is_on_no_command_line_and_the_end_of_the_launcher_reaches_everything() {
     let Some(site) = Site::new() else { return };
     let secret = "a secret that nobody may see";
-    fs::write(site.sandbox.path("key"), secret).unwrap();
+    site.sandbox.write_key("key", secret);
     for end in [Signal::INT, Signal::KILL] {
         let job = site.run(&format!(
             "{HOSTS} --name {} --key-file key --ranks 4 -- sleep 1000",

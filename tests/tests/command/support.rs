@@ -15,7 +15,7 @@ pub fn furnished() -> Sandbox {
     let sandbox = Sandbox::new();
     sandbox.compile_ranks("tests/programs/counter.c");
     sandbox.compile_ranks("tests/programs/trouble.c");
-    fs::write(sandbox.path("key"), sandbox.job_name()).unwrap();
+    sandbox.write_key("key", sandbox.job_name());
     sandbox
 }
 
@@ -132,4 +132,19 @@ pub fn image_despite_a_death(
     assert!(finished.stderr.contains("lockclock: node"), "nothing died: {}", finished.stderr);
     assert_eq!(finished.success(), digest);
     assert!(fs::read(sandbox.path("rtm.png")).unwrap() == fs::read(sandbox.path("native.png")).unwrap());
+}
+
+/// The machines that [`remote_shell`] reaches.
+pub const REMOTE: &str = "--hosts 127.0.0.1,127.0.0.2,127.0.0.3";
+
+/// Has `script` run with `tests/scripts/remote_shell.sh` in place of ssh.
+pub fn remote_shell(sandbox: &Sandbox, script: &str) -> Running {
+    fs::copy(repository().join("tests/scripts/remote_shell.sh"), sandbox.path("remote_shell.sh")).unwrap();
+    sandbox.shell(&format!("set -o pipefail; export LOCKCLOCK_SSH='bash remote_shell.sh'; {script}"))
+}
+
+/// The process that carries one direction, `up` or `down`, of such a connection to this machine.
+pub fn wire(sandbox: &Sandbox, direction: &str, machine: usize) -> u32 {
+    let path = sandbox.path(&format!("{direction}-127.0.0.{}", machine + 1));
+    eventually("a connection", || fs::read_to_string(&path).ok()?.trim().parse().ok())
 }

@@ -40,6 +40,9 @@ fn the_workload_and_the_checker_run_by_themselves() {
 
     let record = sandbox.path("records/worker-0.record");
     let lines = std::fs::read_to_string(&record).unwrap();
+    std::fs::write(&record, lines.replacen('\n', "\n\n", 1)).unwrap();
+    assert!(sandbox.run("chaos check --complete records").failure().contains("line 2 cannot be read"));
+
     std::fs::write(&record, &lines[..lines.len() / 2]).unwrap();
     std::fs::remove_file(sandbox.path("records/worker-1.record")).unwrap();
     sandbox.run("chaos check records").success();
@@ -47,4 +50,13 @@ fn the_workload_and_the_checker_run_by_themselves() {
     std::fs::write(&record, lines.replacen("whole", "torn", 1)).unwrap();
     let verdict = sandbox.run("chaos check records");
     assert!(!verdict.status.success() && verdict.stdout.contains("BROKEN"), "{verdict:?}");
+}
+
+#[test]
+fn a_program_that_fails_with_no_fault_is_not_passed() {
+    let sandbox = Sandbox::new();
+    std::fs::write(sandbox.path("input"), "").unwrap();
+    let finished = sandbox.run("chaos restart --machines 4 --faults 1 cat input");
+    assert!(finished.stdout.contains("cat: input"), "{finished:?}");
+    assert!(finished.failure().contains("it runs in an empty folder"));
 }

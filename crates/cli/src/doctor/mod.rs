@@ -19,7 +19,7 @@ use std::net::SocketAddr;
 use std::process::Child;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// The options of `doctor`.
 #[derive(clap::Args)]
@@ -110,7 +110,7 @@ struct Examined {
 
 impl Examined {
     fn admit(name: &str, address: SocketAddr) -> anyhow::Result<Self> {
-        let mut ssh = ssh::start(name, &["examine".into()])?;
+        let mut ssh = ssh::start(name, "examine", ssh::patience(Duration::ZERO))?;
         let stdout = ssh.stdout.take().expect("it is a pipe");
         let (sender, answers) = mpsc::channel();
         thread::spawn(move || ssh::messages(stdout).try_for_each(|findings| sender.send(findings)).is_ok());

@@ -51,7 +51,7 @@ impl Cluster {
                 "--host-index must be from 0 to {last}, for the machines of --hosts"
             );
             Ok(cluster)
-        } else if let (None, Some(step)) = (options.nodes, slurm::Step::current()) {
+        } else if let Some(step) = step_of(options) {
             Ok(Self { hosts: resolve(step.hosts()?)?, role: Role::Task(step) })
         } else {
             let emulate = |index: u16| {
@@ -105,6 +105,11 @@ impl Cluster {
         }
         Ok(addresses)
     }
+}
+
+/// The Slurm step whose machines are the job's, if the options name no others.
+pub fn step_of(options: &RunOptions) -> Option<slurm::Step> {
+    slurm::Step::current().filter(|_| options.hosts.is_none() && options.nodes.is_none())
 }
 
 /// The names in `a,b,c`, or in `@FILE`, which may also have comments.

@@ -1,6 +1,7 @@
 //! Where a command's standard streams lead, which a job that restarts must know on every machine.
 
 use serde::{Deserialize, Serialize};
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
@@ -11,21 +12,30 @@ use std::time::SystemTime;
 pub struct Ends {
     pub input: Option<InputFile>,
     /// The names of what takes its output and its errors.
-    pub outputs: Vec<PathBuf>,
+    outputs: Vec<OsString>,
     /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
     pub is_terminal: bool,
 }
 
 impl Ends {
     pub fn own() -> Self {
-        let outputs = ["/proc/self/fd/1", "/proc/self/fd/2"].into_iter().flat_map(fs::read_link).collect();
+        let outputs = ["/proc/self/fd/1", "/proc/self/fd/2"]
+            .into_iter()
+            .flat_map(fs::read_link)
+            .map(Into::into)
+            .collect();
         Self { input: InputFile::own(), outputs, is_terminal: io::stdout().is_terminal() }
+    }
+
+    pub fn outputs(&self) -> Vec<PathBuf> {
+        self.outputs.iter().map(PathBuf::from).collect()
     }
 }
 
 /// The file from which a command's standard input is redirected.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct InputFile {
+    #[serde(with = "lockclock_node::control::any_path")]
     path: PathBuf,
     length: u64,
     modified: SystemTime,

@@ -13,6 +13,10 @@ pub enum Event {
     Query(UnixStream),
     /// The job is to end as if by this signal.
     Signal(i32),
+    /// The job must stop, for this reason.
+    Stop(String),
+    /// The connection to a node's machine has ended. The node may not know that, and run on.
+    Disconnected(Slot),
 }
 
 /// What is heard from a node, or of it.

@@ -7,6 +7,7 @@
 pub mod cluster;
 mod ends;
 mod event;
+mod key;
 mod names;
 pub mod nodes;
 mod preflight;
@@ -14,22 +15,25 @@ mod profile;
 mod report;
 pub mod restart;
 pub mod setting;
+pub mod signals;
 mod slurm;
 mod startup;
+mod stdin;
+mod stopwatch;
 mod supervisor;
+mod surroundings;
 mod trace;
 
 use crate::logging;
 use crate::options::{OnFailure, RunOptions};
 use crate::status::socket;
-use crate::terminal::say;
+use crate::terminal::{self, say};
 use cluster::{Cluster, Role};
-use event::{Event, Interrupted};
+use event::Event;
 use lockclock_node::program::find_program;
-use lockclock_protocol::job::Mode;
-use report::Report;
+use lockclock_protocol::job::{Ending, Mode};
+use report::{Outcome, Report, ReportFile};
 use setting::Setting;
-use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use std::ffi::OsString;
 use std::sync::Arc;
@@ -45,6 +49,15 @@ const INTERRUPT_PATIENCE: Duration = Duration::from_secs(3);
 /// Runs `program` (its path, then its arguments) as a job, and gives the job's exit status.
 pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     logging::start("launcher".into())?;
+    let file = ReportFile::prepare(options)?;
+    launch(options, program, file.clone()).inspect_err(|error| {
+        let ending = Ending { status: terminal::FAILED.into(), reason: Some(format!("{error:#}")) };
+        let outcome = Outcome { ending, picture: None, has_left: false };
+        file.iter().try_for_each(|file| file.write(&outcome, None)).unwrap_or_else(say);
+    })
+}
+
+fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) -> anyhow::Result<u8> {
     let setting = Setting::new(options, Cluster::find(options)?, program)?;
     info!(name = setting.name, role = ?setting.cluster.role, job = ?setting.job, "starting a job");
     match &setting.cluster.role {
@@ -63,27 +76,35 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
         Ok(path) if setting.checkpoints.is_some() => drop(preflight::read_loadable(&path)?),
         _ => {}
     }
-    let report = Arc::new(Report::prepare(options, &setting)?);
-    if setting.checkpoints.is_some() {
-        return restart::run(setting, report);
-    }
+    let report = Arc::new(Report::prepare(options, &setting, file)?);
+    let outcome = if setting.checkpoints.is_some() {
+        restart::run(setting, &report)
+    } else {
+        supervise(&setting, &report, options.quiet)
+    }?;
+    let status = outcome.ending.status;
+    report.deliver(outcome)?;
+    Ok(status as u8)
+}
+
+/// Runs a job that does not restart.
+fn supervise(setting: &Setting, report: &Arc<Report>, quiet: bool) -> anyhow::Result<Outcome> {
     let (sender, events) = mpsc::channel();
     forward_signals(sender.clone())?;
     let queries = sender.clone();
     let socket = socket::listen(&setting.name, move |stream| drop(queries.send(Event::Query(stream))))?;
-    let mut nodes = nodes::start(&setting, &socket, sender, report.clone())?;
-    let plan = match startup::start(&setting, &mut *nodes, &events, options.quiet) {
+    let mut nodes = nodes::start(setting, &socket, sender, report.clone())?;
+    let plan = match startup::start(setting, &mut *nodes, &events, quiet) {
         Ok(plan) => plan,
-        Err(error) => return error.downcast().map(|signal: Interrupted| signal.status() as u8),
+        Err(error) => return error.downcast().map(Outcome::interrupted),
     };
-    let (ending, picture) = Supervisor::new(&setting, plan.addresses, nodes).run(&events);
-    info!(status = ending.status, "no process of the job is left here");
-    report.deliver(&ending, Some(picture))?;
-    Ok(ending.status as u8)
+    let outcome = Supervisor::new(setting, plan.addresses, nodes).run(&events);
+    info!(status = outcome.ending.status, "no process of the job is left here");
+    Ok(outcome)
 }
 
 fn forward_signals(events: Sender<Event>) -> io::Result<()> {
-    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    let mut signals = Signals::new(signals::ending())?;
     thread::spawn(move || {
         if let Some(signal) = signals.forever().next() {
             let _ = events.send(Event::Signal(signal));

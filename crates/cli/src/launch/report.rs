@@ -1,6 +1,6 @@
 //! What is left of a job: the JSON of `--report`, a few lines on where time and bytes went, the profile and the trace.
 
-use super::cluster::Role;
+use super::cluster::{Role, step_of};
 use super::event::Interrupted;
 use super::profile::{Gatherer, Table};
 use super::setting::Setting;
@@ -13,10 +13,11 @@ use anyhow::Context;
 use lockclock_node::profile::Update;
 use lockclock_node::trace::Sample;
 use lockclock_protocol::job::Ending;
-use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM};
-use std::path::{Path, PathBuf};
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, Write};
+use std::path::PathBuf;
 use std::sync::Mutex;
 
 /// The share of the workers' time above which one lock is said to dominate.
@@ -27,7 +28,7 @@ const NEGLIGIBLE: f64 = 0.01;
 /// What the user has asked to be told at exit, and what has been gathered for it. Any thread may add to that.
 pub struct Report {
     setting: Setting,
-    file: Option<PathBuf>,
+    file: Option<ReportFile>,
     summary: bool,
     profile: Gatherer,
     trace: Trace,
@@ -44,33 +45,107 @@ pub enum Progress {
     Picture(String),
 }
 
+/// How a launcher's part in a job has ended.
+pub struct Outcome {
+    pub ending: Ending,
+    /// The last that was taken here.
+    pub picture: Option<Picture>,
+    /// Whether only this machine's part is over, and the ending is not the job's.
+    pub has_left: bool,
+}
+
+impl Outcome {
+    pub fn interrupted(signal: Interrupted) -> Self {
+        Self { ending: Ending { status: signal.status(), reason: None }, picture: None, has_left: false }
+    }
+}
+
 #[derive(Serialize)]
 struct Contents<'a> {
     exit_status: i32,
     reason: &'a Option<String>,
     #[serde(flatten)]
-    picture: &'a Picture,
+    picture: Option<&'a Picture>,
     profile: Option<Table>,
 }
 
-impl Report {
+/// The file of `--report`. It is emptied at the start, so that it never holds an earlier job's report.
+#[derive(Clone)]
+pub struct ReportFile {
+    path: PathBuf,
+    /// Whether all of a Slurm step's tasks write it. Any of them may be the last one left.
+    is_shared: bool,
+}
+
+impl ReportFile {
     /// Checks now, and not after hours, that the file can be written.
-    pub fn prepare(options: &RunOptions, setting: &Setting) -> anyhow::Result<Self> {
+    pub fn prepare(options: &RunOptions) -> anyhow::Result<Option<Self>> {
+        let step = step_of(options);
+        let Some(path) = options.report.clone().filter(|_| step.as_ref().is_none_or(|it| it.is_first_task))
+        else {
+            return Ok(None);
+        };
+        anyhow::ensure!(!path.is_dir(), "--report takes a file, and {} is a directory", path.display());
+        // A pipe or a device has no old contents, and closing it now would end its reader's input.
+        let is_plain = path.is_file() || !path.exists();
+        let is_first = step.as_ref().is_none_or(|it| it.machine == 0);
+        if is_plain && is_first {
+            File::create(&path).with_context(|| format!("cannot write the report {}", path.display()))?;
+        }
+        Ok((is_plain || is_first).then_some(Self { path, is_shared: is_plain && step.is_some() }))
+    }
+
+    pub fn write(&self, outcome: &Outcome, profile: Option<Table>) -> anyhow::Result<()> {
+        let Outcome { ending, picture, has_left } = outcome;
+        // A task that has left exits with 0 for the sake of `srun`, and knows nothing of the job's end.
+        let is_aside = *has_left && self.is_shared;
+        let exit_status = if is_aside && ending.status == 0 { Ending::FAILED } else { ending.status };
+        let picture = picture.as_ref().filter(|_| !is_aside);
+        let json =
+            serde_json::to_string(&Contents { exit_status, reason: &ending.reason, picture, profile })?
+                + "\n";
+        let written = match self.is_shared {
+            true => self.improve(&json, picture.map_or(0, |it| it.nodes_reporting as u64), is_aside),
+            false => fs::write(&self.path, json),
+        };
+        written.with_context(|| format!("cannot write the report {}", self.path.display()))
+    }
+
+    /// Replaces another task's report, unless that knows of more nodes, or this one's writer has stepped aside.
+    fn improve(&self, json: &str, nodes: u64, is_aside: bool) -> io::Result<()> {
+        let mut file =
+            match File::options().read(true).write(true).create(true).truncate(false).open(&self.path) {
+                // The first machine has the folder, as was checked, and this one need not.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+                opened => opened?,
+            };
+        // Some cluster file systems have no locks. Tasks that end at once may then overwrite a better report.
+        let _ = file.lock();
+        let mut present = Vec::new();
+        file.read_to_end(&mut present)?;
+        let present = serde_json::from_slice::<serde_json::Value>(&present);
+        if present.is_ok_and(|it| is_aside || it["nodes_reporting"].as_u64().is_some_and(|it| it > nodes)) {
+            return Ok(());
+        }
+        file.set_len(0)?;
+        file.rewind()?;
+        file.write_all(json.as_bytes())
+    }
+}
+
+impl Report {
+    pub fn prepare(
+        options: &RunOptions,
+        setting: &Setting,
+        file: Option<ReportFile>,
+    ) -> anyhow::Result<Self> {
         let (profile, picture) = (Gatherer::new(), Mutex::default());
         let trace =
             options.trace.as_ref().map(|path| Trace::create(path, setting)).transpose()?.unwrap_or_default();
-        let silent = Self { setting: setting.clone(), file: None, summary: false, profile, trace, picture };
-        // A step's tasks share their files and their terminal, and the first has the whole job's figures.
-        if matches!(&setting.cluster.role, Role::Task(step) if step.machine != 0) {
-            return Ok(silent);
-        }
-        if let Some(file) = &options.report {
-            anyhow::ensure!(!file.is_dir(), "--report takes a file, and {} is a directory", file.display());
-            let directory = file.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
-            let checked = access(if file.exists() { file } else { directory }, Access::WRITE_OK);
-            checked.with_context(|| format!("cannot write the report {}", file.display()))?;
-        }
-        Ok(Self { file: options.report.clone(), summary: options.wants_summary(), ..silent })
+        // A step's tasks share their terminal, and the first has the whole job's figures.
+        let is_silent = matches!(&setting.cluster.role, Role::Task(step) if step.machine != 0);
+        let summary = options.wants_summary() && !is_silent;
+        Ok(Self { setting: setting.clone(), file, summary, profile, trace, picture })
     }
 
     pub fn trace(&self) -> &Trace {
@@ -85,7 +160,8 @@ impl Report {
         }
     }
 
-    pub fn deliver(&self, ending: &Ending, last: Option<Picture>) -> anyhow::Result<()> {
+    pub fn deliver(&self, outcome: Outcome) -> anyhow::Result<()> {
+        let Outcome { ending, picture: last, has_left } = outcome;
         self.trace.finish();
         let latest = self.picture.lock().expect("a panic aborts").take();
         let picture = last.or_else(|| serde_json::from_str(&latest?).ok());
@@ -102,10 +178,8 @@ impl Report {
             }
         }
         profile.iter().for_each(say);
-        let (Some(file), Some(picture)) = (&self.file, &picture) else { return Ok(()) };
-        let contents = Contents { exit_status: ending.status, reason: &ending.reason, picture, profile };
-        let json = serde_json::to_string(&contents)? + "\n";
-        std::fs::write(file, json).with_context(|| format!("cannot write the report {}", file.display()))
+        let outcome = Outcome { ending, picture, has_left };
+        self.file.as_ref().map_or(Ok(()), |file| file.write(&outcome, profile))
     }
 }
 

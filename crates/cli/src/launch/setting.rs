@@ -50,6 +50,8 @@ pub struct Setting {
     incarnation: Option<(u32, Vec<SocketAddr>)>,
     fill_cores: bool,
     key: JobKey,
+    /// Tells this job from any other with the same key file, where one command starts all its machines.
+    salt: [u8; 16],
     port: Option<u16>,
     mtu: Option<usize>,
     link: Option<EmulatedNetwork>,
@@ -62,19 +64,11 @@ pub struct Setting {
     pub data: Option<Data>,
 }
 
-fn read_key(path: &Path) -> anyhow::Result<JobKey> {
-    let remedy = format!("make one with: (umask 077; head -c 32 /dev/urandom > {})", path.display());
-    let contents = std::fs::read(path)
-        .map_err(|error| anyhow::anyhow!("cannot read the key file {}: {error}; {remedy}", path.display()))?;
-    ensure!(!contents.is_empty(), "the key file {} is empty; {remedy}", path.display());
-    Ok(JobKey::from_contents(&contents))
-}
-
 impl Setting {
     pub fn new(options: &RunOptions, cluster: Cluster, program: &[OsString]) -> anyhow::Result<Self> {
         let job = options.job(cluster.hosts.len())?;
         let key = match (&options.key_file, &cluster.role) {
-            (Some(path), _) => read_key(path)?,
+            (Some(path), _) => JobKey::from_contents(&super::key::read(path)?),
             (None, Role::Task(step)) => step.key()?,
             (None, _) => JobKey::fresh(),
         };
@@ -99,6 +93,7 @@ impl Setting {
             environment: None,
             incarnation: None,
             fill_cores: options.workers_per_node.is_none() && !cluster.is_emulated(),
+            salt: if cluster.own_machine().is_none() { random() } else { [0; 16] },
             cluster,
             job,
             program: program.into(),
@@ -132,18 +127,19 @@ impl Setting {
     pub fn plan(&self) -> anyhow::Result<Plan> {
         let names: Vec<_> = self.cluster.hosts.iter().map(|host| &host.network_name).collect();
         let step = if let Role::Task(step) = &self.cluster.role { step.id.as_str() } else { "" };
-        let description = format!("{:?}", (&self.name, step, names, self.port, &self.incarnation));
+        // Not the addresses, since a machine may resolve its own name otherwise than the others do.
+        let incarnation = self.incarnation.as_ref().map(|(number, _)| number);
+        let description = format!("{:?}", (&self.name, step, names, self.port, incarnation));
         // The key, the build and the job's options do not choose the port, so that a mistake in them can be reported.
         let dice = if self.is_apart() { fingerprint(description.as_bytes()) } else { random() };
         let offset = u16::from_le_bytes([dice[0], dice[1]]) % FIRST_PORTS.len() as u16;
         let port = self.port.unwrap_or(FIRST_PORTS.start + offset);
+        let options = (&self.job, self.fill_cores, self.data.is_some(), &self.program[1..], self.salt);
         Ok(Plan {
             job: self.job.clone(),
             fill_cores: self.fill_cores,
             key: self.key.clone(),
-            identity: fingerprint(
-                format!("{description} {:?}", (&self.job, self.fill_cores, self.data.is_some())).as_bytes(),
-            ),
+            identity: fingerprint(format!("{description} {options:?}").as_bytes()),
             addresses: match &self.incarnation {
                 Some((_, addresses)) => addresses.clone(),
                 None => self.cluster.addresses(self.job.nodes_per_host, port)?,

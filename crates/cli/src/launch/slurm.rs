@@ -114,13 +114,10 @@ impl Step {
     /// This step's secret, which is derived from the user's standing one. That is made on first use.
     pub fn key(&self) -> anyhow::Result<JobKey> {
         let path = env::home_dir().context("there is no home directory; give --key-file")?.join(KEY_FILE);
-        let read = || {
-            if !path.exists() {
-                create_key(&path)?;
-            }
-            fs::read(&path)
-        };
-        let secret = read().with_context(|| format!("cannot use {}; give --key-file", path.display()))?;
+        if !path.exists() {
+            create_key(&path).with_context(|| format!("cannot use {}; give --key-file", path.display()))?;
+        }
+        let secret = super::key::read(&path)?;
         Ok(JobKey::from_contents(&[&secret, self.id.as_bytes()].concat()))
     }
 }

@@ -72,12 +72,13 @@ fn await_answers(
     while let Some(&first) = awaited.first() {
         progress.tick();
         let Ok(event) = events.recv_timeout(patience) else {
-            let host = setting.host(first);
-            bail!("host {host} does not answer; check that `ssh {host} true` works without a prompt");
+            bail!(ssh::no_answer(setting.host(first)));
         };
         let (slot, news) = match event {
             Event::News(slot, news) => (slot, news),
             Event::Signal(signal) => bail!(Interrupted(signal)),
+            Event::Stop(reason) => bail!(reason),
+            Event::Disconnected(_) => continue,
             // Closed without an answer, which `status` takes to mean that the job is not running yet.
             Event::Query(_) => continue,
         };

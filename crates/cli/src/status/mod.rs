@@ -35,16 +35,34 @@ pub struct StatusOptions {
 }
 
 impl Choice {
+    /// The sockets to ask, which are all one user's. Any user can give a job any name, so root's own come first.
+    fn sockets(&self) -> anyhow::Result<Vec<String>> {
+        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+        for name in socket::find(self.name.as_deref())? {
+            by_owner.entry(socket::owner(&name)).or_default().push(name);
+        }
+        if let Some(own) = by_owner.remove(&Some(rustix::process::geteuid().as_raw())) {
+            return Ok(own);
+        }
+        if by_owner.len() > 1 {
+            bail!(
+                "{} users have such a job on this machine; ask as the one whose job you mean",
+                by_owner.len()
+            );
+        }
+        Ok(by_owner.into_values().flatten().collect())
+    }
+
     /// Asks every launcher of the job on this machine, and gives the best-informed one's picture.
     pub fn picture(&self) -> anyhow::Result<Picture> {
         let (sender, answers) = mpsc::channel();
-        for name in socket::find(self.name.as_deref())? {
+        for name in self.sockets()? {
             let sender = sender.clone();
             thread::spawn(move || socket::ask(&name).map(|picture| sender.send(picture).is_ok()));
         }
         drop(sender);
         let mut jobs = BTreeMap::<_, Vec<Picture>>::new();
-        let mut next = answers.recv().ok();
+        let mut next = answers.recv_timeout(2 * socket::PATIENCE).ok();
         while let Some(picture) = next {
             jobs.entry((picture.name.clone(), picture.job.clone())).or_default().push(picture);
             next = answers.recv_timeout(STRAGGLER_PATIENCE).ok();

@@ -6,6 +6,7 @@
 use super::picture::Picture;
 use lockclock_node::seal::{fingerprint, random};
 use rustix::net::sockopt::socket_peercred;
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
 use rustix::process::geteuid;
 use std::collections::BTreeSet;
 use std::io::{self, Write};
@@ -17,7 +18,7 @@ use std::time::Duration;
 /// The environment variable in which workers find the socket's name.
 pub const VARIABLE: &str = "LOCKCLOCK_STATUS";
 /// How long either end waits for the other, which may be stopped.
-const PATIENCE: Duration = Duration::from_secs(5);
+pub const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The part of a socket's name that stands for the job's, which may be long and hold anything.
 fn label(job: &str) -> String {
@@ -25,8 +26,8 @@ fn label(job: &str) -> String {
 }
 
 /// Root can read any process anyway.
-fn is_trusted(stream: &UnixStream, root_too: bool) -> bool {
-    socket_peercred(stream).is_ok_and(|peer| peer.uid == geteuid() || root_too && peer.uid.is_root())
+fn may_ask(stream: &UnixStream) -> bool {
+    socket_peercred(stream).is_ok_and(|peer| peer.uid == geteuid() || peer.uid.is_root())
 }
 
 /// Starts to hand each asker to `accept`, and gives the socket's name.
@@ -34,15 +35,17 @@ pub fn listen(job: &str, accept: impl Fn(UnixStream) + Send + 'static) -> io::Re
     let (user, salt) = (geteuid().as_raw(), u64::from_le_bytes(random()));
     let name = format!("lockclock/{user}/{}/{salt:016x}", label(job));
     let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
-    thread::spawn(move || {
-        listener.incoming().flatten().filter(|asker| is_trusted(asker, true)).for_each(accept)
-    });
+    thread::spawn(move || listener.incoming().flatten().filter(may_ask).for_each(accept));
     Ok(name)
 }
 
 /// Sends the picture to each asker, without waiting for any.
 pub fn answer(askers: Vec<UnixStream>, picture: &Picture) {
-    let json = serde_json::to_vec(picture).expect("a picture can be encoded");
+    send(askers, serde_json::to_vec(picture).expect("a picture can be encoded"));
+}
+
+/// The same for a picture that has been encoded.
+pub fn send(askers: Vec<UnixStream>, json: Vec<u8>) {
     thread::spawn(move || {
         for mut asker in askers {
             let _ = asker.set_write_timeout(Some(PATIENCE)).and_then(|()| asker.write_all(&json));
@@ -70,10 +73,19 @@ pub fn find(job: Option<&str>) -> io::Result<BTreeSet<String>> {
         .collect())
 }
 
-/// The picture from one socket, unless its launcher is gone, stopped, still starting, or another user's.
+/// The user whose job a socket's name claims to be of.
+pub fn owner(name: &str) -> Option<u32> {
+    name.split('/').nth(1)?.parse().ok()
+}
+
+/// The picture from one socket, unless its launcher is gone, stopped, still starting, or not its owner's.
 pub fn ask(name: &str) -> Option<Picture> {
-    let stream = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).ok()?).ok()?;
-    if !geteuid().is_root() && !is_trusted(&stream, false) {
+    let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None).ok()?;
+    let stream = UnixStream::from(socket);
+    // This bounds the connecting too, which waits while the listener's queue is full.
+    stream.set_write_timeout(Some(PATIENCE)).ok()?;
+    connect(&stream, &SocketAddrUnix::new_abstract_name(name.as_bytes()).ok()?).ok()?;
+    if socket_peercred(&stream).ok()?.uid.as_raw() != owner(name)? {
         return None;
     }
     stream.set_read_timeout(Some(PATIENCE)).ok()?;

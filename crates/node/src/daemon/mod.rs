@@ -25,6 +25,7 @@ use lockclock_protocol::{Slot, Time, WorkerId};
 use lockclock_sys::image::ImageFile;
 use lockclock_sys::spin::Spinner;
 use mio::{Events, Poll};
+use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::PathBuf;
@@ -82,6 +83,8 @@ pub struct Daemon<'a> {
     /// One that waits for this node to be a member.
     chore: Option<Chore>,
     chores: Chores,
+    /// Nodes that have lost their launcher, and count as cut off.
+    shunned: BTreeSet<Slot>,
 }
 
 impl<'a> Daemon<'a> {
@@ -120,6 +123,7 @@ impl<'a> Daemon<'a> {
             image_path,
             chore: None,
             chores: Chores::default(),
+            shunned: BTreeSet::new(),
         }
     }
 
@@ -236,6 +240,7 @@ impl<'a> Daemon<'a> {
     fn receive_packets(&mut self) {
         let mut out_of_band_packets = Vec::new();
         self.network.receive(|lane, from, bytes, now| match lane {
+            _ if self.shunned.contains(&from) => {}
             Lane::Link => {
                 self.workers.count_bytes(0, bytes.len());
                 self.node.handle_packet(from, bytes, now);
@@ -432,6 +437,7 @@ impl<'a> Daemon<'a> {
             match order {
                 Order::Survey { round, others } => self.survey(round, &others),
                 Order::Stop(ending) => self.stop(ending),
+                Order::Shun(slot) => _ = self.shunned.insert(slot),
                 Order::Chore(chore) => self.chore = Some(chore),
                 Order::Bind(_) | Order::Go => {}
             }

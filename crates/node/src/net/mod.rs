@@ -10,7 +10,7 @@ mod tcp;
 mod udp;
 
 pub use direct_sender::DirectSender;
-pub use tcp::MAX_PACKET;
+pub use tcp::{MAX_PACKET, limit_segments};
 pub use udp::{MAX_MTU, header_bytes};
 
 use crate::clock::now;
@@ -150,7 +150,7 @@ impl Network {
         Ok(Self {
             sealer: Sealer::new(me, slots, plan.key.clone(), plan.identity),
             udp,
-            tcp: Tcp::bind(local, registry)?,
+            tcp: Tcp::bind(local, plan.mtu, registry)?,
             delay_line: interface.map(|it| DelayLine::new(it, neighbours, registry)).transpose()?,
             inbox: Some(Inbox::new()),
             peers: addresses.iter().map(peer).collect(),

@@ -48,6 +48,8 @@ pub struct Tcp {
     listener: TcpListener,
     registry: Registry,
     local: SocketAddr,
+    /// With `--mtu`.
+    mtu: Option<usize>,
     outgoing: FxHashMap<Slot, Outflow>,
     incoming: FxHashMap<u32, Incoming>,
     accepted: u32,
@@ -77,14 +79,23 @@ fn wire_bytes(stream: &TcpStream) -> u64 {
     info.tcpi_bytes_sent + u64::from(info.tcpi_segs_out) * HEADER_BYTES
 }
 
+/// Keeps the packets of a socket that is about to connect within `--mtu`, if that was given.
+pub fn limit_segments(socket: &Socket, to: SocketAddr, mtu: Option<usize>) -> io::Result<()> {
+    /// The most that the kernel accepts.
+    const MAX_SEGMENT: usize = i16::MAX as usize;
+    let headers = if to.is_ipv4() { 40 } else { 60 };
+    mtu.map_or(Ok(()), |mtu| socket.set_tcp_mss((mtu - headers).min(MAX_SEGMENT) as u32))
+}
+
 impl Tcp {
-    pub fn bind(local: SocketAddr, registry: &Registry) -> io::Result<Self> {
+    pub fn bind(local: SocketAddr, mtu: Option<usize>, registry: &Registry) -> io::Result<Self> {
         let mut listener = TcpListener::bind(local)?;
         registry.register(&mut listener, Source::Listener.into(), Interest::READABLE)?;
         Ok(Self {
             listener,
             registry: registry.try_clone()?,
             local,
+            mtu,
             outgoing: FxHashMap::default(),
             incoming: FxHashMap::default(),
             accepted: 0,
@@ -112,6 +123,7 @@ impl Tcp {
         // Where none of them is allowed, the system's own choice must do.
         let _ = CONGESTION_CONTROLS.iter().find(|name| socket.set_tcp_congestion(name.as_bytes()).is_ok());
         socket.set_tcp_user_timeout(Some(STALL))?;
+        limit_segments(&socket, address, self.mtu)?;
         socket.bind(&SocketAddr::new(self.local.ip(), 0).into())?;
         match socket.connect(&address.into()) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),

@@ -6,15 +6,20 @@
 use super::JobKey;
 use super::noise::builder;
 use crate::emulation::{Interface, TIMESTAMP_BYTES};
+use crate::net::limit_segments;
 use snow::{HandshakeState, TransportState};
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The longest Noise message, and the most that it can carry.
 const MAX_SEALED: usize = u16::MAX as usize;
 const MAX_PIECE: usize = MAX_SEALED - 16;
+
+/// How often a sender makes sure of a connection that is idle.
+const PROBE_GAP: Duration = Duration::from_secs(2);
 
 /// One end of a connection.
 pub struct SealedStream {
@@ -32,13 +37,18 @@ impl SealedStream {
         identity: &[u8],
         patience: Duration,
         link: Option<Interface>,
+        mtu: Option<usize>,
     ) -> io::Result<Self> {
-        let stream = TcpStream::connect_timeout(&to, patience)?;
-        stream.set_nodelay(true)?;
+        let socket = Socket::new(Domain::for_address(to), Type::STREAM, None)?;
+        limit_segments(&socket, to, mtu)?;
+        socket.connect_timeout(&to.into(), patience)?;
+        socket.set_tcp_nodelay(true)?;
         // Not every kernel has the option, and without it a dead connection only lingers.
-        let _ = SockRef::from(&stream).set_tcp_user_timeout(Some(patience));
+        let _ = socket.set_tcp_user_timeout(Some(patience));
+        // The receiver may lose the connection when all has been acknowledged. Only a probe shows that here.
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_GAP).with_interval(PROBE_GAP))?;
         Self::shake_hands(
-            Wire { stream, link },
+            Wire { stream: Arc::new(socket.into()), link },
             builder(key, identity).build_initiator().map_err(io::Error::other)?,
             patience,
         )
@@ -46,13 +56,13 @@ impl SealedStream {
 
     /// Takes a connection in order to receive.
     pub fn accept(
-        stream: TcpStream,
+        stream: Arc<TcpStream>,
         key: &JobKey,
         identity: &[u8],
         patience: Duration,
         link: Option<Interface>,
     ) -> io::Result<Self> {
-        SockRef::from(&stream).set_keepalive(true)?;
+        SockRef::from(&*stream).set_keepalive(true)?;
         Self::shake_hands(
             Wire { stream, link },
             builder(key, identity).build_responder().map_err(io::Error::other)?,
@@ -82,6 +92,17 @@ impl SealedStream {
         })
     }
 
+    /// Fails if the connection has ended, perhaps with messages that were sent and never received.
+    pub fn check(&self) -> io::Result<()> {
+        use rustix::net::{RecvFlags, recv};
+        // A receiver says nothing after the handshake.
+        match recv(&*self.wire.stream, &mut [0], RecvFlags::DONTWAIT) {
+            Err(rustix::io::Errno::AGAIN | rustix::io::Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
+            Ok(_) => Err(io::ErrorKind::ConnectionAborted.into()),
+        }
+    }
+
     /// Receives one message.
     pub fn receive(&mut self) -> io::Result<Vec<u8>> {
         let mut message = Vec::new();
@@ -99,7 +120,7 @@ impl SealedStream {
 
 /// Carries pieces, each behind its length. Under `--link`, each is followed by its timestamp.
 struct Wire {
-    stream: TcpStream,
+    stream: Arc<TcpStream>,
     link: Option<Interface>,
 }
 
@@ -116,11 +137,11 @@ impl Wire {
             buffer[end..][..TIMESTAMP_BYTES].copy_from_slice(&link.send_blocking(length).to_le_bytes());
             end += TIMESTAMP_BYTES;
         }
-        (&self.stream).write_all(&buffer[..end])
+        (&*self.stream).write_all(&buffer[..end])
     }
 
     fn read_piece<'a>(&self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
-        let (mut stream, mut length) = (&self.stream, [0; 2]);
+        let (mut stream, mut length) = (&*self.stream, [0; 2]);
         stream.read_exact(&mut length)?;
         let piece = &mut buffer[..u16::from_le_bytes(length).into()];
         stream.read_exact(piece)?;

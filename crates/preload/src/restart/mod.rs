@@ -47,6 +47,11 @@ pub fn connect() -> RawFd {
     let (socket, address) = attempt()
         .unwrap_or_else(|error: io::Error| runtime::fatal(format_args!("cannot reach the warden: {error}")));
     or_wait(rustix::io::retry_on_intr(|| net::connect(&socket, &address)).map_err(Into::into));
+    // Once the warden is gone, any user can take its socket's name, and could then give this process its orders.
+    let owner = net::sockopt::socket_peercred(&socket).map(|peer| peer.uid);
+    if !owner.is_ok_and(|owner| owner == rustix::process::geteuid() || owner.is_root()) {
+        runtime::fatal(format_args!("the warden's socket belongs to another user"));
+    }
     socket.into_raw_fd()
 }
 

@@ -38,13 +38,15 @@ pub struct Membership {
     stage: Stage,
     transmits: VecDeque<Transmit>,
     turns: VecDeque<Turn>,
+    /// Whether the job is known to have ended.
+    is_over: bool,
 }
 
 impl Membership {
     pub fn new(slot: Slot, job: &Job, boot: u64, now: Time) -> Self {
         let step = Step::new(slot, job, now);
         let stage = Stage::Joiner(Joiner::new(boot, &step));
-        Self { step, stage, transmits: VecDeque::new(), turns: VecDeque::new() }
+        Self { step, stage, transmits: VecDeque::new(), turns: VecDeque::new(), is_over: false }
     }
 
     pub fn configuration(&self) -> &Configuration {
@@ -139,6 +141,11 @@ impl Membership {
         self.finish_step();
     }
 
+    /// Notes that the job is over.
+    pub fn note_end(&mut self) {
+        self.is_over = true;
+    }
+
     /// Stops taking part. With an `ending`, it tells the others that the job is over and this node gone.
     pub fn leave(&mut self, ending: Option<Ending>) {
         self.stage = Stage::Gone;
@@ -173,6 +180,9 @@ impl Membership {
             (Stage::LocalMember(_), ControlMessage::Farewell(ending)) => {
                 self.turns.push_back(Turn::Farewell(from, ending))
             }
+            // It may belong to the next job on the same ports, and would take this one for its own.
+            (Stage::LocalMember(member), ControlMessage::JoinRequest(request))
+                if self.is_over && !member.is_founder(&request) => {}
             (Stage::LocalMember(member), message) => member.handle_message(from, message, &mut self.step),
             (Stage::Gone, _) => {}
         }

@@ -226,6 +226,11 @@ impl LocalMember {
         }
     }
 
+    /// Whether the process that asks has promised to join this very job.
+    pub fn is_founder(&self, join_request: &JoinRequest) -> bool {
+        join_request.promise == Some(self.formation)
+    }
+
     fn handle_join_request(&mut self, from: Slot, join_request: &JoinRequest, step: &mut Step) {
         let (configuration, job) = (&step.configuration, step.configuration.job());
         let answer = if join_request.job.agrees_with(job) {

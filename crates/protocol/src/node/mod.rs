@@ -40,6 +40,12 @@ use tracing::{debug, info};
 /// in case one of them has died, and a little more.
 const LINGER_TIMEOUTS: u32 = 3;
 const LINGER: Duration = Duration::from_secs(10);
+
+/// The longest that a node stays after the job's end, for the sake of those that have yet to hear of it.
+pub fn linger(failure_timeout: Duration) -> Duration {
+    failure_timeout * LINGER_TIMEOUTS + LINGER
+}
+
 /// How long a dismissed node waits for its last messages to be acknowledged.
 const DRAIN: Duration = Duration::from_secs(2);
 
@@ -401,7 +407,8 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
         if let Phase::Running = self.phase {
             info!(status = ending.status, reason = ending.reason, "the job has ended");
             self.events.push_back(Event::Ended(ending.clone()));
-            let leave_at = self.now + self.job().failure_timeout * LINGER_TIMEOUTS + LINGER;
+            let leave_at = self.now + linger(self.job().failure_timeout);
+            self.membership.note_end();
             self.phase = Phase::Ended { ending, dismissed: false, leave_at };
             self.service.iter_mut().for_each(|service| service.links.hurry(self.now));
         }

@@ -16,6 +16,9 @@ use std::time::Duration;
 
 /// The part of the failure timeout for which a lease lasts, so that clocks may run at different rates.
 const LEASE_SHARE: f64 = 0.8;
+/// A warden looks at its state many times in each failure timeout, and at least four times in this time, unless it is
+/// suspended.
+const LEAST_SLEEP: Duration = Duration::from_secs(1);
 
 /// A stopped member's part in choosing the successor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,6 +71,8 @@ pub struct Agreement {
     heard: BTreeMap<Peer, (Beat, Duration)>,
     /// When the current incarnation was learned of.
     entered: Duration,
+    /// When this warden was last known to run.
+    awake: Duration,
     /// From this member's vote, or its first message of Raft's, until there is a successor.
     election: Option<Election>,
     /// How this warden ends, if the job may go on without it.
@@ -179,6 +184,16 @@ impl Agreement {
         }
         self.heard.insert(beat.from, (beat, now));
         self.advance(now);
+    }
+
+    /// Notes that this warden runs. Time for which it was suspended is nobody's silence: the whole job may have been.
+    /// That only delays a successor. Its own lease runs out by the clock, asleep or not.
+    pub fn note_awake(&mut self, now: Duration) {
+        let slept = now.saturating_sub(std::mem::replace(&mut self.awake, now));
+        if slept > LEAST_SLEEP.min(self.timeout / 2) {
+            self.heard.values_mut().for_each(|(_, came)| *came = now.min(*came + slept));
+            self.entered = now.min(self.entered + slept);
+        }
     }
 
     /// Whether this member must stop, and vote.

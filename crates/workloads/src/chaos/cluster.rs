@@ -66,7 +66,14 @@ impl Cluster {
         output: Option<File>,
     ) -> io::Result<Self> {
         let name = format!("chaos-{:016x}", fastrand::u64(..));
-        fs::write(folder.join("key"), format!("{:032x}", fastrand::u128(..)))?;
+        // Only its owner may read a key, so it is made as the job's processes are started.
+        let mut maker = network.command(0, "sh".as_ref());
+        maker
+            .args(["-c", r#"umask 077; head -c 32 /dev/urandom > "$0""#])
+            .arg(std::path::absolute(folder.join("key"))?);
+        if !maker.status()?.success() {
+            return Err(io::Error::other(format!("cannot make a key in {}", folder.display())));
+        }
         let (lockclock, folder) = (lockclock.to_owned(), folder.to_owned());
         let mut cluster =
             Self { network, lockclock, folder, name, arguments, has_disks, output, launchers: Vec::new() };

@@ -161,6 +161,16 @@ pub fn read(path: &Path) -> Result<Record, RecordError> {
     Ok(parse(&fs::read(path).map_err(at(path))?))
 }
 
+/// Reads a record that must be whole. Only a last line that was being written as its worker died may be cut short.
+pub fn read_whole(path: &Path) -> Result<Record, RecordError> {
+    let bytes = fs::read(path).map_err(at(path))?;
+    let record = parse(&bytes);
+    if record.len() < bytes.iter().filter(|&&byte| byte == b'\n').count() {
+        return Err(at(path)(io::Error::other(format!("line {} cannot be read", record.len() + 1))));
+    }
+    Ok(record)
+}
+
 /// The number of the last barrier that any worker has passed, from the ends of records that are still growing.
 pub fn last_barrier(folder: &Path) -> Result<u64, RecordError> {
     let mut last = 0;

@@ -54,7 +54,10 @@ pub struct Storm {
     /// Programs that it has started may be run again
     #[arg(long)]
     rerun_children: bool,
-    /// The program, which must give the same output and files each time, and its arguments
+    /// The exit status that the program gives when all is well
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    status: i32,
+    /// The program, which must give the same output and files each time, and its arguments. It runs in an empty folder
     #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
     program: Vec<OsString>,
 }
@@ -90,12 +93,14 @@ impl Remains {
         while let Some(next) = folders.pop() {
             for entry in fs::read_dir(next)? {
                 let path = entry?.path();
-                let contents = if path.is_dir() { Vec::new() } else { fs::read(&path)? };
-                files.insert(
-                    path.strip_prefix(&work).unwrap_or(&path).into(),
-                    (path.metadata()?.mode(), contents),
-                );
-                if path.is_dir() {
+                let status = path.symlink_metadata()?;
+                let contents = match status.file_type() {
+                    kind if kind.is_symlink() => fs::read_link(&path)?.into_os_string().into_encoded_bytes(),
+                    kind if kind.is_file() => fs::read(&path)?,
+                    _ => Vec::new(),
+                };
+                files.insert(path.strip_prefix(&work).unwrap_or(&path).into(), (status.mode(), contents));
+                if status.is_dir() {
                     folders.push(path);
                 }
             }
@@ -138,8 +143,17 @@ impl Storm {
             program[0] = std::path::absolute(&program[0])?.into();
         }
         let mut command = self.clean_run(lockclock, &program[0]);
-        command.args(&program[1..]).stdin(Stdio::null()).stdout(prepare(&native)?).stderr(Stdio::null());
-        let native = Remains::gather(command.current_dir(native.join("work")).status()?.code(), &native)?;
+        command.args(&program[1..]).stdin(Stdio::null()).stdout(prepare(&native)?);
+        let clean = command.current_dir(native.join("work")).output()?;
+        if clean.status.code() != Some(self.status) {
+            print!("{}", String::from_utf8_lossy(&clean.stderr));
+            return Err(io::Error::other(format!(
+                "the program fails with no fault ({}); it runs in an empty folder, so name its inputs by absolute \
+                 paths, or give --status if that is as it should be",
+                clean.status
+            )));
+        }
+        let native = Remains::gather(clean.status.code(), &native)?;
         let (network, mut dice, mut left) =
             (Rc::new(self.network(&folder)?), Rng::with_seed(seed), self.faults);
         let mut gap = GAP;

@@ -5,6 +5,7 @@ pub mod local;
 pub mod output;
 pub mod relay;
 pub mod ssh;
+pub mod tether;
 
 use super::cluster::Role;
 use super::event::{Event, News};
@@ -19,6 +20,7 @@ use lockclock_protocol::job::Mode;
 use lockclock_sys::process::{FILES_VARIABLE, MACHINES_VARIABLE};
 use output::{Stream, Style};
 use rustix::fs::FileType;
+use std::collections::BTreeSet;
 use std::env;
 use std::ffi::OsString;
 use std::io::{self, IsTerminal};
@@ -37,6 +39,14 @@ pub trait Nodes {
     fn order(&mut self, slot: Slot, order: &Order);
     /// Reaps processes that have ended.
     fn tidy(&mut self);
+    /// Whether their news may be waiting behind output that its reader has yet to take.
+    fn is_held_up(&self) -> bool {
+        false
+    }
+    /// Waits for the last output of all but the `lost`, and names a node some of whose output may not have come.
+    fn close(&mut self, _lost: &BTreeSet<Slot>) -> Option<Slot> {
+        None
+    }
 }
 
 /// Starts this launcher's nodes. `socket` is where it answers `status`.
@@ -49,10 +59,10 @@ pub fn start(
     let style = Style { merged: console::is_one_place(), ..style(setting) };
     let audience = Arc::new(Here { console: Console::new(events.clone()), events, report });
     let mut environment = environment(setting);
-    environment.push((socket::VARIABLE.into(), socket.into()));
     Ok(if setting.cluster.role == Role::Head {
-        Box::new(ssh::Remote::start(setting, &environment, style, audience)?)
+        Box::new(ssh::Remote::start(setting, environment, style, audience)?)
     } else {
+        environment.push((socket::VARIABLE.into(), socket.into()));
         Box::new(Local::start(
             setting.own_slots(),
             &setting.program,
@@ -103,6 +113,13 @@ struct Here {
     report: Arc<Report>,
 }
 
+impl Here {
+    fn tell(&self, event: Event) {
+        // Nobody listens once the job's status is settled.
+        let _ = self.events.send(event);
+    }
+}
+
 impl Sink for Here {
     fn hear(&self, slot: Slot, news: News) {
         if let News::Notice(notice) = &news {
@@ -111,7 +128,7 @@ impl Sink for Here {
         match news {
             News::Notice(Notice::Sample(_)) => {}
             News::Notice(Notice::Profile(update)) => self.report.hear(Progress::Profile(update)),
-            news => drop(self.events.send(Event::News(slot, news))),
+            news => self.tell(Event::News(slot, news)),
         }
     }
 

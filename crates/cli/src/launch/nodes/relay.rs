@@ -1,39 +1,67 @@
 //! The far end of an ssh connection: starts one machine's nodes, and passes on all that concerns them.
 //!
-//! The plan, with the key in it, arrives on standard input. When that closes, everything here is killed.
+//! The plan, with the key in it, arrives on standard input. When that closes, everything here is killed. The relay's
+//! last word says that all output has been sent, so a connection that ends without it may have lost some.
 
 use super::Nodes;
 use super::local::{Local, Sink};
 use super::output::{Stream, Style};
+use super::tether::Tether;
 use crate::launch::event::News;
-use anyhow::{Context, bail};
+use crate::launch::surroundings::Surroundings;
+use crate::status::socket;
+use anyhow::bail;
 use lockclock_node::control::{self, Order};
 use lockclock_protocol::Slot;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::ffi::OsString;
-use std::io::{self, Write};
+use std::fs::File;
+use std::io::{self, PipeWriter, Write};
 use std::ops::Range;
-use std::path::PathBuf;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
 use std::thread;
+use std::time::Duration;
 
 /// The relay's first line. What comes before it is the chatter of a shell's start-up files.
 pub const GREETING: &str = "lockclock relay\n";
+/// How often it looks whether the program has read all the input that there is.
+const DRAIN_GAP: Duration = Duration::from_millis(50);
+
+/// What a relay is to run. It is not on ssh's command line, which the user's login shell would interpret.
+#[derive(Serialize, Deserialize)]
+pub struct Start {
+    pub name: String,
+    pub slots: Range<u16>,
+    pub program: Vec<OsString>,
+    pub style: Style,
+    pub surroundings: Surroundings,
+    /// If not, the program's reads are to fail, as the head's would.
+    pub has_readable_input: bool,
+    /// How long the head may be out of reach.
+    pub patience: Duration,
+}
 
 /// From the head to a relay.
 #[derive(Serialize, Deserialize)]
 pub enum Down {
     /// The first message.
-    Start {
-        slots: Range<u16>,
-        style: Style,
-        directory: PathBuf,
-        environment: Vec<(OsString, OsString)>,
-    },
+    Start(Box<Start>),
     Order(Slot, Order),
-    /// The job's input, or its end if empty. The next piece follows [`Up::InputTaken`].
-    Input(ByteBuf),
+    /// The next piece follows [`Up::InputTaken`].
+    Input(Input),
+    /// The answer to [`Up::Query`], as JSON. It is empty if there is none.
+    Picture(ByteBuf),
+}
+
+/// The next that the job's input has.
+#[derive(Serialize, Deserialize)]
+pub enum Input {
+    Piece(ByteBuf),
+    End,
+    /// Why the rest cannot be read.
+    Failure(String),
 }
 
 /// From a relay to the head.
@@ -42,12 +70,20 @@ pub enum Up {
     News(Slot, News),
     Output(Stream, ByteBuf),
     InputTaken,
+    /// The job must stop, for this reason.
+    Stop(String),
+    /// Someone on the relay's machine wants a picture of the job.
+    Query,
+    Beat,
+    /// The last message: nothing of the job is left here, and all its output has been sent.
+    Closed,
 }
 
 struct Head;
 
 impl Head {
     fn tell(message: &Up) {
+        // If the head is gone, this process's input ends too.
         let _ = control::send(io::stdout().lock(), message);
     }
 }
@@ -63,32 +99,54 @@ impl Sink for Head {
 }
 
 /// Serves the head until it hangs up.
-pub fn serve(program: &[OsString]) -> anyhow::Result<u8> {
+pub fn serve() -> anyhow::Result<u8> {
     io::stdout().write_all(GREETING.as_bytes())?;
     let mut messages = control::messages(io::stdin());
-    let Some(Down::Start { slots, style, directory, environment }) = messages.next() else {
+    let Some(Down::Start(start)) = messages.next() else {
         bail!("a relay is started by `lockclock run --hosts`");
     };
-    std::env::set_current_dir(&directory).with_context(|| {
-        format!("the working directory must exist on every machine, and {} does not", directory.display())
-    })?;
-    let (input, mut feed) = io::pipe()?;
-    let mut nodes = Local::start(slots, program, environment, style, input.into(), Arc::new(Head))?;
-    let (pieces, to_feed) = mpsc::channel::<ByteBuf>();
-    thread::spawn(move || {
-        for piece in to_feed.iter().take_while(|piece| !piece.is_empty()) {
-            feed.write_all(&piece)?;
-            Head::tell(&Up::InputTaken);
-        }
-        io::Result::Ok(())
-    });
+    let Start { name, slots, program, style, surroundings, has_readable_input, patience } = *start;
+    let mut environment = surroundings.enter()?;
+    let tether = Tether::new(patience, || Head::tell(&Up::Beat));
+    let (asked, askers) = mpsc::channel();
+    let status =
+        socket::listen(&name, move |asker| asked.send(asker).map_or((), |()| Head::tell(&Up::Query)))?;
+    environment.push((socket::VARIABLE.into(), status.into()));
+    let (pipe, writer) = io::pipe()?;
+    let input = if has_readable_input { pipe.into() } else { File::create("/dev/null")?.into() };
+    let mut nodes = Local::start(slots, &program, environment, style, input, Arc::new(Head))?;
+    let (inputs, to_feed) = mpsc::channel();
+    thread::spawn(move || feed(writer, &to_feed));
     for message in messages {
+        tether.note_heard();
         match message {
             Down::Order(slot, order) => nodes.order(slot, &order),
-            Down::Input(piece) => drop(pieces.send(piece)),
-            Down::Start { .. } => bail!("the head said start twice"),
+            // The feeder leaves when nobody can read any more.
+            Down::Input(input) => drop(inputs.send(input)),
+            Down::Picture(json) => socket::send(askers.try_recv().into_iter().collect(), json.into_vec()),
+            Down::Start(_) => bail!("the head said start twice"),
         }
         nodes.tidy();
     }
+    drop(nodes);
+    Head::tell(&Up::Closed);
     Ok(0)
+}
+
+/// Fills the program's pipe. Closing that says that the input is complete, so only [`Input::End`] does.
+fn feed(pipe: PipeWriter, inputs: &Receiver<Input>) {
+    for input in inputs {
+        match input {
+            Input::Piece(piece) if (&pipe).write_all(&piece).is_ok() => Head::tell(&Up::InputTaken),
+            Input::Piece(_) | Input::End => return,
+            Input::Failure(reason) => {
+                // A program that ends before it has read so far would not have met the error.
+                while rustix::io::ioctl_fionread(&pipe).is_ok_and(|unread| unread > 0) {
+                    thread::sleep(DRAIN_GAP);
+                }
+                Head::tell(&Up::Stop(reason));
+            }
+        }
+    }
+    std::mem::forget(pipe);
 }

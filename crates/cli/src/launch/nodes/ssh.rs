@@ -2,10 +2,13 @@
 
 use super::local::{Sink, raise_descriptor_limit};
 use super::output::Style;
-use super::relay::{Down, GREETING, Up};
+use super::relay::{Down, GREETING, Input, Start, Up};
 use super::{Here, Nodes};
-use crate::launch::event::News;
+use crate::launch::event::{Event, News};
 use crate::launch::setting::Setting;
+use crate::launch::stdin;
+use crate::launch::stopwatch::Stopwatch;
+use crate::launch::surroundings::Surroundings;
 use anyhow::Context;
 use lockclock_node::control::{self, Order};
 use lockclock_node::version::Version;
@@ -13,41 +16,60 @@ use lockclock_protocol::Slot;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
+use std::collections::BTreeSet;
 use std::env;
 use std::ffi::{OsStr, OsString};
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStderr, ChildStdout, Command, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tracing::debug;
 
 /// Names another remote shell, with any options of its own.
 const SHELL_VARIABLE: &str = "LOCKCLOCK_SSH";
 /// No prompts, which 256 connections cannot share, and no endless wait for a machine that is gone.
-const SSH_OPTIONS: [&str; 4] = ["-T", "-oBatchMode=yes", "-oConnectTimeout=10", "-oServerAliveInterval=15"];
+const SSH_OPTIONS: [&str; 3] = ["-T", "-oBatchMode=yes", "-oConnectTimeout=10"];
+/// How often ssh asks a silent machine whether it is there.
+const PROBE_GAP_S: u64 = 15;
+/// By so much a connection outlasts the failure timeout, since TCP is slow to find that a long cut has healed.
+const CUT_MARGIN: Duration = Duration::from_secs(30);
 /// How long to wait for the next machine to answer. It is just longer than ssh itself tries.
 pub const PATIENCE: Duration = Duration::from_secs(12);
 /// Messages waiting for one machine. Beyond that, orders to it are dropped.
 const MAX_QUEUED: usize = 4096;
 /// The most input that is on its way at once.
 const INPUT_BYTES: usize = 1 << 20;
-/// How long a relay that shows no more output has to close by itself.
+/// How long a relay that shows no more output has to close by itself, if the job's status does not depend on that.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Runs this executable, by the same path, with these arguments on `host`. Its three streams are pipes.
-pub fn start(host: &str, arguments: &[OsString]) -> anyhow::Result<Child> {
+/// How long either end of a connection waits for the other, in a job with this failure timeout.
+pub fn patience(timeout: Duration) -> Duration {
+    timeout + CUT_MARGIN
+}
+
+/// Runs this executable, by the same path, with this subcommand on `host`. Its three streams are pipes.
+/// The connection outlasts a cut as long as `patience`.
+pub fn start(host: &str, subcommand: &str, patience: Duration) -> anyhow::Result<Child> {
     anyhow::ensure!(!host.starts_with('-'), "{host} is no host name");
     let shell = env::var(SHELL_VARIABLE).unwrap_or_default();
     let mut words = shell.split_whitespace();
     let mut command = Command::new(words.next().unwrap_or("ssh"));
-    command.args(words).args(SSH_OPTIONS).args([host, "exec"]).arg(quoted(env::current_exe()?.as_os_str()));
+    let probes = patience.as_secs().div_ceil(PROBE_GAP_S).min(i32::MAX as u64);
+    command.args(words).args(SSH_OPTIONS);
+    command.args([format!("-oServerAliveInterval={PROBE_GAP_S}"), format!("-oServerAliveCountMax={probes}")]);
     let version = OsString::from(format!("--started-by={}", Version::own()));
-    command.args([&version].into_iter().chain(arguments).map(|argument| quoted(argument)));
+    command
+        .args([host, "exec"])
+        .args([env::current_exe()?.as_os_str(), &version].map(quoted))
+        .arg(subcommand);
     // In a group of its own, Ctrl-C does not cut it before the far end has been told. It dies with us.
     command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     // SAFETY: between fork and exec it only makes a system call.
@@ -76,10 +98,19 @@ pub fn messages<M: DeserializeOwned>(stdout: ChildStdout) -> impl Iterator<Item 
     control::messages(stdout)
 }
 
-/// A word as a shell must be given it.
+/// A word as any login shell must be given it. Within quotes, fish gives a meaning to `\`, and tcsh to `!`.
 fn quoted(word: &OsStr) -> OsString {
-    let pieces: Vec<_> = word.as_bytes().split(|&byte| byte == b'\'').collect();
-    OsString::from_vec([b"'", &pieces.join(&br"'\''"[..])[..], b"'"].concat())
+    let quote = |&byte: &u8| match byte {
+        b'\'' | b'\\' | b'!' => vec![b'\'', b'\\', byte, b'\''],
+        _ => vec![byte],
+    };
+    let middle = word.as_bytes().iter().flat_map(quote);
+    OsString::from_vec([b'\''].into_iter().chain(middle).chain([b'\'']).collect())
+}
+
+/// What to say of a host from which nothing has come within [`PATIENCE`].
+pub fn no_answer(host: &str) -> String {
+    format!("host {host} does not answer; check that `ssh {host} true` works without a prompt")
 }
 
 /// Why nothing could be run over ssh, from the last line that it wrote, and what to do.
@@ -100,12 +131,15 @@ struct Connection {
     /// `None` closes the connection.
     outbox: SyncSender<Option<Down>>,
     reader: JoinHandle<()>,
+    /// Whether the relay has said that all its output has been sent.
+    is_closed: Arc<AtomicBool>,
 }
 
 /// The nodes of every machine.
 pub struct Remote {
     connections: Vec<Connection>,
     nodes_per_host: u16,
+    patience: Duration,
     audience: Arc<Here>,
 }
 
@@ -113,47 +147,79 @@ impl Remote {
     /// Connects to all machines at once.
     pub(super) fn start(
         setting: &Setting,
-        environment: &[(OsString, OsString)],
+        environment: Vec<(OsString, OsString)>,
         style: Style,
         audience: Arc<Here>,
     ) -> anyhow::Result<Self> {
         raise_descriptor_limit();
-        let mut remote =
-            Self { connections: Vec::new(), nodes_per_host: setting.job.nodes_per_host, audience };
-        let arguments = [&["relay".into(), "--".into()], &setting.program[..]].concat();
-        let directory = env::current_dir().context("the working directory is gone")?;
+        let (nodes_per_host, patience) = (setting.job.nodes_per_host, patience(setting.job.failure_timeout));
+        let mut remote = Self { connections: Vec::new(), nodes_per_host, patience, audience };
+        let (surroundings, has_readable_input) = (Surroundings::own(environment)?, stdin::is_readable());
         let (input_taken, may_send_input) = mpsc::channel();
         for (machine, host) in (0..).zip(&setting.cluster.hosts) {
-            let mut ssh = start(&host.name, &arguments)?;
+            let mut ssh = start(&host.name, "relay", patience)?;
             let pipes = ssh.stdin.take().zip(ssh.stdout.take()).zip(ssh.stderr.take());
             let ((mut stdin, stdout), stderr) = pipes.expect("all three are pipes");
             let slots = setting.slots_of(machine);
             let (outbox, queued) = mpsc::sync_channel(MAX_QUEUED);
-            let (directory, environment) = (directory.clone(), environment.into());
-            outbox.send(Some(Down::Start { slots: slots.clone(), style, directory, environment })).ok();
+            let start = Start {
+                name: setting.name.clone(),
+                slots: slots.clone(),
+                program: setting.program.clone(),
+                style,
+                surroundings: surroundings.clone(),
+                has_readable_input,
+                patience,
+            };
+            outbox.send(Some(Down::Start(Box::new(start)))).expect("its receiver is here");
             thread::spawn(move || {
                 queued.iter().map_while(|down| down).try_for_each(|down| control::send(&mut stdin, &down))
             });
-            let (audience, input_taken) = (remote.audience.clone(), input_taken.clone());
-            let listener = Listener { host: host.name.clone(), slots, audience, input_taken };
+            let is_closed = Arc::<AtomicBool>::default();
+            let listener = Listener {
+                host: host.name.clone(),
+                slots,
+                audience: remote.audience.clone(),
+                input_taken: input_taken.clone(),
+                outbox: outbox.clone(),
+                is_closed: is_closed.clone(),
+            };
             let reader = thread::spawn(move || listener.listen(stdout, stderr));
-            remote.connections.push(Connection { ssh, outbox, reader });
+            remote.connections.push(Connection { ssh, outbox, reader, is_closed });
         }
-        let first = remote.connections[0].outbox.clone();
-        thread::spawn(move || forward_input(&first, &may_send_input));
+        if has_readable_input {
+            let first = remote.connections[0].outbox.clone();
+            thread::spawn(move || forward_input(&first, &may_send_input));
+        }
         Ok(remote)
+    }
+
+    /// Hangs up, which makes each relay kill what it started. Then waits for the streams of the `awaited` to end, for
+    /// as long as output moves and `patience` more.
+    fn hang_up(&self, awaited: impl Fn(u16) -> bool, patience: Duration) {
+        let (mut waited, mut untold) = (Stopwatch::start(), Vec::from_iter(&self.connections));
+        loop {
+            untold.retain(|it| matches!(it.outbox.try_send(None), Err(mpsc::TrySendError::Full(_))));
+            let mut open = (0..).zip(&self.connections).filter(|(_, it)| !it.reader.is_finished());
+            if !open.any(|(machine, _)| awaited(machine))
+                || waited.elapsed().min(self.audience.console.idle()) >= patience
+            {
+                return;
+            }
+            thread::sleep(Duration::from_millis(5));
+        }
     }
 }
 
 fn forward_input(to: &SyncSender<Option<Down>>, taken: &Receiver<()>) {
-    // Reading the terminal from the background would stop the whole command.
-    if rustix::termios::tcgetpgrp(io::stdin()).is_ok_and(|group| group != rustix::process::getpgrp()) {
-        return;
-    }
     let mut buffer = vec![0; INPUT_BYTES];
     loop {
-        let count = io::stdin().read(&mut buffer).unwrap_or(0);
-        if to.send(Some(Down::Input(ByteBuf::from(&buffer[..count])))).is_err() || taken.recv().is_err() {
+        let input = match stdin::read(&mut buffer) {
+            Ok(0) => Input::End,
+            Ok(count) => Input::Piece(ByteBuf::from(&buffer[..count])),
+            Err(error) => Input::Failure(format!("cannot read standard input: {error}")),
+        };
+        if to.send(Some(Down::Input(input))).is_err() || taken.recv().is_err() {
             return;
         }
     }
@@ -165,6 +231,8 @@ struct Listener {
     slots: Range<u16>,
     audience: Arc<Here>,
     input_taken: Sender<()>,
+    outbox: SyncSender<Option<Down>>,
+    is_closed: Arc<AtomicBool>,
 }
 
 impl Listener {
@@ -178,6 +246,10 @@ impl Listener {
                 Up::News(..) => break,
                 Up::Output(stream, bytes) => self.audience.show(stream, &bytes),
                 Up::InputTaken => drop(self.input_taken.send(())),
+                Up::Stop(reason) => self.audience.tell(Event::Stop(reason)),
+                Up::Query => self.ask(),
+                Up::Beat => {}
+                Up::Closed => self.is_closed.store(true, Relaxed),
             }
         }
         let how = match heard {
@@ -188,8 +260,24 @@ impl Listener {
             ),
         };
         for slot in self.slots.map(Slot) {
+            self.audience.tell(Event::Disconnected(slot));
             self.audience.hear(slot, News::Gone(how.clone()));
         }
+    }
+
+    /// Asks the supervisor for a picture, as `status` would, and sends that to the relay.
+    fn ask(&self) {
+        let answer = UnixStream::pair().map(|(asker, answer)| {
+            self.audience.tell(Event::Query(asker));
+            answer
+        });
+        let outbox = self.outbox.clone();
+        thread::spawn(move || {
+            let mut json = Vec::new();
+            // An asker that gets no picture, or part of one, takes the job not to be running.
+            let _ = answer.and_then(|mut answer| answer.read_to_end(&mut json));
+            outbox.send(Some(Down::Picture(json.into()))).is_ok()
+        });
     }
 }
 
@@ -204,18 +292,24 @@ impl Nodes for Remote {
             let _ = connection.ssh.try_wait();
         }
     }
+
+    fn is_held_up(&self) -> bool {
+        self.audience.console.idle().is_zero()
+    }
+
+    fn close(&mut self, lost: &BTreeSet<Slot>) -> Option<Slot> {
+        let each = self.nodes_per_host;
+        let living =
+            |machine: u16| (machine * each..(machine + 1) * each).map(Slot).find(|it| !lost.contains(it));
+        self.hang_up(|machine| living(machine).is_some(), self.patience);
+        let unclosed = (0..).zip(&self.connections).filter(|(_, it)| !it.is_closed.load(Relaxed));
+        unclosed.into_iter().find_map(|(machine, _)| living(machine))
+    }
 }
 
 impl Drop for Remote {
-    /// Hangs up, which makes each relay kill what it started, and waits for the last output.
     fn drop(&mut self) {
-        self.connections.iter().for_each(|connection| drop(connection.outbox.try_send(None)));
-        let start = Instant::now();
-        while self.connections.iter().any(|connection| !connection.reader.is_finished())
-            && start.elapsed().min(self.audience.console.idle()) < CLOSING_PATIENCE
-        {
-            thread::sleep(Duration::from_millis(5));
-        }
+        self.hang_up(|_| true, CLOSING_PATIENCE);
         for connection in &mut self.connections {
             let _ = connection.ssh.kill().and_then(|()| connection.ssh.wait());
         }
@@ -228,7 +322,7 @@ mod tests {
 
     #[test]
     fn a_shell_gives_a_quoted_word_back() {
-        let word = r#"it's "a $HOME" `b` \ * ;"#;
+        let word = r#"it's "a $HOME" `b` \ * ; !1"#;
         let script = ["printf %s".into(), quoted(word.as_ref())].join(OsStr::new(" "));
         assert_eq!(Command::new("sh").arg("-c").arg(script).output().unwrap().stdout, word.as_bytes());
     }

@@ -9,10 +9,16 @@ use crate::launch::cluster::Role;
 use crate::launch::event::Interrupted;
 use crate::launch::nodes::console::write_output;
 use crate::launch::nodes::relay::GREETING;
+use crate::launch::nodes::tether::BEAT_GAP;
 use crate::launch::nodes::{self, ssh};
-use crate::launch::report::Report;
+use crate::launch::report::{Outcome, Report};
 use crate::launch::setting::Setting;
+use crate::launch::signals;
+use crate::launch::stopwatch::Stopwatch;
+use crate::launch::surroundings::Surroundings;
 use crate::status::picture::Picture;
+use crate::status::socket;
+use crate::terminal::say;
 use anyhow::{Context, bail};
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
@@ -20,126 +26,282 @@ use lockclock_protocol::restart::unshown;
 use lockclock_sys::descendants::{adopt_orphans, children, end_descendants};
 use lockclock_sys::warden::receive;
 use serde::{Deserialize, Serialize};
-use signal_hook::consts::{SIGINT, SIGPIPE, SIGTERM};
+use signal_hook::consts::{SIGPIPE, SIGTERM};
 use signal_hook::iterator::Signals;
-use std::ffi::OsString;
-use std::io::{self, Write};
-use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
-use std::sync::Arc;
-use std::sync::mpsc::{self, Sender};
+use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::process::{Child, ChildStderr, Command, Stdio};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 use std::{env, thread};
 
 /// The hidden subcommand that is a warden.
 pub const COMMAND: &str = "warden";
-/// How long the other wardens get to leave, once one has reported the end.
+/// How long wardens that have nothing left to show get to leave, once one has reported the end.
 const CLOSING_PATIENCE: Duration = Duration::from_millis(300);
+/// The longest that the loop sleeps.
+const TICK: Duration = Duration::from_millis(100);
+
+/// The threads that wait for the reader of standard error. Their wardens cannot be expected to leave meanwhile.
+static WRITERS: AtomicUsize = AtomicUsize::new(0);
 
 /// The head's first message to a warden.
 #[derive(Serialize, Deserialize)]
 struct Start {
     setting: Setting,
-    directory: PathBuf,
-    environment: Vec<(OsString, OsString)>,
+    surroundings: Surroundings,
 }
 
 enum Event {
-    Up(Up),
-    Gone { host: String, had_begun: bool },
+    Up(u16, Up),
+    /// A warden's messages have ended.
+    Gone(u16),
+    /// So have its errors, and they have all been shown.
+    Closed(u16),
+    Query(UnixStream),
     Signal(i32),
 }
 
+/// The head's loop.
+struct Head<'a> {
+    setting: &'a Setting,
+    report: &'a Report,
+    wardens: Vec<Sender<Down>>,
+    /// The machines whose wardens have yet to speak, those whose wardens may speak again, and those that may yet show errors.
+    unheard: BTreeSet<u16>,
+    living: BTreeSet<u16>,
+    open: BTreeSet<u16>,
+    /// The machines that ran the job at its end.
+    members: Vec<u16>,
+    /// Bytes of output.
+    shown: u64,
+    may_adjourn: bool,
+    /// Who wants a picture, and the warden that has been asked for it.
+    query: Option<(Vec<UnixStream>, u16, Stopwatch)>,
+    end: Option<Outcome>,
+}
+
 /// Runs the job to its end.
-pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<(Ending, Option<Picture>)> {
+pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<Outcome> {
     adopt_orphans();
     let (strangers, (sender, events)) = (children(), mpsc::channel());
-    let (mut signals, signalled) = (Signals::new([SIGINT, SIGTERM])?, sender.clone());
+    let (mut signals, signalled) = (Signals::new(signals::ending())?, sender.clone());
     thread::spawn(move || signals.forever().try_for_each(|signal| signalled.send(Event::Signal(signal))));
-    let wardens = (0..setting.job.machines).map(|machine| start(setting, machine, sender.clone()));
-    let outcome = wardens
-        .collect::<anyhow::Result<Vec<_>>>()
-        .and_then(|wardens| follow(wardens, &events, report, setting.data.is_some()));
+    let outcome = Head::start(setting, report, &sender).and_then(|head| head.follow(&events));
     end_descendants(&strangers);
     outcome
 }
 
-fn follow(
-    wardens: Vec<Sender<Down>>,
-    events: &mpsc::Receiver<Event>,
-    report: &Report,
-    has_data: bool,
-) -> anyhow::Result<(Ending, Option<Picture>)> {
-    let (mut shown, mut living, wardens) = (0, wardens.len(), Arc::new(wardens));
-    let tell_all =
-        |wardens: &[Sender<Down>], down: Down| wardens.iter().for_each(|it| drop(it.send(down.clone())));
-    let readers = wardens.clone();
-    input::read(move |offset, bytes, rest| {
-        tell_all(&readers, Down::Input(offset, bytes.to_vec().into(), rest))
-    });
-    let by_signal = |signal| (Ending { status: Interrupted(signal).status(), reason: None }, None);
-    let mut may_adjourn = has_data;
-    let mut end: Option<(Ending, Option<Picture>)> = None;
-    while living > 0 {
-        let Ok(event) = events.recv_timeout(if end.is_some() { CLOSING_PATIENCE } else { Duration::MAX })
-        else {
-            break;
-        };
-        match event {
-            Event::Up(Up::Output(offset, bytes)) => {
-                let rest = unshown(&bytes, offset, shown);
-                if !write_output(rest) {
-                    return Ok(by_signal(SIGPIPE));
-                }
-                shown = shown.max(offset + bytes.len() as u64);
-                tell_all(&wardens, Down::Shown(shown));
-            }
-            Event::Up(Up::Progress(progress)) => report.hear(progress),
-            Event::Up(Up::Unheld(bytes)) => _ = write_output(&bytes),
-            Event::Up(Up::Ended(ending, json)) => {
-                if end.is_none() {
-                    tell_all(&wardens, Down::End(ending.clone()));
-                }
-                let pictures = json.and_then(|json| serde_json::from_str(&json).ok()).into_iter();
-                let (ending, other) = end.take().unwrap_or((ending, None));
-                end = Some((ending, pictures.chain(other).max_by_key(|it: &Picture| it.nodes_reporting)));
-            }
-            Event::Gone { host, had_begun: false } => bail!("the job cannot start without {host}"),
-            Event::Gone { .. } => living -= 1,
-            Event::Signal(SIGTERM) if std::mem::take(&mut may_adjourn) => tell_all(&wardens, Down::Adjourn),
-            Event::Signal(signal) => return Ok(by_signal(signal)),
-        }
-    }
-    let remedy =
-        if has_data { "run the same command with --resume to go on" } else { "its checkpoint is lost" };
-    let reason = Some(format!("every machine is gone from the job; {remedy}"));
-    Ok(end.unwrap_or((Ending { status: Ending::FAILED, reason }, None)))
+fn tell_all(wardens: &[Sender<Down>], down: &Down) {
+    // A warden that is gone misses it.
+    wardens.iter().for_each(|it| drop(it.send(down.clone())));
 }
 
-fn start(setting: &Setting, machine: u16, events: Sender<Event>) -> anyhow::Result<Sender<Down>> {
-    let host = setting.cluster.hosts[usize::from(machine)].name.clone();
-    let mut child = spawn(&host, &setting.cluster.role)?;
+impl<'a> Head<'a> {
+    fn start(setting: &'a Setting, report: &'a Report, events: &Sender<Event>) -> anyhow::Result<Self> {
+        // Emulated machines' wardens answer `status` here themselves.
+        if setting.cluster.role == Role::Head {
+            let events = events.clone();
+            socket::listen(&setting.name, move |asker| drop(events.send(Event::Query(asker))))?;
+        }
+        let machines = BTreeSet::from_iter(0..setting.job.machines);
+        let surroundings = Surroundings::own(nodes::environment(setting))?;
+        let wardens = machines.iter().map(|&machine| start(setting, &surroundings, machine, events.clone()));
+        let wardens = wardens.collect::<anyhow::Result<Vec<_>>>()?;
+        let readers = wardens.clone();
+        input::read(move |offset, bytes, rest| {
+            tell_all(&readers, &Down::Input(offset, bytes.to_vec().into(), rest))
+        });
+        Ok(Self {
+            setting,
+            report,
+            wardens,
+            unheard: machines.clone(),
+            living: machines.clone(),
+            open: machines,
+            members: Vec::new(),
+            shown: 0,
+            may_adjourn: setting.data.is_some(),
+            query: None,
+            end: None,
+        })
+    }
+
+    fn host(&self, machine: u16) -> &str {
+        &self.setting.cluster.hosts[usize::from(machine)].name
+    }
+
+    fn follow(mut self, events: &Receiver<Event>) -> anyhow::Result<Outcome> {
+        let mut quiet = Stopwatch::start();
+        while !self.open.is_empty() && !self.is_out_of_patience(quiet.elapsed())? {
+            let event = events.recv_timeout(TICK).ok();
+            let is_progress = match &event {
+                Some(Event::Up(machine, _)) if self.end.is_none() => {
+                    self.unheard.remove(machine) || self.unheard.is_empty()
+                }
+                None | Some(Event::Up(_, Up::Beat) | Event::Query(_)) => false,
+                Some(_) => true,
+            };
+            if let Some(event) = event
+                && let Some(signal) = self.handle(event)?
+            {
+                return Ok(Outcome::interrupted(Interrupted(signal)));
+            }
+            if is_progress || WRITERS.load(Relaxed) > 0 {
+                quiet = Stopwatch::start();
+            }
+            if self.query.as_mut().is_some_and(|(.., waited)| waited.elapsed() > socket::PATIENCE / 4) {
+                self.ask_next();
+            }
+        }
+        let remedy = match self.setting.data {
+            Some(_) => "run the same command with --resume to go on",
+            None => "its checkpoint is lost",
+        };
+        let ending = Ending::failed(format!("every machine is gone from the job; {remedy}"));
+        Ok(self.end.unwrap_or(Outcome { ending, picture: None, has_left: false }))
+    }
+
+    /// Whether to wait no longer for wardens to leave, when nothing has moved for so long.
+    fn is_out_of_patience(&self, quiet: Duration) -> anyhow::Result<bool> {
+        let is_remote = self.setting.cluster.role == Role::Head;
+        if self.end.is_none() {
+            if let Some(host) = self.unheard.first().map(|&machine| self.host(machine))
+                && is_remote
+                && quiet > ssh::PATIENCE
+            {
+                bail!(ssh::no_answer(host));
+            }
+            return Ok(false);
+        }
+        // Emulated machines write their errors themselves, before the job can end.
+        let Some(&awaited) = self.members.iter().find(|it| is_remote && self.open.contains(it)) else {
+            return Ok(quiet > CLOSING_PATIENCE);
+        };
+        let is_late = quiet > ssh::patience(self.setting.job.failure_timeout);
+        if is_late {
+            say(format_args!("{} was lost as the job ended, with any last errors", self.host(awaited)));
+        }
+        Ok(is_late)
+    }
+
+    /// Gives the signal as if by which the job is to end at once, if any.
+    fn handle(&mut self, event: Event) -> anyhow::Result<Option<i32>> {
+        match event {
+            Event::Up(_, Up::Output(offset, bytes)) => {
+                if !write_output(unshown(&bytes, offset, self.shown)) {
+                    return Ok(Some(SIGPIPE));
+                }
+                self.shown = self.shown.max(offset + bytes.len() as u64);
+                tell_all(&self.wardens, &Down::Shown(self.shown));
+            }
+            Event::Up(_, Up::Unheld(bytes)) => return Ok((!write_output(&bytes)).then_some(SIGPIPE)),
+            Event::Up(_, Up::Progress(progress)) => self.report.hear(progress),
+            Event::Up(_, Up::Beat) => {}
+            Event::Up(machine, Up::Picture(json)) => self.handle_picture(machine, json.into_vec()),
+            Event::Up(_, Up::Members(machines)) => self.members = machines,
+            Event::Up(_, Up::Ended(ending, json)) => self.handle_end(ending, json),
+            Event::Gone(machine) => {
+                self.living.remove(&machine);
+                // If only the connection is lost, that warden goes on, and would send its output into nothing.
+                tell_all(&self.wardens, &Down::Shun(machine));
+            }
+            Event::Closed(machine) if self.unheard.contains(&machine) && self.end.is_none() => {
+                bail!("the job cannot start without {}", self.host(machine))
+            }
+            Event::Closed(machine) => _ = self.open.remove(&machine),
+            Event::Query(asker) => match &mut self.query {
+                Some((askers, ..)) => askers.push(asker),
+                None => self.ask(vec![asker], 0),
+            },
+            Event::Signal(SIGTERM) if std::mem::take(&mut self.may_adjourn) => {
+                tell_all(&self.wardens, &Down::Adjourn)
+            }
+            Event::Signal(signal) => return Ok(Some(signal)),
+        }
+        Ok(None)
+    }
+
+    fn handle_end(&mut self, ending: Ending, json: Option<String>) {
+        if self.end.is_none() {
+            tell_all(&self.wardens, &Down::End(ending.clone()));
+        }
+        let end = self.end.get_or_insert(Outcome { ending, picture: None, has_left: false });
+        let pictures = json.and_then(|json| serde_json::from_str(&json).ok()).into_iter();
+        end.picture = pictures.chain(end.picture.take()).max_by_key(|it: &Picture| it.nodes_reporting);
+    }
+
+    /// Asks the first living warden from this machine on for a picture. If there is none, the askers get none.
+    fn ask(&mut self, askers: Vec<UnixStream>, first: u16) {
+        let mut living = self.living.range(first..).copied();
+        let asked = living.find(|&machine| self.wardens[usize::from(machine)].send(Down::Query).is_ok());
+        self.query = asked.map(|machine| (askers, machine, Stopwatch::start()));
+    }
+
+    fn ask_next(&mut self) {
+        if let Some((askers, asked, _)) = self.query.take() {
+            self.ask(askers, asked + 1);
+        }
+    }
+
+    fn handle_picture(&mut self, machine: u16, json: Vec<u8>) {
+        match self.query.take_if(|(_, asked, _)| *asked == machine) {
+            Some((askers, ..)) if json.is_empty() => self.ask(askers, machine + 1),
+            Some((askers, ..)) => socket::send(askers, json),
+            None => {}
+        }
+    }
+}
+
+fn start(
+    setting: &Setting,
+    surroundings: &Surroundings,
+    machine: u16,
+    events: Sender<Event>,
+) -> anyhow::Result<Sender<Down>> {
+    let mut child = spawn(setting, machine)?;
     let (mut stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are pipes");
-    child.stderr.take().map(|mut stderr| thread::spawn(move || io::copy(&mut stderr, &mut io::stderr())));
+    let errors = child.stderr.take().map(|stderr| thread::spawn(move || show_errors(stderr)));
     let mut own = setting.clone();
     own.cluster.role = Role::Member(machine);
-    let directory = env::current_dir().context("the working directory is gone")?;
-    let start = Start { setting: own, directory, environment: nodes::environment(setting) };
+    let start = Start { setting: own, surroundings: surroundings.clone() };
     let (sender, downs) = mpsc::channel::<Down>();
     thread::spawn(move || {
         control::send(&mut stdin, &start)?;
-        downs.iter().try_for_each(|down| control::send(&mut stdin, &down))
+        loop {
+            match downs.recv_timeout(BEAT_GAP) {
+                Ok(down) => control::send(&mut stdin, &down)?,
+                Err(RecvTimeoutError::Timeout) => control::send(&mut stdin, &Down::Beat)?,
+                Err(RecvTimeoutError::Disconnected) => return io::Result::Ok(()),
+            }
+        }
     });
     thread::spawn(move || {
-        let heard = ssh::messages(stdout).try_fold(false, |_, up| events.send(Event::Up(up)).map(|()| true));
-        events.send(Event::Gone { host, had_begun: heard? })
+        ssh::messages(stdout).try_for_each(|up| events.send(Event::Up(machine, up)))?;
+        events.send(Event::Gone(machine))?;
+        errors.into_iter().for_each(|errors| errors.join().expect("a panic aborts"));
+        events.send(Event::Closed(machine))
     });
     Ok(sender)
 }
 
-fn spawn(host: &str, role: &Role) -> anyhow::Result<Child> {
-    if *role == Role::Head {
-        return ssh::start(host, &[COMMAND.into()]);
+fn show_errors(mut stderr: ChildStderr) {
+    let mut buffer = vec![0; 1 << 16];
+    while let Ok(count @ 1..) = stderr.read(&mut buffer) {
+        WRITERS.fetch_add(1, Relaxed);
+        // There is nowhere to tell of a failure to write errors.
+        let _ = io::stderr().write_all(&buffer[..count]);
+        WRITERS.fetch_sub(1, Relaxed);
+    }
+}
+
+fn spawn(setting: &Setting, machine: u16) -> anyhow::Result<Child> {
+    if setting.cluster.role == Role::Head {
+        let host = &setting.cluster.hosts[usize::from(machine)].name;
+        return ssh::start(host, COMMAND, ssh::patience(setting.job.failure_timeout));
     }
     let mut command = Command::new(env::current_exe()?);
     command.arg(COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped());
@@ -149,14 +311,13 @@ fn spawn(host: &str, role: &Role) -> anyhow::Result<Child> {
 /// Is a warden for the head at the other end of standard input and output.
 pub fn serve() -> anyhow::Result<u8> {
     io::stdout().write_all(GREETING.as_bytes())?;
-    let Start { setting, directory, environment } =
+    let Start { setting, surroundings } =
         receive(io::stdin()).context("a warden is started by `lockclock run`")?;
-    env::set_current_dir(&directory).with_context(|| {
-        format!("the working directory must exist on every machine, and {} does not", directory.display())
-    })?;
+    let environment = surroundings.enter()?;
     crate::logging::start(format!("warden {}", setting.cluster.own_machine().unwrap_or(0)))?;
     let report = Box::new(|progress| tell(&Up::Progress(progress)));
-    let (ending, picture) = warden::run(setting.with_environment(environment), Streams::Heads, report)?;
+    let Outcome { ending, picture, .. } =
+        warden::run(setting.with_environment(environment), Streams::Heads, report)?;
     tell(&Up::Ended(ending, picture.map(|picture| serde_json::to_string(&picture)).transpose()?));
     Ok(0)
 }

@@ -165,7 +165,7 @@ impl Host for Machine<'_> {
         term.with(|state| {
             let interval = term.incarnation.attempt(0);
             state.run.workers.recorder = Arc::new(
-                Recorder::new(interval, term.warden.me.disks, &term.warden.setting.ends.outputs).into(),
+                Recorder::new(interval, term.warden.me.disks, &term.warden.setting.ends.outputs()).into(),
             );
             for share in shares.into_iter().map(Arc::new) {
                 let unborn = || Worker { phase: Phase::Unborn(share.clone()), line: None, thread: None };
@@ -249,7 +249,7 @@ impl Host for Machine<'_> {
         let places: Vec<_> = self.term.with(|state| {
             let workers = &mut state.run.workers;
             workers.recorder =
-                Arc::new(Recorder::new(id, disks, &self.term.warden.setting.ends.outputs).into());
+                Arc::new(Recorder::new(id, disks, &self.term.warden.setting.ends.outputs()).into());
             report.input_read = workers.feed.read();
             let heritage = state.logic.heritage.as_ref().expect("it has been recovered");
             heritage.undo.places().into_iter().chain(heritage.manifest.files.clone()).collect()

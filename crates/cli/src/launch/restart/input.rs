@@ -4,11 +4,12 @@ use super::run::Feed;
 use super::state::{State, Term, Warden};
 use super::streams::{PIECE_BYTES, Streams};
 use crate::launch::ends::InputFile;
+use crate::launch::stdin;
 use lockclock_protocol::restart::{Driver, Note, Over, Rest};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::fs::File;
-use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read, Seek, SeekFrom, Write};
+use std::io::{self, PipeReader, PipeWriter, Seek, SeekFrom, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::thread;
@@ -22,14 +23,10 @@ const IS_LOST: &str = "the rest of standard input was lost with the first machin
 
 /// Hands this process's standard input to `take`, piece by piece, from a thread of its own.
 pub fn read(take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
-    // Reading the terminal from the background would stop the whole command.
-    if rustix::termios::tcgetpgrp(io::stdin()).is_ok_and(|group| group != rustix::process::getpgrp()) {
-        return;
-    }
     thread::spawn(move || {
         let (mut buffer, mut offset) = (vec![0; PIECE_BYTES], 0);
         let rest = loop {
-            match io::stdin().read(&mut buffer) {
+            match stdin::read(&mut buffer) {
                 Ok(0) => break Rest::Nothing,
                 Ok(_) if offset >= MAX_BYTES => {
                     break Rest::Unreadable(format!(
@@ -41,9 +38,6 @@ pub fn read(take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
                 Ok(count) => {
                     take(offset, &buffer[..count], Rest::Awaited);
                     offset += count;
-                }
-                Err(error) if [ErrorKind::WouldBlock, ErrorKind::Interrupted].contains(&error.kind()) => {
-                    _ = poll(&mut [PollFd::new(&io::stdin(), PollFlags::IN)], None);
                 }
                 Err(error) => break Rest::Unreadable(format!("cannot read standard input: {error}")),
             }

@@ -33,40 +33,42 @@ mod workers;
 use super::cluster::Role;
 use super::ends::Ends;
 use super::event::Interrupted;
-use super::report::Report;
+use super::report::{Outcome, Report};
 use super::setting::Setting;
+use super::signals;
 use crate::terminal::say;
 use lockclock_protocol::job::Ending;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use lockclock_sys::descendants::{adopt_orphans, children, end_descendants};
+use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::Signals;
 use std::sync::Arc;
 
-/// Runs a job that restarts, and gives its exit status.
-pub fn run(mut setting: Setting, report: Arc<Report>) -> anyhow::Result<u8> {
+/// Runs a job that restarts.
+pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome> {
     setting.fix_port()?;
     setting.ends = Ends::own();
-    let (ending, picture) = match setting.cluster.role {
-        Role::Emulating | Role::Head => head::run(&setting, &report)?,
+    let outcome = match setting.cluster.role {
+        Role::Emulating | Role::Head => head::run(&setting, report)?,
         Role::Member(_) | Role::Task(_) => {
-            if setting.is_watched {
-                report_if_interrupted(report.clone(), &setting)?;
-            }
+            die_if_interrupted(report.clone(), &setting)?;
             let report = report.clone();
             warden::run(setting, streams::Streams::Own, Box::new(move |progress| report.hear(progress)))?
         }
     };
-    ending.reason.iter().for_each(say);
-    report.deliver(&ending, picture)?;
-    Ok(ending.status as u8)
+    outcome.ending.reason.iter().for_each(say);
+    Ok(outcome)
 }
 
 /// A warden with no head dies of a signal, as its machine might. With `--data`, SIGTERM ends the job in good order instead.
-fn report_if_interrupted(report: Arc<Report>, setting: &Setting) -> std::io::Result<()> {
-    let mut signals = Signals::new(if setting.data.is_some() { &[SIGINT][..] } else { &[SIGINT, SIGTERM] })?;
+fn die_if_interrupted(report: Arc<Report>, setting: &Setting) -> std::io::Result<()> {
+    let fatal = signals::ending().into_iter().filter(|&signal| signal != SIGTERM || setting.data.is_none());
+    let (mut signals, strangers) = (Signals::new(fatal)?, children());
+    adopt_orphans();
     std::thread::spawn(move || {
         if let Some(signal) = signals.forever().next() {
             let ending = Ending { status: Interrupted(signal).status(), reason: None };
-            report.deliver(&ending, None).unwrap_or_else(say);
+            report.deliver(Outcome { ending, picture: None, has_left: true }).unwrap_or_else(say);
+            end_descendants(&strangers);
             let _ = signal_hook::low_level::emulate_default_handler(signal);
         }
     });

@@ -4,18 +4,26 @@
 //! When one of those breaks, the incarnation has failed.
 
 use lockclock_node::emulation::Interface;
+use lockclock_node::net::listening_address;
 use lockclock_node::seal::{JobKey, SealedStream};
 use lockclock_protocol::restart::{Beat, Note};
 use lockclock_sys::warden::encode;
+use std::collections::VecDeque;
 use std::io;
-use std::net::{SocketAddr, TcpListener};
-use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
 /// The least time that a connection is given to answer.
 const MIN_PATIENCE: Duration = Duration::from_millis(500);
+/// Connections that have not yet shown the key, beyond two for each machine. One more closes the oldest.
+const MAX_STRANGERS: usize = 256;
+/// How long it waits when no connection can be taken, as for want of descriptors.
+pub const ACCEPT_GAP: Duration = Duration::from_millis(50);
+/// How often an idle connection for notes is looked at.
+const CHECK_GAP: Duration = Duration::from_secs(1);
 
 /// What travels between wardens.
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -34,6 +42,29 @@ pub struct Network {
     pub timeout: Duration,
     /// With `--link`.
     pub link: Option<Interface>,
+    /// With `--mtu`.
+    pub mtu: Option<usize>,
+}
+
+/// The connections whose handshakes are under way, oldest first.
+#[derive(Default)]
+struct Strangers(Mutex<VecDeque<Arc<TcpStream>>>);
+
+impl Strangers {
+    fn add(&self, stream: Arc<TcpStream>, most: usize) {
+        let mut strangers = self.0.lock().expect("a panic aborts");
+        strangers.push_back(stream);
+        if strangers.len() > most
+            && let Some(oldest) = strangers.pop_front()
+        {
+            // It fails only if the connection has ended already. Either way, its thread leaves.
+            let _ = oldest.shutdown(Shutdown::Both);
+        }
+    }
+
+    fn remove(&self, stream: &Arc<TcpStream>) {
+        self.0.lock().expect("a panic aborts").retain(|other| !Arc::ptr_eq(other, stream));
+    }
 }
 
 impl Network {
@@ -43,34 +74,53 @@ impl Network {
         machine: u16,
         serve: impl Fn(&mut dyn Iterator<Item = Message>) + Send + Sync + 'static,
     ) -> io::Result<()> {
-        let listener = TcpListener::bind(self.addresses[usize::from(machine)])?;
-        let (network, serve) = (Arc::new(self.clone()), Arc::new(serve));
+        let address = listening_address(self.addresses[usize::from(machine)], &self.addresses);
+        let listener = TcpListener::bind(address)?;
+        let (network, serve, strangers) =
+            (Arc::new(self.clone()), Arc::new(serve), Arc::<Strangers>::default());
         thread::spawn(move || {
-            for stream in listener.incoming().flatten() {
-                let (network, serve) = (network.clone(), serve.clone());
-                let _ = thread::Builder::new().spawn(move || {
-                    let patience = network.timeout.max(MIN_PATIENCE);
-                    let mut stream =
-                        SealedStream::accept(stream, &network.key, &network.identity, patience, network.link)
-                            .ok()?;
+            for stream in listener.incoming() {
+                let Ok(stream) = stream.map(Arc::new) else {
+                    thread::sleep(ACCEPT_GAP);
+                    continue;
+                };
+                strangers.add(stream.clone(), MAX_STRANGERS + 2 * network.addresses.len());
+                let (network, serve, known, own) =
+                    (network.clone(), serve.clone(), strangers.clone(), stream.clone());
+                let spawned = thread::Builder::new().spawn(move || {
+                    let sealed = network.accept(machine, own.clone());
+                    known.remove(&own);
+                    let Ok(mut sealed) = sealed else { return };
                     serve(&mut std::iter::from_fn(|| {
-                        postcard::from_bytes(stream.receive().ok()?.get(4..)?).ok()
+                        postcard::from_bytes(sealed.receive().ok()?.get(4..)?).ok()
                     }));
-                    Some(())
                 });
+                if spawned.is_err() {
+                    strangers.remove(&stream);
+                }
             }
         });
         Ok(())
     }
 
-    fn connect(&self, machine: u16, patience: Duration) -> io::Result<SealedStream> {
-        SealedStream::connect(
-            self.addresses[usize::from(machine)],
+    /// What the handshake covers. It names the receiver, so that nobody can lead a connection to another warden.
+    fn prologue(&self, receiver: u16) -> Vec<u8> {
+        [&self.identity[..], &receiver.to_le_bytes()].concat()
+    }
+
+    fn accept(&self, machine: u16, stream: Arc<TcpStream>) -> io::Result<SealedStream> {
+        SealedStream::accept(
+            stream,
             &self.key,
-            &self.identity,
-            patience.max(MIN_PATIENCE),
+            &self.prologue(machine),
+            self.timeout.max(MIN_PATIENCE),
             self.link,
         )
+    }
+
+    fn connect(&self, machine: u16, patience: Duration) -> io::Result<SealedStream> {
+        let (address, patience) = (self.addresses[usize::from(machine)], patience.max(MIN_PATIENCE));
+        SealedStream::connect(address, &self.key, &self.prologue(machine), patience, self.link, self.mtu)
     }
 
     /// A way to send beats to a machine. Each may connect anew, and those that have waited for that in vain are dropped.
@@ -100,9 +150,14 @@ impl Network {
 
     fn carry(&self, machine: u16, first: Beat, notes: Receiver<Note>) -> io::Result<()> {
         let mut stream = self.connect(machine, 2 * self.timeout)?;
-        let mut messages = [Message::Beat(Box::new(first))]
-            .into_iter()
-            .chain(notes.into_iter().map(Box::new).map(Message::Note));
-        messages.try_for_each(|message| stream.send(&encode(&message)))
+        stream.send(&encode(&Message::Beat(Box::new(first))))?;
+        loop {
+            match notes.recv_timeout(CHECK_GAP) {
+                Ok(note) => stream.send(&encode(&Message::Note(Box::new(note))))?,
+                // The next note may wait for the answer to one that was lost, so a write cannot be left to find that out.
+                Err(RecvTimeoutError::Timeout) => stream.check()?,
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+        }
     }
 }

@@ -13,7 +13,7 @@ use crate::launch::nodes::console::write_output;
 use crate::launch::nodes::local::{Local, Sink};
 use crate::launch::nodes::output::Stream;
 use crate::launch::nodes::{self, Nodes};
-use crate::launch::report::Progress;
+use crate::launch::report::{Outcome, Progress};
 use crate::launch::setting::Setting;
 use crate::launch::startup;
 use crate::launch::supervisor::Supervisor;
@@ -27,6 +27,7 @@ use lockclock_protocol::restart::{Chore, Driver, Findings, Note, Over, Which};
 use lockclock_sys::warden;
 use signal_hook::consts::{SIGKILL, SIGTERM};
 use std::io::{self, Write};
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::mpsc::{self, Sender};
@@ -39,16 +40,19 @@ pub struct Running {
     setting: Setting,
     local: Arc<Mutex<Option<Local>>>,
     events: Sender<Event>,
-    supervisor: Option<JoinHandle<Picture>>,
+    supervisor: Option<JoinHandle<Option<Picture>>>,
     _door: Door,
 }
 
 /// Has `status` answered by the supervisor of the moment, and gives the socket's name.
 pub fn listen_for_status(warden: &Arc<Warden>) -> io::Result<String> {
     let asked = warden.clone();
-    socket::listen(&warden.setting.name, move |asker| {
-        asked.with(|state| drop(state.run.nodes.supervisor.as_ref().map(|it| it.send(Event::Query(asker)))));
-    })
+    socket::listen(&warden.setting.name, move |asker| asked.with(|state| pass_query(state, asker)))
+}
+
+/// Has the supervisor answer. If there is none just now, the asker's connection is closed.
+pub fn pass_query(state: &State, asker: UnixStream) {
+    drop(state.run.nodes.supervisor.as_ref().map(|it| it.send(Event::Query(asker))));
 }
 
 impl Running {
@@ -76,7 +80,8 @@ impl Running {
                 let json = serde_json::to_string(&picture).expect("a picture can be encoded");
                 (watched.warden.report)(Progress::Picture(json));
             };
-            let (ending, picture) = supervisor.restarting(&|| restarts(&watched), &watch).run(&events);
+            let Outcome { ending, picture, .. } =
+                supervisor.restarting(&|| restarts(&watched), &watch).run(&events);
             let _ = watched.with(|state| {
                 state.logic.run.ending.get_or_insert(ending);
                 state.run.nodes.is_gone = true;
@@ -122,7 +127,7 @@ impl Running {
     /// Kills the nodes and their workers, and gives the last picture of them.
     pub fn kill(mut self) -> Option<Picture> {
         let _ = self.events.send(Event::Signal(SIGTERM));
-        self.supervisor.take()?.join().ok()
+        self.supervisor.take()?.join().ok()?
     }
 }
 

@@ -17,6 +17,7 @@ use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{self, Driver, Entry, Incarnation, Note, Over, Peer, Remark, Rules};
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGPIPE;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
@@ -42,6 +43,8 @@ pub struct Warden {
 pub struct State {
     pub logic: restart::State,
     pub run: Run,
+    /// The machines that the head can no longer reach, which count as cut off.
+    pub shunned: BTreeSet<u16>,
 }
 
 /// Runs the initiator or the member to its end. Each of its waits blocks, so it need be polled only once.
@@ -64,7 +67,8 @@ impl Warden {
         let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
         let saved = if resumes { folder.as_ref() } else { None };
         let logic = restart::State::new(me, &setting.job, saved.map(Folder::saved));
-        let (state, changed) = (Mutex::new(State { logic, run: Run::default() }), Condvar::new());
+        let state = Mutex::new(State { logic, run: Run::default(), shunned: BTreeSet::new() });
+        let changed = Condvar::new();
         Self { setting, me, network, streams, report, folder, started: Instant::now(), state, changed }
     }
 
@@ -79,8 +83,11 @@ impl Warden {
     /// Changes the state, and wakes all who wait.
     pub fn with<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.lock();
+        state.logic.agreement.note_awake(self.now());
         let result = change(&mut state);
-        if state.logic.follow(self.now()) {
+        let now = self.now();
+        state.logic.agreement.note_awake(now);
+        if state.logic.follow(now) {
             state.run = Run::default();
         }
         self.changed.notify_all();

@@ -29,6 +29,11 @@ pub enum Down {
     Adjourn,
     /// Another warden has reported this end.
     End(Ending),
+    /// The connection to this machine is lost, so the job must do without it.
+    Shun(u16),
+    /// Someone on the head's machine wants a picture of the job.
+    Query,
+    Beat,
 }
 
 /// From a warden to the head.
@@ -39,6 +44,11 @@ pub enum Up {
     /// Output for a terminal, which has waited for no checkpoint.
     Unheld(ByteBuf),
     Progress(Progress),
+    /// The answer to [`Down::Query`], as JSON. It is empty if this warden has none.
+    Picture(ByteBuf),
+    Beat,
+    /// The machines of the last incarnation, whose last errors may still be on their way.
+    Members(Vec<u16>),
     /// With the job's last picture, as JSON.
     Ended(Ending, Option<String>),
 }

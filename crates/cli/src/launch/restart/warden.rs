@@ -5,11 +5,14 @@
 use super::folder::Folder;
 use super::label::Label;
 use super::network::{Message, Network};
-use super::state::{Reporter, Term, Warden};
+use super::state::{Reporter, State, Term, Warden};
 use super::streams::{Down, Streams, Up, tell};
 use super::{budget, host, input, nodes};
+use crate::launch::nodes::ssh;
+use crate::launch::nodes::tether::Tether;
+use crate::launch::report::Outcome;
 use crate::launch::setting::Setting;
-use crate::status::picture::Picture;
+use crate::launch::stopwatch::Stopwatch;
 use crate::terminal::say;
 use anyhow::Context;
 use lockclock_node::control;
@@ -19,10 +22,11 @@ use lockclock_protocol::restart::{Beat, Driver, Note, Peer};
 use lockclock_sys::descendants::end_descendants;
 use serde_bytes::ByteBuf;
 use std::collections::BTreeSet;
-use std::io;
+use std::io::{self, Read};
+use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// Beats in each failure timeout, and the longest time between two.
 const BEATS: u32 = 10;
@@ -39,11 +43,7 @@ const LAST_BEAT_TIME: Duration = Duration::from_millis(20);
 const PORT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Serves until the job has ended. Gives how, and the last picture of it that was taken here.
-pub fn run(
-    setting: Setting,
-    streams: Streams,
-    report: Reporter,
-) -> anyhow::Result<(Ending, Option<Picture>)> {
+pub fn run(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result<Outcome> {
     let warden = start(setting, streams, report)?;
     let (mut served, mut picture) = (None, None);
     let status = nodes::listen_for_status(&warden)?;
@@ -68,15 +68,18 @@ pub fn run(
             say("the job is running without this machine, and will take it in at its next restart");
         }
     };
+    let has_left = warden.with(|state| state.logic.agreement.has_given_up());
     // A head tells the others itself. They may be going on without a warden that has given up, so that is no end to tell.
     if streams == Streams::Own {
         warden
             .wait(FAREWELL_PATIENCE, |state| state.logic.agreement.is_end_known(warden.now()).then_some(()));
         thread::sleep(LAST_BEAT_TIME);
-    } else if warden.with(|state| state.logic.agreement.has_given_up()) {
+    } else if has_left {
         anyhow::bail!(ending.reason.unwrap_or_default());
+    } else if let Some(term) = warden.term() {
+        tell(&Up::Members(term.incarnation.members.iter().map(|member| member.machine).collect()));
     }
-    Ok((ending, picture))
+    Ok(Outcome { ending, picture, has_left })
 }
 
 fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result<Arc<Warden>> {
@@ -94,7 +97,7 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     let warden = Arc::new(Warden::new(
         setting,
         me,
-        Network { addresses, key: plan.key, identity, timeout, link },
+        Network { addresses, key: plan.key, identity, timeout, link, mtu: plan.mtu },
         streams,
         report,
         folder,
@@ -148,16 +151,35 @@ fn obey_head(warden: &Arc<Warden>) {
     tell(&Up::Output(0, ByteBuf::new()));
     let warden = warden.clone();
     thread::spawn(move || {
+        let tether = Tether::new(ssh::patience(warden.network.timeout), || tell(&Up::Beat));
         for down in control::messages(io::stdin()) {
+            tether.note_heard();
             warden.with(|state| match down {
                 Down::Input(offset, bytes, rest) => state.logic.input.add(offset, &bytes, rest),
                 Down::Adjourn => adjourn(&warden),
+                Down::Beat => {}
+                Down::Query => describe(state),
+                Down::Shun(machine) => _ = state.shunned.insert(machine),
                 Down::End(ending) => state.logic.agreement.end(ending),
                 Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
             });
         }
         end_descendants(&[]);
         std::process::exit(1);
+    });
+}
+
+/// Sends the head a picture of the job, as `status` would get it here.
+fn describe(state: &State) {
+    let answer = UnixStream::pair().map(|(asker, answer)| {
+        nodes::pass_query(state, asker);
+        answer
+    });
+    thread::spawn(move || {
+        let mut json = Vec::new();
+        // With no picture from here, the head asks another warden.
+        let is_whole = answer.and_then(|mut answer| answer.read_to_end(&mut json)).is_ok();
+        tell(&Up::Picture(if is_whole { json.into() } else { ByteBuf::new() }));
     });
 }
 
@@ -168,7 +190,11 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
         match (message, &sender) {
             (Message::Beat(beat), _) => {
                 let (from, number) = (beat.from, Beat::incarnation(&beat));
-                warden.with(|state| state.logic.agreement.handle_beat(*beat, warden.now()));
+                warden.with(|state| {
+                    if !state.shunned.contains(&from.machine) {
+                        state.logic.agreement.handle_beat(*beat, warden.now());
+                    }
+                });
                 let is_its = |term: &Term| {
                     Some(term.incarnation.number) == number && term.incarnation.place_of(from).is_some()
                 };
@@ -187,7 +213,7 @@ fn beat(warden: &Warden) {
     let (network, timeout) = (&warden.network, warden.network.timeout);
     let others = (0..warden.setting.job.machines).filter(|&machine| machine != warden.me.machine);
     let links: Vec<_> = others.map(|machine| (machine, network.beats_to(machine))).collect();
-    let (mut deadline, mut has_remarked) = (Instant::now() + FORMING_PATIENCE, false);
+    let (mut waited, mut patience, mut has_remarked) = (Stopwatch::start(), FORMING_PATIENCE, false);
     loop {
         let (news, is_formed) = warden.with(|state| {
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
@@ -199,8 +225,8 @@ fn beat(warden: &Warden) {
                     .join(", ")
             };
             if agreement.hears_majority(now) {
-                deadline = Instant::now() + MAJORITY_PATIENCE;
-            } else if Instant::now() > deadline {
+                (waited, patience) = (Stopwatch::start(), MAJORITY_PATIENCE);
+            } else if waited.elapsed() > patience {
                 let reason = format!("giving up, since too many machines do not answer: {}", missing());
                 agreement.give_up(Ending { status: Ending::FAILED, reason: Some(reason) });
             } else if agreement.current().is_none()

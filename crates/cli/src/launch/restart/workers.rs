@@ -1,5 +1,6 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
+use super::network::ACCEPT_GAP;
 use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
 use super::state::{Term, complete};
@@ -28,9 +29,17 @@ impl Door {
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
         let (term, accepting) = (term.clone(), listener.try_clone()?);
         thread::spawn(move || {
-            for socket in accepting.incoming().map_while(Result::ok) {
-                let term = term.clone();
-                thread::spawn(move || serve(&term, &Arc::new(socket)));
+            for socket in accepting.incoming() {
+                match socket {
+                    Ok(socket) if is_own_users(&socket) => {
+                        let term = term.clone();
+                        thread::spawn(move || serve(&term, &Arc::new(socket)));
+                    }
+                    Ok(_) => {}
+                    // The door has been shut.
+                    Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
+                    Err(_) => thread::sleep(ACCEPT_GAP),
+                }
             }
         });
         Ok(Self { name, listener })
@@ -43,9 +52,12 @@ impl Drop for Door {
     }
 }
 
+fn is_own_users(socket: &UnixStream) -> bool {
+    socket_peercred(socket).is_ok_and(|peer| peer.uid == rustix::process::geteuid())
+}
+
 fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
-    let peer =
-        socket_peercred(socket).ok().filter(|peer| peer.uid == rustix::process::geteuid()).ok_or(Over)?;
+    let peer = socket_peercred(socket).map_err(|_| Over)?;
     let pid = peer.pid.as_raw_pid() as u32;
     let id = term.wait(|state| state.run.nodes.workers.get(&pid).copied())?;
     let go = || warden::send(socket, &encode(&ToWorker::Go)).map_err(|_| Over);

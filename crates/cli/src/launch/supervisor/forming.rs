@@ -99,7 +99,7 @@ fn find(setting: &Setting, addresses: &[SocketAddr], survey: &Survey) -> Option<
             )
         }
         Contact::OtherJob => format!(
-            "{here} and {others} were started with different options, or another build of the program or of \
+            "{here} and {others} were started with different options or arguments, or another build of the program or of \
              liblockclock.so; run the same command and files everywhere"
         ),
         Contact::OtherVersion(theirs) => format!(

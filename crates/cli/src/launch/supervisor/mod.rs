@@ -8,8 +8,10 @@ mod survey;
 
 use super::cluster::Role;
 use super::event::{Event, Interrupted, News};
-use super::nodes::Nodes;
+use super::nodes::{Nodes, ssh};
+use super::report::Outcome;
 use super::setting::Setting;
+use super::stopwatch::Stopwatch;
 use crate::status::picture::{Failure, Picture, Restarts};
 use crate::status::socket;
 use crate::terminal::say;
@@ -36,7 +38,7 @@ const TICK: Duration = Duration::from_millis(50);
 const CHECK_GAP: Duration = Duration::from_secs(1);
 /// After the job's end, how long nodes that all know of it get to leave by themselves.
 const LEAVING_PATIENCE: Duration = Duration::from_secs(1);
-/// After the job's end, how long any node gets.
+/// After the job's end, how long any node gets beyond the time for which it may be cut off.
 const ENDING_PATIENCE: Duration = Duration::from_secs(12);
 /// Different warnings that are shown. Further ones are not.
 const MAX_WARNINGS: usize = 100;
@@ -64,7 +66,8 @@ pub struct Supervisor<'a> {
     admitted: BTreeSet<NodeId>,
     /// Workers that the job has gone on without.
     dead: BTreeSet<WorkerId>,
-    ending: Option<(Ending, Instant)>,
+    /// With the time since, less that for which the nodes could not be heard.
+    ending: Option<(Ending, Stopwatch)>,
     /// What befell the first thread that was to flush its streams at the program's end, and could not.
     unflushed: Option<String>,
     /// Whether to leave without waiting for the nodes.
@@ -113,7 +116,7 @@ impl<'a> Supervisor<'a> {
     }
 
     /// Returns when no process of the job is left here, and all its output, and how it ended, has been shown.
-    pub fn run(mut self, events: &Receiver<Event>) -> (Ending, Picture) {
+    pub fn run(mut self, events: &Receiver<Event>) -> Outcome {
         while !self.is_done() {
             let mut batch: Vec<_> = events.recv_timeout(TICK).into_iter().chain(events.try_iter()).collect();
             let is_gone = |event: &Event| matches!(event, Event::News(_, News::Gone(_)));
@@ -129,8 +132,10 @@ impl<'a> Supervisor<'a> {
             self.nodes.tidy();
             self.advance_survey();
         }
+        let has_left = self.has_left();
         let ending = self.ending.take().map_or_else(|| self.bereaved(), |(ending, _)| ending);
         let ending = self.unless_unflushed(ending);
+        let ending = self.unless_cut_short(ending);
         let picture = self.paint();
         let caveat = self.caveat();
         drop(self.nodes);
@@ -145,7 +150,8 @@ impl<'a> Supervisor<'a> {
             say(reason);
         }
         caveat.into_iter().for_each(say);
-        (Ending { status: late.unwrap_or(ending.status), ..ending }, picture)
+        let ending = Ending { status: late.unwrap_or(ending.status), ..ending };
+        Outcome { ending, picture: Some(picture), has_left }
     }
 
     /// A program that ends well has failed if one of its threads could not flush. The warden of a job that restarts
@@ -185,17 +191,49 @@ impl<'a> Supervisor<'a> {
             .then(|| format!("{deaths} died, so the answer is right only if the program handles deaths"))
     }
 
-    fn is_done(&self) -> bool {
+    fn is_done(&mut self) -> bool {
+        let since_end = self.ending.as_mut().map_or(Duration::ZERO, |(_, since)| {
+            if self.nodes.is_held_up() {
+                since.skip();
+            }
+            since.elapsed()
+        });
         let mut living = self.survey.own().filter(|(_, known)| known.gone.is_none()).peekable();
-        let since_end = self.ending.as_ref().map_or(Duration::ZERO, |(_, at)| at.elapsed());
         self.hurried
             || living.peek().is_none()
-            || since_end >= ENDING_PATIENCE
+            || since_end >= self.longest_cut() + ENDING_PATIENCE
             || (since_end >= LEAVING_PATIENCE
                 && !self.setting.is_apart()
                 && living.all(|(slot, known)| {
                     self.lost.contains(&slot) || (known.ended && known.workers.is_empty())
                 }))
+    }
+
+    /// How long the job's end may take to get round. A launcher that is apart cannot see who has yet to hear of it,
+    /// so it lets its nodes stay as long as they mean to.
+    fn longest_cut(&self) -> Duration {
+        let timeout = self.setting.job.failure_timeout;
+        match self.setting.cluster.role {
+            Role::Emulating => timeout,
+            Role::Head => ssh::patience(timeout),
+            Role::Member(_) | Role::Task(_) => lockclock_protocol::node::linger(timeout),
+        }
+    }
+
+    /// A job that has ended well has failed if some machine's last output cannot be had.
+    fn unless_cut_short(&mut self, ending: Ending) -> Ending {
+        match if self.hurried { None } else { self.nodes.close(&self.lost) } {
+            Some(slot) if ending.status == 0 => Ending::failed(format!(
+                "the ssh connection to {} was lost as the job ended, so output may be missing",
+                self.setting.host(slot)
+            )),
+            _ => ending,
+        }
+    }
+
+    /// Whether the nodes have all gone without learning of the job's end, which others may live to see.
+    fn has_left(&self) -> bool {
+        self.ending.is_none() && self.setting.is_apart()
     }
 
     /// How the launcher ends when all its nodes have gone before the job's end.
@@ -216,7 +254,14 @@ impl<'a> Supervisor<'a> {
             Event::News(slot, News::Notice(notice)) => self.handle_notice(slot, notice),
             Event::News(slot, News::Gone(how)) => self.handle_loss(slot, how),
             Event::Query(asker) => self.queued.push(asker),
+            Event::Stop(reason) if self.ending.is_none() => self.stop(reason),
+            Event::Disconnected(slot) if self.ending.is_none() => {
+                self.survey.living().into_iter().for_each(|other| self.nodes.order(other, &Order::Shun(slot)))
+            }
+            Event::Stop(_) | Event::Disconnected(_) => {}
             Event::Signal(signal) => {
+                // Whatever has not been shown by now never will be, so a good end no longer counts.
+                self.ending.take_if(|(ending, _)| ending.status == 0 && self.restarts.is_none());
                 self.end(Ending { status: Interrupted(signal).status(), reason: None });
                 info!(signal, "interrupted");
                 self.hurried = true;
@@ -354,7 +399,7 @@ impl<'a> Supervisor<'a> {
 
     /// Notes how the job ended. The first word counts.
     fn end(&mut self, ending: Ending) {
-        self.ending.get_or_insert((ending, Instant::now()));
+        self.ending.get_or_insert((ending, Stopwatch::start()));
     }
 
     /// Ends the job everywhere, for a reason that only the launcher can see.

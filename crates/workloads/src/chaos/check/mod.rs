@@ -124,6 +124,10 @@ pub fn check(workers: impl IntoIterator<Item = Record>, records: Records) -> Ver
 
 /// Checks the records in `folder` and below it.
 pub fn check_folder(folder: &Path, records: Records) -> Result<Verdict, RecordError> {
-    let workers: Result<Vec<_>, _> = record::find(folder)?.iter().map(|path| record::read(path)).collect();
+    let read = match records {
+        Records::Complete => record::read_whole,
+        Records::MayBeCut => record::read,
+    };
+    let workers: Result<Vec<_>, _> = record::find(folder)?.iter().map(|path| read(path)).collect();
     Ok(check(workers?, records))
 }

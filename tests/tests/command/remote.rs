@@ -1,0 +1,145 @@
+//! `--hosts` over connections that stall and break, with a script in place of ssh.
+
+use crate::support::*;
+use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, signal};
+use std::fs;
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::thread::sleep;
+use std::time::Duration;
+
+/// Longer than a launcher once waited for anything after the job's end.
+const LONG_STALL: Duration = Duration::from_secs(16);
+
+/// Starts three ranks of `./late`, and waits until they are ready.
+fn late(sandbox: &Sandbox, rest: &str) -> Running {
+    sandbox.compile_ranks("tests/programs/late.c");
+    let job = remote_shell(sandbox, &format!("exec ./lockclock run {REMOTE} --ranks 3 {rest}"));
+    eventually("the ranks", || (job.stderr().matches("ready").count() == 3).then_some(()));
+    job
+}
+
+/// Lets the program end while nothing comes from the last machine, and waits until its nodes are gone.
+fn end_in_a_stall(sandbox: &Sandbox) -> u32 {
+    let wire = wire(sandbox, "up", 2);
+    signal(wire, Signal::STOP);
+    fs::write(sandbox.path("go"), "").unwrap();
+    let is_node = |pid: &u32| {
+        fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("\0node\0"))
+    };
+    eventually("the nodes to end", || (!sandbox.processes().iter().any(is_node)).then_some(()));
+    wire
+}
+
+#[test]
+fn output_that_is_stalled_at_the_end_is_waited_for() {
+    let sandbox = Sandbox::new();
+    let job = late(&sandbox, "-- ./late");
+    let wire = end_in_a_stall(&sandbox);
+    sleep(LONG_STALL);
+    signal(wire, Signal::CONT);
+    assert_eq!(job.finish().success(), "the result\n");
+}
+
+#[test]
+fn output_that_is_lost_at_the_end_fails_the_job() {
+    let sandbox = Sandbox::new();
+    let job = late(&sandbox, "--on-failure continue --failure-timeout 1m -- ./late");
+    let wire = end_in_a_stall(&sandbox);
+    sleep(Duration::from_secs(1));
+    signal(wire, Signal::KILL);
+    let finished = job.finish();
+    assert!(finished.status.code() == Some(70) && finished.stderr.contains("127.0.0.3"), "{finished:?}");
+}
+
+#[test]
+fn last_output_that_cannot_be_written_fails_the_job() {
+    let sandbox = Sandbox::new();
+    let job = late(&sandbox, "-- ./late > /dev/full");
+    signal(end_in_a_stall(&sandbox), Signal::CONT);
+    assert!(job.finish().failure().contains("cannot write the program's output"));
+}
+
+#[test]
+fn a_slow_reader_gets_everything_and_the_programs_status() {
+    let sandboxes = [Sandbox::new(), Sandbox::new()];
+    let commands = ["--failure-timeout 2s -- ./chatter", "--on-failure restart -- ./chatter errors 2>&1"];
+    let reader = format!("until [ -e printed ]; do sleep 0.1; done; sleep {}; wc -l", LONG_STALL.as_secs());
+    let start = |(sandbox, command): (&Sandbox, _)| {
+        sandbox.compile("tests/programs/chatter.c", &[]);
+        remote_shell(sandbox, &format!("./lockclock run {REMOTE} {command} | ({reader})"))
+    };
+    for job in Vec::from_iter(sandboxes.iter().zip(commands).map(start)) {
+        assert_eq!(job.finish().success(), "2000\n");
+    }
+}
+
+/// Starts `./adder` with a socket for its input, and gives the other end once a first number has been read.
+fn adder(sandbox: &Sandbox, unread: &[u8]) -> (Running, UnixStream) {
+    let (mut ours, mut theirs) = UnixStream::pair().unwrap();
+    theirs.write_all(unread).unwrap();
+    remote_shell(sandbox, "rm -f down-*").finish().success();
+    let mut command = sandbox.lockclock(&format!("run {REMOTE} --ranks 1 -- ./adder"));
+    let job =
+        Running::start(command.env("LOCKCLOCK_SSH", "bash remote_shell.sh").stdin(OwnedFd::from(theirs)));
+    ours.write_all(b"7\n").unwrap();
+    eventually("the program to read", || job.stderr().contains("7 so far").then_some(()));
+    (job, ours)
+}
+
+#[test]
+fn an_error_in_the_input_is_no_end_of_it() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/adder.c", &[]);
+    // Closing a socket that has unread bytes resets it.
+    let (job, input) = adder(&sandbox, b"unread");
+    drop(input);
+    assert!(job.finish().failure().contains("cannot read standard input"));
+    let unreadable = remote_shell(&sandbox, &format!("./lockclock run {REMOTE} -- ./adder 0> /dev/null"));
+    assert_eq!(unreadable.finish().status.code(), Some(3));
+    assert!(!sandbox.path("complete").exists());
+}
+
+#[test]
+fn a_lost_connection_is_no_end_of_the_input() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/adder.c", &[]);
+    for _ in 0..20 {
+        let (job, _input) = adder(&sandbox, b"");
+        signal(wire(&sandbox, "down", 0), Signal::KILL);
+        job.finish().failure();
+        assert!(!sandbox.path("complete").exists());
+    }
+}
+
+#[test]
+fn arguments_pass_any_login_shell_unchanged() {
+    if !installed(&["fish"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    let words = r"'\\d+' 'shot!1' 'dir\' ' (touch was-run) #'";
+    let script = format!(r"LOGIN_SHELL=fish ./lockclock run {REMOTE} --ranks 1 -- printf '%s|' {words}");
+    assert_eq!(remote_shell(&sandbox, &script).finish().success(), r"\\d+|shot!1|dir\| (touch was-run) #|");
+    assert!(!sandbox.path("was-run").exists());
+}
+
+#[test]
+fn workers_have_the_users_mask_and_stack_limit() {
+    let sandbox = Sandbox::new();
+    for mode in ["stop", "restart"] {
+        let job =
+            format!("./lockclock run {REMOTE} --on-failure {mode} --ranks 1 -- sh -c 'umask; ulimit -s'");
+        let script = format!("umask 077; ulimit -S -s 4000; {job}");
+        assert_eq!(remote_shell(&sandbox, &script).finish().success(), "0077\n4000\n");
+    }
+}
+
+#[test]
+fn a_login_that_hangs_is_named_under_restart() {
+    let sandbox = Sandbox::new();
+    let script = format!("STUCK_HOST=127.0.0.3 ./lockclock run {REMOTE} --on-failure restart -- true");
+    assert!(remote_shell(&sandbox, &script).finish().failure().contains("host 127.0.0.3 does not answer"));
+    assert_nothing_left(&sandbox);
+}

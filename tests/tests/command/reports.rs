@@ -1,0 +1,59 @@
+//! `--report` tells of this job, however it ends.
+
+use crate::support::*;
+use lockclock_tests::{Running, Sandbox, Signal, eventually, signal};
+use serde_json::Value;
+use std::fs;
+
+fn reported_status(sandbox: &Sandbox) -> Value {
+    serde_json::from_slice::<Value>(&fs::read(sandbox.path("report")).unwrap()).unwrap()["exit_status"].take()
+}
+
+#[test]
+fn a_job_that_is_refused_replaces_an_earlier_report() {
+    let sandbox = Sandbox::new();
+    let run = |rest| sandbox.run(&format!("run --report report {rest}")).status.code();
+    assert_eq!(run("--on-failure restart --data kept -- true"), Some(0));
+    assert_eq!(reported_status(&sandbox), 0);
+    for refused in ["--on-failure restart --data kept -- true", "-- ./absent"] {
+        let status = run(refused).unwrap();
+        assert!(status != 0 && reported_status(&sandbox) == status);
+    }
+}
+
+#[test]
+fn a_job_that_restarts_reports_the_signal_that_ended_it() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/hesitant.c", &[]);
+    let job = sandbox.start("run --on-failure restart --report report -- ./hesitant");
+    eventually("the program", || sandbox.path("ready").exists().then_some(()));
+    signal(job.pid(), Signal::TERM);
+    assert_eq!(job.finish().status.code(), Some(143));
+    assert_eq!(reported_status(&sandbox), 143);
+}
+
+/// Slurm's part is played by its variables, and an `scontrol` that knows the machines.
+#[test]
+fn a_step_that_has_lost_its_first_machine_reports_the_programs_status() {
+    let (sandbox, (_network, hosts)) = (Sandbox::new(), own_addresses(3));
+    sandbox.compile_ranks("tests/programs/late.c");
+    let scontrol = format!("#!/bin/sh\n[ $2 != hostnames ] || echo {hosts} | tr , '\\n'\n");
+    fs::write(sandbox.path("scontrol.sh"), scontrol).unwrap();
+    sandbox.shell("install scontrol.sh scontrol").finish().success();
+    let tasks = [0, 1, 2].map(|index| {
+        sandbox.shell(&format!(
+            "export PATH=$PWD:$PATH SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_STEP_NODELIST=all SLURM_LOCALID=0
+            SLURM_NODEID={index} exec ./lockclock run --name {} --ranks 3 --on-failure continue --failure-timeout 5s \
+                --report report -- ./late 5",
+            sandbox.job_name()
+        ))
+    });
+    eventually("the ranks", || tasks.iter().all(|task| task.stderr().contains("is ready")).then_some(()));
+    signal(node_pid(&await_workers(&sandbox, 3), 0), Signal::KILL);
+    let [first, others @ ..] = tasks;
+    first.finish();
+    assert_ne!(reported_status(&sandbox), 0);
+    fs::write(sandbox.path("go"), "").unwrap();
+    assert_eq!(others.map(Running::finish).map(|task| task.status.code()), [Some(5); 2]);
+    assert_eq!(reported_status(&sandbox), 5);
+}

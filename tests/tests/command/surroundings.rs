@@ -1,0 +1,92 @@
+//! Jobs in ordinary surroundings: odd paths, inherited signals, a terminal's job control, and a scheduler's suspension.
+
+use crate::support::*;
+use lockclock_tests::{Running, Sandbox, Signal, eventually, is_alive, repository};
+use rustix::process::{Pid, kill_process_group};
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::time::Duration;
+
+fn hesitant() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/hesitant.c", &[]);
+    sandbox.write_key("key", sandbox.job_name());
+    sandbox
+}
+
+/// Starts `./hesitant` in a process group of its own, and waits until it is ready.
+fn start_group(sandbox: &Sandbox, options: &str, command: &str) -> (Running, Pid) {
+    let mut run = sandbox.command("env");
+    run.args(["--default-signal", "./lockclock", "run"]).args(options.split_whitespace());
+    let job = Running::start(run.args(["--", "./hesitant", command]).process_group(0));
+    eventually("the program", || fs::remove_file(sandbox.path("ready")).ok());
+    let group = Pid::from_raw(job.pid() as i32).unwrap();
+    (job, group)
+}
+
+#[test]
+fn lockclock_may_be_installed_under_a_path_with_a_space() {
+    let sandbox = Sandbox::new();
+    let script =
+        "mkdir 'my apps' a:b; cp lockclock liblockclock.so 'my apps'; mv lockclock liblockclock.so a:b
+        'my apps/lockclock' run -- cat /proc/self/maps";
+    assert!(sandbox.shell(script).finish().success().contains("my apps/liblockclock.so"));
+    assert_one_message(sandbox.shell("a:b/lockclock run -- true").finish(), &["install lockclock elsewhere"]);
+}
+
+#[test]
+fn the_working_directory_need_not_be_named_in_utf8() {
+    let sandbox = hesitant();
+    for options in ["--on-failure restart --data kept", "--ranks 2 --data saved", REMOTE] {
+        let enter = r"mkdir -p $'donn\xe9es'; cp remote_shell.sh $'donn\xe9es'; cd $'donn\xe9es'; touch go";
+        let script = format!("{enter}; ../lockclock run {options} -- ../hesitant < go > out; head -1 out");
+        assert_eq!(remote_shell(&sandbox, &script).finish().success(), "done\n");
+    }
+}
+
+#[test]
+fn a_job_ends_though_its_command_inherits_an_ignored_sigchld() {
+    let sandbox = Sandbox::new();
+    for options in ["", "--on-failure restart"] {
+        let script = format!("env --ignore-signal=CHLD ./lockclock run {options} -- false");
+        assert_eq!(sandbox.shell(&script).finish().status.code(), Some(1));
+    }
+}
+
+#[test]
+fn a_job_goes_on_after_ctrl_z_and_bg() {
+    for options in ["--on-failure restart", REMOTE] {
+        let sandbox = hesitant();
+        fs::copy(repository().join("tests/scripts/job_control.py"), sandbox.path("job_control.py")).unwrap();
+        let script = format!("/usr/bin/python3 job_control.py ./lockclock run {options} -- ./hesitant");
+        assert_eq!(remote_shell(&sandbox, &script).finish().success(), "done\n");
+    }
+}
+
+/// Its program has run a child, so it could not even go back.
+#[test]
+fn a_job_that_restarts_takes_no_harm_from_being_suspended() {
+    let sandbox = hesitant();
+    let (job, group) = start_group(&sandbox, "--on-failure restart --checkpoint-every 1h", "true");
+    kill_process_group(group, Signal::STOP).unwrap();
+    std::thread::sleep(Duration::from_secs(33));
+    kill_process_group(group, Signal::CONT).unwrap();
+    fs::write(sandbox.path("go"), "").unwrap();
+    assert_eq!(job.finish().success(), "done\n");
+}
+
+#[test]
+fn a_terminals_signals_leave_no_child_of_a_worker() {
+    let (sandbox, port) = (hesitant(), free_ports());
+    let alone = format!(
+        "--hosts 127.0.0.1 --port {port} --host-index 0 --key-file key --copies 1 --on-failure restart"
+    );
+    for (options, signal) in [(&*alone, Signal::INT), ("", Signal::QUIT), ("", Signal::HUP)] {
+        let (job, group) =
+            start_group(&sandbox, options, "trap '' HUP; sleep 1000 >&- 2>&- & echo $! > child");
+        let child = fs::read_to_string(sandbox.path("child")).unwrap().trim().parse().unwrap();
+        kill_process_group(group, signal).unwrap();
+        job.finish().failure();
+        eventually("the child to end", || (!is_alive(child)).then_some(()));
+    }
+}
