@@ -31,7 +31,8 @@ install: product
 	install -D -m 755 -t $(DESTDIR)$(PREFIX)/bin $(RELEASE)/lockclock
 	install -D -m 755 -t $(DESTDIR)$(PREFIX)/lib $(RELEASE)/liblockclock.so
 	install -D -m 644 -t $(DESTDIR)$(PREFIX)/include include/lockclock.h
-	install -d $(DESTDIR)$(PREFIX)/lib/pkgconfig
+	install -d $(DESTDIR)$(PREFIX)/lib/pkgconfig $(DESTDIR)$(PREFIX)/lib/lockclock
+	ln -sf ../liblockclock.so $(DESTDIR)$(PREFIX)/lib/lockclock/
 	sed -e "s|@PREFIX@|$$(realpath -ms $(PREFIX))|" -e "s|@VERSION@|$$($(RELEASE)/lockclock --version | cut -d' ' -f2)|" \
 		include/lockclock.pc.in > $(DESTDIR)$(PREFIX)/lib/pkgconfig/lockclock.pc
 	$(RELEASE)/lockclock manual $(DESTDIR)$(PREFIX)/share
@@ -41,11 +42,12 @@ wheel:
 	$(CARGO) build --profile $(WHEEL_PROFILE) --workspace
 	install -D -m 755 -t build/wheel/data/lib target/$(WHEEL_PROFILE)/liblockclock.so
 	strip --strip-debug build/wheel/data/lib/liblockclock.so
+	install -D -m 755 -t build/wheel/data/lib/lockclock build/wheel/data/lib/liblockclock.so
 	install -D -m 644 -t build/wheel/data/include include/lockclock.h
 	$(MATURIN) build --profile $(WHEEL_PROFILE) --out build/wheels
 
 uninstall:
-	cd $(DESTDIR)$(PREFIX) && rm -f bin/lockclock lib/liblockclock.so include/lockclock.h lib/pkgconfig/lockclock.pc \
+	cd $(DESTDIR)$(PREFIX) && rm -f bin/lockclock lib/liblockclock.so lib/lockclock/liblockclock.so include/lockclock.h lib/pkgconfig/lockclock.pc \
 		share/man/man1/lockclock.1 share/man/man1/lockclock-*.1 share/bash-completion/completions/lockclock \
 		share/zsh/site-functions/_lockclock share/fish/vendor_completions.d/lockclock.fish
 

@@ -4,6 +4,8 @@ Mostly one entry for each decision: the problem, what was tried with its numbers
 as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is. The numbers are only names, and have gaps.
 [Entry 99](99-words.md#the-older-entries-words) maps the older entries' words to today's.
 
+The folder [bugs](bugs) has a short file for each bug that has been mended since version 0.3.0.
+
 ## Designs that were replaced
 
 Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The entries that it overtook are marked below.
@@ -124,6 +126,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Sealing: a three-hello handshake and 22 bytes a packet](25-sealing.md)
 - [Noise for the keys, and our own packets](81-noise.md)
 - [Hostile input, and what a killed launcher leaves](29-hostile-input.md)
+- [The two ends of an ssh connection](750-the-ends-of-a-connection.md)
 
 ## Workers and their machine
 

@@ -16,6 +16,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 const LIBRARY: &str = "liblockclock.so";
+/// Beside an installed library.
+const OWN_FOLDER: &str = "lockclock";
 /// OpenBLAS would start a thread for each core as soon as it is loaded, and those could not reach shared memory.
 const BLAS_THREADS_VARIABLE: &str = "OPENBLAS_NUM_THREADS";
 /// How far workers stand back for their node, whose silence would look like a failure.
@@ -96,6 +98,22 @@ fn name_to_preload(library: &Path) -> Result<&Path, ProgramError> {
     Ok(if path.contains(&b' ') { Path::new(LIBRARY) } else { library })
 }
 
+/// Where the loader is to look for the library. Whatever else lies there outranks the program's own libraries, so an
+/// installation has a folder with nothing else in it.
+fn folder_to_search(library: &Path) -> PathBuf {
+    let own = library.with_file_name(OWN_FOLDER);
+    if own.join(LIBRARY).is_file() {
+        own
+    } else {
+        library.parent().expect("a file lies in a directory").into()
+    }
+}
+
+fn has_other_libraries(folder: &Path) -> bool {
+    let is_other = |name: OsString| name != LIBRARY && name.to_string_lossy().contains(".so");
+    folder.read_dir().is_ok_and(|entries| entries.flatten().any(|entry| is_other(entry.file_name())))
+}
+
 impl Program {
     /// Finds the program and, for threads or checkpoints, the library to load into it.
     pub fn new(command: &[OsString], mode: Mode) -> Result<Self, ProgramError> {
@@ -103,16 +121,22 @@ impl Program {
         let threads = mode == Mode::Threads;
         let mut variables: BTreeMap<OsString, OsString> = env::vars_os().collect();
         let preloads = threads || variables.contains_key(OsStr::new(lockclock_sys::warden::VARIABLE));
-        let mut prepend = |name: &str, first: &Path| {
-            let rest = variables.remove(OsStr::new(name)).filter(|rest| !rest.is_empty());
-            let list = [Some(first.into()), rest].into_iter().flatten().collect::<Vec<OsString>>();
+        let mut add = |name: &str, ours: &Path, is_first: bool| {
+            let theirs = variables.remove(OsStr::new(name)).filter(|theirs| !theirs.is_empty());
+            let mut list = Vec::from_iter(theirs);
+            list.insert(if is_first { 0 } else { list.len() }, ours.into());
             variables.insert(name.into(), list.join(OsStr::new(":")));
         };
         match find_library() {
             Ok(library) => {
-                prepend("LD_LIBRARY_PATH", library.parent().expect("a file lies in a directory"));
-                if preloads {
-                    prepend("LD_PRELOAD", name_to_preload(&library)?);
+                let preloaded = preloads.then(|| name_to_preload(&library)).transpose()?;
+                // A library that is preloaded by its path also serves a program that was linked with it.
+                if preloaded != Some(&library) {
+                    let folder = folder_to_search(&library);
+                    add("LD_LIBRARY_PATH", &folder, !has_other_libraries(&folder));
+                }
+                if let Some(name) = preloaded {
+                    add("LD_PRELOAD", name, true);
                     variables.extend(threads.then(|| (THREADS_VARIABLE.into(), "1".into())));
                     variables.insert(BLAS_THREADS_VARIABLE.into(), "1".into());
                 }

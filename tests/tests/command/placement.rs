@@ -36,8 +36,8 @@ fn machines_that_differ_go_by_the_cores_of_the_first() {
     let script = "ip address add 192.0.2.1/24 dev lo
         core=$(taskset -cp $$ | grep -o '[0-9]*$')
         job='./lockclock run --hosts 192.0.2.1,192.0.2.2 --key-file key --ranks 4 --tag-output --host-index'
-        taskset -c $core $job 0 -- echo first &
-        $job 1 -- echo second
+        WORD=first taskset -c $core $job 0 -- printenv WORD &
+        WORD=second $job 1 -- printenv WORD
         wait $!";
     let output = isolated(&furnished(), script).success();
     let mut lines = Vec::from_iter(output.lines());

@@ -76,3 +76,12 @@ fn a_node_out_of_memory() {
     assert_one_message(job.finish(), &["127.0.0.2", "out of memory", "use more machines"]);
     assert_nothing_left(&sandbox);
 }
+
+#[test]
+fn an_empty_standing_key_is_refused_under_slurm() {
+    let script = "mkdir -p .config/lockclock; (umask 077; : > .config/lockclock/key)
+        printf '#!/bin/sh\necho 127.0.0.1\n' > scontrol; chmod +x scontrol
+        export PATH=$PWD:$PATH SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_STEP_NODELIST=one SLURM_NODEID=0 SLURM_LOCALID=0
+        ./lockclock run --copies 1 -- true";
+    assert_one_message(Sandbox::new().shell(script).finish(), &[".config/lockclock/key is empty"]);
+}

@@ -126,12 +126,9 @@ impl Step {
 fn create_key(path: &Path) -> std::io::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(path.parent().expect("it has a directory"))?;
     let draft = path.with_extension(format!("{:x}", u64::from_le_bytes(random())));
-    fs::OpenOptions::new()
-        .write(true)
-        .create_new(true)
-        .mode(0o600)
-        .open(&draft)?
-        .write_all(&random::<32>())?;
+    let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
+    file.write_all(&random::<32>())?;
+    file.sync_all()?;
     let linked = fs::hard_link(&draft, path);
     fs::remove_file(draft)?;
     linked.or_else(|error| if error.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(error) })
