@@ -25,13 +25,12 @@ fn an_installed_copy_is_enough_to_build_and_run_a_program() {
         export PATH=$PWD/local/bin:$PATH PKG_CONFIG_PATH=$PWD/local/lib/pkgconfig
         cc counter.c $(pkg-config --cflags --libs lockclock)
         lockclock run --ranks 3 -- ./a.out 5
-        mkdir own
+        mkdir own; cp -R local shared
         echo 'int speed = 0;' | cc -x c -shared -o own/libmodel.so -
-        echo 'int speed = 1;' | cc -x c -shared -o local/lib/libmodel.so -
+        echo 'int speed = 1;' | cc -x c -shared -o shared/lib/libmodel.so -
         echo 'extern int speed; int main(void) { return speed; }' | cc -x c - -Lown -lmodel -Wl,-rpath,$PWD/own,--enable-new-dtags
-        lockclock run -- ./a.out
-        lockclock run --ranks 2 -- ./a.out
-        rm local/lib/libmodel.so
+        shared/bin/lockclock run -- ./a.out
+        shared/bin/lockclock run --ranks 2 -- ./a.out
         grep -q 'nodes.-per.-host' local/share/man/man1/lockclock-run.1
         source local/share/bash-completion/completions/lockclock
         COMP_WORDS=(lockclock r) COMP_CWORD=1; _lockclock lockclock r lockclock
