@@ -22,6 +22,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 | yielding, resting and reclaiming a page, and the rule for interleaved rows | pages that several nodes write ([320](320-pages-that-several-nodes-write.md)) |
 | deferred rounds with their causal pasts, gathered arrivals, early notices, notices that name locks, and batches of new threads | nothing ([400](400-which-mechanisms-stay-on-real-machines.md)) |
 | extents with sieves, and telling a new primary which pages are in use | a block's pages, and nothing ([600](600-a-shorter-protocol.md)) |
+| continuations, by which thread 0 made the others' reductions | nothing ([740](740-openmp-without-guesses.md)) |
 | three predictors | one ([321](321-one-predictor.md)) |
 | recognising a box like the last | nothing ([483](483-shots-on-real-machines.md#what-went-again)) |
 | streaks and samples | memory that the program marks as scratch ([291](291-marked-scratch.md)) |
@@ -143,6 +144,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 
 ## Threads programs
 
+- [One clock](741-one-clock.md)
 - [Seeing every system call of a threads program](40-trapping-system-calls.md)
 - [A heap without headers](41-the-shared-heap.md)
 - [Read-write locks from plain ones](42-read-write-locks.md)
@@ -186,6 +188,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A store that interrupts](215-a-store-that-interrupts.md)
 - [Which helps for atomics stay](216-which-helps-for-atomics-stay.md)
 - [Reductions without a lock](217-reductions-without-a-lock.md)
+- [OpenMP without guesses](740-openmp-without-guesses.md)
 - [Regions and rounds on a mesh](170-regions-and-rounds-on-a-mesh.md)
 - [The barriers of a fine-grained program](171-barriers-of-a-fine-grained-program.md)
 

@@ -178,17 +178,13 @@ fn floating_updates_share_a_section_and_other_atomics_are_still_fences() {
 }
 
 #[test]
-fn the_leader_makes_the_updates_that_come_just_before_a_barrier() {
+fn updates_that_come_just_before_a_barrier_are_all_made() {
     for (flags, options) in [
         (&["-O0"][..], "--workers-per-node 2"),
         (&["-O2", "-fno-plt", "-fstack-protector-all"], "--on-failure restart"),
         (&["-O3", "-march=native", "-fcf-protection"], ""),
     ] {
-        let program = Program::with_flags("tests/programs/openmp/reductions.c", flags);
-        program.compare(options, "").success();
-        // Of some 500 updates none may take a lock, but the runtime has a few of its own.
-        let sections = program.count_sections("quick");
-        assert!(sections < 50, "{flags:?}: {sections}");
+        Program::with_flags("tests/programs/openmp/reductions.c", flags).compare(options, "").success();
     }
 }
 
@@ -294,4 +290,37 @@ fn a_rank_keeps_libgomps_own_threads() {
 #[test]
 fn locks_taken_between_regions_hold_within_them() {
     Program::new("solitude.c").is_right();
+}
+
+#[test]
+fn each_thread_makes_its_own_last_update() {
+    let program = Program::new("last_updates.c");
+    for story in ["floating-mode", "ordered", "locked-poller", "sleeper", "own-data"] {
+        program.compare("", story).success();
+    }
+}
+
+#[test]
+fn locks_that_a_team_keeps_hold_between_regions() {
+    Program::new("claims.c").is_right();
+}
+
+#[test]
+fn floating_updates_are_seen_after_what_was_written_before_them() {
+    Program::new("progress.c").compare("", "").success();
+}
+
+#[test]
+fn fortran_statements_name_files_from_their_own_threads_directory() {
+    if !installed(&["gfortran"]) {
+        return;
+    }
+    let program = Program::new("folders.f90");
+    for options in ["", "--on-failure restart"] {
+        let script = format!(
+            "rm -rf shot?; for i in 1 2 3 4; do mkdir shot$i; echo $i > shot$i/source; done
+             OMP_NUM_THREADS=4 ./lockclock run --nodes 4 {options} -- ./folders; cat shot?/fort.20"
+        );
+        assert_eq!(program.sandbox.shell(&script).finish().success(), " 1 2 3 4\n1\n2\n3\n4\n");
+    }
 }

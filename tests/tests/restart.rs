@@ -650,3 +650,19 @@ fn devito_weathers_them_with_a_kernel_that_it_has_compiled() {
         assert!(job.finish().success().contains("PASSED"));
     }
 }
+
+#[test]
+fn an_openmp_team_goes_back_into_a_loop_with_a_floating_update() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/openmp/sources.c", &["-fopenmp"]);
+    let options = format!("--nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+    let job = sandbox.start(&format!("run {options} -- ./sources"));
+    eventually("the loop", || job.stderr().contains("it has begun").then_some(()));
+    let before = await_status(&sandbox, "its status", |_| true)["restart"]["checkpoints"].as_u64().unwrap();
+    kill_mains_machine(&await_status(&sandbox, "checkpoints", |it| {
+        it["checkpoints"].as_u64() >= Some(before + 3)
+    }));
+    await_status(&sandbox, "a restart", |it| it["restarts"] == 1);
+    fs::write(sandbox.path("enough"), "").unwrap();
+    job.finish().success();
+}

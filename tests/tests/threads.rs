@@ -614,3 +614,15 @@ fn many_locks_freed_scratch_and_large_blocks_send_about_what_is_kept() {
         }
     }
 }
+
+#[test]
+fn a_plain_mutex_hands_over_what_its_holder_has_set_for_the_process() {
+    Program::new("steps.c").compare_under(&["auto", "release"], "");
+}
+
+#[test]
+fn a_thread_that_cannot_enter_the_working_directory_stops_the_job_if_it_needs_that() {
+    let program = Program::new("process_wide.c");
+    program.compare("", "astray").success();
+    program.is_stopped("astray-and-opening", "every machine needs the working directory");
+}

@@ -11,6 +11,7 @@ use crate::trace::{Recorder, Sample};
 use lockclock_protocol::job::{Exit, Welcome};
 use lockclock_protocol::node::Traffic;
 use lockclock_protocol::request::{Done, Reply, Request};
+use lockclock_protocol::wire::Interruption;
 use lockclock_protocol::worker::Seat;
 use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::channel::{Garbled, LineId, Plug, State, Switchboard, Wanted};
@@ -97,6 +98,8 @@ pub struct Workers {
     /// The workers that wait for an answer, and when the last request came.
     waiting: FxHashSet<WorkerId>,
     last_heard: Time,
+    /// The workers, here or elsewhere, for which all others stand still.
+    holders: FxHashSet<WorkerId>,
     computing: Computing,
     /// The team that was last ranked, and how many turns come before its own.
     last_ranked: Option<(Seat, usize)>,
@@ -146,6 +149,7 @@ impl Workers {
             started,
             room,
             awaited: Vec::new(),
+            holders: FxHashSet::default(),
             waiting: FxHashSet::default(),
             last_heard: Time(0),
             computing: Computing::default(),
@@ -187,6 +191,9 @@ impl Workers {
     /// Begins to start a worker. [`Self::poll_started`] tells the outcome.
     pub fn start(&mut self, welcome: &Welcome) -> io::Result<()> {
         let (line, plug) = self.switchboard.connect(welcome)?;
+        if !self.holders.is_empty() && self.stopping.is_none() {
+            self.switchboard.interrupt(line, true);
+        }
         self.lines.insert(line, welcome.worker);
         self.recorder.iter_mut().for_each(|recorder| recorder.mark(welcome.worker, State::Starting));
         self.workers.insert(
@@ -279,9 +286,15 @@ impl Workers {
     }
 
     /// Has every worker but one ask for its stale pages before its program goes on.
-    pub fn interrupt_all_but(&self, sender: WorkerId) {
-        for (_, worker) in self.workers.iter().filter(|&(&id, _)| id != sender) {
-            self.switchboard.interrupt(worker.line);
+    pub fn interrupt_all_but(&mut self, sender: WorkerId, kind: Interruption) {
+        match kind {
+            Interruption::Refresh => {}
+            Interruption::Hold => _ = self.holders.insert(sender),
+            Interruption::Resume => _ = self.holders.remove(&sender),
+        }
+        for (&id, worker) in self.workers.iter().filter(|&(&id, _)| id != sender) {
+            let is_held = self.stopping.is_none() && self.holders.iter().any(|&holder| holder != id);
+            self.switchboard.interrupt(worker.line, is_held);
         }
     }
 
@@ -401,6 +414,10 @@ impl Workers {
     /// Ends every worker, also those that are still being started.
     pub fn stop(&mut self, how: Stop) {
         self.stopping = Some(how);
+        // A holder may have died, and those that stand still for it have yet to flush.
+        for holder in self.holders.clone() {
+            self.interrupt_all_but(holder, Interruption::Resume);
+        }
         self.workers.values().for_each(|worker| worker.stop(how));
     }
 

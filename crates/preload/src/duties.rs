@@ -3,7 +3,6 @@
 //! Between synchronisations each service holds something back, which no other thread can know of yet. It is told here to
 //! give that up, so no service needs to know of another.
 
-use crate::openmp::continuations;
 use crate::remote::ahead;
 use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
@@ -16,14 +15,10 @@ pub const ALL: Duties = Duties {
     after: settings::follow,
     in_passing: || hand_over(&Call::Publish),
     before_rpc: atomics::kept::give_up_quietly,
-    polling: continuations::note_polling,
 };
 
 pub fn before(call: &Call) {
-    atomics::kept::give_up_for(call);
-    if matches!(call, Call::Lock(_) | Call::TryLock(_)) {
-        continuations::note_polling();
-    }
+    atomics::kept::give_up();
     hand_over(call);
     mappings::unsaved::before(call);
     streams::discard_all();

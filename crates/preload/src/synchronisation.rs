@@ -19,8 +19,6 @@ pub struct Duties {
     pub in_passing: fn(),
     /// Before it sleeps until another process has done something for it.
     pub before_rpc: fn(),
-    /// When it sleeps, spins or fences, as it does if it is waiting for another thread's store.
-    pub polling: fn(),
 }
 
 static DUTIES: OnceLock<Duties> = OnceLock::new();
@@ -100,11 +98,5 @@ pub fn refresh() {
 pub fn before_rpc() {
     if let Some(duties) = duties() {
         (duties.before_rpc)();
-    }
-}
-
-pub fn note_polling() {
-    if let Some(duties) = duties() {
-        (duties.polling)();
     }
 }

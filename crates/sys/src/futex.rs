@@ -1,7 +1,8 @@
 //! Sleeping on a word of memory that two processes share.
 
+use crate::clock;
 use rustix::thread::futex;
-use rustix::time::{ClockId, Timespec, clock_gettime};
+use rustix::time::Timespec;
 use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 /// A moment on one of the two clocks that POSIX lets a wait end by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Deadline {
-    /// Since the epoch of `CLOCK_MONOTONIC`.
+    /// On the process's own [`clock`].
     Monotonic(Duration),
     /// Since the epoch of `CLOCK_REALTIME`. It follows changes to the system's time.
     Realtime(Duration),
@@ -18,14 +19,14 @@ pub enum Deadline {
 impl Deadline {
     /// `span` from now.
     pub fn after(span: Duration) -> Self {
-        Self::Monotonic(now(ClockId::Monotonic).saturating_add(span))
+        Self::Monotonic(clock::now().saturating_add(span))
     }
 
     /// The time until then, or zero.
     pub fn left(self) -> Duration {
         match self {
-            Self::Monotonic(moment) => moment.saturating_sub(now(ClockId::Monotonic)),
-            Self::Realtime(moment) => moment.saturating_sub(now(ClockId::Realtime)),
+            Self::Monotonic(moment) => moment.saturating_sub(clock::now()),
+            Self::Realtime(moment) => moment.saturating_sub(clock::wall()),
         }
     }
 
@@ -40,10 +41,6 @@ impl Deadline {
             Event::default().ticket().wait(Some(self));
         }
     }
-}
-
-fn now(clock: ClockId) -> Duration {
-    Duration::try_from(clock_gettime(clock)).unwrap_or_default()
 }
 
 /// An event count: waking costs a system call only when somebody sleeps.
@@ -93,12 +90,18 @@ impl<'a> Ticket<'a> {
 
     /// Sleeps until a wake, a signal or the deadline, and does not tell which.
     pub fn wait(self, deadline: Option<Deadline>) {
-        let (flags, moment) = match deadline {
-            None => (futex::Flags::empty(), None),
-            Some(Deadline::Monotonic(moment)) => (futex::Flags::empty(), Some(moment)),
-            Some(Deadline::Realtime(moment)) => (futex::Flags::CLOCK_REALTIME, Some(moment)),
+        // A time that the kernel cannot hold is never reached.
+        let time = |time: Duration| Timespec::try_from(time).ok();
+        // Whatever has ended the sleep, the caller looks again.
+        let _ = match deadline {
+            Some(Deadline::Realtime(moment)) => {
+                let flags = futex::Flags::CLOCK_REALTIME;
+                futex::wait_bitset(self.word, flags, self.seen, time(moment).as_ref(), NonZeroU32::MAX)
+            }
+            _ => {
+                let span = deadline.map(Deadline::left).and_then(time);
+                futex::wait(self.word, futex::Flags::empty(), self.seen, span.as_ref())
+            }
         };
-        let moment = moment.and_then(|moment| Timespec::try_from(moment).ok());
-        let _ = futex::wait_bitset(self.word, flags, self.seen, moment.as_ref(), NonZeroU32::MAX);
     }
 }

@@ -5,6 +5,7 @@
 
 pub mod caller;
 pub mod channel;
+pub mod clock;
 pub mod descendants;
 pub mod descriptor;
 pub mod futex;

@@ -1,5 +1,4 @@
-/* Updates that come just before a barrier, which the leader makes for its team. All sums are exact in any order.
-   With an argument, it has only those that should take no lock. */
+/* Updates that come just before a barrier. All sums are exact in any order. */
 #include "common.h"
 
 #include <signal.h>
@@ -39,7 +38,7 @@ static __attribute__((noinline)) void add_up(int step) {
     for (int i = 0; i < CELLS; i++) total += cells[i] * step;
 }
 
-/* What a tail leaves in the thread's registers and frames must come back to it. */
+/* An update's result stays in its thread's registers and frames. */
 static void within_a_region(void) {
     long next = 0;
 #pragma omp parallel
@@ -81,7 +80,7 @@ static void inject(int step, int sources) {
     for (int i = 0; i < CELLS; i++) total += cells[i] * (i % 7);
 }
 
-/* Its loop waits for what the others leave to it. */
+/* Its loop waits for the others' last updates. */
 static void awaited_by_the_leader(void) {
     atomic_int finished = 0;
 #pragma omp parallel
@@ -96,7 +95,7 @@ static void awaited_by_the_leader(void) {
     }
 }
 
-/* The leader has no way to these. */
+/* Only their own thread has a way to these. */
 static void out_of_reach(void) {
 #pragma omp parallel
     {
@@ -144,7 +143,7 @@ static void awaited(int sleeps, int barrier) {
 
 static void ignore(int signal) { (void)signal; }
 
-/* A signal may come at any moment of the leader's work for the others. */
+/* A signal may come at any moment of a reduction. */
 static void under_a_timer(void) {
     double sum = 0;
     signal(SIGALRM, ignore);
@@ -157,10 +156,9 @@ static void under_a_timer(void) {
     printf("%.0f\n", sum);
 }
 
-int main(int count, char **arguments) {
+int main(void) {
     for (int step = 0; step < STEPS; step++) at_the_end_of_a_region(step), by_only_some(step), inject(step, 1);
     within_a_region();
-    if (count > 1) return 0;
     under_a_timer();
     for (int step = 0; step < 2; step++) out_of_reach(), awaited(step % 2, step), awaited_by_the_leader(), inject(step, 20);
     printf("%.0f\n", total);

@@ -1,6 +1,7 @@
 /* What one thread sets for the whole process reaches the others. The argument names one story. */
 #include "common.h"
 #include <signal.h>
+#include <sys/stat.h>
 
 static pthread_barrier_t barrier;
 static int ends[2];
@@ -36,6 +37,12 @@ static void say_second(int signal) { _exit(dprintf(1, "second handler of %d\n", 
 
 static void *next_word(void *unused) { return strtok(unused, " "); }
 
+static void *open_late(void *name) {
+    pthread_barrier_wait(&barrier);
+    CHECK(access("/usr", F_OK) == 0);
+    return name ? fopen(name, "r") : NULL;
+}
+
 int main(int argc, char **argv) {
     char told;
     CHECK(argc == 2 && pipe(ends) == 0 && pthread_barrier_init(&barrier, NULL, 2) == 0);
@@ -46,6 +53,12 @@ int main(int argc, char **argv) {
         start(move_and_tell, NULL);
         CHECK(read(ends[0], &told, 1) == 1);
         look();
+    } else if (!strncmp(argv[1], "astray", 6)) {
+        /* To the thread, this is a directory that only `main`'s machine has. */
+        pthread_t opener = start(open_late, argv[1][6] ? "input" : NULL);
+        CHECK(mkdir("gone", 0700) == 0 && chdir("gone") == 0 && rmdir("../gone") == 0);
+        pthread_barrier_wait(&barrier);
+        finish(opener);
     } else if (!strcmp(argv[1], "words")) {
         puts(strtok(strdup("one two three"), " "));
         puts(finish(start(next_word, NULL)));

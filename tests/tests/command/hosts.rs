@@ -266,3 +266,54 @@ fn a_slow_reader_sees_output_once_though_the_job_restarts_while_it_waits() {
     let lines = jobs.map(|job| job.finish().success().lines().count());
     assert_eq!(lines, [50_000, 0, 0]);
 }
+
+/// Starts three machines that have been up for so many days, each in a time namespace.
+fn machines_of_ages(sandbox: &Sandbox, hosts: &str, days: [u64; 3], rest: &str) -> [Running; 3] {
+    [0, 1, 2].map(|index| {
+        let (name, seconds) = (sandbox.job_name(), days[index] * 86_400);
+        sandbox.shell(&format!(
+            "exec unshare -cT --monotonic {seconds} --boottime {seconds} -f --kill-child ./lockclock run --name {name} \
+             --hosts {hosts} --host-index {index} --key-file key --workers-per-node 1 {rest}"
+        ))
+    })
+}
+
+#[test]
+fn threads_have_one_monotonic_clock_whenever_their_machines_were_booted() {
+    let (sandbox, (_network, hosts)) = (furnished(), own_addresses(3));
+    sandbox.compile("tests/programs/threads/deadlines.c", &[]);
+    let jobs = machines_of_ages(&sandbox, &hosts, [1, 2, 0], "-- ./deadlines");
+    assert_eq!(jobs.map(|job| job.finish().success()).concat(), "one clock\n");
+}
+
+#[test]
+fn clocks_and_waits_go_on_when_a_restart_moves_threads_to_other_machines() {
+    for days in [[2, 1, 0], [0, 1, 2]] {
+        let (sandbox, (_network, hosts)) = (furnished(), own_addresses(3));
+        sandbox.compile("tests/programs/threads/deadlines.c", &[]);
+        let rest = "--on-failure restart --failure-timeout 3s --checkpoint-every 200ms -- ./deadlines again";
+        let [first, others @ ..] = machines_of_ages(&sandbox, &hosts, days, rest);
+        let checkpoints = || sandbox.status().and_then(|status| status["restart"]["checkpoints"].as_u64());
+        await_workers(&sandbox, 7);
+        let before = eventually("its checkpoints", checkpoints);
+        eventually("two more", || checkpoints().filter(|&count| count >= before + 2));
+        drop(first);
+        let said = || others.iter().map(Running::stderr).collect::<String>();
+        eventually("a restart", || said().contains("going back to checkpoint").then_some(()));
+        fs::write(sandbox.path("enough"), "").unwrap();
+        assert_eq!(others.map(|job| job.finish().success()).concat(), "one clock\n");
+    }
+}
+
+#[test]
+fn omp_get_max_threads_is_the_same_within_a_region() {
+    let (sandbox, (_network, hosts)) = (furnished(), own_addresses(2));
+    sandbox.compile("tests/programs/openmp/stride.c", &["-fopenmp"]);
+    let jobs = [0, 1].map(|index| {
+        let core = "$(grep Cpus_allowed_list /proc/self/status | grep -o '[0-9]*$')";
+        let run =
+            format!("run --name {} --hosts {hosts} --host-index {index} --key-file key", sandbox.job_name());
+        sandbox.shell(&format!("unset OMP_NUM_THREADS; exec taskset -c {core} ./lockclock {run} -- ./stride"))
+    });
+    assert_eq!(jobs.map(|job| job.finish().success()), ["", ""]);
+}

@@ -149,7 +149,7 @@ fn a_thread_that_polls_sees_what_has_been_published() {
 #[test]
 fn a_thread_that_sees_a_flag_by_a_plain_load_sees_what_it_guards() {
     let program = Program::new("atomics/flagged.c");
-    for manner in ["store yielding", "store busily", "addition yielding", "fence yielding"] {
+    for manner in ["store yielding", "store busily", "addition yielding", "fence yielding", "move yielding"] {
         for options in ["--workers-per-node 2", "--on-failure restart"] {
             program.compare(options, manner).success();
         }
@@ -170,4 +170,21 @@ fn a_thread_that_spins_for_long_is_named_with_its_line() {
     let job = job.finish();
     assert_eq!(job.stderr.matches("spinning at").count(), 2, "{}", job.stderr);
     job.success();
+}
+
+#[test]
+fn a_thread_that_counts_while_it_polls_sees_the_store() {
+    Program::new("atomics/flagged.c").compare("", "store counting").success();
+}
+
+#[test]
+fn an_atomic_in_an_inner_loop_is_named_with_its_line() {
+    let program = Program::new("atomics/crawling.c");
+    let source = include_str!("../../programs/threads/atomics/crawling.c");
+    let line = 1 + source.lines().position(|line| line.ends_with("/* here */")).unwrap();
+    let job = program.sandbox.start("run --nodes 2 --count-main -- ./crawling");
+    let words = format!("most of all at crawling.c:{line}.");
+    eventually(&words, || job.stderr().contains(&words).then_some(()));
+    std::fs::write(program.sandbox.path("enough"), "").unwrap();
+    job.finish().success();
 }

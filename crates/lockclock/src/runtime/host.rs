@@ -7,6 +7,7 @@ use super::state::RUNTIME;
 use super::{call_until, joined, privately};
 use lockclock_protocol::call::{Call, Outcome};
 use lockclock_protocol::job::Welcome;
+use lockclock_sys::clock;
 use lockclock_sys::futex::Deadline;
 use std::ffi::c_void;
 use std::sync::OnceLock;
@@ -73,6 +74,11 @@ pub fn serve(request: &[u8], answer: &mut Message) -> bool {
     match postcard::from_bytes::<Request>(request) {
         Ok(None) if joined() => postcard::to_slice(super::welcome(), answer).is_ok(),
         Ok(Some((call, deadline))) if joined() => {
+            // The program's copy of the runtime knows only the kernel's clock.
+            let deadline = deadline.map(|deadline| match deadline {
+                Deadline::Monotonic(moment) => Deadline::Monotonic(clock::from_kernels(moment)),
+                other => other,
+            });
             postcard::to_slice(&call_until(call, deadline), answer).is_ok()
         }
         _ => false,

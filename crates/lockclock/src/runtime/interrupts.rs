@@ -7,6 +7,7 @@ use super::inside::INTERRUPT;
 use super::state::{on_private_stack, with_driver};
 use super::{mail, pause, privately, welcome};
 use lockclock_protocol::request::Request;
+use lockclock_protocol::wire::Interruption;
 use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
@@ -14,6 +15,7 @@ use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
 static SERVE: OnceLock<fn()> = OnceLock::new();
 
 thread_local! {
+    static IS_WANTED: Cell<bool> = const { Cell::new(false) };
     static IS_SERVING: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -30,11 +32,31 @@ pub fn handle() {
     take_chance();
 }
 
+/// Serves an interrupt that nobody has sent, now or as the thread leaves the runtime.
+pub fn serve_soon() {
+    IS_WANTED.set(true);
+    handle();
+}
+
 /// Returns when no other worker's program can take another step before it has served an interrupt.
 pub fn send() {
+    exchange(Interruption::Refresh);
+}
+
+/// Runs `publish` while no other worker's program can take a step, so that each sees all of it or none. It must not wait for
+/// anything that one of those programs holds, and the job must end if the caller dies.
+pub fn holding_others(publish: impl FnOnce()) {
+    pause::forbidden(|| {
+        exchange(Interruption::Hold);
+        publish();
+        exchange(Interruption::Resume);
+    });
+}
+
+fn exchange(kind: Interruption) {
     let exchange = || {
         mail::expect(welcome().worker);
-        mail::post(Request::Interrupt);
+        mail::post(Request::Interrupt(kind));
         while mail::response(None).is_none() {}
     };
     // A checkpoint has no mail in it.
@@ -46,7 +68,9 @@ fn take_chance() {
     while INTERRUPT.get().is_some() && !pause::is_busy() && !IS_SERVING.replace(true) {
         INTERRUPT.set(None);
         pause::forbidden(|| {
-            if on_private_stack(|| with_driver(|driver| driver.interrupt().take())) {
+            let interrupt = on_private_stack(|| with_driver(|driver| driver.interrupt()));
+            if interrupt.take() | IS_WANTED.replace(false) {
+                privately(|| interrupt.await_leave());
                 SERVE.get().inspect(|serve| serve());
             }
         });

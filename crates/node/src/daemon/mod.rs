@@ -348,8 +348,8 @@ impl<'a> Daemon<'a> {
                 self.workers.send(worker, &reply, time);
             }
             Event::Collect(worker) => self.workers.collect(worker),
-            Event::Interrupt(sender) => {
-                self.workers.interrupt_all_but(sender.worker);
+            Event::Interrupt(sender, kind) => {
+                self.workers.interrupt_all_but(sender.worker, kind);
                 self.node.handle_interrupted(sender, now());
             }
             Event::Start { worker, start } if self.phase == Phase::Running => {

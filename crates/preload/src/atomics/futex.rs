@@ -43,8 +43,9 @@ pub fn emulate(call: SystemCall) -> Emulated {
 fn deadline_of(operation: c_int, time: timespec) -> Result<Deadline, Errno> {
     let is_span = operation & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT;
     let is_realtime = operation & libc::FUTEX_CLOCK_REALTIME != 0;
-    match deadline(if is_realtime { libc::CLOCK_REALTIME } else { libc::CLOCK_MONOTONIC }, time) {
-        Some(Deadline::Monotonic(span) | Deadline::Realtime(span)) if is_span => Ok(Deadline::after(span)),
+    // A span is on no clock, and must not be converted as a moment on the program's is.
+    match deadline(if is_realtime || is_span { libc::CLOCK_REALTIME } else { libc::CLOCK_MONOTONIC }, time) {
+        Some(Deadline::Realtime(span)) if is_span => Ok(Deadline::after(span)),
         moment => moment.ok_or(Errno::INVAL),
     }
 }

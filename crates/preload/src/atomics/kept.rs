@@ -14,10 +14,10 @@ use super::execute::Effect;
 use super::{is_worker, may_save, runs};
 use crate::base::context::{Flag, Solo};
 use crate::heap;
-use crate::synchronisation::synchronise;
+use crate::synchronisation::insist;
 use lockclock::runtime;
 use lockclock_protocol::LockId;
-use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::call::Call;
 
 /// The first tick may come at once, so it takes two to be sure of a whole period.
 const TICKS: u32 = 2;
@@ -49,17 +49,11 @@ pub fn take(lock: LockId, is_wanted: impl FnOnce(Effect) -> bool) -> Option<Effe
     take_if(|kept| kept.lock == lock && is_wanted(kept.effect)).map(|kept| kept.effect)
 }
 
-/// Gives up the lock that is kept before `next`, if there is one, as the program's own unlock would.
-pub fn give_up_for(next: &Call) {
+/// Gives up the lock that is kept, if there is one, as the program's own unlock would. Even before a barrier that is
+/// published at once, since another member may be polling for it.
+pub fn give_up() {
     runs::end_gap();
-    // A barrier will pass on what was written under the lock, for all its members at once.
-    let is_barrier = matches!(next, Call::Ask(Question::Barrier(_)));
-    let make = |call| {
-        if !(is_barrier && call == Call::Publish) {
-            _ = synchronise(call);
-        }
-    };
-    give_up_if(|_| true, make);
+    give_up_if(|_| true, insist);
 }
 
 /// The same for a thread that may be in the middle of using a stream, which must then not be flushed.
@@ -85,7 +79,9 @@ fn call_quietly(call: Call) {
 fn give_up_if(is_due: impl FnOnce(&mut Kept) -> bool, make: impl Fn(Call)) {
     if MAY_HAVE_ONE.get() && is_worker() {
         runtime::holding_handlers(|| {
-            if let Some(Kept { lock, .. }) = take_if(is_due) {
+            if let Some(Kept { lock, .. }) = take_if(is_due)
+                && !runs::end_if_unordered()
+            {
                 make(Call::UnlockOwn(lock));
                 make(Call::Publish);
             }

@@ -12,6 +12,7 @@
 //! The publication after it means that the thread goes on only when the new value is there for all, and that it sees what
 //! others published until then. So each such instruction is a full fence, as it is on one x86-64 machine.
 
+mod crawling;
 mod execute;
 pub mod futex;
 pub mod kept;
@@ -21,22 +22,21 @@ mod scan;
 mod sites;
 pub mod spinning;
 
-pub use execute::Registers;
-pub use scan::Kind;
-pub use sites::{Found, decode_at};
+pub use sites::Found;
 
 use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
-use crate::base::{layout, single_thread};
+use crate::base::{commons, layout, single_thread};
 use crate::services::thread_locals;
 use crate::synchronisation::{insist, locked};
-use execute::Effect;
+use execute::{Effect, Registers};
 use iced_x86::Instruction;
 use libc::{REG_RIP, ucontext_t};
 use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
+use scan::Kind;
 
 /// The widest operand. Atomics of different widths that overlap must take the same lock.
 const WIDEST: usize = 16;
@@ -62,19 +62,37 @@ pub fn adopt(files: &[Found], has_one_lock: bool) {
 pub fn serve(context: &mut ucontext_t) -> bool {
     let address = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
     let Some((instruction, kind)) = sites::instruction_at(address) else { return false };
-    if kind != Kind::Fence {
-        perform(&instruction, kind, &mut Registers(&mut context.uc_mcontext.gregs));
-    } else if is_worker() && !single_thread::is_single() {
-        spinning::around_fence(context, order_writes);
+    match kind {
+        Kind::Fence if is_worker() && !single_thread::is_single() => {
+            spinning::around_fence(context, order_writes)
+        }
+        Kind::Fence => {}
+        Kind::Store => store(&instruction, context),
+        _ => perform(&instruction, kind, &mut Registers(&mut context.uc_mcontext.gregs)),
     }
     context.uc_mcontext.gregs[REG_RIP as usize] = instruction.next_ip() as i64;
     true
 }
 
+/// Makes a store that a fence follows, and so will publish.
+fn store(instruction: &Instruction, context: &mut ucontext_t) {
+    let word = Registers(&mut context.uc_mcontext.gregs).word_of(instruction);
+    // SAFETY: the program was about to do just this.
+    let mut store = || unsafe { execute::store(instruction, word, context) };
+    if !is_jobs(word) || single_thread::is_single() {
+        return store();
+    }
+    runtime::holding_handlers(|| {
+        order_writes();
+        locked(lock_of(word), store);
+    });
+}
+
 fn perform(instruction: &Instruction, kind: Kind, registers: &mut Registers) {
     let word = registers.word_of(instruction);
     if is_jobs(word) && !single_thread::is_single() {
-        return runtime::holding_handlers(|| perform_on_shared(instruction, kind, registers, word));
+        let perform = || runtime::holding_handlers(|| perform_on_shared(instruction, kind, registers, word));
+        return crawling::time(instruction.ip() as usize, perform);
     }
     // SAFETY: the program was about to do just this.
     unsafe { registers.execute(instruction, word) };
@@ -114,16 +132,17 @@ fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Regi
     let claims_a_slot = registers.claims_a_slot(instruction) && !runs::have_one_lock();
     let lock = if claims_a_slot { lock_around(word) } else { lock_of(word) };
     let previous = kept::take(lock, |effect| match effect {
+        _ if runs::is_unordered() && !is_in_run => false,
         Effect::Failed => true,
         _ if is_in_run => !runs::is_too_long(),
         // A thread that has finished with a spin lock or a slot lets others have their turn before its next.
         // SAFETY: the program was about to read the word.
         _ => !claims_a_slot && !unsafe { execute::is_zero(instruction, word) },
     });
-    if !is_in_run {
+    if is_in_run && previous.is_some_and(|effect| effect != Effect::Failed || runs::is_unordered()) {
+        runs::go_on();
+    } else {
         order_writes();
-    } else if previous.is_none() {
-        publish();
         runs::begin();
     }
     if previous.is_none() {
@@ -147,7 +166,9 @@ fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Regi
         kept::keep(lock, effect);
     } else {
         runs::time_ending(|| {
-            insist(Call::UnlockOwn(lock));
+            if !runs::end_if_unordered() {
+                insist(Call::UnlockOwn(lock));
+            }
             publish();
         });
     }
@@ -184,8 +205,6 @@ fn refresh() {
 
 /// Whether the program's open sections may be saved so far. A job that outlives its workers must never do that unasked.
 fn may_save() -> bool {
-    let is_programs =
-        |LockId(Address(name))| name.is_multiple_of(2) && !layout::COMMONS.contains(&(name as usize));
     !(runtime::welcome().job.outlives_workers()
-        && runtime::inspect(move |worker| worker.held().any(is_programs)))
+        && runtime::inspect(|worker| worker.held().any(commons::is_programs)))
 }

@@ -2,20 +2,24 @@
 //!
 //! Such updates add to a sum, or scatter a source over a grid. They come close together, and a barrier follows. So all the
 //! program's atomics take one lock. It is [kept](super::kept) after such an update if, at that place in the program, the next
-//! one or a call has lately been quick to come. Nothing is published meanwhile, and a barrier publishes for itself.
+//! one or a call has lately been quick to come. Nothing is published meanwhile.
 //!
-//! Why it is safe. Whatever the run stores goes with the lock, so the next atomic instruction of any thread sees it. A plain
-//! load may see the updates late and in any order. That is OpenMP's default for `atomic`, which is *relaxed*.
+//! Why it is safe. The first update is ordered after the thread's earlier writes, as any atomic instruction is. The others
+//! are not, and nothing in the code tells whether they asked to be. So a run of several is [published](end_if_unordered)
+//! while all other threads stand still. Even a plain load then sees all of it or none.
 
 use crate::base::commons::Place;
 use crate::base::context::{Flag, Solo, is_alone};
+use crate::heap;
 use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+use lockclock_sys::clock;
 use smart_default::SmartDefault;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// Other threads wait while one keeps the lock from one atomic instruction to the next. So that gap counts as short only
 /// up to the time that ending a run has lately taken, divided by this, and clamped to [`SHORT_GAP`].
@@ -29,6 +33,7 @@ const LONGEST_RUN: u32 = 256;
 pub(super) static HAS_ONE_LOCK: Flag = Flag::new();
 /// False only if no gap is being timed. Every call and system call asks.
 static IS_IN_GAP: Flag = Flag::new();
+static IS_UNORDERED: Flag = Flag::new();
 
 #[derive(SmartDefault)]
 struct Pace {
@@ -58,9 +63,34 @@ pub(super) fn lock() -> LockId {
     LockId(Address(Place::Atomics.lock().0.0 + 1))
 }
 
-/// A run begins.
+/// An instruction follows that is ordered after all the thread's writes. A run may begin with it.
 pub(super) fn begin() {
     PACE.with(|pace| pace.length = 0);
+}
+
+/// One follows that is not.
+pub(super) fn go_on() {
+    IS_UNORDERED.set(true);
+}
+
+/// Whether the section of the one lock has such an update.
+pub(super) fn is_unordered() -> bool {
+    IS_UNORDERED.get()
+}
+
+/// If so, gives the lock up, publishes, and says that it has. A thread that stands still may hold a stream, so this flushes none.
+pub(super) fn end_if_unordered() -> bool {
+    let end = || {
+        for call in [Call::UnlockOwn(lock()), Call::Publish] {
+            runtime::call(call).expect("the lock is held, and a publication is never refused");
+        }
+    };
+    let is_unordered = IS_UNORDERED.replace(false);
+    if is_unordered {
+        heap::before(&Call::UnlockOwn(lock()));
+        runtime::interrupts::holding_others(end);
+    }
+    is_unordered
 }
 
 /// Counts an instruction of the run, and tells whether the run must end before it.
@@ -78,10 +108,11 @@ pub(super) fn goes_on_after(site: u64) -> bool {
 
 /// Runs what ends a run, and notes how long that takes.
 pub(super) fn time_ending(end: impl FnOnce()) {
-    let began = Instant::now();
+    let began = clock::now();
     end();
     PACE.with(|pace| {
-        pace.short_gap = (began.elapsed() / GAP_SHARE).clamp(*SHORT_GAP.start(), *SHORT_GAP.end())
+        pace.short_gap =
+            (clock::now().saturating_sub(began) / GAP_SHARE).clamp(*SHORT_GAP.start(), *SHORT_GAP.end())
     });
 }
 

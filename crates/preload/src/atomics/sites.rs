@@ -118,16 +118,6 @@ pub fn instruction_at(address: usize) -> Option<(Instruction, Kind)> {
     SITES.with(|sites| sites.traps.get(&address).copied())
 }
 
-/// The instruction at an address of the program's code as it was compiled, with its kind if it traps.
-pub fn decode_at(address: usize) -> (Instruction, Option<Kind>) {
-    if let Some((instruction, kind)) = instruction_at(address) {
-        return (instruction, Some(kind));
-    }
-    let end =
-        SITES.with(|sites| sites.files.iter().find(|it| it.code.contains(&address)).map(|it| it.code.end));
-    (decode(address..end.unwrap_or(address)), None)
-}
-
 /// The first instruction in a part of a file's code.
 fn decode(Range { start, end }: Range<usize>) -> Instruction {
     // SAFETY: the bytes lie in a file's code, or there are none.

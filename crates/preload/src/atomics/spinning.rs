@@ -5,12 +5,14 @@
 //! made to pass on its own writes, and is shown the news. That ends the loop if the store that it awaits has been
 //! published. If the loop goes on for long, the user is told where it is.
 //!
+//! A loop that counts or computes as it polls looks like any other work. So a thread that has not synchronised for a while
+//! is shown the news too, and more rarely made to pass on its writes.
+//!
 //! The timer shares its signal with the [interrupts](runtime::interrupts) of other threads' atomics.
 
 use super::{is_worker, kept, refresh, runs, sites};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
-use crate::base::{actions, commons, image, stop};
-use crate::synchronisation::note_polling;
+use crate::base::{actions, commons, image, single_thread, stop};
 use crate::{heap, restart};
 use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
@@ -26,6 +28,9 @@ use std::time::Duration;
 pub const TICK: c_int = INTERRUPT_SIGNAL;
 /// The timer counts the thread's processor time, so it never ends a sleep.
 const TICK_NANOSECONDS: i64 = 4_000_000;
+/// A thread that does not synchronise is shown the news after so many ticks, and passes on its writes after so many.
+const TICKS_PER_REFRESH: u32 = 16;
+const TICKS_PER_PUBLICATION: u32 = 256;
 /// A loop has several instructions, and a tick may come at any of them.
 const STATES_KEPT: usize = 32;
 /// A thread has stopped spinning when so many ticks in a row have found it in a new state.
@@ -45,6 +50,8 @@ static IS_WATCHED: Flag = Flag::new();
 static IS_POLLING: Flag = Flag::new();
 /// How often in a row it has come to a fence in one state, with no other call between.
 static SAME_FENCES: AtomicU32 = AtomicU32::new(0);
+/// The ticks since it last synchronised, or passed on its writes.
+static QUIET_TICKS: AtomicU32 = AtomicU32::new(0);
 static STATE_AT_FENCE: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
@@ -98,6 +105,7 @@ pub fn is_watched() -> bool {
 
 /// To be told of each call that the program's synchronisation makes.
 pub fn note_progress() {
+    QUIET_TICKS.store(0, Relaxed);
     SAME_FENCES.store(0, Relaxed);
     if IS_POLLING.replace(false) {
         WATCH.with(|watch| watch.deadline = None);
@@ -121,7 +129,6 @@ pub fn around_fence(context: &ucontext_t, fence: impl FnOnce()) {
         ));
     }
     fence();
-    note_polling();
     SAME_FENCES.store(count, Relaxed);
 }
 
@@ -138,7 +145,6 @@ pub fn rest() {
         pass_on_stores();
     }
     refresh();
-    note_polling();
 }
 
 /// To be told of each `sched_yield` before that. libc's function has no frame, so its caller is on top of the stack.
@@ -171,14 +177,21 @@ extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
         return;
     }
     let site = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
+    let quiet_ticks = QUIET_TICKS.fetch_add(1, Relaxed).wrapping_add(1);
+    if quiet_ticks.is_multiple_of(TICKS_PER_REFRESH) && is_worker() && !single_thread::is_single() {
+        runtime::interrupts::serve_soon();
+    }
     if !sites::is_programs_code(site) {
         return;
     }
     kept::tick();
+    if quiet_ticks >= TICKS_PER_PUBLICATION && is_worker() && !single_thread::is_single() {
+        QUIET_TICKS.store(0, Relaxed);
+        pass_on_stores();
+    }
     if WATCH.with(|watch| watch.has_seen(state_of(context))) {
         pass_on_stores();
         refresh();
-        note_polling();
         IS_POLLING.set(true);
         note_spin(site);
     }
@@ -218,7 +231,7 @@ fn note_spin(site: usize) {
     });
 }
 
-fn place_of(site: usize) -> String {
+pub(super) fn place_of(site: usize) -> String {
     let source =
         || image::around(site).and_then(|file| Lines::of(file.path())?.at((site - file.base) as u64));
     runtime::privately(source).unwrap_or_else(|| format!("{site:#x}"))

@@ -9,6 +9,7 @@ use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
+use lockclock_protocol::job::Consistency;
 use std::marker::PhantomData;
 
 /// The address space of one record. Only what is touched costs anything.
@@ -42,6 +43,7 @@ pub enum Place {
     Settings,
     FortransRandom,
     Tokens,
+    Crawling,
 }
 
 impl Place {
@@ -84,6 +86,21 @@ impl<T> Record<T> {
         // SAFETY: the place is this record's, and no other worker uses it while we hold its lock.
         locked(self.0.address(), || work(unsafe { &mut *(self.0.address() as *mut T) }))
     }
+
+    /// The same for a change that others only [glance at](Self::glance_at). It is published at once, since a mutex that does
+    /// not publish would not hand over what was written under the record's lock.
+    pub fn announce<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
+        let result = self.with(work);
+        if !is_alone() && runtime::welcome().job.consistency != Consistency::Release {
+            runtime::call(Call::PublishAroundSections).expect("a publication is never refused");
+        }
+        result
+    }
+}
+
+/// Whether the program has asked for this lock. Those of atomic words have odd names.
+pub fn is_programs(LockId(Address(name)): LockId) -> bool {
+    name.is_multiple_of(2) && !COMMONS.contains(&(name as usize))
 }
 
 /// Whether this worker holds a lock that is not a record's.

@@ -3,6 +3,7 @@
 
 pub mod actions;
 pub mod arenas;
+pub mod clock;
 pub mod commons;
 pub mod context;
 pub mod cores;

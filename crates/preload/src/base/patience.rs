@@ -28,7 +28,7 @@ pub(crate) fn deadline(clock: clockid_t, moment: timespec) -> Option<Deadline> {
     let nanoseconds = u32::try_from(moment.tv_nsec).ok().filter(|&count| count < 1_000_000_000)?;
     let moment = Duration::new(moment.tv_sec.max(0) as u64, nanoseconds);
     match clock {
-        libc::CLOCK_MONOTONIC => Some(Deadline::Monotonic(moment)),
+        libc::CLOCK_MONOTONIC => Some(Deadline::Monotonic(super::clock::on_own_clock(moment))),
         libc::CLOCK_REALTIME => Some(Deadline::Realtime(moment)),
         _ => None,
     }

@@ -95,6 +95,31 @@ impl SystemCall {
         Some(words.first_chunk()?.map(u64::from_ne_bytes))
     }
 
+    /// Whether it gives the working directory, looks a name up there, or hands it on to a new process.
+    pub fn uses_working_directory(self) -> bool {
+        let signature = self.signature();
+        let is_name = |&index: &usize| match self.number {
+            SYS_memfd_create | SYS_mq_open | SYS_mq_unlink => false,
+            SYS_symlink | SYS_symlinkat => index > 0,
+            SYS_getxattr | SYS_lgetxattr | SYS_setxattr | SYS_lsetxattr | SYS_removexattr
+            | SYS_lremovexattr => index == 0,
+            _ => true,
+        };
+        let begins_here = |&index: &usize| {
+            let has_folder = index > 0
+                && matches!(signature[index - 1], Descriptor)
+                && self.number != SYS_inotify_add_watch;
+            !has_folder || self.arguments[index - 1] as c_int == AT_FDCWD
+        };
+        let mut names = (0..signature.len())
+            .filter(|&index| matches!(signature[index], Pointer(Use::Text)))
+            .filter(is_name)
+            .filter(begins_here);
+        self.number == SYS_getcwd
+            || self.clone_flags().is_some()
+            || names.any(|index| self.text(index).is_some_and(|name| !name.to_bytes().starts_with(b"/")))
+    }
+
     /// The string that it points to.
     pub fn text(self, index: usize) -> Option<&'static CStr> {
         CStr::from_bytes_with_nul(self.places(index).next()?).ok()

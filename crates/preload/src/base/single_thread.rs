@@ -3,10 +3,11 @@
 //!
 //! Why it is safe. The barrier that ended the last region showed `main` every write, so taking a lock has nothing to
 //! add. What it writes counts as written outside any lock, and whatever lets another thread run publishes that first.
-//! The locks that it then holds are taken in earnest beforehand, and nobody else can be holding them. If `main` dies
+//! The locks that it then holds are taken in earnest beforehand, and nobody else can be holding them: a thread that
+//! leaves a region with a lock held [says so](before_idling), and nothing is elided after that. If `main` dies
 //! the job ends, so no section of its need be saved or discarded.
 
-use super::commons::{Place, Record};
+use super::commons::{self, Place, Record};
 use super::context::{Flag, MAIN, Solo, in_program, me};
 use lockclock::runtime;
 use lockclock_protocol::LockId;
@@ -32,18 +33,20 @@ pub fn is_single() -> bool {
 /// To be called before any `pthread_create`, which passes the news on.
 pub fn end() {
     if !HAS_OWN_THREADS.glance_at(|&has| has) {
-        HAS_OWN_THREADS.with(|has| *has = true);
+        HAS_OWN_THREADS.announce(|has| *has = true);
+    }
+}
+
+/// For a thread of a team, before the last barrier of a region, which passes the news on.
+pub fn before_idling() {
+    if runtime::inspect(|worker| worker.held().any(commons::is_programs)) {
+        end();
     }
 }
 
 /// Runs `region`, which has other threads work for this one and leaves them idle again.
 pub fn in_company(region: impl FnOnce()) {
     IN_COMPANY.during(region);
-}
-
-/// For the leader of such a region: says whether the others are at work, or all wait at a barrier that it has just passed.
-pub fn set_company(is_at_work: bool) {
-    IN_COMPANY.set(is_at_work);
 }
 
 /// Whether this worker holds the lock, in earnest or not.

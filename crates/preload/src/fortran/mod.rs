@@ -9,6 +9,7 @@ mod items;
 mod library;
 mod options;
 mod parameters;
+mod place;
 mod random;
 mod transfers;
 
@@ -21,6 +22,7 @@ use crate::base::stop;
 use crate::remote::{self, Carried, mapped};
 use libc::c_int;
 use library::{Function, Reference, function, procedures};
+use lockclock::runtime;
 use parameters::{Block, Form, Parameters, Results, Statement};
 use std::ptr::from_mut;
 
@@ -49,7 +51,11 @@ fn is_remote(unit: c_int) -> bool {
 }
 
 fn ask<A: Carried, R: Carried>(work: fn(A) -> Option<R>, argument: A) -> R {
-    remote::ask(MAIN, work, argument).flatten().unwrap_or_else(|| {
+    let ask = || {
+        place::tell_if_changed();
+        remote::ask(MAIN, work, argument)
+    };
+    runtime::pause::forbidden(ask).flatten().unwrap_or_else(|| {
         stop(format_args!(
             "used a Fortran unit, but main has not loaded libgfortran 5; link the program with it"
         ))
@@ -78,12 +84,14 @@ fn execute(statement: Statement) {
         && matches!(form, Form::Open | Form::Close)
     {
         // Whoever prints after this has synchronised with this thread, and so sees the mark.
-        IS_REDIRECTED.with(|is_redirected| is_redirected[index] = true);
+        IS_REDIRECTED.announce(|is_redirected| is_redirected[index] = true);
     }
     if !is_thread() || form == Form::Position && !is_remote(unit) {
         return statement.make_here();
     } else if matches!(form, Form::Position | Form::Close) {
         refuse_if_mapped(unit, true);
+    } else if matches!(form, Form::Open | Form::Inquire) {
+        place::tell_or_stop();
     }
     statement.store(ask(run_statement, (statement.function.reference(), statement.copy())));
 }

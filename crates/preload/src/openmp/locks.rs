@@ -5,7 +5,7 @@
 //! with the lock. Only if it has taken another lock meanwhile must it publish again before it unlocks.
 
 use super::exports::{call_site, exports, nothing};
-use super::{continuations, with_task};
+use super::with_task;
 use crate::base::context::Solo;
 use crate::base::stop;
 use crate::synchronisation::{insist, synchronise};
@@ -14,7 +14,6 @@ use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
-use std::arch::naked_asm;
 
 /// The locks that have no place in the program. This library lies at the same address in every worker.
 static UNNAMED: [u64; 2] = [0; 2];
@@ -113,30 +112,13 @@ extern "C" fn end_atomic() {
     unset((&raw const UNNAMED[1]).cast());
 }
 
-/// Defines functions that call others by way of the gate, where the thread may leave the rest to its leader.
-macro_rules! gated {
-    ($($name:ident = $function:ident;)*) => {$(
-        #[unsafe(naked)]
-        unsafe extern "C" fn $name() {
-            naked_asm!("lea r11, [rip + {}]", "jmp {}", sym $function, sym continuations::gate)
-        }
-    )*};
-}
-
-gated! {
-    gated_critical = begin_critical;
-    gated_named_critical = set;
-    gated_atomic = begin_atomic;
-}
-
 // Nothing sets up or destroys a lock, since its bytes are never looked at.
 exports! {
-    gated_named_critical: GOMP_critical_name_start;
-    gated_critical: GOMP_critical_start;
+    begin_critical: GOMP_critical_start;
     end_critical: GOMP_critical_end;
-    gated_atomic: GOMP_atomic_start;
+    begin_atomic: GOMP_atomic_start;
     end_atomic: GOMP_atomic_end;
-    set: omp_set_lock, omp_set_lock_;
+    set: GOMP_critical_name_start, omp_set_lock, omp_set_lock_;
     test: omp_test_lock, omp_test_lock_;
     set_nestable: omp_set_nest_lock, omp_set_nest_lock_;
     test_nestable: omp_test_nest_lock, omp_test_nest_lock_;

@@ -130,10 +130,3 @@ pub fn next_one() -> Option<u64> {
 pub extern "C" fn await_turn() {
     with_loop(|current, team| current.queue.as_mut().map(|queue| queue.await_turn(team)));
 }
-
-/// Whether other members may be waiting for this one to pass on the turn of an ordered loop.
-pub fn is_in_ordered_chunk() -> bool {
-    with_task(|task| {
-        task.current_loop.and_then(|current| current.queue).is_some_and(|queue| queue.is_running())
-    })
-}

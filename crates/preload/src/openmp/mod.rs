@@ -6,7 +6,6 @@
 //! static loops takes no lock, and adds one small write to the program's own.
 
 mod allocators;
-pub mod continuations;
 mod dealer;
 mod decks;
 mod exports;

@@ -27,10 +27,6 @@ impl Queue {
         self.running = Some((chunk, false));
     }
 
-    pub fn is_running(&self) -> bool {
-        self.running.is_some()
-    }
-
     /// Waits until all earlier chunks have ended.
     pub fn await_turn(&mut self, team: Team) {
         if let Some((chunk, has_turn @ false)) = &mut self.running {

@@ -31,7 +31,6 @@ impl Region {
             lineage: Lineage { thread_locals: thread_locals::own(), ..lineage },
             first_loop: None,
             reductions: Reductions::NONE,
-            was_single: single_thread::is_single(),
         }
     }
 

@@ -3,7 +3,6 @@
 //! A thread has the same number in every region, so it keeps its `threadprivate` data, and the pages of its part
 //! of each array stay on its machine.
 
-use super::continuations;
 use super::region::Region;
 use super::settings::Settings;
 use super::team::Team;
@@ -63,10 +62,7 @@ pub fn team_of(size: u32, depth: usize, settings: &Settings) -> Team {
 
 /// Has the other members of the region's team begin it.
 pub fn fork(region: Region, depth: usize) {
-    let whole = with_pool(depth, |pool| pool.whole());
-    let first_barrier = region.team.next_barrier() + u64::from(region.team.size == whole.size);
-    continuations::foretell(region.team, region.address(), first_barrier);
-    whole.broadcast(|| Order::Run(region));
+    with_pool(depth, |pool| pool.whole()).broadcast(|| Order::Run(region));
 }
 
 /// Lets this thread's pools end, since it is ending itself.

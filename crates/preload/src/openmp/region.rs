@@ -1,12 +1,16 @@
 //! A region, as each member of its team runs it.
 
+use super::exports::set_call_site;
 use super::lineage::Lineage;
 use super::loops::{self, Plan};
 use super::settings::Settings;
 use super::task_reductions::Reductions;
 use super::team::Team;
-use super::{Body, Task, continuations};
+use super::{Body, Task};
+use crate::base::single_thread;
+use crate::services::settings;
 use lockclock::runtime;
+use lockclock_protocol::call::Call;
 
 /// All that a thread needs to take part in a region.
 #[derive(Clone, Copy)]
@@ -18,8 +22,6 @@ pub struct Region {
     /// In a combined construct, such as `parallel for`, the loop has begun when the body does.
     pub first_loop: Option<Plan>,
     pub reductions: Reductions,
-    /// Its leader is `main`, and no thread outside it was running as it began.
-    pub was_single: bool,
 }
 
 impl Region {
@@ -39,8 +41,26 @@ impl Region {
         Task { lineage, team, region, reductions: self.reductions, ..Task::initial(self.settings) }.run(
             || {
                 self.first_loop.inspect(|&plan| loops::begin(plan));
-                continuations::run(self.body, team, self.was_single, stays);
+                self.body.run();
+                // The last barrier has no call of its own, and is named as if by one at the body's first byte.
+                set_call_site(region + 1);
+                pass_last_barrier(team, stays);
             },
         );
+    }
+}
+
+fn pass_last_barrier(team: Team, stays: bool) {
+    if team.is_alone() {
+        return;
+    }
+    if !team.is_leader() {
+        single_thread::before_idling();
+    }
+    if stays {
+        runtime::call(Call::Stay).expect("a promise is never refused");
+        settings::putting_off(|| team.barrier());
+    } else {
+        team.barrier();
     }
 }

@@ -11,6 +11,8 @@ use std::env;
 pub struct Settings {
     /// The size of a team, at this level of nesting and at each below it.
     pub threads: [u32; MAX_ACTIVE_LEVELS],
+    /// Whether the program or the environment has given those. If not, an inner team has the cores of its one machine.
+    pub has_sizes: bool,
     pub thread_limit: u32,
     pub max_active_levels: usize,
     /// Whether a team may be smaller than was asked. It never is.
@@ -34,13 +36,14 @@ impl Settings {
         let is_nested =
             read("OMP_NESTED", boolean).unwrap_or(sizes.as_ref().is_some_and(|sizes| sizes.len() > 1));
         let levels = read("OMP_MAX_ACTIVE_LEVELS", |text| text.parse().ok());
-        // An inner team stays on one machine.
-        let sizes = sizes.unwrap_or_else(|| vec![processors(), cores()]);
+        let has_sizes = sizes.is_some();
+        let sizes = sizes.unwrap_or_else(|| vec![processors()]);
         if read("OMP_CANCELLATION", boolean) == Some(true) {
             runtime::warn(format_args!("OMP_CANCELLATION is ignored, so `cancel` constructs do nothing"));
         }
         Self {
             threads: std::array::from_fn(|level| sizes[level.min(sizes.len() - 1)]),
+            has_sizes,
             thread_limit: read("OMP_THREAD_LIMIT", positive).unwrap_or(i32::MAX as u32),
             max_active_levels: levels
                 .unwrap_or(if is_nested { usize::MAX } else { 1 })
@@ -61,7 +64,11 @@ impl Settings {
         if lineage.active_level >= self.max_active_levels {
             return 1;
         }
-        let wanted = if asked == 0 { self.threads[0] } else { asked };
+        let wanted = match asked {
+            0 if !self.has_sizes && lineage.active_level > 0 => cores(),
+            0 => self.threads[0],
+            asked => asked,
+        };
         wanted.min(self.thread_limit / lineage.threads()).max(1)
     }
 
@@ -84,6 +91,7 @@ impl Settings {
     pub fn set_threads(&mut self, threads: u32) {
         let is_uniform = self.threads.iter().all(|&size| size == self.threads[0]);
         self.threads[..if is_uniform { MAX_ACTIVE_LEVELS } else { 1 }].fill(threads);
+        self.has_sizes = true;
     }
 }
 

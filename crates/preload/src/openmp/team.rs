@@ -12,23 +12,11 @@ use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Barrier, Call, Question};
 use lockclock_protocol::{CondId, LockId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use std::mem::MaybeUninit;
 
 /// Room for whatever is broadcast with one barrier.
 type Mailbox = MaybeUninit<[u64; 64]>;
-
-/// Something that any member can tell the others with a barrier.
-#[derive(Clone, Copy)]
-pub enum Flag {
-    /// The leader is to look for [continuations](super::continuations).
-    Deferred,
-    /// It has come only to object to that.
-    Objection,
-}
-
-/// The last few barriers for which a flag was raised, each at its number modulo the length. One may be raised a barrier ahead.
-type Raised = [u64; 4];
 
 /// Counts the chunks of all of a team's ordered loops.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -42,11 +30,9 @@ pub struct Guarded {
 }
 
 /// A team's record in the shared heap. It starts as zeroes, and its address names the barrier and the lock.
-/// Each member's snapshot follows it, and then the changes to each.
 #[repr(C)]
 struct Record {
     mailboxes: [Mailbox; 2],
-    flags: [Raised; 2],
     guarded: Guarded,
 }
 
@@ -56,10 +42,6 @@ pub struct History {
     barriers: u64,
     pub next_turn: Turn,
     pub deals: decks::History,
-    /// The bodies of the regions in which a member has objected.
-    pub objections: FxHashSet<usize>,
-    /// In the leader: the barriers and bodies after which, last time, the next barrier had continuations.
-    pub heralds: FxHashSet<usize>,
 }
 
 static HISTORIES: Solo<FxHashMap<*mut Record, History>> = Solo::new();
@@ -79,17 +61,11 @@ impl Team {
 
     /// A new team, as its leader sees it.
     pub fn new(size: u32) -> Self {
-        let bytes = size_of::<Record>() + 2 * size as usize * PAGE_SIZE;
-        Self { record: allocate(bytes, PAGE_SIZE).cast(), size, number: 0 }
+        Self { record: allocate(size_of::<Record>(), PAGE_SIZE).cast(), size, number: 0 }
     }
 
     pub fn seen_by(self, number: u32) -> Self {
         Self { number, ..self }
-    }
-
-    /// The team as each of its members sees it, in order.
-    pub fn members(self) -> impl Iterator<Item = Self> {
-        (0..self.size).map(move |number| self.seen_by(number))
     }
 
     pub fn is_alone(self) -> bool {
@@ -104,47 +80,14 @@ impl Team {
         HISTORIES.with(|histories| work(histories.entry(self.record).or_default()))
     }
 
-    /// Passes the team's barrier, and gives the number of that meeting.
-    pub fn barrier(self) -> u64 {
-        let number = self.next_barrier();
+    pub fn barrier(self) {
         if !self.is_alone() {
             self.wait();
         }
-        number
     }
 
-    pub fn next_barrier(self) -> u64 {
+    fn next_barrier(self) -> u64 {
         self.history(|history| history.barriers + 1)
-    }
-
-    /// Raises a flag for the barrier of that number, which is the next or the one after.
-    pub fn raise(self, flag: Flag, number: u64) {
-        if !self.is_raised(flag, number) {
-            // SAFETY: all who write there before that barrier write the same.
-            unsafe { self.cell(flag, number).write_volatile(number) }
-        }
-    }
-
-    /// Whether a member has raised it for the barrier of that number. That is sure once the barrier has been passed.
-    pub fn is_raised(self, flag: Flag, number: u64) -> bool {
-        // SAFETY: the cell is in the record.
-        unsafe { self.cell(flag, number).read_volatile() == number }
-    }
-
-    fn cell(self, flag: Flag, number: u64) -> *mut u64 {
-        // SAFETY: a team of several has a record.
-        let raised = unsafe { &raw mut (*self.record).flags[flag as usize] };
-        raised.cast::<u64>().wrapping_add(number as usize % Raised::default().len())
-    }
-
-    /// The page on which this member leaves its snapshot.
-    pub fn snapshot<Page>(self) -> *mut Page {
-        self.record.wrapping_add(1).wrapping_byte_add(self.number as usize * PAGE_SIZE).cast()
-    }
-
-    /// The page on which the leader tells it what has become of that.
-    pub fn changes<Page>(self) -> *mut Page {
-        self.snapshot::<Page>().wrapping_byte_add(self.size as usize * PAGE_SIZE)
     }
 
     /// A barrier that brings every member what the leader has composed.

@@ -7,7 +7,7 @@ use super::loops::{self, Ordering, Plan};
 use super::region::Region;
 use super::schedule::{Iterations, Kind, Schedule};
 use super::task_reductions::Reductions;
-use super::{Body, Function, allocate, continuations, free, team, with_task};
+use super::{Body, Function, allocate, free, team, with_task};
 use libc::c_void;
 
 /// Where a call puts a bound of the next iterations. A loop that the compiler schedules by itself has none.
@@ -137,6 +137,12 @@ extern "C" fn end_copying_single(variables: *mut c_void) {
     team().broadcast(|| variables);
 }
 
+/// It tells the forms that can be cancelled that they have not been.
+extern "C" fn barrier() -> bool {
+    team().barrier();
+    false
+}
+
 exports! {
     signed::fixed::<STATIC>: GOMP_loop_static_start;
     signed::fixed::<DYNAMIC>: GOMP_loop_dynamic_start, GOMP_loop_nonmonotonic_dynamic_start,
@@ -192,7 +198,7 @@ exports! {
     start_copying_single: GOMP_single_copy_start;
     end_copying_single: GOMP_single_copy_end;
 
-    continuations::barrier: GOMP_barrier, GOMP_barrier_cancel, GOMP_loop_end, GOMP_loop_end_cancel, GOMP_sections_end,
+    barrier: GOMP_barrier, GOMP_barrier_cancel, GOMP_loop_end, GOMP_loop_end_cancel, GOMP_sections_end,
         GOMP_sections_end_cancel;
     nothing: GOMP_loop_end_nowait, GOMP_sections_end_nowait, GOMP_ordered_end, GOMP_cancel, GOMP_cancellation_point,
         GOMP_doacross_post, GOMP_doacross_wait, GOMP_doacross_ull_post, GOMP_doacross_ull_wait;

@@ -9,7 +9,7 @@ use crate::base::context::{ACTIVE, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::descriptors;
-use crate::services::{mappings, output};
+use crate::services::{mappings, output, settings};
 use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
 use crate::trap::forward;
 use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
@@ -53,6 +53,7 @@ pub fn start() {
 }
 
 fn fork_for_program() -> pid_t {
+    settings::stop_if_astray();
     mappings::transfers::before_spawn();
     output::flush_streams();
     output::before_spawn();
@@ -158,6 +159,6 @@ fn latest(is_wanted: impl Fn(&(pid_t, WorkerId)) -> bool) -> Option<(pid_t, Work
 
 fn list(child: pid_t) {
     if child > 0 && in_program() {
-        PARENTS.with(|parents| _ = parents.try_push((child, me())));
+        PARENTS.announce(|parents| _ = parents.try_push((child, me())));
     }
 }

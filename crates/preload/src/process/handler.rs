@@ -16,6 +16,7 @@ use crate::libraries::loader;
 use crate::restart::files;
 use crate::services::output::{self, write_output};
 use crate::services::{mappings, settings, streams};
+use crate::stdlib::clocks;
 use crate::synchronisation;
 use crate::trap::dispatch::is_watched;
 use crate::trap::sequel::Sequel;
@@ -38,13 +39,15 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     if number == libc::SYS_sched_yield && !is_watched() && atomics::is_worker() {
         spinning::note_yield(context);
     }
-    let emulated = match is_watched() {
-        _ if is_rank() => masks::keep_open(call, context).or_else(|| rank::consider(call)),
+    let emulated = clocks::emulate(call, site as usize).or_else(|| match is_watched() {
+        _ if is_rank() => masks::keep_open(call, context)
+            .or_else(|| call.with_timers_span(SystemCall::make_staged))
+            .or_else(|| rank::consider(call)),
         true => files::concerns(call).then(|| call.make()),
         false => masks::keep_open(call, context)
             .or_else(|| loader::steer(call, site as usize))
             .or_else(|| consider(call)),
-    };
+    });
     let registers = &mut context.uc_mcontext.gregs;
     match emulated {
         Some(Ok(value)) => registers[REG_RAX as usize] = value as i64,
@@ -75,7 +78,9 @@ fn consider(call: SystemCall) -> Emulated {
             return sent;
         }
     }
-    make_for_program(call)
+    settings::refuse_if_astray(call);
+    let make_now = |call| make_for_program(call).unwrap_or_else(|| call.make_staged());
+    call.with_timers_span(make_now).or_else(|| make_for_program(call))
 }
 
 fn make_for_program(call: SystemCall) -> Emulated {
@@ -88,7 +93,7 @@ fn make_for_program(call: SystemCall) -> Emulated {
 
 /// Whether a stub will not do, whoever makes the call.
 fn needs_making(call: SystemCall) -> bool {
-    pointers::may_be_shared(call) || files::concerns(call)
+    pointers::may_be_shared(call) || files::concerns(call) || call.sleeps_until().is_some()
 }
 
 /// libc makes these in the middle of a `fprintf`, which must not be cut in two.
@@ -102,10 +107,14 @@ fn make_here(call: SystemCall) -> Emulated {
     let hears = channels::before(call);
     // In a stub, another thread's interrupt would end the wait.
     let may_wait = || !is_alone() && channels::may_wait(call);
-    if !(sequel.is_needed() || hears || needs_making(call) || may_wait()) {
+    let enters = [libc::SYS_chdir, libc::SYS_fchdir].contains(&call.number);
+    if !(sequel.is_needed() || hears || enters || needs_making(call) || may_wait()) {
         return None;
     }
     let result = call.make_staged();
+    if enters && result.is_ok() {
+        settings::note_entry();
+    }
     if hears {
         synchronisation::refresh();
     }

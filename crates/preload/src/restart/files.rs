@@ -3,7 +3,7 @@
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
 use super::{REQUESTS, ask, connect, inherited, is_active, or_wait};
-use crate::base::context::is_child;
+use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::signature::Argument;
 use crate::base::spans::{Span, TO_END};
@@ -11,12 +11,14 @@ use crate::base::system_call::{Emulated, SystemCall, borrow};
 use libc::*;
 use lockclock::interpose::Use;
 use lockclock::runtime::{self, pause};
+use lockclock_sys::clock;
 use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL, ToWorker, encode};
 use rustix::fs::{AtFlags, FileType, OFlags, fcntl_getfl, fstat, statat, tell};
 use rustix::io::Errno;
 use std::ffi::OsStr;
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -102,7 +104,7 @@ fn read_input(call: SystemCall) -> Result<usize, Errno> {
 /// Makes a call that [`concerns`] the warden. Its pointers must be private.
 fn make(call: SystemCall) -> Result<usize, Errno> {
     if call.sleeps() {
-        return outlast_pauses(call, |call| Some(call.make_raw())).expect("it is made here");
+        return outlast_pauses(call, |call| Some(call.sleep())).expect("it is made here");
     } else if !may_change(call) && runtime::privately(|| use_of_extras(call).next().is_none()) {
         return if is_input(call) { read_input(call) } else { call.make_raw() };
     }
@@ -183,7 +185,7 @@ pub fn outlast_pauses(mut call: SystemCall, make: impl Fn(SystemCall) -> Emulate
         call = unsafe { call.with(index + 1, left.addr()) };
     }
     loop {
-        let before = (REQUESTS.load(Relaxed), runtime::signals_relayed(), warden::since_boot());
+        let before = (REQUESTS.load(Relaxed), runtime::signals_relayed(), clock::now());
         let result = make(call);
         if result != Some(Err(Errno::INTR))
             || REQUESTS.load(Relaxed) == before.0
@@ -195,7 +197,7 @@ pub fn outlast_pauses(mut call: SystemCall, make: impl Fn(SystemCall) -> Emulate
         call = unsafe {
             match length {
                 Some(index) => call.with(index, call.arguments[index + 1]),
-                None => shortened(call, warden::since_boot().saturating_sub(before.2), left),
+                None => shortened(call, clock::now().saturating_sub(before.2), left),
             }
         };
     }
@@ -278,11 +280,12 @@ fn change_of(call: SystemCall) -> Option<Change> {
     }
     let [a, b, c, _, e, _] = call.arguments;
     let name = |directory: usize, path: usize, follows| {
-        Some(Name {
-            directory: directory as RawFd,
-            path: OsStr::from_bytes(call.text(path)?.to_bytes()).into(),
-            follows,
-        })
+        let mut path = PathBuf::from(OsStr::from_bytes(call.text(path)?.to_bytes()));
+        // A deputy may be in its caller's directory, and the warden looks in the process's. One that is gone has no file to change.
+        if is_deputy() && directory as RawFd == AT_FDCWD && path.is_relative() {
+            path = std::env::current_dir().ok()?.join(path);
+        }
+        Some(Name { directory: directory as RawFd, path: path.into(), follows })
     };
     let open = |name: Option<Name>, flags: usize| match flags as c_int {
         _ if name.as_ref().is_some_and(is_pipe) => {

@@ -4,19 +4,26 @@
 //! OpenMP, whose threads are created once, and then serve regions between which `main` does all sorts of things.
 
 use crate::base::commons::{Place, Record};
-use crate::base::context::{Flag, Solo, in_program, is_alone};
+use crate::base::context::{Flag, IS_PROGRAMS, Solo, in_program, is_alone};
 use crate::base::dispositions::Disposition;
+use crate::base::interposers::interposers;
 use crate::base::iostreams::{self, Format};
 use crate::base::program::environ;
 use crate::base::signal_set::SIGNALS;
 use crate::base::stop;
 use crate::base::stores::settle;
 use crate::base::stream_fields::{stderr, stdin, stdout};
+use crate::base::system_call::SystemCall;
 use libc::{FILE, c_long};
 use lockclock::runtime;
+use rustc_hash::FxBuildHasher;
 use rustix::fs::Mode;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, CString};
+use std::hash::BuildHasher;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// More than there are kinds of setting.
 const KINDS: usize = 128;
@@ -25,16 +32,17 @@ const SETTING_BYTES: usize = 2 * libc::PATH_MAX as usize;
 
 unsafe extern "C" {
     static mut timezone: c_long;
-    safe fn tzset();
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Setting {
     /// Its address, which is in the shared heap.
     Environment(usize),
-    TimeZone(c_long),
+    /// Its offset from UTC, and the [`ZONE`].
+    TimeZone(c_long, u64),
     Locale(CString),
-    Folder(Option<CString>),
+    /// Its path, and the [`ENTRIES`] so far. Another directory may have come to have the same path.
+    Folder(Option<CString>, u64),
     FileMask(libc::mode_t),
     /// `stdin`, `stdout` and `stderr`, to which a program may assign streams of its own.
     Standard([usize; 3]),
@@ -64,6 +72,15 @@ static BOARD: Record<Board> = unsafe { Record::at(Place::Settings) };
 static KNOWN: Solo<Option<Settings>> = Solo::new();
 /// Whether a system call may have changed a setting that only another can read.
 static IS_KERNELS_CHANGED: Flag = Flag::new();
+/// How often this thread has changed its directory, or followed another's change.
+static ENTRIES: AtomicU64 = AtomicU64::new(0);
+/// The program's directory and why this thread cannot enter it, if it cannot. The flag says whether there is one.
+static ASTRAY: Solo<Option<(CString, Errno)>> = Solo::new();
+static IS_ASTRAY: Flag = Flag::new();
+/// How often its directory or its mask may have changed.
+static PLACE_CHANGES: AtomicU64 = AtomicU64::new(0);
+/// A hash of `TZ`, as of the last `tzset`. Two zones may differ only in summer.
+static ZONE: AtomicU64 = AtomicU64::new(0);
 static IS_SUSPENDED: Flag = Flag::new();
 static IS_PUT_OFF: Flag = Flag::new();
 
@@ -83,13 +100,13 @@ impl Setting {
     fn all() -> Vec<Self> {
         let mut blanks = vec![
             Self::Environment(0),
-            Self::TimeZone(0),
+            Self::TimeZone(0, 0),
             Self::Locale(CString::default()),
             Self::Standard([0; 3]),
         ];
         blanks.extend((0..iostreams::COUNT).map(|index| Self::Iostream(index, None)));
         blanks.extend((0..iostreams::HOOKS.len()).map(|index| Self::Hook(index, 0)));
-        blanks.extend([Self::Folder(None), Self::FileMask(0)]);
+        blanks.extend([Self::Folder(None, u64::MAX), Self::FileMask(0)]);
         blanks.extend(SIGNALS.map(|signal| Self::Disposition(Disposition::of(signal))));
         blanks.into_iter().map(|blank| blank.successor().unwrap_or(blank)).collect()
     }
@@ -100,10 +117,11 @@ impl Setting {
         let current = unsafe {
             match self {
                 Self::Locale(name) if name.as_c_str() == locale() => return None,
+                &Self::Folder(_, entries) if entries == ENTRIES.load(Relaxed) => return None,
                 Self::Environment(_) => Self::Environment(environ.addr()),
-                Self::TimeZone(_) => Self::TimeZone(timezone),
+                Self::TimeZone(..) => Self::TimeZone(timezone, ZONE.load(Relaxed)),
                 Self::Locale(_) => Self::Locale(locale().into()),
-                Self::Folder(_) => Self::Folder(rustix::process::getcwd(Vec::new()).ok()),
+                Self::Folder(..) => Self::Folder(own_folder(), ENTRIES.load(Relaxed)),
                 Self::FileMask(_) => Self::FileMask(file_mask().bits()),
                 Self::Standard(_) => Self::Standard([stdin, stdout, stderr].map(<*mut FILE>::addr)),
                 &Self::Iostream(index, _) => Self::Iostream(index, Format::of(index)),
@@ -114,26 +132,24 @@ impl Setting {
         if current == *self { None } else { Some(current) }
     }
 
-    /// Puts it in force, and gives it as it then is here. An error is a complaint about the working directory.
-    fn adopt(self) -> (Self, Result<(), String>) {
-        if self.successor().is_none() {
-            return (self, Ok(()));
+    /// Puts it in force, and gives it as it then is here.
+    fn adopt(self) -> Self {
+        if let Self::Folder(folder, _) = self {
+            enter(folder.clone().unwrap_or_default());
+            return Self::Folder(folder, ENTRIES.load(Relaxed));
+        } else if self.successor().is_none() {
+            return self;
         }
-        let mut outcome = Ok(());
         // SAFETY: another thread of the same program had it in force.
         unsafe {
             match &self {
                 &Self::Environment(address) => environ = address as _,
-                Self::TimeZone(_) => tzset(),
+                Self::TimeZone(..) => tzset(),
                 Self::Locale(name) => _ = libc::setlocale(libc::LC_ALL, name.as_ptr()),
-                Self::Folder(Some(folder)) => {
-                    outcome = rustix::process::chdir(folder).map_err(|error| {
-                        format!(
-                            "cannot enter {folder:?} ({error}); every machine needs the working directory"
-                        )
-                    });
+                &Self::FileMask(mask) => {
+                    rustix::process::umask(Mode::from_raw_mode(mask));
+                    PLACE_CHANGES.fetch_add(1, Relaxed);
                 }
-                &Self::FileMask(mask) => _ = rustix::process::umask(Mode::from_raw_mode(mask)),
                 &Self::Standard([input, output, errors]) => {
                     settle(&raw mut stdin, input as _);
                     settle(&raw mut stdout, output as _);
@@ -142,11 +158,64 @@ impl Setting {
                 Self::Iostream(index, Some(format)) => format.apply_to(*index),
                 &Self::Hook(index, value) => iostreams::set_hook(index, value),
                 Self::Disposition(disposition) => disposition.adopt(),
-                Self::Folder(None) | Self::Iostream(_, None) => {}
+                Self::Folder(..) | Self::Iostream(_, None) => {}
             }
         }
-        (self.successor().unwrap_or(self), outcome)
+        self.successor().unwrap_or(self)
     }
+}
+
+/// `None` if it has been removed.
+fn own_folder() -> Option<CString> {
+    rustix::process::getcwd(Vec::new()).ok()
+}
+
+/// Follows another thread into a directory. That may have been left and removed since, so a failure need not matter.
+fn enter(folder: CString) {
+    let error = rustix::process::chdir(&folder).err().filter(|_| own_folder().as_ref() != Some(&folder));
+    PLACE_CHANGES.fetch_add(1, Relaxed);
+    IS_ASTRAY.set(error.is_some());
+    ASTRAY.with(|astray| *astray = error.map(|error| (folder, error)));
+}
+
+/// To be told when a call of the program's has changed its directory.
+pub fn note_entry() {
+    ENTRIES.fetch_add(1, Relaxed);
+    PLACE_CHANGES.fetch_add(1, Relaxed);
+    IS_ASTRAY.set(false);
+    ASTRAY.with(Option::take);
+}
+
+/// Stops the job if this call would use the directory that the thread has had to stay in.
+pub fn refuse_if_astray(call: SystemCall) {
+    if IS_ASTRAY.get() && call.uses_working_directory() {
+        stop_if_astray();
+    }
+}
+
+/// The same for something that surely would.
+pub fn stop_if_astray() {
+    if let Some((folder, error)) = ASTRAY.with(|astray| astray.clone()) {
+        stop(format_args!("cannot enter {folder:?} ({error}); every machine needs the working directory"));
+    }
+}
+
+/// A number that changes whenever [`place`] does.
+pub fn place_changes() -> u64 {
+    PLACE_CHANGES.load(Relaxed)
+}
+
+/// The program's working directory and its mask for new files, as this thread knows them.
+pub fn place() -> (Option<CString>, libc::mode_t) {
+    ASTRAY.with(|astray| (astray.clone().map(|(folder, _)| folder).or_else(own_folder), file_mask().bits()))
+}
+
+interposers! {
+    fn [tzset]() as real where IS_PROGRAMS.get() => {
+        let name = libc::getenv(c"TZ".as_ptr()).as_ref().map(|name| CStr::from_ptr(name));
+        ZONE.store(FxBuildHasher.hash_one(name), Relaxed);
+        real()
+    };
 }
 
 impl Settings {
@@ -162,11 +231,10 @@ impl Settings {
 
     /// To be called by the program's thread, before it begins.
     pub fn restore(&self) {
-        let adopt = |setting: Setting| match runtime::privately(|| setting.adopt()) {
-            (setting, Ok(())) => setting,
-            (_, Err(complaint)) => stop(format_args!("{complaint}")),
-        };
-        let all = self.all.iter().cloned().map(adopt).collect();
+        let all = runtime::privately(|| self.all.iter().cloned().map(Setting::adopt).collect());
+        if self.all.iter().any(|setting| matches!(setting, Setting::Folder(Some(_), _))) {
+            stop_if_astray();
+        }
         KNOWN.with(|known| *known = Some(Self { all, posts: self.posts }));
     }
 
@@ -174,11 +242,11 @@ impl Settings {
         iostreams::warn_of_locale();
         let asks_kernel = IS_KERNELS_CHANGED.get();
         IS_KERNELS_CHANGED.set(false);
-        let may_differ = |setting: &&mut Setting| asks_kernel || !matches!(setting, Setting::Folder(_));
+        let may_differ = |setting: &&mut Setting| asks_kernel || !matches!(setting, Setting::Folder(..));
         for (kind, setting) in self.all.iter_mut().take_while(may_differ).enumerate() {
             let Some(successor) = setting.successor() else { continue };
             *setting = successor;
-            BOARD.with(|board| {
+            BOARD.announce(|board| {
                 postcard::to_slice(setting, &mut board.encoded[kind]).expect("there is room for it");
                 self.posts += u64::from(self.posts == board.posts);
                 board.posts += 1;
@@ -197,12 +265,7 @@ impl Settings {
                 .collect()
         });
         for (kind, setting) in news {
-            let outcome;
-            (self.all[kind], outcome) = setting.adopt();
-            // The directory may have been left and removed since it was posted, so this need not be an error.
-            if let Err(complaint) = outcome {
-                runtime::warn(format_args!("a thread stays where it was, since it {complaint}"));
-            }
+            self.all[kind] = setting.adopt();
         }
     }
 }
@@ -216,6 +279,9 @@ fn is_time() -> bool {
 pub fn note_system_call(number: i64) {
     if [libc::SYS_chdir, libc::SYS_fchdir, libc::SYS_umask, libc::SYS_rt_sigaction].contains(&number) {
         IS_KERNELS_CHANGED.set(true);
+    }
+    if number == libc::SYS_umask {
+        PLACE_CHANGES.fetch_add(1, Relaxed);
     }
 }
 

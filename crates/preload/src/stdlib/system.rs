@@ -42,7 +42,6 @@ staged! {
 }
 
 staged! {
-    fn [clock_gettime](clock: clockid_t, time: *mut timespec => Updates(TIME)) -> c_int;
     fn [nanosleep](span: *const timespec => Reads(TIME), left: *mut timespec => Updates(TIME)) -> c_int;
     fn [clock_nanosleep](
         clock: clockid_t, flags: c_int, span: *const timespec => Reads(TIME), left: *mut timespec => Updates(TIME),

@@ -49,7 +49,7 @@ fn is_running(worker: WorkerId) -> bool {
 
 /// The thread may be waiting for what was just written. A publication would save open sections early.
 fn publish_before_waiting() {
-    crate::atomics::kept::give_up_for(&Call::Publish);
+    crate::atomics::kept::give_up();
     if runtime::inspect(|worker| worker.held().next().is_none()) {
         synchronisation::publish();
     }

@@ -20,7 +20,7 @@ pub enum Event {
     /// Take in the releases that this worker has posted. Until then, or its next other request, they may lie on its line.
     Collect(WorkerId),
     /// Interrupt every worker but the sender, and then call [`Node::handle_interrupted`](crate::node::Node::handle_interrupted).
-    Interrupt(Peer),
+    Interrupt(Peer, crate::wire::Interruption),
     /// Start a worker.
     Start {
         /// Its name.

@@ -7,7 +7,7 @@
 
 use crate::context::{Context, Event};
 use crate::wire::request::Reply;
-use crate::wire::{Mail, Message, Peer};
+use crate::wire::{Interruption, Mail, Message, Peer};
 use crate::{NodeId, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,9 +60,9 @@ impl Post {
     }
 
     /// Has every node interrupt its workers. Once all have, the sender gets an empty response in its own name.
-    pub fn interrupt(&mut self, sender: WorkerId, cx: &mut Context) {
+    pub fn interrupt(&mut self, sender: WorkerId, kind: Interruption, cx: &mut Context) {
         self.interrupting.insert(sender, cx.view.nodes().collect());
-        cx.broadcast(&Message::Interrupt(sender));
+        cx.broadcast(&Message::Interrupt(sender, kind));
     }
 
     pub fn handle_interrupted(&mut self, node: NodeId, sender: WorkerId, cx: &mut Context) {

@@ -23,3 +23,14 @@ pub enum Mail {
     /// The sender's process has ended, or its machine has been given up. A node says this on its behalf.
     Gone,
 }
+
+/// What an interrupt has the other workers do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Interruption {
+    /// Give up their stale pages, and go on.
+    Refresh,
+    /// Stand still, so that they see no part of what the sender is about to publish. Only for jobs that end if it dies.
+    Hold,
+    /// End that, and give up their stale pages.
+    Resume,
+}

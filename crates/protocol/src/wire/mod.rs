@@ -21,7 +21,7 @@ pub use disk::DiskMessage;
 pub use error::{Inconsistency, PeerError};
 pub(crate) use form::WellFormed;
 pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
-pub use mail::{Mail, Peer};
+pub use mail::{Interruption, Mail, Peer};
 pub use mesh::{Founding, MeshId, News, ToMesh};
 pub use page::{
     Borrowing, Claim, Claimed, Discarding, Fetched, Lent, Pin, Resume, Sharer, Surrender, ToPageHome,
@@ -89,7 +89,7 @@ pub enum Message {
         mail: Mail,
     },
     /// Interrupt all your workers but this one, which has asked for it.
-    Interrupt(WorkerId),
+    Interrupt(WorkerId, Interruption),
     /// That is done.
     Interrupted(WorkerId),
     /// About the data folders.
@@ -214,7 +214,7 @@ impl Message {
         matches!(
             self,
             Self::Mail { .. }
-                | Self::Interrupt(_)
+                | Self::Interrupt(..)
                 | Self::Interrupted(_)
                 | Self::Mesh(..)
                 | Self::PageUser(_, ToPageUser::WriteNotice { .. } | ToPageUser::Sharing(_))

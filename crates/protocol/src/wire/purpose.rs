@@ -47,7 +47,7 @@ impl Message {
             ) => Purpose::Fetches,
             Self::LockHome(..) | Self::LockUser(..) => Purpose::Grants,
             Self::PageHome(..) | Self::PageUser(..) | Self::Discard(..) => Purpose::Publications,
-            Self::WriteBack(..) | Self::Done(_) | Self::Interrupt(_) | Self::Interrupted(_) => {
+            Self::WriteBack(..) | Self::Done(_) | Self::Interrupt(..) | Self::Interrupted(_) => {
                 Purpose::Publications
             }
             Self::Mail { .. } => Purpose::Files,

@@ -7,7 +7,7 @@
 use crate::types::bias::Bias;
 use crate::types::call::{Access, Answer, Barrier, Outcome, Question};
 use crate::types::ids::Seat;
-use crate::wire::{Mail, Peer};
+use crate::wire::{Interruption, Mail, Peer};
 use crate::{CondId, LockId, WorkerId};
 use lockclock_memory::{Address, Block, Changes, Page, PageMap, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
@@ -95,7 +95,7 @@ pub enum Request {
     /// Not answered: carry this to another worker.
     Mail(Peer, Mail),
     /// Answered only by mail: have every other worker give up its stale pages before its program goes on.
-    Interrupt,
+    Interrupt(Interruption),
     /// Not answered: refuse my `Acquire`, `Sleep` or join, if it is still waiting.
     Cancel,
     /// Not answered: a publishing mutex does not pass on what I wrote under another lock, which I still hold.
@@ -131,7 +131,7 @@ impl Request {
     /// Whether a [`Reply::Done`] answers it. If so, the worker has acted on the one before.
     pub fn is_answered(&self) -> bool {
         !(self.is_posted()
-            || matches!(self, Self::Cancel | Self::Mail(..) | Self::Interrupt | Self::HeldBack { .. }))
+            || matches!(self, Self::Cancel | Self::Mail(..) | Self::Interrupt(_) | Self::HeldBack { .. }))
     }
 
     /// Whether it can lie on the line until another request follows, or the node comes to collect it.

@@ -1,4 +1,4 @@
-//! Updates that OpenMP's threads make as the last thing before a barrier, which the runtime may have the leader make for them.
+//! Updates that OpenMP's threads make as the last thing before a barrier.
 //!
 //! The model is the same statements without their pragmas, run for one thread after another.
 

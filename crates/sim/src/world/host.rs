@@ -150,7 +150,7 @@ impl World {
         match event {
             node::Event::Reply { worker, reply } => self.reply(worker, &reply),
             node::Event::Collect(worker) => self.collect(worker),
-            node::Event::Interrupt(sender) => {
+            node::Event::Interrupt(sender, _) => {
                 self.input(slot, |node, now| node.handle_interrupted(sender, now))
             }
             node::Event::Start { worker, .. } => self.spawn(worker, slot),

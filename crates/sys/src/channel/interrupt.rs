@@ -4,6 +4,8 @@
 //! thread's handler runs before its program can see anything that the node does afterwards. No signal is sent while one
 //! is pending, so a thread that sleeps through many interrupts has only one to handle.
 
+use crate::futex::Ticket;
+use rustix::thread::futex;
 use std::sync::atomic::{AtomicI32, AtomicU32, Ordering::SeqCst};
 
 /// glibc keeps this signal for `pthread_cancel`, so no program can block, await or handle it.
@@ -16,6 +18,7 @@ pub struct Interrupt {
     process: AtomicI32,
     thread: AtomicI32,
     is_pending: AtomicU32,
+    is_held: AtomicU32,
 }
 
 impl Interrupt {
@@ -30,8 +33,23 @@ impl Interrupt {
         self.is_pending.swap(0, SeqCst) != 0
     }
 
+    /// For the worker: sleeps for as long as it is to stand still. It must give up its stale pages afterwards.
+    pub fn await_leave(&self) {
+        while self.is_held.load(SeqCst) != 0 {
+            Ticket::on(&self.is_held, 1).wait(None);
+        }
+    }
+
     /// For the node.
-    pub(super) fn send(&self) {
+    pub(super) fn send(&self, is_held: bool) {
+        let was_held = self.is_held.swap(is_held.into(), SeqCst) != 0;
+        self.signal();
+        if was_held && !is_held {
+            futex::wake(&self.is_held, futex::Flags::empty(), 1).expect("the word is mapped");
+        }
+    }
+
+    fn signal(&self) {
         if self.is_pending.swap(1, SeqCst) == 0 {
             let (thread, process) = (self.thread.load(SeqCst), self.process.load(SeqCst));
             // SAFETY: it takes no pointer. It fails unless the two numbers belong together, so scribbles harm nobody.

@@ -207,9 +207,9 @@ impl Switchboard {
         self.unflushed.push(line);
     }
 
-    /// Interrupts a worker's program, at once.
-    pub fn interrupt(&self, line: LineId) {
-        self.lines[line.0].iter().for_each(|end| end.wires.interrupt.send());
+    /// Interrupts a worker's program, at once. If it `is_held`, it stands still until an interrupt that is not.
+    pub fn interrupt(&self, line: LineId, is_held: bool) {
+        self.lines[line.0].iter().for_each(|end| end.wires.interrupt.send(is_held));
     }
 
     /// Hands over what was sent, and wakes each receiver once. What does not fit follows in later flushes.

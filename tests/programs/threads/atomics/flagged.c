@@ -1,5 +1,6 @@
 /* Threads hand many pages round by a flag, which they poll with plain loads. The first argument says how it is stored:
-   "store", "addition" or "fence" and then a relaxed store. The second says how they wait: "yielding" or "busily". */
+   "store", "addition", "fence" and then a relaxed store, or a "move" and then a fence, as some compilers write a store.
+   The second says how they wait: "yielding", "busily" or "counting". */
 #include "../common.h"
 #include <poll.h>
 #include <sched.h>
@@ -15,19 +16,22 @@ static const char *storing, *waiting;
 static void pass_turn(long next) {
     if (strcmp(storing, "store") == 0) turn = next;
     else if (strcmp(storing, "addition") == 0) turn++;
+    else if (strcmp(storing, "move") == 0) __asm__ volatile("movq %1, %0; mfence" : "=m"(turn) : "r"(next) : "memory");
     else atomic_thread_fence(memory_order_seq_cst), atomic_store_explicit(&turn, next, memory_order_relaxed);
 }
 
 static void *play(void *first) {
     int yields = strcmp(waiting, "yielding") == 0;
+    long step = strcmp(waiting, "counting") == 0, polls = 0;
     for (long mine = (long)first; mine < TURNS; mine += PLAYERS) {
         while (turn != mine)
             if (yields) sched_yield();
+            else __asm__("add %1, %0" : "+r"(polls) : "r"(step));
         for (size_t i = 0; i < sizeof data; i++) CHECK(data[i] == mine);
         memset(data, mine + 1, sizeof data);
         pass_turn(mine + 1);
     }
-    return NULL;
+    return (void *)polls;
 }
 
 /* What the others do to be seen must not end these sleeps. */

@@ -18,10 +18,17 @@ use std::hash::{DefaultHasher, Hasher};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::LazyLock;
 
 type Elf = FileHeader64<NativeEndian>;
 
 const WORD: usize = size_of::<usize>();
+
+/// The code that the kernel has put in the process. It is found at the start, since a handler may ask.
+pub static VDSO: LazyLock<Range<usize>> = LazyLock::new(|| {
+    // SAFETY: it takes no pointer.
+    code_around(unsafe { libc::getauxval(libc::AT_SYSINFO_EHDR) } as usize)
+});
 
 /// One loaded file. Those loaded at the start stay for the life of the process.
 pub struct Object {

@@ -29,12 +29,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use surroundings::Surroundings;
 
 static ADJOURNS: Flag = Flag::new();
-// SAFETY: it takes no pointer.
-static VDSO: LazyLock<Range<usize>> =
-    LazyLock::new(|| image::code_around(unsafe { libc::getauxval(libc::AT_SYSINFO_EHDR) } as usize));
 
 /// To be called before the process joins the job. It does not return if it is to be a worker of a checkpoint.
 pub fn greet() {
+    LazyLock::force(&image::VDSO);
     let Ok(door) = env::var(warden::VARIABLE) else { return };
     *DOOR.lock().expect("never poisoned") = door.clone();
     CONTROL.store(connect(), Relaxed);
@@ -44,7 +42,6 @@ pub fn greet() {
         runtime::fatal(format_args!("cannot become a worker of the checkpoint: {error}"));
     }
     crate::restart::inherited::note();
-    LazyLock::force(&VDSO);
     threads::find_id_word();
     LazyLock::force(&threads::LOADERS_DATA);
     ADJOURNS.set(env::var_os(warden::ADJOURNS_VARIABLE).is_some());
@@ -77,7 +74,7 @@ extern "C" fn handle(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
     REQUESTS.fetch_add(1, Relaxed);
     match signals::is_programs_thread() {
         // It might go on under another kernel. It will be asked again.
-        _ if VDSO.contains(&(context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize)) => {}
+        _ if image::VDSO.contains(&(context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize)) => {}
         // A rank's other threads go on last in a copy, so they must hold nothing of the runtime's.
         false if is_rank() && pause::is_busy() => {}
         false => threads::halt(),

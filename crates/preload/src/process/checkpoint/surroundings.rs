@@ -5,6 +5,7 @@ use crate::base::signal_set::Signals;
 use crate::base::system_call::SystemCall;
 use crate::services::settings;
 use libc::*;
+use lockclock_sys::clock;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::fs::Mode;
 use std::ffi::CString;
@@ -22,6 +23,7 @@ pub struct Surroundings {
     limits: [Words; 16],
     directory: CString,
     creation_mask: Mode,
+    clock: clock::Saved,
 }
 
 fn call(number: i64, arguments: [usize; 4]) {
@@ -63,11 +65,13 @@ impl Surroundings {
             directory: rustix::process::getcwd(Vec::new())
                 .map_err(|_| "is in a directory that has been removed")?,
             creation_mask: settings::file_mask(),
+            clock: clock::Saved::capture(),
         })
     }
 
     /// This much allocates nothing, and must be done before any other thread runs.
     pub fn restore_signals(&self) {
+        self.clock.restore();
         for (signal, action) in (1..).zip(&self.actions) {
             call(SYS_rt_sigaction, [signal, action.as_ptr() as usize, 0, SET_BYTES]);
         }

@@ -124,7 +124,7 @@ impl Agent {
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Done), pages, cx);
             }
-            Request::Mail(..) | Request::Interrupt => unreachable!("the engine gives it to the post"),
+            Request::Mail(..) | Request::Interrupt(_) => unreachable!("the engine gives it to the post"),
             Request::Cancel => self.cancel(worker, cx),
             Request::HeldBack { outer, inner } => self.warnings.handle_held_back(outer, inner, cx),
         }

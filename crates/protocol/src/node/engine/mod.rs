@@ -87,7 +87,7 @@ impl Engine {
         if !self.halted {
             match request {
                 Request::Mail(to, mail) => self.post.send(worker, to, mail, &mut self.cx),
-                Request::Interrupt => self.post.interrupt(worker, &mut self.cx),
+                Request::Interrupt(kind) => self.post.interrupt(worker, kind, &mut self.cx),
                 request => self.agent.handle_request(worker, request, &mut self.cx),
             }
             self.run();
@@ -346,7 +346,7 @@ impl Engine {
             Message::Mail { from: worker, to, mail } => {
                 self.post.receive(Peer { worker, node: from }, to, mail, agent.clients.presence(to), cx)
             }
-            Message::Interrupt(worker) => cx.emit(Event::Interrupt(Peer { worker, node: from })),
+            Message::Interrupt(worker, kind) => cx.emit(Event::Interrupt(Peer { worker, node: from }, kind)),
             Message::Interrupted(worker) => self.post.handle_interrupted(from, worker, cx),
             Message::FromCoordinator(message) => self.handle_from_coordinator(message),
             message => {

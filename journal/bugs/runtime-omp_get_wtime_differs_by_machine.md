@@ -1,0 +1,7 @@
+# `omp_get_wtime` differed by days between threads
+
+- **Found by** an independent test of OpenMP.
+- **Showed as** times since the start that were days long.
+- **Cause.** Each thread read its own machine's uptime.
+- **Fix.** Every thread has `main`'s clock. [Entry 741](../741-one-clock.md) has the cost.
+- **Test.** `threads_have_one_monotonic_clock_whenever_their_machines_were_booted` in `tests/tests/command/hosts.rs`.
