@@ -18,6 +18,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #define CHECK(condition) ((condition) ? (void)0 : (perror(#condition), exit(1)))
@@ -198,6 +199,117 @@ static void removed_pipe(void) { unlink("fifo"), be_killed(); }
 
 static void own_output(void) { add("output", "by name\n"), be_killed(); }
 
+// Another program appends to `log` too.
+static void share_log(int lines) {
+    int file = open("log", O_WRONLY | O_APPEND);
+    while (lines--) CHECK(write(file, "the job's\n", 10) == 10);
+    sleep(1);
+    be_killed();
+}
+
+static void shared_log(void) { share_log(1); }
+
+static void flooded_log(void) { share_log(5000); }
+
+// Another program makes `cue` after this has failed to remove it.
+static void failed_removal(void) {
+    if (access("../killed", F_OK)) CHECK(unlink("cue") < 0 && rename("cue", "other") < 0 && chmod("cue", 0600) < 0);
+    be_killed();
+}
+
+// Like `make`, it works only on what is old.
+static void times(void) {
+    struct stat data, stamp;
+    CHECK(stat("data", &data) == 0 && stat("stamp", &stamp) == 0);
+    printf("they are of %ld and %ld\n", data.st_mtime, stamp.st_mtime);
+    add("data", "more\n");
+    CHECK(utimensat(AT_FDCWD, "stamp", NULL, 0) == 0);
+    be_killed();
+}
+
+static void read_only(void) {
+    int file = open("copy", O_WRONLY | O_CREAT | O_TRUNC, 0444);
+    be_saved();
+    CHECK(write(file, "all\n", 4) == 4 && mkdir("results", 0777) == 0);
+    add("results/first", "one\n");
+    CHECK(chmod("results", 0555) == 0);
+    be_killed();
+    CHECK(chmod("results", 0755) == 0);
+}
+
+static void show_attribute(const char *name) {
+    char value[8] = "";
+    getxattr(name, "user.origin", value, sizeof value - 1);
+    printf("%s is from %s\n", name, value);
+}
+
+// `old/data` and `other` exist. The attributes are set before the checkpoint, since that cannot be undone.
+static void attributes(void) {
+    struct stat before, after;
+    setxattr("old/data", "user.origin", "here", 4, 0), setxattr("other", "user.origin", "there", 5, 0);
+    CHECK(stat("old/data", &before) == 0);
+    be_saved();
+    show_attribute("other");
+    add("draft", "new\n");
+    CHECK(rename("old", "new") == 0 && rename("draft", "other") == 0 && mkdir("old", 0777) == 0);
+    add("old/data", "another\n");
+    be_killed();
+    show_attribute("new/data");
+    CHECK(stat("new/data", &after) == 0 && before.st_ino == after.st_ino);
+}
+
+// `snapshot` is a hard link to `data`, and `old/inner` exists.
+static void modes(void) {
+    struct stat file, folder;
+    CHECK(stat("data", &file) == 0 && stat("old", &folder) == 0 && printf("%o %o\n", file.st_mode, folder.st_mode) > 0);
+    CHECK(chmod("data", 0600) == 0 && chmod("old/inner/..", 0700) == 0);
+    add("snapshot", "more\n");
+    be_killed();
+}
+
+static int rotate(const char *name) { return rename(name, "final") || (add(name, "new\n"), 0); }
+
+static void mapped_and_rotated(void) { map_then(rotate); }
+
+static void *replace_by_directory(void *name) {
+    if (name) CHECK(unlink(name) == 0 && mkdir(name, 0777) == 0);
+    return NULL;
+}
+
+// `data` exists. The second thread runs on another machine.
+static void other_kind(void) {
+    pthread_t thread;
+    add("data", "more\n");
+    for (int count = 0; count < 2; count++) {
+        CHECK(pthread_create(&thread, NULL, replace_by_directory, count ? "data" : NULL) == 0);
+        CHECK(pthread_join(thread, NULL) == 0);
+    }
+    CHECK(rmdir("data") == 0);
+    be_killed();
+}
+
+// Not a scene, but a file server beside one: whoever opens `result` to write it waits until `../frozen` exists.
+static void lease(void) {
+    int signal;
+    sigaddset(&awaited, SIGIO);
+    CHECK(sigprocmask(SIG_BLOCK, &awaited, NULL) == 0 && fcntl(open("result", O_RDONLY), F_SETLEASE, F_RDLCK) == 0);
+    fputs("leased\n", stderr);
+    sigwait(&awaited, &signal);
+    await("../frozen");
+}
+
+static void *write_result(void *unused) {
+    int file = open("result", O_WRONLY | O_TRUNC);
+    CHECK(write(file, "new\n", 4) == 4 && close(file) == 0);
+    return unused;
+}
+
+static void late_open(void) {
+    pthread_t thread;
+    CHECK(pthread_create(&thread, NULL, write_result, NULL) == 0 && pthread_join(thread, NULL) == 0);
+    await("../woken");
+}
+
 int main(int count, char **arguments) {
 #define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     SCENE(timeouts);
@@ -219,5 +331,16 @@ int main(int count, char **arguments) {
     SCENE(system_v);
     SCENE(removed_pipe);
     SCENE(own_output);
+    SCENE(shared_log);
+    SCENE(flooded_log);
+    SCENE(failed_removal);
+    SCENE(times);
+    SCENE(read_only);
+    SCENE(attributes);
+    SCENE(modes);
+    SCENE(mapped_and_rotated);
+    SCENE(other_kind);
+    SCENE(lease);
+    SCENE(late_open);
     return 2;
 }

@@ -363,6 +363,11 @@ fn a_program_that_has_changed_is_not_gone_on_with() {
 /// Runs a scene of `set_back` natively, and on four machines, of which `main`'s dies where the scene says. Each run has a
 /// folder that the shell's `setup` has filled, and the shell's `words` after the scene's name.
 fn set_back(sandbox: &Sandbox, checkpoints: &str, setup: &str, words: &str) -> Running {
+    set_back_after(sandbox, checkpoints, setup, words, ":")
+}
+
+/// The same, where another program runs the shell's `meddling` just before the machine dies.
+fn set_back_after(sandbox: &Sandbox, checkpoints: &str, setup: &str, words: &str, meddling: &str) -> Running {
     sandbox.compile("tests/programs/set_back.c", &[]);
     let native = format!(
         "touch saved killed; for to in cluster native; do (mkdir $to; cd $to; {setup}); done
@@ -382,6 +387,7 @@ fn set_back(sandbox: &Sandbox, checkpoints: &str, setup: &str, words: &str) -> R
         eventually("the scene to go on", || awaits("killed").then_some(()));
     }
     if awaits("killed") {
+        sandbox.shell(meddling).finish().success();
         kill_mains_machine(&await_status(sandbox, "main to run", |_| true));
         fs::write(sandbox.path("killed"), "").unwrap();
     }
@@ -490,6 +496,152 @@ fn a_mapping_stays_tied_to_a_file_that_was_renamed() {
 #[test]
 fn a_mapping_cannot_be_tied_to_the_copy_of_a_file_that_was_removed() {
     is_stopped(CHECKPOINTS, ":", "mapped_and_removed", "it is mapped, and is not the same file");
+}
+
+#[test]
+fn a_mapping_stays_tied_to_a_file_whose_old_name_is_taken_again() {
+    ends_as_natively(CHECKPOINTS, ":", "mapped_and_rotated");
+}
+
+#[test]
+fn what_another_program_has_appended_is_not_erased() {
+    for scene in ["shared_log", "flooded_log"] {
+        ends_as_natively(NO_CHECKPOINTS, "echo old > log", scene);
+        let sandbox = Sandbox::new();
+        let job = set_back_after(&sandbox, NO_CHECKPOINTS, "echo old > log", scene, "echo x >> cluster/log");
+        let said = job.finish().failure();
+        assert!(said.contains("another program has added to") && said.contains("cluster/log"), "{said}");
+        assert!(fs::read_to_string(sandbox.path("cluster/log")).unwrap().ends_with("job's\nx\n"));
+    }
+}
+
+#[test]
+fn nor_is_a_file_that_it_has_made_where_the_job_had_found_none() {
+    let sandbox = Sandbox::new();
+    assert_as_native(
+        &sandbox,
+        set_back_after(&sandbox, NO_CHECKPOINTS, ":", "failed_removal", "touch {cluster,native}/cue"),
+        0,
+    );
+}
+
+#[test]
+fn a_files_time_is_put_back() {
+    ends_as_natively(NO_CHECKPOINTS, "touch -d 2001-01-01 data stamp", "times");
+}
+
+#[test]
+fn results_that_are_read_only_are_put_back_and_opened_again() {
+    ends_as_natively(CHECKPOINTS, ":", "read_only");
+}
+
+#[test]
+fn files_keep_their_attributes_and_a_renamed_directory_its_files() {
+    ends_as_natively(CHECKPOINTS, "mkdir old; echo 1 > old/data; echo 2 > other", "attributes");
+}
+
+#[test]
+fn modes_are_put_back_by_whatever_name_they_were_changed() {
+    ends_as_natively(NO_CHECKPOINTS, "echo old > data; ln data snapshot; mkdir -p old/inner", "modes");
+}
+
+#[test]
+fn a_file_is_put_back_that_another_machine_has_replaced_by_a_directory() {
+    ends_as_natively(NO_CHECKPOINTS, "echo old > data", "other_kind");
+}
+
+#[test]
+fn an_inherited_file_without_a_name_goes_back_to_its_offset() {
+    ends_as_natively(NO_CHECKPOINTS, ":", "inherited 3<<< $(seq 100 99999) 4> copy");
+}
+
+#[test]
+fn a_program_that_has_been_built_again_is_not_started_again() {
+    let sandbox = Sandbox::new();
+    let rebuild = "cp set_back other; echo >> other; mv other set_back";
+    let said = set_back_after(&sandbox, NO_CHECKPOINTS, ":", "failed_removal", rebuild).finish().failure();
+    assert!(said.contains("set_back has changed"), "{said}");
+}
+
+#[test]
+fn a_machine_that_wakes_within_an_open_does_not_empty_the_file() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/set_back.c", &[]);
+    let server = sandbox.shell("mkdir cluster; cd cluster; echo old > result; exec ../set_back lease");
+    eventually("the lease", || server.stderr().contains("leased").then_some(()));
+    let run =
+        format!("../lockclock run --count-main --name {} {RESTART} {NO_CHECKPOINTS}", sandbox.job_name());
+    let job = sandbox.shell(&format!("cd cluster; exec {run} -- ../set_back late_open"));
+    eventually("the thread to wait", || server.stderr().contains("awaiting").then_some(()));
+    let thread = eventually("its process", || sandbox.status()?["nodes"][1]["workers"][0].as_u64()) as u32;
+    let machine = [thread, parent(thread), parent(parent(thread))];
+    machine.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    let tasks = || fs::read_dir(format!("/proc/{thread}/task")).unwrap().map(|it| it.unwrap().file_name());
+    let is_stopped =
+        |task: std::ffi::OsString| field(task.to_str().unwrap().parse().unwrap(), "State").starts_with('T');
+    eventually("it to stop", || tasks().all(is_stopped).then_some(()));
+    fs::write(sandbox.path("frozen"), "").unwrap();
+    eventually("the job to write it again", || job.stderr().contains("awaiting ../woken").then_some(()));
+    signal(thread, Signal::CONT);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    machine.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    fs::write(sandbox.path("woken"), "").unwrap();
+    job.finish().success();
+    assert_eq!(fs::read_to_string(sandbox.path("cluster/result")).unwrap(), "new\n");
+}
+
+/// Lets `turns` be saved, and has `kill` end a machine after its second round.
+fn interrupt_turns(sandbox: &Sandbox, job: &Running, kill: impl FnOnce()) {
+    eventually("the first round", || job.stderr().contains("awaiting saved").then_some(()));
+    let count = || sandbox.status()?["restart"]["checkpoints"].as_u64();
+    let before = eventually("the job's status", count);
+    eventually("checkpoints", || count().filter(|&count| count >= before + 2));
+    fs::write(sandbox.path("saved"), "").unwrap();
+    eventually("the second round", || job.stderr().contains("awaiting killed").then_some(()));
+    kill();
+    eventually("a restart", || (job.stderr().contains("restart 1") || !is_alive(job.pid())).then_some(()));
+    fs::write(sandbox.path("killed"), "").unwrap();
+}
+
+const ALL_TURNS: &str = "00\n01\n02\n10\n11\n12\n20\n21\n22\n";
+
+#[test]
+fn ranks_and_the_shell_still_share_the_offset_of_an_inherited_file() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/turns.c");
+    let run =
+        format!("./lockclock run --nodes 4 --ranks 3 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+    let job = sandbox.shell(&format!("exec 3> log; {run} -- ./turns; echo end >&3"));
+    interrupt_turns(&sandbox, &job, || kill_mains_machine(&await_status(&sandbox, "rank 0", |_| true)));
+    job.finish().success();
+    assert_eq!(fs::read_to_string(sandbox.path("log")).unwrap(), format!("{ALL_TURNS}end\n"));
+}
+
+/// Each machine has a host name of its own, as containers have that share a volume. The one that is lost has written too.
+#[test]
+fn one_machine_puts_back_a_file_that_several_took_for_their_own() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/turns.c");
+    sandbox.write_key("key", format!("the key of {}", sandbox.job_name()));
+    let port = std::net::TcpListener::bind("127.0.7.1:0").unwrap().local_addr().unwrap().port();
+    let hosts = "127.0.7.1,127.0.7.2,127.0.7.3,127.0.7.4";
+    let options = format!(
+        "--hosts {hosts} --port {port} --key-file key --name {} {RESTART} {CHECKPOINTS}",
+        sandbox.job_name()
+    );
+    let start = |index: usize| {
+        let run = format!(
+            "./lockclock run {options} --host-index {index} --ranks 3 --workers-per-node 1 -- ./turns log"
+        );
+        sandbox.shell(&format!("exec unshare -cu --keep-caps sh -c 'hostname node{index} && exec {run}'"))
+    };
+    let mut machines = Vec::from_iter((0..4).map(start));
+    let (lost, first) = (machines.remove(2), machines.remove(0));
+    interrupt_turns(&sandbox, &first, || drop(lost));
+    first.finish().success();
+    assert_eq!(fs::read_to_string(sandbox.path("log")).unwrap(), ALL_TURNS);
+    machines.into_iter().for_each(|machine| drop(machine.finish()));
+    assert_eq!(sandbox.shell("find -name '.lockclock-*'").finish().success(), "");
 }
 
 /// A file system in memory lists entries by their age, so those that are put back come in other places.

@@ -26,6 +26,8 @@ pub mod trace;
 pub mod version;
 mod workers;
 
+pub use disk::claim;
+
 use control::{Notice, Order};
 use daemon::Daemon;
 use disk::{DataFolder, Disk};

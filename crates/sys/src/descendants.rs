@@ -3,6 +3,7 @@
 use rustix::fs::{Dir, Mode, OFlags};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, waitid, waitpid};
 use std::ffi::CStr;
+use std::time::{Duration, Instant};
 
 /// Makes this process the parent of any of its descendants that lose theirs.
 pub fn adopt_orphans() {
@@ -21,19 +22,54 @@ pub fn reap_orphans(is_awaited: impl Fn(Pid) -> bool) {
 
 /// Kills and reaps every descendant of this process, however deep, but the `spared` children and theirs.
 pub fn end_descendants(spared: &[Pid]) {
+    end_descendants_within(spared, Duration::MAX);
+}
+
+/// The same, but leaves the children that have waited for a device for all of `patience`, as for a disk that hangs. They
+/// die when it answers. Gives those.
+pub fn end_descendants_within(spared: &[Pid], patience: Duration) -> Vec<Pid> {
+    const POLL: Duration = Duration::from_millis(1);
     adopt_orphans();
+    let mut last_progress = Instant::now();
     loop {
         let mut children = children();
         children.retain(|child| !spared.contains(child));
-        if children.is_empty() {
-            return;
+        if children.is_empty() || last_progress.elapsed() > patience {
+            return children;
         }
         for &child in &children {
             let _ = rustix::process::kill_process(child, Signal::KILL);
         }
-        for child in children {
-            let _ = waitpid(Some(child), WaitOptions::empty());
+        let waits = if patience == Duration::MAX { WaitOptions::empty() } else { WaitOptions::NOHANG };
+        let count = children.len();
+        children.retain(|&child| matches!(waitpid(Some(child), waits), Ok(None)));
+        if children.len() < count || !children.iter().all(|&child| waits_for_device(child)) {
+            last_progress = Instant::now();
+        } else {
+            // Their own children would not become this process's until they die.
+            children.iter().for_each(|&child| kill_below(child));
         }
+        if !children.is_empty() {
+            std::thread::sleep(POLL);
+        }
+    }
+}
+
+/// What `/proc` has under this name for each thread of a process.
+fn of_threads(process: Pid, name: &str) -> impl Iterator<Item = String> {
+    let threads = std::fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    threads.filter_map(move |thread| std::fs::read_to_string(thread.path().join(name)).ok())
+}
+
+fn waits_for_device(process: Pid) -> bool {
+    of_threads(process, "status").any(|status| status.contains("\nState:\tD"))
+}
+
+fn kill_below(process: Pid) {
+    let lists: String = of_threads(process, "children").collect();
+    for child in lists.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)) {
+        let _ = rustix::process::kill_process(child, Signal::KILL);
+        kill_below(child);
     }
 }
 

@@ -19,6 +19,8 @@ pub const VARIABLE: &str = "LOCKCLOCK_WARDEN";
 /// Set if SIGTERM is to make the job take a last checkpoint. Slurm sends that to every process, so nodes and workers must
 /// outlive it. They pass it on to their warden.
 pub const ADJOURNS_VARIABLE: &str = "LOCKCLOCK_ADJOURNS";
+/// The same for workers that one `lockclock run` has started, and that so share what they inherit from it.
+pub const COMMAND_VARIABLE: &str = "LOCKCLOCK_COMMAND";
 /// Asks a worker to stand still. Linux never raises this one, and several that are pending count as one.
 pub const PAUSE_SIGNAL: c_int = libc::SIGSTKFLT;
 /// How the names of the memory files begin that a worker shares with its node.
@@ -101,9 +103,11 @@ pub struct Tally {
 pub enum Change {
     /// These bytes of an open file, and its length.
     Bytes(RawFd, Range<u64>),
+    /// The length of a file that is open for appending: these bytes are added, if nobody else's come first.
+    Append(RawFd, Range<u64>),
     /// That nothing lies under a name. If something does, it is left as it is.
     Creation(Name),
-    /// The mode of what lies under a name.
+    /// The mode or the times of what lies under a name.
     Mode(Name),
     /// All that lies under a name.
     Removal(Name),

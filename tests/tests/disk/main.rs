@@ -1,7 +1,9 @@
 //! `--data` and `--resume`, on real processes and real files.
 
 mod bank;
+mod checkpoints;
 mod refusals;
 mod rejoining;
 mod resuming;
 mod running;
+mod stoppable;

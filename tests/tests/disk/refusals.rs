@@ -1,6 +1,7 @@
 //! Each bad case is told clearly, and changes nothing on disk.
 
 use crate::bank::Bank;
+use lockclock_tests::installed;
 
 #[track_caller]
 fn assert_refused(bank: &Bank, options: &str, words: &str) {
@@ -104,4 +105,82 @@ fn damage_to_the_only_copy_is_reported() {
     bank.run("--copies 1 --ranks 3", "work 5").success();
     bank.flip(2, 1000);
     assert_refused(&bank, "--copies 1 --resume --ranks 3", "node 2 is damaged");
+}
+
+#[test]
+fn nor_does_one_that_lacks_only_the_last_moment_of_a_job_that_ended_well() {
+    let bank = Bank::new();
+    bank.sandbox.compile_ranks("tests/programs/last_word.c");
+    let job = bank.sandbox.start("run --data data --ranks 1 -- ./last_word");
+    job.await_output("resting");
+    // Until then its nodes are still telling each other how far they have come.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    bank.shell("cp -r data old; touch go");
+    job.finish().success();
+    for (old, missing) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let kept = 3 - old - missing;
+        bank.shell(&format!("rm -rf mixed; mkdir mixed; cp -r old/node-{old} data/node-{kept} mixed"));
+        let job = bank.sandbox.run("run --data mixed --resume --ranks 1 -- ./last_word");
+        assert!(job.stdout.starts_with("found 2") || job.stderr.contains("too few good disks"), "{job:?}");
+    }
+}
+
+/// `strace` poses a file system that cannot lock directories.
+#[test]
+fn a_folder_in_use_is_left_alone_though_no_directory_can_be_locked() {
+    if installed(&["strace"]) {
+        let bank = Bank::used();
+        let folders = "-P $PWD/data/node-0 -P $PWD/data/node-1 -P $PWD/data/node-2";
+        let strace = format!(
+            "strace -f --seccomp-bpf -o /dev/null -e trace=flock -e inject=flock:error=ENOSYS {folders}"
+        );
+        let job = bank.start("--resume --ranks 3", "work");
+        bank.await_progress(&job);
+        let other = bank
+            .sandbox
+            .shell(&format!("{strace} ./lockclock run --data data --resume --ranks 1 -- ./bank show"));
+        assert!(other.finish().failure().contains("in use"));
+    }
+}
+
+#[test]
+fn a_job_keeps_to_its_folders_when_another_takes_their_name() {
+    let bank = Bank::new();
+    bank.sandbox.compile_ranks("tests/programs/last_word.c");
+    let job = bank.sandbox.start("run --data data --ranks 1 -- ./last_word 20");
+    job.await_output("resting");
+    bank.shell("mv data earlier");
+    bank.run("--ranks 3", "work 20").success();
+    let before = bank.files();
+    bank.shell("touch go");
+    job.finish().success();
+    assert!(bank.files() == before, "the data was changed");
+    assert!(
+        bank.sandbox
+            .run("run --data earlier --resume --ranks 1 -- ./last_word")
+            .success()
+            .starts_with("found 2")
+    );
+}
+
+#[test]
+fn no_other_user_can_read_a_folder() {
+    let bank = Bank::new();
+    bank.shell("umask 0; mkdir -p data/node-1; ./lockclock run --data data --ranks 1 -- ./bank work 1");
+    bank.shell("test -z \"$(find data/* -perm /077)\"");
+}
+
+/// `strace` fills the disk of node 1 at its first log's second sync, when the others have begun theirs.
+#[test]
+fn a_first_start_that_failed_can_be_made_again() {
+    if installed(&["strace"]) {
+        let bank = Bank::new();
+        let fault = "-e trace=fdatasync -e inject=fdatasync:error=ENOSPC:delay_enter=1s -P $PWD/data/node-1/00000001.log";
+        let script = format!(
+            "strace -f --seccomp-bpf -o /dev/null {fault} ./lockclock run --data data --ranks 3 -- ./bank work 1"
+        );
+        assert!(bank.sandbox.shell(&script).finish().failure().contains("node 1"));
+        bank.run("--ranks 3", "work 1").success();
+        assert_eq!(bank.count(""), 3);
+    }
 }

@@ -1,5 +1,6 @@
 //! Where a command's standard streams lead, which a job that restarts must know on every machine.
 
+use lockclock_node::seal::fingerprint;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -37,7 +38,7 @@ impl Ends {
 pub struct InputFile {
     #[serde(with = "lockclock_node::control::any_path")]
     path: PathBuf,
-    length: u64,
+    pub length: u64,
     modified: SystemTime,
 }
 
@@ -50,6 +51,12 @@ impl InputFile {
             return None;
         }
         Some(Self { path: fs::read_link(OWN).ok()?, length: status.len(), modified: status.modified().ok()? })
+    }
+
+    /// Tells it from other files by its length and time, under whatever name.
+    pub fn stamp(&self) -> u64 {
+        let hash = fingerprint(format!("{} {:?}", self.length, self.modified).as_bytes());
+        u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer"))
     }
 
     /// Opens it, if this machine has the same.

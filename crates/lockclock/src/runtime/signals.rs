@@ -25,6 +25,8 @@ const DEFAULT: sigaction = unsafe { zeroed() };
 static ACTIONS: Mutex<[sigaction; SIGNALS]> = Mutex::new([DEFAULT; SIGNALS]);
 /// What the kernel is to call for faults, whatever the program asks for.
 static ON_FAULT: OnceLock<Handler> = OnceLock::new();
+/// Sees each SIGTERM that the program would handle, and tells whether it has taken it instead.
+static DIVERSION: OnceLock<fn(&siginfo_t) -> bool> = OnceLock::new();
 
 thread_local! {
     /// The alternate stack that the program believes this thread has, if it really has the runtime's.
@@ -115,7 +117,16 @@ pub fn signals_relayed() -> u64 {
     RELAYED.get()
 }
 
+/// Has `divert` see each SIGTERM before the program's handler, which is not called if that gives true.
+pub fn divert_termination(divert: fn(&siginfo_t) -> bool) {
+    DIVERSION.get_or_init(|| divert);
+}
+
 extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel passes it to a handler with `SA_SIGINFO`.
+    if signal == libc::SIGTERM && DIVERSION.get().is_some_and(|divert| divert(unsafe { &*info })) {
+        return;
+    }
     RELAYED.set(RELAYED.get() + 1);
     if holds_handlers() {
         // The kernel may take up the sleep again, which is now to end.

@@ -1,5 +1,6 @@
 //! A node's disk: a thread that does one disk task at a time, so that the event loop never waits for a sync.
 
+pub mod claim;
 mod folder;
 
 pub use folder::DataFolder;

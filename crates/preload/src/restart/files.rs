@@ -2,7 +2,7 @@
 //!
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
-use super::{REQUESTS, ask, connect, inherited, is_active, or_wait};
+use super::{REQUESTS, ask, close_untrapped, connect, inherited, is_active, or_wait, termination};
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::signature::Argument;
@@ -16,7 +16,7 @@ use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL, ToWork
 use rustix::fs::{AtFlags, FileType, OFlags, fcntl_getfl, fstat, statat, tell};
 use rustix::io::Errno;
 use std::ffi::OsStr;
-use std::os::fd::RawFd;
+use std::os::fd::{FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::Mutex;
@@ -71,7 +71,11 @@ pub fn concerns(call: SystemCall) -> bool {
     let may_be_extra = || inherited::has_extras() && TRANSFERS.contains(&call.number);
     let is_timed = || call.number != SYS_futex || call.arguments[3] != 0;
     is_active()
-        && (may_change(call) || call.sleeps() && is_timed() || is_input(call) || may_be_extra())
+        && (may_change(call)
+            || call.sleeps() && is_timed()
+            || is_input(call)
+            || may_be_extra()
+            || termination::concerns(call))
         && !is_child()
 }
 
@@ -105,6 +109,8 @@ fn read_input(call: SystemCall) -> Result<usize, Errno> {
 fn make(call: SystemCall) -> Result<usize, Errno> {
     if call.sleeps() {
         return outlast_pauses(call, |call| Some(call.sleep())).expect("it is made here");
+    } else if termination::concerns(call) {
+        return termination::wait(call);
     } else if !may_change(call) && runtime::privately(|| use_of_extras(call).next().is_none()) {
         return if is_input(call) { read_input(call) } else { call.make_raw() };
     }
@@ -112,12 +118,50 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
     // cut a write to a pipe short.
     let make = || {
         let changes = || use_of_extras(call).chain(change_of(call));
-        if runtime::privately(|| changes().map(announce).count()) > 0 {
-            hold_lease();
+        if runtime::privately(|| changes().map(announce).count()) == 0 {
+            return call.make_raw();
         }
-        call.make_raw()
+        hold_lease();
+        make_in_two_steps(call).unwrap_or_else(|| call.make_raw())
     };
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
+}
+
+/// Makes a call that cuts a file which it finds by name. Finding it can wait for long, as for a file server, and the
+/// kernel would take that up again after a freeze. So the lease is checked once more when the file is open.
+fn make_in_two_steps(call: SystemCall) -> Emulated {
+    let [first, second, third, fourth, ..] = call.arguments;
+    let (directory, path, flags, mode, length) = match call.number {
+        SYS_open => (AT_FDCWD as usize, first, second as c_int, third, 0),
+        SYS_openat => (first, second, third as c_int, fourth, 0),
+        SYS_creat => (AT_FDCWD as usize, first, O_WRONLY | O_CREAT | O_TRUNC, second, 0),
+        SYS_truncate if second as i64 >= 0 => {
+            (AT_FDCWD as usize, first, O_WRONLY | O_TRUNC | O_CLOEXEC, 0, second as u64)
+        }
+        _ => return None,
+    };
+    let folder = if (directory as c_int) < 0 { rustix::fs::CWD } else { borrow(directory as c_int) };
+    let name = call.text(usize::from(call.number == SYS_openat))?;
+    let is_file =
+        statat(folder, name, AtFlags::empty()).map(|it| FileType::from_raw_mode(it.st_mode).is_file());
+    if flags & (O_TRUNC | O_PATH) != O_TRUNC || flags & O_ACCMODE == O_RDONLY || is_file == Ok(false) {
+        return None;
+    }
+    // SAFETY: the path is the program's own, and the other arguments are numbers.
+    let open = unsafe { SystemCall::new(SYS_openat, [directory, path, (flags & !O_TRUNC) as usize, mode]) };
+    Some(open.make_raw().and_then(|number| {
+        // SAFETY: it has just been opened, and nothing else knows of it.
+        let file = unsafe { OwnedFd::from_raw_fd(number as RawFd) };
+        hold_lease();
+        // One that has just been made needs no cut.
+        let is_new = flags & O_CREAT != 0 && is_file.is_err() && fstat(&file).is_ok_and(|it| it.st_size == 0);
+        let cut = if is_new { Ok(()) } else { rustix::fs::ftruncate(&file, length) };
+        if cut.is_ok() && call.number != SYS_truncate {
+            return Ok(file.into_raw_fd() as usize);
+        }
+        close_untrapped(file);
+        cut.map(|()| 0)
+    }))
 }
 
 /// To be told before the runtime itself stores these bytes of a file, or at its offset. No pause may come between.
@@ -263,14 +307,21 @@ fn talk(address: &[u8]) -> Option<Change> {
     Some(Change::Irreversible("talked to a local service".into()))
 }
 
-/// The change that writing these bytes makes, if the descriptor is that of a file with a name.
+/// The change that writing these bytes makes, if the descriptor is that of a file. A checkpoint has all of one without a name.
 fn bytes(Span { descriptor: file, offset, length }: Span) -> Option<Change> {
     let status = fstat(borrow(file)).ok()?;
-    if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile || status.st_nlink == 0 {
+    if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile {
         return None;
+    } else if status.st_nlink == 0 {
+        let is_inherited = inherited::kind_of_extra(file).is_some();
+        return is_inherited
+            .then(|| Change::Irreversible("changed an inherited file that has no name".into()));
     }
-    let appends = fcntl_getfl(borrow(file)).ok()?.contains(OFlags::APPEND) && length != TO_END;
-    let start = if appends { status.st_size as u64 } else { offset.or_else(|| tell(borrow(file)).ok())? };
+    if fcntl_getfl(borrow(file)).ok()?.contains(OFlags::APPEND) && ![0, TO_END].contains(&length) {
+        let end = status.st_size as u64;
+        return Some(Change::Append(file, end..end.saturating_add(length)));
+    }
+    let start = offset.or_else(|| tell(borrow(file)).ok())?;
     Some(Change::Bytes(file, start..start.saturating_add(length)))
 }
 
@@ -278,7 +329,7 @@ fn change_of(call: SystemCall) -> Option<Change> {
     if let Some(span) = call.target() {
         return bytes(span);
     }
-    let [a, b, c, _, e, _] = call.arguments;
+    let [a, b, c, d, e, _] = call.arguments;
     let name = |directory: usize, path: usize, follows| {
         let mut path = PathBuf::from(OsStr::from_bytes(call.text(path)?.to_bytes()));
         // A deputy may be in its caller's directory, and the warden looks in the process's. One that is gone has no file to change.
@@ -311,7 +362,12 @@ fn change_of(call: SystemCall) -> Option<Change> {
         }
         SYS_mkdir | SYS_mknod => name(here, 0, false).map(Change::Creation),
         SYS_mkdirat | SYS_mknodat => name(a, 1, false).map(Change::Creation),
-        SYS_chmod => name(here, 0, true).map(Change::Mode),
+        SYS_utimensat | SYS_futimesat if b == 0 => {
+            Some(Change::Mode(Name { directory: AT_FDCWD, path: own_link(), follows: true }))
+        }
+        SYS_utimensat => name(a, 1, d as c_int & AT_SYMLINK_NOFOLLOW == 0).map(Change::Mode),
+        SYS_futimesat => name(a, 1, true).map(Change::Mode),
+        SYS_chmod | SYS_utime | SYS_utimes => name(here, 0, true).map(Change::Mode),
         SYS_fchmodat => name(a, 1, true).map(Change::Mode),
         SYS_symlink => name(here, 1, false).map(Change::Creation),
         SYS_symlinkat => name(b, 2, false).map(Change::Creation),

@@ -2,6 +2,7 @@
 
 use crate::base::context::Flag;
 use crate::base::system_call::borrow;
+use lockclock_sys::warden::NODES_FILES;
 use rustix::fs::{FileType, Stat, fstat};
 use rustix::io::{FdFlags, fcntl_getfd};
 use std::os::fd::RawFd;
@@ -10,8 +11,10 @@ use std::sync::Mutex;
 /// The job's three streams, and any pipes and sockets of its launcher's, as the process had them from the start. A copy has its own in their place.
 static STREAMS: Mutex<Vec<(RawFd, Identity)>> = Mutex::new(Vec::new());
 /// The files, pipes and sockets besides the three streams that the job's command was given, and whether there are any.
-static EXTRAS: Mutex<Vec<Identity>> = Mutex::new(Vec::new());
+static EXTRAS: Mutex<Vec<(RawFd, Identity)>> = Mutex::new(Vec::new());
 static HAS_EXTRAS: Flag = Flag::new();
+/// Which command gave them.
+static COMMAND: Mutex<String> = Mutex::new(String::new());
 
 type Identity = (u64, u64);
 
@@ -35,13 +38,27 @@ pub fn note() {
     *STREAMS.lock().expect("never poisoned") =
         files.map(|(number, status)| (number, identity(&status))).collect();
     let is_extra = |(number, status): &(RawFd, Stat)| {
-        let is_file = FileType::from_raw_mode(status.st_mode).is_file() && status.st_nlink > 0;
+        let name = rustix::fs::readlink(format!("/proc/self/fd/{number}"), Vec::new());
+        let is_nodes = name.is_ok_and(|name| name.to_bytes().starts_with(NODES_FILES.as_bytes()));
+        let is_file = FileType::from_raw_mode(status.st_mode).is_file() && !is_nodes;
         let outlives_exec = fcntl_getfd(borrow(*number)) == Ok(FdFlags::empty());
         *number > libc::STDERR_FILENO && (is_file || is_stream(status)) && outlives_exec
     };
-    let extras: Vec<_> = open_files().into_iter().filter(is_extra).map(|it| identity(&it.1)).collect();
+    let extras: Vec<_> =
+        open_files().into_iter().filter(is_extra).map(|it| (it.0, identity(&it.1))).collect();
     HAS_EXTRAS.set(!extras.is_empty());
     *EXTRAS.lock().expect("never poisoned") = extras;
+}
+
+/// Notes which command has started the process, and tells whether that is the one of which it is a copy.
+pub fn note_command(command: String) -> bool {
+    let mut known = COMMAND.lock().expect("never poisoned");
+    std::mem::replace(&mut *known, command) == *known
+}
+
+/// What the job's command was given besides the three streams, by the numbers that it had.
+pub fn extras() -> Vec<(RawFd, Identity)> {
+    EXTRAS.lock().expect("never poisoned").clone()
 }
 
 /// The three streams and the launcher's, by the numbers that they had.
@@ -57,7 +74,7 @@ pub fn has_extras() -> bool {
 /// The kind of what is open as `file`, if it is one of those.
 pub fn kind_of_extra(file: RawFd) -> Option<FileType> {
     let status = has_extras().then(|| fstat(borrow(file)))?.ok()?;
-    let is_extra = EXTRAS.lock().expect("never poisoned").contains(&identity(&status));
+    let is_extra = EXTRAS.lock().expect("never poisoned").iter().any(|it| it.1 == identity(&status));
     is_extra.then(|| FileType::from_raw_mode(status.st_mode))
 }
 

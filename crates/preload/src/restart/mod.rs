@@ -4,6 +4,7 @@
 pub mod files;
 pub mod inherited;
 pub mod owners;
+pub mod termination;
 
 use crate::base::context::Flag;
 use crate::base::system_call::borrow;
@@ -12,7 +13,7 @@ use lockclock_sys::descriptor::out_of_the_way;
 use lockclock_sys::warden::{self, FromWorker, ToWorker, encode};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use std::io;
-use std::os::fd::{IntoRawFd, RawFd};
+use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI32, AtomicU64};
@@ -36,6 +37,12 @@ fn or_wait<T>(result: io::Result<T>) -> T {
             rustix::event::pause();
         }
     })
+}
+
+/// Dropping it would call libc, whose system call would be taken for one of the program's.
+fn close_untrapped(file: OwnedFd) {
+    // SAFETY: it is owned, and given up.
+    unsafe { rustix::io::close(file.into_raw_fd()) }
 }
 
 pub fn connect() -> RawFd {

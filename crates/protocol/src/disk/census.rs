@@ -122,7 +122,8 @@ impl Census<'_> {
         if self.disks[0].resume {
             return self.resume(nonce);
         }
-        if let Some(used) = self.machines(|disk| disk.lineage.is_some() || disk.damage.is_some()) {
+        // Nothing is confirmed until every disk has its label, so a first start that failed before that has left nothing.
+        if let Some(used) = self.machines(|disk| disk.standing.label.is_some() || disk.damage.is_some()) {
             return Err(Refusal::Used(used));
         }
         let run = Run { lineage: Lineage(nonce), number: 1, nonce };

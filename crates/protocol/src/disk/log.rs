@@ -8,6 +8,7 @@
 use super::frame::{FORMAT, FRAME_HEADER, FrameHeader, Position, SEGMENT_HEADER, SegmentHeader};
 use super::image::Image;
 use super::log_size::{LogSize, Room};
+use super::record::Metadata;
 use super::{DiskTask, Done, Failure, Progress, Record, Work};
 use std::io;
 
@@ -139,10 +140,31 @@ impl<F: Folder> Log<F> {
         let Some(&(segment, length)) = self.folder.list()?.last() else { return Ok(Image::default()) };
         self.header(segment)?;
         let at = Position { segment, offset: SEGMENT_HEADER as u64 };
-        match postcard::from_bytes(&self.frame(at, length)?.ok_or(Corruption::At(at))?) {
-            Ok(Record::Blank(lineage) | Record::Head(lineage, ..)) => Ok(Image::blank(lineage)),
-            _ => Err(Corruption::At(at)),
+        let first = self.frame(at, length)?.ok_or(Corruption::At(at))?;
+        let (lineage, mut standing) = match postcard::from_bytes(&first) {
+            Ok(Record::Blank(lineage)) => (lineage, Metadata::default()),
+            Ok(Record::Head(lineage, standing, _)) => (lineage, *standing),
+            _ => return Err(Corruption::At(at)),
+        };
+        // A log that began blank has its label within its first few frames, if its run began.
+        let mut next = at.after(FRAME_HEADER + first.len());
+        while standing.label.is_none()
+            && let Some(frame) = self.frame(next, length)?
+        {
+            let mut unread = &frame[..];
+            while !unread.is_empty() {
+                let (record, rest) = postcard::take_from_bytes(unread).map_err(|_| Corruption::At(next))?;
+                standing.follow(&record);
+                unread = rest;
+            }
+            next = next.after(FRAME_HEADER + frame.len());
         }
+        if standing.label.is_none() && self.has_header_after(next, length)? {
+            return Err(Corruption::At(next));
+        }
+        let mut image = Image::blank(lineage);
+        image.standing = standing;
+        Ok(image)
     }
 
     fn load(&mut self) -> Result<Image, Corruption> {

@@ -176,6 +176,10 @@ impl<M> LogWriter<M> {
         others
     }
 
+    pub fn synced(&self) -> u64 {
+        self.synced
+    }
+
     pub fn wants_tick(&self) -> bool {
         self.told < self.synced
     }

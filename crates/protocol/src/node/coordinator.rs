@@ -70,6 +70,8 @@ pub(crate) struct Coordinator {
     low_watermark: Stamp,
     /// Acknowledgements of the job's end that are still to come, once it has been announced.
     farewells: Option<usize>,
+    /// With `--data`: how far the disks of those that have answered have come.
+    last_progress: BTreeMap<NodeId, u64>,
     /// Inputs that are ready for the log.
     asks: Vec<Ask>,
     /// The number of the last thread that was placed, which the registry may not have yet.
@@ -90,7 +92,9 @@ impl Coordinator {
             ToCoordinator::Arrival(arrival) => registry.find(arrival.worker).is_ok(),
             ToCoordinator::Flushed => self.round.as_ref().is_some_and(|round| round.unflushed > 0),
             ToCoordinator::RoundDone { .. } => self.round.as_ref().is_some_and(|round| round.unflushed == 0),
-            ToCoordinator::Heard => self.farewells.is_some_and(|outstanding| outstanding > 0),
+            ToCoordinator::Heard | ToCoordinator::LastProgress(_) => {
+                self.farewells.is_some_and(|outstanding| outstanding > 0)
+            }
             _ => true,
         }
     }
@@ -105,6 +109,13 @@ impl Coordinator {
             }
             ToCoordinator::Flushed => self.handle_flushed(cx),
             ToCoordinator::Heard => self.handle_heard(cx),
+            ToCoordinator::LastProgress(progress) => {
+                self.last_progress.insert(from, progress);
+                if self.last_progress.len() == cx.view.members.len() {
+                    let all = std::mem::take(&mut self.last_progress).into_iter().collect();
+                    cx.broadcast(&Message::FromCoordinator(FromCoordinator::Remember(all)));
+                }
+            }
             ToCoordinator::WantRound => {
                 self.next.answers.push((from, (WorkerId::CHECKPOINTER, 0, Ok(Answer::Done))))
             }

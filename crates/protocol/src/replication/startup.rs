@@ -136,7 +136,7 @@ impl Startup {
     /// Sends for each copy that this node keeps in the first view, as far as it lacks it.
     fn follow(&mut self, plan: Box<Plan>, cx: &mut Context) {
         *cx.log_writer() = LogWriter::after(self.image());
-        let is_used = self.image().lineage.is_some();
+        let is_used = self.image().lineage == Some(plan.run.lineage);
         self.write(if is_used { Record::Attempt } else { Record::Blank(plan.run.lineage) }, cx);
         for shard in cx.view.shards() {
             if cx.view.chain(shard).copies.iter().all(|copy| copy.node != cx.me) {

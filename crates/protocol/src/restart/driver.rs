@@ -24,6 +24,8 @@ pub enum Failure {
 
 /// What is in the way of any wait for nodes or workers, once the program has ended.
 pub const HAS_ENDED: &str = "the job has ended";
+/// How the obstacle ends that no waiting removes: the signal that stops the job has changed the program's course.
+pub const HAS_SEEN_SIGTERM: &str = "has seen a child fail as SIGTERM came";
 /// What is in the way of a checkpoint that does not fit.
 pub const IS_TOO_LARGE: &str = "a machine has too little memory free for what has changed";
 
@@ -71,7 +73,7 @@ pub enum Remark<'a> {
 pub enum Entry<'a> {
     /// All of a share.
     Share(ShareId, &'a Share),
-    /// It replaces the one before, and the shares of every other checkpoint.
+    /// It replaces the one before, and the shares of every checkpoint but the one that it [resumes from](super::Manifest::resumes_from).
     Heritage(&'a Heritage),
     /// So many bytes of output have been shown.
     Shown(u64),
@@ -176,8 +178,11 @@ pub enum Which {
 
 /// One machine's nodes, workers and files during one incarnation. A wait fails with [`HAS_ENDED`] if it must.
 pub trait Host {
-    /// Whether `--data` holds an earlier job.
-    fn has_earlier_job(&self) -> bool;
+    /// Fails if `--data` holds another job. Begins to find out which machines see the same files.
+    fn inspect(&mut self, heritage: &Heritage) -> Result<(), Failure>;
+
+    /// Fails if the files that fall to this machine cannot be put back without loss. Every member has inspected.
+    fn verify(&mut self, heritage: &Heritage) -> Result<(), Failure>;
 
     /// The bytes that this machine has to spare.
     fn room(&self) -> u64;
@@ -188,7 +193,7 @@ pub trait Host {
     /// Gives the machine back the memory that the warden has freed, and will not soon need again.
     fn return_memory(&self);
 
-    /// Puts back those of the files that fall to this machine.
+    /// Puts back those of the files that fall to this machine, and with `--data` syncs them.
     ///
     /// Each change needs the warden's lease. One that has been paused may wake when a later incarnation is writing them.
     async fn undo(&mut self, heritage: &Heritage) -> Result<(), Failure>;
@@ -212,7 +217,7 @@ pub trait Host {
     async fn pause(&mut self) -> Result<Census, Failure>;
 
     /// Has the workers prepare, and begins an interval of the undo log. Adds the pages that they have `written`, even if
-    /// it then fails, and fills in the files and the input of `report`.
+    /// it then fails, and fills in the files and the input of `report`. If a file cannot be synced, it stops the job.
     async fn prepare(
         &mut self,
         id: CheckpointId,
@@ -231,4 +236,7 @@ pub trait Host {
 
     /// Returns once the program has ended here, and its output has been sent.
     async fn await_end(&mut self) -> Result<(), Over>;
+
+    /// Syncs the files that have been changed since the last checkpoint, as [`Self::prepare`] does.
+    fn sync_files(&mut self) -> Result<(), Failure>;
 }

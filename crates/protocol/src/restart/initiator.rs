@@ -3,10 +3,13 @@
 //! Why it is safe. A checkpoint is committed only when each share is with all its holders, and its manifest with every
 //! member. Its output is shown only when every member has taken the commit, so no later incarnation can begin earlier.
 //! The program's end is a checkpoint too, so what it printed last is not lost with the initiator.
+//!
+//! With `--data`, nothing is committed before the files that it stands for are synced, and only the program's good end
+//! takes the place of the last checkpoint. The job says that it can be resumed only when no more can be added to the undo log.
 
 use super::cut::{deal_pages, is_consistent};
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
-use super::{Failure, HAS_ENDED, IS_TOO_LARGE};
+use super::{Failure, HAS_ENDED, HAS_SEEN_SIGTERM, IS_TOO_LARGE, Lengths, Record};
 use crate::job::Ending;
 use lockclock_memory::PAGE_SIZE;
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,8 +32,14 @@ const INPUT_PATIENCE: Duration = Duration::from_secs(60);
 /// Output that is held back beyond this calls for a checkpoint as soon as the least interval has passed.
 const MAX_HELD_OUTPUT: usize = 64 << 20;
 
+/// How long a job that is to stop tries for its last checkpoint, and the time between tries. Slurm allows 30 s in all.
+const ADJOURNING_PATIENCE: Duration = Duration::from_secs(10);
+const ADJOURNING_GAP: Duration = Duration::from_millis(20);
+
 /// The status of a process that SIGTERM has killed.
 const TERMINATED: i32 = 128 + 15;
+/// The signals by which users and schedulers end a process: HUP, INT, QUIT, KILL, USR1, USR2, TERM and XCPU.
+const STOPPING_SIGNALS: [i32; 8] = [1, 2, 3, 9, 10, 12, 15, 24];
 
 /// What every member has done, or what was in the way of one.
 type Outcome<T> = Result<T, String>;
@@ -54,6 +63,12 @@ pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
 /// What is left of output that begins at `offset`, once so many bytes of all the job's have been `shown`.
 pub fn unshown(output: &[u8], offset: u64, shown: u64) -> &[u8] {
     output.get(shown.saturating_sub(offset) as usize..).unwrap_or_default()
+}
+
+/// Whether lockclock or someone outside has ended the program.
+fn is_imposed(ending: &Ending) -> bool {
+    ending.reason.is_some()
+        && (ending.status == Ending::FAILED || STOPPING_SIGNALS.iter().any(|it| ending.status == 128 + it))
 }
 
 impl<D: Driver> Initiator<'_, D> {
@@ -90,12 +105,18 @@ impl<D: Driver> Initiator<'_, D> {
             _ => term.stop(format!("{cause}, and the job cannot go back to its checkpoint: {what}")),
         };
         incarnation.obstacle.clone().map_or(Ok(()), |what| Err(stop(what)))?;
-        self.ask(Order::Recover).await?.map_err(stop)?;
+        self.ask(Order::Inspect).await?.map_err(stop)?;
         self.manifest = term.until(|state| Some(state.heritage.as_ref()?.manifest.clone())).await?;
         if self.manifest.id.founder != incarnation.founder.boot && !self.has_same_input().await? {
             return Err(stop("--data holds a job that had another standard input".into()));
         }
+        for order in [Order::Verify, Order::Recover] {
+            self.ask(order).await?.map_err(stop)?;
+        }
         if incarnation.number > 0 {
+            if self.manifest.ending.is_none() {
+                term.log(incarnation.attempt(0), vec![Record::PutBack]).await?;
+            }
             self.announce(&cause)?;
         }
         self.show().await?;
@@ -105,12 +126,24 @@ impl<D: Driver> Initiator<'_, D> {
                 // A worker may have been killed, and only its own member knows. That one does not answer, but votes.
                 let _ = self.ask(Order::Finish).await?;
             }
-            let ending = term.change(|state| state.run.ending.clone())?;
+            let (ending, is_last) = self.news()?;
+            if is_last {
+                return self.adjourn();
+            }
             let reason = ending.map(|it| it.reason.unwrap_or("a worker could not be brought back".into()));
             return Err(stop(reason.unwrap_or(what)));
         }
         info!(incarnation = incarnation.number, "the workers run");
         Ok(())
+    }
+
+    /// How the program has ended, if it has, and whether the job has been asked to stop at a checkpoint.
+    fn news(&self) -> Result<(Option<Ending>, bool), Over> {
+        let (ending, is_asked) =
+            self.term.change(|state| (state.run.ending.clone(), state.run.is_adjourning))?;
+        // The signal may reach the workers first, as Slurm's does.
+        let is_terminated = matches!(ending, Some(Ending { status: TERMINATED, reason: Some(_) }));
+        Ok((ending, is_asked || is_terminated && self.term.rules().has_data))
     }
 
     /// Whether the job has been given the standard input of the one that took the checkpoint.
@@ -144,15 +177,10 @@ impl<D: Driver> Initiator<'_, D> {
                 (is_full || state.run.is_adjourning || state.run.ending.is_some()).then_some(())
             };
             let is_urgent = term.watch(interval, is_due).await?.is_some();
-            let (ending, is_last) =
-                term.change(|state| (state.run.ending.clone(), state.run.is_adjourning))?;
-            match ending {
-                // The signal has reached the workers too, as Slurm's does. What they have done since the checkpoint is void.
-                Some(Ending { status: TERMINATED, reason: Some(_) }) if rules.has_data => {
-                    return self.adjourn();
-                }
-                Some(ending) => return self.finish(ending).await,
-                None => {}
+            match self.news()? {
+                (Some(ending), _) => return self.finish(ending).await,
+                (None, true) => return self.take_last_checkpoint().await,
+                (None, false) => {}
             }
             let had_none = self.manifest.cost.count == 0;
             // A job that has failed once does not wait, or failures could come faster than its first checkpoint.
@@ -163,14 +191,29 @@ impl<D: Driver> Initiator<'_, D> {
                     continue;
                 }
             }
-            let cost = self.attempt().await?;
-            if is_last {
-                return self.adjourn();
-            }
+            let start = term.now();
+            let _warned_of = self.attempt(false).await?;
+            // Sending goes on beside the program, but one that needs the network itself then hardly moves.
+            let cost = term.now() - start;
             let was_first = had_none && self.manifest.cost.count == 1;
             let run = cost * if was_first { RUN_PER_FIRST_COST } else { RUN_PER_COST };
             interval = rules.every.unwrap_or(MIN_INTERVAL.max(run));
         }
+    }
+
+    /// Tries for a while, since what is in the way may soon be gone, as a child is. Then ends the job.
+    async fn take_last_checkpoint(&mut self) -> Result<(), Over> {
+        let (term, start) = (self.term, self.term.now());
+        while let Err(what) = self.attempt(true).await? {
+            if let Some(ending) = term.watch(ADJOURNING_GAP, |state| state.run.ending.clone()).await? {
+                return self.finish(ending).await;
+            }
+            if what.ends_with(HAS_SEEN_SIGTERM) || term.now() - start > ADJOURNING_PATIENCE {
+                self.warn(what);
+                break;
+            }
+        }
+        self.adjourn()
     }
 
     /// What the first checkpoint would cost now.
@@ -218,42 +261,82 @@ impl<D: Driver> Initiator<'_, D> {
         self.show().await
     }
 
+    /// Closes the undo log, so that the answer stays true, and says why the job could not go back to its checkpoint.
+    fn close_log(&self) -> Result<Option<String>, Over> {
+        self.term.change(|state| {
+            state.run.is_log_closed = true;
+            state.heritage.as_ref()?.undo.irreversible().map(String::from)
+        })
+    }
+
+    /// Ends the job at its last checkpoint. What the program has done or printed since then is void.
     fn adjourn(&self) -> Result<(), Over> {
         let count = self.manifest.cost.count;
-        let reason =
-            Some(format!("stopped at checkpoint {count}; run the same command with --resume to go on"));
-        self.term.change(|state| state.agreement.end(Ending { status: TERMINATED, reason }))
+        let ending = match self.close_log()? {
+            None => Ending {
+                status: TERMINATED,
+                reason: Some(format!(
+                    "stopped at checkpoint {count}; run the same command with --resume to go on"
+                )),
+            },
+            Some(what) => Ending::failed(format!(
+                "stopped, and cannot be resumed: the program {what} since checkpoint {count}, and no later one could be taken"
+            )),
+        };
+        self.term.change(|state| state.agreement.end(ending))
     }
 
     async fn finish(&mut self, ending: Ending) -> Result<(), Over> {
-        let _ = self.ask(Order::Finish).await?;
-        let id = self.next_id();
-        let manifest = Manifest { id, ending: Some(ending), cost: self.manifest.cost, ..Manifest::default() };
-        self.commit(manifest, self.term.change(|state| state.run.output.len())?).await
+        let (term, count) = (self.term, self.manifest.cost.count);
+        let synced = self.ask(Order::Finish).await?;
+        let is_resumable = term.rules().has_data && self.close_log()?.is_none();
+        // Even an exit with 0 may be the program's answer to the signal.
+        if is_resumable && self.news()?.1 {
+            return self.adjourn();
+        }
+        if is_resumable && is_imposed(&ending) {
+            let reason = ending.reason.map(|it| format!("{it}; --resume goes on from checkpoint {count}"));
+            return term.change(|state| state.agreement.end(Ending { reason, ..ending }));
+        }
+        synced.map_err(|what| term.stop(what))?;
+        let fallback = (is_resumable && ending.status != 0).then(|| Box::new(self.manifest.clone()));
+        let (id, ending, cost) = (self.next_id(), Some(ending), self.manifest.cost);
+        let manifest = Manifest { id, ending, fallback, cost, ..Manifest::default() };
+        self.commit(manifest, term.change(|state| state.run.output.len())?).await
     }
 
-    /// Tries to take a checkpoint, and gives the time that this has cost the job.
-    async fn attempt(&mut self) -> Result<Duration, Over> {
-        let (term, start) = (self.term, self.term.now());
-        match self.take_checkpoint(start).await {
-            Ok(()) => {}
-            Err(Failure::Over) => return Err(Over),
+    /// Tries to take a checkpoint. The user is warned of what is in its way, unless it `is_last` and will be tried again.
+    async fn attempt(&mut self, is_last: bool) -> Result<Outcome<()>, Over> {
+        match self.take_checkpoint(is_last).await {
+            Ok(()) => Ok(Ok(())),
+            Err(Failure::Over) => Err(Over),
             Err(Failure::Obstacle(what)) => {
-                let _ = self.ask(Order::Abandon).await?;
-                let has_ended = term.change(|state| state.run.ending.is_some())?;
-                if !has_ended && what != HAS_ENDED && self.warnings.insert(what.clone()) {
-                    term.say(Remark::PutOff(&what));
+                if is_last {
+                    let _ = self.ask(Order::Go).await?;
                 }
+                let _ = self.ask(Order::Abandon).await?;
+                if !is_last && self.news()?.0.is_none() && what != HAS_ENDED {
+                    self.warn(what.clone());
+                }
+                Ok(Err(what))
             }
         }
-        // Sending goes on beside the program, but one that needs the network itself then hardly moves.
-        Ok(term.now() - start)
     }
 
-    /// The workers go on after the cut, even if something was in its way.
-    async fn take_checkpoint(&mut self, start: Duration) -> Result<(), Failure> {
+    fn warn(&mut self, obstacle: String) {
+        if self.warnings.insert(obstacle.clone()) {
+            self.term.say(Remark::PutOff(&obstacle));
+        }
+    }
+
+    /// The workers go on after the cut, even if something was in its way. After the last they do not, since they might
+    /// do what cannot be undone.
+    async fn take_checkpoint(&mut self, is_last: bool) -> Result<(), Failure> {
+        let start = self.term.now();
         let cut = self.cut().await;
-        let _ = self.ask(Order::Go).await?;
+        if !is_last {
+            let _ = self.ask(Order::Go).await?;
+        }
         let ((manifest, output), pause) = (cut?, self.term.now() - start);
         let manifest = self.store(manifest, pause).await?;
         let Cost { count, bytes_sent, bytes_kept, .. } = manifest.cost;
@@ -291,7 +374,11 @@ impl<D: Driver> Initiator<'_, D> {
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
         let (dealt, cost) =
             (deal_pages(&reports, self.term.rules().job.copies), Cost { taken, ..Cost::default() });
-        let files = reports.into_iter().flat_map(|it| it.files).collect();
+        let mut files = Lengths::new();
+        for (place, length) in reports.into_iter().flat_map(|it| it.files) {
+            // One machine may have looked before another had flushed its writes.
+            files.entry(place).and_modify(|least| *least = length.min(*least)).or_insert(length);
+        }
         let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0].machine).collect();
         let manifest = Manifest { id, savers, roster, input_read, files, cost, ..Manifest::default() };
         self.ask(Order::Save(dealt)).await?.map(|_| (manifest, output)).map_err(Failure::Obstacle)

@@ -5,14 +5,23 @@ use serde::{Deserialize, Serialize};
 /// Standard input so far.
 #[derive(Default, getset::Getters)]
 pub struct Input {
-    /// Whether it is a file, and which, in the driver's own encoding. Only the first machine knows that by itself.
-    pub source: Option<Vec<u8>>,
+    /// Without a head, only the first machine knows this by itself.
+    pub source: Option<Source>,
     /// From its start.
     #[getset(get = "pub")]
     bytes: Vec<u8>,
     /// What follows those.
     #[getset(get = "pub")]
     rest: Rest,
+}
+
+/// Where standard input comes from.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Source {
+    /// Whether it is a file, and which, in the driver's own encoding.
+    pub description: Vec<u8>,
+    /// If it is a file too long to keep: a number that tells it from others, since its bytes cannot.
+    pub stamp: Option<u64>,
 }
 
 /// What follows some bytes of standard input.
@@ -33,6 +42,7 @@ pub struct Digest {
     length: usize,
     checksum: u32,
     is_whole: bool,
+    stamp: Option<u64>,
 }
 
 impl Input {
@@ -49,11 +59,15 @@ impl Input {
     pub(super) fn digest(&self) -> Digest {
         // A batch job's empty input must not keep it from being resumed at a terminal.
         let is_whole = self.rest == Rest::Nothing && !self.bytes.is_empty();
-        Digest { length: self.bytes.len(), checksum: crc32fast::hash(&self.bytes), is_whole }
+        let stamp = self.source.as_ref().and_then(|source| source.stamp);
+        Digest { length: self.bytes.len(), checksum: crc32fast::hash(&self.bytes), is_whole, stamp }
     }
 
     /// Whether it is the input that had this digest, once enough has come to tell.
     pub(super) fn matches(&self, digest: Digest) -> Option<bool> {
+        if digest.stamp.is_some() && self.source.as_ref()?.stamp != digest.stamp {
+            return Some(false);
+        }
         let needed = digest.length + usize::from(digest.is_whole);
         if self.bytes.len() < needed && self.rest == Rest::Awaited {
             return None;

@@ -45,6 +45,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     async fn obey(&mut self) -> Result<(), Over> {
         let mut report = Report::default();
         let outcome = match self.term.until(|state| state.run.orders.pop_front()).await? {
+            Order::Inspect => self.inspect().await,
+            Order::Verify => self.host.verify(&self.heritage(Heritage::clone).await?),
             Order::Recover => self.recover().await,
             Order::Launch => self.launch().await,
             Order::Revive => self.host.revive().await,
@@ -61,7 +63,10 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
                 Ok(())
             }
             Order::Store => self.store().await,
-            Order::Finish => Ok(self.host.await_end().await?),
+            Order::Finish => {
+                self.host.await_end().await?;
+                self.host.sync_files()
+            }
             Order::Propose(manifest) => Ok(self.term.change(|state| state.run.proposal = Some(*manifest))?),
             Order::Commit => self.commit(),
         };
@@ -77,12 +82,17 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.term.until(|state| state.heritage.as_ref().map(&look)).await
     }
 
+    async fn inspect(&mut self) -> Result<(), Failure> {
+        let (incarnation, heritage) = (self.term.incarnation(), self.heritage(Heritage::clone).await?);
+        if incarnation.heirs[0] == self.term.me() && incarnation.number > 0 {
+            self.term.broadcast(|| Note::Heritage(Box::new(heritage.clone())))?;
+        }
+        self.host.inspect(&heritage)
+    }
+
     async fn recover(&mut self) -> Result<(), Failure> {
         let (term, me) = (self.term, self.term.me());
         let (incarnation, heritage) = (term.incarnation(), self.heritage(Heritage::clone).await?);
-        if incarnation.heirs[0] == me && incarnation.number > 0 {
-            term.broadcast(|| Note::Heritage(Box::new(heritage.clone())))?;
-        }
         let shares = || (0..).map(|index| (incarnation.checkpoint, index)).zip(&incarnation.shares);
         let lacking = || shares().filter(|(_, keeping)| keeping.lacking.contains(&me));
         // They are on their way already, so this cannot wait for the other members' reports.
@@ -95,11 +105,13 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             sources.extend(keeping.lacking.iter().map(|&holder| (holder, id, share.clone())));
         }
         self.send(sources.iter().map(|(to, id, share)| (*to, share.pieces(*id, None).0)).collect()).await?;
-        for (id, _) in lacking() {
-            self.await_share(id).await?;
-        }
-        if incarnation.number == 0 && self.host.has_earlier_job() {
-            return Err(Failure::Obstacle("--data holds an earlier job; give --resume, or remove it".into()));
+        for (id, keeping) in shares() {
+            // One that came during an incarnation which then failed may not have reached the disk.
+            let is_unkept =
+                keeping.holders.contains(&me) && !term.change(|state| state.kept.contains(&id))?;
+            if keeping.lacking.contains(&me) || is_unkept {
+                self.await_share(id).await?;
+            }
         }
         term.keep(Entry::Heritage(&heritage)).map_err(Failure::Obstacle)?;
         if heritage.manifest.ending.is_some() {
@@ -311,7 +323,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     /// Returns when this machine has all of a share, on its disk too.
     async fn await_share(&self, id: ShareId) -> Result<(), Failure> {
         let share = self.unless_ended(|state| state.shares.get(id)).await?;
-        self.term.keep(Entry::Share(id, &share)).map_err(Failure::Obstacle)
+        self.term.keep(Entry::Share(id, &share)).map_err(Failure::Obstacle)?;
+        Ok(self.term.change(|state| _ = state.kept.insert(id))?)
     }
 
     fn commit(&mut self) -> Result<(), Failure> {

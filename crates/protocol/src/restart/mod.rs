@@ -34,13 +34,15 @@ pub use agreement::{Agreement, Beat};
 pub use chores::{Chore, Chores, Findings};
 pub use custody::Keeping;
 pub use cut::{BarrierName, Census, Deal, Masters, Written, barrier_of, note_pass};
-pub use driver::{Driver, Entry, Failure, HAS_ENDED, Host, IS_TOO_LARGE, Over, Remark, Rules, Which};
+pub use driver::{
+    Driver, Entry, Failure, HAS_ENDED, HAS_SEEN_SIGTERM, Host, IS_TOO_LARGE, Over, Remark, Rules, Which,
+};
 pub use initiator::{conduct, unshown};
-pub use input::{Digest, Input, Rest};
+pub use input::{Digest, Input, Rest, Source};
 pub use local_checkpoint::LocalCheckpoint;
 pub use member::serve;
 pub use notes::{Cost, Heritage, Manifest, Note, Order, Report};
 pub use shares::{Contents, Piece, Share, Shares, Size};
 pub use state::{Run, Saved, State};
 pub use succession::{CheckpointId, Holding, Incarnation, Peer, ShareId};
-pub use undo::{Place, Record, UndoLog, Was};
+pub use undo::{Lengths, Place, Record, Traits, UndoLog, Was};

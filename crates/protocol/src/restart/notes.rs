@@ -1,13 +1,15 @@
 //! What the members of one incarnation say to each other, in order and without loss.
 
-use super::{Census, CheckpointId, Deal, Digest, Masters, Peer, Piece, Place, Record, Rest, UndoLog};
+use super::{
+    Census, CheckpointId, Deal, Digest, Lengths, Masters, Peer, Piece, Record, Rest, Source, UndoLog,
+};
 use crate::WorkerId;
 use crate::job::Ending;
 use crate::registry::Roster;
 use lockclock_memory::PageMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 /// From one member to another.
@@ -22,7 +24,7 @@ pub enum Note {
     /// Standard input from this offset on, and what follows it.
     Input(usize, ByteBuf, Rest),
     /// Where that comes from.
-    InputSource(Vec<u8>),
+    InputSource(Source),
     /// For the initiator, which passes it on to all, so that all have one order: what a member is about to change.
     Undo(Peer, CheckpointId, Vec<Record>),
     /// Your `Undo` is kept here.
@@ -41,6 +43,10 @@ pub enum Note {
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "lowercase")]
 pub enum Order {
+    /// Learn which checkpoint it is, and see that your folder is not another job's. Change nothing yet.
+    Inspect,
+    /// See that your files can be put back. Change nothing yet.
+    Verify,
     /// Get what you must hold of the checkpoint, and put your files back.
     Recover,
     /// Start your nodes, and load the checkpoint's pages.
@@ -63,7 +69,7 @@ pub enum Order {
     Abandon,
     /// Send them to their other holders, and get the shares that you keep for others.
     Store,
-    /// Wait until your workers have ended, and their output has been passed on.
+    /// Wait until your workers have ended, and their output has been passed on. Sync what they have written.
     Finish,
     /// Keep this manifest beside the last, in case another member takes the commit and is then lost.
     Propose(Box<Manifest>),
@@ -84,8 +90,8 @@ pub struct Report {
     pub masters: Masters,
     /// The bytes of memory that its machine has to spare.
     pub room: u64,
-    /// The files on its own disks that the job has written.
-    pub files: BTreeSet<Place>,
+    /// Those of the files that the job has written for which it answers.
+    pub files: Lengths,
     /// How much of standard input has been read, if `main` is there.
     pub input_read: usize,
     /// What it is to send of each of its shares to each other holder.
@@ -115,12 +121,29 @@ pub struct Manifest {
     pub input_read: usize,
     /// Of all that had come, whether or not it had been read.
     pub input: Digest,
-    /// The files on machines' own disks that the job had written.
-    pub files: BTreeSet<Place>,
+    /// The files that the job had written: with `--data` all, and otherwise those on machines' own disks.
+    pub files: Lengths,
     /// In the last one, how the program ended.
     pub ending: Option<Ending>,
+    /// If it ended badly in a job with `--data`: the checkpoint before, which is kept for `--resume`.
+    pub fallback: Option<Box<Manifest>>,
     /// What it cost.
     pub cost: Cost,
+}
+
+impl Manifest {
+    /// The checkpoint whose shares and undo log a job that resumes will need.
+    pub fn resumes_from(&self) -> CheckpointId {
+        self.fallback.as_ref().map_or(self.id, |it| it.id)
+    }
+
+    /// What a job that resumes begins from. Output that the bad end had not yet shown still comes first.
+    pub(super) fn reopened(self) -> Self {
+        match self.fallback {
+            Some(fallback) => Self { output: self.output, output_offset: self.output_offset, ..*fallback },
+            None => self,
+        }
+    }
 }
 
 /// What checkpoints have cost.

@@ -3,9 +3,10 @@
 //! Why it is safe. A vote reports what is held here, and is cast only once the warden's part in the incarnation is
 //! over. From then on it takes no note of that incarnation, and neither its initiator nor its member gets to change anything.
 
-use super::{Agreement, Heritage, Holding, Incarnation, Input, Manifest, Note, Order, Peer, Report, Shares};
+use super::{Agreement, Heritage, Holding, Incarnation, Input, Manifest, Note, Order, Peer, Report};
+use super::{ShareId, Shares};
 use crate::job::{Ending, Job};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ pub struct State {
     /// What it has read from its disk, while it waits for a heritage with a longer undo log.
     reserve: Option<Heritage>,
     pub(super) shares: Shares,
+    /// Those that are known to be on its disk too.
+    pub(super) kept: BTreeSet<ShareId>,
     /// The job's standard input.
     pub input: Input,
     /// What lasts for one incarnation.
@@ -54,10 +57,13 @@ pub struct Run {
     pub(super) reports: BTreeMap<usize, Report>,
     pub(super) output: Vec<u8>,
     pub(super) is_adjourning: bool,
+    /// At the initiator: no more changes to files are logged, and so none is made.
+    pub(super) is_log_closed: bool,
     outbox: VecDeque<(Peer, Note)>,
 }
 
 /// What a warden that resumes has read from its disk.
+#[derive(Default)]
 pub struct Saved {
     /// With the last incarnation that its machine was in.
     pub heritage: Option<(u32, Heritage)>,
@@ -73,15 +79,26 @@ impl State {
     /// A warden that has just started, at time zero.
     pub fn new(me: Peer, job: &Job, saved: Option<Saved>) -> Self {
         let agreement = Agreement::new(me, job.machines, job.copies.into(), job.failure_timeout);
-        let (disk, reserve, shares, input, run) = Default::default();
-        let mut state =
-            Self { me, agreement, heritage: Some(Heritage::default()), disk, reserve, shares, input, run };
-        if let Some(Saved { heritage, origin, shares, shown }) = saved {
-            let (incarnation, heritage) = heritage.unzip();
-            state.disk = Some(Disk { era: incarnation.map_or(0, |it| it + 1), origin, shown });
-            (state.heritage, state.shares) = (heritage, shares);
-        }
+        let (disk, reserve, shares, kept, input, run) = Default::default();
+        let heritage = Some(Heritage::default());
+        let mut state = Self { me, agreement, heritage, disk, reserve, shares, kept, input, run };
+        saved.into_iter().for_each(|saved| state.adopt(saved));
         state
+    }
+
+    fn adopt(&mut self, Saved { heritage, origin, shares, shown }: Saved) {
+        let (incarnation, heritage) = heritage.unzip();
+        self.disk = Some(Disk { era: incarnation.map_or(0, |it| it + 1), origin, shown });
+        self.heritage = heritage.map(|it| Heritage { manifest: it.manifest.reopened(), ..it });
+        (self.kept, self.shares) = (shares.sizes().into_keys().collect(), shares);
+    }
+
+    /// For a warden that began as if its disk were empty, so that it could beat while it read that. It must not have voted.
+    /// If the job has gone on without it meanwhile, the disk is of no use.
+    pub fn handle_saved(&mut self, saved: Saved) {
+        if self.disk.is_some() {
+            self.adopt(saved);
+        }
     }
 
     /// The number of the incarnation that it has last acted on.
@@ -127,7 +144,8 @@ impl State {
     pub(super) fn commit(&mut self) -> &Heritage {
         let heritage = self.heritage.as_mut().expect("it has been recovered");
         heritage.manifest = self.run.proposal.take().expect("one has been proposed");
-        heritage.undo.forget_before(heritage.manifest.id);
+        heritage.undo.forget_before(heritage.manifest.resumes_from());
+        self.kept.retain(|id| id.0 == heritage.manifest.id);
         self.shares.keep_only(Some(heritage.manifest.id));
         heritage
     }
@@ -164,6 +182,11 @@ impl State {
         }
     }
 
+    /// Whether it would pass a [`Note::Undo`] over, which must then not reach its disk either.
+    pub fn is_log_closed(&self) -> bool {
+        self.run.is_log_closed
+    }
+
     /// Has a note sent to a member, which may be this one.
     pub fn post(&mut self, to: Peer, note: Note) {
         self.run.outbox.push_back((to, note));
@@ -185,6 +208,7 @@ impl State {
             Note::Output(bytes) => self.run.output.extend_from_slice(&bytes),
             Note::Input(offset, bytes, rest) => self.input.add(offset, &bytes, rest),
             Note::InputSource(source) => self.input.source = Some(source),
+            Note::Undo(..) if self.run.is_log_closed => {}
             Note::Undo(origin, interval, records) => {
                 if incarnation.members[0] == self.me {
                     let others = incarnation.members[1..].iter();

@@ -142,6 +142,8 @@ pub enum ToCoordinator {
     },
     /// The sender knows that the job has ended.
     Heard,
+    /// With `--data` this comes first: the sender has synced so many batches of changes in all.
+    LastProgress(u64),
     /// In answer to [`FromCoordinator::Flush`].
     Flushed,
     /// The sender's checkpointer is to be answered after a round.
@@ -193,8 +195,10 @@ pub enum FromCoordinator {
     },
     /// Every node has recovered, so locks that dead nodes held may be granted again.
     Settled,
-    /// Answer with [`ToCoordinator::Heard`].
+    /// Answer with [`ToCoordinator::Heard`], or with `--data` with [`ToCoordinator::LastProgress`].
     Farewell,
+    /// Put how far every disk has come on your own, so that an old one is known for one. Then answer that you have heard.
+    Remember(Vec<(NodeId, u64)>),
     /// Every node knows that the job has ended.
     Dismiss,
     /// With `--run-ahead`, a round begins with this: say when every section whose unlock has returned is saved.

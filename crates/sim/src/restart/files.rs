@@ -25,7 +25,7 @@ fn place_of(worker: u8) -> Place {
 
 pub fn undo(log: &UndoLog, files: &mut Files) {
     for (place, was) in log.earliest() {
-        let &Was::File { length, .. } = was else { unreachable!("each is there from the start") };
+        let &Was::File(length, _) = was else { unreachable!("each is there from the start") };
         files.entry(place.clone()).or_default().truncate(length as usize);
     }
 }
@@ -50,7 +50,7 @@ impl Recorder {
             let place = place_of(line[0]);
             if self.logged.borrow_mut().insert(place.clone()) {
                 let length = term.fleet().files.get(&place).map_or(0, Vec::len) as u64;
-                let record = Record::Name(place.clone(), Was::File { length, mode: 0, inode: 0 });
+                let record = Record::Name(place.clone(), Was::File(length, Default::default()));
                 term.log(self.interval.get().unwrap_or(start), vec![record]).await?;
             }
             let append = || {

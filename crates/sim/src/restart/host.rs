@@ -57,8 +57,16 @@ fn has_appended_all(world: &mut World, machine: Machine) -> bool {
 }
 
 impl Host for Machinery {
-    fn has_earlier_job(&self) -> bool {
-        false
+    fn inspect(&mut self, _: &Heritage) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    fn verify(&mut self, _: &Heritage) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    fn sync_files(&mut self) -> Result<(), Failure> {
+        Ok(())
     }
 
     /// Now and then there is none as the pages are dealt, so that other members save this one's.

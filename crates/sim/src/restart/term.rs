@@ -161,7 +161,7 @@ impl Driver for Term {
             Entry::Heritage(heritage) => {
                 fleet.judge.see_commit(&heritage.manifest, fleet.world.as_ref().map(|(_, world)| world));
                 disk.heritage = Some((self.incarnation.number, heritage.clone()));
-                disk.shares.retain(|id, _| id.0 == heritage.manifest.id);
+                disk.shares.retain(|id, _| id.0 == heritage.manifest.resumes_from());
             }
             Entry::Shown(bytes) => disk.shown = bytes,
         }

@@ -3,9 +3,14 @@
 use super::output::Stream;
 use crate::launch::event::Event;
 use crate::terminal::say;
+use lockclock_node::claim;
 use signal_hook::consts::SIGPIPE;
+use std::fs::File;
 use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
@@ -24,6 +29,23 @@ pub fn write_output(bytes: &[u8]) -> bool {
         say(format_args!("cannot write the program's output: {error}"));
     }
     result.is_ok()
+}
+
+/// Makes what has been written to standard output durable, if that is a file. An error says why the job must stop.
+pub fn sync_output() -> Result<(), String> {
+    static IS_NAMED_ON_DISK: AtomicBool = AtomicBool::new(false);
+    let sync = || {
+        let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        if !file.metadata()?.is_file() {
+            return Ok(());
+        }
+        claim::sync(&file)?;
+        // The shell may just have made the file. If its directory cannot be opened here, nothing can be done for that.
+        let directory = || File::open(std::fs::read_link("/proc/self/fd/1").ok()?.parent()?).ok();
+        let directory = if IS_NAMED_ON_DISK.swap(true, Relaxed) { None } else { directory() };
+        directory.as_ref().map_or(Ok(()), claim::sync)
+    };
+    sync().map_err(|error: io::Error| format!("the program's output cannot be synced to its disk: {error}"))
 }
 
 /// Shows the workers' output.

@@ -8,7 +8,9 @@ use anyhow::Context;
 use lockclock_node::control::{self, Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Exit;
-use lockclock_sys::descendants::{adopt_orphans, children, end_descendants, reap_orphans};
+use lockclock_sys::descendants::{
+    adopt_orphans, children, end_descendants, end_descendants_within, reap_orphans,
+};
 use lockclock_sys::warden::ADJOURNS_VARIABLE;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
@@ -21,10 +23,11 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 use tracing::debug;
 
 /// How long a node may keep a long order waiting.
-const ORDER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(10);
+const ORDER_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The arguments of the hidden subcommand that is one node.
 #[derive(clap::Args)]
@@ -79,12 +82,24 @@ pub struct Local {
     gatherers: Vec<JoinHandle<()>>,
     /// The workers' end of standard output.
     output: Option<OwnedFd>,
+    /// Then none of them may outlast this, since another incarnation is to have their files.
+    restarts: bool,
 }
 
 /// A job has a few descriptors for each node and each worker.
 pub fn raise_descriptor_limit() {
     let maximum = process::getrlimit(Resource::Nofile).maximum;
     let _ = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Ends this command's descendants, but the `spared`, and tells whether all have gone. It names any that a disk holds.
+pub fn end_all_that_can_die(spared: &[Pid]) -> bool {
+    const DISK_PATIENCE: Duration = Duration::from_secs(5);
+    let left = end_descendants_within(spared, DISK_PATIENCE);
+    for pid in &left {
+        crate::terminal::say(format_args!("process {pid} waits for a disk, and will end when that answers"));
+    }
+    left.is_empty()
 }
 
 impl Local {
@@ -100,8 +115,9 @@ impl Local {
         raise_descriptor_limit();
         adopt_orphans();
         let (connections, pids, gatherers) = Default::default();
-        let mut local =
-            Self { first: slots.start, connections, pids, strangers: children(), gatherers, output: None };
+        let restarts = environment.iter().any(|(name, _)| name == lockclock_sys::warden::VARIABLE);
+        let (first, strangers) = (slots.start, children());
+        let mut local = Self { first, connections, pids, strangers, gatherers, output: None, restarts };
         let tags = Arc::<Tags>::default();
         let mut gather = |stream| {
             let (shown, flushed) = (audience.clone(), audience.clone());
@@ -208,7 +224,12 @@ impl Nodes for Local {
 impl Drop for Local {
     /// Kills whatever is left, and waits until its last output has been shown.
     fn drop(&mut self) {
-        end_descendants(&self.strangers);
+        if self.restarts {
+            end_descendants(&self.strangers);
+        } else if !end_all_that_can_die(&self.strangers) {
+            // Those that are left keep the output open.
+            return;
+        }
         self.output = None;
         for gatherer in self.gatherers.drain(..) {
             let _ = gatherer.join();

@@ -3,29 +3,33 @@
 //! Why it is safe. Shares are on disk before their checkpoint is committed, and the commit before its output is shown.
 //! A record of the undo log is on disk before its change is made. Each entry has a hash, and a file that fails it counts as
 //! missing, so that another machine's copy is used. Only the log's last entry may be cut short: its change was never made.
-//! Each file begins with its job's [`Label`] and origin, so no job goes on from another's.
+//! Each file begins with its job's [`Label`] and origin, so no job goes on from another's, or overwrites it.
 
 use super::label::Label;
 use crate::terminal::say;
+use lockclock_node::claim::{Claim, FolderError};
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::restart::{
     CheckpointId, Heritage, Incarnation, Record, Saved, Share, ShareId, Shares,
 };
+use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::OnceLock;
 
 /// The heritage, and after it each later part of the undo log.
 const HERITAGE: &str = "heritage";
 const SHOWN: &str = "shown";
 const SHARE: &str = "share-";
+/// How the name of a file ends until it is whole.
+const DRAFT: &str = ".new";
 
 /// The folder.
 pub struct Folder {
-    path: PathBuf,
+    claim: Claim,
     label: Label,
     /// That of the first file that was read, or why this job may not use that file.
     origin: OnceLock<Result<u64, String>>,
@@ -52,26 +56,29 @@ fn next<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
 }
 
 impl Folder {
-    pub fn open(data: &Path, machine: u16, label: Label) -> io::Result<Self> {
-        use std::os::unix::fs::DirBuilderExt;
-        let path = data.join(format!("machine-{machine}"));
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-        Ok(Self { path, label, origin: OnceLock::new() })
+    pub fn open(data: &Path, machine: u16, label: Label) -> Result<Self, FolderError> {
+        Ok(Self {
+            claim: Claim::take(data.join(format!("machine-{machine}")))?,
+            label,
+            origin: OnceLock::new(),
+        })
     }
 
     /// Makes a file whole or not at all.
     fn write(&self, name: &str, origin: u64, fill: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
-        let draft = self.path.join(format!("{name}.new"));
-        let file = File::create(&draft)?;
-        append(&file, &(&self.label, origin)).and_then(|()| fill(&file)).and_then(|()| file.sync_all())?;
-        fs::rename(draft, self.path.join(name))?;
-        File::open(&self.path)?.sync_all()
+        let fill = |file: &File| append(file, &(&self.label, origin)).and_then(|()| fill(file));
+        self.claim.create(name, &format!("{name}{DRAFT}"), fill)
     }
 
     /// What `take` makes of a file. Nothing if there is none, or, after a warning, if it is of no use.
     fn read<T>(&self, name: &str, take: impl FnOnce(&mut BufReader<File>) -> io::Result<T>) -> Option<T> {
-        let path = self.path.join(name);
-        let mut file = BufReader::new(File::open(&path).ok()?);
+        let warn = |error: &io::Error| {
+            say(format_args!("{} is not used: {error}", self.claim.path().join(name).display()))
+        };
+        let mut file = match self.claim.open(name, OFlags::RDONLY) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return None,
+            file => BufReader::new(file.inspect_err(warn).ok()?),
+        };
         let header = next::<(Label, u64)>(&mut file);
         let origin = header.map(|(label, origin)| match self.label.difference(&label) {
             Some(what) => Err(format!("--data holds a job that had {what}")),
@@ -86,16 +93,11 @@ impl Folder {
             Ok(Err(_)) => return None,
             Ok(Ok(_)) => take(&mut file),
         };
-        read.inspect_err(|error| say(format_args!("{} is not used: {error}", path.display()))).ok()
+        read.inspect_err(warn).ok()
     }
 
-    fn share_names(&self) -> Vec<String> {
-        let names = fs::read_dir(&self.path)
-            .into_iter()
-            .flatten()
-            .flatten()
-            .flat_map(|it| it.file_name().into_string());
-        names.filter(|name| name.starts_with(SHARE)).collect()
+    fn share_names(&self) -> io::Result<Vec<String>> {
+        Ok(self.claim.names()?.into_iter().filter(|name| name.starts_with(SHARE)).collect())
     }
 
     fn prefix(checkpoint: CheckpointId) -> String {
@@ -110,16 +112,16 @@ impl Folder {
         })
     }
 
-    /// Writes the heritage as it stands in an incarnation, and removes the shares of every other checkpoint.
+    /// Writes the heritage as it stands in an incarnation, and removes the shares that it does not need.
     pub fn keep_heritage(&self, incarnation: &Incarnation, heritage: &Heritage) -> io::Result<()> {
         self.write(HERITAGE, incarnation.origin, |file| append(file, &(incarnation.number, heritage)))?;
-        let others =
-            self.share_names().into_iter().filter(|it| !it.starts_with(&Self::prefix(heritage.manifest.id)));
-        others.into_iter().try_for_each(|name| fs::remove_file(self.path.join(name)))
+        let needed = Self::prefix(heritage.manifest.resumes_from());
+        let mut others = self.share_names()?.into_iter().filter(|it| !it.starts_with(&needed));
+        others.try_for_each(|name| self.claim.remove(&name))
     }
 
     pub fn keep_records(&self, interval: CheckpointId, records: &[Record]) -> io::Result<()> {
-        let file = File::options().append(true).open(self.path.join(HERITAGE))?;
+        let file = self.claim.open(HERITAGE, OFlags::WRONLY | OFlags::APPEND)?;
         append(&file, &(interval, records)).and_then(|()| file.sync_data())
     }
 
@@ -151,7 +153,10 @@ impl Folder {
 
     fn shares(&self) -> Shares {
         let mut shares = Shares::default();
-        for name in self.share_names().into_iter().filter(|name| !name.ends_with(".new")) {
+        let warn =
+            |error: &io::Error| say(format_args!("{} is not used: {error}", self.claim.path().display()));
+        let names = self.share_names().inspect_err(warn).unwrap_or_default();
+        for name in names.into_iter().filter(|name| !name.ends_with(DRAFT)) {
             self.read(&name, |file| {
                 while !file.fill_buf()?.is_empty() {
                     shares.take(next(file)?);
@@ -162,8 +167,20 @@ impl Folder {
         shares
     }
 
-    /// Whether it has any file of an earlier job's.
-    pub fn is_used(&self) -> bool {
-        self.path.join(HERITAGE).exists()
+    /// Whether it has a file of another job than the one with this origin. A job that `is_new` has written none itself,
+    /// so for it one that cannot be read counts too.
+    pub fn has_other_job(&self, origin: u64, is_new: bool) -> io::Result<bool> {
+        let is_others = |name: &String| {
+            let header =
+                self.claim.open(name, OFlags::RDONLY).and_then(|mut file| next::<(Label, u64)>(&mut file));
+            header.is_ok_and(|(_, its)| its != origin)
+        };
+        let mut names = self.claim.names()?;
+        names.retain(|name| (name == HERITAGE || name.starts_with(SHARE)) && !name.ends_with(DRAFT));
+        // A job that resumes has passed over stray shares beside a heritage of its own.
+        if names.iter().any(|name| name == HERITAGE) {
+            names = vec![HERITAGE.into()];
+        }
+        Ok(names.iter().any(|name| is_new || is_others(name)))
     }
 }

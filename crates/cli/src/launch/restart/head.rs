@@ -7,7 +7,8 @@ use super::streams::{Down, Streams, Up, tell};
 use super::warden;
 use crate::launch::cluster::Role;
 use crate::launch::event::Interrupted;
-use crate::launch::nodes::console::write_output;
+use crate::launch::nodes::console::{sync_output, write_output};
+use crate::launch::nodes::local::end_all_that_can_die;
 use crate::launch::nodes::relay::GREETING;
 use crate::launch::nodes::tether::BEAT_GAP;
 use crate::launch::nodes::{self, ssh};
@@ -23,7 +24,7 @@ use anyhow::{Context, bail};
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::unshown;
-use lockclock_sys::descendants::{adopt_orphans, children, end_descendants};
+use lockclock_sys::descendants::{adopt_orphans, children};
 use lockclock_sys::warden::receive;
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGPIPE, SIGTERM};
@@ -35,7 +36,7 @@ use std::process::{Child, ChildStderr, Command, Stdio};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, thread};
 
 /// The hidden subcommand that is a warden.
@@ -78,7 +79,7 @@ struct Head<'a> {
     members: Vec<u16>,
     /// Bytes of output.
     shown: u64,
-    may_adjourn: bool,
+    is_adjourning: bool,
     /// Who wants a picture, and the warden that has been asked for it.
     query: Option<(Vec<UnixStream>, u16, Stopwatch)>,
     end: Option<Outcome>,
@@ -91,13 +92,20 @@ pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<Outcome> {
     let (mut signals, signalled) = (Signals::new(signals::ending())?, sender.clone());
     thread::spawn(move || signals.forever().try_for_each(|signal| signalled.send(Event::Signal(signal))));
     let outcome = Head::start(setting, report, &sender).and_then(|head| head.follow(&events));
-    end_descendants(&strangers);
+    end_all_that_can_die(&strangers);
     outcome
 }
 
 fn tell_all(wardens: &[Sender<Down>], down: &Down) {
     // A warden that is gone misses it.
     wardens.iter().for_each(|it| drop(it.send(down.clone())));
+}
+
+/// Whether this command's own SIGTERM is about to follow.
+fn is_terminated(events: &Receiver<Event>) -> bool {
+    let start = Instant::now();
+    let next = || events.recv_timeout(CLOSING_PATIENCE.checked_sub(start.elapsed())?).ok();
+    std::iter::from_fn(next).any(|event| matches!(event, Event::Signal(SIGTERM)))
 }
 
 impl<'a> Head<'a> {
@@ -124,7 +132,7 @@ impl<'a> Head<'a> {
             open: machines,
             members: Vec::new(),
             shown: 0,
-            may_adjourn: setting.data.is_some(),
+            is_adjourning: false,
             query: None,
             end: None,
         })
@@ -146,7 +154,7 @@ impl<'a> Head<'a> {
                 Some(_) => true,
             };
             if let Some(event) = event
-                && let Some(signal) = self.handle(event)?
+                && let Some(signal) = self.handle(event, events)?
             {
                 return Ok(Outcome::interrupted(Interrupted(signal)));
             }
@@ -189,14 +197,18 @@ impl<'a> Head<'a> {
     }
 
     /// Gives the signal as if by which the job is to end at once, if any.
-    fn handle(&mut self, event: Event) -> anyhow::Result<Option<i32>> {
+    fn handle(&mut self, event: Event, events: &Receiver<Event>) -> anyhow::Result<Option<i32>> {
         match event {
             Event::Up(_, Up::Output(offset, bytes)) => {
-                if !write_output(unshown(&bytes, offset, self.shown)) {
+                let rest = unshown(&bytes, offset, self.shown);
+                if !write_output(rest) {
                     return Ok(Some(SIGPIPE));
                 }
                 self.shown = self.shown.max(offset + bytes.len() as u64);
-                tell_all(&self.wardens, &Down::Shown(self.shown));
+                match if self.setting.data.is_some() && !rest.is_empty() { sync_output() } else { Ok(()) } {
+                    Ok(()) => tell_all(&self.wardens, &Down::Shown(self.shown)),
+                    Err(reason) => self.handle_end(Ending::failed(reason), None),
+                }
             }
             Event::Up(_, Up::Unheld(bytes)) => return Ok((!write_output(&bytes)).then_some(SIGPIPE)),
             Event::Up(_, Up::Progress(progress)) => self.report.hear(progress),
@@ -210,6 +222,10 @@ impl<'a> Head<'a> {
                 tell_all(&self.wardens, &Down::Shun(machine));
             }
             Event::Closed(machine) if self.unheard.contains(&machine) && self.end.is_none() => {
+                // A signal for every process may end a warden that has only just been started.
+                if self.is_adjourning || self.setting.data.is_some() && is_terminated(events) {
+                    return Ok(Some(SIGTERM));
+                }
                 bail!("the job cannot start without {}", self.host(machine))
             }
             Event::Closed(machine) => _ = self.open.remove(&machine),
@@ -217,8 +233,11 @@ impl<'a> Head<'a> {
                 Some((askers, ..)) => askers.push(asker),
                 None => self.ask(vec![asker], 0),
             },
-            Event::Signal(SIGTERM) if std::mem::take(&mut self.may_adjourn) => {
-                tell_all(&self.wardens, &Down::Adjourn)
+            // `timeout` and batch scripts send it more than once.
+            Event::Signal(SIGTERM) if self.setting.data.is_some() => {
+                if !std::mem::replace(&mut self.is_adjourning, true) {
+                    tell_all(&self.wardens, &Down::Adjourn);
+                }
             }
             Event::Signal(signal) => return Ok(Some(signal)),
         }

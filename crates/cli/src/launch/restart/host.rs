@@ -1,8 +1,7 @@
 //! This machine's nodes, workers and files, as a member's orders reach them.
 
 use super::budget::{self, Budget};
-use super::files::{self, Recorder};
-use super::folder::Folder;
+use super::files::{self, Duty, Recorder, Survey};
 use super::nodes::Running;
 use super::process;
 use super::run::{Phase, Run, Worker};
@@ -12,8 +11,9 @@ use crate::status::picture::Picture;
 use lockclock_memory::{PageMap, runs};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{self, Census, CheckpointId, Chore, Driver, Failure, Findings};
-use lockclock_protocol::restart::{Heritage, Host, LocalCheckpoint, Over, Report, Share, Which};
+use lockclock_protocol::restart::{Heritage, Host, LocalCheckpoint, Over, Place, Report, Share, Which};
 use lockclock_sys::warden::{Preparation, ToWorker, ask_to_pause};
+use std::collections::BTreeSet;
 use std::fs::{File, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -38,12 +38,16 @@ struct Machine<'a> {
     image: PathBuf,
     /// Of the checkpoint that is being read.
     budget: Budget,
+    /// While it goes back: what it has left for others to find, and then what falls to it.
+    survey: Option<Survey>,
+    duty: Duty,
 }
 
 /// Serves as a member. Returns when the incarnation is over, and nothing of it runs here, with the last picture of it.
 pub fn serve(term: Term, status: &str) -> Option<Picture> {
+    let (nodes, image, survey, duty) = Default::default();
     let mut machine =
-        Machine { term: term.clone(), status, nodes: None, image: PathBuf::new(), budget: Budget::new(1) };
+        Machine { term: term.clone(), status, nodes, image, budget: Budget::new(1), survey, duty };
     let (me, incarnation) = (term.warden.me, term.incarnation.clone());
     if term.warden.streams == Streams::Own && [incarnation.founder, incarnation.heirs[0]].contains(&me) {
         let term = term.clone();
@@ -134,11 +138,63 @@ impl Machine<'_> {
         }
         Ok(())
     }
+
+    /// Syncs what has been changed here since the last checkpoint, begins the `next` interval of the undo log, and gives
+    /// those names. Without `--data`, only a shared file system is flushed, so that other machines see the same.
+    fn sync_changes(&self, next: Option<CheckpointId>) -> Result<BTreeSet<Place>, Failure> {
+        let (term, durable) = (&self.term, self.term.warden.folder.is_some());
+        let recorder = term.with(|state| state.run.workers.recorder.clone())?;
+        let mut recorder = recorder.lock().expect("a panic aborts");
+        let may_lack_names = recorder.may_lack_names();
+        if let Some(next) = next {
+            complete(term.log(recorder.interval, recorder.settle()))?;
+            recorder.begin(next);
+        }
+        let mut places = term.with(|state| state.logic.heritage.as_ref().map(|it| it.undo.places()))?;
+        let mut places = places.take().expect("it has been recovered");
+        places.retain(|place| place.disks.is_none_or(|disks| disks == term.me().disks));
+        let unsynced = places.iter().filter(|place| durable || place.disks.is_none());
+        files::sync(unsynced.map(Place::path), durable).map_err(Failure::Obstacle)?;
+        if durable && may_lack_names {
+            files::sync_working_disk().map_err(Failure::Obstacle)?;
+        }
+        Ok(places)
+    }
 }
 
 impl Host for Machine<'_> {
-    fn has_earlier_job(&self) -> bool {
-        self.term.warden.folder.as_ref().is_some_and(Folder::is_used)
+    fn inspect(&mut self, heritage: &Heritage) -> Result<(), Failure> {
+        let (term, incarnation) = (&self.term, &self.term.incarnation);
+        if let Some(folder) = &term.warden.folder
+            && folder.has_other_job(incarnation.origin, incarnation.number == 0)?
+        {
+            return Err(Failure::Obstacle(match incarnation.number {
+                0 => "--data holds an earlier job; give --resume, or remove it".into(),
+                _ => format!("--data on {} holds another job; move that away", term.host(term.me())),
+            }));
+        }
+        if heritage.manifest.ending.is_some() {
+            return Ok(());
+        }
+        if let Some(what) = heritage.undo.irreversible() {
+            return Err(Failure::Obstacle(format!("the program {what} since then, which cannot be undone")));
+        }
+        self.survey = Some(Survey::begin(heritage, incarnation, term.me()));
+        Ok(())
+    }
+
+    fn verify(&mut self, heritage: &Heritage) -> Result<(), Failure> {
+        let (Some(survey), incarnation) = (&self.survey, &self.term.incarnation) else { return Ok(()) };
+        let verify = || {
+            let duty = survey.conclude(heritage)?;
+            files::verify(&duty)?;
+            if heritage.manifest.id.founder != incarnation.founder.boot {
+                files::check_written(&duty)?;
+            }
+            files::check_code(&heritage.undo, self.term.me(), &incarnation.members).map(|()| duty)
+        };
+        self.duty = verify().map_err(Failure::Obstacle)?;
+        Ok(())
     }
 
     fn room(&self) -> u64 {
@@ -153,20 +209,24 @@ impl Host for Machine<'_> {
         crate::heap::trim();
     }
 
-    async fn undo(&mut self, Heritage { undo, manifest }: &Heritage) -> Result<(), Failure> {
-        let term = &self.term;
+    async fn undo(&mut self, heritage: &Heritage) -> Result<(), Failure> {
+        self.survey = None;
+        let (term, duty) = (&self.term, std::mem::take(&mut self.duty));
         let await_lease = || term.wait(|state| state.logic.agreement.lease_left(term.now())).map(drop);
-        let reruns_children = term.warden.setting.checkpoints.is_some_and(|it| it.reruns_children);
-        files::undo(undo, &manifest.files, term.me(), &term.incarnation.members, reruns_children, await_lease)
+        files::undo(&duty, &heritage.undo, await_lease)?;
+        // The log is about to say that they have been put back.
+        let durable = term.warden.folder.is_some();
+        files::sync(duty.paths().filter(|_| durable), durable).map_err(Failure::Obstacle)
     }
 
     async fn start(&mut self, shares: Vec<Share>, input_read: usize) -> Result<(), Failure> {
         let term = &self.term;
         term.with(|state| {
-            let interval = term.incarnation.attempt(0);
-            state.run.workers.recorder = Arc::new(
-                Recorder::new(interval, term.warden.me.disks, &term.warden.setting.ends.outputs()).into(),
-            );
+            let (interval, setting) = (term.incarnation.attempt(0), &term.warden.setting);
+            let reruns_children = setting.checkpoints.is_some_and(|it| it.reruns_children);
+            let recorder =
+                Recorder::new(interval, term.warden.me.disks, &setting.ends.outputs(), reruns_children);
+            state.run.workers.recorder = Arc::new(recorder.into());
             for share in shares.into_iter().map(Arc::new) {
                 let unborn = || Worker { phase: Phase::Unborn(share.clone()), line: None, thread: None };
                 state.run.workers.all.extend(share.processes.keys().map(|&worker| (worker, unborn())));
@@ -245,16 +305,24 @@ impl Host for Machine<'_> {
         self.order_preparation(written)?;
         // A rank's other threads may read, and change files, until it has prepared.
         self.await_prepared()?;
-        let disks = self.term.warden.me.disks;
-        let places: Vec<_> = self.term.with(|state| {
-            let workers = &mut state.run.workers;
-            workers.recorder =
-                Arc::new(Recorder::new(id, disks, &self.term.warden.setting.ends.outputs()).into());
-            report.input_read = workers.feed.read();
-            let heritage = state.logic.heritage.as_ref().expect("it has been recovered");
-            heritage.undo.places().into_iter().chain(heritage.manifest.files.clone()).collect()
+        let (term, durable) = (&self.term, self.term.warden.folder.is_some());
+        // A later attempt would find nothing left to sync, and take the lost bytes for saved.
+        let changed = self.sync_changes(Some(id)).map_err(|failure| match failure {
+            Failure::Obstacle(what) => term.stop(what),
+            Failure::Over => Over,
         })?;
-        report.files = files::on_own_disks(places, disks, self.term.warden.folder.is_some());
+        let members = &term.incarnation.members;
+        let is_own = |place: &&Place| {
+            members.iter().find(|it| place.disks.is_none_or(|disks| disks == it.disks)).unwrap_or(&members[0])
+                == &term.me()
+        };
+        let earlier: Vec<_> = term.with(|state| {
+            report.input_read = state.run.workers.feed.read();
+            let heritage = state.logic.heritage.as_ref().expect("it has been recovered");
+            heritage.manifest.files.keys().filter(is_own).cloned().collect()
+        })?;
+        report.files =
+            files::lengths(changed.into_iter().chain(earlier).filter(|it| durable || it.disks.is_some()));
         Ok(())
     }
 
@@ -283,5 +351,9 @@ impl Host for Machine<'_> {
 
     async fn await_end(&mut self) -> Result<(), Over> {
         self.nodes.as_ref().map_or(Ok(()), Running::await_end)
+    }
+
+    fn sync_files(&mut self) -> Result<(), Failure> {
+        self.sync_changes(None).map(drop)
     }
 }

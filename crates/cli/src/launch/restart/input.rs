@@ -5,7 +5,7 @@ use super::state::{State, Term, Warden};
 use super::streams::{PIECE_BYTES, Streams};
 use crate::launch::ends::InputFile;
 use crate::launch::stdin;
-use lockclock_protocol::restart::{Driver, Note, Over, Rest};
+use lockclock_protocol::restart::{Driver, Note, Over, Rest, Source};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::fs::File;
@@ -46,10 +46,17 @@ pub fn read(take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
     });
 }
 
+/// Takes the standard input of this warden's command for the job's.
+pub fn note_source(warden: &Warden) {
+    let file = &warden.setting.ends.input;
+    let description = postcard::to_stdvec(file).unwrap_or_default();
+    let stamp = file.as_ref().filter(|it| it.length > MAX_BYTES as u64).map(InputFile::stamp);
+    warden.with(|state| state.logic.input.source = Some(Source { description, stamp }));
+}
+
 /// Makes this warden's standard input the job's.
 pub fn keep_own(warden: &Arc<Warden>) {
-    let source = Some(postcard::to_stdvec(&warden.setting.ends.input).unwrap_or_default());
-    warden.with(|state| state.logic.input.source = source);
+    note_source(warden);
     let warden = warden.clone();
     read(move |offset, bytes, rest| warden.with(|state| state.logic.input.add(offset, bytes, rest)));
 }
@@ -94,7 +101,7 @@ fn file_of_job(term: &Term) -> Option<InputFile> {
     let source = |state: &mut State| state.logic.input.source.clone();
     let source =
         if is_cut_off(term) { term.wait_for(LOSS_PATIENCE, source).ok()? } else { term.wait(source).ok() };
-    postcard::from_bytes(&source?).ok()?
+    postcard::from_bytes(&source?.description).ok()?
 }
 
 /// A file in memory with all of the input, for a machine that lacks the job's own.

@@ -88,6 +88,12 @@ pub fn kernels_ranges(pid: u32) -> io::Result<Vec<Range<usize>>> {
     Ok(Area::all_of(pid)?.into_iter().filter(Area::is_kernels).map(|area| area.range).collect())
 }
 
+/// The program and the libraries that a process has loaded.
+pub fn code_of(pid: u32) -> io::Result<Vec<std::ffi::OsString>> {
+    let is_code = |area: &Area| area.access.contains('x') && area.name.starts_with('/');
+    Ok(Area::all_of(pid)?.into_iter().filter(is_code).map(|area| area.name.into()).collect())
+}
+
 /// Adds a worker's process to a share. Its `shared` ranges are left out.
 pub fn read(
     worker: WorkerId,

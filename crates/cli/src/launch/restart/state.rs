@@ -8,13 +8,13 @@ use super::network::Network;
 use super::run::Run;
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::event::Interrupted;
-use crate::launch::nodes::console::write_output;
+use crate::launch::nodes::console::{sync_output, write_output};
 use crate::launch::report::Progress;
 use crate::launch::setting::Setting;
 use crate::terminal::say;
 use crate::units::show_time;
 use lockclock_protocol::job::Ending;
-use lockclock_protocol::restart::{self, Driver, Entry, Incarnation, Note, Over, Peer, Remark, Rules};
+use lockclock_protocol::restart::{self, Driver, Entry, Incarnation, Note, Over, Peer, Remark, Rules, Saved};
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGPIPE;
 use std::collections::BTreeSet;
@@ -65,11 +65,18 @@ impl Warden {
         folder: Option<Folder>,
     ) -> Self {
         let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
-        let saved = if resumes { folder.as_ref() } else { None };
-        let logic = restart::State::new(me, &setting.job, saved.map(Folder::saved));
+        let logic = restart::State::new(me, &setting.job, resumes.then(Saved::default));
         let state = Mutex::new(State { logic, run: Run::default(), shunned: BTreeSet::new() });
         let changed = Condvar::new();
         Self { setting, me, network, streams, report, folder, started: Instant::now(), state, changed }
+    }
+
+    /// With `--resume`, reads the folder. That may take minutes, so the warden must be beating already.
+    pub fn read_folder(&self) {
+        if let Some(folder) = self.folder.as_ref().filter(|_| self.setting.data.iter().any(|it| it.resume)) {
+            let saved = folder.saved();
+            self.with(|state| state.logic.handle_saved(saved));
+        }
     }
 
     pub fn now(&self) -> Duration {
@@ -167,6 +174,7 @@ impl Term {
     /// Takes a member's note.
     pub fn take(&self, state: &mut State, from: Peer, note: Note) {
         if let Note::Undo(_, interval, records) = &note
+            && !state.logic.is_log_closed()
             && let Err(reason) = self.write(|folder| folder.keep_records(*interval, records))
         {
             return state.logic.agreement.end(Ending { status: Ending::FAILED, reason: Some(reason) });
@@ -250,12 +258,15 @@ impl Driver for Term {
         // The initiator of an earlier incarnation may still be writing the same bytes to a slow reader.
         let _turn = io::stdout().lock();
         let rest = restart::unshown(output, offset, self.warden.with(|state| state.logic.agreement.shown()));
-        if write_output(rest) {
-            self.warden.with(|state| state.logic.agreement.note_shown(offset + output.len() as u64));
-        } else {
-            let ending = Ending { status: Interrupted(SIGPIPE).status(), reason: None };
-            self.warden.with(|state| state.logic.agreement.end(ending));
-        }
+        let outcome = match write_output(rest) {
+            false => Err(Ending { status: Interrupted(SIGPIPE).status(), reason: None }),
+            true if self.warden.folder.is_some() && !rest.is_empty() => sync_output().map_err(Ending::failed),
+            true => Ok(()),
+        };
+        self.warden.with(|state| match outcome {
+            Ok(()) => state.logic.agreement.note_shown(offset + output.len() as u64),
+            Err(ending) => state.logic.agreement.end(ending),
+        });
     }
 
     fn keep(&self, entry: Entry) -> Result<(), String> {

@@ -21,10 +21,14 @@ use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{Beat, Driver, Note, Peer};
 use lockclock_sys::descendants::end_descendants;
 use serde_bytes::ByteBuf;
+use signal_hook::consts::SIGTERM;
+use signal_hook::iterator::Signals;
 use std::collections::BTreeSet;
 use std::io::{self, Read};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
@@ -47,6 +51,7 @@ pub fn run(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Resu
     let warden = start(setting, streams, report)?;
     let (mut served, mut picture) = (None, None);
     let status = nodes::listen_for_status(&warden)?;
+    warden.read_folder();
     let ending = loop {
         let next = warden.wait(Duration::MAX, |state| match state.logic.agreement.ending() {
             None => (state.logic.number() != served).then_some(None),
@@ -84,6 +89,7 @@ pub fn run(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Resu
 
 fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result<Arc<Warden>> {
     let machine = setting.cluster.own_machine().expect("a warden is one machine's");
+    let terminations = setting.data.as_ref().map(|_| Signals::new([SIGTERM])).transpose()?;
     let plan = setting.plan()?;
     let (addresses, timeout) = (setting.wardens_addresses()?, setting.job.failure_timeout);
     let address = addresses[usize::from(machine)];
@@ -92,7 +98,7 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     let me =
         Peer { machine, boot: u64::from_le_bytes(random()), disks: name_of_disks(setting.data.is_some()) };
     let folder = setting.data.as_ref().map(|data| Folder::open(&data.path, machine, Label::of(&setting)));
-    let folder = folder.transpose().context("cannot make a folder in --data")?;
+    let folder = folder.transpose()?;
     let link = plan.link.map(|link| link.interface(machine)).transpose().context("cannot set up --link")?;
     let warden = Arc::new(Warden::new(
         setting,
@@ -114,11 +120,11 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
         thread::sleep(MAX_BEAT_GAP);
     }
     if streams == Streams::Heads {
+        input::note_source(&warden);
         obey_head(&warden);
     }
-    if warden.folder.is_some() {
-        let (mut signals, warden) =
-            (signal_hook::iterator::Signals::new([signal_hook::consts::SIGTERM])?, warden.clone());
+    if let Some(mut signals) = terminations {
+        let warden = warden.clone();
         thread::spawn(move || signals.forever().for_each(|_| adjourn(&warden)));
     }
     let beater = warden.clone();
@@ -137,6 +143,10 @@ fn name_of_disks(synced: bool) -> u64 {
 
 /// Asks for a last checkpoint, in whichever incarnation can take one, until the process ends.
 fn adjourn(warden: &Arc<Warden>) {
+    static IS_ASKING: AtomicBool = AtomicBool::new(false);
+    if IS_ASKING.swap(true, Relaxed) {
+        return;
+    }
     let warden = warden.clone();
     thread::spawn(move || {
         loop {

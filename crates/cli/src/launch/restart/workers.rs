@@ -1,5 +1,6 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
+use super::files::Recorder;
 use super::network::ACCEPT_GAP;
 use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
@@ -7,8 +8,9 @@ use super::state::{Term, complete};
 use super::vdso;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Driver, Over};
-use lockclock_sys::warden::{self, Backing, Change, FromWorker, ToWorker, encode};
+use lockclock_protocol::restart::{Driver, Over, Record};
+use lockclock_sys::warden::{self, Backing, FromWorker, ToWorker, encode};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::socket_peercred;
 use std::io;
 use std::os::linux::net::SocketAddrExt;
@@ -64,12 +66,16 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
     let grant = || warden::send(socket, &encode(&ToWorker::Lease(await_lease(term)?))).map_err(|_| Over);
     let enter =
         |phase| term.with(|state| state.run.workers.all.get_mut(&id).map(|it| it.phase = phase)).map(drop);
-    let reruns_children = term.warden.setting.checkpoints.is_some_and(|it| it.reruns_children);
     loop {
         match warden::receive(socket).map_err(|_| Over)? {
             FromWorker::Hello => greet(term, id, pid, socket)?,
-            FromWorker::Change(Change::Spawn) if reruns_children => grant()?,
-            FromWorker::Change(change) => record(term, pid, change).and_then(|()| grant())?,
+            FromWorker::Change(change) => {
+                let is_settled = record(term, |recorder| recorder.prepare(pid, change))?;
+                grant()?;
+                if !is_settled && !has_more_to_say(socket) {
+                    record(term, Recorder::settle)?;
+                }
+            }
             FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
             FromWorker::Paused(standing) => term.with(|state| {
@@ -114,7 +120,14 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
         }
     })?;
     let send = |bytes: &[u8]| warden::send(socket, bytes).map_err(|_| Over);
-    let Some(share) = share else { return send(&encode(&ToWorker::Go)) };
+    let Some(share) = share else {
+        // A checkpoint has these hashes itself. What cannot be read here has been replaced, or is of a process that has died.
+        if term.with(|state| state.logic.heritage.as_ref().is_some_and(|it| it.manifest.roster.is_none()))? {
+            let paths = process::code_of(pid).unwrap_or_default();
+            record(term, |recorder| recorder.note_code(paths, |path| hash_of(path).ok()))?;
+        }
+        return send(&encode(&ToWorker::Go));
+    };
     let (mut blueprint, host) = (process::blueprint(id, &share), term.host(term.warden.me));
     let stop = |what| term.stop(format!("the job cannot go back to its checkpoint: {what} on {host}"));
     for mapping in &blueprint.mappings {
@@ -131,12 +144,19 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
     send(&vdso)
 }
 
-/// Returns once every member could undo a change.
-fn record(term: &Term, pid: u32, change: Change) -> Result<(), Over> {
+/// Returns once every member has what the recorder `finds`, and tells whether that is then settled.
+fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Result<bool, Over> {
     let recorder = term.with(|state| state.run.workers.recorder.clone())?;
     let mut recorder = recorder.lock().expect("a panic aborts");
-    let records = recorder.prepare(pid, change);
-    complete(term.log(recorder.interval, records))
+    let records = finds(&mut recorder);
+    complete(term.log(recorder.interval, records)).map(|()| recorder.is_settled())
+}
+
+/// Whether a worker's next message comes soon. If not, its flood of appends is over.
+fn has_more_to_say(socket: &UnixStream) -> bool {
+    let (mut ready, patience) =
+        ([PollFd::new(socket, PollFlags::IN)], Recorder::SETTLING_TIME.try_into().ok());
+    poll(&mut ready, patience.as_ref()).is_ok() && ready[0].revents() == PollFlags::IN
 }
 
 /// Waits until the warden has a lease, and gives its end on the workers' clock.

@@ -1,7 +1,8 @@
 //! A worker's open files, as a copy of it opens them again. Their contents have been put back by then.
 
+use super::removed::Removed;
 use crate::base::context::is_rank;
-use crate::base::system_call::borrow;
+use crate::base::system_call::{SystemCall, borrow};
 use crate::remote::descriptors;
 use crate::remote::identity::Identity;
 use crate::restart::inherited::{self, identity, open_files};
@@ -9,7 +10,9 @@ use lockclock_sys::descriptor::FIRST_PRIVATE;
 use lockclock_sys::warden::NODES_FILES;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{Dir, FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
-use rustix::io::{DupFlags, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
+use rustix::io::{DupFlags, Errno, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
+use rustix::process::{Pid, getpid, getppid};
+use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
 use std::hash::BuildHasher;
 use std::mem::ManuallyDrop;
@@ -30,7 +33,10 @@ enum Source {
         flags: OFlags,
         offset: u64,
         proof: Proof,
+        /// The number under which the job's command was given it. Then it has one offset with the shell and other ranks.
+        given: Option<RawFd>,
     },
+    Removed(Removed),
 }
 
 /// What must be as it was, for the program to go on with a file that has been opened again.
@@ -45,8 +51,28 @@ enum Proof {
 
 pub struct Descriptors(Vec<(RawFd, FdFlags, Source)>);
 
+/// Whether a descriptor has one offset with one of this or another process, if the kernel will say.
+fn compare(own: RawFd, process: Pid, its: RawFd) -> Option<bool> {
+    const KCMP_FILE: i32 = 0;
+    let arguments = [getpid().as_raw_pid(), process.as_raw_pid(), KCMP_FILE, own, its].map(|it| it as usize);
+    // SAFETY: it takes no pointer.
+    unsafe { SystemCall::new(libc::SYS_kcmp, arguments) }.make_raw().ok().map(|order| order == 0)
+}
+
+/// The number under which the job's command, and so this worker's node, has what is open as `number`.
+fn given_as(number: RawFd, status: &Stat) -> Option<RawFd> {
+    let same_file = inherited::extras().into_iter().filter(|it| it.1 == identity(status));
+    same_file
+        .map(|it| it.0)
+        .find(|&its| getppid().and_then(|node| compare(number, node, its)).unwrap_or(its == number))
+}
+
 /// Whether moving one descriptor's offset moves the other's.
 fn share_offset(one: RawFd, other: RawFd) -> bool {
+    // Another rank may have that offset too, and be reading it.
+    if let Some(answer) = compare(one, getpid(), other) {
+        return answer;
+    }
     let Some(offset) = tell(borrow(one)).ok().filter(|&offset| tell(borrow(other)) == Ok(offset)) else {
         return false;
     };
@@ -82,7 +108,17 @@ impl Descriptors {
                     Source::Inherited(original)
                 }
                 _ if status.st_nlink == 0 && kind.is_file() || name.ends_with(" (deleted)") => {
-                    return Err(format!("has {name} open"));
+                    let is_alone = || files[..index].iter().all(|it| identity(&it.1) != identity(&status));
+                    let may_be_kept = || {
+                        is_alone()
+                            && !is_mappings(number)
+                            && !is_locked()
+                            && inherited::kind_of_extra(number).is_none()
+                    };
+                    let keep = || may_be_kept().then(|| Removed::capture(borrow(number), &name)).flatten();
+                    twin.map(Source::SameAs)
+                        .or_else(|| keep().map(Source::Removed))
+                        .ok_or(format!("has {name} open"))?
                 }
                 (FileType::RegularFile, _) if is_locked() => return Err(format!("has locked {name}")),
                 _ if !matches!(kind, FileType::RegularFile | FileType::Directory)
@@ -95,6 +131,7 @@ impl Descriptors {
                 }
                 _ => twin.map(Source::SameAs).unwrap_or(Source::Path {
                     proof: Proof::of(number, &status, &path),
+                    given: given_as(number, &status),
                     path,
                     flags: fcntl_getfl(borrow(number)).unwrap_or(OFlags::RDONLY),
                     offset: tell(borrow(number)).unwrap_or(0),
@@ -105,8 +142,9 @@ impl Descriptors {
         Ok(Self(kept))
     }
 
-    /// Opens them all. The runtime's `own` descriptors are moved out of their way.
-    pub fn restore(&self, own: &mut [RawFd]) -> io::Result<()> {
+    /// Opens them all. The runtime's `own` descriptors are moved out of their way. What the original had inherited, the copy
+    /// inherits too if it `is_same_command` that has started it.
+    pub fn restore(&self, own: &mut [RawFd], is_same_command: bool) -> io::Result<()> {
         inherited::note();
         let above = self.0.iter().map(|it| it.0).max().unwrap_or(0).max(FIRST_PRIVATE) + 1;
         // SAFETY: these were left for this process, and nothing else owns them.
@@ -115,6 +153,9 @@ impl Descriptors {
             *number = lift(*number)?.into_raw_fd();
         }
         let streams = [lift(0)?, lift(1)?, lift(2)?];
+        let extras = inherited::extras().into_iter().filter(|_| is_same_command);
+        let extras = extras.map(|(number, _)| Ok((number, fcntl_dupfd_cloexec(borrow(number), above)?)));
+        let extras: BTreeMap<_, _> = extras.collect::<io::Result<_>>()?;
         // The program's standard error may not be open yet.
         let complain = |why: String| (rustix::stdio::dup2_stderr(&streams[2]), io::Error::other(why)).1;
         for (number, flags, source) in &self.0 {
@@ -126,9 +167,14 @@ impl Descriptors {
                     fcntl_dupfd_cloexec(&streams[0], above)?
                 }
                 Source::SameAs(other) => fcntl_dupfd_cloexec(borrow(*other), above)?,
-                Source::Path { path, flags, offset, proof } => {
+                Source::Path { path, flags, offset, proof, given } => {
                     let explain = |error| complain(format!("{}: {error}", path.to_string_lossy()));
-                    fcntl_dupfd_cloexec(reopen(path, *flags, *offset, proof).map_err(explain)?, above)?
+                    let given = given.and_then(|number| extras.get(&number));
+                    fcntl_dupfd_cloexec(reopen(path, *flags, *offset, proof, given).map_err(explain)?, above)?
+                }
+                Source::Removed(removed) => {
+                    let explain = |error| complain(format!("a temporary file cannot be made again: {error}"));
+                    fcntl_dupfd_cloexec(removed.restore().map_err(explain)?, above)?
                 }
             };
             let flags = if flags.contains(FdFlags::CLOEXEC) { DupFlags::CLOEXEC } else { DupFlags::empty() };
@@ -165,10 +211,48 @@ fn entries_from(path: &CStr, offset: u64) -> rustix::io::Result<u64> {
     Dir::new(directory)?.try_fold(0, |hash, entry| Ok(FxBuildHasher.hash_one((hash, entry?.file_name()))))
 }
 
-fn reopen(path: &CStr, flags: OFlags, offset: u64, proof: &Proof) -> io::Result<OwnedFd> {
-    let file = rustix::fs::open(path, flags, Mode::empty())?;
+/// Opens a file that the program had open, though its mode may forbid that by now, as for a copy that `cp` is making.
+fn open_despite_mode(path: &CStr, flags: OFlags) -> Result<OwnedFd, Errno> {
+    /// Other workers may be lending themselves the same rights, and taking them back.
+    const TRIES: usize = 100;
+    let (open, rights) = (|| rustix::fs::open(path, flags, Mode::empty()), Mode::RUSR | Mode::WUSR);
+    let mut outcome = open();
+    for _ in 0..TRIES {
+        if outcome.as_ref().err() != Some(&Errno::ACCESS) {
+            break;
+        }
+        let mode = Mode::from_raw_mode(rustix::fs::stat(path)?.st_mode);
+        let is_lent = !mode.contains(rights) && rustix::fs::chmod(path, mode | rights).is_ok();
+        outcome = open();
+        if is_lent {
+            rustix::fs::chmod(path, mode)?;
+        }
+    }
+    outcome
+}
+
+/// If the same file has been `given` to this process in the same way, that descriptor is taken.
+fn reopen(
+    path: &CStr,
+    flags: OFlags,
+    offset: u64,
+    proof: &Proof,
+    given: Option<&OwnedFd>,
+) -> io::Result<OwnedFd> {
+    let is_same = |given: &&OwnedFd| {
+        let [its, wanted] = [fstat(given), rustix::fs::stat(path)].map(|it| it.map(|it| identity(&it)));
+        let manner = OFlags::ACCMODE | OFlags::APPEND;
+        its.is_ok() && its == wanted && fcntl_getfl(given).is_ok_and(|it| it & manner == flags & manner)
+    };
+    let given = given.filter(is_same);
+    let file = given.map_or_else(
+        || Ok(open_despite_mode(path, flags)?),
+        |it| Ok::<_, io::Error>(fcntl_dupfd_cloexec(it, 0)?),
+    )?;
     let refusal = |why| Err(io::Error::other(why));
     match *proof {
+        // Other programs may append to a log too.
+        Proof::Length(length) if flags.contains(OFlags::APPEND) && fstat(&file)?.st_size >= length => {}
         Proof::Length(length) if fstat(&file)?.st_size != length => {
             return refusal("it is not as long as it was; every machine needs the same file");
         }
@@ -182,7 +266,7 @@ fn reopen(path: &CStr, flags: OFlags, offset: u64, proof: &Proof) -> io::Result<
         }
         _ => {}
     }
-    if offset > 0 {
+    if offset > 0 || given.is_some() {
         seek(&file, SeekFrom::Start(offset))?;
     }
     Ok(file)

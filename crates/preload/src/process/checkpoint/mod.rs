@@ -6,11 +6,11 @@
 //! on from the middle of [`stand_still`]. Meanwhile, the warden hears of each change to [`files`] before it is made.
 //! All this holds for a `rank` too.
 
-use crate::base::context::{Flag, in_program, is_rank};
+use crate::base::context::{in_program, is_rank};
 use crate::base::signal_set::Signals;
-use crate::base::system_call::borrow;
 use crate::base::{actions, image, signals};
 use crate::restart::{CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, connect, files, is_active};
+use crate::restart::{inherited, termination};
 use crate::trap::dispatch;
 use crate::{atomics, remote};
 use descriptors::Descriptors;
@@ -20,7 +20,6 @@ use lockclock::runtime::pause;
 use lockclock_sys::channel::LINE_VARIABLE;
 use lockclock_sys::warden;
 use lockclock_sys::warden::{FromWorker, PAUSE_SIGNAL, ToWorker, encode};
-use rustix::{net, process};
 use std::env;
 use std::ops::Range;
 use std::os::fd::RawFd;
@@ -28,23 +27,23 @@ use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 use surroundings::Surroundings;
 
-static ADJOURNS: Flag = Flag::new();
-
 /// To be called before the process joins the job. It does not return if it is to be a worker of a checkpoint.
 pub fn greet() {
     LazyLock::force(&image::VDSO);
     let Ok(door) = env::var(warden::VARIABLE) else { return };
     *DOOR.lock().expect("never poisoned") = door.clone();
     CONTROL.store(connect(), Relaxed);
+    let command = env::var(warden::COMMAND_VARIABLE).unwrap_or_default();
     if let ToWorker::Become(blueprint) = ask_control(&FromWorker::Hello) {
-        let handover = (CONTROL.load(Relaxed), door, env::var(LINE_VARIABLE).unwrap_or_default());
+        let handover = (CONTROL.load(Relaxed), door, env::var(LINE_VARIABLE).unwrap_or_default(), &command);
         let Err(error) = script::run(&blueprint, handover.0, &encode(&handover));
         runtime::fatal(format_args!("cannot become a worker of the checkpoint: {error}"));
     }
-    crate::restart::inherited::note();
+    inherited::note();
+    inherited::note_command(command);
     threads::find_id_word();
     LazyLock::force(&threads::LOADERS_DATA);
-    ADJOURNS.set(env::var_os(warden::ADJOURNS_VARIABLE).is_some());
+    termination::read_environment();
     IS_ACTIVE.set(true);
 }
 
@@ -53,10 +52,7 @@ pub fn start() {
     if is_active() {
         pause::on_pause(if is_rank() { || rank::take_pause(stand_still) } else { stand_still });
         actions::keep_signal(PAUSE_SIGNAL, handle, libc::SA_RESTART);
-        if ADJOURNS.get() && runtime::action_of(libc::SIGTERM).sa_sigaction == libc::SIG_DFL {
-            actions::keep_signal(libc::SIGTERM, handle_termination, libc::SA_RESTART);
-            actions::hold_off(PAUSE_SIGNAL, libc::SIGTERM);
-        }
+        termination::start();
         Signals::blocked().without(PAUSE_SIGNAL).block();
         runtime::privately(|| ask_control(&FromWorker::Running(signals::own_thread())));
     }
@@ -84,24 +80,6 @@ extern "C" fn handle(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
     }
 }
 
-/// Only the program's own SIGTERM ends it. Any other asks for a last checkpoint.
-extern "C" fn handle_termination(signal: c_int, info: &siginfo_t, _: &mut ucontext_t) {
-    // SAFETY: this signal always has a sender.
-    if unsafe { info.si_pid() } == process::getpid().as_raw_pid() || !runtime::joined() {
-        actions::restore_default(signal);
-        return signals::raise(signal);
-    }
-    REQUESTS.fetch_add(1, Relaxed);
-    let warden = net::sockopt::socket_peercred(borrow(CONTROL.load(Relaxed)));
-    let _ = warden.and_then(|warden| process::kill_process(warden.pid, process::Signal::TERM));
-}
-
-/// Whether a SIGTERM that comes during a pause will only ask for a last checkpoint, given what the program had `blocked`.
-fn is_adjourned_by_termination(blocked: Signals) -> bool {
-    let is_ours = surroundings::action(libc::SIGTERM)[0] == handle_termination as *const () as usize;
-    is_ours && blocked.without(libc::SIGTERM).0 == blocked.0
-}
-
 /// Does what the warden says, until it says go.
 fn stand_still() {
     runtime::privately(|| {
@@ -112,17 +90,17 @@ fn stand_still() {
             order = ask_control(&FromWorker::Paused(pause::settle()));
         }
         if let ToWorker::Prepare = order {
-            prepare(blocked);
+            prepare();
         }
         blocked.block_exactly();
     });
 }
 
 /// Halts the other threads, and gives what the kernel knows of the process.
-fn capture(bell: RawFd, blocked: Signals) -> Result<(Surroundings, Descriptors), String> {
+fn capture(bell: RawFd) -> Result<(Surroundings, Descriptors), String> {
     let capture = || {
         let own = [CONTROL.load(Relaxed), files::socket(), bell];
-        Ok((Surroundings::capture(is_adjourned_by_termination(blocked))?, Descriptors::capture(&own)?))
+        Ok((Surroundings::capture(termination::before_saving()?)?, Descriptors::capture(&own)?))
     };
     // A rank's threads change all that until they are halted. The runtime's do not, but may be halted while they allocate.
     if is_rank() {
@@ -133,12 +111,12 @@ fn capture(bell: RawFd, blocked: Signals) -> Result<(Surroundings, Descriptors),
 }
 
 /// Returns when the warden says go: in this process, or in a copy of it.
-fn prepare(blocked: Signals) {
+fn prepare() {
     let bell = pause::bell();
     let wait = |ranges: Vec<Range<usize>>| {
         let message = encode(&FromWorker::Prepared(Ok(ranges)));
         let refuse = |obstacle| drop(ask_control(&FromWorker::Prepared(Err(obstacle))));
-        let (surroundings, descriptors) = capture(bell, blocked).map_err(refuse).ok()?;
+        let (surroundings, descriptors) = capture(bell).map_err(refuse).ok()?;
         let is_copy = threads::suspend(&mut || {
             script::forget();
             drop(ask(CONTROL.load(Relaxed), &message));
@@ -166,21 +144,25 @@ fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
     if !is_rank() {
         threads::release();
     }
-    let (control, door, line): (RawFd, String, String) = script::take_handover();
+    let (control, door, line, command): (RawFd, String, String, String) = script::take_handover();
+    let is_same_command = inherited::note_command(command);
     let mut numbers: Vec<RawFd> = line.split(',').filter_map(|it| it.parse().ok()).chain([control]).collect();
     // The first number in a line's description is no descriptor.
-    let restored = descriptors.restore(&mut numbers[1..]).and_then(|()| surroundings.restore());
+    let restored =
+        descriptors.restore(&mut numbers[1..], is_same_command).and_then(|()| surroundings.restore());
     if let Err(error) = restored {
         runtime::fatal(format_args!("a worker of the checkpoint cannot go on: {error}"));
     }
     *DOOR.lock().expect("never poisoned") = door;
     CONTROL.store(numbers.pop().expect("it was added"), Relaxed);
     files::forget_socket();
+    termination::forget();
     dispatch::start().expect("it could be started before");
     numbers.iter().map(RawFd::to_string).collect::<Vec<_>>().join(",")
 }
 pub mod descriptors;
 pub mod rank;
+mod removed;
 pub mod script;
 pub mod surroundings;
 pub mod threads;

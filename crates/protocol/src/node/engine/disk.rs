@@ -3,8 +3,8 @@
 use super::{Context, Engine, Event};
 use crate::disk::{AfterSync, DiskTask, Done, Progress, Record};
 use crate::types::view::View;
-use crate::wire::{DiskMessage, Message};
-use crate::{Epoch, NodeId};
+use crate::wire::{DiskMessage, Message, ToCoordinator};
+use crate::{Epoch, NodeId, ShardId};
 
 impl Engine {
     /// The next disk task for the disk, once the last is done. The later this is asked, the more share one sync.
@@ -101,6 +101,21 @@ impl Context {
         let joiners: Vec<NodeId> =
             self.view.nodes().filter(|&node| self.job.generation_of(node) > 0).collect();
         joiners.into_iter().for_each(|node| self.send(node, Message::Disk(DiskMessage::Open(run))));
+    }
+
+    /// At the job's end, observers have not yet been told of the last changes. So all are, through the coordinator.
+    pub(super) fn answer_farewell(&mut self) {
+        let progress = self.log_writer.as_ref().map(|log_writer| log_writer.synced());
+        self.tell_coordinator(progress.map_or(ToCoordinator::Heard, ToCoordinator::LastProgress));
+    }
+
+    pub(super) fn remember(&mut self, progress: Vec<(NodeId, u64)>) {
+        let coordinator = self.view.primary(ShardId::REGISTRY);
+        let Some(log_writer) = &mut self.log_writer else {
+            return self.tell_coordinator(ToCoordinator::Heard);
+        };
+        progress.into_iter().for_each(|(node, progress)| log_writer.write(Record::Observed(node, progress)));
+        log_writer.then(AfterSync::Send(coordinator, Message::Coordinator(ToCoordinator::Heard)));
     }
 
     /// Tells a node on each of the next machines how far this disk has come: as many as there are copies, so

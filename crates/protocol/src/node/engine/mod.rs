@@ -378,7 +378,8 @@ impl Engine {
                 // With `--data` they have waited until now, when all that was restored is in its pages.
                 agent.start_first_workers(cx);
             }
-            FromCoordinator::Farewell => cx.tell_coordinator(ToCoordinator::Heard),
+            FromCoordinator::Farewell => cx.answer_farewell(),
+            FromCoordinator::Remember(progress) => cx.remember(progress),
             FromCoordinator::Dismiss => cx.emit(Event::Finished),
             FromCoordinator::Flush => agent.locks.begin_flush(cx),
             FromCoordinator::Answers(answers) => agent.handle_answers(answers, cx),

@@ -1,0 +1,32 @@
+//! The job's own files: putting them back as they were at a checkpoint, and keeping them on disk with it.
+//!
+//! Before a worker changes anything, its warden's `recorder` notes what was there, and every member keeps that record.
+//! To go back, a `survey` gives each file to one machine, which makes its `checks` and only then does the `undoing`.
+
+mod appends;
+mod checks;
+mod durable;
+mod recorder;
+mod survey;
+mod traits;
+mod undoing;
+
+pub use checks::{check_code, check_written, verify};
+pub use durable::{lengths, sync, sync_working_disk};
+pub use recorder::Recorder;
+pub use survey::{Duty, Survey};
+pub use undoing::undo;
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+/// What lies under a name, if anything does. If a symbolic link has taken the place of a directory on the way, the name
+/// is another's. A failure of the disk or the server must not count as nothing, since going back acts on that.
+fn look(path: &Path) -> io::Result<Option<fs::Metadata>> {
+    match fs::symlink_metadata(path) {
+        _ if path.ancestors().skip(1).any(Path::is_symlink) => Ok(None),
+        Err(error) if [ErrorKind::NotFound, ErrorKind::NotADirectory].contains(&error.kind()) => Ok(None),
+        found => found.map(Some),
+    }
+}

@@ -1,0 +1,355 @@
+//! Finding what the undo log must have before each change on one machine.
+
+use super::appends::{Account, FLOOD_GAP};
+use super::traits;
+use lockclock_protocol::restart::{CheckpointId, Place, Record, Was};
+use lockclock_sys::descriptor::passed_on;
+use lockclock_sys::warden::{Change, Name};
+use rustix::fs::{Mode, OFlags, fstat, tell};
+use rustix::io::Errno;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// Files are recorded in pieces of this size.
+const PIECE_BYTES: u64 = 64 << 10;
+/// The most that one machine records between two checkpoints. Beyond that, the job cannot go back until the next.
+const MAX_BYTES: u64 = 1 << 30;
+/// The kinds of file system that every machine sees alike: NFS, Lustre, GPFS, Ceph, BeeGFS, PanFS, WekaFS and SMB.
+const SHARED_KINDS: [i64; 9] = [
+    0x6969,
+    0x0bd0_0bd0,
+    0x4750_4653,
+    0x00c3_6400,
+    0x1983_0326,
+    0xaad7_aaea,
+    0x1803_1977,
+    0xff53_4d42,
+    0xfe53_4d42,
+];
+
+/// One machine's, in one incarnation.
+#[derive(Default)]
+pub struct Recorder {
+    /// The attempt at a checkpoint that its records follow.
+    pub interval: CheckpointId,
+    disks: u64,
+    /// The files that take the job's own output, which going back must not touch.
+    outputs: Vec<PathBuf>,
+    reruns_children: bool,
+    known: BTreeMap<PathBuf, Known>,
+    /// The inodes of the files that lay under those names.
+    inodes: BTreeSet<u64>,
+    /// The inherited files whose offsets have been recorded, by device and inode.
+    offsets: BTreeSet<(u64, u64)>,
+    code: BTreeSet<OsString>,
+    /// The files for which appends may have been claimed ahead.
+    unsettled: BTreeSet<PathBuf>,
+    bytes: u64,
+    has_spawned: bool,
+    /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
+    has_given_up: bool,
+    records: Vec<Record>,
+}
+
+/// A name that has been recorded.
+struct Known {
+    place: Place,
+    /// Of its file then, and the pieces of that which have been recorded too.
+    length: u64,
+    pieces: BTreeSet<u64>,
+    may_grow: bool,
+    appends: Account,
+}
+
+impl Recorder {
+    /// How long after a change [`Self::settle`] is due, if no other has come.
+    pub const SETTLING_TIME: Duration = FLOOD_GAP.saturating_mul(2);
+
+    pub fn new(interval: CheckpointId, disks: u64, outputs: &[PathBuf], reruns_children: bool) -> Self {
+        Self { interval, disks, outputs: outputs.into(), reruns_children, ..Self::default() }
+    }
+
+    /// Begins the next interval. It must have been settled.
+    pub fn begin(&mut self, interval: CheckpointId) {
+        *self = Self::new(interval, self.disks, &self.outputs, self.reruns_children);
+    }
+
+    /// Whether files may have been written in this interval whose names it does not know.
+    pub fn may_lack_names(&self) -> bool {
+        self.has_spawned || self.has_given_up
+    }
+
+    /// The records that a change by this process needs.
+    pub fn prepare(&mut self, pid: u32, change: Change) -> Vec<Record> {
+        self.record(pid, change);
+        std::mem::take(&mut self.records)
+    }
+
+    /// The records of a program and its libraries, of which `hash` gives the hashes.
+    pub fn note_code(
+        &mut self,
+        paths: Vec<OsString>,
+        hash: impl Fn(&OsString) -> Option<[u8; 32]>,
+    ) -> Vec<Record> {
+        let new = Vec::from_iter(paths.into_iter().filter(|path| self.code.insert(path.clone())));
+        new.iter().filter_map(|path| Some(Record::Code(self.place_of(path.as_ref()), hash(path)?))).collect()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.unsettled.is_empty()
+    }
+
+    /// The records that give back what has been claimed ahead.
+    pub fn settle(&mut self) -> Vec<Record> {
+        let give_back = |path: PathBuf| {
+            let known = self.known.get_mut(&path)?;
+            let unused = Some(known.appends.settle()).filter(|&unused| unused > 0)?;
+            Some(Record::Appended { place: known.place.clone(), unused, length: 0, claimed: 0 })
+        };
+        std::mem::take(&mut self.unsettled).into_iter().filter_map(give_back).collect()
+    }
+
+    fn give_up(&mut self, what: String) {
+        if !std::mem::replace(&mut self.has_given_up, true) {
+            self.records.retain(|record| matches!(record, Record::Name(..)));
+            self.records.push(Record::Irreversible(what));
+        }
+    }
+
+    fn record(&mut self, pid: u32, change: Change) {
+        // A call on a name that cannot be resolved is about to fail, and so is one that needs what is not there. Going
+        // back would remove whatever another program put under such a name later.
+        let any = |name: &Name| resolve(pid, name);
+        let is_free =
+            |path: &PathBuf| fs::symlink_metadata(path).is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        let existing = |name: &Name| any(name).filter(|path| !is_free(path));
+        let link = |file: RawFd| format!("/proc/{pid}/fd/{file}");
+        match change {
+            Change::Irreversible(what) => self.give_up(what),
+            Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
+            Change::Spawn => {
+                if !std::mem::replace(&mut self.has_spawned, true) {
+                    self.records.push(Record::Spawned);
+                }
+            }
+            Change::InheritedOffset(file) => {
+                fs::metadata(link(file)).iter().for_each(|it| self.save_offsets(it))
+            }
+            Change::Bytes(file, bytes) => fs::read_link(link(file)).iter().for_each(|path| {
+                self.save(path, bytes.clone());
+                if self.known.get(path).is_some_and(|it| bytes.is_empty() || bytes.end > it.length) {
+                    self.let_grow(path);
+                }
+            }),
+            Change::Append(file, bytes) => {
+                fs::read_link(link(file)).iter().for_each(|path| self.claim(path, bytes.clone()))
+            }
+            Change::Creation(name) => any(&name)
+                .iter()
+                .filter(|it| fs::symlink_metadata(it).is_err())
+                .for_each(|it| self.save(it, 0..0)),
+            Change::Mode(name) => existing(&name).iter().for_each(|path| self.save(path, 0..0)),
+            // A call that follows links empties or makes the file, and leaves it its name.
+            Change::Removal(name) if name.follows => any(&name).iter().for_each(|path| {
+                self.save(path, 0..u64::MAX);
+                self.let_grow(path);
+            }),
+            Change::Removal(name) => existing(&name).iter().for_each(|path| self.save_name(path)),
+            Change::Move(from, to) => {
+                existing(&from).zip(any(&to)).iter().for_each(|(from, to)| self.save_move(from, to))
+            }
+        }
+    }
+
+    fn save_offsets(&mut self, file: &fs::Metadata) {
+        if self.offsets.insert((file.dev(), file.ino())) {
+            let own = passed_on()
+                .filter(|it| fstat(it).is_ok_and(|it| (it.st_dev, it.st_ino) == (file.dev(), file.ino())));
+            self.records.extend(own.filter_map(|it| Some(Record::Offset(it.as_raw_fd(), tell(it).ok()?))));
+        }
+    }
+
+    fn let_grow(&mut self, path: &Path) {
+        if let Some(known) = self.known.get_mut(path)
+            && !std::mem::replace(&mut known.may_grow, true)
+            && !self.has_given_up
+        {
+            self.records.push(Record::Grown(known.place.clone()));
+        }
+    }
+
+    /// For an append of these bytes, which begin at the file's end as the worker has seen it.
+    fn claim(&mut self, path: &Path, bytes: Range<u64>) {
+        self.save(path, 0..0);
+        if let Some(known) = self.known.get_mut(path).filter(|it| !it.may_grow && !self.has_given_up)
+            && let Some((unused, claimed)) = known.appends.spend(bytes.end - bytes.start, Instant::now())
+        {
+            self.records.push(Record::Appended {
+                place: known.place.clone(),
+                unused,
+                length: bytes.start,
+                claimed,
+            });
+            if claimed > bytes.end - bytes.start {
+                self.unsettled.insert(path.into());
+            }
+        }
+    }
+
+    /// For a name that is to lose what lies under it. That may come back as a copy, which no other name would lead to.
+    fn save_name(&mut self, path: &Path) {
+        let which = match fs::symlink_metadata(path) {
+            Ok(it) if it.is_file() && it.nlink() > 1 => Some("has hard links"),
+            Ok(it) if it.file_type().is_fifo() || it.file_type().is_socket() => Some("is a pipe or socket"),
+            _ => None,
+        };
+        which
+            .iter()
+            .for_each(|it| self.give_up(format!("removed or renamed {}, which {it},", path.display())));
+        self.save(path, 0..u64::MAX);
+    }
+
+    fn save_move(&mut self, from: &Path, to: &Path) {
+        self.save_both(from, to);
+        // A file that the job has made since is removed anyway.
+        if let (Some(known), Ok(it)) = (self.known.get(from), fs::symlink_metadata(from))
+            && (it.is_dir() || self.inodes.contains(&it.ino()))
+            && !(to.starts_with(from) || from.starts_with(to) || self.has_given_up)
+        {
+            self.records.push(Record::Moved(known.place.clone(), it.ino(), to.into()));
+        }
+    }
+
+    fn save_both(&mut self, from: &Path, to: &Path) {
+        self.save_name(from);
+        self.save_name(to);
+        self.let_grow(to);
+        if !from.is_symlink() {
+            let entries = fs::read_dir(from).into_iter().flatten().flatten();
+            entries.for_each(|entry| self.save_both(&entry.path(), &to.join(entry.file_name())));
+        }
+    }
+
+    fn place_of(&self, path: &Path) -> Place {
+        let kind = path.ancestors().find_map(|it| rustix::fs::statfs(it).ok()).map(|it| it.f_type);
+        let is_shared = kind.is_some_and(|kind| SHARED_KINDS.contains(&kind));
+        Place { disks: (!is_shared).then_some(self.disks), path: path.into() }
+    }
+
+    fn save(&mut self, path: &Path, bytes: Range<u64>) {
+        if let Err(error) = self.learn(path).and_then(|()| self.save_pieces(path, bytes)) {
+            self.give_up(format!("changed {}, of which no copy could be made ({error}),", path.display()));
+        }
+    }
+
+    fn learn(&mut self, path: &Path) -> io::Result<()> {
+        if self.known.contains_key(path) {
+            return Ok(());
+        }
+        let Some(was) = look_at(path)? else { return Ok(()) };
+        if self.outputs.iter().any(|output| output == path) {
+            self.give_up(format!("changed {}, which takes the job's own output,", path.display()));
+        }
+        let (place, mut length) = (self.place_of(path), 0);
+        if let Was::File(its, traits) = &was {
+            length = *its;
+            self.inodes.insert(traits.inode);
+        }
+        let (pieces, may_grow, appends) = Default::default();
+        self.known.insert(path.into(), Known { place: place.clone(), length, pieces, may_grow, appends });
+        self.records.push(Record::Name(place, was));
+        Ok(())
+    }
+
+    fn save_pieces(&mut self, path: &Path, bytes: Range<u64>) -> io::Result<()> {
+        let Some(known) = self.known.get_mut(path).filter(|_| !self.has_given_up) else { return Ok(()) };
+        let bytes = bytes.start..bytes.end.min(known.length);
+        let pieces =
+            if bytes.is_empty() { 0..0 } else { bytes.start / PIECE_BYTES..bytes.end.div_ceil(PIECE_BYTES) };
+        for offset in pieces.filter(|&piece| known.pieces.insert(piece)).map(|piece| piece * PIECE_BYTES) {
+            // What another machine has cut off, removed or replaced meanwhile, it has recorded first.
+            let Some(piece) = read_piece(path, offset..known.length.min(offset + PIECE_BYTES))? else {
+                break;
+            };
+            self.bytes += piece.len() as u64;
+            if self.bytes > MAX_BYTES {
+                break;
+            }
+            self.records.push(Record::Bytes(known.place.clone(), offset, piece.into()));
+        }
+        if self.bytes > MAX_BYTES {
+            self.give_up(format!("overwrote or removed more than {} MB of files", MAX_BYTES >> 20));
+        }
+        Ok(())
+    }
+}
+
+/// As many of these bytes as the file has, if a file is still under that name.
+fn read_piece(path: &Path, bytes: Range<u64>) -> io::Result<Option<Vec<u8>>> {
+    // Opening a named pipe would wait, or wake its writer.
+    if super::look(path)?.is_none_or(|it| !it.is_file()) {
+        return Ok(None);
+    }
+    let file = match rustix::fs::open(path, OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()) {
+        Err(Errno::NOENT | Errno::LOOP) => return Ok(None),
+        file => File::from(file?),
+    };
+    let (mut piece, mut filled) = (vec![0; (bytes.end - bytes.start) as usize], 0);
+    while let count @ 1.. = file.read_at(&mut piece[filled..], bytes.start + filled as u64)? {
+        filled += count;
+    }
+    piece.truncate(filled);
+    Ok(Some(piece))
+}
+
+/// What is under a name, unless it is a device or the like, which holds nothing to put back.
+fn look_at(path: &Path) -> io::Result<Option<Was>> {
+    Ok(match fs::symlink_metadata(path) {
+        _ if path.starts_with("/proc") || path.starts_with("/sys") => None,
+        // Going back removes what was recorded as missing, so a failure of the disk or the server must not count as that.
+        Err(error) => match error.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => Some(Was::Nothing),
+            ErrorKind::PermissionDenied | ErrorKind::InvalidFilename => None,
+            _ => return Err(error),
+        },
+        Ok(now) if now.is_file() => Some(Was::File(now.len(), traits::read(path, &now)?)),
+        Ok(now) if now.is_dir() => Some(Was::Directory(traits::read(path, &now)?)),
+        Ok(now) if now.is_symlink() => Some(Was::Link(fs::read_link(path)?.into())),
+        Ok(_) => None,
+    })
+}
+
+/// The one absolute form of a process's name for something, which need not exist.
+fn resolve(pid: u32, name: &Name) -> Option<PathBuf> {
+    /// Linux follows no more.
+    const MAX_LINKS: usize = 40;
+    let start = if name.directory < 0 {
+        format!("/proc/{pid}/cwd")
+    } else {
+        format!("/proc/{pid}/fd/{}", name.directory)
+    };
+    let mut path = Path::new(&start).join(&name.path);
+    for _ in 0..MAX_LINKS {
+        if path.ends_with("..") {
+            return path.canonicalize().ok();
+        }
+        let mut parent = path.parent()?.canonicalize().ok()?;
+        // By `/proc/self` the process means itself, and not its warden.
+        if parent.starts_with(format!("/proc/{}", std::process::id())) {
+            parent = parent.ends_with("fd").then(|| format!("/proc/{pid}/fd").into())?;
+        }
+        path = parent.join(path.file_name()?);
+        match fs::read_link(&path) {
+            Ok(target) if name.follows => path = parent.join(target),
+            _ => return Some(path),
+        }
+    }
+    None
+}

@@ -1,0 +1,182 @@
+//! Which machine is to put each file back.
+//!
+//! A file on a kind of file system that is known to be shared falls to the first member, and any other to the first
+//! that has the disks of the machine which changed it. But those may be shared too: by containers, by FUSE, or as an NFS
+//! server's own. Two machines would then put one file back at once, each to what it had seen first.
+//!
+//! Why it is safe. Where the log has related names under several machines' disks, or a lost machine's, each member leaves
+//! a marker in the directories above the logged names. When all have, those that find each other's markers know that they
+//! see one directory, and the first of them takes all their records, in the log's order.
+
+use super::look;
+use lockclock_protocol::restart::{Heritage, Incarnation, Lengths, Peer, Place, Record, Was};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use tracing::debug;
+
+/// One member's markers. Dropping this removes them.
+pub struct Survey {
+    me: Peer,
+    members: Vec<Peer>,
+    /// How the markers' names begin.
+    prefix: String,
+    /// The logged names, and the directories that are marked, each with whether one name in it has several disks.
+    logged: BTreeSet<PathBuf>,
+    anchors: BTreeMap<PathBuf, bool>,
+    markers: Vec<PathBuf>,
+}
+
+/// What falls to one machine.
+#[derive(Default)]
+pub struct Duty {
+    /// The changes that it is to undo, the earliest first.
+    pub records: Vec<Record>,
+    /// The files that the job had written by the checkpoint.
+    pub written: Lengths,
+}
+
+enum Owner {
+    Me,
+    Other,
+    Lost,
+}
+
+impl Duty {
+    /// What lay under each of its names at the checkpoint. A directory comes before what is in it.
+    pub(super) fn earliest(&self) -> BTreeMap<&Path, &Was> {
+        let names = self.records.iter().rev().filter_map(|record| match record {
+            Record::Name(place, was) => Some((place.path(), was)),
+            _ => None,
+        });
+        names.collect()
+    }
+
+    /// The files whose contents the job may have changed. It has changed only the mode or the time of the others.
+    pub(super) fn rewritten(&self) -> BTreeSet<&Path> {
+        let of_contents = self.records.iter().filter(|it| !matches!(it, Record::Name(..)));
+        of_contents.filter_map(Record::place).map(Place::path).collect()
+    }
+
+    pub(super) fn has_spawned(&self) -> bool {
+        self.records.iter().any(|it| matches!(it, Record::Spawned))
+    }
+
+    /// The names that it is to put back.
+    pub fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.earliest().into_keys()
+    }
+}
+
+impl Survey {
+    /// Leaves this member's markers, if any are needed.
+    pub fn begin(Heritage { undo, manifest }: &Heritage, incarnation: &Incarnation, me: Peer) -> Self {
+        let places = undo.places();
+        let mut survey = Self {
+            me,
+            members: incarnation.members.clone(),
+            prefix: format!(".lockclock-{:x}-{}", incarnation.founder.boot, incarnation.number),
+            logged: places.iter().map(|it| it.path().into()).collect(),
+            anchors: BTreeMap::new(),
+            markers: Vec::new(),
+        };
+        let mut trees = BTreeMap::<&Path, BTreeSet<_>>::new();
+        for place in places.iter().chain(manifest.files.keys().filter(|it| survey.first_with(it).is_none())) {
+            trees.entry(survey.top(place.path())).or_default().insert(place.disks);
+        }
+        let is_lost =
+            |disks: &Option<u64>| disks.is_some_and(|it| survey.members.iter().all(|m| m.disks != it));
+        // One rename can tie any two trees together, so all are marked or none.
+        if trees.values().any(|disks| disks.len() > 1 || disks.iter().any(is_lost)) {
+            for (top, disks) in trees {
+                let living = disks.iter().filter(|it| !is_lost(it)).count();
+                *survey.anchors.entry(top.parent().unwrap_or(top).into()).or_default() |= living > 1;
+            }
+        }
+        if survey.members.iter().find(|it| it.disks == me.disks) == Some(&me) {
+            let markers = survey.anchors.keys().map(|anchor| survey.marker(anchor, me));
+            // `owner` allows for one that could not be made.
+            survey.markers = markers.filter(|marker| File::create_new(marker).is_ok()).collect();
+        }
+        survey
+    }
+
+    /// The highest logged name on the way to this one. The directory above that has not changed.
+    fn top<'a>(&self, path: &'a Path) -> &'a Path {
+        path.ancestors().filter(|it| self.logged.contains(*it)).last().unwrap_or(path)
+    }
+
+    fn marker(&self, anchor: &Path, member: Peer) -> PathBuf {
+        anchor.join(format!("{}-{:x}", self.prefix, member.disks))
+    }
+
+    fn first_with(&self, place: &Place) -> Option<Peer> {
+        self.members.iter().copied().find(|it| place.disks.is_none_or(|disks| disks == it.disks))
+    }
+
+    /// What falls to this member. Every member must have begun, and none have dropped its survey.
+    pub fn conclude(&self, Heritage { undo, manifest }: &Heritage) -> Result<Duty, String> {
+        let mut sharers = BTreeMap::new();
+        for anchor in self.anchors.keys() {
+            let is_seen = |member: &Peer| matches!(look(&self.marker(anchor, *member)), Ok(Some(_)));
+            sharers.insert(&**anchor, Vec::from_iter(self.members.iter().copied().filter(is_seen)));
+        }
+        let lost = |place: &Place| {
+            format!(
+                "{} is on a lost machine's own disk; write to a shared file system",
+                place.path().display()
+            )
+        };
+        let (mut own, mut duty) = (BTreeSet::new(), Duty::default());
+        for (place, was) in undo.earliest() {
+            match self.owner(place, &sharers)? {
+                Owner::Me => _ = own.insert(place),
+                Owner::Lost if !matches!(was, Was::Nothing) => return Err(lost(place)),
+                Owner::Lost | Owner::Other => {}
+            }
+        }
+        for (place, &length) in &manifest.files {
+            match self.owner(place, &sharers)? {
+                Owner::Me => _ = duty.written.insert(place.clone(), length),
+                Owner::Lost => return Err(lost(place)),
+                Owner::Other => {}
+            }
+        }
+        let is_own = |record: &&Record| {
+            record.place().map_or(matches!(record, Record::Spawned), |it| own.contains(it))
+        };
+        duty.records = undo.outstanding().filter(is_own).cloned().collect();
+        Ok(duty)
+    }
+
+    fn owner(&self, place: &Place, sharers: &BTreeMap<&Path, Vec<Peer>>) -> Result<Owner, String> {
+        let (top, recorder) = (self.top(place.path()), self.first_with(place));
+        let anchor = top.parent().unwrap_or(top);
+        let sharers = sharers.get(anchor).map_or(&[][..], Vec::as_slice);
+        let is_seen_by_all =
+            || sharers.len() == self.members.len() && sharers.iter().any(|it| it.disks != self.me.disks);
+        let owner = match recorder {
+            Some(recorder) if sharers.contains(&recorder) => sharers[0],
+            Some(recorder) if recorder == self.me && self.anchors.get(anchor) == Some(&true) => {
+                return Err(format!(
+                    "several machines have changed {}, and without writing in {} they cannot tell whether that is one file",
+                    top.display(),
+                    anchor.display()
+                ));
+            }
+            Some(recorder) => recorder,
+            None if is_seen_by_all() => sharers[0],
+            None => return Ok(Owner::Lost),
+        };
+        Ok(if owner == self.me { Owner::Me } else { Owner::Other })
+    }
+}
+
+impl Drop for Survey {
+    fn drop(&mut self) {
+        for marker in &self.markers {
+            fs::remove_file(marker)
+                .unwrap_or_else(|error| debug!(?marker, "a marker is left behind: {error}"));
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Putting one machine's part of the files back. It may be interrupted anywhere, and begun again.
+
+use super::survey::Duty;
+use super::{look, traits};
+use lockclock_protocol::restart::{Failure, Over, Record, UndoLog, Was};
+use lockclock_sys::descriptor::passed_on;
+use rustix::fs::{Access, SeekFrom, seek};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, OpenOptions, Permissions};
+use std::io;
+use std::ops::Bound;
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::Path;
+
+/// Undoes a duty that has been verified, and puts this warden's inherited descriptors back at their offsets.
+pub fn undo(duty: &Duty, log: &UndoLog, await_lease: impl Fn() -> Result<(), Over>) -> Result<(), Failure> {
+    let (earliest, rewritten, has_spawned) = (duty.earliest(), duty.rewritten(), duty.has_spawned());
+    let put_back = |path: &Path, change: &dyn Fn(&Path) -> io::Result<()>| {
+        await_lease()?;
+        change(path)
+            .map_err(|error| Failure::Obstacle(format!("{} cannot be put back: {error}", path.display())))
+    };
+    earliest.keys().try_for_each(|path| put_back(path, &open_directory))?;
+    for record in duty.records.iter().rev() {
+        if let Record::Moved(from, inode, to) = record {
+            put_back(from.path(), &|from| move_back(from, *inode, to.as_ref(), &earliest))?;
+        }
+    }
+    for (path, was) in earliest.iter().rev() {
+        put_back(path, &|path| clear(path, was, has_spawned))?;
+    }
+    for (path, was) in &earliest {
+        put_back(path, &|path| remake(path, was, rewritten.contains(path)))?;
+    }
+    let is_file = |path: &Path| matches!(earliest.get(path), Some(Was::File(..)));
+    for record in duty.records.iter().rev() {
+        if let Record::Name(place, _) | Record::Bytes(place, ..) = record
+            && is_file(place.path())
+            && rewritten.contains(place.path())
+        {
+            put_back(place.path(), &|path| refill(path, record))?;
+        }
+    }
+    // Of a file's two names, the one that was logged first has its old mode. Directories are closed last, from within.
+    let mut seen = BTreeSet::new();
+    let logged = duty.records.iter().filter_map(Record::place).map(|it| it.path());
+    let files = Vec::from_iter(logged.filter(|&path| is_file(path) && seen.insert(path)));
+    for path in files.into_iter().rev().chain(earliest.keys().rev().copied().filter(|path| !is_file(path))) {
+        put_back(path, &|path| seal(path, earliest[path]))?;
+    }
+    for record in log.records().rev() {
+        if let Record::Offset(number, offset) = *record {
+            await_lease()?;
+            set_offset(number, offset)?;
+        }
+    }
+    Ok(())
+}
+
+/// Gives the owner these rights, if the program has taken them away. [`seal`] puts the mode back.
+fn lend(path: &Path, rights: Access) -> io::Result<()> {
+    let status = fs::metadata(path)?;
+    if rustix::fs::access(path, rights).is_ok() || status.uid() != rustix::process::geteuid().as_raw() {
+        return Ok(());
+    }
+    fs::set_permissions(path, Permissions::from_mode(status.mode() | rights.bits() << 6))
+}
+
+fn open_directory(path: &Path) -> io::Result<()> {
+    if look(path)?.is_some_and(|it| it.is_dir()) {
+        lend(path, Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK)?;
+    }
+    Ok(())
+}
+
+/// Undoes a rename, if it was made and all later ones have been undone.
+///
+/// A copy would have the same bytes, but a mapping or a Fortran unit knows its file by the inode. What has taken the
+/// old name since is removed. If that is more than the job's own, the later steps make a copy after all, or say why not.
+fn move_back(from: &Path, inode: u64, to: &Path, logged: &BTreeMap<&Path, &Was>) -> io::Result<()> {
+    if look(to)?.is_none_or(|it| it.ino() != inode) || from.ancestors().skip(1).any(Path::is_symlink) {
+        return Ok(());
+    }
+    let below = logged.range::<Path, _>((Bound::Included(from), Bound::Unbounded));
+    let below = Vec::from_iter(below.map(|(&path, _)| path).take_while(|path| path.starts_with(from)));
+    let is_cleared = below.into_iter().rev().all(|path| clear(path, &Was::Nothing, false).is_ok());
+    // Any directory that is missing on the way was there at the time, so it is in the log.
+    if is_cleared && from.parent().is_some_and(|parent| fs::create_dir_all(parent).is_ok()) {
+        fs::rename(to, from)?;
+    }
+    Ok(())
+}
+
+/// Removes what is under a name, unless it is of the kind that was there.
+///
+/// A directory that the program made may still hold what its children wrote there. They will write that again.
+fn clear(path: &Path, was: &Was, has_spawned: bool) -> io::Result<()> {
+    match (look(path)?, was) {
+        (None, _) => Ok(()),
+        (Some(now), Was::File(..)) if now.is_file() => Ok(()),
+        (Some(now), Was::Directory(_)) if now.is_dir() => Ok(()),
+        (Some(now), _) if now.is_dir() && has_spawned => fs::remove_dir_all(path),
+        (Some(now), _) if now.is_dir() => fs::remove_dir(path),
+        (Some(_), _) => fs::remove_file(path),
+    }
+}
+
+fn remake(path: &Path, was: &Was, is_rewritten: bool) -> io::Result<()> {
+    match (was, look(path)?) {
+        (Was::Directory(_), None) => fs::create_dir(path),
+        (Was::Link(target), _) => std::os::unix::fs::symlink(target, path),
+        (Was::File(..), None) => File::create_new(path).map(drop),
+        (Was::File(..), Some(_)) if is_rewritten => lend(path, Access::READ_OK | Access::WRITE_OK),
+        (Was::File(..), Some(_)) => lend(path, Access::READ_OK),
+        _ => Ok(()),
+    }
+}
+
+fn refill(path: &Path, record: &Record) -> io::Result<()> {
+    let file = OpenOptions::new().write(true).open(path)?;
+    match record {
+        Record::Name(_, Was::File(length, _)) => file.set_len(*length),
+        Record::Bytes(_, offset, bytes) => file.write_all_at(bytes, *offset),
+        _ => Ok(()),
+    }
+}
+
+fn seal(path: &Path, was: &Was) -> io::Result<()> {
+    match was {
+        Was::File(length, old) => traits::restore(path, old, fs::metadata(path)?.len() != *length),
+        Was::Directory(old) => traits::restore(path, old, false),
+        Was::Nothing | Was::Link(_) => Ok(()),
+    }
+}
+
+/// A job that goes back to its start inherits the descriptor again.
+fn set_offset(number: RawFd, offset: u64) -> io::Result<()> {
+    let own = passed_on().find(|it| it.as_raw_fd() == number);
+    own.map_or(Ok(()), |file| Ok(seek(file, SeekFrom::Start(offset)).map(drop)?))
+}

@@ -1,0 +1,53 @@
+//! A temporary file that has no name. Nothing could put it back, so a checkpoint has all of it, in its worker's memory.
+
+use rustix::fs::{
+    MemfdFlags, Mode, OFlags, SeekFrom, fcntl_getfl, fcntl_setfl, fstat, memfd_create, seek, tell,
+};
+use rustix::io::{pread, pwrite};
+use std::io;
+use std::os::fd::{BorrowedFd, OwnedFd};
+
+/// A larger one puts the checkpoint off.
+const MAX_BYTES: usize = 256 << 20;
+/// How the last names begin of files that no other worker can have opened, and so would share: those of `O_TMPFILE`, and
+/// those that `tmpfile` and Fortran's scratch units remove as they make them.
+const UNSHARED: [&str; 3] = ["#", "tmpf", "gfortrantmp"];
+
+pub struct Removed {
+    directory: String,
+    contents: Vec<u8>,
+    flags: OFlags,
+    mode: Mode,
+    offset: u64,
+}
+
+impl Removed {
+    /// Nothing, unless it can be kept. The kernel gives it this `name`.
+    pub fn capture(file: BorrowedFd, name: &str) -> Option<Self> {
+        let ((directory, last), status) = (name.rsplit_once('/')?, fstat(file).ok()?);
+        let length = usize::try_from(status.st_size).ok().filter(|&it| it <= MAX_BYTES)?;
+        if status.st_nlink > 0 || !UNSHARED.iter().any(|it| last.starts_with(it)) {
+            return None;
+        }
+        let (mut contents, mut filled) = (vec![0; length], 0);
+        while filled < length {
+            filled += pread(file, &mut contents[filled..], filled as u64).ok().filter(|&count| count > 0)?;
+        }
+        let (flags, mode) = (fcntl_getfl(file).ok()?, Mode::from_raw_mode(status.st_mode));
+        Some(Self { directory: format!("{directory}/"), contents, flags, mode, offset: tell(file).ok()? })
+    }
+
+    pub fn restore(&self) -> io::Result<OwnedFd> {
+        let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+        // Its name must say, at the next checkpoint too, that it is not shared.
+        let file = rustix::fs::open(&self.directory, flags, self.mode)
+            .or_else(|_| memfd_create("/tmpfile", MemfdFlags::CLOEXEC))?;
+        let mut written = 0;
+        while written < self.contents.len() {
+            written += pwrite(&file, &self.contents[written..], written as u64)?;
+        }
+        fcntl_setfl(&file, self.flags & OFlags::APPEND)?;
+        seek(&file, SeekFrom::Start(self.offset))?;
+        Ok(file)
+    }
+}

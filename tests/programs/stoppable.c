@@ -1,0 +1,91 @@
+// Usage: stoppable STEPS [HABIT]. Three threads take steps. After each, `main` prints a line and changes some files.
+//
+// It rests half way until `../go` exists, so that a test is never too late to stop it. The habit is one that is in the way
+// of a stop by SIGTERM.
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#define CHECK(condition) ((condition) ? (void)0 : (perror(#condition), exit(1)))
+
+enum { THREADS = 3, WORDS = 1 << 14 };
+static pthread_barrier_t barrier;
+static unsigned long field[THREADS][WORDS];
+static long steps;
+static const char *habit = "";
+static FILE *traces, *scratch;
+static volatile sig_atomic_t is_told_to_leave;
+
+static int has(const char *name) { return !strcmp(habit, name); }
+
+static void add(const char *name, const char *text) {
+    FILE *file = fopen(name, "a");
+    CHECK(file && fputs(text, file) >= 0 && fclose(file) == 0);
+}
+
+static void rest(void) {
+    fputs("resting\n", stderr);
+    if (has("slow_child")) printf("the child gave %d\n", system("until [ -e ../go ]; do touch ../waiting; sleep 0.1; done"));
+    while (access("../go", F_OK) && !is_told_to_leave) {
+        if (has("children")) CHECK(system("true") == 0);
+        usleep(10000);
+    }
+    if (is_told_to_leave) exit(0);
+    if (access("../fail", F_OK) == 0) exit(5);
+}
+
+static void report(long step) {
+    char line[64];
+    unsigned long sum = field[0][0] + field[1][64] + field[2][128];
+    snprintf(line, sizeof line, "step %ld %lx\n", step, sum);
+    CHECK(fputs(line, stdout) >= 0 && fflush(stdout) == 0 && fputs(line, traces) >= 0 && fflush(traces) == 0);
+    add("log", line);
+    add("draft", line);
+    if (step % 7 == 0) CHECK(rename("draft", "latest") == 0);
+    int table = open("table", O_RDWR | O_CREAT, 0666);
+    unsigned long entry = 0;
+    CHECK(pread(table, &entry, 8, step % 5 * 8) >= 0 && (entry += sum, pwrite(table, &entry, 8, step % 5 * 8) == 8));
+    CHECK(close(table) == 0 && (!scratch || (fputs(line, scratch) >= 0 && fflush(scratch) == 0)));
+    if (step == steps / 2) rest();
+}
+
+static void *work(void *argument) {
+    long me = (long)argument;
+    for (long step = 0; step < steps; step++) {
+        for (long word = 0; word < WORDS; word += 64) field[me][word] = field[me][word] * 31 + step + word;
+        usleep(5000);
+        pthread_barrier_wait(&barrier);
+        if (me == 0) report(step);
+        pthread_barrier_wait(&barrier);
+    }
+    return NULL;
+}
+
+static void leave_at_once(int signal) { _exit(signal == SIGTERM); }
+
+static void leave_soon(int signal) { is_told_to_leave = signal; }
+
+int main(int count, char **arguments) {
+    pthread_t threads[THREADS];
+    sigset_t all, usual;
+    steps = atol(arguments[1]);
+    if (count > 2) habit = arguments[2];
+    if (has("exiting_handler")) signal(SIGTERM, leave_at_once);
+    if (has("polite_handler")) signal(SIGTERM, leave_soon);
+    if (has("tmpfile")) CHECK((scratch = tmpfile()));
+    CHECK((traces = fopen("traces", "w")) && pthread_barrier_init(&barrier, NULL, THREADS) == 0);
+    has("blocked") ? sigfillset(&all) : sigemptyset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, &usual);
+    for (long me = 1; me < THREADS; me++) CHECK(pthread_create(&threads[me], NULL, work, (void *)me) == 0);
+    pthread_sigmask(SIG_SETMASK, &usual, NULL);
+    work(0);
+    for (long me = 1; me < THREADS; me++) pthread_join(threads[me], NULL);
+    if (scratch) rewind(scratch);
+    for (int byte; scratch && (byte = getc(scratch)) != EOF;) putchar(byte);
+    return 0;
+}

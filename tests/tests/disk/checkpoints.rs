@@ -1,0 +1,268 @@
+//! `restart` with `--data`: however a job is stopped, it can be resumed, or says what is wrong.
+
+use crate::stoppable::{
+    CHECKPOINTS, NO_CHECKPOINTS, Stoppable, assert_stopped_at, black_out, family, signal_all,
+};
+use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, is_alive, signal};
+use std::fs;
+use std::hash::{BuildHasher, RandomState};
+use std::os::unix::fs::FileExt;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+fn stops_and_resumes(habit: &str, stop: fn(&Running)) {
+    let job = Stoppable::new(&format!("20 {habit}"));
+    let running = job.start_and_rest(NO_CHECKPOINTS);
+    stop(&running);
+    assert_stopped_at(running.finish(), 1);
+    job.assert_resumes("");
+}
+
+#[test]
+fn a_program_that_keeps_running_commands_runs_none_after_its_last_checkpoint() {
+    stops_and_resumes("children", |job| signal(job.pid(), Signal::TERM));
+}
+
+#[test]
+fn a_schedulers_sigterm_is_kept_from_the_programs_handler() {
+    for habit in ["exiting_handler", "polite_handler"] {
+        stops_and_resumes(habit, |job| {
+            family(job.pid()).into_iter().rev().for_each(|it| signal(it, Signal::TERM))
+        });
+    }
+}
+
+#[test]
+fn a_thread_that_blocks_signals_is_saved_with_a_schedulers_sigterm_pending() {
+    stops_and_resumes("blocked", |job| {
+        family(job.pid()).into_iter().rev().for_each(|it| signal(it, Signal::TERM))
+    });
+}
+
+#[test]
+fn a_temporary_file_is_saved_with_the_checkpoint() {
+    stops_and_resumes("tmpfile", |job| signal(job.pid(), Signal::TERM));
+}
+
+#[test]
+fn sigterm_may_come_again_and_again() {
+    stops_and_resumes("", |job| {
+        while is_alive(job.pid()) {
+            signal(job.pid(), Signal::TERM);
+            sleep(Duration::from_micros(200));
+        }
+    });
+}
+
+/// The child's parent gets the signal first, and the command last.
+fn stop_with_child(job: &Stoppable, options: &str) -> Running {
+    let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} {options}"));
+    eventually("the child to run", || job.sandbox.path("waiting").exists().then_some(()));
+    let mut all = family(running.pid());
+    all.rotate_left(1);
+    all.into_iter().for_each(|pid| signal(pid, Signal::TERM));
+    running
+}
+
+#[test]
+fn the_death_of_a_child_by_the_schedulers_sigterm_is_not_saved() {
+    let job = Stoppable::new("20 slow_child");
+    assert_stopped_at(stop_with_child(&job, "--rerun-children").finish(), 0);
+    job.assert_resumes("--rerun-children");
+}
+
+#[test]
+fn a_job_that_cannot_be_resumed_does_not_say_that_it_can() {
+    let finished = stop_with_child(&Stoppable::new("20 slow_child"), "").finish();
+    assert_eq!(finished.status.code(), Some(70), "{finished:?}");
+    assert!(finished.stderr.contains("cannot be resumed: the program ran another program"), "{finished:?}");
+}
+
+#[test]
+fn sigterm_while_workers_are_brought_back_stops_the_job_as_usual() {
+    let job = Stoppable::stopped("20");
+    let is_worker =
+        |pid: &u32| fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it == "stoppable\n");
+    for _ in 0..5 {
+        let running = job.start("--resume");
+        while is_alive(running.pid()) && !family(running.pid()).iter().any(is_worker) {}
+        signal_all(&running, Signal::TERM);
+        let finished = running.finish();
+        assert_eq!(finished.status.code(), Some(143), "{finished:?}");
+    }
+    job.assert_resumes("");
+}
+
+#[test]
+fn a_signal_that_kills_a_worker_leaves_the_checkpoint() {
+    let job = Stoppable::new("20");
+    let running = job.start_and_rest(CHECKPOINTS);
+    job.await_checkpoint();
+    signal(
+        eventually("main", || job.sandbox.status()?["nodes"][0]["workers"][0].as_u64()) as u32,
+        Signal::HUP,
+    );
+    let said = running.finish().failure();
+    assert!(said.contains("--resume goes on from checkpoint"), "{said}");
+    assert!(job.assert_resumes("").contains("going back to checkpoint"));
+}
+
+#[test]
+fn so_does_the_programs_own_failure() {
+    let job = Stoppable::stopped("20");
+    job.shell("touch fail go");
+    assert_eq!(job.start("--resume").finish().status.code(), Some(5));
+    job.shell("rm fail");
+    job.assert_resumes("");
+}
+
+/// The job has a mount namespace of its own, in which `/proc/meminfo` is a file of the test's.
+#[test]
+fn so_does_a_stop_for_lack_of_memory() {
+    let job = Stoppable::new("20");
+    let meminfo = |free: u64| format!("MemTotal: 16777216 kB\nMemAvailable: {free:12} kB\n");
+    fs::write(job.sandbox.path("meminfo"), meminfo(15_000_000)).unwrap();
+    let script = format!("mount --bind ../meminfo /proc/meminfo && exec {}", job.command(CHECKPOINTS));
+    let running =
+        job.sandbox.shell(&format!("cd cluster; exec unshare -cm --keep-caps sh -c '{script}' > output"));
+    job.await_rest(&running);
+    job.await_checkpoint();
+    let file = fs::File::options().write(true).open(job.sandbox.path("meminfo")).unwrap();
+    file.write_all_at(meminfo(100).as_bytes(), 0).unwrap();
+    assert!(running.finish().failure().contains("out of memory"));
+    job.assert_resumes("--nodes 5");
+}
+
+#[test]
+fn a_running_jobs_folders_are_not_resumed() {
+    let job = Stoppable::stopped("20");
+    let running = job.start(&format!("--resume {NO_CHECKPOINTS}"));
+    eventually("it to run", || job.sandbox.status()?["nodes"][0]["workers"][0].as_u64());
+    job.assert_refused("--resume", "in use by a running job");
+    job.shell("touch go");
+    running.finish().success();
+    job.shell("diff -r native cluster");
+}
+
+#[test]
+fn a_start_that_is_refused_changes_nothing() {
+    let job = Stoppable::stopped("20");
+    job.shell("rm -r data/machine-1");
+    job.assert_refused("--nodes 4", "give --resume");
+    job.assert_resumes("");
+}
+
+#[test]
+fn a_file_that_is_missing_or_shorter_is_named() {
+    let job = Stoppable::stopped("20");
+    job.shell("mv cluster/log .");
+    job.assert_refused("--resume", "log is missing");
+    job.shell("head -n 1 log > cluster/log");
+    job.assert_refused("--resume", "log has ");
+    job.shell("cp log cluster");
+    job.assert_resumes("");
+}
+
+/// With no checkpoint, the undo log has only the length of the file, which is appended to.
+#[test]
+fn a_missing_file_is_not_made_again_out_of_zeroes() {
+    let job = Stoppable::new("20");
+    job.shell("echo old > cluster/log");
+    black_out(job.start_and_rest(NO_CHECKPOINTS));
+    job.shell("rm cluster/log");
+    job.assert_refused("--resume", "log is missing, and had 4 bytes");
+}
+
+#[test]
+fn a_standard_input_that_is_too_long_to_keep_must_be_the_same_file() {
+    let sandbox = Sandbox::new();
+    sandbox.shell("truncate -s 300M monday tuesday; echo 1 >> monday; echo 22 >> tuesday").finish().success();
+    let run = |words: &str| {
+        let run = "./lockclock run --on-failure restart --failure-timeout 30s --nodes 2 --data data";
+        sandbox.shell(&format!("{run} {words}")).finish()
+    };
+    assert!(run("-- tail -c 2 < monday").success().ends_with("1\n"));
+    assert!(run("--resume -- tail -c 2 < tuesday").failure().contains("another standard input"));
+    assert_eq!(run("--resume -- tail -c 2 < monday").success(), "");
+}
+
+/// Opening a named pipe takes until the test lets it end.
+#[test]
+fn a_machine_is_not_missed_while_it_reads_its_folder() {
+    let job = Stoppable::stopped("20");
+    job.shell("mkfifo data/machine-1/share-slow; touch go");
+    let running = job.start("--resume");
+    sleep(Duration::from_secs(10));
+    job.shell("exec 3> data/machine-1/share-slow");
+    let finished = running.finish();
+    assert!(!finished.stderr.contains("still waiting"), "{finished:?}");
+    finished.success();
+}
+
+#[test]
+fn a_file_that_cannot_be_synced_stops_the_job_and_leaves_the_checkpoint_before() {
+    if installed(&["strace"]) {
+        let job = Stoppable::stopped("20");
+        let strace =
+            "strace -f --seccomp-bpf -o /dev/null -e trace=fsync -e inject=fsync:error=EIO -P $PWD/traces";
+        let script = format!("touch go; cd cluster; {strace} {} >> output", job.command("--resume"));
+        let said = job.sandbox.shell(&script).finish().failure();
+        assert!(said.contains("traces cannot be synced"), "{said}");
+        job.assert_resumes("");
+    }
+}
+
+/// Stops jobs by SIGTERM and by killing every process, `LOCKCLOCK_STOPS` times in all.
+#[test]
+fn jobs_that_are_stopped_at_random_moments_end_as_natively() {
+    let mut stops_left: u32 = std::env::var("LOCKCLOCK_STOPS").map_or(12, |it| it.parse().unwrap());
+    let random = |bound: u64| RandomState::new().hash_one(0) % bound;
+    while stops_left > 0 {
+        let habit = ["", "blocked", "tmpfile", "polite_handler"][random(4) as usize];
+        let (job, mut story) = (Stoppable::new(&format!("300 {habit}")), vec![habit.to_owned()]);
+        let options = format!("--checkpoint-every {}ms", 1 + random(300));
+        let first = job.start(&options);
+        eventually("output", || {
+            fs::metadata(job.sandbox.path("cluster/output")).ok().filter(|it| it.len() > 0)
+        });
+        job.shell("touch go");
+        let (mut running, mut may_repeat) = (first, false);
+        let finished = loop {
+            let (start, delay, how) = (Instant::now(), Duration::from_millis(random(900)), random(3));
+            while start.elapsed() < delay && is_alive(running.pid()) {
+                sleep(Duration::from_millis(1));
+            }
+            if stops_left == 0 || !is_alive(running.pid()) {
+                break running.finish();
+            }
+            stops_left -= 1;
+            story.push(format!("stop {how} after {delay:?}, having said {:?}", running.stderr()));
+            may_repeat |= how == 0;
+            match how {
+                0 => black_out(running),
+                _ => {
+                    if how == 1 {
+                        signal(running.pid(), Signal::TERM)
+                    } else {
+                        signal_all(&running, Signal::TERM)
+                    }
+                    let finished = running.finish();
+                    // The signal may come before the command has a handler.
+                    assert!(
+                        matches!(finished.status.code(), None | Some(0 | 143)),
+                        "{finished:?} {story:#?}"
+                    );
+                }
+            }
+            running = job.start(&format!("--resume {options}"));
+        };
+        assert!(finished.status.success(), "{finished:?} {story:#?}");
+        // Output that was being shown as every process died comes again.
+        let output = if may_repeat { "awk '!seen[$0]++'" } else { "cat" };
+        let script = format!(
+            "diff -r -x output native cluster; diff <({output} native/output) <({output} cluster/output)"
+        );
+        let compared = job.sandbox.shell(&script).finish();
+        assert!(compared.status.success(), "{compared:?} {story:#?}");
+    }
+}
