@@ -55,7 +55,9 @@ enum Moment {
 impl Moment {
     fn of(note: &Note) -> Self {
         match note {
-            Note::Order(Order::Recover) | Note::Heritage(_) => Self::Recovery,
+            Note::Order(Order::Inspect | Order::Verify | Order::Recover) | Note::Heritage(_) => {
+                Self::Recovery
+            }
             Note::Order(Order::Launch | Order::Revive) => Self::Launch,
             Note::Order(Order::Pause) => Self::Pause,
             Note::Order(Order::Prepare(_) | Order::Save(_) | Order::Go) => Self::Save,
@@ -225,7 +227,9 @@ impl Fleet {
             self.disks.iter().map(|it| it.heritage.as_ref().map(|it| (it.0, it.1.manifest.id))),
         );
         self.judge.resume(last.iter().filter(|&it| Some(it) == last.iter().max()).count());
-        (self.is_resuming, self.shown_by_head, self.disturbed) = (true, 0, self.disturbed.max(self.now()));
+        // A job that has yet to write to any disk has not begun, and its user starts it again.
+        self.is_resuming = last.iter().any(Option::is_some);
+        (self.shown_by_head, self.disturbed) = (0, self.disturbed.max(self.now()));
         self.tally.resumes += 1;
         (0..self.job().machines).for_each(|machine| self.boot(machine));
     }
