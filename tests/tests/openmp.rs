@@ -324,3 +324,15 @@ fn fortran_statements_name_files_from_their_own_threads_directory() {
         assert_eq!(program.sandbox.shell(&script).finish().success(), " 1 2 3 4\n1\n2\n3\n4\n");
     }
 }
+
+#[test]
+fn reductions_are_found_however_the_program_was_linked() {
+    for flags in [
+        &["-rdynamic"][..],
+        &["-Wl,--no-eh-frame-hdr"],
+        &["-Wl,--no-eh-frame-hdr", "-no-pie", "-fno-pie"],
+        &["-fno-asynchronous-unwind-tables", "-Wl,-z,noseparate-code"],
+    ] {
+        Program::with_flags("tests/programs/openmp/embedding.c", flags).compare("", "").success();
+    }
+}

@@ -188,3 +188,27 @@ fn an_atomic_in_an_inner_loop_is_named_with_its_line() {
     std::fs::write(program.sandbox.path("enough"), "").unwrap();
     job.finish().success();
 }
+
+#[test]
+fn a_program_that_polls_has_its_stores_seen_in_order() {
+    let program = Program::new("atomics/released.c");
+    for story in ["flag", "spin-lock", "two-readers"] {
+        program.compare("", story).success();
+    }
+    program
+        .compare("--on-failure restart --checkpoint-every 200ms --workers-per-node 2", "spin-lock")
+        .success();
+}
+
+#[test]
+fn a_move_that_a_fence_follows_is_seen_after_earlier_stores_though_others_are_not_ordered() {
+    let Program { sandbox, .. } = Program::new("atomics/released.c");
+    let job =
+        "LOCKCLOCK_STORES=unordered ./lockclock run --nodes 3 --count-main -- ./released move-and-fence";
+    sandbox.shell(job).finish().success();
+}
+
+#[test]
+fn atomics_are_found_in_code_that_is_mixed_with_data_and_the_data_is_left_alone() {
+    Program::new("atomics/handwritten.c").compare("", "").success();
+}

@@ -3,7 +3,7 @@
 use super::driver::{Progress, Turn};
 use super::marks::Origin;
 use super::state::{on_private_stack, runtime, with_driver};
-use super::{pause, signals, site};
+use super::{ordering, pause, signals, site};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
@@ -35,6 +35,7 @@ pub(super) fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
 pub(super) fn make_from(origin: Option<Origin>, call: Call, deadline: Option<Deadline>) -> Outcome {
     signals::refuse_unsafe_handler();
     on_private_stack(move || {
+        ordering::before(&call);
         if let Some(origin) = origin {
             with_driver(|driver| driver.marks().map(|(marks, _)| marks.expect(origin)));
         }

@@ -5,7 +5,7 @@
 
 use super::inside::INTERRUPT;
 use super::state::{on_private_stack, with_driver};
-use super::{mail, pause, privately, welcome};
+use super::{mail, pause, privately};
 use lockclock_protocol::request::Request;
 use lockclock_protocol::wire::Interruption;
 use std::cell::Cell;
@@ -15,6 +15,7 @@ use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
 static SERVE: OnceLock<fn()> = OnceLock::new();
 
 thread_local! {
+    static IS_HOLDING: Cell<bool> = const { Cell::new(false) };
     static IS_WANTED: Cell<bool> = const { Cell::new(false) };
     static IS_SERVING: Cell<bool> = const { Cell::new(false) };
 }
@@ -48,16 +49,22 @@ pub fn send() {
 pub fn holding_others(publish: impl FnOnce()) {
     pause::forbidden(|| {
         exchange(Interruption::Hold);
+        IS_HOLDING.set(true);
         publish();
+        IS_HOLDING.set(false);
         exchange(Interruption::Resume);
     });
 }
 
+/// Whether the caller is within [`holding_others`].
+pub(super) fn is_holding() -> bool {
+    IS_HOLDING.get()
+}
+
 fn exchange(kind: Interruption) {
     let exchange = || {
-        mail::expect(welcome().worker);
         mail::post(Request::Interrupt(kind));
-        while mail::response(None).is_none() {}
+        mail::await_interrupted();
     };
     // A checkpoint has no mail in it.
     pause::forbidden(|| privately(exchange));

@@ -47,6 +47,21 @@ pub fn response(deadline: Option<Deadline>) -> Option<Mail> {
     })
 }
 
+/// Sleeps until the interrupt that this worker has sent has reached all others.
+pub(super) fn await_interrupted() {
+    let is_over = || {
+        with_driver(|driver| {
+            driver.sort_mail();
+            std::mem::take(&mut driver.mailbox().has_interrupted)
+        })
+    };
+    on_private_stack(move || {
+        while let (ticket, false) = (runtime().news().ticket(), is_over()) {
+            ticket.wait(None);
+        }
+    });
+}
+
 /// Sleeps until a [`Mail::Request`] or a [`Mail::Gone`] comes. It is for one thread, whose stack is private.
 pub fn next_request() -> (Peer, Mail) {
     loop {

@@ -26,6 +26,7 @@ mod marks;
 pub(crate) mod mask;
 mod memory;
 mod notes;
+pub mod ordering;
 pub mod pause;
 pub(crate) mod signals;
 mod site;

@@ -29,6 +29,8 @@ pub enum Effect {
     Failed,
     /// It put something in the place of a zero, as taking a spin lock does, or it [claimed a slot](Registers::claims_a_slot).
     Seized,
+    /// It was an exchange, or set a bit, and left the word as it was, as a try of a spin lock that is taken does.
+    Unchanged,
     Other,
 }
 
@@ -83,15 +85,17 @@ impl Registers<'_> {
     pub unsafe fn execute(&mut self, instruction: &Instruction, word: usize) -> Effect {
         let claims_a_slot = self.claims_a_slot(instruction);
         // SAFETY: the caller's promise.
-        let has_left_zero = unsafe {
-            let was_zero = is_zero(instruction, word);
+        let (before, after) = unsafe {
+            let before = value_of(instruction, word);
             self.operate(instruction, word);
-            was_zero && !is_zero(instruction, word)
+            (before, value_of(instruction, word))
         };
+        let has_left_zero = before == 0 && after != 0;
         let has_failed = self.0[REG_EFL as usize] as u64 & ZERO_FLAG == 0;
         match instruction.mnemonic() {
             Mnemonic::Cmpxchg | Mnemonic::Cmpxchg8b | Mnemonic::Cmpxchg16b if has_failed => Effect::Failed,
             Mnemonic::Cmpxchg | Mnemonic::Xchg | Mnemonic::Bts if has_left_zero => Effect::Seized,
+            Mnemonic::Xchg | Mnemonic::Bts if before == after => Effect::Unchanged,
             _ if claims_a_slot => Effect::Seized,
             _ => Effect::Other,
         }
@@ -149,10 +153,12 @@ pub unsafe fn store(instruction: &Instruction, word: usize, context: &mut uconte
 
 /// # Safety
 /// The instruction's word must be readable.
-pub unsafe fn is_zero(instruction: &Instruction, word: usize) -> bool {
+pub unsafe fn value_of(instruction: &Instruction, word: usize) -> u128 {
     // SAFETY: the caller's promise.
+    let read = |byte| unsafe { (byte as *const u8).read_volatile() };
     (word..word + instruction.memory_size().size())
-        .all(|byte| unsafe { (byte as *const u8).read_volatile() } == 0)
+        .rev()
+        .fold(0, |high, byte| high << 8 | u128::from(read(byte)))
 }
 
 fn slot(register: Register) -> usize {

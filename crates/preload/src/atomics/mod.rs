@@ -3,7 +3,7 @@
 //! Compilers inline atomics, so there is no function to stand in for. Once a program has a second thread, [`scan`]
 //! finds those instructions in its code, [`sites`] makes each of them trap, and the handler here has [`execute`] do
 //! the work. On shared memory that is done under a lock of the job's, named after the word. Plain loads and stores cannot be
-//! found so, and [`spinning`] does what can be done for threads that poll with them. An OpenMP program's floating-point
+//! found so, and [`spinning`] does what can be done for threads that poll with them. If any does, all stores get an [`ordering`]. An OpenMP program's floating-point
 //! updates come in [`runs`].
 //!
 //! Why it is safe. The lock puts the changes of a word in one order, and shows each its predecessor's result. Before
@@ -13,10 +13,13 @@
 //! others published until then. So each such instruction is a full fence, as it is on one x86-64 machine.
 
 mod crawling;
+mod doubtful;
 mod execute;
 pub mod futex;
 pub mod kept;
 mod libraries;
+pub mod ordering;
+mod polls;
 pub mod runs;
 mod scan;
 mod sites;
@@ -137,12 +140,15 @@ fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Regi
         _ if is_in_run => !runs::is_too_long(),
         // A thread that has finished with a spin lock or a slot lets others have their turn before its next.
         // SAFETY: the program was about to read the word.
-        _ => !claims_a_slot && !unsafe { execute::is_zero(instruction, word) },
+        _ => !claims_a_slot && unsafe { execute::value_of(instruction, word) } != 0,
     });
     if is_in_run && previous.is_some_and(|effect| effect != Effect::Failed || runs::is_unordered()) {
         runs::go_on();
     } else {
-        order_writes();
+        // A swap that is tried again has been ordered already, and others are waiting for its lock.
+        if previous != Some(Effect::Failed) || runtime::ordering::has_private_stores() {
+            order_writes();
+        }
         runs::begin();
     }
     if previous.is_none() {
@@ -152,12 +158,13 @@ fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Regi
     // SAFETY: the program was about to do just this.
     let mut execute = || unsafe { registers.execute(instruction, word) };
     let effect = if claims_a_slot { locked(lock_of(word), execute) } else { execute() };
+    let has_spun = spinning::has_tried_in_vain(instruction.ip(), word, effect);
     let is_worth_keeping = match effect {
         // A thread that keeps failing is waiting for another to change the word.
         Effect::Failed => previous != Some(Effect::Failed),
         _ if is_in_run => runs::goes_on_after(instruction.ip()),
         Effect::Seized => true,
-        Effect::Other => false,
+        Effect::Unchanged | Effect::Other => false,
     };
     if is_worth_keeping && spinning::is_watched() && kept::is_possible() {
         if effect == Effect::Seized && !is_in_run {
@@ -171,6 +178,9 @@ fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Regi
             }
             publish();
         });
+    }
+    if has_spun {
+        ordering::note_polling();
     }
     if is_in_run {
         runs::begin_gap(instruction.ip());
@@ -194,7 +204,10 @@ fn publish() {
 /// Makes sure that no other thread sees a later store of this one's, and then misses an earlier.
 fn order_writes() {
     publish();
-    runtime::interrupts::send();
+    // Where all stores are ordered, a publication has done that. In a handler it may not have.
+    if !runtime::ordering::is_on() || runtime::in_handler() {
+        runtime::interrupts::send();
+    }
 }
 
 /// Shows this thread what others have published. Its own publication may not, since it may have nothing to send.

@@ -1,11 +1,13 @@
 //! Finds the atomic instructions in a loaded file.
 //!
-//! The functions that the unwind tables list are decoded, and what lies between them only if all of it reads as
-//! compiled code. Hand-written code keeps tables of constants there, and some of those bytes would pass for atomics.
+//! The functions that the unwind tables list are decoded, and what lies between them if all of it reads as compiled code.
+//! Hand-written code keeps tables of constants there, and some of those bytes would pass for atomics. Such stretches are [`doubtful`].
 
+use super::doubtful::{self, Lead};
 use crate::base::image::Object;
 use gimli::{BaseAddresses, CieOrFde, EhFrame, EhFrameHdr, LittleEndian, UnwindSection};
 use iced_x86::{Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind, Register};
+use rangemap::RangeSet;
 use std::ops::Range;
 
 /// How many instructions a compiler may put between working a value out and swapping it in.
@@ -22,28 +24,70 @@ pub enum Kind {
     Other,
 }
 
-/// The addresses of all that have to trap.
-pub fn atomics_in(object: &Object) -> Vec<(usize, Kind)> {
-    let functions = functions(object).unwrap_or_default();
-    let code = object.segments(libc::PT_LOAD).filter(|(header, _)| header.p_flags & libc::PF_X != 0);
-    code.flat_map(|(_, code)| atomics_within(code, functions.clone())).collect()
+/// The addresses of all that have to trap. Each piece of the file's code is shown to `visit` too.
+pub fn atomics_in(object: &Object, mut visit: impl FnMut(&[Instruction])) -> Vec<(usize, Kind)> {
+    let (functions, mut found) = (functions(object).unwrap_or_default(), Vec::new());
+    let mut visit = |code: &[Instruction]| {
+        found.extend(atomics_among(code));
+        visit(code);
+    };
+    for (_, code) in object.segments(libc::PT_LOAD).filter(|(header, _)| header.p_flags & libc::PF_X != 0) {
+        let code = without_constants(code, object, &functions);
+        let (mut stretches, mut leads) =
+            (RangeSet::new(), Vec::from_iter(object.entries_to_code().map(Lead::Sure)));
+        for (part, is_function) in parts(&code, functions.clone()) {
+            // SAFETY: it lies in the file's code.
+            let bytes = unsafe { bytes(part.clone()) };
+            match if is_function { decode(bytes) } else { decode_unlisted(bytes) } {
+                Some(instructions) => {
+                    leads.extend(
+                        instructions.iter().filter_map(doubtful::lead_of).filter(|lead| lead.leaves(&part)),
+                    );
+                    visit(&instructions);
+                }
+                None => {
+                    leads.push(if is_function { Lead::Sure(part.start) } else { Lead::Possible(part.start) });
+                    stretches.insert(part);
+                }
+            }
+        }
+        leads.retain(|&(Lead::Sure(place) | Lead::Possible(place))| stretches.contains(&place));
+        doubtful::code_within(stretches, &code, leads).iter().for_each(|piece| visit(piece));
+    }
+    found
 }
 
-fn atomics_within(code: Range<usize>, mut functions: Vec<Range<usize>>) -> Vec<(usize, Kind)> {
+/// Some linkers put a file's constants in the segment of its code, after the function that ends that.
+fn without_constants(segment: Range<usize>, object: &Object, functions: &[Range<usize>]) -> Range<usize> {
+    let is_last = |&start: &usize| segment.contains(&start) && functions.iter().all(|it| it.start <= start);
+    let end = object.finaliser().filter(is_last).and_then(|start| {
+        // SAFETY: it lies in the segment.
+        let code = decoder(unsafe { bytes(start..segment.end) });
+        code.into_iter()
+            .take(REACH)
+            .find(|it| it.flow_control() == FlowControl::Return)
+            .map(|it| it.next_ip() as usize)
+    });
+    // A linker that sorts sections otherwise may have put code without tables there.
+    let has_constants =
+        |&end: &usize| object.segments(libc::PT_LOAD).next().is_some_and(|(_, first)| first.contains(&end));
+    segment.start..end.filter(has_constants).unwrap_or(segment.end)
+}
+
+/// The listed functions in some code, and the gaps between them, each with whether it is a function.
+fn parts(code: &Range<usize>, mut functions: Vec<Range<usize>>) -> Vec<(Range<usize>, bool)> {
     functions.retain(|it| code.start <= it.start && it.end <= code.end);
     functions.sort_by_key(|function| function.start);
     // An empty one, for the last gap.
     functions.push(code.end..code.end);
-    let (mut found, mut decoded_until) = (Vec::new(), code.start);
+    let (mut parts, mut covered) = (Vec::new(), code.start);
     for function in functions {
-        let gap = decoded_until.min(function.start)..function.start;
-        decoded_until = decoded_until.max(function.end);
-        // SAFETY: both lie in the file's code.
-        let (between, within) = unsafe { (bytes(gap), bytes(function)) };
-        found.extend(atomics_among(&decode_unlisted(between).unwrap_or_default()));
-        found.extend(atomics_among(&decode(within).unwrap_or_default()));
+        parts.push((covered.min(function.start)..function.start, false));
+        covered = covered.max(function.end);
+        parts.push((function, true));
     }
-    found
+    parts.retain(|(part, _)| !part.is_empty());
+    parts
 }
 
 fn functions(object: &Object) -> Option<Vec<Range<usize>>> {
@@ -71,7 +115,7 @@ pub fn decoder(code: &[u8]) -> Decoder<'_> {
     Decoder::with_ip(64, code, code.as_ptr().addr() as u64, DecoderOptions::NONE)
 }
 
-/// A function with bytes that are no instruction holds data, so nothing found in it can be trusted.
+/// A function with bytes that are no instruction holds data.
 fn decode(function: &[u8]) -> Option<Vec<Instruction>> {
     decoder(function).into_iter().map(|it| if it.is_invalid() { None } else { Some(it) }).collect()
 }

@@ -3,6 +3,7 @@
 //! The first byte of each instruction becomes `hlt`, which a program may not execute. That raises `SIGSEGV`, which the
 //! runtime handles already and no thread can block; `int3` would take `SIGTRAP` from debuggers.
 
+use super::polls;
 use super::scan::{self, Kind};
 use crate::base::context::ProcessWide;
 use crate::base::image::{self, Object};
@@ -19,16 +20,18 @@ use std::ops::Range;
 const HLT: u8 = 0xF4;
 const LONGEST_INSTRUCTION: usize = 15;
 
-/// Files whose atomics are left alone, by how their names begin. Each keeps the state of one process with them, and
+/// Files whose atomics are left alone, by the stems of their names. Each keeps the state of one process with them, and
 /// what it would do for shared objects is done by our interposers.
-const LOCAL_FILES: [&str; 8] =
-    ["libc.so", "libc-", "ld-", "libpthread", "libgcc_s", "libgfortran", "libgomp", "linux-vdso"];
+const LOCAL_FILES: [&str; 7] =
+    ["libc", "ld", "libpthread", "libgcc_s", "libgfortran", "libgomp", "linux-vdso"];
 
 /// What `main` found in a file that every worker loads, so that threads need not decode it again.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Found {
     code: Range<usize>,
     is_local: bool,
+    /// Whether it is the executable, and has a loop that [polls].
+    pub may_poll: bool,
     /// A list of addresses and kinds in the shared heap, and its length.
     list: (usize, usize),
 }
@@ -48,10 +51,10 @@ pub fn watch() -> Vec<Found> {
     for object in runtime::privately(image::objects) {
         let code = object.span(libc::PF_X);
         if SITES.with(|sites| sites.files.iter().all(|file| file.code != code)) {
-            let is_local = is_local(&object);
-            let found = if is_local { Vec::new() } else { scan::atomics_in(&object) };
+            let (found, may_poll) = if is_local(&object) { Default::default() } else { search(&object) };
+            let is_local = is_local(&object) || object.is_python() && found.is_empty();
             let list = if found.is_empty() { 0 } else { heap::copy_of(&found).addr() };
-            set_traps(Found { code, is_local, list: (list, found.len()) }, &found);
+            set_traps(Found { code, is_local, may_poll, list: (list, found.len()) }, &found);
         }
     }
     SITES.with(|sites| sites.files.clone())
@@ -78,11 +81,25 @@ pub fn is_programs_code(address: usize) -> bool {
     SITES.with(|sites| sites.files.iter().any(|file| !file.is_local && file.code.contains(&address)))
 }
 
-/// The Python interpreter's atomics need no traps, since its threads take turns under one mutex.
 fn is_local(object: &Object) -> bool {
-    LOCAL_FILES.iter().any(|start| object.file_name().starts_with(start.as_bytes()))
+    LOCAL_FILES.iter().any(|stem| image::stem(object.file_name()) == stem.as_bytes())
         || object.is_this_library()
-        || object.is_python()
+        || object.is_python() && !object.name.is_empty()
+}
+
+/// A file's atomics, and whether it may poll. The Python interpreter's need no traps, since its threads take turns under one mutex.
+fn search(object: &Object) -> (Vec<(usize, Kind)>, bool) {
+    let mut polls = Vec::new();
+    let mut found = scan::atomics_in(object, |code| {
+        if object.name.is_empty() {
+            polls.extend(polls::among(code, object));
+        }
+    });
+    if object.is_python() {
+        found.retain(|&(site, _)| !object.is_interpreter_at(site));
+        polls.retain(|&site| !object.is_interpreter_at(site));
+    }
+    (found, !polls.is_empty())
 }
 
 fn set_traps(file: Found, found: &[(usize, Kind)]) {

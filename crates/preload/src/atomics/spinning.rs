@@ -10,7 +10,8 @@
 //!
 //! The timer shares its signal with the [interrupts](runtime::interrupts) of other threads' atomics.
 
-use super::{is_worker, kept, refresh, runs, sites};
+use super::execute::Effect;
+use super::{is_worker, kept, ordering, refresh, runs, sites};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::{actions, commons, image, single_thread, stop};
 use crate::{heap, restart};
@@ -41,6 +42,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const SIGHTINGS: u32 = 200;
 /// A thread is polling if it comes to a fence so often in a row, with the same registers and the same top of its stack.
 const FENCES_OF_A_POLL: u32 = 4;
+/// It is also polling if so many tries of a spin lock have failed in a row, or if it has been found spinning or yielding so often.
+const VAIN_TRIES: u32 = 8;
 type TopOfStack = [u64; 32];
 /// With the value `first`, the user's word that each writer flushes before it stores a flag that another polls.
 const FLUSH_VARIABLE: &str = "LOCKCLOCK_FLUSH";
@@ -74,6 +77,7 @@ pub fn start() {
     runtime::interrupts::accept(|| {
         if is_worker() {
             refresh();
+            ordering::follow();
         }
     });
     let period = libc::timespec { tv_sec: 0, tv_nsec: TICK_NANOSECONDS };
@@ -136,6 +140,17 @@ fn writers_flush_first() -> bool {
     runtime::privately(|| std::env::var_os(FLUSH_VARIABLE).is_some_and(|value| value == "first"))
 }
 
+/// To be told of each atomic instruction on a shared word. True if the thread keeps trying a spin lock that is taken.
+pub fn has_tried_in_vain(site: u64, word: usize, effect: Effect) -> bool {
+    static LATEST: Solo<((u64, usize), u32)> = Solo::new();
+    LATEST.with(|(place, count)| {
+        let is_in_vain = matches!(effect, Effect::Unchanged | Effect::Failed);
+        let is_again = std::mem::replace(place, (site, word)) == (site, word);
+        *count = if is_in_vain && is_again { *count + 1 } else { 0 };
+        *count >= VAIN_TRIES
+    })
+}
+
 /// To be told of each sleep and yield. Such a thread is often waiting for news, and its node may have some.
 ///
 /// One that rests twice in a row may be waiting for the answer to a store of its own. But one that only rests between
@@ -162,6 +177,7 @@ pub fn note_yield(context: &ucontext_t) {
 
 /// For a thread that is about to wait for others, who may be polling for what it has written.
 fn pass_on_stores() {
+    runtime::ordering::show();
     if !is_alone() && !commons::is_in_programs_section() {
         heap::before(&Call::Publish);
         runtime::call(Call::PublishAroundSections).expect("a publication is never refused");
@@ -185,7 +201,9 @@ extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
         return;
     }
     kept::tick();
-    if quiet_ticks >= TICKS_PER_PUBLICATION && is_worker() && !single_thread::is_single() {
+    // A store that is ordered is not even seen on its own node until then.
+    let longest = if runtime::ordering::is_on() { TICKS_PER_REFRESH } else { TICKS_PER_PUBLICATION };
+    if quiet_ticks >= longest && is_worker() && !single_thread::is_single() {
         QUIET_TICKS.store(0, Relaxed);
         pass_on_stores();
     }
@@ -216,7 +234,7 @@ impl Watch {
 }
 
 fn note_spin(site: usize) {
-    WATCH.with(|watch| {
+    let sightings = WATCH.with(|watch| {
         let (deadline, sightings) = watch.deadline.get_or_insert_with(|| (Deadline::after(PATIENCE), 0));
         *sightings = sightings.saturating_add(1);
         if deadline.has_passed() && *sightings >= SIGHTINGS && !watch.is_named {
@@ -228,7 +246,11 @@ fn note_spin(site: usize) {
                 place_of(site)
             ));
         }
+        *sightings
     });
+    if sightings >= VAIN_TRIES {
+        ordering::note_polling();
+    }
 }
 
 pub(super) fn place_of(site: usize) -> String {

@@ -44,6 +44,7 @@ pub enum Place {
     FortransRandom,
     Tokens,
     Crawling,
+    Polling,
 }
 
 impl Place {

@@ -226,7 +226,8 @@ impl Opened {
         });
         let path = self.listed.as_ref().map_or(&self.path, |file| &file.path);
         // SAFETY: nothing is sealed until the library has been relocated.
-        let constructors = (!is_private(path.to_bytes())).then(|| unsafe { object.withhold_constructors() });
+        let constructors =
+            (!is_private(path.to_bytes(), &object)).then(|| unsafe { object.withhold_constructors() });
         Some(Arrival { object, constructors, new_file })
     }
 }

@@ -35,14 +35,16 @@ static HANDLES: Solo<BTreeMap<usize, *mut c_void>> = Solo::new();
 static SHARED_FILES: Solo<Vec<Range<usize>>> = Solo::new();
 
 fn is_runtime(path: &[u8]) -> bool {
-    let stem = image::file_name(path).split(|byte| b".-".contains(byte)).next().unwrap_or_default();
-    RUNTIMES.split(' ').any(|name| name.as_bytes() == stem)
+    RUNTIMES.split(' ').any(|name| name.as_bytes() == image::stem(path))
 }
 
 /// Whether each worker has its own globals of the library at this path. OpenBLAS keeps only a pool of work buffers
 /// there. Were that shared, every call would take a lock of the job's, and fetch a buffer from another machine.
-fn is_private(path: &[u8]) -> bool {
-    is_runtime(path) || String::from_utf8_lossy(image::file_name(path)).contains("openblas")
+fn is_private(path: &[u8], library: &Object) -> bool {
+    let is_its_own = |(name, _): (&CStr, _)| name.to_string_lossy().contains("openblas_set_num_threads");
+    let is_openblas = String::from_utf8_lossy(image::file_name(path)).contains("openblas")
+        && library.functions().any(is_its_own);
+    is_runtime(path) || is_openblas
 }
 
 /// Whether `address` lies in the executable, or in a library whose globals are shared.
@@ -58,7 +60,21 @@ pub fn refuse_thread(routine: usize) {
             "had TBB start threads, which cannot work across machines; use OpenMP, or threads of your own"
         ));
     }
+    refuse_newer_python(routine);
     refuse_private_routine(routine);
+}
+
+/// From 3.13 on, Python's threads wait for each other without its global lock, in lists that run through their stacks.
+fn refuse_newer_python(routine: usize) {
+    const FIRST: u64 = 0x030D_0000;
+    let Some(file) = image::around(routine).filter(|file| file.is_interpreter_at(routine)) else { return };
+    // SAFETY: the interpreter has defined it as an `unsigned long`, since 3.11.
+    if file.symbol(c"Py_Version").is_some_and(|version| unsafe { *(version as *const u64) } >= FIRST) {
+        stop(format_args!(
+            "started a thread of Python 3.13 or later, whose own locks cannot work across machines; use Python 3.12 or earlier, \
+             or leave the threads to OpenMP"
+        ));
+    }
 }
 
 /// Stops the job if `routine`, which other threads are about to run, would look for its work in private globals.

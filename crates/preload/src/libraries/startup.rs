@@ -49,7 +49,7 @@ fn shareable(preloaded: &[u8]) -> Vec<Object> {
     let preloaded: Vec<_> = preloaded.split(|byte| b": ".contains(byte)).map(image::file_name).collect();
     let libraries = image::objects().into_iter().skip(1).filter(|object| object.identity().is_some());
     let (mut private, mut others): (Vec<_>, Vec<_>) =
-        libraries.partition(|it| is_private(it.file_name()) || preloaded.contains(&it.file_name()));
+        libraries.partition(|it| is_private(it.file_name(), it) || preloaded.contains(&it.file_name()));
     while let Some(library) = private.pop() {
         private.extend(others.extract_if(.., |other| library.needed().any(|name| name == other.link_name())));
     }

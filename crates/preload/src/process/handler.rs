@@ -74,6 +74,8 @@ fn consider(call: SystemCall) -> Emulated {
     pointers::refuse_others(call);
     if !only_allocates(call) && call.number != libc::SYS_rt_sigreturn {
         streams::send_held_back();
+        // The call may wait for a thread that is polling for such a store.
+        runtime::ordering::show();
         if let sent @ Some(_) = series::go_on(call) {
             return sent;
         }

@@ -30,11 +30,12 @@ pub struct Surroundings {
     fortran: Option<fortran::Options>,
     atomics: Vec<atomics::Found>,
     atomics_have_one_lock: bool,
+    stores: atomics::ordering::Stores,
 }
 
 impl Surroundings {
     pub fn capture() -> Self {
-        let (mut vector, mut x87) = (0, 0);
+        let (mut vector, mut x87, files) = (0, 0, atomics::watch());
         // SAFETY: each only reads the process's state.
         unsafe {
             asm!("stmxcsr [{}]", "fnstcw [{}]", in(reg) &raw mut vector, in(reg) &raw mut x87, options(nostack));
@@ -45,7 +46,8 @@ impl Surroundings {
                 floating_point: (vector, x87),
                 sends_lines: output::sends_lines(),
                 fortran: fortran::Options::capture(),
-                atomics: atomics::watch(),
+                stores: atomics::ordering::choose(files.iter().any(|file| file.may_poll)),
+                atomics: files,
                 atomics_have_one_lock: atomics::runs::have_one_lock(),
             }
         }
@@ -54,6 +56,7 @@ impl Surroundings {
     /// To be called by the program's thread.
     pub fn restore(&self) {
         atomics::adopt(&self.atomics, self.atomics_have_one_lock);
+        atomics::ordering::adopt(self.stores);
         self.settings.restore();
         if self.sends_lines {
             output::send_lines();

@@ -55,6 +55,9 @@ pub struct Worker {
     /// Whether a section must stay whole even when an inner publishing mutex is unlocked.
     sections_stay_whole: bool,
     has_held_back: bool,
+    /// Whether it stores only to private copies, outside sections too.
+    #[getset(get_copy = "pub")]
+    keeps_stores_private: bool,
     /// Whether it may store a [large] section in the image, and whether it has done so for the release that follows.
     may_store: bool,
     has_stored: bool,
@@ -170,6 +173,22 @@ impl Worker {
     /// Those of these pages that it may have stored to in this generation.
     pub fn touched(&self, pages: Range<Page>) -> Vec<Range<Page>> {
         self.mappings.granted_within(pages)
+    }
+
+    /// Has every later store go to a private copy, so that only a call takes it to the image.
+    pub fn keep_stores_private(&mut self, memory: &mut impl Memory) {
+        self.keeps_stores_private = true;
+        self.close(memory);
+    }
+
+    /// Whether it has stores in private copies that no call has passed on.
+    pub fn has_private_stores(&self, memory: &impl Memory) -> bool {
+        self.writes.are_any() || self.copies.changes(memory).any(|(_, diff)| !diff.is_empty())
+    }
+
+    /// How many private copies it has.
+    pub fn copies(&self) -> usize {
+        self.copies.len()
     }
 
     /// Whether the worker holds `lock`.

@@ -50,7 +50,8 @@ impl Worker {
         if needs_copy {
             let is_section_store = access == Access::Write && self.writes.in_section();
             self.copies.note_fault(self.writes.in_section());
-            let count = if is_section_store { self.copies.write_ahead(page) } else { 1 };
+            let is_sweep = is_section_store || access == Access::Write && self.keeps_stores_private;
+            let count = if is_sweep { self.copies.write_ahead(page) } else { 1 };
             self.copy(page.block(), PageSet::run(page, count), access, memory);
             if access == Access::Write {
                 self.copies.note_store(page, is_section_store);
@@ -84,7 +85,7 @@ impl Worker {
             || !self.sections_stay_whole && self.copies.suit_unlocked_store(&self.limits);
         self.writes.lies_on(page)
             || memory.unshareable().any(|unshareable| unshareable == page)
-            || access == Access::Write && is_between_sections()
+            || access == Access::Write && (self.keeps_stores_private || is_between_sections())
             || self.writes.in_section()
                 && (access == Access::Write || self.expected.contains(page) || may_write())
     }

@@ -47,6 +47,11 @@ impl Writes {
         !self.sections.is_empty()
     }
 
+    /// Whether any bytes have yet to leave the worker.
+    pub fn are_any(&self) -> bool {
+        !self.unlocked.is_empty() || !self.unreleased.is_empty()
+    }
+
     pub fn enter(&mut self, lock: LockId, publishing: bool) {
         self.sections.push(Section { lock, publishing, has_unsaved: false, pages: Pages::new() });
     }

@@ -10,6 +10,8 @@ pub struct Mailbox {
     /// The worker that was last sent a request, and those of its responses that have not been taken.
     awaited: Option<WorkerId>,
     pub responses: VecDeque<Mail>,
+    /// Whether this worker's interrupt has reached all others. An RPC may be on its way meanwhile.
+    pub has_interrupted: bool,
 }
 
 impl Mailbox {
@@ -17,6 +19,7 @@ impl Mailbox {
         match mail {
             Mail::Request(_) => return self.requests.push_back((from, mail)),
             Mail::Gone => self.requests.push_back((from, Mail::Gone)),
+            Mail::Response(ref bytes) if bytes.is_empty() => return self.has_interrupted = true,
             Mail::Response(_) => {}
         }
         if self.awaited == Some(from.worker) {

@@ -125,6 +125,14 @@ impl Driver {
         &mut self.memory
     }
 
+    pub fn keep_stores_private(&mut self) {
+        self.worker.keep_stores_private(&mut self.memory);
+    }
+
+    pub fn has_private_stores(&self) -> bool {
+        self.worker.has_private_stores(&self.memory)
+    }
+
     pub fn is_in_call(&self) -> bool {
         self.current.is_some()
     }

@@ -76,6 +76,9 @@ impl Driver {
     pub fn rejoin(&mut self, line: Line, image: ImageFile, welcome: &Welcome) -> io::Result<()> {
         let memory = self.memory.remake(image)?;
         let mut new = Self::new(welcome, line, memory);
+        if self.worker.keeps_stores_private() {
+            new.keep_stores_private();
+        }
         (new.begun, new.finished) = (self.begun, std::mem::take(&mut self.finished));
         if let Some(((marks, line), old)) = new.marks().zip(self.marks.take()) {
             marks.inherit(old, line);

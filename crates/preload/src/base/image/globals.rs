@@ -66,6 +66,12 @@ impl Object {
         self.named_places(R_X86_64_GLOB_DAT).map(|(name, place)| (name, place.start as *mut usize))
     }
 
+    /// The symbol whose address the loader puts in this word, now or at its first call.
+    pub fn name_in_slot(&self, slot: usize) -> Option<&'static CStr> {
+        let mut slots = self.named_places(R_X86_64_JUMP_SLOT).chain(self.named_places(R_X86_64_GLOB_DAT));
+        slots.find(|(_, place)| place.start == slot).map(|(name, _)| name)
+    }
+
     fn named_places(&self, kind: u32) -> impl Iterator<Item = (&'static CStr, Range<usize>)> {
         let symbols = self.address(DT_SYMTAB).unwrap_or(0) as *const Elf64_Sym;
         self.relocations().filter(move |it| it.r_info as u32 == kind).map(move |relocation| {

@@ -91,6 +91,22 @@ pub fn file_name(path: &[u8]) -> &[u8] {
     path.rsplit(|&byte| byte == b'/').next().unwrap_or_default()
 }
 
+/// A library's name, without its folder, its version, or the hash that a wheel's copy has after a hyphen.
+pub fn stem(path: &[u8]) -> &[u8] {
+    let name = file_name(path);
+    let is_suffix = |&index: &usize| name[index..].starts_with(b".so.") || name[index..] == *b".so";
+    let mut stem = &name[..(0..name.len()).find(is_suffix).unwrap_or(name.len())];
+    let is_version = |part: &[u8]| part.iter().all(|byte| byte.is_ascii_digit() || *byte == b'.');
+    let is_hash = |part: &[u8]| part.len() == 8 && part.iter().all(u8::is_ascii_hexdigit);
+    while let Some(hyphen) = stem.iter().rposition(|&byte| byte == b'-')
+        && (is_version(&stem[hyphen + 1..]) || is_hash(&stem[hyphen + 1..]))
+    {
+        stem = &stem[..hyphen];
+    }
+    // The system's loader.
+    if stem == b"ld-linux-x86" { b"ld" } else { stem }
+}
+
 impl Object {
     /// Its name, without the folder. The executable's is empty.
     pub fn file_name(&self) -> &[u8] {
@@ -144,6 +160,18 @@ impl Object {
         self.symbol(c"Py_Initialize").is_some()
     }
 
+    /// Whether that interpreter has the code at this address. An executable may have it linked in, beside code of its own. A linker
+    /// keeps each library's code together, so the interpreter's lies between functions with Python's names.
+    pub fn is_interpreter_at(&self, address: usize) -> bool {
+        let is_pythons =
+            |(name, _): (&CStr, usize)| [&b"Py"[..], b"_Py"].iter().any(|it| name.to_bytes().starts_with(it));
+        let before =
+            || self.functions().filter(|&(_, start)| start <= address).max_by_key(|&(_, start)| start);
+        let after = || self.functions().filter(|&(_, start)| start > address).min_by_key(|&(_, start)| start);
+        self.is_python()
+            && (!self.name.is_empty() || before().is_some_and(is_pythons) && after().is_some_and(is_pythons))
+    }
+
     /// Describes a library that the loader is still at work on. `read` gives parts of its file.
     ///
     /// # Safety
@@ -181,11 +209,33 @@ impl Object {
 
     /// Where it has defined a symbol.
     pub fn symbol(&self, name: &CStr) -> Option<usize> {
-        let symbols = self.address(DT_SYMTAB)? as *const Elf64_Sym;
-        // SAFETY: the table has that many.
-        let symbols = unsafe { std::slice::from_raw_parts(symbols, self.symbol_count()?) };
+        let symbols = self.symbols();
         let is_it = |symbol: &&Elf64_Sym| symbol.st_shndx != 0 && self.text(symbol.st_name as usize) == name;
         symbols.iter().find(is_it).map(|symbol| self.base + symbol.st_value as usize)
+    }
+
+    /// The functions that it offers to other files, with their addresses.
+    pub fn functions(&self) -> impl Iterator<Item = (&'static CStr, usize)> {
+        let functions = self.symbols().iter().filter(|it| it.st_shndx != 0 && it.st_info & 0xF == STT_FUNC);
+        functions.map(|symbol| (self.text(symbol.st_name as usize), self.base + symbol.st_value as usize))
+    }
+
+    /// The places at which the loader, or another file, may enter its code.
+    pub fn entries_to_code(&self) -> impl Iterator<Item = usize> {
+        // SAFETY: it takes no pointer.
+        let start = self.name.is_empty().then(|| unsafe { libc::getauxval(libc::AT_ENTRY) } as usize);
+        self.functions().map(|(_, address)| address).chain(start).chain(self.address(DT_INIT))
+    }
+
+    /// The function that linkers put after all its other code.
+    pub fn finaliser(&self) -> Option<usize> {
+        self.address(DT_FINI)
+    }
+
+    fn symbols(&self) -> &'static [Elf64_Sym] {
+        let Some((start, count)) = self.address(DT_SYMTAB).zip(self.symbol_count()) else { return &[] };
+        // SAFETY: the table has that many.
+        unsafe { std::slice::from_raw_parts(start as *const Elf64_Sym, count) }
     }
 
     /// Only the hash tables tell.

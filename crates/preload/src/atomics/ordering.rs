@@ -1,0 +1,76 @@
+//! Decides whether the program's stores are [ordered](runtime::ordering), as release stores and spin locks need.
+//!
+//! That is slow, and neither a release store nor an acquire load can be told from a plain one. But whoever hands data over in that
+//! way nearly always waits for the flag in a loop. If the executable has such a [loop](super::polls), stores are ordered from its
+//! first thread on. Otherwise they are once a thread is found polling, which may be too late for what it is then waiting for.
+
+use crate::base::commons::{Place, Record};
+use crate::base::context::{Flag, is_alone};
+use crate::base::{single_thread, stop};
+use lockclock::runtime::{self, ordering};
+use lockclock_protocol::call::Call;
+use serde::{Deserialize, Serialize};
+
+/// The user's own choice: `ordered` or `unordered`.
+const VARIABLE: &str = "LOCKCLOCK_STORES";
+
+// SAFETY: zero is false.
+static HAS_POLLED: Record<bool> = unsafe { Record::at(Place::Polling) };
+static IS_RULED_OUT: Flag = Flag::new();
+
+/// What a new thread is told.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Stores {
+    Ordered,
+    UnorderedSoFar,
+    Unordered,
+}
+
+/// For a thread that is about to create another. `may_poll` says whether the executable has a loop that polls.
+pub fn choose(may_poll: bool) -> Stores {
+    if is_alone() {
+        let choice = runtime::privately(|| std::env::var(VARIABLE).unwrap_or_default());
+        adopt(match choice.as_str() {
+            // There a section must stay whole, and a worker that died would hold the others for ever.
+            _ if runtime::welcome().job.outlives_workers() => Stores::Unordered,
+            "unordered" => Stores::Unordered,
+            "ordered" => Stores::Ordered,
+            "" if may_poll => Stores::Ordered,
+            "" => Stores::UnorderedSoFar,
+            other => stop(format_args!("has {VARIABLE}={other}; set it to ordered or unordered")),
+        });
+    }
+    match (ordering::is_on(), IS_RULED_OUT.get()) {
+        (true, _) => Stores::Ordered,
+        (_, false) => Stores::UnorderedSoFar,
+        (_, true) => Stores::Unordered,
+    }
+}
+
+pub fn adopt(stores: Stores) {
+    match stores {
+        Stores::Ordered => ordering::begin(),
+        Stores::UnorderedSoFar => {}
+        Stores::Unordered => IS_RULED_OUT.set(true),
+    }
+}
+
+fn is_undecided() -> bool {
+    !ordering::is_on() && !IS_RULED_OUT.get() && !is_alone()
+}
+
+/// To be told when this thread is found polling. The publication that follows interrupts all others.
+pub fn note_polling() {
+    if is_undecided() && super::is_worker() && !single_thread::is_single() && !runtime::in_handler() {
+        HAS_POLLED.with(|has| *has = true);
+        ordering::begin();
+        runtime::call(Call::Publish).expect("a publication is never refused");
+    }
+}
+
+/// To be called after each interrupt.
+pub fn follow() {
+    if is_undecided() && HAS_POLLED.glance_at(|&has| has) {
+        ordering::begin();
+    }
+}
