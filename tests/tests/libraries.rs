@@ -98,3 +98,65 @@ fn the_threads_of_tbb_stop_the_job() {
         assert!(complaint.contains("had TBB start threads"), "{complaint}");
     }
 }
+
+/// Asserts that a job prints what its program does natively.
+fn compare_in(sandbox: &Sandbox, program: &str) {
+    let output = |launcher| sandbox.shell(&format!("{launcher} {program}")).finish().success();
+    assert_eq!(output("./lockclock run --nodes 4 --count-main --"), output(""));
+}
+
+fn compare_extension(name: &str, manner: &str) {
+    if installed(&["c++"]) {
+        let sandbox = Sandbox::new();
+        let built = sandbox.compile("tests/programs/libraries/extension.cpp", &["-shared", "-fPIC"]);
+        fs::rename(built, sandbox.path(name)).unwrap();
+        sandbox.compile("tests/programs/libraries/extended.c", &["-ldl"]);
+        compare_in(&sandbox, &format!("./extended ./{name} {manner}"));
+    }
+}
+
+#[test]
+fn a_plugin_may_bring_the_first_cpp_into_a_program() {
+    compare_extension("extension.so", "");
+}
+
+#[test]
+fn a_plugin_that_looks_among_its_own_libraries_first_still_has_the_jobs_locks_and_heap() {
+    compare_extension("extension.so", "deep");
+}
+
+#[test]
+fn a_library_whose_name_only_begins_like_a_runtimes_is_shared() {
+    compare_extension("libatomic-data.so", "");
+    compare_extension("libopenblas-wrapper.so", "");
+}
+
+#[test]
+fn a_fortran_library_keeps_the_systems_runtime_beside_a_wheels() {
+    if installed(&["gfortran"]) {
+        let sandbox = Sandbox::new();
+        let stand_in = sandbox.compile("tests/programs/libraries/base.c", &["-shared", "-fPIC"]);
+        fs::rename(stand_in, sandbox.path("libgfortran-040039e1.so.5")).unwrap();
+        sandbox.compile("tests/programs/libraries/noise.f90", &["-shared", "-fPIC"]);
+        sandbox.compile("tests/programs/libraries/wheel.c", &["-ldl"]);
+        compare_in(&sandbox, "./wheel");
+    }
+}
+
+/// A stand-in has the interpreter's two symbols, and the routine of its threads.
+#[test]
+fn a_thread_of_python_3_13_stops_the_job_with_the_reason() {
+    let sandbox = Sandbox::new();
+    let source = "void Py_Initialize(void) {} long begin_or_end(void) { return 0; } void *work(void *it) { return it; }";
+    sandbox.compile("tests/programs/libraries/extended.c", &["-ldl"]);
+    for (version, is_stopped) in [("0x030C00F0", false), ("0x030D00F0", true)] {
+        let build =
+            format!("echo '{source} long Py_Version = {version};' | cc -shared -fPIC -xc - -o python.so");
+        let job = sandbox.shell(&format!("{build}; ./lockclock run -- ./extended ./python.so")).finish();
+        assert_eq!(
+            (job.stderr.contains("Python 3.13"), job.status.success()),
+            (is_stopped, !is_stopped),
+            "{job:?}"
+        );
+    }
+}

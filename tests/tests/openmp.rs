@@ -336,3 +336,37 @@ fn reductions_are_found_however_the_program_was_linked() {
         Program::with_flags("tests/programs/openmp/embedding.c", flags).compare("", "").success();
     }
 }
+
+#[test]
+fn a_static_loop_whose_iterations_depend_on_each_other_is_dealt_like_any_other() {
+    Program::new("wavefront.c").is_right();
+}
+
+#[test]
+fn a_teams_record_is_freed_when_its_leader_ends() {
+    Program::new("short_lives.c").compare("--memory 2M", "").success();
+}
+
+#[test]
+fn a_chain_of_tasks_that_fills_the_stack_stops_the_job_with_the_reason() {
+    Program::new("short_lives.c").is_stopped("", "100000000", "OpenMP tasks");
+}
+
+/// The executable names `stdin`, and so has that variable among its shared globals.
+#[test]
+fn any_fortran_thread_can_seed_the_program_read_its_input_and_run_a_command() {
+    if !installed(&["gfortran"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox
+        .shell("echo '#include <stdio.h>\nint peek(void) { return getc(stdin); }' | cc -c -xc - -o peek.o")
+        .finish()
+        .success();
+    sandbox.compile(
+        "tests/programs/openmp/elsewhere.f90",
+        &["-fopenmp", sandbox.path("peek.o").to_str().unwrap()],
+    );
+    let run = |launcher| sandbox.shell(&format!("seq 20 | {launcher} ./elsewhere")).finish().success();
+    assert_eq!(run("./lockclock run --nodes 3 --"), run(""));
+}

@@ -6,6 +6,8 @@ mod atomics;
 mod files;
 #[path = "threads/memory.rs"]
 mod memory;
+#[path = "threads/one_process.rs"]
+mod one_process;
 
 use lockclock_tests::{Finished, Running, Sandbox, eventually, installed};
 use std::fs;

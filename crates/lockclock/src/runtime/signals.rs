@@ -85,7 +85,11 @@ fn interposed(signal: c_int, action: sigaction) -> sigaction {
         sigaction { sa_sigaction: on_fault as usize, sa_flags: flags | libc::SA_NODEFER, ..DEFAULT }
     } else if has_handler(&action) {
         let sa_flags = action.sa_flags & !libc::SA_RESETHAND | flags;
-        sigaction { sa_sigaction: relay as Handler as usize, sa_flags, ..action }
+        let mut sa_mask = action.sa_mask;
+        // A system call that is trapped while this is blocked kills the process. gprof's handler blocks every signal.
+        // SAFETY: the set is whole.
+        unsafe { libc::sigdelset(&mut sa_mask, libc::SIGSYS) };
+        sigaction { sa_sigaction: relay as Handler as usize, sa_flags, sa_mask, ..action }
     } else {
         action
     }

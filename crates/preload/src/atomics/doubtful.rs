@@ -3,7 +3,7 @@
 //! A trap in a table of constants would spoil it. So decoding begins only at places that something leads to, and goes on for as
 //! long as what it finds is such as a compiler writes. It keeps only pieces that end as code does.
 
-use super::scan::{bytes, decoder};
+use super::code::{bytes, decoder};
 use iced_x86::{Code, FlowControl, Instruction, Mnemonic, OpKind, Register};
 use rangemap::RangeSet;
 use std::collections::BTreeSet;

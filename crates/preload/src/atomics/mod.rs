@@ -12,6 +12,7 @@
 //! The publication after it means that the thread goes on only when the new value is there for all, and that it sees what
 //! others published until then. So each such instruction is a full fence, as it is on one x86-64 machine.
 
+mod code;
 mod crawling;
 mod doubtful;
 mod execute;

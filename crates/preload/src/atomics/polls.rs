@@ -3,7 +3,7 @@
 //! Such a loop loads from memory and branches, and may rest in between. It carries nothing from one turn to the next: no count,
 //! no pointer along a list, and no store but to its own frame. A spin lock's exchange counts as a load.
 
-use super::scan::{bytes, decoder};
+use super::code::{bytes, decoder};
 use crate::base::image::Object;
 use iced_x86::{FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, OpKind, Register};
 use std::ffi::CStr;

@@ -3,10 +3,11 @@
 //! The functions that the unwind tables list are decoded, and what lies between them if all of it reads as compiled code.
 //! Hand-written code keeps tables of constants there, and some of those bytes would pass for atomics. Such stretches are [`doubtful`].
 
+use super::code::{bytes, decoder};
 use super::doubtful::{self, Lead};
 use crate::base::image::Object;
 use gimli::{BaseAddresses, CieOrFde, EhFrame, EhFrameHdr, LittleEndian, UnwindSection};
-use iced_x86::{Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind, Register};
+use iced_x86::{FlowControl, Instruction, Mnemonic, OpKind, Register};
 use rangemap::RangeSet;
 use std::ops::Range;
 
@@ -111,10 +112,6 @@ fn functions(object: &Object) -> Option<Vec<Range<usize>>> {
     Some(functions)
 }
 
-pub fn decoder(code: &[u8]) -> Decoder<'_> {
-    Decoder::with_ip(64, code, code.as_ptr().addr() as u64, DecoderOptions::NONE)
-}
-
 /// A function with bytes that are no instruction holds data.
 fn decode(function: &[u8]) -> Option<Vec<Instruction>> {
     decoder(function).into_iter().map(|it| if it.is_invalid() { None } else { Some(it) }).collect()
@@ -215,11 +212,4 @@ fn is_read_modify_write(instruction: &Instruction) -> bool {
 fn has_shared_operand(instruction: &Instruction) -> bool {
     instruction.op0_kind() == OpKind::Memory
         && !matches!(instruction.segment_prefix(), Register::FS | Register::GS)
-}
-
-/// # Safety
-/// The range must be readable for as long as the result is used.
-pub unsafe fn bytes(range: Range<usize>) -> &'static [u8] {
-    // SAFETY: the caller's promise.
-    unsafe { std::slice::from_raw_parts(range.start as *const u8, range.len()) }
 }

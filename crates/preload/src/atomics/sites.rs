@@ -3,6 +3,7 @@
 //! The first byte of each instruction becomes `hlt`, which a program may not execute. That raises `SIGSEGV`, which the
 //! runtime handles already and no thread can block; `int3` would take `SIGTRAP` from debuggers.
 
+use super::code::{bytes, decoder};
 use super::polls;
 use super::scan::{self, Kind};
 use crate::base::context::ProcessWide;
@@ -138,5 +139,5 @@ pub fn instruction_at(address: usize) -> Option<(Instruction, Kind)> {
 /// The first instruction in a part of a file's code.
 fn decode(Range { start, end }: Range<usize>) -> Instruction {
     // SAFETY: the bytes lie in a file's code, or there are none.
-    scan::decoder(unsafe { scan::bytes(start..end.min(start + LONGEST_INSTRUCTION)) }).decode()
+    decoder(unsafe { bytes(start..end.min(start + LONGEST_INSTRUCTION)) }).decode()
 }

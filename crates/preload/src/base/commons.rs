@@ -45,6 +45,9 @@ pub enum Place {
     Tokens,
     Crawling,
     Polling,
+    IntervalTimer,
+    Timers,
+    Usage,
 }
 
 impl Place {

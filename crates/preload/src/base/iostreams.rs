@@ -1,6 +1,7 @@
 //! C++'s standard streams, and its [hooks](HOOKS). They are a private library's globals, so each process has its own.
 
 use super::context::Flag;
+use super::image::{self, Object};
 use super::layout;
 use libc::c_void;
 use lockclock::runtime;
@@ -81,11 +82,22 @@ pub struct Format {
     buffer: Option<usize>,
 }
 
-/// The streams are set up by the executable's constructors, which run only in `main`; so it is done here.
-pub fn start() {
+/// The streams are set up by the executable's constructors, which run only in `main`; so it is done here. That is
+/// tried again whenever libraries have been loaded, since a plugin may bring the first C++. True if this has found it.
+pub fn start() -> bool {
+    let is_it = |library: &Object| image::stem(library.file_name()) == b"libstdc++";
+    if is_there() {
+        return false;
+    }
+    let library = runtime::privately(|| image::objects().into_iter().find(is_it));
     // SAFETY: the names are those of C++'s library, where these are their types.
     unsafe {
-        let find = |name: &CStr| libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
+        // The executable's copy of a stream comes first. A plugin's libraries are not among those that `dlsym` searches.
+        let objects = image::objects();
+        let find = |name: &CStr| {
+            objects.iter().take(1).chain(&library).find_map(|object| object.symbol(name)).unwrap_or(0)
+                as *mut c_void
+        };
         let method = |name| transmute::<*mut c_void, Option<Method>>(find(name));
         if let Some((set_up, flush)) = method(c"_ZNSt8ios_base4InitC1Ev").zip(method(c"_ZNSo5flushEv")) {
             set_up(std::ptr::dangling_mut());
@@ -103,6 +115,12 @@ pub fn start() {
             LIBRARY.get_or_init(|| Library { cout, flush, copy_locale, classic_locale, streams, hooks });
         }
     }
+    is_there()
+}
+
+/// Whether this process has C++'s library.
+pub fn is_there() -> bool {
+    LIBRARY.get().is_some()
 }
 
 fn global_locale(copy_locale: Method) -> usize {

@@ -16,6 +16,7 @@ pub mod layout;
 pub mod own_addresses;
 pub mod patience;
 pub mod program;
+pub mod rights;
 pub mod signal_set;
 pub mod signals;
 pub mod signature;

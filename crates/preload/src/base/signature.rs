@@ -187,7 +187,7 @@ impl SystemCall {
         let [_, b, c, d, ..] = self.arguments;
         match self.number {
             SYS_open | SYS_creat | SYS_access | SYS_truncate | SYS_chdir | SYS_mkdir | SYS_rmdir
-            | SYS_unlink | SYS_chmod | SYS_chown | SYS_lchown | SYS_mknod | SYS_memfd_create
+            | SYS_unlink | SYS_chmod | SYS_chown | SYS_lchown | SYS_mknod | SYS_memfd_create | SYS_chroot
             | SYS_mq_unlink => of([TEXT]),
             SYS_openat | SYS_faccessat | SYS_faccessat2 | SYS_mkdirat | SYS_mknodat | SYS_unlinkat
             | SYS_fchmodat | SYS_fchownat => of([Descriptor, TEXT]),
@@ -309,6 +309,8 @@ impl SystemCall {
             SYS_sysinfo => of([updates::<sysinfo>()]),
             SYS_times => of([updates::<tms>()]),
             SYS_getrusage => of([Number, updates::<rusage>()]),
+            SYS_setrlimit => of([Number, reads::<rlimit>()]),
+            SYS_setgroups => of([Number, Pointer(Reads(count(a) * size_of::<gid_t>()))]),
             SYS_prlimit64 => of([Number, Number, reads::<rlimit>(), updates::<rlimit>()]),
             SYS_clock_gettime | SYS_clock_getres => of([Number, updates::<timespec>()]),
             SYS_getitimer | SYS_timer_gettime => of([Number, updates::<itimerspec>()]),

@@ -1,8 +1,9 @@
 //! libgfortran's own functions, and what it takes for a deputy to run them: nothing that they use may be shared.
 
 use crate::base::context::is_deputy;
+use crate::base::image::{self, Object};
 use crate::base::interposers::interposers;
-use crate::base::{image, program};
+use crate::base::program;
 use crate::heap::malloc;
 use libc::{c_char, c_int, c_void, locale_t};
 use lockclock::interpose::Next;
@@ -85,9 +86,24 @@ impl Reference {
 }
 
 fn library() -> Option<&'static CStr> {
-    let is_it = |name: &&CStr| name.to_string_lossy().contains("/libgfortran");
-    let find = || image::objects().iter().map(|object| object.name).find(is_it).map(CStr::to_owned);
+    let find = || {
+        let copies =
+            image::objects().into_iter().filter(|object| object.file_name().starts_with(b"libgfortran"));
+        // A wheel brings an old one for its own OpenBLAS, which reads and writes nothing. Another was loaded by a library that needs it.
+        let library = copies.min_by_key(|object| !object.file_name().starts_with(b"libgfortran.so"))?;
+        use_own_streams(&library);
+        Some(library.name.to_owned())
+    };
     LIBRARY.get().or_else(|| find().map(|name| LIBRARY.get_or_init(|| name))).map(CString::as_c_str)
+}
+
+/// The library flushes C's stream before it uses a standard unit. If the executable names that variable, it lies on a shared page.
+fn use_own_streams(library: &Object) {
+    let libc = image::objects().into_iter().find(|object| object.link_name() == b"libc.so.6");
+    let find =
+        |name| libc.as_ref().filter(|_| [c"stdin", c"stdout", c"stderr"].contains(&name))?.symbol(name);
+    // SAFETY: libc's own variables still lead to the standard streams.
+    unsafe { library.rebind(find) };
 }
 
 fn look_up(name: &CStr) -> Option<*mut c_void> {

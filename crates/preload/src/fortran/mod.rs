@@ -18,6 +18,7 @@ pub use options::Options;
 
 use crate::base::commons::{Place, Record};
 use crate::base::context::{MAIN, in_program, me};
+use crate::base::interposers::routed;
 use crate::base::stop;
 use crate::remote::{self, Carried, mapped};
 use libc::c_int;
@@ -153,4 +154,19 @@ procedures! {
         }
         real.call(arguments)
     };
+}
+
+/// The library flushes all units before it runs another program, but a thread's copy has none open.
+fn before_command(function: &'static Function) -> usize {
+    if is_thread() {
+        ask(run_intrinsic, (function!(_gfortran_flush_i4).reference(), Values::default()));
+    }
+    function.get() as usize
+}
+
+routed! {
+    _gfortran_system = |_, _| before_command(function!(_gfortran_system));
+    _gfortran_system_sub = |_, _| before_command(function!(_gfortran_system_sub));
+    _gfortran_execute_command_line_i4 = |_, _| before_command(function!(_gfortran_execute_command_line_i4));
+    _gfortran_execute_command_line_i8 = |_, _| before_command(function!(_gfortran_execute_command_line_i8));
 }

@@ -43,6 +43,17 @@ fn take_stream() {
     }
 }
 
+/// A thread has just seeded its stream, and with it the program, whose later streams `main`'s library splits off.
+fn share_seed() {
+    if is_thread() {
+        let put = |(function, seed): (Reference, Seed)| {
+            function.find().map(|function| _ = random_seed(function, 1, seed))
+        };
+        let function = function!(_gfortran_random_seed_i8);
+        remote::try_ask(MAIN, put, (function.reference(), random_seed(function.get(), 2, Seed::default())));
+    }
+}
+
 fn seed_rand(seed: c_int) {
     RAND.seed(|state| *state = if seed == 0 { DEFAULT_SEED } else { seed as u64 });
 }
@@ -59,11 +70,22 @@ fn draw(flag: Option<&c_int>) -> u64 {
 procedures! {
     [
         _gfortran_random_r4, _gfortran_random_r8, _gfortran_random_r10, _gfortran_random_r16, _gfortran_arandom_r4,
-        _gfortran_arandom_r8, _gfortran_arandom_r10, _gfortran_arandom_r16, _gfortran_random_seed_i4, _gfortran_random_seed_i8,
-        _gfortran_random_init,
+        _gfortran_arandom_r8, _gfortran_arandom_r10, _gfortran_arandom_r16,
     ] -> usize = |real, [first, second, third, fourth]| {
         take_stream();
         real.get()(first, second, third, fourth)
+    };
+    [_gfortran_random_seed_i4, _gfortran_random_seed_i8] -> () = |real, [size, put, get, _]| {
+        take_stream();
+        real.get()(size, put, get, 0);
+        if put != 0 {
+            share_seed();
+        }
+    };
+    [_gfortran_random_init] -> () = |real, [first, second, third, fourth]| {
+        take_stream();
+        real.get()(first, second, third, fourth);
+        share_seed();
     };
     [_gfortran_srand] -> () = |real, [seed, ..]| if in_program() { seed_rand(*(seed as *const c_int)) } else { real.get()(seed, 0, 0, 0); };
     [_gfortran_irand] -> usize

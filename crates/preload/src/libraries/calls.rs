@@ -7,7 +7,7 @@ use super::loader::{self, Arrival, DLOPEN, original};
 use super::{HANDLES, handle_of, is_programs, load_all, load_each, take_in};
 use crate::base::commons::Place;
 use crate::base::context::{in_program, me};
-use crate::base::interposers::routed;
+use crate::base::interposers::{interposers, routed};
 use crate::base::program::{environ, program};
 use crate::base::{image, layout, single_thread};
 use crate::synchronisation;
@@ -81,7 +81,7 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize 
     {
         return index;
     }
-    take_in(&arrivals, true);
+    take_in(&arrivals, request.mode, true);
     let mut names: Vec<_> = arrivals.iter().flat_map(|arrival| arrival.object.needed()).collect();
     names.extend(request.name.as_deref().map(|name| image::file_name(name.to_bytes())));
     let mut needs = catalogue::find_all(|load| {
@@ -145,4 +145,12 @@ unsafe extern "C" fn information(handle: usize, request: usize, answer: usize) -
 
 extern "C" fn close(_: usize) -> c_int {
     0
+}
+
+interposers! {
+    /// The address may be in a library that only other threads have used so far.
+    fn [dladdr](address: *const c_void, place: *mut libc::Dl_info) -> c_int as real where in_program() => {
+        super::reach(address.addr());
+        real(address, place)
+    };
 }

@@ -18,9 +18,10 @@ mod thread_data;
 use crate::atomics;
 use crate::base::context::{IS_PROGRAMS, Solo, is_alone, is_child};
 use crate::base::image::{self, Object};
-use crate::base::{cores, layout, stack, stop};
+use crate::base::{cores, iostreams, layout, stack, stop};
+use crate::services::settings;
 use catalogue::Load;
-use libc::c_void;
+use libc::{c_int, c_void};
 use lockclock::runtime;
 use std::collections::BTreeMap;
 use std::ffi::CStr;
@@ -111,7 +112,10 @@ unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> b
 }
 
 /// Makes the libraries that a call of the loader has brought in ready for use, but for their constructors.
-fn take_in(arrivals: &[loader::Arrival], is_first: bool) {
+fn take_in(arrivals: &[loader::Arrival], mode: c_int, is_first: bool) {
+    if mode & libc::RTLD_DEEPBIND != 0 {
+        bind_to_interposers(arrivals);
+    }
     for arrival in arrivals.iter().filter(|arrival| arrival.constructors.is_some()) {
         // SAFETY: it has just been loaded, and its constructors were withheld.
         unsafe {
@@ -120,8 +124,23 @@ fn take_in(arrivals: &[loader::Arrival], is_first: bool) {
         }
     }
     cores::undo_binding();
+    if iostreams::start() {
+        settings::note_cxx();
+    }
     if !is_alone() {
         atomics::watch();
+    }
+}
+
+/// With `RTLD_DEEPBIND` the loader looks among a library's own needs first, and so finds libc's functions ahead of ours.
+/// What those libraries define themselves still comes first, as the program has asked.
+fn bind_to_interposers(arrivals: &[loader::Arrival]) {
+    let ours = image::objects().into_iter().find(Object::is_this_library).expect("this code is loaded");
+    let is_their_own =
+        |name| arrivals.iter().any(|it| it.constructors.is_some() && it.object.symbol(name).is_some());
+    for arrival in arrivals {
+        // SAFETY: an interposer does what the function of its name does.
+        unsafe { arrival.object.rebind(|name| ours.symbol(name).filter(|_| !is_their_own(name))) };
     }
 }
 
@@ -173,6 +192,6 @@ fn repeat(load: Load) -> *mut c_void {
             stray.object.path()
         ));
     }
-    take_in(&arrivals, false);
+    take_in(&arrivals, load.request.mode, false);
     handle
 }

@@ -1,12 +1,15 @@
 //! The functions of libc that return a pointer to its static data, which means other memory in every other worker.
 //!
-//! Each interposer returns a copy in the shared heap, which the same thread's next call overwrites.
+//! Each interposer returns a copy in the shared heap, which the same thread's next call overwrites. The strings that a result points
+//! to are copied once each, and never freed.
 
 use crate::base::context::{Solo, in_program};
 use crate::base::interposers::interposers;
 use crate::heap;
-use libc::{c_char, group, hostent, lconv, passwd, tm};
+use libc::{c_char, c_double, c_int, c_long, group, hostent, lconv, passwd, time_t, tm};
+use lockclock::runtime;
 use std::collections::BTreeMap;
+use std::ffi::CStr;
 
 /// What `asctime` gives, for any year of four digits.
 type TimeText = [c_char; 26];
@@ -14,11 +17,141 @@ type TimeText = [c_char; 26];
 /// Each thread's copy of each function's result, by that function's address. None is ever freed.
 static COPIES: Solo<BTreeMap<usize, usize>> = Solo::new();
 
+/// The copies of strings and lists, by their bytes.
+static PARTS: Solo<BTreeMap<Vec<u8>, usize>> = Solo::new();
+/// The same for results that differ from call to call, by function: the room that each has, and its size.
+static ROOMS: Solo<BTreeMap<usize, (usize, usize)>> = Solo::new();
+
+/// What such a function gives.
+trait Outcome: Copy {
+    /// Has it point to shared copies.
+    ///
+    /// # Safety
+    /// libc must have filled it.
+    unsafe fn share_parts(&mut self) {}
+}
+
+fn shared(bytes: &[u8]) -> *mut c_char {
+    // As words, so that a list of pointers is aligned.
+    let copy = || {
+        let copy = heap::copy_of(&vec![0_u64; bytes.len().div_ceil(size_of::<u64>())]).cast::<u8>();
+        // SAFETY: it has room for them.
+        unsafe { copy.copy_from(bytes.as_ptr(), bytes.len()) };
+        copy.addr()
+    };
+    PARTS.with(|parts| {
+        parts.get(bytes).copied().unwrap_or_else(|| *parts.entry(bytes.into()).or_insert_with(copy))
+    }) as _
+}
+
+unsafe fn share_text(text: &mut *mut c_char) {
+    if !text.is_null() {
+        // SAFETY: it is a string of libc's.
+        *text = shared(unsafe { CStr::from_ptr(*text) }.to_bytes_with_nul());
+    }
+}
+
+/// The same for a list that ends with null.
+unsafe fn share_list(list: &mut *mut *mut c_char, share: impl Fn(&mut *mut c_char)) {
+    let mut bytes = Vec::new();
+    // SAFETY: it is such a list of libc's.
+    for mut item in (0..).map(|index| unsafe { *list.add(index) }).take_while(|item| !item.is_null()) {
+        share(&mut item);
+        bytes.extend(item.addr().to_ne_bytes());
+    }
+    bytes.extend(0_usize.to_ne_bytes());
+    *list = shared(&bytes).cast();
+}
+
+impl Outcome for TimeText {}
+
+// SAFETY, for all of these: each field that is named is null, or what libc's manual says.
+#[allow(clippy::undocumented_unsafe_blocks)]
+impl Outcome for tm {
+    unsafe fn share_parts(&mut self) {
+        let mut zone = self.tm_zone.cast_mut();
+        unsafe { share_text(&mut zone) };
+        self.tm_zone = zone;
+    }
+}
+
+#[allow(clippy::undocumented_unsafe_blocks)]
+impl Outcome for passwd {
+    unsafe fn share_parts(&mut self) {
+        let Self { pw_name, pw_passwd, pw_gecos, pw_dir, pw_shell, .. } = self;
+        [pw_name, pw_passwd, pw_gecos, pw_dir, pw_shell]
+            .into_iter()
+            .for_each(|text| unsafe { share_text(text) });
+    }
+}
+
+#[allow(clippy::undocumented_unsafe_blocks)]
+impl Outcome for group {
+    unsafe fn share_parts(&mut self) {
+        unsafe {
+            share_text(&mut self.gr_name);
+            share_text(&mut self.gr_passwd);
+            share_list(&mut self.gr_mem, |text| share_text(text));
+        }
+    }
+}
+
+#[allow(clippy::undocumented_unsafe_blocks)]
+impl Outcome for hostent {
+    unsafe fn share_parts(&mut self) {
+        let length = self.h_length as usize;
+        unsafe {
+            share_text(&mut self.h_name);
+            share_list(&mut self.h_aliases, |text| share_text(text));
+            share_list(&mut self.h_addr_list, |it| {
+                *it = shared(std::slice::from_raw_parts(it.cast(), length))
+            });
+        }
+    }
+}
+
+#[allow(clippy::undocumented_unsafe_blocks)]
+impl Outcome for lconv {
+    unsafe fn share_parts(&mut self) {
+        const TEXTS: usize = 10;
+        // It begins with all its strings.
+        let texts = unsafe { &mut *std::ptr::from_mut(self).cast::<[*mut c_char; TEXTS]>() };
+        texts.iter_mut().for_each(|text| unsafe { share_text(text) });
+    }
+}
+
+/// Gives a string that the next call of `function` overwrites. One that is in the program's memory already stays there.
+///
+/// # Safety
+/// It must be null, or a string.
+unsafe fn copied_text(function: usize, text: *mut c_char) -> *mut c_char {
+    /// What most results fit in, so that their place stays the same, as it does in libc.
+    const LEAST_ROOM: usize = 512;
+    if text.is_null() || runtime::is_shared(text.addr()) {
+        return text;
+    }
+    // SAFETY: the caller's promise.
+    let bytes = unsafe { CStr::from_ptr(text) }.to_bytes_with_nul();
+    let room = ROOMS.with(|rooms| {
+        let (room, size) = rooms.entry(function).or_default();
+        if *size < bytes.len() {
+            *size = LEAST_ROOM.max(2 * bytes.len());
+            *room = heap::copy_of(&vec![0_u8; *size]).addr();
+        }
+        *room as *mut c_char
+    });
+    // SAFETY: it has that much room.
+    unsafe { room.copy_from(text, bytes.len()) };
+    room
+}
+
 /// # Safety
 /// `function` must take this argument, or none, and give null or a good pointer.
-unsafe fn copied<T: Copy>(function: unsafe extern "C" fn(usize) -> *mut T, argument: usize) -> *mut T {
+unsafe fn copied<T: Outcome>(function: unsafe extern "C" fn(usize) -> *mut T, argument: usize) -> *mut T {
     // SAFETY: the caller's promise.
-    let Some(&result) = (unsafe { function(argument).as_ref() }) else { return std::ptr::null_mut() };
+    let Some(&(mut result)) = (unsafe { function(argument).as_ref() }) else { return std::ptr::null_mut() };
+    // SAFETY: libc has filled it.
+    unsafe { result.share_parts() };
     let copy = COPIES
         .with(|copies| *copies.entry(function as usize).or_insert_with(|| heap::copy_of(&[result]).addr()));
     // SAFETY: it was made for such a result.
@@ -33,4 +166,25 @@ interposers! {
     fn [getpwnam, getpwuid](key: usize) -> *mut passwd as real where in_program() => copied(real, key);
     fn [getgrnam, getgrgid](key: usize) -> *mut group as real where in_program() => copied(real, key);
     fn [gethostbyname](name: usize) -> *mut hostent as real where in_program() => copied(real, name);
+
+    /// These fill the caller's structure, but with the name of a zone that lies in libc's own heap.
+    fn [localtime_r](time: *const time_t, result: *mut tm) -> *mut tm as real where in_program() => {
+        let result = real(time, result);
+        result.as_mut().into_iter().for_each(|result| result.share_parts());
+        result
+    };
+    fn [mktime, timelocal](time: *mut tm) -> time_t as real where in_program() => {
+        let result = real(time);
+        if result != -1 {
+            (*time).share_parts();
+        }
+        result
+    };
+
+    fn [ecvt, fcvt](number: c_double, digits: c_int, point: *mut c_int, sign: *mut c_int) -> *mut c_char as real
+        where in_program() => copied_text(real as usize, real(number, digits, point, sign));
+    fn [l64a, ttyname, ptsname, inet_ntoa, ether_ntoa, getlogin, getpass](argument: c_long) -> *mut c_char as real
+        where in_program() => copied_text(real as usize, real(argument));
+    fn [ctermid, cuserid, tmpnam](room: *mut c_char) -> *mut c_char as real
+        where in_program() && room.is_null() => copied_text(real as usize, real(room));
 }

@@ -25,14 +25,18 @@ const _: () = assert!(size_of::<Settings>() <= size_of::<pthread_barrier_t>());
 
 /// A number for a barrier that takes the place of `previous`, so that it is not broken by an old death.
 fn next_instance(previous: u64) -> u64 {
-    static MADE: AtomicU32 = AtomicU32::new(0);
-    let welcome = runtime::welcome();
-    match welcome.job.mode {
+    match runtime::welcome().job.mode {
         // Ranks run the same code, so several may set up one barrier at once. They must agree.
         Mode::Ranks(_) => previous.wrapping_add(1),
         // A thread's barrier may lie in memory that has been cleared since the last one.
-        Mode::Threads => u64::from(welcome.worker.0) << 32 | u64::from(MADE.fetch_add(1, Relaxed)),
+        Mode::Threads => new_instance(),
     }
+}
+
+/// A number that no other barrier of a threads program has.
+pub fn new_instance() -> u64 {
+    static MADE: AtomicU32 = AtomicU32::new(0);
+    u64::from(runtime::welcome().worker.0) << 32 | u64::from(MADE.fetch_add(1, Relaxed))
 }
 
 impl Settings {

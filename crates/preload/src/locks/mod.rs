@@ -11,6 +11,10 @@ mod semaphore;
 mod spin;
 pub mod stalled;
 
+pub use barrier::new_instance;
+
+use crate::base::context::in_program;
+use crate::base::layout;
 use crate::libraries::reach;
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -19,6 +23,11 @@ use lockclock_memory::Address;
 fn is_shared<T>(object: *const T) -> bool {
     reach(object.addr());
     runtime::is_shared(object.addr())
+}
+
+/// Whether a private one lies where named semaphores do, which other threads on this machine may have opened too.
+fn is_named<T>(object: *const T) -> bool {
+    layout::ATTACHMENTS.contains(&object.addr()) && in_program()
 }
 
 /// A shared object's name in the job.
@@ -41,7 +50,13 @@ macro_rules! waits {
         interposers! {
             fn [$name](object: *mut $type, $($parameter: $kind),*) -> c_int as real => match is_shared(object) {
                 true => $wait(name_of(object), $patience).err().unwrap_or(0),
-                false => $crate::restart::owners::taking($knows_holder(object), || real(object, $($parameter),*)),
+                false => {
+                    let result = $crate::restart::owners::taking($knows_holder(object), || real(object, $($parameter),*));
+                    if super::is_named(object) {
+                        $crate::synchronisation::refresh();
+                    }
+                    result
+                }
             };
         }
     };

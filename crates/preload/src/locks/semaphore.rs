@@ -1,6 +1,6 @@
 //! Unnamed semaphores in shared memory: a count, under a lock and a condition variable at its own address.
 
-use super::{is_shared, name_of, waits};
+use super::{is_named, is_shared, name_of, waits};
 use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
 use crate::base::signals;
@@ -90,7 +90,14 @@ interposers! {
         0
     };
     fn [sem_destroy](semaphore: *mut sem_t) -> c_int where is_shared(semaphore) => 0;
-    fn [sem_post](semaphore: *mut sem_t) -> c_int where is_shared(semaphore) => post(name_of(semaphore));
+    fn [sem_post](semaphore: *mut sem_t) -> c_int as real => if is_shared(semaphore) {
+        post(name_of(semaphore))
+    } else {
+        if is_named(semaphore) {
+            synchronisation::publish_in_passing();
+        }
+        real(semaphore)
+    };
     fn [sem_getvalue](semaphore: *mut sem_t, value: *mut c_uint) -> c_int where is_shared(semaphore) => {
         value.write(with_count(name_of(semaphore), |count| count.read_volatile()));
         0

@@ -14,7 +14,8 @@ pub enum Ordering {
     Independent,
     /// It has an `ordered` block.
     Ordered,
-    /// Iterations wait for one another, by `depend(sink)`. One thread runs them sooner than machines could take turns.
+    /// Iterations wait for one another, by `depend(sink)`. One thread runs them sooner than machines could take turns, so
+    /// it does, unless the schedule says which thread is to run each. Then each chunk waits until the one before has ended.
     Dependent,
 }
 
@@ -49,6 +50,8 @@ pub struct Loop {
     chunks: Chunks,
     source: Source,
     queue: Option<Queue>,
+    /// Whether a chunk waits for its turn before it begins.
+    is_serial: bool,
     /// The bounds of what [`next_one`] has taken and not yet given out.
     rest: [u64; 2],
 }
@@ -60,7 +63,7 @@ impl Loop {
         let block = |chunks: Range<u64>| Source::Block(chunks.start, chunks.end);
         let source = match ordering {
             _ if team.is_alone() => block(0..count),
-            Ordering::Dependent => block(0..if team.is_leader() { count } else { 0 }),
+            Ordering::Dependent if schedule.is_free() => block(0..if team.is_leader() { count } else { 0 }),
             Ordering::Independent if schedule.is_free() => {
                 let (region, is_later) =
                     with_task(|task| (task.region, std::mem::replace(&mut task.has_met_loop, true)));
@@ -69,8 +72,10 @@ impl Loop {
             }
             _ => Source::RoundRobin(team.number.into()),
         };
-        let queue = (ordering == Ordering::Ordered && !team.is_alone()).then(|| Queue::new(team, count));
-        Self { chunks, source, queue, rest: [0; 2] }
+        let is_serial = ordering == Ordering::Dependent && !schedule.is_free();
+        let takes_turns = (is_serial || ordering == Ordering::Ordered) && !team.is_alone();
+        let queue = takes_turns.then(|| Queue::new(team, count));
+        Self { chunks, source, queue, is_serial, rest: [0; 2] }
     }
 
     fn next_chunks(&mut self, team: Team) -> Range<u64> {
@@ -113,6 +118,9 @@ pub fn next() -> Option<[u64; 2]> {
         let chunks = Some(current.next_chunks(team)).filter(|chunks| !chunks.is_empty())?;
         if let Some(queue) = &mut current.queue {
             queue.begin(chunks.start);
+            if current.is_serial {
+                queue.await_turn(team);
+            }
         }
         Some(current.chunks.bounds(chunks))
     })?

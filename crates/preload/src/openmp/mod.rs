@@ -26,6 +26,7 @@ mod team;
 mod worksharing;
 
 pub use pool::dismiss_all;
+pub use tasks::explain_overflow;
 
 use crate::base::context::Solo;
 use crate::base::stop;

@@ -69,6 +69,9 @@ pub fn fork(region: Region, depth: usize) {
 pub fn dismiss_all() {
     for pool in POOLS.with(std::mem::take).values() {
         pool.whole().broadcast(|| Order::Leave);
+        // By then all have read that order.
+        pool.whole().barrier();
+        pool.0.values().for_each(|team| team.disband());
     }
 }
 
@@ -103,6 +106,7 @@ fn recruit(whole: Team, depth: usize, settings: &Settings) {
 unsafe extern "C" fn serve(argument: *mut c_void) -> *mut c_void {
     // SAFETY: `recruit` put it there.
     let (mut whole, place) = unsafe { argument.cast::<(Team, Option<Place>)>().read() };
+    super::free(argument);
     GIVEN_PLACE.get_or_init(|| place);
     loop {
         runtime::note(Note::Idle);
@@ -112,7 +116,10 @@ unsafe extern "C" fn serve(argument: *mut c_void) -> *mut c_void {
             }
             Order::Run(_) => {}
             Order::Regroup(larger) => whole = larger.seen_by(whole.number),
-            Order::Leave => return std::ptr::null_mut(),
+            Order::Leave => {
+                whole.barrier();
+                return std::ptr::null_mut();
+            }
         }
     }
 }

@@ -5,8 +5,9 @@
 //! mailbox is therefore never written again until all have read it.
 
 use super::exports::call_site;
-use super::{allocate, decks};
+use super::{allocate, decks, free};
 use crate::base::context::Solo;
+use crate::locks::new_instance;
 use crate::synchronisation::{insist, locked, signal};
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
@@ -50,6 +51,8 @@ static HISTORIES: Solo<FxHashMap<*mut Record, History>> = Solo::new();
 #[derive(Clone, Copy)]
 pub struct Team {
     record: *mut Record,
+    /// Tells its barrier from those of earlier teams whose records had the same address.
+    instance: u64,
     pub size: u32,
     /// The member's. Thread 0 is the *leader*, which began the region.
     pub number: u32,
@@ -57,11 +60,22 @@ pub struct Team {
 
 impl Team {
     /// A thread by itself, which needs no record.
-    pub const ALONE: Self = Self { record: std::ptr::null_mut(), size: 1, number: 0 };
+    pub const ALONE: Self = Self { record: std::ptr::null_mut(), instance: 0, size: 1, number: 0 };
 
     /// A new team, as its leader sees it.
     pub fn new(size: u32) -> Self {
-        Self { record: allocate(size_of::<Record>(), PAGE_SIZE).cast(), size, number: 0 }
+        Self {
+            record: allocate(size_of::<Record>(), PAGE_SIZE).cast(),
+            instance: new_instance(),
+            size,
+            number: 0,
+        }
+    }
+
+    /// For its leader, once no member will use its record again.
+    pub fn disband(self) {
+        HISTORIES.with(|histories| histories.remove(&self.record));
+        free(self.record.cast());
     }
 
     pub fn seen_by(self, number: u32) -> Self {
@@ -119,8 +133,7 @@ impl Team {
     fn wait(self) {
         self.history(|history| history.barriers += 1);
         runtime::called_from(call_site());
-        // A record is never freed, so no other barrier will have its address.
-        let barrier = Barrier::At { address: self.address(), count: self.size, instance: 0 };
+        let barrier = Barrier::At { address: self.address(), count: self.size, instance: self.instance };
         insist(Call::Ask(Question::Barrier(barrier)));
     }
 

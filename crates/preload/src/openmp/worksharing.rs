@@ -166,9 +166,9 @@ exports! {
     unsigned_ordered::at_runtime: GOMP_loop_ull_ordered_runtime_start;
     unsigned_ordered::general: GOMP_loop_ull_ordered_start;
 
-    doacross::fixed::<STATIC>: GOMP_loop_doacross_static_start, GOMP_loop_doacross_dynamic_start,
-        GOMP_loop_doacross_guided_start, GOMP_loop_ull_doacross_static_start, GOMP_loop_ull_doacross_dynamic_start,
-        GOMP_loop_ull_doacross_guided_start;
+    doacross::fixed::<STATIC>: GOMP_loop_doacross_static_start, GOMP_loop_ull_doacross_static_start;
+    doacross::fixed::<DYNAMIC>: GOMP_loop_doacross_dynamic_start, GOMP_loop_doacross_guided_start,
+        GOMP_loop_ull_doacross_dynamic_start, GOMP_loop_ull_doacross_guided_start;
     doacross::at_runtime: GOMP_loop_doacross_runtime_start, GOMP_loop_ull_doacross_runtime_start;
     doacross::general: GOMP_loop_doacross_start, GOMP_loop_ull_doacross_start;
 

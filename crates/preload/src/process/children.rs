@@ -7,20 +7,24 @@ use super::child;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
+use crate::base::signals;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::descriptors;
 use crate::services::{mappings, output, settings};
 use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
+use crate::synchronisation;
 use crate::trap::forward;
 use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
 use lockclock::interpose::fail;
-use lockclock::{next, runtime};
+use lockclock::next;
+use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
 use lockclock_sys::descriptor::out_of_the_way;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::process::{WaitId, WaitIdOptions, waitid};
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
@@ -29,6 +33,8 @@ use std::time::Duration;
 
 /// How often a worker whose thread has ended looks whether others have waited for all its children.
 pub const POLL: Duration = Duration::from_secs(1);
+/// How long a wait for any child sleeps before it asks the other threads again.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 /// Only its own thread can wait for a later child.
 const MAX_CHILDREN: usize = 1 << 24;
 
@@ -141,6 +147,13 @@ pub fn wait(call: SystemCall) -> Emulated {
     if is_alone() || runtime::in_handler() {
         return None;
     }
+    let (options, is_for_one) = match call.number {
+        libc::SYS_wait4 => (2, call.arguments[0] as pid_t > 0),
+        _ => (3, [libc::P_PID, libc::P_PIDFD].contains(&(call.arguments[0] as libc::idtype_t))),
+    };
+    if !is_for_one && latest(|&(_, parent)| parent != me()).is_some() {
+        return Some(wait_for_any(call, options));
+    }
     let mut tried = vec![me()];
     let mut result = call.make_staged();
     while result == Err(Errno::CHILD)
@@ -150,6 +163,47 @@ pub fn wait(call: SystemCall) -> Emulated {
         result = forward::make_in(parent, call).unwrap_or(result);
     }
     Some(result)
+}
+
+/// No one process can sleep on all the program's children, so their parents are asked round after round. The call's
+/// options are at that index.
+fn wait_for_any(call: SystemCall, options: usize) -> Result<usize, Errno> {
+    // SAFETY: it is the same call, but does not sleep.
+    let look = unsafe { call.with(options, call.arguments[options] | libc::WNOHANG as usize) };
+    // `waitid` tells of a child only by the signal that it puts first in its information.
+    let is_none = |result| {
+        result == Ok(0)
+            && call
+                .words(2)
+                .filter(|_| call.number == libc::SYS_waitid)
+                .is_none_or(|[first]| first as c_int == 0)
+    };
+    loop {
+        let mut parents =
+            PARENTS.glance_at(|children| BTreeSet::from_iter(children.iter().map(|&(_, parent)| parent)));
+        parents.insert(me());
+        let mut outcome = Err(Errno::CHILD);
+        for parent in parents {
+            let result =
+                if parent == me() { Some(look.make_staged()) } else { forward::make_in(parent, look) };
+            match result {
+                None | Some(Err(Errno::CHILD)) => {}
+                Some(result) if is_none(result) => outcome = result,
+                Some(result) => return result,
+            }
+        }
+        if outcome.is_err() || look.arguments == call.arguments {
+            return outcome;
+        }
+        let interrupted = runtime::holding_handlers(|| {
+            Deadline::after(BETWEEN_LOOKS).sleep();
+            !signals::is_restarted()
+        });
+        if interrupted {
+            return Err(Errno::INTR);
+        }
+        synchronisation::refresh();
+    }
 }
 
 /// The last such child that has been published to this worker, and its parent.

@@ -78,6 +78,7 @@ fn explain_fault(address: usize) {
             "used another thread's stack or thread-local data, at {address:#x}. A stack is shared only with its \
              thread's descendants; put the data in the heap"
         )),
+        Some(Arena::Stack) => crate::openmp::explain_overflow(),
         None if runtime::is_shared(address) && in_program() => stop(format_args!(
             "jumped to {address:#x}, in memory that threads share, where no code can run. If that is code which a just-in-time \
              compiler has made, compile it ahead of time into a library"

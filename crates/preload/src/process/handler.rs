@@ -7,11 +7,11 @@
 //! which makes the call and jumps back. The stub keeps no state, so this holds for calls that return twice, or never.
 
 use super::checkpoint::rank;
-use super::{child, children, masks, stubs};
+use super::{child, children, masks, stubs, timers, usage};
 use crate::atomics::{self, spinning};
 use crate::base::context::{is_alone, is_child, is_rank, me};
-use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::{rights, stop};
 use crate::libraries::loader;
 use crate::restart::files;
 use crate::services::output::{self, write_output};
@@ -87,6 +87,9 @@ fn consider(call: SystemCall) -> Emulated {
 
 fn make_for_program(call: SystemCall) -> Emulated {
     emulate(call)
+        .or_else(|| timers::emulate(call))
+        .or_else(|| usage::emulate(call))
+        .or_else(|| rights::make(call))
         .or_else(|| forward::if_foreign(call))
         .or_else(|| numbers::guard(call))
         .or_else(|| attachments::attach(call))

@@ -1,6 +1,6 @@
 //! A thread's life: its creation, its run in a worker of its own, and its end.
 
-use super::{checkpoint, children, deputy};
+use super::{checkpoint, children, deputy, timers, usage};
 use crate::base::context::{IS_PROGRAMS, MAIN, in_program, is_rank, me};
 use crate::base::interposers::interposers;
 use crate::base::program::Routine;
@@ -131,6 +131,8 @@ fn leave(value: u64) -> ! {
     duties::before(&Call::Ask(Question::Leave { value }));
     streams::flush_own();
     disown_thread();
+    timers::before_leaving();
+    usage::before_leaving();
     stalled::note_held();
     mappings::before_leaving();
     let (has_files, has_children) = (descriptors::give_back(), children::are_left());

@@ -25,6 +25,7 @@ pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
         libc::SYS_rt_sigsuspend if first != 0 => {
             let [during] = call.words(0)?;
             let wanted = delivery::wanted_of(Signals(Signals::blocked().0 & !during));
+            delivery::await_only(wanted);
             delivery::look_again_for(wanted);
             delivery::take_pending(wanted);
             first
@@ -60,6 +61,9 @@ fn change(call: SystemCall, context: &mut ucontext_t) -> Result<usize, Errno> {
         _ => return Err(Errno::INVAL),
     });
     *mask_of(context) = after;
+    if after != before {
+        delivery::await_only(Signals(0));
+    }
     let wanted = delivery::wanted_of(Signals(before & !after));
     delivery::look_again_for(wanted);
     unblock_early(wanted);
@@ -74,6 +78,7 @@ fn mask_of(context: &mut ucontext_t) -> &mut u64 {
 
 /// A handler is about to return, and so to put back the mask in its frame.
 fn end_handler(context: &mut ucontext_t) {
+    delivery::await_only(Signals(0));
     // SAFETY: the kernel put the frame there, and is about to read it.
     let after = *mask_of(unsafe { &mut *(context.uc_mcontext.gregs[REG_RSP as usize] as *mut ucontext_t) });
     let wanted = delivery::wanted_of(Signals(*mask_of(context) & !after));

@@ -11,3 +11,5 @@ pub mod lifecycle;
 pub mod masks;
 pub mod start;
 pub mod stubs;
+mod timers;
+mod usage;

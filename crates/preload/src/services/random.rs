@@ -30,10 +30,29 @@ pub const FORTRANS_MODULUS: u64 = (1 << 31) - 1;
 struct Additive {
     data: [usize; 6],
     first_state: [c_char; 128],
+    /// The room that is in use.
+    room: *mut c_char,
+}
+
+/// The generator of `drand48`, with the multiplier and the increment that `lcong48` may have given it.
+#[derive(Default)]
+#[repr(C)]
+struct Congruential {
+    state: u64,
+    has_own_step: bool,
+    step: [u64; 2],
+}
+
+impl Congruential {
+    /// Gives the state before.
+    fn seed(&mut self, state: u64) -> u64 {
+        std::mem::replace(self, Self { state, ..Self::default() }).state
+    }
 }
 
 unsafe extern "C" {
     fn initstate_r(seed: c_uint, state: *mut c_char, size: usize, data: *mut Additive) -> c_int;
+    fn setstate_r(state: *mut c_char, data: *mut Additive) -> c_int;
     fn srandom_r(seed: c_uint, data: *mut Additive) -> c_int;
     fn random_r(data: *mut Additive, result: *mut i32) -> c_int;
 }
@@ -43,8 +62,14 @@ impl Additive {
         if self.data[0] == 0 {
             // SAFETY: the state lasts as long as the job.
             unsafe { initstate_r(1, self.first_state.as_mut_ptr(), self.first_state.len(), self) };
+            self.room = self.first_state.as_mut_ptr();
         }
         self
+    }
+
+    /// Notes that `room` is in use, unless there has been an `error`, and gives the one before.
+    fn switch_to(&mut self, room: *mut c_char, error: c_int) -> *mut c_char {
+        if error == 0 { std::mem::replace(&mut self.room, room) } else { std::ptr::null_mut() }
     }
 }
 
@@ -136,26 +161,40 @@ static ADDITIVE: Sequence<Additive> = Sequence::new(unsafe { Record::at(Place::R
     result as u64
 });
 // SAFETY: as above.
-static CONGRUENTIAL: Sequence<u64> = Sequence::new(unsafe { Record::at(Place::Rand48) }, |state| {
-    *state = state.wrapping_mul(MULTIPLIER).wrapping_add(INCREMENT) % (1 << STATE_BITS);
-    *state
+static CONGRUENTIAL: Sequence<Congruential> = Sequence::new(unsafe { Record::at(Place::Rand48) }, |it| {
+    let [multiplier, increment] = if it.has_own_step { it.step } else { [MULTIPLIER, INCREMENT] };
+    it.state = it.state.wrapping_mul(multiplier).wrapping_add(increment) % (1 << STATE_BITS);
+    it.state
 });
+
+/// The number that has these parts, the lowest first.
+fn join(parts: &[c_ushort]) -> u64 {
+    parts.iter().rev().fold(0, |high, &part| high << 16 | u64::from(part))
+}
 
 interposers! {
     fn [rand, random]() -> c_long where in_program() => ADDITIVE.draw() as c_long;
     fn [srand, srandom](seed: c_uint) where in_program() => ADDITIVE.seed(|state| _ = srandom_r(seed, state.ready()));
     /// The caller gives up that room to the generator.
     fn [initstate](seed: c_uint, room: *mut c_char, size: usize) -> *mut c_char where in_program() => ADDITIVE.seed(|state| {
-        if initstate_r(seed, room, size, state.ready()) == 0 { state.first_state.as_mut_ptr() } else { std::ptr::null_mut() }
+        let error = initstate_r(seed, room, size, state.ready());
+        state.switch_to(room, error)
     });
+    fn [setstate](room: *mut c_char) -> *mut c_char where in_program() => ADDITIVE.seed(|state| {
+        let error = setstate_r(room, state.ready());
+        state.switch_to(room, error)
+    });
+    fn [lcong48](parts: &[c_ushort; 7]) where in_program() => {
+        let step = [join(&parts[3..6]), parts[6].into()];
+        CONGRUENTIAL.seed(|it| *it = Congruential { state: join(&parts[..3]), has_own_step: true, step })
+    };
     fn [drand48]() -> c_double where in_program() => CONGRUENTIAL.draw() as c_double / (1u64 << STATE_BITS) as c_double;
     fn [lrand48]() -> c_long where in_program() => (CONGRUENTIAL.draw() >> 17) as c_long;
     fn [mrand48]() -> c_long where in_program() => ((CONGRUENTIAL.draw() >> 16) as i32).into();
-    fn [srand48](seed: c_long) where in_program() => CONGRUENTIAL.seed(|state| *state = u64::from(seed as u32) << 16 | SEED_SUFFIX);
+    fn [srand48](seed: c_long) where in_program() => _ = CONGRUENTIAL.seed(|it| it.seed(u64::from(seed as u32) << 16 | SEED_SUFFIX));
     fn [seed48](seed: &[c_ushort; 3]) -> *mut u64 where in_program() => {
         static PREVIOUS: Solo<u64> = Solo::new();
-        let seed = seed.iter().rev().fold(0, |high, &part| high << 16 | u64::from(part));
-        let previous = CONGRUENTIAL.seed(|state| std::mem::replace(state, seed));
+        let previous = CONGRUENTIAL.seed(|it| it.seed(join(seed)));
         PREVIOUS.with(|kept| {
             *kept = previous;
             std::ptr::from_mut(kept)

@@ -9,12 +9,13 @@ use crate::base::dispositions::Disposition;
 use crate::base::interposers::interposers;
 use crate::base::iostreams::{self, Format};
 use crate::base::program::environ;
+use crate::base::rights::{self, Rights};
 use crate::base::signal_set::SIGNALS;
 use crate::base::stop;
 use crate::base::stores::settle;
 use crate::base::stream_fields::{stderr, stdin, stdout};
 use crate::base::system_call::SystemCall;
-use libc::{FILE, c_long};
+use libc::{FILE, c_int, c_long};
 use lockclock::runtime;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::Mode;
@@ -44,6 +45,9 @@ enum Setting {
     /// Its path, and the [`ENTRIES`] so far. Another directory may have come to have the same path.
     Folder(Option<CString>, u64),
     FileMask(libc::mode_t),
+    Rights(Rights),
+    /// The size of a new thread's stack, if the program has chosen a default.
+    StackBytes(usize),
     /// `stdin`, `stdout` and `stderr`, to which a program may assign streams of its own.
     Standard([usize; 3]),
     Iostream(usize, Option<Format>),
@@ -81,6 +85,7 @@ static IS_ASTRAY: Flag = Flag::new();
 static PLACE_CHANGES: AtomicU64 = AtomicU64::new(0);
 /// A hash of `TZ`, as of the last `tzset`. Two zones may differ only in summer.
 static ZONE: AtomicU64 = AtomicU64::new(0);
+static STACK_BYTES: AtomicU64 = AtomicU64::new(0);
 static IS_SUSPENDED: Flag = Flag::new();
 static IS_PUT_OFF: Flag = Flag::new();
 
@@ -106,7 +111,12 @@ impl Setting {
         ];
         blanks.extend((0..iostreams::COUNT).map(|index| Self::Iostream(index, None)));
         blanks.extend((0..iostreams::HOOKS.len()).map(|index| Self::Hook(index, 0)));
-        blanks.extend([Self::Folder(None, u64::MAX), Self::FileMask(0)]);
+        blanks.extend([
+            Self::Folder(None, u64::MAX),
+            Self::FileMask(0),
+            Self::Rights(Rights::default()),
+            Self::StackBytes(0),
+        ]);
         blanks.extend(SIGNALS.map(|signal| Self::Disposition(Disposition::of(signal))));
         blanks.into_iter().map(|blank| blank.successor().unwrap_or(blank)).collect()
     }
@@ -118,11 +128,15 @@ impl Setting {
             match self {
                 Self::Locale(name) if name.as_c_str() == locale() => return None,
                 &Self::Folder(_, entries) if entries == ENTRIES.load(Relaxed) => return None,
+                // Until then it keeps what it has been told of those.
+                Self::Iostream(..) | Self::Hook(..) if !iostreams::is_there() => return None,
                 Self::Environment(_) => Self::Environment(environ.addr()),
                 Self::TimeZone(..) => Self::TimeZone(timezone, ZONE.load(Relaxed)),
                 Self::Locale(_) => Self::Locale(locale().into()),
                 Self::Folder(..) => Self::Folder(own_folder(), ENTRIES.load(Relaxed)),
                 Self::FileMask(_) => Self::FileMask(file_mask().bits()),
+                Self::Rights(_) => Self::Rights(Rights::current()),
+                Self::StackBytes(_) => Self::StackBytes(STACK_BYTES.load(Relaxed) as usize),
                 Self::Standard(_) => Self::Standard([stdin, stdout, stderr].map(<*mut FILE>::addr)),
                 &Self::Iostream(index, _) => Self::Iostream(index, Format::of(index)),
                 &Self::Hook(index, _) => Self::Hook(index, iostreams::hook(index)),
@@ -149,6 +163,13 @@ impl Setting {
                 &Self::FileMask(mask) => {
                     rustix::process::umask(Mode::from_raw_mode(mask));
                     PLACE_CHANGES.fetch_add(1, Relaxed);
+                }
+                Self::Rights(rights) => rights.adopt(),
+                &Self::StackBytes(bytes) => {
+                    let mut attributes = std::mem::zeroed();
+                    libc::pthread_attr_init(&mut attributes);
+                    libc::pthread_attr_setstacksize(&mut attributes, bytes);
+                    pthread_setattr_default_np(&attributes);
                 }
                 &Self::Standard([input, output, errors]) => {
                     settle(&raw mut stdin, input as _);
@@ -216,6 +237,14 @@ interposers! {
         ZONE.store(FxBuildHasher.hash_one(name), Relaxed);
         real()
     };
+    fn [pthread_setattr_default_np](attributes: *const libc::pthread_attr_t) -> c_int as real where IS_PROGRAMS.get() => {
+        let (error, mut bytes) = (real(attributes), 0);
+        if error == 0 && libc::pthread_attr_getstacksize(attributes, &mut bytes) == 0 {
+            STACK_BYTES.store(bytes as u64, Relaxed);
+            IS_KERNELS_CHANGED.set(true);
+        }
+        error
+    };
 }
 
 impl Settings {
@@ -270,6 +299,18 @@ impl Settings {
     }
 }
 
+/// To be told when a plugin has brought C++'s library into this process, which then follows what others have set there.
+pub fn note_cxx() {
+    let adopt = |setting: &mut Setting| match setting {
+        Setting::Iostream(_, None) | Setting::Hook(_, 0) => {
+            *setting = setting.successor().unwrap_or(setting.clone())
+        }
+        Setting::Iostream(..) | Setting::Hook(..) => *setting = setting.clone().adopt(),
+        _ => {}
+    };
+    KNOWN.with(|known| known.iter_mut().flat_map(|known| &mut known.all).for_each(adopt));
+}
+
 /// A handler may have interrupted a function that is using a setting.
 fn is_time() -> bool {
     in_program() && !is_alone() && !runtime::in_handler() && !IS_SUSPENDED.get()
@@ -277,7 +318,9 @@ fn is_time() -> bool {
 
 /// To be told of each system call of the program's.
 pub fn note_system_call(number: i64) {
-    if [libc::SYS_chdir, libc::SYS_fchdir, libc::SYS_umask, libc::SYS_rt_sigaction].contains(&number) {
+    if [libc::SYS_chdir, libc::SYS_fchdir, libc::SYS_umask, libc::SYS_rt_sigaction].contains(&number)
+        || rights::may_change(number)
+    {
         IS_KERNELS_CHANGED.set(true);
     }
     if number == libc::SYS_umask {

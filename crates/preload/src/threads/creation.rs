@@ -4,7 +4,7 @@ use crate::base::context::THREADED;
 use crate::base::image::Identity;
 use crate::base::program::{Routine, program};
 use crate::base::signal_set::Signals;
-use crate::base::{layout, single_thread, stack, stop};
+use crate::base::{layout, rights, single_thread, stack, stop};
 use crate::libraries;
 use crate::synchronisation::synchronise;
 use crate::threads::surroundings::Surroundings;
@@ -22,6 +22,7 @@ const STACK_EXTRA: usize = 1 << 20;
 
 unsafe extern "C" {
     fn pthread_attr_getdetachstate(attributes: *const pthread_attr_t, state: *mut c_int) -> c_int;
+    fn pthread_attr_getsigmask_np(attributes: *const pthread_attr_t, set: *mut libc::sigset_t) -> c_int;
 }
 
 /// All that a worker needs to become a thread.
@@ -79,6 +80,16 @@ unsafe fn read_attributes(attributes: *const pthread_attr_t) -> (usize, bool) {
     (stack_bytes, state == libc::PTHREAD_CREATE_DETACHED)
 }
 
+/// The signals that the thread is to begin with blocked, if it is not to have its creator's mask.
+unsafe fn read_mask(attributes: *const pthread_attr_t) -> Option<Signals> {
+    // SAFETY: the caller's pointer is null or good, and zeroes are a set.
+    unsafe {
+        let mut set = std::mem::zeroed();
+        let is_given = !attributes.is_null() && pthread_attr_getsigmask_np(attributes, &mut set) == 0;
+        is_given.then(|| Signals(Signals::from(set).0 & Signals::ALL_BUT_TRAPS.0))
+    }
+}
+
 /// `pthread_create`, in a threads program.
 ///
 /// # Safety
@@ -91,12 +102,14 @@ pub unsafe fn create_for_program(
 ) -> c_int {
     // SAFETY: the caller's pointer is null or good.
     let (stack_bytes, detached) = unsafe { read_attributes(attributes) };
+    // SAFETY: as above.
+    let blocked = unsafe { read_mask(attributes) };
     libraries::refuse_thread(routine as usize);
     single_thread::end();
     let handle = handles::next();
     // SAFETY: the caller's pointer is good.
     unsafe { thread.write(handle) };
-    match create(handle, routine, argument, stack_bytes, None) {
+    match create(handle, routine, argument, stack_bytes, None, blocked) {
         Err(_) => libc::EAGAIN,
         Ok(()) if detached => join::detach(handle),
         Ok(()) => 0,
@@ -107,7 +120,7 @@ pub unsafe fn create_for_program(
 pub fn spawn(routine: Routine, argument: *mut c_void, stack_bytes: Option<usize>, place: Option<Place>) {
     // SAFETY: null stands for the default attributes.
     let stack_bytes = stack_bytes.unwrap_or_else(|| unsafe { read_attributes(std::ptr::null()) }.0);
-    if let Err(refusal) = create(handles::next(), routine, argument, stack_bytes, place) {
+    if let Err(refusal) = create(handles::next(), routine, argument, stack_bytes, place, None) {
         stop(format_args!("cannot start a thread: {refusal}"));
     }
 }
@@ -118,9 +131,12 @@ fn create(
     argument: *mut c_void,
     stack_bytes: usize,
     place: Option<Place>,
+    blocked: Option<Signals>,
 ) -> Result<(), Refusal> {
+    rights::refuse_own_root();
     let launch = Launch {
         handle,
+        blocked: blocked.unwrap_or_else(Signals::blocked),
         surroundings: Some(Surroundings::capture()),
         lenders: stack::lend(),
         ..Launch::new(routine, argument, stack_bytes)

@@ -11,18 +11,10 @@ const TELLS: [i64; 8] =
     [SYS_write, SYS_writev, SYS_sendto, SYS_sendmsg, SYS_sendmmsg, SYS_close, SYS_shutdown, SYS_connect];
 const READS: [i64; 7] =
     [SYS_read, SYS_readv, SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg, SYS_accept, SYS_accept4];
-const QUEUES: [i64; 10] = [
-    SYS_sched_yield,
-    SYS_wait4,
-    SYS_waitid,
-    SYS_flock,
-    SYS_semop,
-    SYS_semtimedop,
-    SYS_msgrcv,
-    SYS_msgsnd,
-    SYS_mq_timedreceive,
-    SYS_mq_timedsend,
-];
+/// These may do either, on a lock, a semaphore or a queue that the kernel keeps.
+const MEETINGS: [i64; 7] =
+    [SYS_flock, SYS_semop, SYS_semtimedop, SYS_msgrcv, SYS_msgsnd, SYS_mq_timedreceive, SYS_mq_timedsend];
+const WAITS: [i64; 3] = [SYS_sched_yield, SYS_wait4, SYS_waitid];
 
 /// Whether a call could last for as long as another thread, or the user, does nothing.
 pub fn may_wait(call: SystemCall) -> bool {
@@ -31,7 +23,7 @@ pub fn may_wait(call: SystemCall) -> bool {
     let is_no_file = || descriptor >= 0 && regular(descriptor).is_none();
     let is_transfer = is(&READS) || is(&TELLS) && descriptor > STDERR_FILENO;
     let locks_file = call.number == SYS_fcntl && [F_SETLKW, F_OFD_SETLKW].contains(&command);
-    call.sleeps() || is(&QUEUES) || locks_file || is_transfer && is_no_file()
+    call.sleeps() || is(&WAITS) || is(&MEETINGS) || locks_file || is_transfer && is_no_file()
 }
 
 /// To be told of a call that is made here. True if it must be followed by a [refresh](crate::synchronisation::refresh).
@@ -39,15 +31,17 @@ pub fn before(call: SystemCall) -> bool {
     let is = |kinds: &[i64]| kinds.contains(&call.number) && is_channel(call.arguments[0] as c_int);
     if is_alone() {
         return false;
-    } else if is(&TELLS) {
+    } else if is(&TELLS) || MEETINGS.contains(&call.number) {
         publish_in_passing();
     }
-    call.awaits_event() || is(&READS)
+    call.awaits_event() || MEETINGS.contains(&call.number) || is(&READS)
 }
 
 /// The same for a call on another thread's descriptor, of which it is not known whether it is a channel.
 pub fn before_foreign(call: SystemCall) {
-    if TELLS.contains(&call.number) && call.arguments[0] as c_int > STDERR_FILENO {
+    if TELLS.contains(&call.number) && call.arguments[0] as c_int > STDERR_FILENO
+        || MEETINGS.contains(&call.number)
+    {
         publish_in_passing();
     }
 }

@@ -26,6 +26,14 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 /// timer would leave no time for the program.
 static MAY_BE_PENDING: AtomicU64 = AtomicU64::new(0);
 
+/// Those that this thread is about to wait for in `sigsuspend`. It accepts them already, since it has looked for the last time.
+static AWAITED: AtomicU64 = AtomicU64::new(0);
+
+/// Says which those are, until the thread next changes its mask or returns from a handler.
+pub fn await_only(signals: Signals) {
+    AWAITED.store(signals.0, SeqCst);
+}
+
 /// Makes a call that names the program by `getpid` on this process. Here that number may well be a stranger's.
 pub fn make_on_own_process(call: SystemCall) -> Emulated {
     if call.arguments[0] as pid_t != mains_process() || mains_process() == own_process() {
@@ -61,6 +69,9 @@ fn make_pending((sent, disposition): (Sent, Disposition)) -> bool {
 /// Whether the program's thread in this process would take a signal now. If it has ended, it would not.
 fn accepts(signal: c_int) -> bool {
     look_again_for(Signals(0).with(signal));
+    if Signals(AWAITED.load(SeqCst)).has(signal) {
+        return true;
+    }
     let status =
         std::fs::read_to_string(format!("/proc/self/task/{}/status", programs_thread())).unwrap_or_default();
     let blocked =
@@ -103,11 +114,16 @@ pub fn send_to_program(call: SystemCall) -> Emulated {
     Some(Ok(0))
 }
 
-/// Looks for a thread that has not blocked a signal which is pending for the program.
-fn offer_round(signal: c_int) {
+/// The threads that are alive, as far as this node has heard, `main` first.
+pub fn living_threads() -> impl Iterator<Item = WorkerId> {
     let exists = |&thread: &WorkerId| runtime::call(Call::Ask(Question::Locate(thread))).is_ok();
     let is_alive = |&thread: &WorkerId| runtime::call(Call::Alive(thread)) == Ok(Answer::Alive(true));
-    let mut others = (1..).map(WorkerId).filter(is_alive).take_while(exists).filter(|&thread| thread != me());
+    std::iter::once(MAIN).chain((1..).map(WorkerId).filter(is_alive).take_while(exists))
+}
+
+/// Looks for a thread that has not blocked a signal which is pending for the program.
+fn offer_round(signal: c_int) {
+    let mut others = living_threads().filter(|&thread| thread != MAIN && thread != me());
     if let Some(taker) = others.find(|&thread| remote::try_ask(thread, accepts, signal) == Some(true))
         && let Some(sent) = take_one(Signals(0).with(signal))
     {

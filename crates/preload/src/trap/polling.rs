@@ -91,10 +91,23 @@ impl Wait {
                 self.look(own, if self.ready() > 0 { Duration::ZERO } else { left.min(sleep) }, mask)?;
             if self.ready() > 0 || slept.is_err() || left.is_zero() {
                 synchronisation::refresh();
+                self.report_time(deadline.map_or(Duration::ZERO, Deadline::left));
                 return Some(if self.ready() > 0 || slept.is_ok() { self.report() } else { slept });
             }
             sleep = LONGEST_SLEEP.min(2 * sleep);
         }
+    }
+
+    /// Says how much of its timeout is left, as the kernel does for all but `poll`.
+    fn report_time(&self, left: Duration) {
+        let (index, part) = match self.call.number {
+            SYS_poll => return,
+            SYS_ppoll => (2, left.subsec_nanos()),
+            SYS_select => (4, left.subsec_micros()),
+            _ => (4, left.subsec_nanos()),
+        };
+        let words = [left.as_secs(), part.into()].map(u64::to_ne_bytes);
+        self.call.places(index).for_each(|time| time.copy_from_slice(words.as_flattened()));
     }
 
     fn ready(&self) -> usize {

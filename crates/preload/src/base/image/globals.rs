@@ -66,6 +66,20 @@ impl Object {
         self.named_places(R_X86_64_GLOB_DAT).map(|(name, place)| (name, place.start as *mut usize))
     }
 
+    /// Has it use another address for each symbol of another file's for which `find` gives one.
+    ///
+    /// # Safety
+    /// What is there must serve as well.
+    pub unsafe fn rebind(&self, find: impl Fn(&'static CStr) -> Option<usize>) {
+        let slots = self.named_places(R_X86_64_JUMP_SLOT).chain(self.named_places(R_X86_64_GLOB_DAT));
+        let changes: Vec<_> =
+            slots.filter_map(|(name, place)| Some((place.start as *mut usize, find(name)?))).collect();
+        // SAFETY: the loader has written each slot, and the rest is the caller's promise.
+        self.unsealed(|| {
+            changes.into_iter().for_each(|(slot, address)| unsafe { slot.write_volatile(address) })
+        });
+    }
+
     /// The symbol whose address the loader puts in this word, now or at its first call.
     pub fn name_in_slot(&self, slot: usize) -> Option<&'static CStr> {
         let mut slots = self.named_places(R_X86_64_JUMP_SLOT).chain(self.named_places(R_X86_64_GLOB_DAT));

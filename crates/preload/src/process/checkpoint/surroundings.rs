@@ -3,6 +3,7 @@
 use crate::atomics::spinning;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::SystemCall;
+use crate::process::usage;
 use crate::services::settings;
 use libc::*;
 use lockclock_sys::clock;
@@ -24,6 +25,7 @@ pub struct Surroundings {
     directory: CString,
     creation_mask: Mode,
     clock: clock::Saved,
+    usage: usage::Times,
 }
 
 fn call(number: i64, arguments: [usize; 4]) {
@@ -66,12 +68,14 @@ impl Surroundings {
                 .map_err(|_| "is in a directory that has been removed")?,
             creation_mask: settings::file_mask(),
             clock: clock::Saved::capture(),
+            usage: usage::own(),
         })
     }
 
     /// This much allocates nothing, and must be done before any other thread runs.
     pub fn restore_signals(&self) {
         self.clock.restore();
+        usage::resume_from(self.usage);
         for (signal, action) in (1..).zip(&self.actions) {
             call(SYS_rt_sigaction, [signal, action.as_ptr() as usize, 0, SET_BYTES]);
         }

@@ -1,0 +1,146 @@
+//! What the program has changed of its user, its groups and its limits. Those are [settings](crate::services::settings) of
+//! the whole program. What it has left alone may differ between machines, and stays as it is on each.
+
+use super::context::{Flag, ProcessWide, is_alone};
+use super::stop;
+use super::system_call::{Emulated, SystemCall};
+use libc::{c_int, gid_t, uid_t};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io;
+
+/// More groups do not fit in a setting.
+const MAX_GROUPS: usize = 1024;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rights {
+    ids: Option<Ids>,
+    /// The soft and the hard limit, by resource.
+    limits: BTreeMap<usize, [u64; 2]>,
+}
+
+/// The real, effective and saved ones, and the other groups.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Ids {
+    users: [uid_t; 3],
+    groups: [gid_t; 3],
+    others: Vec<gid_t>,
+}
+
+static CHANGED: ProcessWide<Rights> = ProcessWide::new(Rights { ids: None, limits: BTreeMap::new() });
+static HAS_OWN_ROOT: Flag = Flag::new();
+
+/// Whether a call of this number may change them.
+pub fn may_change(number: i64) -> bool {
+    use libc::*;
+    matches!(
+        number,
+        SYS_setuid | SYS_setgid | SYS_setreuid | SYS_setregid | SYS_setresuid | SYS_setresgid | SYS_setgroups
+    ) || matches!(number, SYS_setrlimit | SYS_prlimit64)
+}
+
+/// Makes a call of the program's that does, or that changes its root.
+pub fn make(call: SystemCall) -> Emulated {
+    let [first, second, third, ..] = call.arguments;
+    let resource = match call.number {
+        libc::SYS_setrlimit => Some(first),
+        libc::SYS_prlimit64 if first == 0 && third != 0 => Some(second),
+        libc::SYS_prlimit64 => return None,
+        libc::SYS_chroot | libc::SYS_pivot_root => return Some(call.make_staged().inspect(|_| note_root())),
+        number if may_change(number) => None,
+        _ => return None,
+    };
+    Some(call.make_staged().inspect(|_| {
+        CHANGED.with(|changed| match resource.map(|resource| resource as c_int as usize) {
+            Some(resource) => _ = changed.limits.insert(resource, limit(resource)),
+            None => changed.ids = Some(Ids::own()),
+        })
+    }))
+}
+
+fn note_root() {
+    HAS_OWN_ROOT.set(true);
+    if !is_alone() {
+        refuse_own_root();
+    }
+}
+
+/// To be called before a thread is started, since its node starts that outside.
+pub fn refuse_own_root() {
+    if HAS_OWN_ROOT.get() {
+        stop(format_args!(
+            "has changed its root directory, which other threads cannot follow; run lockclock itself under chroot"
+        ));
+    }
+}
+
+fn limit(resource: usize) -> [u64; 2] {
+    let mut limit = [0; 2];
+    // SAFETY: those are the words of an `rlimit`.
+    let get =
+        unsafe { SystemCall::new(libc::SYS_getrlimit, [resource, limit.as_mut_ptr().expose_provenance()]) };
+    get.make_raw().expect("it has just been set");
+    limit
+}
+
+impl Ids {
+    fn own() -> Self {
+        let (mut users, mut groups, mut others) = ([0; 3], [0; 3], vec![0; MAX_GROUPS]);
+        let ([a, b, c], [d, e, f]) = (&mut users, &mut groups);
+        // SAFETY: each pointer is to what the kernel fills.
+        let count = unsafe {
+            libc::getresuid(a, b, c);
+            libc::getresgid(d, e, f);
+            libc::getgroups(MAX_GROUPS as c_int, others.as_mut_ptr())
+        };
+        let Ok(count) = usize::try_from(count) else { stop(format_args!("has over {MAX_GROUPS} groups")) };
+        others.truncate(count);
+        Self { users, groups, others }
+    }
+
+    /// Groups are changed first, and as root if that can be had back.
+    fn adopt(&self) -> io::Result<()> {
+        let own = Self::own();
+        let ([real, effective, saved], [group, effective_group, saved_group]) = (self.users, self.groups);
+        // SAFETY: the list has that length, and the rest take no pointer.
+        let has_failed = unsafe {
+            own != *self
+                && (own.users[1] != 0 && own.users.contains(&0) && libc::seteuid(0) != 0
+                    || own.others != self.others
+                        && libc::geteuid() == 0
+                        && libc::setgroups(self.others.len(), self.others.as_ptr()) != 0
+                    || libc::setresgid(group, effective_group, saved_group) != 0
+                    || libc::setresuid(real, effective, saved) != 0)
+        };
+        if has_failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+    }
+}
+
+impl Rights {
+    pub fn current() -> Self {
+        CHANGED.with(|changed| changed.clone())
+    }
+
+    /// Puts another thread's changes in force. A limit that this machine does not allow to be raised so far stays as it is.
+    pub fn adopt(&self) {
+        for (&resource, wanted) in &self.limits {
+            let allowed = wanted.map(|wanted| wanted.min(limit(resource)[1]));
+            // SAFETY: those are the words of an `rlimit`.
+            let set = |limit: &[u64; 2]| {
+                unsafe {
+                    SystemCall::new(libc::SYS_setrlimit, [resource, limit.as_ptr().expose_provenance()])
+                }
+                .make_raw()
+            };
+            if let Err(error) = set(wanted).or_else(|_| set(&allowed)) {
+                stop(format_args!("cannot follow another thread's setrlimit ({error})"));
+            }
+        }
+        if let Some(Err(error)) = self.ids.as_ref().map(Ids::adopt) {
+            stop(format_args!(
+                "cannot follow another thread's change of user ({error}); start every node as the same user"
+            ));
+        }
+        CHANGED.with(|changed| *changed = self.clone());
+    }
+}

@@ -1,0 +1,126 @@
+//! `alarm`, `setitimer` and the timers of `timer_create`, which any thread may read, change or call off.
+//!
+//! A timer runs in the process of the thread that has set or made it, and its signal goes to that thread. The program has one
+//! real-time interval timer, so whoever sets that first takes it from the thread that had it.
+
+use crate::base::commons::{List, Place, Record};
+use crate::base::context::{Flag, MAIN, is_alone, me};
+use crate::base::stop;
+use crate::base::system_call::{Emulated, SystemCall};
+use crate::remote;
+use crate::trap::forward;
+use libc::c_int;
+use lockclock_protocol::WorkerId;
+use rustix::io::Errno;
+
+/// The numbers from here on stand for the timers that threads other than `main` have made.
+const FIRST_NUMBER: usize = 1 << 30;
+const MAX_TIMERS: usize = 1 << 24;
+const REAL: usize = libc::ITIMER_REAL as usize;
+
+/// An `itimerval`: the seconds and microseconds of a period, and of the time that is left.
+type Times = [u64; 4];
+
+// SAFETY: zero is `main`.
+static KEEPER: Record<WorkerId> = unsafe { Record::at(Place::IntervalTimer) };
+// SAFETY: zeroes are an empty list.
+static MADE: Record<List<(WorkerId, c_int), MAX_TIMERS>> = unsafe { Record::at(Place::Timers) };
+/// Whether this process has taken the interval timer, or had it taken. So a handler that winds it up again needs no lock.
+static HAS_TAKEN: Flag = Flag::new();
+static HAS_LOST: Flag = Flag::new();
+
+/// Does a call that is about one of the program's timers, unless that is plainly this process's.
+pub fn emulate(call: SystemCall) -> Emulated {
+    use libc::*;
+    let is_real = call.arguments[0] as c_int == ITIMER_REAL;
+    match call.number {
+        _ if is_alone() => None,
+        SYS_alarm | SYS_setitimer if (is_real || call.number == SYS_alarm) && !is_keeper() => {
+            take_over();
+            None
+        }
+        SYS_getitimer if is_real && !is_keeper() => forward::make_in(KEEPER.with(|keeper| *keeper), call),
+        SYS_timer_create if me() != MAIN => Some(create(call)),
+        SYS_timer_settime | SYS_timer_gettime | SYS_timer_getoverrun | SYS_timer_delete => on_timer(call),
+        _ => None,
+    }
+}
+
+fn is_keeper() -> bool {
+    HAS_TAKEN.get() || me() == MAIN && !HAS_LOST.get()
+}
+
+/// Sets this process's interval timer, and gives what that was.
+fn swap(times: Times) -> Times {
+    let mut old = Times::default();
+    let arguments = [REAL, times.as_ptr().expose_provenance(), old.as_mut_ptr().expose_provenance()];
+    // SAFETY: both are whole, and private.
+    unsafe { SystemCall::new(libc::SYS_setitimer, arguments) }
+        .make_raw()
+        .expect("the kernel gave those times");
+    old
+}
+
+fn give_up((): ()) -> Times {
+    HAS_TAKEN.set(false);
+    HAS_LOST.set(true);
+    swap(Times::default())
+}
+
+fn receive(times: Times) {
+    HAS_TAKEN.set(true);
+    swap(times);
+}
+
+/// Moves the interval timer here, as it stands.
+fn take_over() {
+    KEEPER.with(|keeper| {
+        // A thread that has died has taken its timer with it.
+        let times = remote::try_ask(std::mem::replace(keeper, me()), give_up, ());
+        receive(times.unwrap_or_default());
+    });
+}
+
+/// Leaves the interval timer to `main`, if this thread has it as it ends.
+pub fn before_leaving() {
+    if HAS_TAKEN.get() {
+        KEEPER.with(|keeper| {
+            if *keeper == me() {
+                *keeper = MAIN;
+                remote::try_ask(MAIN, receive, give_up(()));
+            }
+        });
+    }
+}
+
+fn create(call: SystemCall) -> Result<usize, Errno> {
+    call.make_staged()?;
+    let place = call.arguments[2] as *mut c_int;
+    // SAFETY: the kernel has just written the timer's number there.
+    let own = unsafe { *place };
+    let index =
+        MADE.announce(|made| made.try_push((me(), own)).map(|()| made.len() - 1)).or(Err(Errno::AGAIN))?;
+    // SAFETY: as above.
+    unsafe { *place = (FIRST_NUMBER + index) as c_int };
+    Ok(0)
+}
+
+fn on_timer(call: SystemCall) -> Emulated {
+    let number = call.arguments[0] as c_int;
+    let (maker, own) = match (number as usize).checked_sub(FIRST_NUMBER) {
+        None => (MAIN, number),
+        Some(index) => MADE.glance_at(|made| made.get(index).copied())?,
+    };
+    // SAFETY: it names the same timer, as its process does.
+    let call = unsafe { call.with(0, own as usize) };
+    if maker == me() {
+        return Some(call.make_staged());
+    }
+    match forward::make_in(maker, call) {
+        None if call.number == libc::SYS_timer_delete => Some(Ok(0)),
+        None => {
+            stop(format_args!("used a timer whose thread has ended, and taken it along; make it in main"))
+        }
+        result => result,
+    }
+}

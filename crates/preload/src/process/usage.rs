@@ -1,0 +1,121 @@
+//! The processor time of the whole program, for `clock`, `getrusage` and `times`: that of every thread, living or ended.
+//!
+//! Asking the living takes a round trip to each. So their sum is kept for a while, and programs that ask in a loop stay quick.
+
+use crate::base::commons::{Place, Record};
+use crate::base::context::{Flag, Solo, is_alone, me};
+use crate::base::system_call::{Emulated, SystemCall};
+use crate::remote;
+use crate::trap::delivery;
+use libc::{c_int, rusage, timespec, timeval, tms};
+use lockclock::runtime::{self, Deadline};
+use lockclock_sys::clock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// A sum is kept for so many times as long as it took to get.
+const KEPT_FOR: u32 = 20;
+const MICROSECONDS: u64 = 1_000_000;
+const MICROSECONDS_PER_TICK: u64 = 10_000;
+
+/// Microseconds in the program, and in the kernel.
+pub type Times = [u64; 2];
+
+// SAFETY: any bytes are numbers.
+static ENDED: Record<Times> = unsafe { Record::at(Place::Usage) };
+static HAS_ENDED: Flag = Flag::new();
+/// What this process had used when the checkpoint was taken of which it is a copy.
+static EARLIER: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+
+/// What the other threads have used, as of when this one last asked.
+#[derive(Default)]
+struct Others {
+    all: Times,
+    ended: Times,
+    good_until: Option<Deadline>,
+}
+
+static OTHERS: Solo<Others> = Solo::new();
+
+fn add(first: Times, second: Times) -> Times {
+    [first[0] + second[0], first[1] + second[1]]
+}
+
+/// What this process has used, in all its lives.
+pub fn own() -> Times {
+    // SAFETY: zeroes are a valid value, which the kernel fills.
+    let usage = unsafe {
+        let mut usage: rusage = std::mem::zeroed();
+        let arguments = [libc::RUSAGE_SELF as usize, (&raw mut usage).expose_provenance()];
+        SystemCall::new(libc::SYS_getrusage, arguments).make_raw().expect("its arguments are good");
+        usage
+    };
+    let now = [usage.ru_utime, usage.ru_stime].map(|it| it.tv_sec as u64 * MICROSECONDS + it.tv_usec as u64);
+    add(now, EARLIER.each_ref().map(|time| time.load(Relaxed)))
+}
+
+/// For a copy of the process, whose kernel has begun to count again.
+pub fn resume_from(times: Times) {
+    EARLIER.iter().zip(times).for_each(|(earlier, time)| earlier.store(time, Relaxed));
+}
+
+pub fn before_leaving() {
+    HAS_ENDED.set(true);
+    ENDED.with(|ended| *ended = add(*ended, own()));
+}
+
+/// It never shrinks, though a thread that is just ending may be missed.
+fn of_others() -> Times {
+    if is_alone() || runtime::in_handler() {
+        return OTHERS.with(|others| others.all);
+    }
+    let ended = ENDED.glance_at(|&ended| ended);
+    if !OTHERS.with(|others| others.ended == ended && others.good_until.is_some_and(|it| !it.has_passed())) {
+        let began = clock::now();
+        let if_living = |(): ()| if HAS_ENDED.get() { Times::default() } else { own() };
+        let living = delivery::living_threads().filter(|&thread| thread != me());
+        let sum = living.filter_map(|thread| remote::try_ask(thread, if_living, ())).fold(ended, add);
+        let good_until = Some(Deadline::after(clock::now().saturating_sub(began) * KEPT_FOR));
+        OTHERS.with(|others| {
+            *others = Others { all: [0, 1].map(|it| sum[it].max(others.all[it])), ended, good_until }
+        });
+    }
+    OTHERS.with(|others| others.all)
+}
+
+/// Does a call that asks for the process's time, if the kernel does not know all of that.
+pub fn emulate(call: SystemCall) -> Emulated {
+    let (kind, place) =
+        (call.arguments[0] as c_int, call.arguments[usize::from(call.number != libc::SYS_times)]);
+    let asks = match call.number {
+        libc::SYS_clock_gettime => kind == libc::CLOCK_PROCESS_CPUTIME_ID,
+        libc::SYS_getrusage => kind == libc::RUSAGE_SELF,
+        number => number == libc::SYS_times,
+    };
+    if !asks || place == 0 || is_alone() && clock::moves() == 0 {
+        return None;
+    }
+    let [program, kernel] = add(of_others(), own());
+    let split = |time: u64| ((time / MICROSECONDS) as i64, (time % MICROSECONDS) as i64);
+    let result = call.make_staged();
+    // SAFETY: the call has just filled what is there.
+    unsafe {
+        match call.number {
+            _ if result.is_err() => {}
+            libc::SYS_clock_gettime => {
+                let (tv_sec, microseconds) = split(program + kernel);
+                (place as *mut timespec).write(timespec { tv_sec, tv_nsec: 1000 * microseconds });
+            }
+            libc::SYS_getrusage => {
+                let usage = &mut *(place as *mut rusage);
+                [usage.ru_utime, usage.ru_stime] =
+                    [program, kernel].map(split).map(|(tv_sec, tv_usec)| timeval { tv_sec, tv_usec });
+            }
+            _ => {
+                let times = &mut *(place as *mut tms);
+                [times.tms_utime, times.tms_stime] =
+                    [program, kernel].map(|time| (time / MICROSECONDS_PER_TICK) as i64);
+            }
+        }
+    }
+    Some(result)
+}

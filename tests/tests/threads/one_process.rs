@@ -1,0 +1,55 @@
+//! What a process keeps is the whole program's, though each thread is a process.
+
+use super::Program;
+
+#[test]
+fn any_thread_can_read_or_call_off_a_timer() {
+    Program::new("one_process.c").compare("", "timers").success();
+}
+
+#[test]
+fn the_programs_processor_time_is_that_of_all_its_threads() {
+    Program::new("one_process.c").compare("", "processor_time").success();
+}
+
+#[test]
+fn threads_have_the_programs_limits_and_default_attributes() {
+    Program::new("one_process.c").compare("", "limits").success();
+}
+
+#[test]
+fn the_generators_can_be_switched_and_given_other_parameters() {
+    Program::new("one_process.c").compare("", "generators").success();
+}
+
+#[test]
+fn all_that_a_static_result_points_to_can_be_handed_on() {
+    Program::new("one_process.c").compare("", "results").success();
+}
+
+#[test]
+fn a_wait_for_any_child_finds_those_of_other_threads() {
+    Program::new("one_process.c").compare("", "any_child").success();
+}
+
+#[test]
+fn the_kernels_semaphores_hand_data_over() {
+    Program::new("one_process.c").compare("", "named_semaphores").success();
+}
+
+#[test]
+fn dladdr_and_select_answer_alike_in_every_thread() {
+    Program::new("one_process.c").compare("", "small_calls").success();
+}
+
+#[test]
+fn a_program_that_has_changed_its_root_starts_no_thread_outside() {
+    let Program { sandbox, .. } = Program::new("one_process.c");
+    let complaint = sandbox.shell("unshare -r ./lockclock run -- ./one_process own_root").finish().failure();
+    assert!(complaint.contains("has changed its root directory"), "{complaint}");
+}
+
+#[test]
+fn a_program_that_is_built_for_gprof_runs() {
+    Program::with_flags("one_process.c", &["-pg"]).compare("", "processor_time").success();
+}
