@@ -160,3 +160,17 @@ fn a_thread_of_python_3_13_stops_the_job_with_the_reason() {
         );
     }
 }
+
+#[test]
+fn plugins_are_bound_alike_in_whatever_order_a_thread_uses_them() {
+    if installed(&["c++"]) {
+        let sandbox = Sandbox::new();
+        for number in 1..=3 {
+            let flags = ["-shared", "-fPIC", &format!("-DNUMBER={number}")];
+            let built = sandbox.compile("tests/programs/libraries/numbers.cpp", &flags);
+            fs::rename(built, sandbox.path(&format!("{number}.so"))).unwrap();
+        }
+        sandbox.compile("tests/programs/libraries/rivals.c", &["-ldl"]);
+        compare_in(&sandbox, "./rivals");
+    }
+}

@@ -370,3 +370,13 @@ fn any_fortran_thread_can_seed_the_program_read_its_input_and_run_a_command() {
     let run = |launcher| sandbox.shell(&format!("seq 20 | {launcher} ./elsewhere")).finish().success();
     assert_eq!(run("./lockclock run --nodes 3 --"), run(""));
 }
+
+#[test]
+fn a_section_may_wait_for_a_later_one() {
+    Program::new("neighbours.c").is_right();
+}
+
+#[test]
+fn the_leaders_own_data_is_read_afresh_after_a_pipe() {
+    Program::new("neighbours.c").compare("", "pipe").success();
+}

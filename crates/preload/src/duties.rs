@@ -12,7 +12,7 @@ use lockclock_protocol::call::Call;
 
 pub const ALL: Duties = Duties {
     before,
-    after: settings::follow,
+    after,
     in_passing: || hand_over(&Call::Publish),
     before_rpc: atomics::kept::give_up_quietly,
 };
@@ -25,6 +25,11 @@ pub fn before(call: &Call) {
     series::end();
     thread_locals::give_back();
     atomics::spinning::note_progress();
+}
+
+fn after() {
+    thread_locals::give_back();
+    settings::follow();
 }
 
 /// The part that can be done in the middle of a function on a stream.

@@ -5,6 +5,7 @@ program elsewhere
   integer, allocatable :: seed(:)
   integer :: words, round, number, copied
   integer, save :: total = 0
+  integer(2) :: offset
   real :: noise(3)
   call random_seed(size=words)
   allocate(seed(words), source=7)
@@ -20,6 +21,7 @@ program elsewhere
   if (omp_get_thread_num() == 1) then
     open(11, file='total')
     write(11, *) total
+    call ftell(11, offset)
     call system('cp total copy')
     close(11, status='delete')
     open(11, file='copy')
@@ -28,5 +30,7 @@ program elsewhere
   end if
   !$omp end parallel
   call random_number(noise)
-  print '(i0,3f9.6)', copied, noise
+  call srand(2147483647)
+  number = irand()
+  print '(3i6,3f9.6)', copied, offset, irand(), noise
 end program

@@ -47,7 +47,6 @@ pub enum Place {
     Polling,
     IntervalTimer,
     Timers,
-    Usage,
 }
 
 impl Place {

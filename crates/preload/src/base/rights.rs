@@ -125,12 +125,10 @@ impl Rights {
     pub fn adopt(&self) {
         for (&resource, wanted) in &self.limits {
             let allowed = wanted.map(|wanted| wanted.min(limit(resource)[1]));
-            // SAFETY: those are the words of an `rlimit`.
             let set = |limit: &[u64; 2]| {
-                unsafe {
-                    SystemCall::new(libc::SYS_setrlimit, [resource, limit.as_ptr().expose_provenance()])
-                }
-                .make_raw()
+                let arguments = [resource, limit.as_ptr().expose_provenance()];
+                // SAFETY: those are the words of an `rlimit`.
+                unsafe { SystemCall::new(libc::SYS_setrlimit, arguments) }.make_raw()
             };
             if let Err(error) = set(wanted).or_else(|_| set(&allowed)) {
                 stop(format_args!("cannot follow another thread's setrlimit ({error})"));

@@ -140,6 +140,8 @@ procedures! {
         = |real, pointers| call_intrinsic(real, &[4], pointers);
     [_gfortran_flush_i8] -> usize = |real, pointers| call_intrinsic(real, &[8], pointers);
     [_gfortran_fseek_sub] -> usize = |real, pointers| call_intrinsic(real, &[4, 8, 4, 4], pointers);
+    [_gfortran_ftell_i1_sub] -> usize = |real, pointers| call_intrinsic(real, &[4, 1], pointers);
+    [_gfortran_ftell_i2_sub] -> usize = |real, pointers| call_intrinsic(real, &[4, 2], pointers);
     [_gfortran_ftell_i4_sub] -> usize = |real, pointers| call_intrinsic(real, &[4, 4], pointers);
     [_gfortran_ftell_i8_sub] -> usize = |real, pointers| call_intrinsic(real, &[4, 8], pointers);
 

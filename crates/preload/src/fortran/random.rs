@@ -55,7 +55,7 @@ fn share_seed() {
 }
 
 fn seed_rand(seed: c_int) {
-    RAND.seed(|state| *state = if seed == 0 { DEFAULT_SEED } else { seed as u64 });
+    RAND.seed(|kept| *kept = if seed == 0 { DEFAULT_SEED } else { seed as u64 } - 1);
 }
 
 fn draw(flag: Option<&c_int>) -> u64 {

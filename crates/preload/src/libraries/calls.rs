@@ -7,12 +7,14 @@ use super::loader::{self, Arrival, DLOPEN, original};
 use super::{HANDLES, handle_of, is_programs, load_all, load_each, take_in};
 use crate::base::commons::Place;
 use crate::base::context::{in_program, me};
+use crate::base::image::Definition;
 use crate::base::interposers::{interposers, routed};
 use crate::base::program::{environ, program};
 use crate::base::{image, layout, single_thread};
 use crate::synchronisation;
 use libc::{c_char, c_int, c_void};
 use lockclock::interpose::Next;
+use rustc_hash::FxHashSet;
 use std::ffi::CStr;
 use std::ptr::null_mut;
 use std::sync::atomic::AtomicUsize;
@@ -47,13 +49,9 @@ fn choose_by_handle(handle: usize, ours: *const (), libcs: &Next) -> usize {
 
 fn choose_search(handle: usize, ours: *const (), libcs: &Next) -> usize {
     if in_program() {
-        load_each(is_global);
+        load_each(Load::is_global);
     }
     choose_by_handle(handle, ours, libcs)
-}
-
-fn is_global(load: &Load) -> bool {
-    load.request.mode & libc::RTLD_GLOBAL != 0
 }
 
 /// One thread loads at a time, constructors included, and the next is shown all that it wrote.
@@ -84,9 +82,13 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize 
     take_in(&arrivals, request.mode, true);
     let mut names: Vec<_> = arrivals.iter().flat_map(|arrival| arrival.object.needed()).collect();
     names.extend(request.name.as_deref().map(|name| image::file_name(name.to_bytes())));
+    let rivals = rivals_of(&arrivals, request.mode);
     let mut needs = catalogue::find_all(|load| {
         let is_named = |file: &catalogue::File| names.contains(&&*file.link_name);
-        is_global(load) || load.covers(request.caller) || load.files.iter().any(is_named)
+        load.is_global()
+            || load.covers(request.caller)
+            || rivals.iter().any(|&rival| load.covers(rival))
+            || load.files.iter().any(is_named)
     });
     needs.extend(earlier);
     let files = arrivals.iter().filter_map(|arrival| arrival.new_file.clone()).collect();
@@ -95,6 +97,21 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize 
     construct(&arrivals);
     synchronisation::publish();
     earlier.unwrap_or(index)
+}
+
+/// An address in each loaded file that must be loaded before these in every worker, or a symbol would be bound otherwise there.
+/// It has a unique symbol that they have too; or they are global, and define a symbol that it was bound without.
+fn rivals_of(arrivals: &[Arrival], mode: c_int) -> Vec<usize> {
+    let is_global = mode & libc::RTLD_GLOBAL != 0;
+    let counts =
+        |&(_, kind): &(_, Definition)| kind == Definition::Unique || is_global && kind == Definition::Plain;
+    let names = arrivals.iter().flat_map(|arrival| arrival.object.names()).filter(counts);
+    let names: FxHashSet<_> = names.map(|(name, _)| name).collect();
+    let is_rival = |file: &image::Object| {
+        let is_loaded_later = layout::LIBRARIES.contains(&file.extent().start);
+        is_loaded_later && !names.is_empty() && file.names().any(|(name, _)| names.contains(name))
+    };
+    image::objects().iter().filter(|file| is_rival(file)).map(|file| file.extent().start).collect()
 }
 
 fn construct(arrivals: &[Arrival]) {

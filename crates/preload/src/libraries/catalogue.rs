@@ -138,6 +138,10 @@ impl File {
 }
 
 impl Load {
+    pub fn is_global(&self) -> bool {
+        self.request.mode & libc::RTLD_GLOBAL != 0
+    }
+
     pub fn covers(&self, address: usize) -> bool {
         self.files.iter().any(|file| file.place.contains(&address))
     }

@@ -174,8 +174,14 @@ fn handle_of(index: usize) -> *mut c_void {
     }
     runtime::holding_handlers(|| {
         HANDLES.with(|handles| handles.insert(index, std::ptr::null_mut()));
-        let handle = repeat(catalogue::get(index));
+        let load = catalogue::get(index);
+        let is_lazy = load.request.mode & libc::RTLD_LAZY != 0;
+        let handle = repeat(load);
         HANDLES.with(|handles| handles.insert(index, handle));
+        if is_lazy {
+            // Its functions are bound at their first calls, perhaps to those of a later library.
+            load_each(Load::is_global);
+        }
         handle
     })
 }

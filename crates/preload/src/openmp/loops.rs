@@ -12,6 +12,8 @@ use std::ops::Range;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Ordering {
     Independent,
+    /// They are `sections`, one of which may wait for a later one. So each goes to whoever is free, however short they are.
+    Sections,
     /// It has an `ordered` block.
     Ordered,
     /// Iterations wait for one another, by `depend(sink)`. One thread runs them sooner than machines could take turns, so
@@ -43,6 +45,8 @@ enum Source {
     /// These, all at once.
     Block(u64, u64),
     Dealt(Hand),
+    /// Whichever is next of the team's sections, in which these begin at this number.
+    Sections(u64),
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +68,10 @@ impl Loop {
         let source = match ordering {
             _ if team.is_alone() => block(0..count),
             Ordering::Dependent if schedule.is_free() => block(0..if team.is_leader() { count } else { 0 }),
+            Ordering::Sections if count > team.size.into() => Source::Sections(team.history(|history| {
+                history.sections += count;
+                history.sections - count
+            })),
             Ordering::Independent if schedule.is_free() => {
                 let (region, is_later) =
                     with_task(|task| (task.region, std::mem::replace(&mut task.has_met_loop, true)));
@@ -84,6 +92,15 @@ impl Loop {
             Source::RoundRobin(next) => {
                 let chunk = std::mem::replace(next, next.saturating_add(team.size.into()));
                 return chunk..count.min(chunk.saturating_add(1));
+            }
+            // No member leaves before all have been dealt, so the count is never behind.
+            &mut Source::Sections(first) => {
+                let next = team.when(|guarded| {
+                    let next = guarded.sections - first;
+                    guarded.sections += u64::from(next < count);
+                    Some(next)
+                });
+                return next..count.min(next + 1);
             }
             Source::Block(start, end) => *start..*end,
             Source::Dealt(hand) => match hand.draw(team, count) {

@@ -27,6 +27,8 @@ pub struct Turn(pub u64);
 #[repr(C, align(4096))]
 pub struct Guarded {
     pub turn: Turn,
+    /// How many sections have been dealt, in all.
+    pub sections: u64,
     pub decks: decks::Decks,
 }
 
@@ -42,6 +44,7 @@ struct Record {
 pub struct History {
     barriers: u64,
     pub next_turn: Turn,
+    pub sections: u64,
     pub deals: decks::History,
 }
 

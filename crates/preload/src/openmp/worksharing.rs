@@ -98,7 +98,7 @@ extern "C" fn parallel_loop<const KIND: u32>(
 
 /// Sections are numbered from 1, and dealt like the iterations of a loop.
 fn sections(count: u32) -> Plan {
-    Plan::new(Iterations::signed(1, i64::from(count) + 1, 1), schedule(DYNAMIC, 1), Independent)
+    Plan::new(Iterations::signed(1, i64::from(count) + 1, 1), schedule(DYNAMIC, 1), Ordering::Sections)
 }
 
 extern "C" fn parallel_sections(function: Function, data: *mut c_void, threads: u32, count: u32) {

@@ -130,9 +130,9 @@ fn leave(value: u64) -> ! {
     adopt_thread();
     duties::before(&Call::Ask(Question::Leave { value }));
     streams::flush_own();
-    disown_thread();
     timers::before_leaving();
     usage::before_leaving();
+    disown_thread();
     stalled::note_held();
     mappings::before_leaving();
     let (has_files, has_children) = (descriptors::give_back(), children::are_left());

@@ -2,8 +2,7 @@
 //!
 //! Asking the living takes a round trip to each. So their sum is kept for a while, and programs that ask in a loop stay quick.
 
-use crate::base::commons::{Place, Record};
-use crate::base::context::{Flag, Solo, is_alone, me};
+use crate::base::context::{Flag, MAIN, ProcessWide, Solo, is_alone, me};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote;
 use crate::trap::delivery;
@@ -20,8 +19,8 @@ const MICROSECONDS_PER_TICK: u64 = 10_000;
 /// Microseconds in the program, and in the kernel.
 pub type Times = [u64; 2];
 
-// SAFETY: any bytes are numbers.
-static ENDED: Record<Times> = unsafe { Record::at(Place::Usage) };
+/// In `main`'s process: what the threads that have ended had used.
+static ENDED: ProcessWide<Times> = ProcessWide::new([0; 2]);
 static HAS_ENDED: Flag = Flag::new();
 /// What this process had used when the checkpoint was taken of which it is a copy.
 static EARLIER: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
@@ -30,7 +29,6 @@ static EARLIER: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 #[derive(Default)]
 struct Others {
     all: Times,
-    ended: Times,
     good_until: Option<Deadline>,
 }
 
@@ -60,7 +58,8 @@ pub fn resume_from(times: Times) {
 
 pub fn before_leaving() {
     HAS_ENDED.set(true);
-    ENDED.with(|ended| *ended = add(*ended, own()));
+    // If `main` has gone, nobody is left to ask.
+    remote::try_ask(MAIN, |used| ENDED.with(|ended| *ended = add(*ended, used)), own());
 }
 
 /// It never shrinks, though a thread that is just ending may be missed.
@@ -68,15 +67,15 @@ fn of_others() -> Times {
     if is_alone() || runtime::in_handler() {
         return OTHERS.with(|others| others.all);
     }
-    let ended = ENDED.glance_at(|&ended| ended);
-    if !OTHERS.with(|others| others.ended == ended && others.good_until.is_some_and(|it| !it.has_passed())) {
+    if !OTHERS.with(|others| others.good_until.is_some_and(|it| !it.has_passed())) {
         let began = clock::now();
+        let ended = remote::try_ask(MAIN, |()| ENDED.with(|ended| *ended), ()).unwrap_or_default();
         let if_living = |(): ()| if HAS_ENDED.get() { Times::default() } else { own() };
         let living = delivery::living_threads().filter(|&thread| thread != me());
         let sum = living.filter_map(|thread| remote::try_ask(thread, if_living, ())).fold(ended, add);
         let good_until = Some(Deadline::after(clock::now().saturating_sub(began) * KEPT_FOR));
         OTHERS.with(|others| {
-            *others = Others { all: [0, 1].map(|it| sum[it].max(others.all[it])), ended, good_until }
+            *others = Others { all: [0, 1].map(|it| sum[it].max(others.all[it])), good_until }
         });
     }
     OTHERS.with(|others| others.all)

@@ -147,11 +147,12 @@ pub fn give_back() {
     FORTRANS.give_back();
 }
 
-/// GNU Fortran's `RAND`.
+/// GNU Fortran's `RAND`. Its record holds one less than its state.
 // SAFETY: zero stands for the first state, which is 1.
-pub static FORTRANS: Sequence<u64> = Sequence::new(unsafe { Record::at(Place::FortransRandom) }, |state| {
-    *state = (*state).max(1).wrapping_mul(FORTRANS_MULTIPLIER) % FORTRANS_MODULUS;
-    *state
+pub static FORTRANS: Sequence<u64> = Sequence::new(unsafe { Record::at(Place::FortransRandom) }, |kept| {
+    let state = kept.wrapping_add(1).wrapping_mul(FORTRANS_MULTIPLIER) % FORTRANS_MODULUS;
+    *kept = state.wrapping_sub(1);
+    state
 });
 // SAFETY: both are plain numbers, and the additive one is set up on first use.
 static ADDITIVE: Sequence<Additive> = Sequence::new(unsafe { Record::at(Place::Random) }, |state| {

@@ -75,9 +75,8 @@ impl Object {
         let changes: Vec<_> =
             slots.filter_map(|(name, place)| Some((place.start as *mut usize, find(name)?))).collect();
         // SAFETY: the loader has written each slot, and the rest is the caller's promise.
-        self.unsealed(|| {
-            changes.into_iter().for_each(|(slot, address)| unsafe { slot.write_volatile(address) })
-        });
+        let change = |(slot, address): (*mut usize, usize)| unsafe { slot.write_volatile(address) };
+        self.unsealed(|| changes.into_iter().for_each(change));
     }
 
     /// The symbol whose address the loader puts in this word, now or at its first call.

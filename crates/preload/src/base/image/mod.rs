@@ -40,6 +40,15 @@ pub struct Object {
     pub module: usize,
 }
 
+/// What a file has for a symbol.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Definition {
+    None,
+    Plain,
+    /// All files use that of the first to be loaded, as for the statics of C++'s inline functions.
+    Unique,
+}
+
 /// What must be the same of a loaded file in all workers.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
@@ -218,6 +227,18 @@ impl Object {
     pub fn functions(&self) -> impl Iterator<Item = (&'static CStr, usize)> {
         let functions = self.symbols().iter().filter(|it| it.st_shndx != 0 && it.st_info & 0xF == STT_FUNC);
         functions.map(|symbol| (self.text(symbol.st_name as usize), self.base + symbol.st_value as usize))
+    }
+
+    /// The symbols that it defines or uses, each with whether it defines that, and as one for the whole process.
+    pub fn names(&self) -> impl Iterator<Item = (&'static CStr, Definition)> {
+        self.symbols().iter().map(|symbol| {
+            let definition = match symbol.st_info >> 4 {
+                _ if symbol.st_shndx == 0 => Definition::None,
+                STB_GNU_UNIQUE => Definition::Unique,
+                _ => Definition::Plain,
+            };
+            (self.text(symbol.st_name as usize), definition)
+        })
     }
 
     /// The places at which the loader, or another file, may enter its code.
