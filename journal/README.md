@@ -23,6 +23,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 | deferred rounds with their causal pasts, gathered arrivals, early notices, notices that name locks, and batches of new threads | nothing ([400](400-which-mechanisms-stay-on-real-machines.md)) |
 | extents with sieves, and telling a new primary which pages are in use | a block's pages, and nothing ([600](600-a-shorter-protocol.md)) |
 | continuations, by which thread 0 made the others' reductions | nothing ([740](740-openmp-without-guesses.md)) |
+| writes sent ahead, and writes gathered for another thread's `FILE` | nothing ([720](720-no-write-is-confirmed-early.md)) |
 | three predictors | one ([321](321-one-predictor.md)) |
 | recognising a box like the last | nothing ([483](483-shots-on-real-machines.md#what-went-again)) |
 | streaks and samples | memory that the program marks as scratch ([291](291-marked-scratch.md)) |
@@ -169,6 +170,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [One list of duties, and layers](241-duties-and-layers.md)
 - [What the shortcuts of `preload` earn](242-what-preloads-shortcuts-earn.md)
 - [Writes that are sent ahead](243-writes-sent-ahead.md)
+- [No write is confirmed before it is made](720-no-write-is-confirmed-early.md)
+- [One ending](721-one-ending.md)
 - [Bulk goes beside an errand](423-bulk-beside-an-errand.md)
 - [A handler's return unblocks too](420-a-handlers-return-unblocks.md)
 - [One of each in `preload`](421-one-of-each-in-preload.md)

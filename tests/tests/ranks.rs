@@ -125,3 +125,16 @@ fn the_rust_examples_run() {
     example("upcase", "in out");
     assert!(std::fs::read_to_string(sandbox.path("out")).unwrap() == text.to_uppercase());
 }
+
+#[test]
+fn a_ranks_last_writes_are_published_however_it_ends_and_its_libraries_count() {
+    let (sandbox, source) = (Sandbox::new(), "tests/programs/ranks/last_writes.c");
+    let library = sandbox.compile(source, &["-DLIBRARY", "-shared", "-fPIC"]);
+    std::fs::rename(library, sandbox.path("liblast.so")).unwrap();
+    sandbox.compile(source, &["-llockclock", "-llast", "-Wl,-rpath,$ORIGIN"]);
+    let run = |ending| sandbox.run(&format!("run --ranks 3 -- ./last_writes {ending}"));
+    for ending in ["quick_exit", "exec", "library"] {
+        assert_eq!(run(ending).success(), "42 42\n", "{ending}");
+    }
+    assert_eq!(run("abort").status.code(), Some(128 + 6));
+}

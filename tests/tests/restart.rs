@@ -309,6 +309,26 @@ fn a_job_that_cannot_go_back_fails_for_such_a_thread() {
     }
 }
 
+#[test]
+fn killing_the_process_of_a_thread_that_has_ended_loses_nothing_that_was_written_to_its_stream() {
+    for (options, restarts) in [(RESTART, true), ("--on-failure stop", false)] {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/left_open.c", &[]);
+        let name = sandbox.job_name();
+        let job = sandbox.start(&format!("run --name {name} --count-main {options} -- ./left_open"));
+        eventually("main to write", || job.stderr().contains("ready").then_some(()));
+        let thread =
+            eventually("the process", || sandbox.status()?["nodes"][1]["workers"][0].as_u64()) as u32;
+        signal(thread, Signal::KILL);
+        eventually("its end", || {
+            (!is_alive(thread) && restarts == job.stderr().contains("restart 1: ")).then_some(())
+        });
+        fs::write(sandbox.path("stop"), "").unwrap();
+        job.finish().success();
+        assert_eq!(fs::read_to_string(sandbox.path("log")).unwrap(), "kept\n");
+    }
+}
+
 /// A stopped worker has its node's signal pending then.
 fn is_told_of_the_end(pid: u32) -> bool {
     !field(pid, "SigPnd").trim_matches('0').is_empty()

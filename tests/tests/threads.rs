@@ -2,6 +2,8 @@
 
 #[path = "threads/atomics.rs"]
 mod atomics;
+#[path = "threads/endings.rs"]
+mod endings;
 #[path = "threads/files.rs"]
 mod files;
 #[path = "threads/memory.rs"]

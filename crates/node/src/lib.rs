@@ -74,9 +74,13 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     let mut daemon = Daemon::new(slot, plan, image, network, workers, disk, &launcher);
     let outcome = daemon.run(poll);
     info!(?outcome, "stopping");
+    let has_ended_well = daemon.has_ended_well();
     // Freeing a store of many gigabytes piece by piece would only delay the exit.
     std::mem::forget(daemon);
-    end_descendants(&[]);
+    // Otherwise its launcher adopts the program's children, and decides.
+    if !has_ended_well {
+        end_descendants(&[]);
+    }
     launcher.close();
     outcome
 }

@@ -3,16 +3,16 @@
 //! Between synchronisations each service holds something back, which no other thread can know of yet. It is told here to
 //! give that up, so no service needs to know of another.
 
-use crate::remote::ahead;
+use crate::remote::descriptors;
 use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
-use crate::trap::series;
 use crate::{atomics, heap};
 use lockclock_protocol::call::Call;
 
 pub const ALL: Duties = Duties {
     before,
     after,
+    told: streams::discard_all,
     in_passing: || hand_over(&Call::Publish),
     before_rpc: atomics::kept::give_up_quietly,
 };
@@ -21,8 +21,8 @@ pub fn before(call: &Call) {
     atomics::kept::give_up();
     hand_over(call);
     mappings::unsaved::before(call);
-    streams::discard_all();
-    series::end();
+    mappings::transfers::note_call(call);
+    descriptors::release_spare();
     thread_locals::give_back();
     atomics::spinning::note_progress();
 }
@@ -34,7 +34,7 @@ fn after() {
 
 /// The part that can be done in the middle of a function on a stream.
 fn hand_over(call: &Call) {
-    ahead::finish();
+    streams::discard_all();
     output::before(call);
     settings::post_changes();
     random::give_back();

@@ -15,6 +15,8 @@ pub struct Duties {
     /// Before a call, and once it has been answered.
     pub before: fn(&Call),
     pub after: fn(),
+    /// When it may have been told something by a pipe or a signal, and so is [refreshed](refresh).
+    pub told: fn(),
     /// Before a publication that is made [in passing](publish_in_passing).
     pub in_passing: fn(),
     /// Before it sleeps until another process has done something for it.
@@ -90,6 +92,7 @@ pub fn refresh() {
     if !is_alone() && !runtime::in_handler() {
         let _ = runtime::call(Call::Alive(me()));
         if let Some(duties) = duties() {
+            (duties.told)();
             (duties.after)();
         }
     }

@@ -17,7 +17,8 @@ pub const THREADS_VARIABLE: &str = "LOCKCLOCK_THREADS";
 pub const MACHINES_VARIABLE: &str = "LOCKCLOCK_MACHINES";
 /// The digits of those of the job's standard input and output that are files, although a worker may have a pipe instead.
 pub const FILES_VARIABLE: &str = "LOCKCLOCK_STANDARD_FILES";
-/// The signal that has a threads program's worker flush its output and exit: the last of the real-time ones.
+/// The signal that has a threads program's worker flush its output and exit: the last of the real-time ones. A worker
+/// sends it to its own thread too, to have that halt.
 pub const JOB_ENDED: c_int = 64;
 
 const CHILD_STACK_BYTES: usize = 64 << 10;

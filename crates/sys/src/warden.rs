@@ -63,6 +63,8 @@ pub enum FromWorker {
     Running(i32),
     /// It writes no more, and is about to leave the job.
     Leaving(Tally),
+    /// It is ending the program, and has the other threads halt. None of them will pause again.
+    Ending,
 }
 
 /// To a worker.

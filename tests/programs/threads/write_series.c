@@ -1,4 +1,4 @@
-/* Long series of writes to main's files, whose later ones are sent ahead. The argument names one story. */
+/* Long series of writes to main's files. The argument names one story. */
 #include "common.h"
 #include <fcntl.h>
 #include <sys/mman.h>

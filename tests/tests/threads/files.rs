@@ -32,14 +32,14 @@ fn the_rarer_forms_of_a_call_reach_another_threads_file_and_its_mapping() {
 }
 
 #[test]
-fn writes_that_are_sent_ahead_are_done_before_anyone_can_look_or_else_stop_the_job() {
+fn each_write_of_a_series_is_done_when_it_returns_and_has_its_own_result() {
     let program = Program::new("write_series.c");
     for options in ["--link 2ms", "--on-failure restart --checkpoint-every 50ms"] {
         for story in ["records", "mapped", "large", "stream"] {
             program.compare(options, story).success();
         }
     }
-    program.is_stopped("failing", "could not write to another thread's file (Invalid argument");
+    program.compare("", "failing");
     program.compare("--on-failure continue", "failing");
 }
 

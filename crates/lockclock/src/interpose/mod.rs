@@ -2,6 +2,7 @@
 //!
 //! Each does exactly what libc's does until the process joins a job, and after that for private memory.
 
+mod exec;
 mod files;
 mod messages;
 mod signals;

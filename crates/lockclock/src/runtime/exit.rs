@@ -4,16 +4,21 @@ use super::calls;
 use super::fatal::at_once;
 use super::inside::inside;
 use super::state::{joined, on_private_stack, runtime, with_driver};
+use crate::next;
 use libc::{c_int, c_void};
 use lockclock_protocol::call::{Call, Question};
+use lockclock_sys::futex::Deadline;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-/// What `exit` was called with.
-static STATUS: AtomicI32 = AtomicI32::new(0);
+/// How often a call that is being given up is looked at.
+const GIVING_UP_PACE: Duration = Duration::from_millis(1);
+
+static ON_END: OnceLock<fn(i32, bool)> = OnceLock::new();
 static FAREWELL: OnceLock<fn(i32)> = OnceLock::new();
 
-/// Has `farewell` called with the exit status when the program exits, instead of leaving as a rank does.
+/// Has `farewell` called with the exit status when a rank exits, instead of leaving.
 ///
 /// By then the program's own exit handlers and destructors have run, and its output is flushed.
 pub fn at_exit(farewell: fn(i32)) {
@@ -24,48 +29,100 @@ pub(super) fn leave(value: u64) {
     calls::make(Call::Ask(Question::Leave { value }), None).expect("leaving is never refused");
 }
 
-pub(super) fn watch() {
-    unsafe extern "C" {
-        fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
-    }
-    extern "C" fn note(status: c_int, _: *mut c_void) {
-        STATUS.store(status, Relaxed);
-    }
-    // SAFETY: the handler ignores its argument.
-    unsafe { on_exit(note, std::ptr::null_mut()) };
+/// Has `end` do all that must precede the process's exit, instead of what a rank does. It is given the status, and
+/// whether `exit` has run the last destructor. It may be called again, and from a signal's handler in the middle of a call.
+pub fn on_end(end: fn(i32, bool)) {
+    ON_END.get_or_init(|| end);
 }
 
-/// An exit handler would run before those that the program registered earlier, which may still use shared
-/// memory. The destructor with the lowest priority runs after them all.
+/// Whether the program has a call in progress, which a signal's handler has interrupted.
+pub fn is_in_call() -> bool {
+    on_private_stack(|| with_driver(|driver| driver.is_in_call()))
+}
+
+/// Ends such a call, for a handler that will never return to it. False for a barrier, which cannot be left.
+pub fn give_up_call() -> bool {
+    on_private_stack(|| {
+        loop {
+            let ticket = runtime().news().ticket();
+            match with_driver(|driver| driver.give_up()) {
+                Some(is_over) => return is_over,
+                None => ticket.wait(Some(Deadline::after(GIVING_UP_PACE))),
+            }
+        }
+    })
+}
+
+/// The program's handlers and every library's destructors may still use shared memory, write results or crash. So the worker
+/// must not leave before them. The loader runs all destructors from one exit handler, and a handler that is registered
+/// meanwhile runs after that.
 #[used]
-#[unsafe(link_section = ".fini_array.00000")]
-static LAST_DESTRUCTOR: extern "C" fn() = {
+#[unsafe(link_section = ".fini_array")]
+static DESTRUCTOR: extern "C" fn() = {
     unsafe extern "C" {
         /// Flushes as `exit` is about to. `fflush` would wait for a stream that another thread is blocked in reading.
         safe fn fcloseall() -> c_int;
     }
-    extern "C" fn flush_and_part() {
-        if joined() {
-            fcloseall();
-            part(STATUS.load(Relaxed));
+    extern "C" fn after_destructors(status: c_int, _: *mut c_void) {
+        match ON_END.get() {
+            _ if !is_worker() => {}
+            Some(end) => end(status & 0xFF, true),
+            None => {
+                fcloseall();
+                part(status);
+            }
         }
     }
-    flush_and_part
+    extern "C" fn register() {
+        let on_exit = next!(fn on_exit(extern "C" fn(c_int, *mut c_void), *mut c_void) -> c_int);
+        // SAFETY: the handler ignores its argument, and this file is never unloaded.
+        assert_eq!(
+            unsafe { on_exit(after_destructors, std::ptr::null_mut()) },
+            0,
+            "`exit` has freed a place"
+        );
+    }
+    register
 };
+
+/// The first handler of `quick_exit` to be registered is the last to run.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: extern "C" fn() = {
+    extern "C" fn last_handler(_: *mut c_void) {
+        hand_in();
+    }
+    extern "C" fn register() {
+        let at_quick_exit = next!(fn __cxa_at_quick_exit(extern "C" fn(*mut c_void), usize) -> c_int);
+        // SAFETY: as above.
+        assert_eq!(unsafe { at_quick_exit(last_handler, 0) }, 0, "libc has room for its first handlers");
+    }
+    register
+};
+
+/// Whether the caller is the worker's program, and not the runtime or a child.
+fn is_worker() -> bool {
+    joined() && !inside() && rustix::process::getpid().as_raw_pid() == runtime().process.load(Relaxed)
+}
+
+/// For a rank that may be about to end without leaving. Its node will publish what is in the image then, but its
+/// latest unlocked writes may be in private copies.
+pub(crate) fn hand_in() {
+    if is_worker() && ON_END.get().is_none() && FAREWELL.get().is_none() && !is_in_call() {
+        calls::make(Call::PublishAroundSections, None).expect("a publication is never refused");
+    }
+}
 
 /// What the worker does when its process is about to exit with this status.
 pub fn part(status: c_int) {
-    if !joined() || inside() || rustix::process::getpid().as_raw_pid() != runtime().process.load(Relaxed) {
-        return;
-    }
-    // A signal handler may exit in the middle of a call that never ends.
-    if on_private_stack(|| with_driver(|driver| driver.is_in_call())) {
-        return;
-    }
-    match FAREWELL.get() {
-        Some(farewell) => farewell(status & 0xFF),
-        None if status & 0xFF == 0 => leave(0),
-        None => {}
+    match (ON_END.get(), FAREWELL.get()) {
+        _ if !is_worker() => {}
+        (Some(end), _) => end(status & 0xFF, false),
+        // A signal handler may exit in the middle of a call that never ends. That has handed in all earlier writes.
+        _ if is_in_call() => {}
+        (_, Some(farewell)) => farewell(status & 0xFF),
+        _ if status & 0xFF == 0 => leave(0),
+        _ => {}
     }
 }
 

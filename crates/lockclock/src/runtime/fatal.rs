@@ -12,7 +12,7 @@ pub(super) const FATAL_STATUS: i32 = 70;
 /// Ends this worker with one line on standard error. What it has not saved is discarded.
 pub fn fatal(reason: Arguments) -> ! {
     warn(reason);
-    at_once(FATAL_STATUS)
+    privately(|| at_once(FATAL_STATUS))
 }
 
 /// Writes one line on standard error, without the locks and buffers of libc.

@@ -5,7 +5,7 @@ use super::fatal::fatal;
 use super::inside::privately;
 use super::memory::SharedMemory;
 use super::state::{RUNTIME, Runtime, disown};
-use super::{exit, fault, signals};
+use super::{fault, signals};
 use lockclock_sys::channel::LINE_VARIABLE;
 use lockclock_sys::stack::Stack;
 use rustix::process::getpid;
@@ -31,7 +31,6 @@ fn set_up(description: &str) -> io::Result<Runtime> {
     let (line, image, welcome) = take_line(description)?;
     let memory = SharedMemory::new(&welcome.job, image)?;
     signals::take_over(fault::handle)?;
-    exit::watch();
     // SAFETY: the handler only stores to atomics.
     unsafe { libc::pthread_atfork(None, None, Some(disown)) };
     Ok(Runtime {

@@ -33,7 +33,8 @@ mod site;
 mod space;
 mod state;
 
-pub use exit::{at_exit, part};
+pub(crate) use exit::hand_in;
+pub use exit::{at_exit, give_up_call, is_in_call, on_end, part};
 pub use fatal::{at_once, fatal, warn};
 pub use fault::{on_real_fault, on_trap, time_without_faults};
 pub use freeze::freeze;
@@ -42,7 +43,7 @@ pub use inside::{deferred, holding_handlers, inside, privately};
 pub use lockclock_sys::channel::Note;
 pub use lockclock_sys::futex::Deadline;
 pub use notes::note;
-pub use signals::{action_of, adopt_thread, divert_termination, in_handler, signals_relayed};
+pub use signals::{action_of, adopt_thread, divert_termination, in_handler, on_crash, reserve_signal, signals_relayed};
 pub use site::{note_allocation, note_region};
 pub use space::{is_shared, overlaps_shared, shared_ranges};
 pub(crate) use state::is_driving;

@@ -7,7 +7,7 @@
 use super::fatal::{FATAL_STATUS, at_once};
 use super::inside::{defer, holds_handlers, inside, privately};
 use super::mask::{FAULTS, SIGNALS, change_mask};
-use super::state::{on_private_stack, runtime};
+use super::state::{joined, on_private_stack, runtime};
 use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::stack::{self, Stack};
@@ -27,6 +27,17 @@ static ACTIONS: Mutex<[sigaction; SIGNALS]> = Mutex::new([DEFAULT; SIGNALS]);
 static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 /// Sees each SIGTERM that the program would handle, and tells whether it has taken it instead.
 static DIVERSION: OnceLock<fn(&siginfo_t) -> bool> = OnceLock::new();
+/// A signal that the runtime sends too, and what takes it first. That gives false if it is the program's.
+static RESERVED: OnceLock<(c_int, fn(&siginfo_t) -> bool)> = OnceLock::new();
+static ON_CRASH: OnceLock<fn()> = OnceLock::new();
+
+/// The signals, other than faults, that a thread brings on itself.
+const CRASHES: [c_int; 4] = [libc::SIGABRT, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP];
+/// The others that end a process which does not handle them, and are in common use.
+const TERMINATIONS: [c_int; 10] = {
+    use libc::*;
+    [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGPIPE, SIGALRM, SIGTERM, SIGXCPU, SIGXFSZ]
+};
 
 thread_local! {
     /// The alternate stack that the program believes this thread has, if it really has the runtime's.
@@ -64,6 +75,25 @@ pub(super) fn take_over(on_fault: Handler) -> io::Result<()> {
     Ok(())
 }
 
+/// Has `handler` take this signal first, whatever the program asks for, and wherever a handler of the program's could run.
+pub fn reserve_signal(signal: c_int, handler: fn(&siginfo_t) -> bool) {
+    RESERVED.get_or_init(|| (signal, handler));
+    replace_action(signal, Some(action_of(signal)));
+}
+
+/// Has `last_words` run, as a handler would, before a signal ends the process. It is left out for a crash within the runtime.
+pub fn on_crash(last_words: fn()) {
+    ON_CRASH.get_or_init(|| last_words);
+    CRASHES
+        .into_iter()
+        .chain(TERMINATIONS)
+        .for_each(|signal| _ = replace_action(signal, Some(action_of(signal))));
+}
+
+fn reserved_handler(signal: c_int) -> Option<fn(&siginfo_t) -> bool> {
+    RESERVED.get().filter(|&&(reserved, _)| reserved == signal).map(|&(_, handler)| handler)
+}
+
 /// `sigaction` for the program: gives the old disposition, or `None` if the signal cannot have this one.
 pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<sigaction> {
     on_private_stack(move || {
@@ -83,6 +113,8 @@ fn interposed(signal: c_int, action: sigaction) -> sigaction {
         && FAULTS.contains(&signal)
     {
         sigaction { sa_sigaction: on_fault as usize, sa_flags: flags | libc::SA_NODEFER, ..DEFAULT }
+    } else if reserved_handler(signal).is_some() || action.sa_sigaction == SIG_DFL && has_last_words(signal) {
+        sigaction { sa_sigaction: relay as Handler as usize, sa_flags: flags | libc::SA_RESTART, ..DEFAULT }
     } else if has_handler(&action) {
         let sa_flags = action.sa_flags & !libc::SA_RESETHAND | flags;
         let mut sa_mask = action.sa_mask;
@@ -93,6 +125,10 @@ fn interposed(signal: c_int, action: sigaction) -> sigaction {
     } else {
         action
     }
+}
+
+fn has_last_words(signal: c_int) -> bool {
+    ON_CRASH.get().is_some() && (CRASHES.contains(&signal) || TERMINATIONS.contains(&signal))
 }
 
 fn kernel_action(signal: c_int, new: Option<&sigaction>) -> Option<sigaction> {
@@ -137,11 +173,56 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
         runtime().news().wake();
     }
     if inside() || holds_handlers() {
+        // The instruction would only be tried again, and `abort` would go on to other means.
+        // SAFETY: the kernel passes it.
+        let is_own =
+            unsafe { (*info).si_code > 0 || (*info).si_pid() == rustix::process::getpid().as_raw_pid() };
+        if CRASHES.contains(&signal)
+            && is_own
+            && ACTIONS.try_lock().is_ok_and(|it| !has_handler(&it[signal as usize]))
+        {
+            return die(signal);
+        }
         return defer(signal, info, context);
     }
     // The handler's mask, or that of a `sigsuspend`, may have blocked them.
     change_mask(libc::SIG_UNBLOCK, FAULTS);
-    run_handler(signal, info, context);
+    // SAFETY: the kernel passes it.
+    let is_taken = reserved_handler(signal).is_some_and(|handler| as_handler(|| handler(unsafe { &*info })));
+    let is_fatal = || has_last_words(signal) || reserved_handler(signal).is_some();
+    if !is_taken
+        && !run_handler(signal, info, context)
+        && is_fatal()
+        && action_of(signal).sa_sigaction == SIG_DFL
+    {
+        say_last_words();
+        die(signal);
+    }
+}
+
+fn as_handler<R>(work: impl FnOnce() -> R) -> R {
+    let was = IN_HANDLER.replace(true);
+    let result = work();
+    IN_HANDLER.set(was);
+    result
+}
+
+fn say_last_words() {
+    if let Some(last_words) = ON_CRASH.get().filter(|_| joined() && !inside() && !holds_handlers()) {
+        as_handler(last_words);
+    }
+}
+
+/// Has the kernel do with a signal what it does by default.
+fn die(signal: c_int) {
+    privately(|| {
+        kernel_action(signal, Some(&DEFAULT));
+        change_mask(libc::SIG_UNBLOCK, [signal]);
+        // SAFETY: it takes no pointer.
+        unsafe {
+            libc::syscall(libc::SYS_tgkill, rustix::process::getpid().as_raw_pid(), libc::gettid(), signal)
+        };
+    });
 }
 
 /// Calls the program's handler. False if it has none.
@@ -153,11 +234,9 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     if action.sa_flags & libc::SA_RESETHAND != 0 {
         replace_action(signal, Some(DEFAULT));
     }
-    let was = IN_HANDLER.replace(true);
     // SAFETY: the program installed it as a handler. One that takes only the signal ignores the rest, as
     // it does when the kernel calls it.
-    unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) };
-    IN_HANDLER.set(was);
+    as_handler(|| unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) });
     true
 }
 
@@ -184,6 +263,7 @@ pub(super) fn pass_on_fault(signal: c_int, info: &mut siginfo_t, context: *mut c
     {
         return;
     }
+    say_last_words();
     // The instruction faults again on our return, and this time the kernel ends the process there.
     kernel_action(signal, Some(&DEFAULT));
     if was_sent {

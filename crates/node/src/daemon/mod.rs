@@ -74,6 +74,8 @@ pub struct Daemon<'a> {
     /// What goes with this node's last word.
     last_update: Option<Box<Update>>,
     phase: Phase,
+    /// Whether the program has ended the job itself.
+    is_programs_end: bool,
     spinner: Spinner,
     gauge: Gauge,
     /// When a worker last passed a barrier.
@@ -118,6 +120,7 @@ impl<'a> Daemon<'a> {
             launcher,
             farewell: Farewell::default(),
             phase: Phase::Running,
+            is_programs_end: false,
             spinner: Spinner::default(),
             stepped: Time(0),
             image_path,
@@ -168,6 +171,11 @@ impl<'a> Daemon<'a> {
                 self.node.handle_timeout(turned);
             }
         }
+    }
+
+    /// Whether the program has ended by itself, and no worker is left.
+    pub fn has_ended_well(&self) -> bool {
+        self.is_programs_end && self.workers.count() == 0
     }
 
     /// Returns when there is input, or something is due.
@@ -369,7 +377,7 @@ impl<'a> Daemon<'a> {
             }
             Event::Ended(_) if self.phase != Phase::Running => {}
             Event::Ended(ending) => {
-                self.phase = Phase::Ended;
+                (self.phase, self.is_programs_end) = (Phase::Ended, ending.reason.is_none());
                 self.end_profile();
                 self.launcher.tell(Notice::Snapshot(self.snapshot(None)));
                 self.launcher.tell(Notice::Ended(ending));

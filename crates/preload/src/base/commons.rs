@@ -47,6 +47,12 @@ pub enum Place {
     Polling,
     IntervalTimer,
     Timers,
+    QuickExitHandlers,
+    RecordLocks,
+    CxxIndices,
+    /// Only a lock, like the next.
+    StandardOutput,
+    StandardError,
 }
 
 impl Place {

@@ -2,18 +2,33 @@
 
 use super::context::Flag;
 use super::image::{self, Object};
+use super::interposers::interposers;
 use super::layout;
 use libc::c_void;
+use lockclock::interpose::Next;
 use lockclock::runtime;
 use serde::{Deserialize, Serialize};
 use std::ffi::CStr;
 use std::mem::transmute;
 use std::sync::OnceLock;
 
-const NAMES: [&CStr; 4] = [c"_ZSt4cout", c"_ZSt4cerr", c"_ZSt4clog", c"_ZSt3cin"];
+const NAMES: [&CStr; 8] = [
+    c"_ZSt4cout",
+    c"_ZSt4cerr",
+    c"_ZSt4clog",
+    c"_ZSt5wcout",
+    c"_ZSt5wcerr",
+    c"_ZSt5wclog",
+    c"_ZSt3cin",
+    c"_ZSt4wcin",
+];
 pub const COUNT: usize = NAMES.len();
-const COUT: usize = 0;
-const CIN: usize = 3;
+/// Those before it are for output.
+const CIN: usize = 6;
+/// The place of `sync` among a buffer's virtual methods.
+const SYNC_SLOT: usize = 6;
+/// A buffer that only calls stdio, as each stream has at first.
+type FirstBuffer = [usize; 10];
 
 type Method = unsafe extern "C" fn(*mut c_void);
 type Get = unsafe extern "C" fn() -> usize;
@@ -44,21 +59,19 @@ pub unsafe fn set_hook(index: usize, address: usize) {
 struct Ios {
     _methods: usize,
     precision: isize,
-    _width: isize,
+    width: isize,
     flags: u32,
-    _exceptions: u32,
+    exceptions: u32,
     state: u32,
     _words: [u8; 172],
     locale: usize,
     _tie: usize,
-    fill: u8,
-    has_fill: bool,
+    /// A character of the stream's width, and whether that has been set.
+    fill: [u8; 8],
     buffer: usize,
 }
 
 struct Library {
-    cout: usize,
-    flush: Method,
     /// The constructor of a `std::locale`, which copies the global one, and what that gave at first.
     copy_locale: Method,
     classic_locale: usize,
@@ -68,6 +81,11 @@ struct Library {
 }
 
 static LIBRARY: OnceLock<Library> = OnceLock::new();
+/// The buffers that `sync_with_stdio(false)` has given the streams. They lie at the same addresses in every process, and each
+/// process has its own bytes there.
+static OWN_BUFFERS: OnceLock<[usize; COUNT]> = OnceLock::new();
+/// Copies of the input streams' first buffers, in a thread that has only followed another's `sync_with_stdio(false)`.
+static FIRST_INPUTS: OnceLock<[usize; COUNT - CIN]> = OnceLock::new();
 /// As of when `std::cin` was last looked at. The stream itself may lie in a shared page.
 static IS_INPUT_PRIVATE: Flag = Flag::new();
 
@@ -75,10 +93,12 @@ static IS_INPUT_PRIVATE: Flag = Flag::new();
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Format {
     precision: isize,
+    width: isize,
     flags: u32,
+    exceptions: u32,
     state: u32,
-    fill: u8,
-    /// One of those that the streams had at first, or one of the program's. `None` for one that only this process has.
+    fill: u32,
+    /// `None` for one that has read ahead for this process alone, or that no other has.
     buffer: Option<usize>,
 }
 
@@ -99,7 +119,7 @@ pub fn start() -> bool {
                 as *mut c_void
         };
         let method = |name| transmute::<*mut c_void, Option<Method>>(find(name));
-        if let Some((set_up, flush)) = method(c"_ZNSt8ios_base4InitC1Ev").zip(method(c"_ZNSo5flushEv")) {
+        if let Some(set_up) = method(c"_ZNSt8ios_base4InitC1Ev") {
             set_up(std::ptr::dangling_mut());
             let streams = NAMES.map(find).map(|stream| {
                 // The offset of a virtual base lies three words before the table of methods.
@@ -111,8 +131,8 @@ pub fn start() -> bool {
                 transmute::<*mut c_void, Option<Get>>(get).zip(transmute::<*mut c_void, Option<Set>>(set))
             });
             let copy_locale = method(c"_ZNSt6localeC1Ev").expect("every version has it");
-            let (cout, classic_locale) = (find(NAMES[COUT]).addr(), global_locale(copy_locale));
-            LIBRARY.get_or_init(|| Library { cout, flush, copy_locale, classic_locale, streams, hooks });
+            let classic_locale = global_locale(copy_locale);
+            LIBRARY.get_or_init(|| Library { copy_locale, classic_locale, streams, hooks });
         }
     }
     is_there()
@@ -150,16 +170,79 @@ fn is_programs(buffer: usize) -> bool {
     runtime::is_shared(buffer) || layout::arena_use(buffer).is_some()
 }
 
-/// Empties `std::cout`, unless the program has given it a buffer that other threads may be using.
-pub fn flush() {
-    if let Some(library) = LIBRARY.get() {
-        // SAFETY: the stream is set up.
-        unsafe {
-            if !is_programs((*(library.streams[COUT].0 as *const Ios)).buffer) {
-                (library.flush)(library.cout as _);
-            }
+fn buffer_of(library: &Library, index: usize) -> usize {
+    // SAFETY: the stream is set up.
+    unsafe { (*(library.streams[index].0 as *const Ios)).buffer }
+}
+
+/// # Safety
+/// It must be a stream's buffer.
+unsafe fn empty(buffer: usize) {
+    // SAFETY: the caller's promise. A buffer keeps what it cannot write, so the program's own flush fails too.
+    unsafe { (*(*(buffer as *const *const Method)).add(SYNC_SLOT))(buffer as _) };
+}
+
+/// Empties the buffers that only this process has.
+pub fn flush_own_buffers() {
+    // SAFETY: they are never destroyed.
+    OWN_BUFFERS.get().into_iter().flat_map(|all| &all[..CIN]).for_each(|&buffer| unsafe { empty(buffer) });
+}
+
+/// Flushes the streams as the library does when the last `ios_base::Init` is destroyed. That count is each process's
+/// own, so it never comes to that. A buffer that `is_gone` is left out.
+pub fn flush_at_exit(is_gone: impl Fn(usize) -> bool) {
+    let Some(library) = LIBRARY.get() else { return };
+    for buffer in (0..CIN).map(|index| buffer_of(library, index)) {
+        if is_programs(buffer) && !is_gone(buffer) {
+            // SAFETY: the program has left it in the stream.
+            unsafe { empty(buffer) };
         }
     }
+    flush_own_buffers();
+}
+
+/// Whether the streams have buffers of their own here.
+pub fn are_unsynced() -> bool {
+    OWN_BUFFERS.get().is_some()
+}
+
+/// Does here what another thread's `sync_with_stdio(false)` has done there, so that a pointer to an output stream's buffer
+/// is good in both. Input goes on through stdio, since what is read ahead here would be lost to other threads.
+pub fn follow_unsynced() {
+    let Some(library) = LIBRARY.get().filter(|_| !are_unsynced()) else { return };
+    // SAFETY: the first buffers are whole, and own nothing. The call destroys them, and the program is not using a stream.
+    unsafe {
+        let copy =
+            |index: usize| Box::into_raw(Box::new(*(library.streams[CIN + index].1 as *const FirstBuffer)));
+        let copies =
+            FIRST_INPUTS.get_or_init(|| std::array::from_fn(|index| copy(index).expose_provenance()));
+        _ZNSt8ios_base15sync_with_stdioEb(false);
+        for (&(ios, _), &copy) in library.streams[CIN..].iter().zip(copies) {
+            (*(ios as *mut Ios)).buffer = copy;
+        }
+    }
+}
+
+/// The address of one of the library's functions that this one stands in for. The library may have come with `dlopen`, and
+/// then lies outside the scope that `RTLD_NEXT` searches.
+pub fn library_function(function: &Next) -> usize {
+    let find = |name: &CStr| {
+        let mut libraries = image::objects().into_iter().skip(1).filter(|it| !it.is_this_library());
+        libraries.find_map(|library| library.symbol(name)).expect("its caller was linked with it")
+            as *mut c_void
+    };
+    function.found_by(|name| runtime::privately(|| find(name))).expose_provenance()
+}
+
+interposers! {
+    fn [_ZNSt8ios_base15sync_with_stdioEb](is_synced: bool) -> bool => {
+        static REAL: Next = Next::new("_ZNSt8ios_base15sync_with_stdioEb\0");
+        let was_synced = transmute::<usize, unsafe extern "C" fn(bool) -> bool>(library_function(&REAL))(is_synced);
+        if let Some(library) = LIBRARY.get().filter(|_| was_synced && !is_synced) {
+            OWN_BUFFERS.get_or_init(|| std::array::from_fn(|index| buffer_of(library, index)));
+        }
+        was_synced
+    };
 }
 
 /// Whether `std::cin` reads ahead into a buffer that no other process has. A deputy may ask.
@@ -172,27 +255,42 @@ impl Format {
     pub fn of(index: usize) -> Option<Self> {
         let streams = LIBRARY.get()?.streams;
         // SAFETY: the stream is set up.
-        let &Ios { precision, flags, state, fill, has_fill, buffer, .. } =
+        let &Ios { precision, width, flags, exceptions, state, fill, buffer, .. } =
             unsafe { &*(streams[index].0 as *const Ios) };
         let is_first = streams.iter().any(|&(_, first)| first == buffer);
-        let buffer = if is_first || buffer == 0 || is_programs(buffer) { Some(buffer) } else { None };
+        let is_own_output = OWN_BUFFERS.get().is_some_and(|all| all[..CIN].contains(&buffer));
+        let buffer = if FIRST_INPUTS.get().is_some_and(|copies| copies.contains(&buffer)) {
+            None
+        } else {
+            (is_first || is_own_output || buffer == 0 || is_programs(buffer)).then_some(buffer)
+        };
         if index == CIN {
-            IS_INPUT_PRIVATE.set(buffer.is_none());
+            IS_INPUT_PRIVATE.set(buffer.is_none() && FIRST_INPUTS.get().is_none());
         }
-        Some(Self { precision, flags, state, fill: if has_fill { fill } else { b' ' }, buffer })
+        let (bytes, mut character) = (character_bytes(index), [0; 4]);
+        character[..bytes].copy_from_slice(&fill[..bytes]);
+        let fill = if fill[bytes] == 0 { b' '.into() } else { u32::from_le_bytes(character) };
+        Some(Self { precision, width, flags, exceptions, state, fill, buffer })
     }
 
     pub fn apply_to(&self, index: usize) {
         let Some(library) = LIBRARY.get() else { return };
-        // A process that has a buffer of its own has destroyed the first.
-        let has_own = Self::of(index).is_some_and(|own| own.buffer.is_none());
         // SAFETY: the stream is set up, and the program is not in the middle of using it.
         let ios = unsafe { &mut *(library.streams[index].0 as *mut Ios) };
-        (ios.precision, ios.flags, ios.state) = (self.precision, self.flags, self.state);
-        (ios.fill, ios.has_fill) = (self.fill, true);
-        let buffer = self.buffer.unwrap_or(library.streams[index].1);
-        if !has_own || is_programs(buffer) {
-            ios.buffer = buffer;
-        }
+        (ios.precision, ios.width, ios.flags) = (self.precision, self.width, self.flags);
+        (ios.exceptions, ios.state) = (self.exceptions, self.state);
+        let bytes = character_bytes(index);
+        ios.fill[..bytes].copy_from_slice(&self.fill.to_le_bytes()[..bytes]);
+        ios.fill[bytes] = true.into();
+        // Once the streams have buffers of their own, the first ones have been destroyed.
+        let first = FIRST_INPUTS.get().and_then(|copies| copies.get(index.checked_sub(CIN)?).copied());
+        let usual = first.or(OWN_BUFFERS.get().map(|all| all[index])).unwrap_or(library.streams[index].1);
+        let is_destroyed =
+            |buffer| are_unsynced() && library.streams.iter().any(|&(_, first)| first == buffer);
+        ios.buffer = self.buffer.filter(|&buffer| !is_destroyed(buffer)).unwrap_or(usual);
     }
+}
+
+fn character_bytes(index: usize) -> usize {
+    if NAMES[index].to_bytes().contains(&b'w') { size_of::<libc::wchar_t>() } else { 1 }
 }

@@ -9,6 +9,7 @@ pub mod context;
 pub mod cores;
 pub mod dispositions;
 pub mod errors;
+pub mod halting;
 pub mod image;
 pub mod interposers;
 pub mod iostreams;

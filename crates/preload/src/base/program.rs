@@ -20,6 +20,8 @@ unsafe extern "C" {
 pub struct Program {
     pub main: Main,
     pub constructors: Vec<Constructor>,
+    /// How many of those are the libraries', which come first.
+    pub library_constructors: usize,
     /// How many arguments the process was given, and the address of their list.
     pub arguments: (c_int, usize),
     pub executable: Object,
@@ -42,8 +44,17 @@ impl Program {
         let objects = image::objects();
         let files = objects.iter().filter_map(Object::identity).collect();
         let executable = objects.into_iter().next().expect("the executable is loaded");
+        let library_constructors = constructors.len();
         constructors.extend(construct.map_or_else(|| executable.constructors(), |all| vec![all]));
-        PROGRAM.get_or_init(|| Self { main, constructors, arguments, executable, files, machines });
+        PROGRAM.get_or_init(|| Self {
+            main,
+            constructors,
+            library_constructors,
+            arguments,
+            executable,
+            files,
+            machines,
+        });
     }
 }
 

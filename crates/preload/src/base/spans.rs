@@ -2,6 +2,7 @@
 
 use super::system_call::SystemCall;
 use libc::*;
+use std::ffi::CStr;
 
 /// Some bytes of an open file.
 #[derive(Clone, Copy)]
@@ -45,6 +46,21 @@ impl SystemCall {
             SYS_fallocate => span(a, Some(0), 0),
             _ => None,
         }
+    }
+
+    /// The folder and the path of a file that it cuts short by name, and the length that it leaves.
+    pub fn named_truncation(self) -> Option<(c_int, &'static CStr, u64)> {
+        let [a, b, c, ..] = self.arguments;
+        let truncates = |flags: usize| flags as c_int & O_TRUNC != 0;
+        let (folder, path, length) = match self.number {
+            SYS_truncate => (AT_FDCWD, a, b),
+            SYS_creat => (AT_FDCWD, a, 0),
+            SYS_open if truncates(b) => (AT_FDCWD, a, 0),
+            SYS_openat if truncates(c) => (a as c_int, b, 0),
+            _ => return None,
+        };
+        // SAFETY: the call's pointers are null or good.
+        (path != 0).then(|| (folder, unsafe { CStr::from_ptr(path as _) }, length as u64))
     }
 
     fn offset_at(self, index: usize) -> Option<u64> {

@@ -1,11 +1,14 @@
 //! The inside of a `FILE`.
 
 use libc::{FILE, c_int};
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::Relaxed;
 
 unsafe extern "C" {
     pub static mut stdin: *mut FILE;
     pub static mut stdout: *mut FILE;
     pub static mut stderr: *mut FILE;
+    static mut _IO_list_all: *mut FILE;
     pub fn __fpending(stream: *mut FILE) -> usize;
 }
 
@@ -26,9 +29,14 @@ pub struct Fields {
     pub end_of_unread: *const u8,
     _start_of_read: usize,
     start_of_unwritten: *const u8,
-    _pointers: [usize; 9],
+    _pointers: [usize; 8],
+    /// The next in libc's list of all open streams.
+    chain: *mut FILE,
     pub descriptor: c_int,
-    _positions: [usize; 5],
+    _old_position: [usize; 2],
+    /// Its first word is zero while the stream is free.
+    lock: *const c_int,
+    _positions: [usize; 2],
     pub wide_data: usize,
     _links: [usize; 3],
     /// Negative for bytes, positive for wide characters, and 0 until the first use.
@@ -60,8 +68,25 @@ pub unsafe fn buffered<'a>(stream: *mut FILE) -> &'a [u8] {
     }
 }
 
-/// Marks one of this thread's streams as `ferror` would find it after a failed write.
+/// Marks a standard stream as `ferror` would find it after a failed write.
 pub fn note_failure(stream: *mut FILE) {
-    // SAFETY: the program has just used it, and is not using it now.
-    unsafe { fields(stream.addr()).flags |= FAILED };
+    // SAFETY: it lasts as long as the process, and begins with its flags. A deputy may do this while the program runs.
+    unsafe { AtomicI32::from_ptr(stream.cast()) }.fetch_or(FAILED, Relaxed);
+}
+
+/// The streams of this process that have output to write. Like `exit`, it waits for no lock.
+pub fn unflushed() -> impl Iterator<Item = *mut FILE> {
+    let open = |stream: *mut FILE| (!stream.is_null()).then_some(stream);
+    // SAFETY: the list holds only open streams.
+    unsafe {
+        std::iter::successors(open(_IO_list_all), move |stream| open(fields(stream.addr()).chain))
+            .filter(|&stream| __fpending(stream) > 0)
+    }
+}
+
+/// # Safety
+/// It must be an open stream.
+pub unsafe fn is_locked(stream: *mut FILE) -> bool {
+    // SAFETY: the caller's promise.
+    unsafe { fields(stream.addr()).lock.as_ref().is_some_and(|&word| word != 0) }
 }

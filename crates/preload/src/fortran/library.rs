@@ -115,7 +115,27 @@ fn look_up(name: &CStr) -> Option<*mut c_void> {
     }
 }
 
-/// Flushes every unit, as the library would have done had this process called `exit`.
+/// The library's destructors, which close the units. The loader would run them while other threads still use those.
+fn withheld_destructors() -> &'static [unsafe extern "C" fn()] {
+    static WITHHELD: OnceLock<Vec<unsafe extern "C" fn()>> = OnceLock::new();
+    WITHHELD.get_or_init(|| {
+        let libraries = image::objects().into_iter().filter(|it| it.file_name().starts_with(b"libgfortran"));
+        libraries.flat_map(|library| library.withhold_destructors()).collect()
+    })
+}
+
+/// To be called as `exit` begins. The units then stay open until [`close_units`].
+pub fn keep_units_open() {
+    runtime::privately(withheld_destructors);
+}
+
+/// Closes every unit, as the library does when its process calls `exit`. It is called once, when no thread uses one any more.
+pub fn close_units() {
+    // SAFETY: nothing else runs them.
+    runtime::privately(|| withheld_destructors().iter().for_each(|destroy| unsafe { destroy() }));
+}
+
+/// Flushes the units that the program has numbered itself, while threads may be using them.
 pub fn flush_units() {
     if let Some(flush) = LIBRARY.get().and_then(|_| function!(_gfortran_flush_i4).find()) {
         // SAFETY: no unit stands for all of them.

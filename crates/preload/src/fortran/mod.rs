@@ -13,7 +13,7 @@ mod place;
 mod random;
 mod transfers;
 
-pub use library::flush_units;
+pub use library::{close_units, flush_units, keep_units_open};
 pub use options::Options;
 
 use crate::base::commons::{Place, Record};

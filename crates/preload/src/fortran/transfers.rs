@@ -6,8 +6,9 @@ use super::items::{Item, Place, Shape};
 use super::library::{self, Function, function, procedures};
 use super::parameters::{Block, Form, Parameters, Results, Statement};
 use super::{ask, is_remote, is_thread, refuse_if_mapped};
-use crate::base::context::Solo;
+use crate::base::context::{Solo, in_program, is_alone};
 use crate::base::stop;
+use crate::services::output;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::cell::RefCell;
@@ -40,6 +41,8 @@ struct Remote {
 }
 
 static STATEMENTS: Solo<BTreeMap<usize, Remote>> = Solo::new();
+/// The statements in progress on the standard output or error, each with the number by which [`output`] knows that.
+static PRINTING: Solo<BTreeMap<usize, usize>> = Solo::new();
 /// How many procedures for derived types are running. Their statements are part of one that is made here.
 static DERIVED_DEPTH: AtomicUsize = AtomicUsize::new(0);
 
@@ -120,6 +123,9 @@ impl Remote {
 fn begin(statement: Statement, reads: bool) {
     if statement.flags() & IS_INTERNAL != 0 || DERIVED_DEPTH.load(Relaxed) > 0 || !is_remote(statement.unit())
     {
+        if !reads && statement.flags() & IS_INTERNAL == 0 {
+            begin_printing(&statement);
+        }
         return statement.make_here();
     } else if statement.flags() & IS_NAMELIST != 0 {
         refuse("a namelist");
@@ -153,10 +159,29 @@ unsafe fn transfer(function: &'static Function, shape: Shape, arguments: [usize;
 }
 
 fn end(statement: Statement) {
-    let Some(mut remote) = Remote::take(statement.address()) else { return statement.make_here() };
+    let Some(mut remote) = Remote::take(statement.address()) else {
+        let address = statement.address();
+        statement.make_here();
+        return end_printing(address);
+    };
     remote.next.ends = true;
     if !remote.is_over {
         remote.send(None);
+    }
+}
+
+/// The library writes each record by itself, and would hold the unit's lock in between. So a statement is one call.
+fn begin_printing(statement: &Statement) {
+    let index = [6, 0].iter().position(|&unit| unit == statement.unit());
+    if let Some(index) = index.filter(|_| in_program() && !is_alone()) {
+        PRINTING.with(|printing| printing.insert(statement.address(), index));
+        output::begin_call(index);
+    }
+}
+
+fn end_printing(statement: usize) {
+    if let Some(index) = in_program().then(|| PRINTING.with(|printing| printing.remove(&statement))).flatten() {
+        output::end_call(index);
     }
 }
 

@@ -52,6 +52,6 @@ pub fn is_open(page: usize) -> bool {
 }
 
 /// Runs `work` on each open stream. None can be closed meanwhile.
-pub fn for_each(work: impl Fn(*mut FILE)) {
+pub fn for_each(mut work: impl FnMut(*mut FILE)) {
     OPEN.with(|open| open.iter().for_each(|&page| work(page as _)));
 }

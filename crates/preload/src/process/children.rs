@@ -144,7 +144,7 @@ pub fn signal(call: SystemCall) -> Emulated {
 
 /// Does a `wait4` or `waitid`. If this process has no such child, the other threads' are tried in turn.
 pub fn wait(call: SystemCall) -> Emulated {
-    if is_alone() || runtime::in_handler() {
+    if runtime::in_handler() {
         return None;
     }
     let (options, is_for_one) = match call.number {

@@ -1,19 +1,18 @@
-//! The program's end. Any thread may call `exit`, so the program's exit handlers are kept for all to run.
+//! What the program itself does at its end. Any thread may call `exit`, so the handlers are kept for all to run.
 //!
-//! The job ends when that thread's process does. Every other worker is then told, and flushes its output.
+//! They run in libc's order. Those that linked libraries' constructors have registered wait for the loader's destructors.
+//! Then the runtime's own [`ending`] follows.
 
-use super::lifecycle;
+use super::ending::{self, Manner};
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::in_program;
+use crate::base::context::{Flag, in_program};
 use crate::base::interposers::interposers;
 use crate::base::layout::{self, Arena};
-use crate::base::{arenas, stop, trampolines};
-use crate::services::{mappings, output, streams};
-use crate::trap::series;
+use crate::base::{arenas, iostreams, stop, trampolines};
+use crate::services::streams;
 use crate::{fortran, libraries};
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
-use lockclock_sys::process::JOB_ENDED;
 
 /// The most exit handlers, destructors of C++'s globals included, that can wait to be run.
 const MAX_HANDLERS: usize = 1 << 24;
@@ -23,32 +22,57 @@ type StatusHandler = unsafe extern "C" fn(c_int, *mut c_void);
 
 #[derive(Clone, Copy)]
 enum Handler {
-    Plain(Destructor, *mut c_void),
+    /// With the address by which its file names itself to `__cxa_finalize`.
+    Plain(Destructor, *mut c_void, usize),
     WithStatus(StatusHandler, *mut c_void),
 }
 
-// SAFETY: zeroes are an empty list.
-static HANDLERS: Record<List<Handler, MAX_HANDLERS>> = unsafe { Record::at(Place::ExitHandlers) };
+#[repr(C)]
+struct Handlers {
+    /// How many of the first were registered before the executable's constructors ran.
+    early: usize,
+    all: List<Handler, MAX_HANDLERS>,
+}
+
+// SAFETY: zeroes are empty lists.
+static HANDLERS: Record<Handlers> = unsafe { Record::at(Place::ExitHandlers) };
+// SAFETY: as above.
+static QUICK_HANDLERS: Record<List<Destructor, MAX_HANDLERS>> =
+    unsafe { Record::at(Place::QuickExitHandlers) };
+static HAS_MAIN_RETURNED: Flag = Flag::new();
+/// Whether this thread has called `exit`, which a handler may call again.
+static IS_EXITING: Flag = Flag::new();
+
+unsafe extern "C" {
+    safe fn fcloseall() -> c_int;
+}
 
 pub fn start() {
-    extern "C" fn flush_and_end(_: c_int) {
-        lifecycle::disown_thread();
-        output::flush_all();
-        fortran::flush_units();
-        runtime::at_once(0);
-    }
-    runtime::at_exit(|_| {
-        streams::send_held_back();
-        series::end();
-        mappings::transfers::before_exit();
-        output::flush_own();
-    });
+    runtime::on_end(end);
     runtime::on_real_fault(serve_fault);
     // SAFETY: neither handler takes a pointer.
     unsafe {
         next!(fn on_exit(StatusHandler, *mut c_void) -> c_int)(run_handlers, std::ptr::null_mut());
-        libc::signal(JOB_ENDED, flush_and_end as extern "C" fn(c_int) as usize);
+        next!(fn __cxa_at_quick_exit(Destructor, usize) -> c_int)(run_quick_handlers, 0);
     }
+}
+
+pub fn note_libraries_constructed() {
+    HANDLERS.with(|handlers| handlers.early = handlers.all.len());
+}
+
+pub fn note_main_returned() {
+    HAS_MAIN_RETURNED.set(true);
+}
+
+/// The process is about to exit: after the last destructor if that `is_by_exit`, and otherwise at once.
+fn end(status: c_int, is_by_exit: bool) {
+    if is_by_exit && in_program() {
+        run_each(status, |handlers| handlers.all.pop());
+        iostreams::flush_own_buffers();
+        fcloseall();
+    }
+    ending::finish(Manner { status: Some(status), flushes_files: IS_EXITING.get() });
 }
 
 /// Whether a fault outside shared memory has been served, so that the program can go on.
@@ -96,29 +120,65 @@ unsafe extern "C" fn run_handlers(status: c_int, _: *mut c_void) {
     if !in_program() {
         return;
     }
+    IS_EXITING.set(true);
     // The loader runs the destructors of those libraries that it knows.
     libraries::load_all();
-    while let Some(handler) = HANDLERS.with(List::pop) {
+    fortran::keep_units_open();
+    run_each(status, |Handlers { early, all }| if all.len() > *early { all.pop() } else { None });
+    // Many programs leave `std::cout` with the buffer of a variable of `main`'s, and get away with that.
+    let is_on_stack = |buffer| matches!(layout::arena_use(buffer), Some(Arena::Stack));
+    iostreams::flush_at_exit(|buffer| HAS_MAIN_RETURNED.get() && is_on_stack(buffer));
+}
+
+/// Runs each handler that `take` gives.
+fn run_each(status: c_int, take: impl Fn(&mut Handlers) -> Option<Handler>) {
+    while let Some(handler) = HANDLERS.with(&take) {
         // SAFETY: the program gave the function with this argument.
         unsafe {
             match handler {
-                Handler::Plain(destructor, argument) => destructor(argument),
+                Handler::Plain(destructor, argument, _) => destructor(argument),
                 Handler::WithStatus(handler, argument) => handler(status, argument),
             }
         }
     }
-    output::flush_streams();
+}
+
+/// Runs the handlers that a file has left, as its destructors end.
+fn finalize(file: usize) {
+    run_each(0, |Handlers { early, all }| {
+        let index = all.iter().rposition(|it| matches!(*it, Handler::Plain(.., owner) if owner == file))?;
+        *early -= usize::from(index < *early);
+        Some(all.remove(index))
+    });
+}
+
+unsafe extern "C" fn run_quick_handlers(_: *mut c_void) {
+    while let Some(handler) = in_program().then(|| QUICK_HANDLERS.with(List::pop)).flatten() {
+        // SAFETY: the program gave the function, which takes no argument.
+        unsafe { handler(std::ptr::null_mut()) };
+    }
 }
 
 /// Adds a handler that any thread can run. It gives 0, or -1 if there is no room.
 fn add(handler: Handler) -> c_int {
-    HANDLERS.with(|handlers| handlers.try_push(handler)).map_or(-1, |()| 0)
+    HANDLERS.with(|handlers| handlers.all.try_push(handler)).map_or(-1, |()| 0)
+}
+
+fn is_shared_file(owner: usize) -> bool {
+    in_program() && (owner == 0 || libraries::is_programs(owner))
 }
 
 interposers! {
     /// `atexit` comes here too. The handlers of private libraries stay with their globals, in each worker.
     fn [__cxa_atexit](destructor: Destructor, argument: *mut c_void, owner: usize) -> c_int
-        where in_program() && (owner == 0 || libraries::is_programs(owner)) => add(Handler::Plain(destructor, argument));
+        where is_shared_file(owner) => add(Handler::Plain(destructor, argument, owner));
     fn [on_exit](handler: StatusHandler, argument: *mut c_void) -> c_int where in_program()
         => add(Handler::WithStatus(handler, argument));
+    fn [__cxa_finalize](owner: usize) as real where owner != 0 && is_shared_file(owner) => {
+        finalize(owner);
+        real(owner);
+    };
+    /// And `at_quick_exit` here.
+    fn [__cxa_at_quick_exit](handler: Destructor, owner: usize) -> c_int where is_shared_file(owner)
+        => QUICK_HANDLERS.with(|handlers| handlers.try_push(handler)).map_or(-1, |()| 0);
 }

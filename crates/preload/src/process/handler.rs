@@ -20,7 +20,7 @@ use crate::stdlib::clocks;
 use crate::synchronisation;
 use crate::trap::dispatch::is_watched;
 use crate::trap::sequel::Sequel;
-use crate::trap::{attachments, channels, delivery, forward, numbers, pointers, series};
+use crate::trap::{attachments, channels, delivery, forward, numbers, pointers, record_locks};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, ucontext_t};
 use lockclock::runtime;
 
@@ -73,12 +73,8 @@ fn consider(call: SystemCall) -> Emulated {
     refuse_impossible(call);
     pointers::refuse_others(call);
     if !only_allocates(call) && call.number != libc::SYS_rt_sigreturn {
-        streams::send_held_back();
         // The call may wait for a thread that is polling for such a store.
         runtime::ordering::show();
-        if let sent @ Some(_) = series::go_on(call) {
-            return sent;
-        }
     }
     settings::refuse_if_astray(call);
     let make_now = |call| make_for_program(call).unwrap_or_else(|| call.make_staged());
@@ -90,6 +86,7 @@ fn make_for_program(call: SystemCall) -> Emulated {
         .or_else(|| timers::emulate(call))
         .or_else(|| usage::emulate(call))
         .or_else(|| rights::make(call))
+        .or_else(|| record_locks::emulate(call))
         .or_else(|| forward::if_foreign(call))
         .or_else(|| numbers::guard(call))
         .or_else(|| attachments::attach(call))
@@ -101,7 +98,7 @@ fn needs_making(call: SystemCall) -> bool {
     pointers::may_be_shared(call) || files::concerns(call) || call.sleeps_until().is_some()
 }
 
-/// libc makes these in the middle of a `fprintf`, which must not be cut in two.
+/// libc makes these in the middle of other work, and none of them waits.
 fn only_allocates(call: SystemCall) -> bool {
     [libc::SYS_brk, libc::SYS_mmap, libc::SYS_munmap, libc::SYS_mprotect].contains(&call.number)
 }
@@ -147,7 +144,15 @@ fn refuse_impossible(call: SystemCall) {
 fn emulate(call: SystemCall) -> Emulated {
     use libc::*;
     let [first, second, third, ..] = call.arguments;
+    if call.awaits_event() {
+        // Whoever is to answer may be waiting for the unfinished line.
+        output::flush_own();
+    }
     match call.number {
+        SYS_exit_group => {
+            runtime::part(first as c_int);
+            None
+        }
         SYS_write | SYS_writev => write_output(call),
         SYS_futex => atomics::futex::emulate(call),
         SYS_read if first == 0 => {
@@ -170,7 +175,12 @@ fn emulate(call: SystemCall) -> Emulated {
         | SYS_sched_getaffinity
         | SYS_sched_setaffinity => delivery::make_on_own_process(call),
         SYS_rt_sigtimedwait => delivery::wait_in_main(call),
-        SYS_wait4 | SYS_waitid => children::wait(call),
+        SYS_wait4 | SYS_waitid => children::wait(call).inspect(|&result| {
+            // The child may have written to a mapped file. A `wait4` that finds none ended gives 0.
+            if result.is_ok_and(|child| child > 0 || call.number == SYS_waitid) {
+                mappings::transfers::catch_up_with_outside();
+            }
+        }),
         SYS_nanosleep | SYS_clock_nanosleep | SYS_sched_yield => {
             spinning::rest();
             None

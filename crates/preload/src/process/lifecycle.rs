@@ -1,6 +1,6 @@
 //! A thread's life: its creation, its run in a worker of its own, and its end.
 
-use super::{checkpoint, children, deputy, timers, usage};
+use super::{checkpoint, children, deputy, ending, timers, usage};
 use crate::base::context::{IS_PROGRAMS, MAIN, in_program, is_rank, me};
 use crate::base::interposers::interposers;
 use crate::base::program::Routine;
@@ -8,7 +8,7 @@ use crate::base::signal_set::Signals;
 use crate::base::{arenas, signals, stack, stop};
 use crate::locks::stalled;
 use crate::remote::descriptors;
-use crate::services::{mappings, output, streams};
+use crate::services::{mappings, streams};
 use crate::threads::creation::{self, Launch};
 use crate::threads::{handles, join};
 use crate::trap::dispatch;
@@ -117,7 +117,7 @@ fn adopt_thread() {
 }
 
 /// Makes the calling thread the runtime's again.
-pub fn disown_thread() {
+fn disown_thread() {
     IS_PROGRAMS.set(false);
     IS_STAGED_BELOW.set(false);
     dispatch::stop_watching();
@@ -129,7 +129,7 @@ fn leave(value: u64) -> ! {
     // What is left in the streams is written as the program would write it, since some of it must go to `main`.
     adopt_thread();
     duties::before(&Call::Ask(Question::Leave { value }));
-    streams::flush_own();
+    streams::retire();
     timers::before_leaving();
     usage::before_leaving();
     disown_thread();
@@ -139,11 +139,13 @@ fn leave(value: u64) -> ! {
     if has_files {
         arenas::keep();
     } else {
-        output::flush_all();
+        // SAFETY: it takes no pointer, and no other thread can use these streams.
+        unsafe { next!(fn fcloseall() -> c_int)() };
     }
     heap::give_back();
     checkpoint::leave();
     runtime::leave(value);
+    ending::note_retired();
     descriptors::await_all_closed();
     // A deputy that has just waited for the last child has yet to say how it ended.
     while has_children && children::are_left() || deputy::is_any_busy() {
@@ -155,6 +157,7 @@ fn leave(value: u64) -> ! {
 /// After `main`'s `pthread_exit`, the program exits once its last thread has ended.
 fn outlive_threads(value: u64) -> ! {
     adopt_thread();
+    ending::note_adopted();
     synchronisation::publish();
     join::announce_mains_end(value);
     // Threads are numbered as they are created, so when all before a number have ended, none can take it.

@@ -1,16 +1,19 @@
 //! A trap or a fault whose signal is blocked kills the process, so no mask may hold those signals.
 
 use crate::base::actions::Action;
+use crate::base::context::is_rank;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::restart;
 use crate::trap::delivery;
 use libc::{REG_RSP, c_int, ucontext_t};
+use lockclock_sys::process::JOB_ENDED;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
 
 fn opened(set: u64) -> u64 {
     let set = Signals(set).without(libc::SIGSYS).without(libc::SIGBUS).without(libc::SIGSEGV);
+    let set = if is_rank() { set } else { set.without(JOB_ENDED) };
     if restart::is_active() { set.without(PAUSE_SIGNAL).0 } else { set.0 }
 }
 
@@ -34,8 +37,8 @@ pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
             end_handler(context);
             return None;
         }
-        // A wait for every signal would swallow the one that asks for a pause.
-        libc::SYS_rt_sigtimedwait if restart::is_active() => first,
+        // A wait for every signal would swallow those that ask for a pause and for a halt.
+        libc::SYS_rt_sigtimedwait => first,
         libc::SYS_ppoll => fourth,
         libc::SYS_epoll_pwait => fifth,
         libc::SYS_rt_sigprocmask => return Some(change(call, context)),
@@ -53,13 +56,15 @@ pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
 /// `sigprocmask`, on the mask that counts: the one that the handler's return puts back.
 fn change(call: SystemCall, context: &mut ucontext_t) -> Result<usize, Errno> {
     let before = *mask_of(context);
-    let after = opened(match (call.words(1), call.arguments[0] as c_int) {
+    let asked = match (call.words(1), call.arguments[0] as c_int) {
         (None, _) => before,
         (Some([set]), libc::SIG_BLOCK) => before | set,
         (Some([set]), libc::SIG_UNBLOCK) => before & !set,
         (Some([set]), libc::SIG_SETMASK) => set,
         _ => return Err(Errno::INVAL),
-    });
+    };
+    // The signal for a halt is blocked only while the runtime has put it off.
+    let after = opened(asked) | asked & before & Signals(0).with(JOB_ENDED).0;
     *mask_of(context) = after;
     if after != before {
         delivery::await_only(Signals(0));

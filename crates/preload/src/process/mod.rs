@@ -5,6 +5,7 @@ pub mod checkpoint;
 pub mod child;
 pub mod children;
 pub mod deputy;
+pub mod ending;
 pub mod exit;
 pub mod handler;
 pub mod lifecycle;

@@ -1,7 +1,7 @@
 //! How a process becomes `main`, or a thread.
 
 use super::checkpoint::{self, rank};
-use super::{children, exit, handler, lifecycle};
+use super::{children, ending, exit, handler, lifecycle};
 use crate::base::context::{ACTIVE, MAIN, THREADED, me};
 use crate::base::image::{self, Constructor, Identity, Object};
 use crate::base::interposers::interposers;
@@ -54,6 +54,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     output::start();
     streams::note_jobs_files();
     exit::start();
+    ending::start();
     children::start();
     runtime::on_trap(atomics::serve);
     share_memory();
@@ -107,10 +108,15 @@ unsafe extern "C" fn run_main(arguments: *mut c_void) -> *mut c_void {
     unsafe {
         let (count, arguments) = share_strings(arguments.cast());
         environ = share_strings(environ).1;
-        for construct in &program().constructors {
+        for (index, construct) in program().constructors.iter().enumerate() {
+            if index == program().library_constructors {
+                exit::note_libraries_constructed();
+            }
             construct(count, arguments, environ);
         }
-        libc::exit((program().main)(count, arguments, environ))
+        let status = (program().main)(count, arguments, environ);
+        exit::note_main_returned();
+        libc::exit(status)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::pieces::{Kind, Line};
 use crate::base::context::{MAIN, Solo};
+use crate::base::signals::{own_process, own_thread};
 use lockclock::runtime::{self, Deadline, mail};
 use lockclock_protocol::call::{Answer, Call, Question};
 use lockclock_protocol::wire::{Mail, Peer};
@@ -21,6 +22,11 @@ pub fn forget_nodes() {
     NODES.with(BTreeMap::clear);
 }
 
+/// Has requests for a worker go to this node, unless it is known to be at another. It seems to have ended if it is not there.
+pub fn suppose_at(worker: WorkerId, node: NodeId) {
+    NODES.with(|nodes| _ = nodes.entry(worker).or_insert(node));
+}
+
 /// Finding `main` takes no call, so a signal handler can print while its thread waits.
 pub fn locate(worker: WorkerId) -> Option<Peer> {
     let ask = || match runtime::call(Call::Ask(Question::Locate(worker))) {
@@ -38,12 +44,14 @@ pub fn locate(worker: WorkerId) -> Option<Peer> {
 pub struct Caller<'a> {
     peer: Peer,
     interrupts: &'a dyn Fn() -> bool,
+    /// When to give the other up.
+    deadline: Option<Deadline>,
 }
 
 impl<'a> Caller<'a> {
-    pub fn new(peer: Peer, interrupts: &'a dyn Fn() -> bool) -> Self {
+    pub fn new(peer: Peer, interrupts: &'a dyn Fn() -> bool, deadline: Option<Deadline>) -> Self {
         mail::expect(peer.worker);
-        Self { peer, interrupts }
+        Self { peer, interrupts, deadline }
     }
 }
 
@@ -57,10 +65,15 @@ impl Line for Caller<'_> {
             match mail::response(Some(Deadline::after(INTERRUPT_POLL))) {
                 Some(Mail::Response(mail)) => return Some(mail),
                 Some(_) => return None,
-                None if runtime::deferred().any(|signal| signal == JOB_ENDED) => return None,
+                None if has_job_ended() || self.deadline.is_some_and(Deadline::has_passed) => return None,
                 None if (self.interrupts)() => self.send(Kind::Interrupt.with(Vec::new())),
                 None => {}
             }
         }
     }
+}
+
+/// The node tells a process's first thread. For any other, that signal means that it is to halt.
+fn has_job_ended() -> bool {
+    runtime::deferred().any(|signal| signal == JOB_ENDED) && own_thread() == own_process()
 }

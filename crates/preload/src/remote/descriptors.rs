@@ -9,7 +9,7 @@
 
 use super::identity::status;
 use crate::base::commons::{Place, Record};
-use crate::base::context::{MAIN, Solo, me};
+use crate::base::context::{Flag, MAIN, Solo, me};
 use crate::base::stop;
 use crate::base::system_call::{SystemCall, borrow};
 use libc::c_int;
@@ -18,10 +18,15 @@ use lockclock_protocol::WorkerId;
 use rustix::fs::{FileType, Stat};
 use rustix::io::{Errno, fcntl_getfd};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::CStr;
 use std::sync::{Condvar, Mutex};
 
 /// The numbers below this are `main`'s.
 const FIRST_LEASED: c_int = 256;
+/// How many closed numbers a thread keeps when it synchronises, of those below the second. Beyond `FD_SETSIZE`, and the
+/// usual `ulimit -n`, numbers are of little use.
+const KEPT_CLOSED: usize = 4;
+const PLENTIFUL: c_int = 640;
 /// Linux's own limit on a process's descriptors.
 const NUMBERS: usize = 1 << 20;
 
@@ -40,7 +45,7 @@ struct Leases {
 }
 
 struct Leased {
-    /// They are kept until the thread ends, so that opening again costs no message.
+    /// A few are kept though they are closed, so that opening again costs no message.
     numbers: BTreeSet<c_int>,
     has_thread_ended: bool,
 }
@@ -49,7 +54,9 @@ struct Leased {
 static LEASES: Record<Leases> = unsafe { Record::at(Place::Descriptors) };
 static LEASED: Mutex<Leased> = Mutex::new(Leased { numbers: BTreeSet::new(), has_thread_ended: false });
 static ALL_CLOSED: Condvar = Condvar::new();
-/// Others' leases, as this worker last saw them. One is out of date only if that worker's thread has ended.
+/// Whether one of this worker's descriptors may have been closed since its thread last synchronised.
+pub static MAY_HAVE_CLOSED: Flag = Flag::new();
+/// Others' leases, as this worker last saw them. One is out of date only if it has been closed since.
 static OWNERS: Solo<BTreeMap<c_int, WorkerId>> = Solo::new();
 
 fn with_leased<R>(work: impl FnOnce(&mut Leased) -> R) -> R {
@@ -90,6 +97,17 @@ pub fn owner_of(number: c_int) -> Option<WorkerId> {
     }
     OWNERS.with(|owners| owners.insert(number, owner));
     Some(owner)
+}
+
+/// The same for the descriptor that a path such as `/dev/stdin` or `/proc/self/fd/7` names, if it names one.
+pub fn owner_by_name(path: &CStr) -> Option<WorkerId> {
+    let number = match path.to_str().ok()? {
+        "/dev/stdin" => libc::STDIN_FILENO,
+        "/dev/stdout" => libc::STDOUT_FILENO,
+        "/dev/stderr" => libc::STDERR_FILENO,
+        path => path.strip_prefix("/dev/fd/").or(path.strip_prefix("/proc/self/fd/"))?.parse().ok()?,
+    };
+    owner_of(number)
 }
 
 /// Makes an attempt that gives `None` if a number was not its supposed owner's, and then another, with fresh leases.
@@ -148,6 +166,18 @@ pub fn take_released() -> Vec<c_int> {
             Vec::new()
         }
     })
+}
+
+/// Gives up most of the numbers that are closed, so that the job needs no more than the program has open.
+pub fn release_spare() {
+    if MAY_HAVE_CLOSED.get() && MAY_HAVE_CLOSED.replace(false) {
+        let mut closed = 0;
+        let is_spare = |&number: &c_int| {
+            closed += usize::from(!is_open(number));
+            (closed > KEPT_CLOSED || number >= PLENTIFUL) && !is_open(number)
+        };
+        release(&with_own_leases(|numbers| numbers.extract_if(.., is_spare).collect::<Vec<_>>()));
+    }
 }
 
 /// Notes that this worker's thread has ended. True if it leaves descriptors open.

@@ -15,6 +15,8 @@ pub struct Mapped {
     pub file: Identity,
     pub start: usize,
     pub is_writable: bool,
+    /// Whether the program has placed it within another mapping.
+    pub is_placed: bool,
     /// Whether it is writable and its contents have been published, so that later mappings can share its memory.
     pub is_joinable: bool,
 }

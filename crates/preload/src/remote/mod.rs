@@ -1,12 +1,11 @@
 //! RPCs: work that one thread has done in another's process, because what it needs exists only there.
 //!
-//! The caller sleeps until its RPC is done, unless it is a write that goes [`ahead`].
+//! The caller sleeps until its RPC is done, so the program is never told of a write that has not been made.
 //! In the other process a [deputy](crate::process::deputy) thread does it, so it does not matter
 //! whether that process's own thread is computing, blocked or gone. A deputy never touches shared memory: an RPC
 //! carries all that it needs. Every worker has this library at one address, so an RPC is just a function, named by
 //! its pointer, and an argument.
 
-pub mod ahead;
 mod caller;
 pub mod descriptors;
 pub mod identity;
@@ -15,14 +14,14 @@ pub mod opened;
 pub mod pieces;
 pub mod renumbering;
 
-pub use caller::forget_nodes;
+pub use caller::{forget_nodes, suppose_at};
 
 use crate::base::context::me;
 use crate::base::signal_set::Signals;
 use crate::synchronisation;
 use caller::{Caller, locate};
 use libc::c_int;
-use lockclock::runtime;
+use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Call, Question};
 use pieces::{Line, Message};
@@ -64,12 +63,22 @@ pub fn ask<A: Carried, R: Carried>(worker: WorkerId, work: fn(A) -> R, argument:
 
 /// The same, for a caller that need not know why `worker` has ended.
 pub fn try_ask<A: Carried, R: Carried>(worker: WorkerId, work: fn(A) -> R, argument: A) -> Option<R> {
+    ask_until(worker, work, argument, None)
+}
+
+/// The same, but it gives up at the deadline. That worker must then not be asked again, since its answer may yet come.
+pub fn ask_until<A: Carried, R: Carried>(
+    worker: WorkerId,
+    work: fn(A) -> R,
+    argument: A,
+    deadline: impl Into<Option<Deadline>>,
+) -> Option<R> {
     if worker == me() {
         return Some(runtime::privately(|| work(argument)));
     }
     // SAFETY: as in `run`.
     let call: Bulky<_, R> = |(work, argument), _| unsafe { transmute::<usize, fn(A) -> R>(work)(argument) };
-    Some(exchange(worker, &encode(call, (work as usize, argument)), &[], &|| false)?.0)
+    Some(exchange(worker, &encode(call, (work as usize, argument)), &[], &|| false, deadline.into())?.0)
 }
 
 /// Like [`ask`], with bulk each way. An RPC that [sleeps](interruptibly) fails with `EINTR` once `interrupts` says so.
@@ -80,18 +89,12 @@ pub fn ask_with<A: Carried, R: Carried>(
     bulk: &[&[u8]],
     interrupts: impl Fn() -> bool,
 ) -> Option<(R, Vec<u8>)> {
-    exchange(worker, &encode(work, argument), bulk, &interrupts).or_else(|| await_end(worker))
+    exchange(worker, &encode(work, argument), bulk, &interrupts, None).or_else(|| await_end(worker))
 }
 
-/// Has `worker` do a write, and does not wait for that. It must be [allowed](ahead::is_allowed).
-pub fn send_ahead<A: Carried>(
-    worker: WorkerId,
-    work: Bulky<A, Result<(), c_int>>,
-    argument: A,
-    bulk: &[&[u8]],
-) {
-    synchronisation::before_rpc();
-    runtime::privately(|| ahead::send(worker, &encode(work, argument), bulk));
+/// Whether a thread of this number has been created.
+pub fn exists(worker: WorkerId) -> bool {
+    locate(worker).is_some()
 }
 
 /// If a worker's end is the job's, the program must not see an error and report it as the cause.
@@ -105,11 +108,11 @@ fn exchange<R: Carried>(
     head: &[u8],
     bulk: &[&[u8]],
     interrupts: &dyn Fn() -> bool,
+    deadline: Option<Deadline>,
 ) -> Option<(R, Vec<u8>)> {
     synchronisation::before_rpc();
     let exchange = || {
-        ahead::wait();
-        let mut caller = Caller::new(locate(worker)?, interrupts);
+        let mut caller = Caller::new(locate(worker)?, interrupts, deadline);
         caller.send_whole(head, bulk)?;
         let Message { head, bulk } = caller.receive_whole()?;
         let (result, released): (_, Vec<c_int>) =

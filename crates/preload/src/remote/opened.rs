@@ -34,6 +34,10 @@ pub struct Opened {
 pub struct Reopened(Option<OwnedFd>);
 
 impl Reopened {
+    pub fn new(file: OwnedFd) -> Self {
+        Self(Some(file))
+    }
+
     pub fn number(&self) -> c_int {
         self.0.as_ref().map_or(-1, AsRawFd::as_raw_fd)
     }
@@ -52,6 +56,20 @@ impl Opened {
         descriptors::with_owners(|| remote::ask(descriptors::owner_of(descriptor)?, describe, descriptor)?)?
     }
 
+    /// The same for any thread's.
+    pub fn anywhere(descriptor: c_int) -> Option<Self> {
+        if descriptors::is_own(descriptor) {
+            runtime::privately(|| Self::here(descriptor))
+        } else {
+            Self::of(descriptor)
+        }
+    }
+
+    /// Whether it is for reading, writing or both.
+    pub fn access(&self) -> OFlags {
+        OFlags::from_bits_retain(self.mode)
+    }
+
     fn here(descriptor: c_int) -> Option<Self> {
         descriptors::regular(descriptor)?;
         let file = borrow(descriptor);
@@ -60,7 +78,7 @@ impl Opened {
     }
 
     pub fn reopen(self) -> Reopened {
-        let found = self.trail.follow(OFlags::from_bits_retain(self.mode));
+        let found = self.trail.follow(self.access());
         found.map(|file| Reopened(Some(file))).unwrap_or_else(|| {
             stop(format_args!(
                 "needs to map {:?}, which another thread opened, and cannot find it; every machine needs that file",

@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 const PIECE_BYTES: usize = 256 << 10;
 /// How many pieces may be unacknowledged.
 const WINDOW: usize = 8;
-pub const WINDOW_BYTES: usize = WINDOW * PIECE_BYTES;
 
 /// What one mail between a caller and its deputy is. That is said by its last byte.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -100,6 +99,8 @@ pub trait Line {
 mod tests {
     use super::*;
     use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+
+    const WINDOW_BYTES: usize = WINDOW * PIECE_BYTES;
 
     struct End(SyncSender<ByteBuf>, Receiver<ByteBuf>);
 

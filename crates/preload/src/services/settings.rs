@@ -50,6 +50,8 @@ enum Setting {
     StackBytes(usize),
     /// `stdin`, `stdout` and `stderr`, to which a program may assign streams of its own.
     Standard([usize; 3]),
+    /// Whether `sync_with_stdio(false)` has been called.
+    Unsynced(bool),
     Iostream(usize, Option<Format>),
     Hook(usize, usize),
     Disposition(Disposition),
@@ -108,6 +110,7 @@ impl Setting {
             Self::TimeZone(0, 0),
             Self::Locale(CString::default()),
             Self::Standard([0; 3]),
+            Self::Unsynced(false),
         ];
         blanks.extend((0..iostreams::COUNT).map(|index| Self::Iostream(index, None)));
         blanks.extend((0..iostreams::HOOKS.len()).map(|index| Self::Hook(index, 0)));
@@ -138,6 +141,7 @@ impl Setting {
                 Self::Rights(_) => Self::Rights(Rights::current()),
                 Self::StackBytes(_) => Self::StackBytes(STACK_BYTES.load(Relaxed) as usize),
                 Self::Standard(_) => Self::Standard([stdin, stdout, stderr].map(<*mut FILE>::addr)),
+                Self::Unsynced(_) => Self::Unsynced(iostreams::are_unsynced()),
                 &Self::Iostream(index, _) => Self::Iostream(index, Format::of(index)),
                 &Self::Hook(index, _) => Self::Hook(index, iostreams::hook(index)),
                 Self::Disposition(known) => Self::Disposition(Disposition::of(known.signal())),
@@ -176,10 +180,11 @@ impl Setting {
                     settle(&raw mut stdout, output as _);
                     settle(&raw mut stderr, errors as _);
                 }
+                Self::Unsynced(true) => iostreams::follow_unsynced(),
                 Self::Iostream(index, Some(format)) => format.apply_to(*index),
                 &Self::Hook(index, value) => iostreams::set_hook(index, value),
                 Self::Disposition(disposition) => disposition.adopt(),
-                Self::Folder(..) | Self::Iostream(_, None) => {}
+                Self::Folder(..) | Self::Unsynced(false) | Self::Iostream(_, None) => {}
             }
         }
         self.successor().unwrap_or(self)

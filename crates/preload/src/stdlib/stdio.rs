@@ -1,12 +1,13 @@
 //! Streams. For large transfers libc hands the caller's buffer straight to the kernel, so these need staging.
 
 use super::spawn_texts::running_shell;
-use super::whole_calls::{Stream, Text, flockfile, funlockfile, while_locked, with_private};
+use super::stream_locks::{hold, let_go};
+use super::whole_calls::{Stream, Text, on_own, with_private};
 use crate::base::image::Constructor;
 use crate::base::interposers::interposers;
 use crate::base::program::{Strings, strings};
 use crate::base::stream_fields::stdout;
-use crate::services::streams;
+use crate::services::{output, streams};
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::{Stage, Use};
 use lockclock::runtime::{is_shared, overlaps_shared};
@@ -46,7 +47,7 @@ unsafe fn transfer(
         };
         let is_cut = total > most;
         if is_cut {
-            flockfile(stream);
+            hold(stream);
         }
         // By the byte, since programs use what was read of a last, incomplete item.
         let mut done = 0;
@@ -59,7 +60,7 @@ unsafe fn transfer(
             }
         }
         if is_cut {
-            funlockfile(stream);
+            let_go(stream);
         }
         done / size
     }
@@ -77,7 +78,8 @@ fn check_room(room: usize, size: usize, count: usize) {
 }
 
 interposers! {
-    fn [fopen, fopen64](path: Text, mode: Text) -> Stream as real => with_private(path, |path| streams::opening(|| real(path, mode)));
+    fn [fopen, fopen64](path: Text, mode: Text) -> Stream as real
+        => streams::open_by_descriptors_name(path, mode).unwrap_or_else(|| with_private(path, |path| streams::opening(|| real(path, mode))));
     fn [popen](command: Text, mode: Text) -> Stream as real
         => with_private(command, |command| streams::opening(|| running_shell(|| real(command, mode))));
     fn [freopen, freopen64](path: Text, mode: Text, stream: Stream) -> Stream as real
@@ -89,17 +91,23 @@ interposers! {
         check_room(room, size, count);
         fread(buffer, size, count, stream)
     };
-    fn [fwrite, fwrite_unlocked](buffer: *mut c_void, size: usize, count: usize, stream: Stream) -> usize as real
-        => while_locked(stream, || transfer(real, Use::Reads, buffer, size, count, stream));
+    fn [fwrite, fwrite_unlocked](buffer: *mut c_void, size: usize, count: usize, stream: Stream) -> usize as real => {
+        let write = || transfer(real, Use::Reads, buffer, size, count, stream);
+        if streams::is_foreign(stream) { write() } else { on_own(stream, write) }
+    };
+
+    fn [fflush, fflush_unlocked](stream: Stream) -> c_int as real => output::with_owed(stream, streams::flush(stream, || real(stream)));
+    fn [fclose](stream: Stream) -> c_int as real => output::with_owed(stream, streams::close(stream, false, || real(stream)));
+    fn [pclose](stream: Stream) -> c_int as real => streams::close(stream, true, || real(stream));
 
     /// A stream's buffer must be private. C lets the library use one of its own instead of the one offered.
-    /// Another thread's stream keeps the buffering that it has.
     fn [setvbuf](stream: Stream, buffer: *mut c_char, mode: c_int, size: usize) -> c_int as real => {
         let buffer = if is_shared(buffer.addr()) { std::ptr::null_mut() } else { buffer };
-        if streams::is_foreign(stream) { 0 } else { real(stream, buffer, mode, size) }
+        if streams::is_foreign(stream) { streams::set_buffering(stream, mode) } else { real(stream, buffer, mode, size) }
     };
     fn [setbuffer](stream: Stream, buffer: *mut c_char, size: usize)
         => _ = setvbuf(stream, buffer, if buffer.is_null() { libc::_IONBF } else { libc::_IOFBF }, size);
+    fn [setlinebuf](stream: Stream) => _ = setvbuf(stream, std::ptr::null_mut(), libc::_IOLBF, 0);
     fn [setbuf](stream: Stream, buffer: *mut c_char) => setbuffer(stream, buffer, libc::BUFSIZ as usize);
 }
 

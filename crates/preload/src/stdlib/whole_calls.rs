@@ -3,6 +3,7 @@
 //! libc's own lock sees to that within a process. Here another thread's stream is locked where it lies, and the parts of
 //! a call on `stdout` are sent together.
 
+use crate::base::halting;
 use crate::base::interposers::{interposers, variadic};
 use crate::base::stream_fields::stdout;
 use crate::services::output;
@@ -18,13 +19,25 @@ pub type Stream = *mut FILE;
 type Values = *mut c_void;
 
 /// Runs `work` as one step against other threads' use of a stream.
-pub fn while_locked<R>(stream: *mut FILE, work: impl FnOnce() -> R) -> R {
+fn while_locked<R>(stream: *mut FILE, work: impl FnOnce() -> R) -> R {
     if !is_foreign(stream) {
-        return output::keeping_whole(stream, work);
+        return on_own(stream, work);
     }
     streams::lock(stream);
     let result = work();
     streams::unlock(stream);
+    result
+}
+
+/// The same for a call that prints, and gives -1 if it fails.
+fn printing(stream: *mut FILE, call: impl FnOnce() -> c_int) -> c_int {
+    if is_foreign(stream) { streams::gathering(stream, call) } else { on_own(stream, call) }
+}
+
+/// Runs a call on one of this thread's own streams. Its end is a safe place to halt, if the program is ending.
+pub fn on_own<R>(stream: *mut FILE, call: impl FnOnce() -> R) -> R {
+    let result = output::keeping_whole(stream, call);
+    halting::take_chance();
     result
 }
 
@@ -43,27 +56,20 @@ pub unsafe fn with_private<R>(text: Text, work: impl FnOnce(Text) -> R) -> R {
 }
 
 interposers! {
-    fn [flockfile, ftrylockfile](stream: Stream) -> c_int as real => {
-        output::note_locked(stream);
-        if is_foreign(stream) { streams::lock(stream) } else { real(stream) }
-    };
-    fn [funlockfile](stream: Stream) as real => {
-        output::note_unlocked(stream);
-        if is_foreign(stream) { streams::unlock(stream) } else { real(stream) }
-    };
-
-    fn [puts](text: Text) -> c_int as real => with_private(text, |text| while_locked(stdout, || real(text)));
+    fn [puts](text: Text) -> c_int as real => with_private(text, |text| printing(stdout, || real(text)));
     fn [fputs, fputs_unlocked](text: Text, stream: Stream) -> c_int as real
-        => with_private(text, |text| while_locked(stream, || real(text, stream)));
-    fn [fputc, putc](byte: c_int, stream: Stream) -> c_int as real => while_locked(stream, || real(byte, stream));
-    fn [putchar](byte: c_int) -> c_int as real => while_locked(stdout, || real(byte));
-    fn [vfprintf, vfscanf, __isoc99_vfscanf, __isoc23_vfscanf](stream: Stream, format: Text, values: Values) -> c_int as real
-        => while_locked(stream, || real(stream, format, values));
+        => with_private(text, |text| printing(stream, || real(text, stream)));
+    fn [fputc, putc](byte: c_int, stream: Stream) -> c_int as real => printing(stream, || real(byte, stream));
+    fn [putchar](byte: c_int) -> c_int as real => printing(stdout, || real(byte));
+    fn [vfprintf](stream: Stream, format: Text, values: Values) -> c_int as real
+        => printing(stream, || real(stream, format, values));
     fn [__vfprintf_chk](stream: Stream, level: c_int, format: Text, values: Values) -> c_int as real
-        => while_locked(stream, || real(stream, level, format, values));
-    fn [vprintf](format: Text, values: Values) -> c_int as real => while_locked(stdout, || real(format, values));
+        => printing(stream, || real(stream, level, format, values));
+    fn [vprintf](format: Text, values: Values) -> c_int as real => printing(stdout, || real(format, values));
     fn [__vprintf_chk](level: c_int, format: Text, values: Values) -> c_int as real
-        => while_locked(stdout, || real(level, format, values));
+        => printing(stdout, || real(level, format, values));
+    fn [vfscanf, __isoc99_vfscanf, __isoc23_vfscanf](stream: Stream, format: Text, values: Values) -> c_int as real
+        => while_locked(stream, || real(stream, format, values));
     fn [vscanf, __isoc99_vscanf, __isoc23_vscanf](format: Text, values: Values) -> c_int as real
         => while_locked(standard_input() as _, || real(format, values));
     fn [fgets, fgets_unlocked](line: Text, room: c_int, stream: Stream) -> Text as real

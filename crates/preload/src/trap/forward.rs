@@ -4,20 +4,26 @@
 
 use super::forwarded::Forwarded;
 use super::sequel::Sequel;
-use super::{channels, polling, series};
+use super::{channels, polling};
+use crate::base::context::{Flag, MAIN, is_alone};
 use crate::base::signals;
+use crate::base::signature::Argument;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::remote::descriptors;
-use crate::services::output;
+use crate::remote::{self, descriptors};
+use crate::services::{output, streams};
 use crate::synchronisation;
 use libc::c_int;
+use lockclock::interpose::Use;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use rustix::io::Errno;
+use std::ffi::CStr;
+
+static HAS_CLOSED_STANDARD: Flag = Flag::new();
 
 /// Makes the call elsewhere, if it is on another thread's descriptor.
 pub fn if_foreign(call: SystemCall) -> Emulated {
-    let attempt = || match owner_for(call) {
+    let attempt = || match owner_for(call).or_else(|| opener_for(call)) {
         Some(owner) => make_for_program(owner, call).map(Some),
         None => polling::Wait::if_foreign(call).map_or(Some(None), |wait| wait.run().map(Some)),
     };
@@ -38,23 +44,58 @@ fn owner_for(call: SystemCall) -> Option<WorkerId> {
     Some(owner)
 }
 
+/// The other worker that must make a call on a file's name: if that stands for its descriptor, or if the file is to have one
+/// of its numbers.
+fn opener_for(call: SystemCall) -> Option<WorkerId> {
+    let is_local = matches!(call.number, libc::SYS_chdir | libc::SYS_chroot) || call.descriptors().any(|it| it >= 0);
+    if is_alone() || is_local || streams::is_opening() {
+        return None;
+    }
+    let (_, path) = call.described().find(|&(kind, path)| matches!(kind, Argument::Pointer(Use::Text)) && path != 0)?;
+    let opens = matches!(call.number, libc::SYS_open | libc::SYS_openat | libc::SYS_creat);
+    // SAFETY: the program owes the kernel a C string.
+    let path = unsafe { CStr::from_ptr(path as _) };
+    descriptors::owner_by_name(path).or_else(|| (opens && is_standard_vacant()).then_some(MAIN))
+}
+
+/// Whether this thread has closed one of the standard descriptors, whose number the next file is then to have.
+fn is_standard_vacant() -> bool {
+    let is_vacant = |()| (0..=libc::STDERR_FILENO).any(|number| !descriptors::is_open(number));
+    if HAS_CLOSED_STANDARD.get() {
+        HAS_CLOSED_STANDARD.set(remote::ask(MAIN, is_vacant, ()) == Some(true));
+    }
+    HAS_CLOSED_STANDARD.get()
+}
+
 /// `None` if the descriptors are not `owner`'s any more.
 fn make_for_program(owner: WorkerId, call: SystemCall) -> Option<Result<usize, Errno>> {
     call.descriptors().for_each(output::before_use);
     channels::before_foreign(call);
     let sequel = Sequel::of(call);
     let result = make_in(owner, call)?;
+    if call.number == libc::SYS_close && (0..=libc::STDERR_FILENO as usize).contains(&call.arguments[0]) {
+        HAS_CLOSED_STANDARD.set(true);
+    }
     if result == Err(Errno::PIPE) && raises_on_broken_pipe(call) {
         signals::raise(libc::SIGPIPE);
     }
     synchronisation::refresh();
-    Some(sequel.follow(owner, result).inspect(|_| series::note(owner, call)))
+    Some(sequel.follow(owner, result))
 }
 
 /// Makes a call in another worker's process. A signal's handler interrupts it, as if it were made here.
 pub fn make_in(worker: WorkerId, call: SystemCall) -> Option<Result<usize, Errno>> {
+    carry(worker, call, call.descriptors().collect())
+}
+
+/// The same for a call on a descriptor that the runtime has opened there.
+pub(super) fn make_unchecked(worker: WorkerId, call: SystemCall) -> Option<Result<usize, Errno>> {
+    carry(worker, call, Vec::new())
+}
+
+fn carry(worker: WorkerId, call: SystemCall, owned: Vec<c_int>) -> Option<Result<usize, Errno>> {
     loop {
-        let rpc = Forwarded::pack(call, call.descriptors().collect());
+        let rpc = Forwarded::pack(call, owned.clone());
         let (result, is_restarted) =
             runtime::privately(|| Some((rpc.send(worker, signals::is_signalled)?, signals::is_restarted())))?;
         if result != Err(Errno::INTR) || !is_restarted || call.awaits_event() {

@@ -108,18 +108,6 @@ impl Forwarded {
         unsafe { stage.finish(0) };
         Some(result?.map_err(Errno::from_raw_os_error))
     }
-
-    /// Sends a write [ahead](remote::ahead), and gives its length, all of which it must then take.
-    pub fn send_ahead(self, owner: WorkerId) -> usize {
-        let write_whole = |rpc: Rpc, bulk: &mut Vec<u8>| {
-            let length = bulk.len();
-            if rpc.run(bulk).ok_or(libc::EBADF)?? == length { Ok(()) } else { Err(libc::ENOSPC) }
-        };
-        let bulk: Vec<&[u8]> = self.places.iter().flatten().map(|place| &**place).collect();
-        let length = self.rpc.bytes(Way::There);
-        remote::send_ahead(owner, write_whole, self.rpc, &bulk);
-        length
-    }
 }
 
 impl Rpc {

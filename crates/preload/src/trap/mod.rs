@@ -10,5 +10,5 @@ mod forwarded;
 pub mod numbers;
 pub mod pointers;
 mod polling;
+pub mod record_locks;
 pub mod sequel;
-pub mod series;

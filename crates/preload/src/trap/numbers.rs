@@ -3,7 +3,9 @@
 use crate::base::context::is_alone;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::remote::descriptors::{is_open, is_own, lease_chosen, own_numbers, plain_call, refuse_others};
+use crate::remote::descriptors::{
+    MAY_HAVE_CLOSED, is_open, is_own, lease_chosen, own_numbers, plain_call, refuse_others,
+};
 use crate::services::output;
 use libc::c_int;
 use rustix::io::Errno;
@@ -13,7 +15,10 @@ pub fn guard(call: SystemCall) -> Emulated {
     let [first, second, third, ..] = call.arguments.map(|argument| argument as c_int);
     match call.number {
         libc::SYS_close if !is_own(first) => return Some(Err(Errno::BADF)),
-        libc::SYS_close => output::before_redirect(first),
+        libc::SYS_close => {
+            MAY_HAVE_CLOSED.set(true);
+            output::before_redirect(first);
+        }
         libc::SYS_close_range if third == 0 => return Some(close_own(first as u32..=second as u32)),
         libc::SYS_dup2 | libc::SYS_dup3 if first != second => claim(second),
         _ => {}

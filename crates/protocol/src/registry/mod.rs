@@ -292,6 +292,7 @@ impl Registry {
                 self.handles_deaths = true;
                 Ok(Answer::Done)
             }
+            Question::Round => return self.answer(worker, Ok(Answer::Done), true),
             Question::Barrier(barrier) => return self.arrive(worker, barrier),
             Question::Publishing(lock) => {
                 if self.publishing.insert(lock) {

@@ -125,6 +125,8 @@ pub enum Question {
     HandlesDeaths,
     /// Says that a threads program's heap has grown to so many bytes.
     Allocated(u64),
+    /// Answered after a round, so that the worker is shown every write that had been saved, under any lock.
+    Round,
 }
 
 /// What a creator says of a new thread.

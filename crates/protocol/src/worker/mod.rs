@@ -142,6 +142,18 @@ impl Worker {
         }
     }
 
+    /// The same for a worker whose program is ending, and will never look at the outcome. A `Wait` ends without its mutex.
+    pub fn give_up(&mut self) {
+        match &mut self.awaited {
+            Some(Step::Sleep) => self.steps.clear(),
+            Some(Step::Acquire { timed: timed @ false, .. }) => {
+                (*timed, self.deadline_passed) = (true, false)
+            }
+            _ => {}
+        }
+        self.handle_deadline();
+    }
+
     /// The worker's arrival at a seat, while it waits there and not for its node. Poll again once that is over.
     pub fn arrival(&self) -> Option<Arrival> {
         self.meetings.waiting.map(|(arrival, _)| arrival)

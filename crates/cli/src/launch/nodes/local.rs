@@ -23,11 +23,16 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tracing::debug;
 
 /// How long a node may keep a long order waiting.
 const ORDER_PATIENCE: Duration = Duration::from_secs(10);
+/// How long the program's children may outlast it before the user is told why the command has not returned.
+const CHILDREN_PATIENCE: Duration = Duration::from_secs(5);
+const CHILDREN_POLL: Duration = Duration::from_millis(50);
+const WAITING_FOR_CHILDREN: &str =
+    "lockclock: the program has ended; waiting for a child of its that still has the job's output open\n";
 
 /// The arguments of the hidden subcommand that is one node.
 #[derive(clap::Args)]
@@ -84,6 +89,8 @@ pub struct Local {
     output: Option<OwnedFd>,
     /// Then none of them may outlast this, since another incarnation is to have their files.
     restarts: bool,
+    spares_children: bool,
+    audience: Arc<dyn Sink>,
 }
 
 /// A job has a few descriptors for each node and each worker.
@@ -117,11 +124,12 @@ impl Local {
         let (connections, pids, gatherers) = Default::default();
         let restarts = environment.iter().any(|(name, _)| name == lockclock_sys::warden::VARIABLE);
         let (first, strangers) = (slots.start, children());
-        let mut local = Self { first, connections, pids, strangers, gatherers, output: None, restarts };
+        let mut local = Self { first, connections, pids, strangers, gatherers, output: None, restarts, spares_children: false, audience: audience.clone() };
         let tags = Arc::<Tags>::default();
         let mut gather = |stream| {
             let (shown, flushed) = (audience.clone(), audience.clone());
             let show = move |bytes: &[u8]| shown.show(stream, bytes);
+            let style = Style { redraws: style.redraws || stream == Stream::Err, ..style };
             let (socket, thread) = output::gather(style, tags.clone(), show, move || flushed.note_flushed())?;
             local.gatherers.push(thread);
             std::io::Result::Ok(OwnedFd::from(socket))
@@ -151,6 +159,21 @@ impl Local {
     /// Has all that the workers have written to standard output shown, even unfinished lines.
     pub fn flush_output(&self) {
         self.output.iter().for_each(|socket| _ = rustix::io::write(socket, b"\n"));
+    }
+
+    /// Waits for as long as a child of the program's has the job's output open, as the reader of a pipe would.
+    fn await_children(&self) {
+        let (since, mut has_explained) = (Instant::now(), false);
+        while self.gatherers.iter().any(|gatherer| !gatherer.is_finished()) {
+            thread::sleep(since.elapsed().min(CHILDREN_POLL));
+            reap_orphans(|child| self.pids.contains(&child));
+            if since.elapsed() > CHILDREN_POLL && children().iter().any(|it| !self.strangers.contains(it)) {
+                let explains =
+                    since.elapsed() > CHILDREN_PATIENCE && !std::mem::replace(&mut has_explained, true);
+                // Even no bytes tell a head that more may come.
+                self.audience.show(Stream::Err, if explains { WAITING_FOR_CHILDREN.as_bytes() } else { b"" });
+            }
+        }
     }
 
     /// Sends an order that must not be missed. A node that takes none for a long time has failed anyway.
@@ -216,21 +239,31 @@ impl Nodes for Local {
         }
     }
 
+    fn spare_children(&mut self) {
+        self.spares_children = true;
+    }
+
     fn tidy(&mut self) {
         reap_orphans(|child| self.pids.contains(&child));
     }
 }
 
 impl Drop for Local {
-    /// Kills whatever is left, and waits until its last output has been shown.
+    /// Kills whatever is left and not spared, and waits until the last output has been shown.
     fn drop(&mut self) {
-        if self.restarts {
+        self.output = None;
+        if self.spares_children {
+            // A node's workers die with it. One that has been reaped is no child any more.
+            for node in children().into_iter().filter(|child| self.pids.contains(child)) {
+                _ = process::kill_process(node, Signal::KILL);
+            }
+            self.await_children();
+        } else if self.restarts {
             end_descendants(&self.strangers);
         } else if !end_all_that_can_die(&self.strangers) {
             // Those that are left keep the output open.
             return;
         }
-        self.output = None;
         for gatherer in self.gatherers.drain(..) {
             let _ = gatherer.join();
         }

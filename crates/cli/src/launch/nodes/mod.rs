@@ -47,6 +47,8 @@ pub trait Nodes {
     fn close(&mut self, _lost: &BTreeSet<Slot>) -> Option<Slot> {
         None
     }
+    /// The program has ended by itself. So what it has started is to run on, and its output is to be waited for.
+    fn spare_children(&mut self);
 }
 
 /// Starts this launcher's nodes. `socket` is where it answers `status`.
@@ -80,6 +82,7 @@ pub fn style(setting: &Setting) -> Style {
         whole_lines: matches!(setting.job.mode, Mode::Ranks(2..)),
         tagged: setting.tags_output,
         merged: false,
+        redraws: io::stdout().is_terminal() || setting.ends.is_terminal,
     }
 }
 

@@ -37,6 +37,8 @@ pub struct Style {
     pub tagged: bool,
     /// Both streams end in one place, so their order matters: treat them as one.
     pub merged: bool,
+    /// A carriage return ends a line too, as a progress bar's. In data, it may be the first half of a line's end.
+    pub redraws: bool,
 }
 
 /// Which worker each process is. A process that is none, such as a worker's child, has no tag.
@@ -110,11 +112,10 @@ impl Lines {
     /// Takes what a process wrote, and gives what may be shown now.
     fn take(&mut self, pid: u32, bytes: &[u8]) -> Vec<u8> {
         let mut text = self.unfinished.remove(&pid).unwrap_or_default();
-        // A carriage return ends a progress bar's line.
-        let end =
-            bytes.iter().rposition(|byte| b"\n\r".contains(byte)).map_or(0, |last| text.len() + last + 1);
+        let is_end = |&byte: &u8| byte == b'\n' || byte == b'\r' && self.style.redraws;
+        let end = bytes.iter().rposition(is_end).map_or(0, |last| text.len() + last + 1);
         text.extend_from_slice(bytes);
-        let keep_back = self.style.whole_lines || self.style.tagged || bytes.len() == CHUNK_BYTES;
+        let keep_back = self.style.whole_lines || self.style.tagged;
         if keep_back && (1..MAX_LINE).contains(&(text.len() - end)) {
             let rest = if end == 0 { std::mem::take(&mut text) } else { text.split_off(end) };
             self.unfinished.insert(pid, rest);
@@ -143,8 +144,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_write_that_fills_the_buffer_is_not_kept_back() {
+        let mut lines = Lines { style: Style::default(), tags: Arc::default(), unfinished: BTreeMap::new() };
+        assert_eq!(lines.take(10, &vec![b'a'; CHUNK_BYTES]).len(), CHUNK_BYTES);
+    }
+
+    #[test]
+    fn a_carriage_return_ends_a_line_only_where_that_is_redrawn() {
+        for (redraws, expected) in [(false, "2\r\n1\r\n"), (true, "1\r2\r\n\n")] {
+            let style = Style { whole_lines: true, redraws, ..Style::default() };
+            let mut lines = Lines { style, tags: Arc::default(), unfinished: BTreeMap::new() };
+            let pieces = [(10, "1\r"), (11, "2\r\n"), (10, "\n")];
+            let shown = pieces.map(|(pid, text)| lines.take(pid, text.as_bytes())).concat();
+            assert_eq!(shown, expected.as_bytes());
+        }
+    }
+
+    #[test]
     fn pieces_of_lines_are_joined_and_tagged() {
-        let style = Style { whole_lines: true, tagged: true, merged: false };
+        let style = Style { whole_lines: true, tagged: true, ..Style::default() };
         let mut lines = Lines { style, tags: Arc::default(), unfinished: BTreeMap::new() };
         lines.tags.add(10, Some(WorkerId(0)));
         lines.tags.add(11, Some(WorkerId(1)));

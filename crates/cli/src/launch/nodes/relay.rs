@@ -53,6 +53,8 @@ pub enum Down {
     Input(Input),
     /// The answer to [`Up::Query`], as JSON. It is empty if there is none.
     Picture(ByteBuf),
+    /// See [`Nodes::spare_children`].
+    SpareChildren,
 }
 
 /// The next that the job's input has.
@@ -121,6 +123,7 @@ pub fn serve() -> anyhow::Result<u8> {
         tether.note_heard();
         match message {
             Down::Order(slot, order) => nodes.order(slot, &order),
+            Down::SpareChildren => nodes.spare_children(),
             // The feeder leaves when nobody can read any more.
             Down::Input(input) => drop(inputs.send(input)),
             Down::Picture(json) => socket::send(askers.try_recv().into_iter().collect(), json.into_vec()),

@@ -287,6 +287,13 @@ impl Nodes for Remote {
         let _ = connection.outbox.try_send(Some(Down::Order(slot, order.clone())));
     }
 
+    fn spare_children(&mut self) {
+        // A relay with so full a queue is not listening, and its end is a failure anyway.
+        self.connections
+            .iter()
+            .for_each(|connection| drop(connection.outbox.try_send(Some(Down::SpareChildren))));
+    }
+
     fn tidy(&mut self) {
         for connection in self.connections.iter_mut().filter(|connection| connection.reader.is_finished()) {
             let _ = connection.ssh.try_wait();

@@ -267,6 +267,9 @@ impl Host for Machine<'_> {
     }
 
     async fn pause(&mut self) -> Result<Census, Failure> {
+        if self.term.with(|state| state.run.workers.is_ending)? {
+            return Err(Failure::Obstacle(restart::HAS_ENDED.into()));
+        }
         self.term.with(|state| {
             state.run.workers.is_pausing = true;
             for worker in state.run.workers.all.values_mut() {

@@ -167,6 +167,10 @@ impl Nodes for Borrowed {
             .for_each(|local| local.order(slot, order));
     }
 
+    fn spare_children(&mut self) {
+        Self::with(&self.0, Local::spare_children);
+    }
+
     fn tidy(&mut self) {
         self.0.try_lock().iter_mut().flat_map(|local| local.as_mut()).for_each(Local::tidy);
     }
@@ -199,7 +203,8 @@ impl Tap {
     /// The program's end excuses nothing: a node has yet to pass that on, and a thread has yet to flush its streams.
     fn failure(&self, slot: Slot, news: &News, state: &State) -> Option<String> {
         let (setting, host) = (&self.setting, self.setting.host(slot));
-        let is_flushing = state.logic.run.ending.is_some() && setting.job.mode == Mode::Threads;
+        // A node kills only ranks, and those only once the job has ended. One that has left may still hold others' writes.
+        let is_by_node = state.logic.run.ending.is_some() && setting.job.mode != Mode::Threads;
         match news {
             News::Notice(Notice::Changed { lost, .. }) => {
                 Some(format!("a node on {} went silent", setting.host(lost.first()?.slot)))
@@ -207,7 +212,7 @@ impl Tap {
             _ if state.run.nodes.finished.contains(&slot) => None,
             News::Gone(how) | News::Notice(Notice::Left(how)) => Some(format!("the node on {host} {how}")),
             News::Notice(Notice::Exited { worker, exit: exit @ Exit::Signal(SIGKILL), died })
-                if *died || is_flushing =>
+                if *died || !is_by_node =>
             {
                 Some(format!("{} on {host} {exit}", setting.worker(*worker)))
             }

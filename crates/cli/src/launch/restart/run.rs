@@ -60,6 +60,8 @@ pub struct WorkerState {
     pub all: BTreeMap<WorkerId, Worker>,
     pub may_revive: bool,
     pub is_pausing: bool,
+    /// A thread is ending the program, so there will be no other checkpoint.
+    pub is_ending: bool,
     /// The passes of those that have left.
     pub departed: Census,
     /// What those that have left since the last attempt at a checkpoint had written.

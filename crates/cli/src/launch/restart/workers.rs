@@ -94,6 +94,9 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                     _ => drop(go()),
                 }
             })?,
+            FromWorker::Ending => {
+                term.with(|state| state.run.workers.is_ending = true).and_then(|()| go())?
+            }
             FromWorker::Leaving(tally) => {
                 term.with(|state| {
                     let workers = &mut state.run.workers;

@@ -138,6 +138,9 @@ impl<'a> Supervisor<'a> {
         let ending = self.unless_cut_short(ending);
         let picture = self.paint();
         let caveat = self.caveat();
+        if ending.reason.is_none() && !self.hurried {
+            self.nodes.spare_children();
+        }
         drop(self.nodes);
         // Output that was still on its way may have found its reader gone, or the disk full.
         let late = events.try_iter().find_map(|event| match event {

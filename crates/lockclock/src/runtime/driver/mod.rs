@@ -17,7 +17,7 @@ use lockclock_protocol::call::{Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
 use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::restart;
-use lockclock_protocol::worker::{Arrival, Worker};
+use lockclock_protocol::worker::{Arrival, Stance, Worker};
 use lockclock_sys::channel::{Garbled, Hints, Interrupt, Line, Wanted};
 use lockclock_sys::futex::{Deadline, Event, Ticket};
 use lockclock_sys::spin::{Manner, Spinner};
@@ -135,6 +135,18 @@ impl Driver {
 
     pub fn is_in_call(&self) -> bool {
         self.current.is_some()
+    }
+
+    /// Hurries the call in progress to its end. True once there is none, and false if it waits at a barrier.
+    pub fn give_up(&mut self) -> Option<bool> {
+        let is_flushed = or_abort(self.exchange());
+        match &self.current {
+            None => return is_flushed.then_some(true),
+            Some(call) if call.is_barrier => return (self.worker.stance() != Stance::Busy).then_some(false),
+            Some(_) => self.worker.give_up(),
+        }
+        or_abort(self.exchange());
+        None
     }
 
     /// The worker's marks, if it leaves any, and the line on which it does.

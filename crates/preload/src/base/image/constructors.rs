@@ -3,7 +3,7 @@
 use super::{Object, WORD};
 use libc::{c_char, c_int};
 use lockclock_memory::PAGE_SIZE;
-use object::elf::{DT_INIT, DT_INIT_ARRAY, DT_INIT_ARRAYSZ};
+use object::elf::{DT_FINI_ARRAY, DT_FINI_ARRAYSZ, DT_INIT, DT_INIT_ARRAY, DT_INIT_ARRAYSZ};
 use rustix::mm::{MprotectFlags, mprotect};
 
 /// It is given the arguments of `main`.
@@ -19,6 +19,24 @@ impl Object {
     /// Its constructors, in order.
     pub fn constructors(&self) -> Vec<Constructor> {
         self.constructors_of(&self.declared())
+    }
+
+    /// Gives its destructor functions, in order, and keeps the loader from calling them.
+    pub fn withhold_destructors(&self) -> Vec<unsafe extern "C" fn()> {
+        let destructors = self.table(DT_FINI_ARRAY, DT_FINI_ARRAYSZ).iter().rev().copied().collect();
+        // SAFETY: the seal is lifted.
+        self.unsealed(|| unsafe { self.set_entry(DT_FINI_ARRAYSZ, 0) });
+        destructors
+    }
+
+    /// # Safety
+    /// The loader's table for the file must allow stores.
+    unsafe fn set_entry(&self, tag: u32, value: usize) {
+        let index = self.entries().iter().position(|[found, _]| *found == tag.into());
+        if let Some(((_, table), index)) = self.segments(libc::PT_DYNAMIC).next().zip(index) {
+            // SAFETY: the caller's promise.
+            unsafe { (table.start as *mut usize).add(2 * index + 1).write_volatile(value) };
+        }
     }
 
     fn declared(&self) -> Withheld {
@@ -38,14 +56,10 @@ impl Object {
     pub unsafe fn withhold_constructors(&self) -> Withheld {
         extern "C" fn nothing() {}
         let declared = self.declared();
-        let Some((_, table)) = self.segments(libc::PT_DYNAMIC).next() else { return declared };
-        for (tag, value) in
-            [(DT_INIT, (nothing as *const ()).addr().wrapping_sub(self.base)), (DT_INIT_ARRAYSZ, 0)]
-        {
-            if let Some(index) = self.entries().iter().position(|[found, _]| *found == tag.into()) {
-                // SAFETY: the caller's promise.
-                unsafe { (table.start as *mut usize).add(2 * index + 1).write_volatile(value) };
-            }
+        // SAFETY: the caller's promise.
+        unsafe {
+            self.set_entry(DT_INIT, (nothing as *const ()).addr().wrapping_sub(self.base));
+            self.set_entry(DT_INIT_ARRAYSZ, 0);
         }
         declared
     }

@@ -84,7 +84,6 @@ extern "C" fn handle(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
 fn stand_still() {
     runtime::privately(|| {
         let blocked = Signals::ALL_BUT_TRAPS.block_exactly();
-        remote::ahead::wait();
         let mut order = ToWorker::LookAgain;
         while let ToWorker::LookAgain = order {
             order = ask_control(&FromWorker::Paused(pause::settle()));

@@ -12,6 +12,7 @@ use super::header::{Header, SharedFile};
 use super::unsaved::{self, Foreign};
 use super::{PIECE_BYTES, bytes, copy_changed, read_in, status};
 use crate::base::context::{Solo, is_alone, me};
+use crate::base::system_call::borrow;
 use crate::base::{commons, stop};
 use crate::remote::identity::Identity;
 use crate::remote::opened::Trail;
@@ -21,15 +22,19 @@ use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
 use lockclock_sys::descriptor::out_of_the_way;
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, Stat};
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::time::{Duration, SystemTime};
 
 /// How many bytes are stored to a file for each look at the clock, in a job that restarts.
 const STORES_PER_LEASE_CHECK: usize = 256;
+
+/// A file's time of change is coarse, so a write this soon after the last may leave it as it is.
+const CLOCK_GRAIN: Duration = Duration::from_secs(1);
 
 /// A descriptor of the file of each writable mapping that this worker has made, by the mapping's address.
 /// It follows the file through `rename` and `unlink`.
@@ -44,6 +49,13 @@ pub enum Occasion {
     Syncing,
     /// Nobody will use the mapping again, nor the file, unless it has a name.
     Exiting,
+}
+
+/// When a file was last changed, or 0 if a later change might bear the same time.
+pub fn time_of_change(status: &Stat) -> i64 {
+    let time = Duration::new(status.st_ctime as u64, status.st_ctime_nsec as u32);
+    let is_settled = (SystemTime::UNIX_EPOCH + time).elapsed().is_ok_and(|age| age > CLOCK_GRAIN);
+    if is_settled { time.as_nanos() as i64 } else { 0 }
 }
 
 impl SharedFile {
@@ -66,7 +78,7 @@ impl Header {
     /// Makes a new mapping, into which the file has been read, a view of that file.
     pub fn tie_to(&mut self, file: BorrowedFd, offset: u64) -> Result<(), Errno> {
         (self.file.offset, self.file.identity, self.file.opener) = (offset, Identity::of(file)?, me());
-        let Some(twin) = self.twin_of(self.range()) else { return Ok(()) };
+        let Some(twin) = self.twin_of(self.range()) else { return self.file.note_trail(file) };
         let within_file =
             (status(file)?.st_size as u64).saturating_sub(offset).min(twin.len() as u64) as usize;
         // SAFETY: both are the mapping's.
@@ -81,7 +93,22 @@ impl Header {
 
     /// Lets go of the file of a mapping that is about to be released.
     pub fn untie(&self) {
-        KEPT.with(|kept| drop(kept.remove(&self.range().start)));
+        KEPT.with(|kept| drop(kept.remove(&self.name())));
+    }
+
+    /// Runs `work` with a descriptor of the file. `None` if this thread cannot reach that.
+    fn with_file<R>(&mut self, access: OFlags, work: impl FnOnce(&mut Self, BorrowedFd) -> R) -> Option<R> {
+        let kept = KEPT.with(|kept| kept.get(&self.name()).map(AsRawFd::as_raw_fd));
+        match kept.filter(|_| self.file.opener == me() && self.twin_of(0..0).is_some()) {
+            Some(kept) => Some(work(self, borrow(kept))),
+            None => self.file.trail().follow(access).map(|file| work(self, file.as_fd())),
+        }
+    }
+
+    /// The offsets in its file of a part of the mapping.
+    pub fn offsets_of(&self, part: Range<usize>) -> Range<u64> {
+        let part = self.clamp(part);
+        self.offset_of(part.start)..self.offset_of(part.end)
     }
 
     /// The part of the mapping that shows these bytes of its file.
@@ -119,11 +146,14 @@ impl Header {
             let foreign = unsaved::foreign(&part);
             unsaved::list(&part);
             let changed: Vec<_> = header.changed(part).collect();
-            let is_needed = !changed.is_empty() && (header.file.is_linked || occasion != Occasion::Exiting);
-            if !is_needed && occasion != Occasion::Syncing {
+            if changed.is_empty() && occasion != Occasion::Syncing {
                 return Ok(());
             }
-            let write = |file: BorrowedFd| {
+            let write = |header: &mut Self, file: BorrowedFd| {
+                // It may have been given a name, or lost its last, since it was mapped.
+                if occasion == Occasion::Exiting && status(file)?.st_nlink == 0 {
+                    return Ok(());
+                }
                 runtime::pause::forbidden(|| {
                     for piece in &changed {
                         restart::files::before_write(
@@ -136,12 +166,11 @@ impl Header {
                 })?;
                 if occasion == Occasion::Syncing { rustix::fs::fdatasync(file) } else { Ok(()) }
             };
-            KEPT.with(|kept| match kept.get(&header.range().start) {
-                Some(file) if header.file.opener == me() => write(file.as_fd()),
-                _ if is_needed => {
-                    write(header.file.trail().follow(OFlags::RDWR).ok_or(Errno::NOENT)?.as_fd())
-                }
-                _ => header.file.trail().follow(OFlags::RDWR).map_or(Ok(()), |file| write(file.as_fd())),
+            let is_needed = !changed.is_empty() && (header.file.is_linked || occasion != Occasion::Exiting);
+            header.with_file(OFlags::RDWR, write).unwrap_or(if is_needed {
+                Err(Errno::NOENT)
+            } else {
+                Ok(())
             })
         });
         if let Err(error) = written {
@@ -191,8 +220,14 @@ impl Header {
     /// Makes `part` show the bytes that have changed in the file. It stores no others, since threads may be using them.
     /// The mapping must be locked.
     pub fn catch_up(&mut self, part: Range<usize>, file: BorrowedFd) -> Result<(), Errno> {
-        for start in part.clone().step_by(PIECE_BYTES) {
-            let piece = start..part.end.min(start + PIECE_BYTES);
+        // Where a placed mapping has been unmapped, something else may lie.
+        let step = if self.is_placed() { PAGE_SIZE } else { PIECE_BYTES };
+        for next in (part.start / PAGE_SIZE * PAGE_SIZE..part.end).step_by(step) {
+            let (start, end) = (next.max(part.start), part.end.min(next + step));
+            if start == end || self.is_placed() && !self.is_mapped(start) {
+                continue;
+            }
+            let piece = start..end;
             let mut now = vec![0; piece.len()];
             read_in(file, self.offset_of(start), &mut now)?;
             // SAFETY: both are the mapping's.
@@ -209,14 +244,50 @@ impl Header {
         }
         Ok(())
     }
+
+    /// The same for a part that another mapping has written back, if this thread can reach the file.
+    pub fn catch_up_with_rival(&mut self, offsets: &Range<u64>) {
+        if !self.showing(offsets).is_empty() {
+            self.read_again(|header, file| header.catch_up(header.showing(offsets), file));
+        }
+    }
+
+    /// The same for the whole mapping, if another program may have written to its file.
+    pub fn catch_up_with_outside(&mut self) {
+        self.read_again(|header, file| {
+            let status = status(file)?;
+            let changed = time_of_change(&status);
+            if changed == 0 || changed != header.file.changed {
+                header.catch_up(header.showing(&(0..status.st_size as u64)), file)?;
+                header.file.changed = changed;
+            }
+            Ok(())
+        });
+    }
+
+    fn read_again(&mut self, read: impl FnOnce(&mut Self, BorrowedFd) -> Result<(), Errno>) {
+        if let Some(Err(error)) = self.locked(|header| header.with_file(OFlags::RDONLY, read)) {
+            stop(format_args!("cannot read the mapped file {:?} again ({error})", self.file.trail().path));
+        }
+    }
+}
+
+/// Leaves the latest names of the files that this thread has mapped, for whoever writes those back.
+pub fn note_names() {
+    for_each_kept(|_| ());
 }
 
 /// A thread that ends takes its descriptors with it. So it writes back what it can, and leaves the files' latest names.
 pub fn before_leaving() {
+    for_each_kept(|header| header.write_back(header.range(), Occasion::Reading));
+}
+
+fn for_each_kept(first: impl Fn(&mut Header)) {
     for start in KEPT.with(|kept| kept.keys().copied().collect::<Vec<_>>()) {
         let is_kept = |header: &&mut Header| header.twin_of(0..0).is_some() && header.file.opener == me();
         let Some(header) = Header::around(start).filter(is_kept) else { continue };
-        header.write_back(header.range(), Occasion::Reading);
+        first(header);
+        // If that fails, the names from before stay.
         header.locked(|header| _ = KEPT.with(|kept| header.file.note_trail(kept[&start].as_fd())));
     }
 }

@@ -32,6 +32,8 @@ pub struct Header {
     /// In whole pages.
     length: usize,
     unmapped_pages: usize,
+    /// Where its contents lie, if the program has placed them within another mapping. Otherwise 0.
+    placed_at: usize,
     pub kind: Kind,
     pub file: SharedFile,
 }
@@ -45,6 +47,8 @@ pub struct SharedFile {
     pub opener: WorkerId,
     /// Whether the file had a name, when the opener last looked.
     pub is_linked: bool,
+    /// The file's time of change, in nanoseconds, when the whole mapping last caught up with it. 0 if that tells nothing.
+    pub changed: i64,
     /// Its [`Trail`](crate::remote::opened::Trail) then, encoded.
     pub trail: [u8; PAGE_SIZE - 128],
 }
@@ -91,8 +95,28 @@ impl Header {
         Ok(header)
     }
 
+    /// For a mapping that cannot be written, and whose contents lie in the block of another.
+    pub fn make_placed(range: Range<usize>) -> Result<&'static mut Self, Errno> {
+        let block =
+            heap::allocate(PAGE_SIZE + counts_bytes(range.len()), PAGE_SIZE, true).ok_or(Errno::NOMEM)?;
+        // SAFETY: the block is ours, and zeroed.
+        let header = unsafe { &mut *(block as *mut Self) };
+        (header.magic, header.length, header.placed_at) = (MAGIC, range.len(), range.start);
+        header.kind = Kind::SharedFile { is_writable: false };
+        Ok(header)
+    }
+
+    pub fn is_placed(&self) -> bool {
+        self.placed_at != 0
+    }
+
+    /// The address by which it is listed, which is within its own block.
+    pub fn name(&self) -> usize {
+        std::ptr::from_ref(self).addr() + PAGE_SIZE
+    }
+
     pub fn range(&self) -> Range<usize> {
-        let start = std::ptr::from_ref(self).addr() + PAGE_SIZE;
+        let start = if self.is_placed() { self.placed_at } else { self.name() };
         start..start + self.length
     }
 
@@ -115,7 +139,8 @@ impl Header {
     }
 
     fn count_of(&self, address: usize) -> *mut Count {
-        (self.range().end as *mut Count).wrapping_add((address - self.range().start) / PAGE_SIZE)
+        let counts = if self.is_placed() { self.name() } else { self.range().end };
+        (counts as *mut Count).wrapping_add((address - self.range().start) / PAGE_SIZE)
     }
 
     pub fn is_mapped(&self, address: usize) -> bool {

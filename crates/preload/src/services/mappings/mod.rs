@@ -1,8 +1,13 @@
 //! The program's own mappings. Each is a block of the shared heap.
 //!
-//! A file is read in when it is mapped. If the mapping is shared, what was stored to it is written back by `msync`,
-//! by `munmap`, before a system call uses that part of the file, and at exit, by whichever thread does those.
-//! To map a part that a writable mapping already shows gives that same memory, so the two cannot disagree.
+//! A file is read in when it is mapped. To map a part that a writable mapping already shows gives that same memory.
+//!
+//! The rule for a shared mapping has two halves, and any thread may apply either.
+//! - The file is given the stores before anything can look at it: a system call on those bytes, another mapping of them, a
+//!   child, `msync`, `munmap`, or the program's end in any way. `msync`, `fsync`, a child and the end are given every saved
+//!   store, and the others those that their thread has been shown.
+//! - Every mapping is given the file's bytes after anything has changed them, and that is published: after a system call
+//!   by descriptor or by name, another mapping's write-back, the wait for a child, or `MS_INVALIDATE`.
 
 mod file;
 mod header;
@@ -10,16 +15,16 @@ pub mod transfers;
 pub mod unsaved;
 mod writers;
 
-pub use file::before_leaving;
+pub use file::{before_leaving, note_names};
 
 use crate::base::context::{in_program, is_alone};
 use crate::base::interposers::interposers;
 use crate::base::program::program;
 use crate::base::system_call::{SystemCall, borrow};
 use crate::base::{commons, layout, stop};
+use crate::remote::descriptors;
 use crate::remote::identity::status;
 use crate::remote::opened::{Opened, Reopened};
-use crate::remote::{ahead, descriptors};
 use crate::{heap, synchronisation};
 use file::Occasion;
 use header::{Header, Kind};
@@ -94,13 +99,17 @@ fn kind_of(source: Option<Source>, access: c_int, flags: c_int) -> Result<Kind, 
     }
 }
 
+fn refuse_section() -> ! {
+    stop(format_args!(
+        "mapped a file with MAP_SHARED while it held a lock. With --on-failure continue, other threads could not be \
+         told of that in time; map it outside the critical section"
+    ))
+}
+
 fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno> {
     let shared = if let Kind::SharedFile { .. } = kind { source } else { None };
     if shared.is_some() && !is_alone() && !commons::may_publish() {
-        stop(format_args!(
-            "mapped a file with MAP_SHARED while it held a lock. With --on-failure continue, other threads could not be \
-             told of that in time; map it outside the critical section"
-        ));
+        refuse_section();
     }
     if let Some(start) = shared.and_then(|source| transfers::join_earlier(source, length, None)) {
         publish_contents();
@@ -120,7 +129,7 @@ fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno
     Ok(earlier.unwrap_or(start))
 }
 
-/// The program did not write what a new mapping holds, so it cannot know that this needs passing on. Within a section
+/// The program did not write what a mapping has from its file, so it cannot know that this needs passing on. Within a section
 /// that must stay whole it goes with the locks.
 fn publish_contents() {
     if commons::may_publish() {
@@ -129,6 +138,9 @@ fn publish_contents() {
 }
 
 fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
+    if header.kind != Kind::PrivateFile {
+        header.file.changed = file::time_of_change(&status(file)?);
+    }
     // SAFETY: the range is new.
     read_in(file, offset, unsafe { bytes(header.range()) })?;
     if header.kind == Kind::PrivateFile {
@@ -149,7 +161,7 @@ fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
     Ok(())
 }
 
-/// Maps something private over a part of an earlier mapping, or of a block of the heap.
+/// Maps something whose stores reach no file over a part of an earlier mapping, or of a block of the heap.
 fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int) -> Result<usize, Errno> {
     let header = Header::around(range.start);
     let has_room = match &header {
@@ -173,17 +185,27 @@ fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int
     if !header.map_or(may_replace, |header| header.locked(take)) {
         return Err(Errno::EXIST);
     }
+    transfers::vacate(&range).into_iter().for_each(release);
     // SAFETY: the program has asked for the range to be replaced.
     let contents = unsafe { bytes(range.clone()) };
     clear(contents);
-    source.map(|(file, offset)| read_in(file, offset, contents)).transpose()?;
+    match (kind, source) {
+        (Kind::SharedFile { .. }, Some(source)) if is_alone() || commons::may_publish() => {
+            let placed = Header::make_placed(range.clone())?;
+            fill(placed, source).inspect_err(|_| release(placed))?;
+        }
+        (Kind::SharedFile { .. }, _) => refuse_section(),
+        (_, Some((file, offset))) => _ = read_in(file, offset, contents)?,
+        (_, None) => {}
+    }
     Ok(range.start)
 }
 
 /// Unmaps a part of the mapping around `address`. Its block is freed once all of it has been, at once or piece by piece.
 fn unmap(address: usize, part: Range<usize>) {
+    transfers::vacate(&part).into_iter().for_each(release);
     let Some(header) = Header::around(address).filter(|_| !part.is_empty()) else { return };
-    header.write_back(part.clone(), Occasion::Reading);
+    transfers::write_back_part(header, part.clone(), Occasion::Reading);
     let is_all = header.twin_of(0..0).is_none() && header.clamp(part.clone()) == header.range();
     if is_all || header.locked(|header| header.recount(part, |count| count - 1)) {
         release(header);
@@ -234,9 +256,6 @@ fn map_for_program(
     let is_fixed = flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0;
     if length == 0 || is_fixed && !place.addr().is_multiple_of(PAGE_SIZE) {
         return Some(Err(Errno::INVAL));
-    }
-    if file.is_some() {
-        ahead::finish();
     }
     if let Some(earlier) = file.and_then(|_| MappedFile::here(descriptor)) {
         earlier.write_back(offset as u64..(offset as u64).saturating_add(length as u64));
@@ -319,7 +338,13 @@ pub fn advise(call: SystemCall) {
         libc::SYS_msync => {
             let occasion = if advice & libc::MS_SYNC == 0 { Occasion::Reading } else { Occasion::Syncing };
             if let Some(header) = mapping() {
-                header.write_back(range, occasion);
+                if header.twin_of(0..0).is_some() {
+                    transfers::gather_saved_stores();
+                }
+                transfers::write_back_part(header, range, occasion);
+            }
+            if advice & libc::MS_INVALIDATE != 0 {
+                transfers::catch_up_with_outside();
             }
         }
         libc::SYS_madvise

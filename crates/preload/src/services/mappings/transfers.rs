@@ -4,8 +4,8 @@
 use super::file::Occasion;
 use super::header::Header;
 use super::{Source, writers};
-use crate::base::context::{Solo, is_alone};
-use crate::base::spans::Span;
+use crate::base::context::{Flag, Solo, is_alone};
+use crate::base::spans::{Span, TO_END};
 use crate::base::system_call::{SystemCall, borrow};
 use crate::base::{commons, stop};
 use crate::remote::descriptors;
@@ -16,9 +16,11 @@ use crate::remote::opened::{Opened, Reopened};
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
+use lockclock_protocol::call::{Call, Question};
 use rustix::fs::{Mode, OFlags, tell};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
+use std::ffi::CStr;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
@@ -27,13 +29,19 @@ static HANDLERS_FILES: Solo<BTreeSet<u64>> = Solo::new();
 
 /// Adds a shared mapping of this file to the job's list.
 pub fn list(header: &Header) -> Result<(), Errno> {
-    let (start, is_writable) = (header.range().start, header.twin_of(0..0).is_some());
-    let mapped = Mapped { file: header.file.identity, start, is_writable, is_joinable: false };
+    let (start, is_writable) = (header.name(), header.twin_of(0..0).is_some());
+    let mapped = Mapped {
+        file: header.file.identity,
+        start,
+        is_writable,
+        is_placed: header.is_placed(),
+        is_joinable: false,
+    };
     MAPPED.with(|list| list.try_push(mapped)).or(Err(Errno::NOMEM))
 }
 
 pub fn unlist(header: &Header) {
-    MAPPED.with(|list| list.retain(|mapped| mapped.start != header.range().start));
+    MAPPED.with(|list| list.retain(|mapped| mapped.start != header.name()));
 }
 
 /// Maps a part of a file once more, in an earlier mapping that has all of it, and gives its address there. If there is
@@ -41,7 +49,7 @@ pub fn unlist(header: &Header) {
 pub fn join_earlier((file, offset): Source, length: usize, own: Option<&Header>) -> Option<usize> {
     let (identity, length) = (Identity::of(file).ok()?, length.checked_next_multiple_of(PAGE_SIZE)?);
     let (offsets, may_offer) =
-        (offset..offset.checked_add(length as u64)?, !commons::is_in_programs_section());
+        (offset..offset.checked_add(length as u64)?, is_alone() || commons::may_publish());
     let join = |header: &mut Header| {
         let part = header.showing(&offsets);
         let is_whole =
@@ -80,8 +88,8 @@ fn warn_of_rivals() {
     static ONCE: std::sync::Once = std::sync::Once::new();
     ONCE.call_once(|| {
         runtime::warn(format_args!(
-            "two mappings of one file overlap, and neither will show what is stored to the other; first map all that \
-             is needed, for writing"
+            "two mappings of one file overlap, and each shows what is stored to the other only after msync or munmap; \
+             first map all that is needed, for writing"
         ))
     });
 }
@@ -94,17 +102,96 @@ fn for_each(wanted: impl Fn(&Mapped) -> bool, work: impl Fn(&mut Header)) {
     });
 }
 
-/// Writes back all mappings, as the program exits.
-pub fn before_exit() {
-    if are_any() {
-        for_each(|_| true, |header| header.write_back(header.range(), Occasion::Exiting));
+/// Writes a part of a mapping back for the program, and has other mappings of those bytes show it.
+pub fn write_back_part(header: &mut Header, part: Range<usize>, occasion: Occasion) {
+    header.write_back(part.clone(), occasion);
+    if header.twin_of(0..0).is_some() {
+        show_to_rivals(header.file.identity, &header.offsets_of(part), header.name());
     }
+}
+
+/// The mapping named `writer` has those bytes already.
+fn show_to_rivals(file: Identity, offsets: &Range<u64>, writer: usize) {
+    if MAPPED.glance_at(|list| list.iter().filter(|mapped| mapped.file == file).count()) > 1 {
+        for_each(
+            |mapped| mapped.file == file && mapped.start != writer,
+            |it| it.catch_up_with_rival(offsets),
+        );
+        publish_quietly();
+    }
+}
+
+/// Has all mappings show what other programs have written to their files.
+pub fn catch_up_with_outside() {
+    if are_any() && !runtime::in_handler() {
+        for_each(|_| true, Header::catch_up_with_outside);
+        publish_quietly();
+    }
+}
+
+/// What a mapping has caught up with was stored under the runtime's locks, so no mutex of the program's would pass it on.
+/// The thread may be in the middle of a function on a stream.
+fn publish_quietly() {
+    runtime::privately(super::publish_contents);
+}
+
+/// Takes a range that is being unmapped or replaced out of the mappings that were placed there. Gives those of which
+/// nothing is left.
+pub fn vacate(range: &Range<usize>) -> Vec<&'static mut Header> {
+    if !MAPPED.glance_at(|list| list.iter().any(|mapped| mapped.is_placed)) {
+        return Vec::new();
+    }
+    MAPPED.with(|list| {
+        let placed = list.iter().filter(|mapped| mapped.is_placed).filter_map(|it| Header::around(it.start));
+        let vacate = |header: &mut Header| {
+            !header.clamp(range.clone()).is_empty() && header.recount(range.clone(), |_| -1)
+        };
+        placed.filter_map(|header| header.locked(vacate).then_some(header)).collect()
+    })
+}
+
+static WERE_ANY_AT_BARRIER: Flag = Flag::new();
+
+/// To be told of each call by which the program synchronises.
+pub fn note_call(call: &Call) {
+    if let Call::Ask(Question::Barrier(_)) = call {
+        WERE_ANY_AT_BARRIER.set(MAPPED.glance_at(|list| list.iter().any(|mapped| mapped.is_writable)));
+    }
+}
+
+/// Whether any file was mapped for writing when this thread last came to a barrier. It cannot look while it waits there.
+pub fn were_any_at_barrier() -> bool {
+    WERE_ANY_AT_BARRIER.get()
+}
+
+/// Whether any is now, even by a thread that this one has heard nothing from.
+pub fn are_any_writable() -> bool {
+    MAPPED.with(|list| list.iter().any(|mapped| mapped.is_writable))
+}
+
+/// Shows this thread every saved store, under whichever lock it was made. What is to be on the disk must have them all.
+pub fn gather_saved_stores() {
+    if !is_alone() {
+        runtime::call(Call::Ask(Question::Round)).expect("a round is never refused");
+    }
+}
+
+fn write_back_all(occasion: Occasion) {
+    if are_any_writable() {
+        gather_saved_stores();
+        for_each(|mapped| mapped.is_writable, |header| header.write_back(header.range(), occasion));
+    }
+}
+
+/// Writes back all mappings, as the program ends.
+pub fn before_exit() {
+    write_back_all(Occasion::Exiting);
 }
 
 /// Writes them back for another program that is about to be started, and may read their files.
 pub fn before_spawn() {
     if are_any() && !runtime::in_handler() {
-        for_each(|mapped| mapped.is_writable, |header| header.write_back(header.range(), Occasion::Reading));
+        write_back_all(Occasion::Reading);
     }
 }
 
@@ -135,6 +222,17 @@ impl MappedFile {
         Some(Self { file, reopened: None, identity: Identity::of(file).ok()?, size: status.st_size as u64 })
     }
 
+    /// The same for a file that a call names.
+    fn named(folder: c_int, path: &CStr) -> Option<Self> {
+        // Closing this kind of descriptor drops no record lock.
+        let path = path.to_owned();
+        let open = move || {
+            rustix::fs::openat(folder_at(folder), path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
+        };
+        let reopened = Reopened::new(runtime::on_private_stack(open).ok()?);
+        Self::here(reopened.number()).map(|file| Self { reopened: Some(reopened), ..file })
+    }
+
     /// Where the program's descriptor is in the file now.
     fn offset(&self, descriptor: c_int) -> Option<u64> {
         if self.reopened.is_some() { Some(Opened::of(descriptor)?.offset) } else { tell(self.file).ok() }
@@ -144,6 +242,7 @@ impl MappedFile {
     pub fn write_back(&self, offsets: Range<u64>) {
         let is_its = |mapped: &Mapped| mapped.file == self.identity;
         for_each(is_its, |header| header.write_back(header.showing(&offsets), Occasion::Reading));
+        show_to_rivals(self.identity, &offsets, 0);
     }
 
     /// Has its mappings show what has changed at these offsets.
@@ -165,7 +264,12 @@ impl MappedFile {
             }
         };
         for_each(|mapped| mapped.file == self.identity, refresh);
+        publish_quietly();
     }
+}
+
+fn folder_at(folder: c_int) -> BorrowedFd<'static> {
+    if folder == libc::AT_FDCWD { rustix::fs::CWD } else { borrow(folder) }
 }
 
 /// What a call writes to, with that file if it is known to be mapped.
@@ -178,7 +282,18 @@ pub struct Target {
 /// Writes back what a call is about to read, or to overwrite: another thread could write those stores back just after it.
 /// Gives its target, if that is a file that is mapped, or may be by then.
 pub fn before(call: SystemCall) -> Option<Target> {
+    if let Some((folder, path, length)) = call.named_truncation() {
+        writers::enrol();
+        let mapped = (!runtime::in_handler() && are_any()).then(|| MappedFile::named(folder, path))??;
+        mapped.write_back(length..u64::MAX);
+        let span = Span { descriptor: mapped.file.as_raw_fd(), offset: Some(length), length: TO_END };
+        return Some(Target { span, mapped: Some(mapped), truncates: true });
+    }
     let (source, target) = (call.source(), call.target());
+    let syncs = [libc::SYS_fsync, libc::SYS_fdatasync].contains(&call.number);
+    if syncs && MappedFile::of(call.arguments[0] as c_int).is_some() {
+        gather_saved_stores();
+    }
     source.and_then(write_back);
     let span @ Span { descriptor, .. } = target?;
     let is_watched =
@@ -214,7 +329,14 @@ impl Target {
         };
         match offset {
             Some(start) if self.truncates => mapped.catch_up(start..mapped.size.max(start)),
-            Some(start) => mapped.catch_up(start..start.saturating_add(length)),
+            Some(start) => {
+                mapped.catch_up(start..start.saturating_add(length));
+                // With `O_APPEND`, Linux writes at the end whatever the offset.
+                let size = regular(mapped.file.as_raw_fd()).map_or(0, |status| status.st_size as u64);
+                if size > mapped.size && size != start.saturating_add(result as u64) {
+                    mapped.catch_up(size.saturating_sub(result as u64)..size);
+                }
+            }
             None => mapped
                 .offset(descriptor)
                 .into_iter()
@@ -244,18 +366,5 @@ pub fn refuse_handlers_writes() {
         stop(format_args!(
             "wrote to a mapped file in a signal handler, and the mapping may not show that; write outside the handler"
         ));
-    }
-}
-
-/// Whether this thread can write to files with no look at their mappings, until it calls [`after_unwatched_writes`].
-pub fn are_surely_none() -> bool {
-    writers::is_enrolled() && !are_any()
-}
-
-/// Has the mappings that were made meanwhile show what has been written through these descriptors.
-pub fn after_unwatched_writes(descriptors: impl Iterator<Item = c_int>) {
-    if !are_surely_none() {
-        writers::enrol();
-        descriptors.filter_map(MappedFile::of).for_each(|mapped| mapped.catch_up(0..u64::MAX));
     }
 }

@@ -32,10 +32,6 @@ pub fn may_enrol() -> bool {
     !is_alone() && !runtime::in_handler()
 }
 
-pub fn is_enrolled() -> bool {
-    IS_ENROLLED.load(SeqCst)
-}
-
 /// False if this thread was enrolled already.
 pub fn enrol() -> bool {
     let is_new = may_enrol() && !IS_ENROLLED.swap(true, SeqCst);

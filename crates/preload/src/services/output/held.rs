@@ -58,13 +58,20 @@ impl Held {
     }
 
     /// How much of it must be out before a call by which the program synchronises.
-    pub fn owed_before(&mut self, call: &Call) -> usize {
+    ///
+    /// Any unlock may hand the turn to print to another thread, whenever the text was written. But none could print while
+    /// this one has the stream locked.
+    pub fn owed_before(&mut self, call: &Call, is_locked: bool) -> usize {
         match call {
             Call::Lock(_) | Call::TryLock(_) => {
                 self.is_recent = false;
                 0
             }
-            Call::Unlock(_) | Call::UnlockOwn(_) if !self.is_recent && !self.text.contains(&b'\n') => 0,
+            Call::Unlock(_) | Call::UnlockOwn(_)
+                if is_locked && !self.is_recent && !self.text.contains(&b'\n') =>
+            {
+                0
+            }
             _ => self.text.len(),
         }
     }
@@ -94,16 +101,22 @@ mod tests {
     }
 
     #[test]
-    fn an_unlock_sends_an_unfinished_line_only_if_its_section_added_to_it() {
+    fn an_unlock_sends_an_unfinished_line_however_old() {
         let mut held = holding(b"sum: ");
-        assert_eq!([Call::Lock(LOCK), Call::Unlock(LOCK)].map(|call| held.owed_before(&call)), [0, 0]);
+        assert_eq!([Call::Lock(LOCK), Call::Unlock(LOCK)].map(|call| held.owed_before(&call, false)), [0, 5]);
+    }
+
+    #[test]
+    fn in_a_locked_stream_it_does_so_only_if_its_section_added_to_it() {
+        let mut held = holding(b"sum: ");
+        assert_eq!([Call::Lock(LOCK), Call::Unlock(LOCK)].map(|call| held.owed_before(&call, true)), [0, 0]);
         held.add(b"7");
-        assert_eq!(held.owed_before(&Call::Unlock(LOCK)), 6);
+        assert_eq!(held.owed_before(&Call::Unlock(LOCK), true), 6);
     }
 
     #[test]
     fn an_unlock_sends_a_finished_line_however_old() {
         let mut held = holding(b"one\ntwo");
-        assert_eq!([Call::Lock(LOCK), Call::Unlock(LOCK)].map(|call| held.owed_before(&call)), [0, 7]);
+        assert_eq!([Call::Lock(LOCK), Call::Unlock(LOCK)].map(|call| held.owed_before(&call, true)), [0, 7]);
     }
 }

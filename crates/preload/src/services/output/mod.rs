@@ -1,15 +1,19 @@
 //! Standard output and error, in the order that the program's synchronisation gives them.
 //!
 //! `main`'s process writes them for all threads. libc empties its buffer whenever that is full, so what it writes in the
-//! middle of a call on `stdout` is held back: no other thread's output may come between the parts of one `printf`.
+//! middle of a call on either stream is held back: no other thread's output may come between the parts of one `printf`.
 //! An unfinished line is held back too, unless the program is about to let another thread go on from it. Threads that take
 //! turns may well be printing one line together.
+//!
+//! What is held back is sent however the program ends. If it cannot be written, no call is there to fail, so the error
+//! is *owed*: it marks the stream, and the program's next `fflush` or `fclose` gives it.
 //!
 //! A rank in a job that restarts holds back its unfinished line too, so that it is part of the checkpoint.
 
 mod held;
 
-use crate::base::context::{Flag, MAIN, ProcessWide, in_program, is_alone, is_rank, me};
+use crate::base::context::{Flag, MAIN, ProcessWide, in_program, is_alone, is_deputy, is_rank, me};
+use crate::base::errors::last_error;
 use crate::base::stream_fields::{__fpending, buffered, note_failure, stderr, stdout};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{iostreams, signals, stop};
@@ -17,20 +21,20 @@ use crate::remote;
 use crate::restart::files;
 use held::Held;
 use libc::{FILE, c_int};
-use lockclock::runtime;
+use lockclock::interpose::fail;
+use lockclock::{next, runtime};
 use lockclock_protocol::call::Call;
 use rustix::io::Errno;
 use serde_bytes::ByteBuf;
 use std::os::fd::AsRawFd;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI32, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
 
 unsafe extern "C" {
     fn __fbufsize(stream: *mut FILE) -> usize;
     fn __flbf(stream: *mut FILE) -> c_int;
     fn __fpurge(stream: *mut FILE);
-    safe fn fcloseall() -> c_int;
 }
 
 /// The buffers in front of the two descriptors, by address.
@@ -44,11 +48,16 @@ struct Streams {
 
 static STREAMS: OnceLock<Streams> = OnceLock::new();
 static LINES: ProcessWide<[Held; 2]> = ProcessWide::new([Held::EMPTY; 2]);
-/// Whether some of what libc still has in its buffers may be on its way to `main`.
-static IS_SENDING: Flag = Flag::new();
-/// How many calls on `stdout` this thread is in, and how many of those are `flockfile`s.
-static CALLS: AtomicUsize = AtomicUsize::new(0);
-static LOCKINGS: AtomicUsize = AtomicUsize::new(0);
+/// Where the bytes of the write in progress come from, or 0. A buffer still has them, though they have been taken.
+static SENDING_FROM: AtomicUsize = AtomicUsize::new(0);
+/// Whether this thread is printing, which takes as long as the reader of the job's output likes.
+pub static IS_AWAITING_READER: Flag = Flag::new();
+static IS_PAST_MAIN: Flag = Flag::new();
+/// The error that is owed on each stream, or 0.
+static OWED: [AtomicI32; 2] = [const { AtomicI32::new(0) }; 2];
+/// How many calls on each stream this thread is in, and how many of those are `flockfile`s.
+static CALLS: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
+static LOCKINGS: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
 
 fn streams() -> &'static Streams {
     STREAMS.get().expect("they are found before the program runs")
@@ -94,94 +103,157 @@ pub fn before(call: &Call) {
     if !runtime::in_handler() {
         flush_streams();
     }
-    let is_cut = |line: &mut Held| line.owed_before(call) > 0;
-    if LOCKINGS.load(Relaxed) > 0 && !runtime::in_handler() && LINES.with(|lines| is_cut(&mut lines[0])) {
+    let is_cut = |line: &mut Held| line.owed_before(call, true) > 0;
+    let is_locked = is_locked();
+    if is_locked && !runtime::in_handler() && LINES.with(|lines| is_cut(&mut lines[0])) {
         stop(format_args!(
             "synchronised while it had stdout locked with flockfile, so another thread's output could come between the \
              parts of its own; print under a mutex instead"
         ));
     }
     for index in 0..2 {
-        _ = send(index, |line| line.owed_before(call));
+        send_unasked(index, |line| line.owed_before(call, is_locked && index == 0));
     }
 }
 
 /// Empties libc's and C++'s buffers for the two descriptors.
 pub fn flush_streams() {
-    iostreams::flush();
+    iostreams::flush_own_buffers();
+    (0..2).for_each(flush_stream);
+}
+
+fn flush_stream(index: usize) {
+    let stream = streams().files[index] as *mut FILE;
     // SAFETY: the standard streams last as long as the process.
-    unsafe {
-        for file in streams().files.map(|file| file as *mut FILE) {
-            if __fpending(file) > 0 {
-                libc::fflush(file);
-            }
-        }
+    if unsafe { __fpending(stream) > 0 && next!(fn fflush(*mut FILE) -> c_int)(stream) != 0 } {
+        owe(index, last_error());
     }
 }
 
-/// Whether a stream is `stdout`, and other threads may be writing to theirs.
-fn is_shared_output(stream: *mut FILE) -> bool {
-    in_program() && !is_alone() && stream.addr() == streams().files[0]
+/// Notes the error of a write that the program has not asked for, or was told had been made: here, and in `main`.
+fn owe(index: usize, error: c_int) {
+    let note = |(index, error): (usize, c_int)| {
+        OWED[index].store(error, Relaxed);
+        mark_failed(index);
+    };
+    note((index, error));
+    if !is_printer() && !IS_PAST_MAIN.get() {
+        // If `main` is gone, so is the job.
+        remote::try_ask(MAIN, note, (index, error));
+    }
 }
 
-/// Runs a call on one of this thread's streams. If that is `stdout`, no other thread's output comes between its parts.
+fn mark_failed(index: usize) {
+    STREAMS.get().inspect(|streams| note_failure(streams.files[index] as _));
+}
+
+/// The result of the program's `fflush` or `fclose`, given that of libc's. Null stands for all streams.
+pub fn with_owed(stream: *mut FILE, result: c_int) -> c_int {
+    let Some(streams) = STREAMS.get().filter(|_| in_program()) else { return result };
+    let meant = (0..2).filter(|&index| [0, streams.files[index]].contains(&stream.addr()));
+    meant.map(|index| OWED[index].swap(0, Relaxed)).max().filter(|&error| error != 0).map_or(result, fail)
+}
+
+/// Which of the two a stream is, if other threads may be writing to theirs.
+fn shared_index(stream: *mut FILE) -> Option<usize> {
+    if in_program() && !is_alone() { index_of_stream(stream) } else { None }
+}
+
+/// Runs a call on one of this thread's streams. If that is one of the two, no other thread's output comes between its parts.
 pub fn keeping_whole<R>(stream: *mut FILE, work: impl FnOnce() -> R) -> R {
-    if !is_shared_output(stream) {
-        return work();
-    }
-    CALLS.fetch_add(1, Relaxed);
+    let Some(index) = shared_index(stream) else { return work() };
+    begin_call(index);
     let result = work();
-    end_call(stream);
+    end_call(index);
     result
 }
 
 /// To be told of each `flockfile`. All up to its `funlockfile` counts as one call.
 pub fn note_locked(stream: *mut FILE) {
-    if is_shared_output(stream) {
-        CALLS.fetch_add(1, Relaxed);
-        LOCKINGS.fetch_add(1, Relaxed);
+    if let Some(index) = shared_index(stream) {
+        begin_call(index);
+        LOCKINGS[index].fetch_add(1, Relaxed);
     }
 }
 
 pub fn note_unlocked(stream: *mut FILE) {
-    if is_shared_output(stream) && LOCKINGS.load(Relaxed) > 0 {
-        LOCKINGS.fetch_sub(1, Relaxed);
-        end_call(stream);
+    if let Some(index) = shared_index(stream).filter(|&index| LOCKINGS[index].load(Relaxed) > 0) {
+        LOCKINGS[index].fetch_sub(1, Relaxed);
+        end_call(index);
     }
 }
 
+/// All that is written to standard output (0) or error (1) is to stay together, until [`end_call`].
+pub fn begin_call(index: usize) {
+    CALLS[index].fetch_add(1, Relaxed);
+}
+
 /// If the first part of some call is held back, the rest is in libc's buffer. They go together.
-fn end_call(stream: *mut FILE) {
+pub fn end_call(index: usize) {
     // SAFETY: the standard streams last as long as the process, and libc is not using this one.
-    let buffered = unsafe { buffered(stream) };
-    let is_due = |[line, _]: &mut [Held; 2]| line.len() > 0 && (sends_lines() || line.is_due(buffered));
-    if CALLS.load(Relaxed) == 1 && LINES.with(is_due) {
-        // SAFETY: as above.
-        unsafe { libc::fflush(stream) };
-        if send(0, |line| line.len()).is_err() {
-            note_failure(stream);
+    let buffered = unsafe { buffered(streams().files[index] as _) };
+    let is_due = |line: &Held| line.len() > 0 && (index == 0 && sends_lines() || line.is_due(buffered));
+    if CALLS[index].load(Relaxed) == 1 {
+        if LINES.with(|lines| is_due(&lines[index])) {
+            flush_stream(index);
+            send_unasked(index, |line| line.len());
+        } else if index == 1 {
+            // A message is wanted at once, and only its unfinished line can wait.
+            send_unasked(index, |line| line.whole_lines(line.len()));
         }
     }
-    CALLS.fetch_sub(1, Relaxed);
+    CALLS[index].fetch_sub(1, Relaxed);
 }
 
 /// Sends on the unfinished lines.
 pub fn flush_own() {
-    (0..2).for_each(|index| _ = send(index, |line| line.len()));
+    (0..2).for_each(|index| send_unasked(index, |line| line.len()));
 }
 
-/// Flushes every file as `exit` does, without waiting for a lock or for `main`. For the process's first thread.
-pub fn flush_all() {
+/// Whether this thread is in the middle of a write to either descriptor.
+pub fn is_sending() -> bool {
+    SENDING_FROM.load(Relaxed) != 0
+}
+
+/// Which of the two a stream is, if either.
+pub fn index_of_stream(stream: *mut FILE) -> Option<usize> {
+    streams().files.iter().position(|&file| file == stream.addr())
+}
+
+/// Whether this thread is within `flockfile(stdout)`.
+pub fn is_locked() -> bool {
+    LOCKINGS[0].load(Relaxed) > 0
+}
+
+/// Sends on all that this thread has printed. It will print no more, so it may be in the middle of a call.
+pub fn flush_for_good() {
+    if !is_sending() {
+        iostreams::flush_own_buffers();
+    }
+    for (index, stream) in streams().files.map(|file| file as *mut FILE).into_iter().enumerate() {
+        // SAFETY: the standard streams last as long as the process.
+        unsafe {
+            if buffered(stream).as_ptr_range().contains(&(SENDING_FROM.load(Relaxed) as _)) {
+                __fpurge(stream);
+            }
+        }
+        flush_stream(index);
+    }
+    if !IS_PAST_MAIN.get() {
+        flush_own();
+    }
+}
+
+/// The same once the job has ended, and `main` may be gone. For the process's first thread, whose writes are not trapped.
+pub fn flush_without_main() {
     LINES.with(|lines| {
         for (index, line) in lines.iter_mut().enumerate() {
+            // No program is left to be told, and `exit` tells of no such error either.
             _ = write_all(index, &line.take(line.len()));
         }
     });
-    if IS_SENDING.get() {
-        // SAFETY: the standard streams last as long as the process.
-        unsafe { __fpurge(streams().files[0] as _) };
-    }
-    fcloseall();
+    IS_PAST_MAIN.set(true);
+    flush_for_good();
 }
 
 /// Notes that `main` is about to close or replace a descriptor.
@@ -206,7 +278,6 @@ pub fn before_spawn() {
     files::before(lockclock_sys::warden::Change::Spawn);
     static HAS_WARNED: Flag = Flag::new();
     flush_own();
-    remote::ahead::finish();
     if me() != MAIN && is_redirected() && !HAS_WARNED.replace(true) {
         runtime::warn(format_args!(
             "the program has redirected its output, but what a thread starts still writes to the job's; start it in main"
@@ -221,16 +292,22 @@ fn index_of(descriptor: c_int) -> Option<usize> {
 /// Does the program's `write` or `writev`, if it is to the job's output and other threads may be writing too.
 pub fn write_output(call: SystemCall) -> Emulated {
     let index = index_of(call.arguments[0] as c_int)?;
-    let is_in_call = index == 0 && CALLS.load(Relaxed) > 0;
+    let is_in_call = CALLS[index].load(Relaxed) > 0;
     let goes_to_file = || LINES.with(|lines| lines[index].may_be_passed());
     if is_alone() && !is_rank() || !is_in_call && goes_to_file() {
         return None;
     }
     // Reading them may fault, which must not happen under the lock that the job's end needs.
     let bytes = call.places(1).collect::<Vec<_>>().concat();
+    if STREAMS.get().is_some_and(|streams| streams.inodes[0] == streams.inodes[1]) && CALLS[1 - index].load(Relaxed) == 0
+    {
+        // Both lead to one place, where what this thread wrote to the other must come first.
+        send_unasked(1 - index, |line| line.len());
+    }
+    let earlier = SENDING_FROM.swap(call.arguments[1], Relaxed);
     let sent = send(index, |line| {
         line.add(&bytes);
-        if index != 0 || is_rank() {
+        if index != 0 && !is_in_call || is_rank() {
             line.whole_lines(bytes.len())
         } else if !is_in_call && line.is_due(&[]) {
             line.len()
@@ -238,7 +315,15 @@ pub fn write_output(call: SystemCall) -> Emulated {
             0
         }
     });
+    SENDING_FROM.store(earlier, Relaxed);
     Some(sent.map(|()| bytes.len()))
+}
+
+/// A [`send`] that is no part of a write of the program's.
+fn send_unasked(index: usize, choose: impl FnOnce(&mut Held) -> usize) {
+    if let Err(error) = send(index, choose) {
+        owe(index, error.raw_os_error());
+    }
 }
 
 /// Writes as many bytes of a line as `choose` says. They are dropped if that fails, as libc drops them.
@@ -249,19 +334,19 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
             lines[index].take(length)
         });
         let is_tagged = || streams().is_tagged && !is_redirected();
+        let was_waiting = IS_AWAITING_READER.replace(true);
         let outcome = if text.is_empty() || is_rank() {
             write_all(index, &text)
         } else if is_printer() || is_tagged() {
             print((index, text.into()))
         } else {
-            IS_SENDING.set(index == 0);
             let outcome = remote::try_ask(MAIN, print, (index, text.into())).unwrap_or(Ok(()));
-            IS_SENDING.set(false);
             if outcome == Err(libc::EPIPE) {
                 signals::raise(libc::SIGPIPE);
             }
             outcome
         };
+        IS_AWAITING_READER.set(was_waiting);
         outcome.map_err(Errno::from_raw_os_error)
     })
 }
@@ -274,6 +359,11 @@ fn print((index, text): (usize, ByteBuf)) -> Result<(), c_int> {
     runtime::pause::forbidden(|| {
         let _turn = TURNS[index].lock().expect("never poisoned");
         write_all(index, &text)
+    })
+    .inspect_err(|_| {
+        if is_deputy() {
+            mark_failed(index);
+        }
     })
 }
 

@@ -57,7 +57,22 @@ fn visit(function: Function, folder: *mut DIR, position: c_long, reads: bool) ->
     outcome.unwrap_or_else(|error| (fail(error).into(), ByteBuf::new()))
 }
 
+/// For a deputy: `fdopendir`. `None` if the descriptor is not this worker's.
+fn open(descriptor: c_int) -> Option<Result<usize, c_int>> {
+    // SAFETY: it takes no pointer.
+    let folder = descriptors::is_own(descriptor).then(|| unsafe { libc::fdopendir(descriptor) })?;
+    Some(if folder.is_null() { Err(last_error()) } else { Ok(folder.addr()) })
+}
+
 interposers! {
+    /// It is made where its descriptor is, since only that process stays for as long as it is open.
+    fn [fdopendir](descriptor: c_int) -> *mut DIR as real where in_program() => {
+        let attempt = || match descriptors::owner_of(descriptor) {
+            Some(owner) => Some(remote::ask(owner, open, descriptor)??.map_err(fail).unwrap_or(0) as _),
+            None => Some(real(descriptor)),
+        };
+        descriptors::with_owners(attempt).unwrap_or_else(|| (fail(libc::EBADF), std::ptr::null_mut()).1)
+    };
     fn [readdir, readdir64](folder: *mut DIR, unused: c_long) -> c_long as real where is_foreign(folder) => {
         let (_, bytes) = visit(real, folder, 0, true);
         let entry = ENTRIES.with(|entries| &raw mut **entries.entry(folder.addr()).or_insert_with(|| Box::new(std::mem::zeroed())));

@@ -2,7 +2,7 @@
 
 use super::proxy::{self, is_foreign};
 use super::visit::{Operation, open};
-use super::{AT_END, FAILED, fields, standard_input};
+use super::{AT_END, FAILED, fields, retired, standard_input};
 use crate::base::context::{in_program, is_deputy, me};
 use crate::base::interposers::interposers;
 use crate::base::stop;
@@ -12,9 +12,19 @@ use crate::remote::descriptors;
 use libc::{FILE, c_char, c_int};
 use lockclock::interpose::fail;
 use lockclock::runtime;
+use std::cell::Cell;
 use std::ffi::CStr;
 
 type Text = *const c_char;
+
+thread_local! {
+    static IS_OPENING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether libc is opening a stream for this thread. Its descriptor must then be in this process too.
+pub fn is_opening() -> bool {
+    IS_OPENING.get()
+}
 
 /// Runs a function that opens a stream, and gives the stream a page of its own.
 pub fn opening(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
@@ -22,7 +32,10 @@ pub fn opening(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
     let Some(page) = page else {
         return open();
     };
-    match pages::placing(page, open) {
+    let was_opening = IS_OPENING.replace(true);
+    let placed = pages::placing(page, open);
+    IS_OPENING.set(was_opening);
+    match placed {
         (stream, _) if stream.addr() == page => pages::list(page),
         (stream, is_used) => return if is_used { stream } else { (libcs::free(page), stream).1 },
     }
@@ -39,10 +52,52 @@ pub fn reopening(stream: *mut FILE, reopen: impl FnOnce() -> *mut FILE) -> *mut 
     reopen()
 }
 
-/// The real lock is taken by the first RPC that follows, so this always gives success.
-pub fn lock(stream: *mut FILE) -> c_int {
+/// The real lock is taken by the first RPC that follows.
+pub fn lock(stream: *mut FILE) {
     proxy::with(stream.addr(), |proxy| proxy.depth += 1);
-    0
+}
+
+/// Takes the real lock at once. False if it `is_try`, and another thread has it.
+pub fn lock_now(stream: *mut FILE, is_try: bool) -> bool {
+    proxy::with(stream.addr(), |proxy| {
+        if is_try && !proxy.is_locked {
+            // A visit that is refused must carry nothing.
+            proxy.settle();
+        }
+        proxy.depth += 1;
+        let operation = if is_try { Operation::Try } else { Operation::Nothing };
+        let is_refused = !proxy.is_locked && (proxy.drain(), proxy.visit(operation).0).1 == Err(libc::EBUSY);
+        if is_refused {
+            (proxy.depth, proxy.is_locked) = (proxy.depth - 1, false);
+        }
+        !is_refused
+    })
+}
+
+/// `fopen` of a name such as `/dev/stdin`, if that stands for another thread's descriptor. The stream is made where that is.
+///
+/// # Safety
+/// Both must be C strings.
+pub unsafe fn open_by_descriptors_name(path: Text, mode: Text) -> Option<*mut FILE> {
+    // SAFETY: the caller's promise.
+    unsafe {
+        (in_program() && !path.is_null()).then(|| descriptors::owner_by_name(CStr::from_ptr(path)))??;
+        let letters = CStr::from_ptr(mode).to_bytes();
+        let flags = match letters.first()? {
+            b'r' => 0,
+            b'w' => libc::O_CREAT | libc::O_TRUNC,
+            b'a' => libc::O_CREAT | libc::O_APPEND,
+            _ => return None,
+        };
+        let access = match (letters.contains(&b'+'), flags) {
+            (true, _) => libc::O_RDWR,
+            (false, 0) => libc::O_RDONLY,
+            (false, _) => libc::O_WRONLY,
+        };
+        let closing = if letters.contains(&b'e') { libc::O_CLOEXEC } else { 0 };
+        let descriptor = libc::open(path, flags | access | closing, 0o666);
+        Some(if descriptor < 0 { std::ptr::null_mut() } else { fdopen(descriptor, mode) })
+    }
 }
 
 pub fn unlock(stream: *mut FILE) {
@@ -52,6 +107,29 @@ pub fn unlock(stream: *mut FILE) {
             proxy.settle();
         }
     });
+}
+
+/// Runs a call that writes to a foreign stream in pieces, and sends those together. It gives -1 if that fails.
+pub fn gathering(stream: *mut FILE, call: impl FnOnce() -> c_int) -> c_int {
+    let was_gathering = proxy::with(stream.addr(), |proxy| {
+        proxy.depth += 1;
+        std::mem::replace(&mut proxy.is_gathering, true)
+    });
+    let result = call();
+    let sent = proxy::with(stream.addr(), |proxy| {
+        (proxy.depth, proxy.is_gathering) = (proxy.depth - 1, was_gathering);
+        let sent = proxy.send_gathered();
+        if proxy.depth == 0 && proxy.is_locked {
+            proxy.settle();
+        }
+        sent
+    });
+    sent.map_or_else(fail, |()| result)
+}
+
+/// `setvbuf` of a foreign stream.
+pub fn set_buffering(stream: *mut FILE, mode: c_int) -> c_int {
+    apply(stream, Operation::Buffer(mode))
 }
 
 /// `fread` of a foreign stream, in bytes.
@@ -80,7 +158,9 @@ fn apply(stream: *mut FILE, operation: Operation) -> c_int {
     visit(stream, operation).map_or_else(fail, |result| result as c_int)
 }
 
-fn close(stream: *mut FILE, operation: Operation, close_own: impl FnOnce() -> c_int) -> c_int {
+/// `fclose`, or `pclose` if it `is_pipe`.
+pub fn close(stream: *mut FILE, is_pipe: bool, close_own: impl FnOnce() -> c_int) -> c_int {
+    let operation = if is_pipe { Operation::ClosePipe } else { Operation::Close };
     if !is_foreign(stream) {
         pages::unlist(stream.addr());
         return close_own();
@@ -95,29 +175,42 @@ fn close(stream: *mut FILE, operation: Operation, close_own: impl FnOnce() -> c_
 
 interposers! {
     fn [fdopen](descriptor: c_int, mode: Text) -> *mut FILE as real => {
-        let Some(owner) = in_program().then(|| descriptors::owner_of(descriptor)).flatten() else {
-            return opening(|| real(descriptor, mode));
-        };
         // A deputy could not write to a descriptor that is elsewhere, so the stream is opened where that is.
-        let opened = remote::ask(owner, open, (descriptor, CStr::from_ptr(mode).into()));
-        opened.unwrap_or(Err(libc::EBADF)).map_err(fail).unwrap_or(0) as _
+        let attempt = || match in_program().then(|| descriptors::owner_of(descriptor)).flatten() {
+            Some(owner) => Some(remote::ask(owner, open, (descriptor, CStr::from_ptr(mode).into()))??.map_err(fail).unwrap_or(0) as _),
+            None => Some(opening(|| real(descriptor, mode))),
+        };
+        descriptors::with_owners(attempt).unwrap_or_else(|| (fail(libc::EBADF), std::ptr::null_mut()).1)
     };
     fn [tmpfile, tmpfile64]() -> *mut FILE as real => opening(|| real());
-    fn [fflush, fflush_unlocked](stream: *mut FILE) -> c_int as real => {
-        if stream.is_null() && in_program() {
-            flush_others();
-        }
-        if is_foreign(stream) { apply(stream, Operation::Flush) } else { real(stream) }
-    };
-    fn [fclose](stream: *mut FILE) -> c_int as real => close(stream, Operation::Close, || real(stream));
-    fn [pclose](stream: *mut FILE) -> c_int as real => close(stream, Operation::ClosePipe, || real(stream));
+    /// The flags of `stdin` are always there, so no fault says that its proxy must be built.
+    fn [feof, feof_unlocked, ferror, ferror_unlocked, clearerr, clearerr_unlocked, getc, fgetc, _IO_getc, __uflow](stream: *mut FILE)
+        -> c_int as real => (catch_up(stream), real(stream)).1;
+    fn [ungetc](byte: c_int, stream: *mut FILE) -> c_int as real => (catch_up(stream), real(byte, stream)).1;
+    fn [getchar]() -> c_int as real => (catch_up(standard_input() as _), real()).1;
 }
 
-/// `fflush(NULL)` reaches every thread's streams.
-fn flush_others() {
-    let outputs = proxy::streams().into_iter().filter(|&stream| stream != standard_input());
-    outputs.for_each(|stream| _ = apply(stream as _, Operation::Flush));
-    for owner in descriptors::owners().into_iter().filter(|&owner| owner != me()) {
-        remote::try_ask(owner, |()| super::flush_own(), ());
+fn catch_up(stream: *mut FILE) {
+    if stream.addr() == standard_input() && is_foreign(stream) {
+        proxy::with(stream.addr(), |_| ());
     }
+}
+
+/// `fflush`. With null, it reaches every thread's streams.
+pub fn flush(stream: *mut FILE, flush_own: impl FnOnce() -> c_int) -> c_int {
+    if is_foreign(stream) {
+        return apply(stream, Operation::Flush);
+    } else if !(stream.is_null() && in_program()) {
+        return flush_own();
+    }
+    let flush_there = |()| {
+        let mut result = retired::take_owed(0);
+        retired::flush_own(|_, error| result = Err(error));
+        result
+    };
+    let others = descriptors::owners().into_iter().filter(|&owner| owner != me());
+    // A process that is gone has closed its streams, or else its death is the program's news.
+    let results: Vec<_> = others.filter_map(|owner| remote::try_ask(owner, flush_there, ())).collect();
+    let own = flush_own();
+    results.into_iter().find_map(Result::err).map_or(own, fail)
 }

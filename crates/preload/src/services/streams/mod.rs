@@ -4,47 +4,54 @@
 //! then builds a stream of libc's at the same address, whose reads, writes and seeks are RPCs to the real one. So
 //! every function of libc works on it, and so do the macros that reach into a `FILE`.
 //!
-//! Why it is safe. A proxy lasts only until its thread next synchronises. Until then it may hold writes back, since
-//! no other thread can know that they were made. It reads ahead only while its deputy holds the real stream's lock.
+//! Why it is safe. A write is in the real stream before its call returns, and has that stream's result. A proxy knows
+//! only the flags and what was pushed back, and lasts only until its thread next synchronises or is told something. It
+//! reads ahead only while its deputy holds the real stream's lock.
+//!
+//! Nobody watches over the process of a thread that has ended, so its streams [keep nothing](retire) in their buffers.
 
 mod folders;
 mod functions;
 mod proxy;
+mod retired;
 mod seeks;
 mod visit;
 
-pub use functions::{lock, opening, read_foreign, reopening, unlock};
-pub use proxy::{build_at, discard_all, is_foreign, read_input, send_held_back, start};
+pub use functions::{
+    close, flush, gathering, is_opening, lock, lock_now, open_by_descriptors_name, opening, read_foreign,
+    reopening, set_buffering, unlock,
+};
+pub use proxy::{build_at, discard_all, is_foreign, read_input, start};
+pub use retired::retire;
 pub use seeks::{before_seek, note_jobs_files};
 
 use crate::base::stream_fields::*;
 use crate::heap::pages;
 use libc::{FILE, c_int};
+use lockclock::next;
 
 unsafe extern "C" {
     static mut _IO_2_1_stdin_: [u8; 0];
-    fn flockfile(stream: *mut FILE);
-    fn ftrylockfile(stream: *mut FILE) -> c_int;
-    fn funlockfile(stream: *mut FILE);
     fn getc_unlocked(stream: *mut FILE) -> c_int;
+}
+
+/// libc's own. The program's `flockfile` also passes its writes on.
+unsafe fn flockfile(stream: *mut FILE) {
+    // SAFETY: the caller has it open.
+    unsafe { next!(fn flockfile(*mut FILE))(stream) }
+}
+
+unsafe fn ftrylockfile(stream: *mut FILE) -> c_int {
+    // SAFETY: as above.
+    unsafe { next!(fn ftrylockfile(*mut FILE) -> c_int)(stream) }
+}
+
+unsafe fn funlockfile(stream: *mut FILE) {
+    // SAFETY: as above.
+    unsafe { next!(fn funlockfile(*mut FILE))(stream) }
 }
 
 /// Every process has its standard input's stream at this address. Only `main`'s is real.
 pub fn standard_input() -> usize {
     (&raw const _IO_2_1_stdin_).addr()
-}
-
-/// Flushes the streams that this process has opened, but for those that some thread is using.
-pub fn flush_own() {
-    pages::for_each(|stream| {
-        // SAFETY: it is open for as long as it has its page.
-        unsafe {
-            if ftrylockfile(stream) == 0 {
-                if __fpending(stream) > 0 {
-                    libc::fflush(stream);
-                }
-                funlockfile(stream);
-            }
-        }
-    });
 }

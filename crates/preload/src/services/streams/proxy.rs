@@ -4,18 +4,17 @@ use super::visit::{Description, Operation, Report, Visit, describe};
 use super::*;
 use crate::base::context::{Flag, MAIN, Solo, in_program, me};
 use crate::base::{arenas, layout, signals, stop};
-use crate::remote::{ahead, mapped};
+use crate::remote::mapped;
 use crate::{remote, synchronisation};
 use libc::{c_char, c_void, off_t};
 use lockclock::interpose::fail;
-use lockclock::{next, runtime};
+use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use std::collections::{BTreeMap, VecDeque};
 
-/// Writes are sent at the end of a line once there are so many, and at the end of any call after the second.
-const BATCH_BYTES: usize = 64 << 10;
-const LARGEST_BATCH: usize = 1 << 20;
+/// The most that is gathered of one call's writes before they are sent.
+const MAX_GATHERED: usize = 1 << 20;
 const STATUS: c_int = AT_END | FAILED;
 
 pub(super) struct Proxy {
@@ -23,7 +22,9 @@ pub(super) struct Proxy {
     owner: WorkerId,
     /// What the real stream was like when this was built.
     real: Description,
-    held_back: Vec<u8>,
+    /// What the call in progress has written so far, if that `is_gathering`.
+    gathered: Vec<u8>,
+    pub is_gathering: bool,
     /// Bytes that have been read from the real stream, and not by the program.
     ahead: VecDeque<u8>,
     /// How many times the program has locked it, and whether the deputy holds the real lock.
@@ -44,7 +45,8 @@ unsafe extern "C" {
 }
 
 static PROXIES: Solo<BTreeMap<usize, Proxy>> = Solo::new();
-static HAS_HELD_BACK: Flag = Flag::new();
+/// False only if there is none. Every synchronisation asks.
+static MAY_HAVE_ANY: Flag = Flag::new();
 /// Whether pushed-back bytes are being taken out of a proxy, which must then read no others.
 static IS_DRAINING: Flag = Flag::new();
 
@@ -107,8 +109,10 @@ fn build(stream: usize) {
         let copied = STATUS | NO_READS | NO_WRITES;
         fields(stream).flags = fields(stream).flags & !copied | real.flags & copied;
     }
-    let (held_back, ahead) = Default::default();
-    let proxy = Proxy { stream, owner, real, held_back, ahead, depth: 0, is_locked: false };
+    let (gathered, ahead) = Default::default();
+    let proxy =
+        Proxy { stream, owner, real, gathered, is_gathering: false, ahead, depth: 0, is_locked: false };
+    MAY_HAVE_ANY.set(true);
     PROXIES.with(|proxies| proxies.insert(stream, proxy));
 }
 
@@ -122,28 +126,17 @@ pub(super) fn with<R>(stream: usize, work: impl FnOnce(&mut Proxy) -> R) -> R {
     })
 }
 
-pub(super) fn streams() -> Vec<usize> {
+fn streams() -> Vec<usize> {
     PROXIES.with(|proxies| proxies.keys().copied().collect())
-}
-
-/// Sends the writes that are held back, as before anything that may sleep or be seen from outside.
-pub fn send_held_back() {
-    if HAS_HELD_BACK.get() {
-        PROXIES.with(|proxies| {
-            HAS_HELD_BACK.set(false);
-            let writers = proxies.values_mut().filter(|proxy| !proxy.held_back.is_empty());
-            writers.for_each(|proxy| _ = proxy.visit(Operation::Nothing));
-        });
-    }
 }
 
 /// Ends the proxies, as the thread synchronises. Those that it has locked stay, and so do all in a signal handler,
 /// which may have interrupted a function that is using one.
 pub fn discard_all() {
-    if !runtime::in_handler() {
+    if MAY_HAVE_ANY.get() && !runtime::in_handler() {
         streams().into_iter().filter(|&stream| with(stream, |proxy| proxy.depth == 0)).for_each(discard);
+        MAY_HAVE_ANY.set(!streams().is_empty());
     }
-    send_held_back();
 }
 
 pub(super) fn discard(stream: usize) {
@@ -156,12 +149,7 @@ pub(super) fn discard(stream: usize) {
                 rustix::mm::munmap(stream as _, PAGE_SIZE).expect("it was mapped");
             }
         }
-        let mut proxy = PROXIES.with(|proxies| proxies.remove(&stream)).expect("it has been built");
-        if !proxy.held_back.is_empty() {
-            // Only a proxy that `setlinebuf` has given a buffer writes as it is closed.
-            let visit = proxy.pack(Operation::Nothing, proxy.real.flags);
-            remote::ask_with(proxy.owner, Visit::run, visit, &[&proxy.held_back], || false);
-        }
+        PROXIES.with(|proxies| proxies.remove(&stream));
     });
 }
 
@@ -188,8 +176,9 @@ impl Proxy {
     pub fn settle(&mut self) {
         self.drain();
         let differs = (self.real.flags ^ *self.flags()) & STATUS != 0;
-        if self.is_locked || differs || !self.ahead.is_empty() || !self.held_back.is_empty() {
-            _ = self.catch_up();
+        if self.is_locked || differs || !self.ahead.is_empty() {
+            // It writes nothing, so it fails only if the stream is gone, which the next call is told.
+            _ = self.visit(Operation::Nothing);
         }
     }
 
@@ -207,14 +196,20 @@ impl Proxy {
 
     /// Has the real stream catch up with this one, and then do `operation`. Gives its result, and what it has read.
     pub fn visit(&mut self, operation: Operation) -> (Result<i64, c_int>, Vec<u8>) {
+        let gathered = std::mem::take(&mut self.gathered);
+        let (report, read) = self.exchange(&gathered, operation);
+        (report.result, read)
+    }
+
+    fn exchange(&mut self, written: &[u8], operation: Operation) -> (Report, Vec<u8>) {
         let reads = matches!(operation, Operation::Read(_) | Operation::ReadAhead);
         if self.real.is_channel && !reads {
             synchronisation::publish_in_passing();
         }
-        let (visit, written) = (self.pack(operation, *self.flags()), std::mem::take(&mut self.held_back));
+        let visit = self.pack(operation, *self.flags());
         let (report, read) =
-            remote::ask_with(self.owner, Visit::run, visit, &[&written], signals::is_signalled)
-                .unwrap_or((Report { result: Err(libc::EIO), flags: FAILED }, Vec::new()));
+            remote::ask_with(self.owner, Visit::run, visit, &[written], signals::is_signalled)
+                .unwrap_or((Report { result: Err(libc::EIO), taken: 0, flags: FAILED }, Vec::new()));
         self.real.flags = self.real.flags & !STATUS | report.flags & STATUS;
         *self.flags() = *self.flags() & !STATUS | report.flags & STATUS;
         if report.result == Err(libc::EPIPE) {
@@ -223,7 +218,7 @@ impl Proxy {
         if self.real.is_channel && reads {
             synchronisation::refresh();
         }
-        (report.result, read)
+        (report, read)
     }
 
     /// Reads up to `count` bytes. An error is `None` if the read is to be made again once the handlers have run.
@@ -240,29 +235,19 @@ impl Proxy {
         (read, result.map(drop).map_err(|error| Some(error).filter(is_final)))
     }
 
-    fn write(&mut self, bytes: &[u8]) -> Result<i64, c_int> {
-        self.held_back.extend_from_slice(bytes);
-        let ends_line = bytes.ends_with(b"\n");
-        HAS_HELD_BACK.set(true);
-        if self.real.flags & UNBUFFERED != 0 || ends_line && self.real.flags & LINE_BUFFERED != 0 {
-            self.visit(Operation::Nothing).0
-        } else if ends_line && self.held_back.len() >= BATCH_BYTES || self.held_back.len() >= LARGEST_BATCH {
-            self.catch_up()
-        } else {
-            Ok(0)
+    /// Gives how many of the bytes were taken, and the error if that is not all.
+    fn write(&mut self, bytes: &[u8]) -> (usize, Result<(), c_int>) {
+        if !self.is_gathering {
+            let report = self.exchange(bytes, Operation::Nothing).0;
+            return (report.taken, report.result.map(drop));
         }
+        self.gathered.extend_from_slice(bytes);
+        let result = if self.gathered.len() < MAX_GATHERED { Ok(()) } else { self.send_gathered() };
+        (result.map_or(0, |()| bytes.len()), result)
     }
 
-    /// Has the real stream catch up with this one. It need not wait for a regular file.
-    fn catch_up(&mut self) -> Result<i64, c_int> {
-        if !(self.real.is_file && ahead::is_allowed()) {
-            return self.visit(Operation::Nothing).0;
-        }
-        let visit = self.pack(Operation::Nothing, *self.flags());
-        self.real.flags = self.real.flags & !STATUS | *self.flags() & STATUS;
-        let run = |visit: Visit, bulk: &mut _| visit.run(bulk).result.map(drop);
-        remote::send_ahead(self.owner, run, visit, &[&std::mem::take(&mut self.held_back)]);
-        Ok(0)
+    pub fn send_gathered(&mut self) -> Result<(), c_int> {
+        if self.gathered.is_empty() { Ok(()) } else { self.visit(Operation::Nothing).0.map(drop) }
     }
 }
 
@@ -299,14 +284,23 @@ unsafe extern "C" fn read(stream: usize, buffer: *mut u8, _: usize) -> isize {
 unsafe extern "C" fn write(stream: usize, bytes: *const u8, count: usize) -> isize {
     // SAFETY: libc passes that many bytes.
     let bytes = unsafe { std::slice::from_raw_parts(bytes, count) };
-    let result = PROXIES.with(|proxies| proxies.get_mut(&stream).expect("it has been built").write(bytes));
-    result.map_or_else(|error| fail(error).max(0) as isize, |_| count as isize)
+    let (taken, result) = with(stream, |proxy| proxy.write(bytes));
+    if let Err(error) = result {
+        fail(error);
+    }
+    taken as isize
 }
 
 unsafe extern "C" fn seek(stream: usize, position: *mut off_t, from: c_int) -> c_int {
     // SAFETY: libc passes a good pointer.
     let position = unsafe { &mut *position };
-    let result = with(stream, |proxy| proxy.visit(Operation::Seek(*position, from)).0);
+    let result = with(stream, |proxy| {
+        // A seek by nothing is how libc asks for the position. The program's own do not come here.
+        if (*position, from) != (0, libc::SEEK_CUR) {
+            proxy.visit(Operation::Seek(*position, from)).0?;
+        }
+        proxy.visit(Operation::Tell).0
+    });
     result.map_or_else(fail, |found| {
         *position = found;
         0

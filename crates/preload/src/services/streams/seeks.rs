@@ -1,6 +1,6 @@
-//! Seeking in the standard streams.
+//! Seeking in another thread's stream, and in the standard ones.
 //!
-//! A thread's `stdin` seeks in `main`'s. But the job's output reaches its file through a socket, and its input may come
+//! A seek is made in the real stream, as the program made it. But the job's output reaches its file through a socket, and its input may come
 //! through a pipe. A seek in those fails, and since programs seldom check that, it stops the job.
 
 use super::functions::visit;
@@ -58,28 +58,24 @@ pub fn before_seek(descriptor: c_int, offset: off_t, from: c_int) {
     }
 }
 
-fn is_mains_input(stream: *mut FILE) -> bool {
-    stream.addr() == standard_input() && is_foreign(stream)
-}
-
 interposers! {
     fn [fseeko, fseeko64, fseek](stream: *mut FILE, offset: off_t, from: c_int) -> c_int as real
-        where stream.addr() == standard_input() && in_program() => {
-        if offset != 0 || [SEEK_SET, SEEK_END].contains(&from) {
+        where in_program() => {
+        if stream.addr() == standard_input() && (offset != 0 || [SEEK_SET, SEEK_END].contains(&from)) {
             refuse_if_carried(STDIN_FILENO);
         }
         if is_foreign(stream) { visit(stream, Operation::Seek(offset, from)).map_or_else(fail, |_| 0) } else { real(stream, offset, from) }
     };
-    fn [ftello, ftello64, ftell](stream: *mut FILE) -> off_t where is_mains_input(stream)
-        => visit(stream, Operation::Seek(0, SEEK_CUR)).unwrap_or_else(|error| fail(error).into());
-    fn [rewind](stream: *mut FILE) where is_mains_input(stream) => {
+    fn [ftello, ftello64, ftell](stream: *mut FILE) -> off_t where is_foreign(stream)
+        => visit(stream, Operation::Tell).unwrap_or_else(|error| fail(error).into());
+    fn [rewind](stream: *mut FILE) where is_foreign(stream) => {
         fseeko(stream, 0, SEEK_SET);
         libc::clearerr(stream);
     };
     /// An `fpos_t` begins with the offset.
-    fn [fsetpos, fsetpos64](stream: *mut FILE, position: *const off_t) -> c_int where is_mains_input(stream)
+    fn [fsetpos, fsetpos64](stream: *mut FILE, position: *const off_t) -> c_int where is_foreign(stream)
         => fseeko(stream, *position, SEEK_SET);
-    fn [fgetpos, fgetpos64](stream: *mut FILE, position: *mut off_t) -> c_int where is_mains_input(stream) => {
+    fn [fgetpos, fgetpos64](stream: *mut FILE, position: *mut off_t) -> c_int where is_foreign(stream) => {
         *position = ftello(stream);
         (*position).min(0) as c_int
     };

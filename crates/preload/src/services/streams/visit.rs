@@ -12,6 +12,11 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ffi::CString;
 
+unsafe extern "C" {
+    /// Gives a stream its buffer, unless it has one. That is when libc sees that it is a terminal.
+    fn _IO_doallocbuf(stream: *mut FILE);
+}
+
 /// One turn at a stream, under its lock. Its parts are done in the order of the fields, and what is written
 /// comes before the operation.
 #[derive(Serialize, Deserialize)]
@@ -30,11 +35,17 @@ pub struct Visit {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Operation {
     Nothing,
+    /// The same, but `EBUSY` if another thread has the lock.
+    Try,
     /// Reads so many bytes, or up to the end.
     Read(usize),
     /// Reads a byte, and then as much of its line as is in the buffer.
     ReadAhead,
     Seek(i64, c_int),
+    /// Gives the position. Unlike a seek by nothing, it neither ends a series of writes nor drops what was pushed back.
+    Tell,
+    /// `setvbuf`, with a buffer of libc's.
+    Buffer(c_int),
     Flush,
     Close,
     /// The same for a stream of `popen`.
@@ -46,6 +57,8 @@ pub enum Operation {
 pub struct Report {
     /// What the operation returned, or the first `errno`.
     pub result: Result<i64, c_int>,
+    /// How many of the bytes that were to be written the stream has taken.
+    pub taken: usize,
     /// The stream's flags afterwards.
     pub flags: c_int,
 }
@@ -56,7 +69,6 @@ pub struct Description {
     pub descriptor: c_int,
     pub orientation: c_int,
     pub is_channel: bool,
-    pub is_file: bool,
     pub is_read_ahead_by_cin: bool,
 }
 
@@ -85,15 +97,15 @@ pub fn describe(stream: usize) -> Option<Description> {
         exists(stream).then(|| unsafe { fields(stream) })?;
     let is_read_ahead_by_cin = stream == standard_input() && iostreams::is_input_private();
     let is_channel = descriptors::is_channel(descriptor);
-    let is_file = descriptors::regular(descriptor).is_some();
-    Some(Description { flags, descriptor, orientation, is_channel, is_file, is_read_ahead_by_cin })
+    Some(Description { flags, descriptor, orientation, is_channel, is_read_ahead_by_cin })
 }
 
-/// `fdopen`.
-pub fn open((descriptor, mode): (c_int, CString)) -> Result<usize, c_int> {
+/// `fdopen`. `None` if the descriptor is not this worker's.
+pub fn open((descriptor, mode): (c_int, CString)) -> Option<Result<usize, c_int>> {
+    descriptors::is_own(descriptor).then_some(())?;
     // SAFETY: the mode is a C string.
     let stream = unsafe { libc::fdopen(descriptor, mode.as_ptr()) };
-    if stream.is_null() { Err(last_error()) } else { Ok(stream.addr()) }
+    Some(if stream.is_null() { Err(last_error()) } else { Ok(stream.addr()) })
 }
 
 impl Visit {
@@ -101,18 +113,26 @@ impl Visit {
     pub fn run(self, bulk: &mut Vec<u8>) -> Report {
         let (stream, written) = (self.stream as *mut FILE, std::mem::take(bulk));
         if !exists(self.stream) {
-            return Report { result: Err(libc::EBADF), flags: FAILED };
+            return Report { result: Err(libc::EBADF), taken: 0, flags: FAILED };
         }
         // SAFETY: it is open, and the program does not close a stream that another thread is using.
         unsafe {
             if !LOCKED.with_borrow_mut(|locked| locked.0.remove(&self.stream)) {
-                flockfile(stream);
+                if self.operation != Operation::Try {
+                    flockfile(stream);
+                } else if ftrylockfile(stream) != 0 {
+                    return Report { result: Err(libc::EBUSY), taken: 0, flags: fields(self.stream).flags };
+                }
             }
             fields(self.stream).flags = fields(self.stream).flags & !self.cleared | self.raised;
             self.unread.iter().rev().for_each(|&byte| _ = libc::ungetc(byte.into(), stream));
-            let count = libc::fwrite(written.as_ptr().cast(), 1, written.len(), stream);
-            let written = if count == written.len() { Ok(()) } else { Err(last_error()) };
+            let taken = libc::fwrite(written.as_ptr().cast(), 1, written.len(), stream);
+            let mut written = if taken == written.len() { Ok(()) } else { Err(last_error()) };
+            retired::write_through(stream);
             let closes = matches!(self.operation, Operation::Close | Operation::ClosePipe);
+            if closes || matches!(self.operation, Operation::Flush | Operation::Seek(..)) {
+                written = written.and(retired::take_owed(self.stream));
+            }
             if closes {
                 funlockfile(stream);
             }
@@ -123,7 +143,7 @@ impl Visit {
             } else if !closes {
                 funlockfile(stream);
             }
-            Report { result: written.and(result), flags }
+            Report { result: written.and(result), taken, flags }
         }
     }
 }
@@ -133,7 +153,7 @@ impl Operation {
         // SAFETY: the caller's promise.
         let result = unsafe {
             match self {
-                Self::Nothing => 0,
+                Self::Nothing | Self::Try => 0,
                 Self::Read(count) => read_bytes(stream, count, read),
                 Self::ReadAhead => {
                     let result = read_bytes(stream, 1, read);
@@ -143,10 +163,9 @@ impl Operation {
                     }
                     result
                 }
-                // That is how libc asks for the position, which must not drop what was pushed back.
-                Self::Seek(0, libc::SEEK_CUR) => libc::ftello(stream),
-                Self::Seek(offset, from) if libc::fseeko(stream, offset, from) == 0 => libc::ftello(stream),
-                Self::Seek(..) => -1,
+                Self::Tell => libc::ftello(stream),
+                Self::Seek(offset, from) => libc::fseeko(stream, offset, from).into(),
+                Self::Buffer(mode) => libc::setvbuf(stream, std::ptr::null_mut(), mode, 0).into(),
                 Self::Flush => libc::fflush(stream).into(),
                 Self::Close => libc::fclose(stream).into(),
                 Self::ClosePipe => libc::pclose(stream).into(),
@@ -161,14 +180,16 @@ unsafe fn read_bytes(stream: *mut FILE, count: usize, read: &mut Vec<u8>) -> i64
     read.resize(count, 0);
     // SAFETY: the caller's promise, and the buffer is as long.
     unsafe {
-        let failed_before = fields(stream.addr()).flags & FAILED;
-        fields(stream.addr()).flags &= !(AT_END | FAILED);
+        // Before it fills such a stream, libc would look at the variable `stdout`, which may lie in a shared page.
+        _IO_doallocbuf(stream);
+        let kept = fields(stream.addr()).flags & (FAILED | UNBUFFERED | LINE_BUFFERED);
+        fields(stream.addr()).flags &= !(AT_END | kept);
         let (count, error) =
             remote::interruptibly(|| (libc::fread(read.as_mut_ptr().cast(), 1, count, stream), last_error()));
         read.truncate(count);
         let flags = &mut fields(stream.addr()).flags;
         let has_failed = *flags & FAILED != 0;
-        *flags = if error == libc::EINTR { *flags & !FAILED } else { *flags } | failed_before;
+        *flags = if error == libc::EINTR { *flags & !FAILED } else { *flags } | kept;
         if has_failed { fail(error).into() } else { 0 }
     }
 }

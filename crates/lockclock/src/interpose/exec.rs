@@ -1,0 +1,59 @@
+//! A rank that replaces itself with another program never leaves the job, so it [hands in](hand_in) its writes first.
+//!
+//! Some of these functions are variadic. So each is a jump to libc's own, with the caller's arguments as they were.
+#![cfg(target_arch = "x86_64")]
+
+use super::Next;
+use crate::runtime::hand_in;
+use std::arch::naked_asm;
+use std::ffi::c_void;
+
+extern "C" fn before(function: &Next) -> *mut c_void {
+    hand_in();
+    function.address()
+}
+
+/// Calls [`before`] for the function in `r11`, and goes on there.
+#[unsafe(naked)]
+unsafe extern "C" fn pass_on() {
+    naked_asm!(
+        ".irp register, rdi, rsi, rdx, rcx, r8, r9, rax",
+        "push \\register",
+        ".endr",
+        "mov rdi, r11",
+        "call {before}",
+        "mov r11, rax",
+        ".irp register, rax, r9, r8, rcx, rdx, rsi, rdi",
+        "pop \\register",
+        ".endr",
+        "jmp r11",
+        before = sym before,
+    )
+}
+
+macro_rules! replacements {
+    ($($name:ident),+) => {
+        $(
+            mod $name {
+                pub static REAL: super::Next = super::Next::new(concat!(stringify!($name), "\0"));
+            }
+            #[unsafe(naked)]
+            #[unsafe(no_mangle)]
+            unsafe extern "C" fn $name() {
+                naked_asm!("lea r11, [rip + {}]", "jmp {}", sym $name::REAL, sym pass_on)
+            }
+        )+
+
+        /// They are looked up at the start, since a child of `vfork` must take no lock.
+        #[used]
+        #[unsafe(link_section = ".init_array")]
+        static CONSTRUCTOR: extern "C" fn() = {
+            extern "C" fn look_up() {
+                $($name::REAL.address();)+
+            }
+            look_up
+        };
+    };
+}
+
+replacements!(execl, execle, execlp, execv, execve, execvp, execvpe, fexecve);

@@ -1,0 +1,15 @@
+//! What a thread has been told to do because another is [ending the program](crate::process::ending).
+
+use super::context::{Flag, in_program};
+use super::signals;
+use lockclock_sys::process::JOB_ENDED;
+
+/// Whether this process's thread is to halt, and has not yet.
+pub static IS_WANTED: Flag = Flag::new();
+
+/// To be called where no stream is in the middle of anything. A thread that only prints is seldom found at such a place.
+pub fn take_chance() {
+    if IS_WANTED.get() && in_program() {
+        signals::raise(JOB_ENDED);
+    }
+}

@@ -1,0 +1,218 @@
+//! The part of a thread that does not end the program itself.
+//!
+//! A signal has it halt, at a place where the program's own handler could run. It flushes its streams there, as `exit`
+//! would, without waiting for their locks. The same signal from its node says that the job has ended.
+
+use crate::base::context::{ACTIVE, Flag, IS_PROGRAMS, MAIN, ProcessWide, me};
+use crate::base::halting::IS_WANTED;
+use crate::base::interposers::interposers;
+use crate::base::signal_set::Signals;
+use crate::base::signals::{self, own_process, own_thread};
+use crate::base::stream_fields::{fields, is_locked, unflushed};
+use crate::remote::descriptors;
+use crate::services::{mappings, output};
+use crate::trap::dispatch;
+use crate::{atomics, fortran};
+use libc::{FILE, c_int, siginfo_t};
+use lockclock::next;
+use lockclock::runtime::{self, Deadline};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::Call;
+use lockclock_sys::process::JOB_ENDED;
+use serde::{Deserialize, Serialize};
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+/// How long a thread that is found in the middle of using a stream runs on, to reach a better place.
+const FINISHING_TIME: Duration = Duration::from_millis(200);
+/// The longest that a deputy waits before it tells the conductor how things stand.
+const REPORT_GAP: Duration = Duration::from_millis(100);
+/// Its sleeps meanwhile double from the first of these to the second.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(50);
+const LONGEST_SLEEP: Duration = Duration::from_millis(2);
+
+/// What a thread is to do once it has halted.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Order {
+    /// `None` if it is to wait for another order. Otherwise it sends on its output, and perhaps flushes its files.
+    pub flushes_files: Option<bool>,
+    pub publishes: bool,
+    /// It is to conduct the end for this thread.
+    pub stands_in_for: Option<WorkerId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Progress {
+    Running,
+    Halted,
+    /// It waits for the reader of the job's output.
+    Printing,
+    Done,
+    /// It has flushed, but cannot stand in.
+    AtBarrier,
+}
+
+struct State {
+    /// The latest, and when the first came.
+    order: Option<(Order, Instant)>,
+    progress: Progress,
+}
+
+static STATE: ProcessWide<State> = ProcessWide::new(State { order: None, progress: Progress::Running });
+/// Whether a signal is on its way to the thread, or waits for it to leave the runtime.
+static IS_SIGNALLED: Flag = Flag::new();
+static IS_ADOPTED: Flag = Flag::new();
+static CONDUCT: OnceLock<fn(Order, WorkerId)> = OnceLock::new();
+
+unsafe extern "C" {
+    safe fn fcloseall() -> c_int;
+}
+
+pub fn start(conduct: fn(Order, WorkerId)) {
+    CONDUCT.get_or_init(|| conduct);
+    runtime::reserve_signal(JOB_ENDED, handle);
+}
+
+/// Says that the process's first thread runs the program from now on, as it does after `main`'s `pthread_exit`.
+pub fn note_adopted() {
+    IS_ADOPTED.set(true);
+}
+
+/// Says that this process's thread has ended, published and flushed.
+pub fn note_retired() {
+    STATE.with(|state| state.progress = Progress::Done);
+}
+
+/// For a deputy: passes an order on to the thread.
+pub fn tell(order: Order) {
+    let is_running = STATE.with(|state| {
+        state.order = Some((order, state.order.map_or_else(Instant::now, |(_, since)| since)));
+        state.progress == Progress::Running
+    });
+    if is_running {
+        IS_WANTED.set(true);
+        signal_thread();
+    }
+}
+
+fn signal_thread() {
+    IS_SIGNALLED.set(true);
+    signals::send_here(if IS_ADOPTED.get() { own_process() } else { signals::programs_thread() }, JOB_ENDED);
+}
+
+/// The same, and waits a little for it to be carried out.
+pub fn attend(order: Order) -> Progress {
+    tell(order);
+    let (deadline, mut sleep) = (Deadline::after(REPORT_GAP), SHORTEST_SLEEP);
+    loop {
+        match STATE.with(|state| state.progress) {
+            progress @ (Progress::Done | Progress::AtBarrier) => return progress,
+            _ if deadline.has_passed() && output::IS_AWAITING_READER.get() => return Progress::Printing,
+            progress if deadline.has_passed() => return progress,
+            Progress::Running if !IS_SIGNALLED.get() => signal_thread(),
+            _ => {}
+        }
+        Deadline::after(sleep).sleep();
+        sleep = LONGEST_SLEEP.min(2 * sleep);
+    }
+}
+
+/// False if the signal is the program's own.
+fn handle(info: &siginfo_t) -> bool {
+    // SAFETY: a signal to one thread has a sender.
+    let sender = (info.si_code == libc::SI_TKILL).then(|| unsafe { info.si_pid() });
+    if sender.is_some_and(|sender| sender != own_process()) && own_thread() == own_process() {
+        flush_and_exit();
+    }
+    let (Some((_, since)), progress) = STATE.with(|state| (state.order, state.progress)) else {
+        return false;
+    };
+    // SAFETY: they are open.
+    let is_amid_call = || output::is_sending() || unflushed().any(|stream| unsafe { is_locked(stream) });
+    if progress == Progress::Running
+        && IS_PROGRAMS.get()
+        && (since.elapsed() > FINISHING_TIME || !is_amid_call())
+    {
+        runtime::pause::forbidden(obey);
+    }
+    IS_SIGNALLED.set(false);
+    true
+}
+
+/// Halts the calling thread for good, and has it carry out its order once that has come.
+pub fn obey() -> ! {
+    Signals::ALL_BUT_TRAPS.block_exactly();
+    IS_WANTED.set(false);
+    STATE.with(|state| state.progress = Progress::Halted);
+    // Other threads would wait for that lock where they cannot halt.
+    if !runtime::is_in_call() {
+        atomics::kept::give_up_quietly();
+    }
+    let (order, flushes_files) = loop {
+        match STATE.with(|state| state.order) {
+            Some((order @ Order { flushes_files: Some(flushes_files), .. }, _)) => {
+                break (order, flushes_files);
+            }
+            _ => Deadline::after(LONGEST_SLEEP / 4).sleep(),
+        }
+    };
+    // One that is at a barrier has published.
+    let can_call = (order.publishes || order.stands_in_for.is_some()) && runtime::give_up_call();
+    if can_call {
+        let keeps_sections = runtime::welcome().job.outlives_workers();
+        let call = if keeps_sections { Call::PublishAroundSections } else { Call::Publish };
+        runtime::call(call).expect("a publication is never refused");
+        mappings::note_names();
+    }
+    output::flush_for_good();
+    if flushes_files {
+        runtime::privately(flush_files);
+    }
+    let progress = match order.stands_in_for {
+        Some(_) if !can_call => Progress::AtBarrier,
+        Some(absent) => (CONDUCT.get().expect("it is set first")(order, absent), Progress::Done).1,
+        None => Progress::Done,
+    };
+    STATE.with(|state| state.progress = progress);
+    Signals::ALL_BUT_TRAPS.without(JOB_ENDED).block_exactly();
+    loop {
+        Deadline::after(Duration::from_secs(1 << 20)).sleep();
+    }
+}
+
+/// A pipe or a socket is left until the job has ended, since its reader may be a thread that has halted.
+fn flush_files() {
+    if me() == MAIN {
+        fortran::close_units();
+    }
+    // SAFETY: they are open.
+    let is_due = |&stream: &*mut FILE| unsafe {
+        output::index_of_stream(stream).is_none()
+            && !descriptors::is_channel(fields(stream.addr()).descriptor)
+    };
+    for stream in unflushed().filter(is_due) {
+        // SAFETY: as above. `exit` tells nobody of an error here either.
+        unsafe { next!(fn fflush_unlocked(*mut FILE) -> c_int)(stream) };
+    }
+}
+
+/// For the process's first thread, once the job has ended. There is much to do only if nobody has conducted that.
+fn flush_and_exit() -> ! {
+    IS_PROGRAMS.set(false);
+    dispatch::stop_watching();
+    dispatch::watch_thread();
+    output::flush_without_main();
+    let (order, progress) = STATE.with(|state| (state.order, state.progress));
+    if order.is_none_or(|(order, _)| order.flushes_files != Some(false)) {
+        fcloseall();
+        if me() == MAIN && progress == Progress::Running {
+            fortran::flush_units();
+        }
+    }
+    runtime::at_once(0)
+}
+
+interposers! {
+    /// `SIGRTMAX`. The last signal cannot be blocked, so the program is not told of it.
+    fn [__libc_current_sigrtmax]() -> c_int as real where ACTIVE.get() => real().min(JOB_ENDED - 1);
+}

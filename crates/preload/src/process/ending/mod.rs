@@ -1,0 +1,183 @@
+//! The one sequence by which a threads program ends: by `exit` in any thread, `_exit`, `quick_exit` or a fatal signal.
+//!
+//! The thread that ends the program *conducts* it, while the job still runs:
+//!
+//! 1. It tells `main`'s process, which lets only the first such thread go on.
+//! 2. Each other thread [halts](halt) where it is, publishes what it has stored to mappings, and flushes.
+//! 3. `main` does so last, since all output passes through it and all Fortran's units are its.
+//! 4. The mappings are written back, as of every saved write.
+//! 5. Its process ends, and that gives the job its status.
+//!
+//! Why it is safe. The status does not exist until the last step. So a thread that crashes or is killed before it has
+//! flushed is an ordinary death, which every machine hears of. Only `exit` flushes files, as in one process.
+
+mod halt;
+
+pub use halt::{note_adopted, note_retired};
+
+use crate::base::context::{Flag, MAIN, in_program, is_alone, is_child, me};
+use crate::base::signal_set::Signals;
+use crate::base::stop;
+use crate::services::{mappings, output};
+use crate::{atomics, fortran, remote, restart};
+use halt::{Order, Progress};
+use lockclock::runtime::{self, Deadline};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::{Answer, Call, Question, Refusal};
+use lockclock_protocol::job::{Ending, OnFailure};
+use lockclock_sys::warden::FromWorker;
+use std::collections::BTreeSet;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+/// How long a process may leave a request unanswered. It has then been stopped, or its machine is lost.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a thread may take to halt, and then to flush. After that it is left to flush once the job has ended, as one
+/// must that waits for a lock which a halted thread holds.
+const HALT_PATIENCE: Duration = Duration::from_secs(2);
+const FLUSH_PATIENCE: Duration = Duration::from_secs(60);
+/// How many threads are asked to conduct in the place of one that cannot.
+const MAX_STAND_INS: u32 = 1024;
+
+static HAS_BEGUN: Flag = Flag::new();
+/// In `main`'s process: who ends the program.
+static CONDUCTOR: OnceLock<WorkerId> = OnceLock::new();
+
+/// How the program ends.
+#[derive(Clone, Copy)]
+pub struct Manner {
+    /// `None` for a signal.
+    pub status: Option<i32>,
+    pub flushes_files: bool,
+}
+
+pub fn start() {
+    halt::start(|order, absent| conduct(order, absent, false));
+    runtime::on_crash(|| finish(Manner { status: None, flushes_files: false }));
+}
+
+/// Does all that must come before the end of the calling thread's process.
+pub fn finish(manner: Manner) {
+    if !in_program() || is_child() || HAS_BEGUN.replace(true) {
+        return;
+    }
+    // No handler may run, and none could tell: in one process the program would be gone by now.
+    Signals::ALL_BUT_TRAPS.block_exactly();
+    runtime::pause::forbidden(|| {
+        output::flush_own();
+        let may_go_on = runtime::welcome().job.on_failure() == OnFailure::Continue && me() != MAIN;
+        if manner.status.is_none() && may_go_on {
+            return;
+        }
+        if restart::is_active() {
+            runtime::privately(|| restart::ask_control(&FromWorker::Ending));
+        }
+        let can_call = runtime::give_up_call();
+        if !can_call && !mappings::transfers::were_any_at_barrier() {
+            // The others will flush once the job has ended.
+            return;
+        }
+        let order =
+            Order { flushes_files: Some(manner.flushes_files), publishes: false, stands_in_for: None };
+        if !is_alone() && !claim() {
+            halt::obey();
+        } else if can_call {
+            atomics::kept::give_up_quietly();
+            conduct(order, me(), manner.status == Some(0));
+        } else {
+            find_stand_in(order, manner);
+        }
+    });
+}
+
+/// False if another thread has begun to end the program.
+fn claim() -> bool {
+    let claim = |claimant| {
+        let is_first = *CONDUCTOR.get_or_init(|| claimant) == claimant;
+        if is_first && claimant != MAIN {
+            halt::tell(Order { flushes_files: None, publishes: false, stands_in_for: None });
+        }
+        is_first
+    };
+    remote::ask_until(MAIN, claim, me(), Deadline::after(ANSWER_PATIENCE)) != Some(false)
+}
+
+/// Steps 2 to 4. The thread that is `absent` has done its part. If the program `has_succeeded`, it fails for any thread
+/// that could not flush.
+fn conduct(order: Order, absent: WorkerId, has_succeeded: bool) {
+    if !is_alone() {
+        let order =
+            Order { publishes: mappings::transfers::are_any_writable(), stands_in_for: None, ..order };
+        let mut patience = HALT_PATIENCE;
+        for thread in others().into_iter().rev().filter(|&thread| thread != absent) {
+            match see_through(thread, order, patience) {
+                Ok(Progress::Running) => patience = Duration::ZERO,
+                Ok(_) => {}
+                // The warden of a job that restarts goes back instead.
+                Err(how) if has_succeeded && !restart::is_active() => stop(format_args!(
+                    "found that {} {how} as the program ended, so what it had buffered may be lost",
+                    runtime::welcome().job.name_of(thread)
+                )),
+                Err(_) => {}
+            }
+        }
+    }
+    if me() == MAIN && order.flushes_files == Some(true) && absent == MAIN {
+        fortran::close_units();
+    }
+    mappings::transfers::before_exit();
+}
+
+/// The other threads that have not ended, and `main`.
+fn others() -> BTreeSet<WorkerId> {
+    let is_alive = |&thread: &WorkerId| runtime::call(Call::Alive(thread)) == Ok(Answer::Alive(true));
+    let living = (1..).map(WorkerId).filter(is_alive).take_while(|&thread| remote::exists(thread));
+    living.chain([MAIN]).filter(|&thread| thread != me()).collect()
+}
+
+/// Has a thread carry out an order, and gives how far it came, or what befell it.
+fn see_through(thread: WorkerId, order: Order, halt_patience: Duration) -> Result<Progress, &'static str> {
+    let mut since = Instant::now();
+    loop {
+        let deadline = Deadline::after(ANSWER_PATIENCE);
+        match remote::ask_until(thread, halt::attend, order, deadline) {
+            Some(Progress::Printing) => since = Instant::now(),
+            Some(Progress::Running) if since.elapsed() < halt_patience => {}
+            Some(Progress::Halted) if since.elapsed() < FLUSH_PATIENCE => {}
+            Some(progress) => return Ok(progress),
+            None if deadline.has_passed() => return Err("did not answer"),
+            // If its death ends the job, this is never answered.
+            None => match runtime::call(Call::Ask(Question::Join(thread))) {
+                Err(Refusal::OwnerDead) => return Err("died"),
+                _ => return Ok(Progress::Done),
+            },
+        }
+    }
+}
+
+/// For a signal's handler that ends the program while its thread waits at a barrier, which it cannot leave. It can make no
+/// call, not even to ask where the other threads are. So it tries the places to which they are usually dealt.
+fn find_stand_in(order: Order, manner: Manner) {
+    let (job, order) = (&runtime::welcome().job, Order { stands_in_for: Some(me()), ..order });
+    for thread in (0..MAX_STAND_INS).map(WorkerId).filter(|&thread| thread != me()) {
+        if runtime::give_up_call() {
+            return conduct(order, me(), manner.status == Some(0));
+        }
+        remote::suppose_at(thread, job.node_in(job.slot_of_place(job.place_of(thread)), 0));
+        let since = Instant::now();
+        loop {
+            match remote::ask_until(thread, halt::attend, order, Deadline::after(ANSWER_PATIENCE)) {
+                Some(Progress::Done) => return,
+                Some(Progress::Running) if since.elapsed() < HALT_PATIENCE => {}
+                Some(Progress::Halted | Progress::Printing) => {}
+                Some(Progress::Running | Progress::AtBarrier) | None => break,
+            }
+        }
+    }
+    runtime::warn(format_args!(
+        "the program ended while all its threads waited at barriers, so its mapped files lack what was not synced"
+    ));
+    if manner.status == Some(0) {
+        runtime::privately(|| runtime::at_once(Ending::FAILED));
+    }
+}

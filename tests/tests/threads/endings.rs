@@ -1,0 +1,210 @@
+//! No byte is lost that a program has written to a file, a mapping or its output, whichever thread wrote it and however the
+//! program ends. Each story's status, output and files are compared with a native run's.
+
+use super::Program;
+use lockclock_tests::{Sandbox, installed};
+use std::collections::BTreeMap;
+use std::fs;
+
+const ENDINGS: [&str; 7] = ["exit", "_exit", "quick_exit", "abort", "trap", "fault", "term"];
+
+/// The output, followed by the status as a shell gives it, and the files of the folder `out`.
+type Outcome = (String, BTreeMap<String, String>);
+
+impl Program {
+    /// The shell waits for all who have the pipe open, as the launcher does.
+    fn observe(&self, launcher: &str, arguments: &str) -> (Outcome, String) {
+        let run = format!("{launcher} ./{} {arguments} <input", self.name);
+        let script = format!("ulimit -c 0; seq 1000 >input; rm -rf out; ({run} || echo status $?) | cat -v");
+        let finished = self.sandbox.shell(&script).finish();
+        let entries = fs::read_dir(self.sandbox.path("out")).unwrap().map(|entry| entry.unwrap().path());
+        let files = entries.filter(|path| path.is_file()).map(|path| {
+            let contents = fs::read(&path).unwrap().escape_ascii().to_string();
+            (path.file_name().unwrap().to_string_lossy().into(), contents)
+        });
+        ((finished.stdout, files.collect()), finished.stderr)
+    }
+
+    #[track_caller]
+    fn agrees(&self, options: &str, stories: &[&str]) {
+        for story in stories {
+            let (native, complaints) = self.observe("", story);
+            assert!(!native.0.contains("status 99"), "{story}: {complaints}");
+            let launcher = format!("./lockclock run --nodes 4 --count-main {options} --");
+            let (job, complaints) = self.observe(&launcher, story);
+            assert!(
+                job == native,
+                "{options} {story}: {complaints}\n{:.600}\n{:.600}",
+                format!("{job:?}"),
+                format!("{native:?}")
+            );
+        }
+    }
+
+    #[track_caller]
+    fn agrees_at_every_ending(&self, options: &str, story: &str) {
+        ENDINGS.iter().for_each(|ending| self.agrees(options, &[&format!("{story} {ending}")]));
+    }
+}
+
+#[test]
+fn every_ending_leaves_every_threads_stores_in_a_mapped_file() {
+    let program = Program::new("last_words.c");
+    program.agrees_at_every_ending("", "mapped");
+    for options in ["--consistency auto", "--on-failure continue", "--on-failure restart"] {
+        program.agrees(options, &["mapped exit", "mapped _exit"]);
+    }
+    program.agrees("", &["linked"]);
+}
+
+#[test]
+fn every_ending_leaves_the_writes_and_the_flushed_output_that_had_returned() {
+    let program = Program::new("last_words.c");
+    program.agrees_at_every_ending("", "unfinished");
+    program.agrees("--link 2ms", &["written trap"]);
+}
+
+#[test]
+fn a_handler_that_ends_the_program_in_the_middle_of_a_wait_loses_no_store() {
+    Program::new("last_words.c").agrees("", &["handler join", "handler condition", "handler barrier"]);
+}
+
+#[test]
+fn exit_flushes_the_threads_that_run_whatever_the_program_has_done_to_its_output_and_signals() {
+    let program = Program::new("last_words.c");
+    for options in ["", "--on-failure restart --checkpoint-every 20ms"] {
+        program.agrees(options, &["redirected", "defaults", "handlers"]);
+    }
+}
+
+#[test]
+fn a_crash_in_the_last_flush_is_the_jobs_status() {
+    Program::new("last_words.c").agrees("", &["crashing-flush"]);
+}
+
+#[test]
+fn quick_exit_runs_every_threads_handlers() {
+    Program::new("last_words.c").agrees("", &["quick-handler quick_exit", "quick-handler exit"]);
+}
+
+#[test]
+fn a_child_finishes_after_the_program_has_ended() {
+    let program = Program::new("last_words.c");
+    program.agrees("", &["child"]);
+    program.agrees("--ranks 1", &["child"]);
+}
+
+#[test]
+fn a_librarys_static_objects_outlast_its_destructor_function() {
+    if installed(&["c++"]) {
+        let (sandbox, source) = (Sandbox::new(), "tests/programs/threads/summary.cpp");
+        fs::rename(sandbox.compile(source, &["-shared", "-fPIC"]), sandbox.path("libsummary.so")).unwrap();
+        sandbox.compile(source, &["-DPROGRAM", "-lsummary", "-Wl,-rpath,$ORIGIN"]);
+        Program { sandbox, name: "summary".into() }.agrees("", &[""]);
+    }
+}
+
+#[test]
+fn a_fortran_stop_in_any_thread_closes_every_unit() {
+    if installed(&["gfortran"]) {
+        Program::with_flags("stopping.f90", &["-fopenmp"]).agrees("", &["", "second"]);
+    }
+}
+
+#[test]
+fn the_standard_streams_of_cxx_are_flushed_as_the_program_ends() {
+    if installed(&["c++"]) {
+        let program = Program::with_flags("standard_streams.cpp", &["-std=c++17"]);
+        program.agrees("", &["to-a-file", "unsynced", "unsynced-thread", "unsynced-running"]);
+    }
+}
+
+#[test]
+fn the_standard_streams_of_cxx_have_one_state() {
+    if installed(&["c++"]) {
+        let program = Program::with_flags("standard_streams.cpp", &["-std=c++17"]);
+        program.agrees("", &["unsynced-buffer", "wide", "exceptions", "indices"]);
+    }
+}
+
+#[test]
+fn a_write_to_another_threads_stream_is_there_when_it_returns() {
+    Program::new("one_stream.c").agrees("", &["running", "signalled", "update"]);
+}
+
+#[test]
+fn a_full_disk_fails_the_calls_that_it_fails_natively() {
+    let program = Program::new("one_stream.c");
+    for options in ["", "--on-failure continue"] {
+        program.agrees(options, &["full", "full-ended", "full-output", "full-output-flushed"]);
+    }
+}
+
+#[test]
+fn threads_that_take_turns_print_one_line_in_order() {
+    let program = Program::new("one_stream.c");
+    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["turns"]));
+}
+
+#[test]
+fn a_fortran_statement_and_a_locked_report_on_standard_error_stay_whole() {
+    Program::new("one_stream.c").agrees("", &["reports"]);
+    if installed(&["gfortran"]) {
+        Program::with_flags("tables.f90", &["-fopenmp"]).agrees("", &[""]);
+    }
+}
+
+#[test]
+fn a_stream_has_one_state() {
+    let program = Program::new("one_stream.c");
+    program.agrees("", &["piped", "input", "named-input", "named-descriptor", "reopened", "folder", "numbers"]);
+    program.agrees("--run-ahead", &["by-lines"]);
+}
+
+#[test]
+fn the_lock_of_a_stream_guards_memory() {
+    let program = Program::new("one_stream.c");
+    ["", "--consistency auto"]
+        .iter()
+        .for_each(|options| program.agrees(options, &["locked", "locked-output"]));
+}
+
+#[test]
+fn record_locks_are_the_whole_programs() {
+    Program::new("one_stream.c").agrees("", &["record-locks"]);
+}
+
+#[test]
+fn a_file_has_every_saved_store_once_it_is_synced() {
+    let program = Program::new("mapped_rule.c");
+    for options in ["", "--consistency auto", "--on-failure continue"] {
+        program.agrees(options, &["msync", "fsync"]);
+    }
+}
+
+#[test]
+fn a_mapping_shows_whatever_has_changed_its_file() {
+    let program = Program::new("mapped_rule.c");
+    program.agrees("", &["in-sections", "placed", "outside", "overlapping", "emptied", "appended"]);
+    program.agrees("--consistency auto", &["in-sections", "written"]);
+}
+
+/// `RANDOM_FILES=FIRST,COUNT` chooses other seeds.
+#[test]
+fn random_calls_on_files_have_their_native_results_at_every_ending() {
+    let chosen = std::env::var("RANDOM_FILES").unwrap_or("0,12".into());
+    let (first, count) = chosen.split_once(',').unwrap();
+    let (first, count): (usize, usize) = (first.parse().unwrap(), count.parse().unwrap());
+    let modes = ["", "--run-ahead --consistency auto", "--on-failure restart", "--on-failure continue"];
+    std::thread::scope(|scope| {
+        for (index, options) in modes.into_iter().enumerate() {
+            scope.spawn(move || {
+                let program = Program::new("random_files.c");
+                let crashers = if options.ends_with("continue") { "main" } else { "" };
+                for seed in (first + index * count..).take(count) {
+                    program.agrees(&format!("{options} --failure-timeout 30s"), &[&format!("{seed} {crashers}")]);
+                }
+            });
+        }
+    });
+}
