@@ -108,6 +108,15 @@ static void *name_the_file(void *unused) {
     return unused;
 }
 
+static void *move_and_create(void *unused) {
+    struct stat status;
+    umask(077);
+    CHECK(fstat(openat(descriptor, "new", O_CREAT | O_WRONLY, 0666), &status) == 0);
+    CHECK(mkdir("shot", 0777) == 0 && chdir("shot") == 0 && renameat(descriptor, "new", AT_FDCWD, "result") == 0);
+    printf("mode %o, moved %d\n", status.st_mode & 0777, access("result", F_OK) == 0);
+    return unused;
+}
+
 static void *report(void *number) {
     for (int i = 0; i < 50; i++) {
         if ((long)number % 2) fputs("begin\nend\n", stderr);
@@ -214,6 +223,9 @@ int main(int argc, char **argv) {
     } else if (is("named-descriptor")) {
         descriptor = open(".", O_TMPFILE | O_WRONLY, 0644);
         in_thread(name_the_file);
+    } else if (is("moved")) {
+        descriptor = open(".", O_RDONLY);
+        in_thread(move_and_create);
     } else if (is("reports")) {
         dup2(STDOUT_FILENO, STDERR_FILENO);
         team(report);

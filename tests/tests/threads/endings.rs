@@ -157,8 +157,14 @@ fn a_fortran_statement_and_a_locked_report_on_standard_error_stay_whole() {
 #[test]
 fn a_stream_has_one_state() {
     let program = Program::new("one_stream.c");
-    program.agrees("", &["piped", "input", "named-input", "named-descriptor", "reopened", "folder", "numbers"]);
+    program
+        .agrees("", &["piped", "input", "named-input", "named-descriptor", "reopened", "folder", "numbers"]);
     program.agrees("--run-ahead", &["by-lines"]);
+}
+
+#[test]
+fn a_call_on_another_threads_descriptor_has_its_callers_directory_and_mask() {
+    Program::new("one_stream.c").agrees("", &["moved"]);
 }
 
 #[test]
@@ -202,7 +208,10 @@ fn random_calls_on_files_have_their_native_results_at_every_ending() {
                 let program = Program::new("random_files.c");
                 let crashers = if options.ends_with("continue") { "main" } else { "" };
                 for seed in (first + index * count..).take(count) {
-                    program.agrees(&format!("{options} --failure-timeout 30s"), &[&format!("{seed} {crashers}")]);
+                    program.agrees(
+                        &format!("{options} --failure-timeout 30s"),
+                        &[&format!("{seed} {crashers}")],
+                    );
                 }
             });
         }

@@ -9,7 +9,6 @@ mod items;
 mod library;
 mod options;
 mod parameters;
-mod place;
 mod random;
 mod transfers;
 
@@ -21,6 +20,7 @@ use crate::base::context::{MAIN, in_program, me};
 use crate::base::interposers::routed;
 use crate::base::stop;
 use crate::remote::{self, Carried, mapped};
+use crate::trap::place;
 use libc::c_int;
 use library::{Function, Reference, function, procedures};
 use lockclock::runtime;

@@ -180,7 +180,8 @@ fn begin_printing(statement: &Statement) {
 }
 
 fn end_printing(statement: usize) {
-    if let Some(index) = in_program().then(|| PRINTING.with(|printing| printing.remove(&statement))).flatten() {
+    if let Some(index) = in_program().then(|| PRINTING.with(|printing| printing.remove(&statement))).flatten()
+    {
         output::end_call(index);
     }
 }

@@ -4,7 +4,7 @@
 
 use super::forwarded::Forwarded;
 use super::sequel::Sequel;
-use super::{channels, polling};
+use super::{channels, place, polling};
 use crate::base::context::{Flag, MAIN, is_alone};
 use crate::base::signals;
 use crate::base::signature::Argument;
@@ -47,11 +47,13 @@ fn owner_for(call: SystemCall) -> Option<WorkerId> {
 /// The other worker that must make a call on a file's name: if that stands for its descriptor, or if the file is to have one
 /// of its numbers.
 fn opener_for(call: SystemCall) -> Option<WorkerId> {
-    let is_local = matches!(call.number, libc::SYS_chdir | libc::SYS_chroot) || call.descriptors().any(|it| it >= 0);
+    let is_local =
+        matches!(call.number, libc::SYS_chdir | libc::SYS_chroot) || call.descriptors().any(|it| it >= 0);
     if is_alone() || is_local || streams::is_opening() {
         return None;
     }
-    let (_, path) = call.described().find(|&(kind, path)| matches!(kind, Argument::Pointer(Use::Text)) && path != 0)?;
+    let (_, path) =
+        call.described().find(|&(kind, path)| matches!(kind, Argument::Pointer(Use::Text)) && path != 0)?;
     let opens = matches!(call.number, libc::SYS_open | libc::SYS_openat | libc::SYS_creat);
     // SAFETY: the program owes the kernel a C string.
     let path = unsafe { CStr::from_ptr(path as _) };
@@ -72,7 +74,10 @@ fn make_for_program(owner: WorkerId, call: SystemCall) -> Option<Result<usize, E
     call.descriptors().for_each(output::before_use);
     channels::before_foreign(call);
     let sequel = Sequel::of(call);
-    let result = make_in(owner, call)?;
+    let result = runtime::pause::forbidden(|| {
+        place::tell_before(call, owner);
+        make_in(owner, call)
+    })?;
     if call.number == libc::SYS_close && (0..=libc::STDERR_FILENO as usize).contains(&call.arguments[0]) {
         HAS_CLOSED_STANDARD.set(true);
     }

@@ -8,6 +8,7 @@ pub mod dispatch;
 pub mod forward;
 mod forwarded;
 pub mod numbers;
+pub mod place;
 pub mod pointers;
 mod polling;
 pub mod record_locks;

@@ -58,7 +58,7 @@ fn lock(call: SystemCall, descriptor: c_int) -> Emulated {
         let file = opened.trail.identity;
         let (stand_in, is_new) = remote::ask(MAIN, find_stand_in, opened)??;
         if is_new {
-            LOCKED.with(|files| files.contains(&file) || files.try_push(file).is_ok()).then_some(())?;
+            LOCKED.announce(|files| files.contains(&file) || files.try_push(file).is_ok()).then_some(())?;
         }
         // SAFETY: it is the same call on the same file, and the copy outlives it.
         let there = unsafe { call.with(0, stand_in as usize).with(2, (&raw mut range).expose_provenance()) };

@@ -135,12 +135,12 @@ impl<'a> Supervisor<'a> {
         let has_left = self.has_left();
         let ending = self.ending.take().map_or_else(|| self.bereaved(), |(ending, _)| ending);
         let ending = self.unless_unflushed(ending);
-        let ending = self.unless_cut_short(ending);
-        let picture = self.paint();
-        let caveat = self.caveat();
         if ending.reason.is_none() && !self.hurried {
             self.nodes.spare_children();
         }
+        let ending = self.unless_cut_short(ending);
+        let picture = self.paint();
+        let caveat = self.caveat();
         drop(self.nodes);
         // Output that was still on its way may have found its reader gone, or the disk full.
         let late = events.try_iter().find_map(|event| match event {

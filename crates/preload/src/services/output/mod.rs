@@ -299,7 +299,8 @@ pub fn write_output(call: SystemCall) -> Emulated {
     }
     // Reading them may fault, which must not happen under the lock that the job's end needs.
     let bytes = call.places(1).collect::<Vec<_>>().concat();
-    if STREAMS.get().is_some_and(|streams| streams.inodes[0] == streams.inodes[1]) && CALLS[1 - index].load(Relaxed) == 0
+    if STREAMS.get().is_some_and(|streams| streams.inodes[0] == streams.inodes[1])
+        && CALLS[1 - index].load(Relaxed) == 0
     {
         // Both lead to one place, where what this thread wrote to the other must come first.
         send_unasked(1 - index, |line| line.len());
