@@ -1,6 +1,7 @@
 /* A stream has one state, whichever thread uses it, and every write has its true result. The input has the numbers to 1000. */
 #include "stories.h"
 #include <dirent.h>
+#include <wchar.h>
 
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static pthread_barrier_t barrier;
@@ -95,6 +96,19 @@ static void *look_and_push_back(void *unused) {
     return unused;
 }
 
+static void *read_wide(void *unused) { return printf("%d\n", (int)getwchar()), unused; }
+
+static void *try_and_hold(void *unused) {
+    printf("ftrylockfile refused %d\n", ftrylockfile(file) != 0);
+    pthread_barrier_wait(&barrier);
+    flockfile(file);
+    pthread_barrier_wait(&barrier);
+    usleep(100000);
+    fputs("first\n", file);
+    funlockfile(file);
+    return unused;
+}
+
 static void *read_by_name(void *unused) {
     CHECK((file = fopen("/dev/stdin", "r")));
     return count_input(unused);
@@ -172,7 +186,7 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "peek")) return printf("a child's lockf %d\n", lockf(open("locked", O_RDWR), F_TEST, 0)) < 0;
     begin(argc, argv);
     main_thread = pthread_self();
-    pthread_barrier_init(&barrier, NULL, is("input") ? 2 : TEAM);
+    pthread_barrier_init(&barrier, NULL, is("input") || is("held") ? 2 : TEAM);
     if (is("running")) {
         file = fopen("log", "w");
         start(log_and_compute, NULL);
@@ -218,6 +232,15 @@ int main(int argc, char **argv) {
         finish(thread);
         in_thread(look_and_push_back);
         printf("next %c\n", getchar());
+    } else if (is("wide-input")) {
+        in_thread(read_wide);
+        read_wide(NULL);
+    } else if (is("held")) {
+        flockfile(file = fopen("log", "w"));
+        pthread_t thread = start(try_and_hold, NULL);
+        pthread_barrier_wait(&barrier), funlockfile(file), pthread_barrier_wait(&barrier);
+        fputs("second\n", file);
+        finish(thread);
     } else if (is("named-input")) {
         in_thread(read_by_name);
     } else if (is("named-descriptor")) {

@@ -47,6 +47,10 @@ int main(int argc, char **argv) {
                 std::cout << "the input is too short\n";
             }
         });
+    } else if (is("unget")) {
+        std::cin.get();
+        apart([] { std::cin.unget(); });
+        std::cout << std::cin.get() << "\n";
     } else if (is("indices")) {
         std::locale locale(std::locale::classic(), new Units);
         int first = std::ios::xalloc(), second = 0;

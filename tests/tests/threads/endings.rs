@@ -123,7 +123,7 @@ fn the_standard_streams_of_cxx_are_flushed_as_the_program_ends() {
 fn the_standard_streams_of_cxx_have_one_state() {
     if installed(&["c++"]) {
         let program = Program::with_flags("standard_streams.cpp", &["-std=c++17"]);
-        program.agrees("", &["unsynced-buffer", "wide", "exceptions", "indices"]);
+        program.agrees("", &["unsynced-buffer", "wide", "exceptions", "unget", "indices"]);
     }
 }
 
@@ -157,8 +157,20 @@ fn a_fortran_statement_and_a_locked_report_on_standard_error_stay_whole() {
 #[test]
 fn a_stream_has_one_state() {
     let program = Program::new("one_stream.c");
-    program
-        .agrees("", &["piped", "input", "named-input", "named-descriptor", "reopened", "folder", "numbers"]);
+    program.agrees(
+        "",
+        &[
+            "piped",
+            "input",
+            "wide-input",
+            "held",
+            "named-input",
+            "named-descriptor",
+            "reopened",
+            "folder",
+            "numbers",
+        ],
+    );
     program.agrees("--run-ahead", &["by-lines"]);
 }
 
@@ -201,7 +213,12 @@ fn random_calls_on_files_have_their_native_results_at_every_ending() {
     let chosen = std::env::var("RANDOM_FILES").unwrap_or("0,12".into());
     let (first, count) = chosen.split_once(',').unwrap();
     let (first, count): (usize, usize) = (first.parse().unwrap(), count.parse().unwrap());
-    let modes = ["", "--run-ahead --consistency auto", "--on-failure restart", "--on-failure continue"];
+    let modes = [
+        "",
+        "--run-ahead --consistency auto",
+        "--on-failure restart",
+        "--consistency release --on-failure continue",
+    ];
     std::thread::scope(|scope| {
         for (index, options) in modes.into_iter().enumerate() {
             scope.spawn(move || {

@@ -76,11 +76,8 @@ static DESTRUCTOR: extern "C" fn() = {
     extern "C" fn register() {
         let on_exit = next!(fn on_exit(extern "C" fn(c_int, *mut c_void), *mut c_void) -> c_int);
         // SAFETY: the handler ignores its argument, and this file is never unloaded.
-        assert_eq!(
-            unsafe { on_exit(after_destructors, std::ptr::null_mut()) },
-            0,
-            "`exit` has freed a place"
-        );
+        let refusal = unsafe { on_exit(after_destructors, std::ptr::null_mut()) };
+        assert_eq!(refusal, 0, "`exit` has freed a place");
     }
     register
 };

@@ -18,6 +18,8 @@ use std::ptr::null;
 use std::sync::{Mutex, OnceLock};
 
 type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
+/// Gives false if the signal is the program's.
+type Taker = fn(&siginfo_t) -> bool;
 
 // SAFETY: all zeroes is the default disposition.
 const DEFAULT: sigaction = unsafe { zeroed() };
@@ -27,8 +29,8 @@ static ACTIONS: Mutex<[sigaction; SIGNALS]> = Mutex::new([DEFAULT; SIGNALS]);
 static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 /// Sees each SIGTERM that the program would handle, and tells whether it has taken it instead.
 static DIVERSION: OnceLock<fn(&siginfo_t) -> bool> = OnceLock::new();
-/// A signal that the runtime sends too, and what takes it first. That gives false if it is the program's.
-static RESERVED: OnceLock<(c_int, fn(&siginfo_t) -> bool)> = OnceLock::new();
+/// A signal that the runtime sends too, and what takes it first.
+static RESERVED: OnceLock<(c_int, Taker)> = OnceLock::new();
 static ON_CRASH: OnceLock<fn()> = OnceLock::new();
 
 /// The signals, other than faults, that a thread brings on itself.
@@ -76,7 +78,7 @@ pub(super) fn take_over(on_fault: Handler) -> io::Result<()> {
 }
 
 /// Has `handler` take this signal first, whatever the program asks for, and wherever a handler of the program's could run.
-pub fn reserve_signal(signal: c_int, handler: fn(&siginfo_t) -> bool) {
+pub fn reserve_signal(signal: c_int, handler: Taker) {
     RESERVED.get_or_init(|| (signal, handler));
     replace_action(signal, Some(action_of(signal)));
 }
@@ -90,7 +92,7 @@ pub fn on_crash(last_words: fn()) {
         .for_each(|signal| _ = replace_action(signal, Some(action_of(signal))));
 }
 
-fn reserved_handler(signal: c_int) -> Option<fn(&siginfo_t) -> bool> {
+fn reserved_handler(signal: c_int) -> Option<Taker> {
     RESERVED.get().filter(|&&(reserved, _)| reserved == signal).map(|&(_, handler)| handler)
 }
 

@@ -98,6 +98,8 @@ pub struct Format {
     exceptions: u32,
     state: u32,
     fill: u32,
+    /// The character that `unget` would put back, if it reads through stdio.
+    last_read: Option<u32>,
     /// `None` for one that has read ahead for this process alone, or that no other has.
     buffer: Option<usize>,
 }
@@ -267,10 +269,12 @@ impl Format {
         if index == CIN {
             IS_INPUT_PRIVATE.set(buffer.is_none() && FIRST_INPUTS.get().is_none());
         }
+        // SAFETY: the buffer is whole.
+        let last_read = last_read_of(index).map(|place| unsafe { *place });
         let (bytes, mut character) = (character_bytes(index), [0; 4]);
         character[..bytes].copy_from_slice(&fill[..bytes]);
         let fill = if fill[bytes] == 0 { b' '.into() } else { u32::from_le_bytes(character) };
-        Some(Self { precision, width, flags, exceptions, state, fill, buffer })
+        Some(Self { precision, width, flags, exceptions, state, fill, last_read, buffer })
     }
 
     pub fn apply_to(&self, index: usize) {
@@ -288,7 +292,17 @@ impl Format {
         let is_destroyed =
             |buffer| are_unsynced() && library.streams.iter().any(|&(_, first)| first == buffer);
         ios.buffer = self.buffer.filter(|&buffer| !is_destroyed(buffer)).unwrap_or(usual);
+        if let Some((place, character)) = last_read_of(index).zip(self.last_read) {
+            // SAFETY: the buffer is whole, and not in use either.
+            unsafe { *place = character };
+        }
     }
+}
+
+/// Where an input stream's first buffer keeps the last character that was read. That is its last member.
+fn last_read_of(index: usize) -> Option<*mut u32> {
+    let first = LIBRARY.get()?.streams[index].1;
+    (index >= CIN && !are_unsynced()).then(|| (first + size_of::<FirstBuffer>() - size_of::<usize>()) as _)
 }
 
 fn character_bytes(index: usize) -> usize {

@@ -191,7 +191,9 @@ impl Proxy {
         let (cleared, raised) = (self.real.flags & !flags & STATUS, flags & !self.real.flags & STATUS);
         let unread = Vec::from(std::mem::take(&mut self.ahead)).into();
         self.is_locked = self.depth > 0;
-        Visit { stream: self.stream, cleared, raised, unread, operation, keeps_lock: self.is_locked }
+        // SAFETY: as above.
+        let is_wide = unsafe { fields(self.stream) }.orientation > 0;
+        Visit { is_wide, stream: self.stream, cleared, raised, unread, operation, keeps_lock: self.is_locked }
     }
 
     /// Has the real stream catch up with this one, and then do `operation`. Gives its result, and what it has read.

@@ -30,6 +30,8 @@ pub struct Visit {
     pub operation: Operation,
     /// Whether to go on holding the lock.
     pub keeps_lock: bool,
+    /// Whether the caller makes wide characters of what it reads, so that the stream must not become one of bytes.
+    pub is_wide: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -136,7 +138,11 @@ impl Visit {
             if closes {
                 funlockfile(stream);
             }
+            let stays_unoriented = self.is_wide && !closes && fields(self.stream).orientation == 0;
             let result = self.operation.apply(stream, bulk);
+            if stays_unoriented {
+                fields(self.stream).orientation = 0;
+            }
             let flags = if closes { 0 } else { fields(self.stream).flags };
             if self.keeps_lock && !closes {
                 LOCKED.with_borrow_mut(|locked| locked.0.insert(self.stream));
