@@ -751,7 +751,7 @@ fn weathers(sandbox: &Sandbox, options: &str) {
 fn threads_weather_kills_pauses_and_cuts() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/unwary.c", &[]);
-    weathers(&sandbox, "--seed 1 --faults 3 --workers-per-node 2 ./unwary 150");
+    weathers(&sandbox, "--seed 1 --faults 3 --workers-per-node 2 --status 3 ./unwary 150");
 }
 
 #[test]

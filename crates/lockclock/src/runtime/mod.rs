@@ -43,7 +43,9 @@ pub use inside::{deferred, holding_handlers, inside, privately};
 pub use lockclock_sys::channel::Note;
 pub use lockclock_sys::futex::Deadline;
 pub use notes::note;
-pub use signals::{action_of, adopt_thread, divert_termination, in_handler, on_crash, reserve_signal, signals_relayed};
+pub use signals::{
+    action_of, adopt_thread, divert_termination, in_handler, on_crash, reserve_signal, signals_relayed,
+};
 pub use site::{note_allocation, note_region};
 pub use space::{is_shared, overlaps_shared, shared_ranges};
 pub(crate) use state::is_driving;

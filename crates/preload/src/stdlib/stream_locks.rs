@@ -26,12 +26,17 @@ pub fn hold(stream: Stream) {
 
 pub fn let_go(stream: Stream) {
     output::note_unlocked(stream);
-    // SAFETY: as above.
     if is_foreign(stream) {
         streams::unlock(stream)
     } else {
+        // SAFETY: the program is using the stream.
         unsafe { next!(fn funlockfile(Stream))(stream) }
     }
+}
+
+fn try_own(stream: Stream) -> bool {
+    // SAFETY: the program is using the stream.
+    unsafe { next!(fn ftrylockfile(Stream) -> c_int)(stream) == 0 }
 }
 
 fn lock_of(index: usize) -> LockId {
@@ -57,8 +62,7 @@ fn lock(stream: Stream, is_try: bool) -> c_int {
             }
         } else if !is_try {
             hold(stream);
-            // SAFETY: the program is using the stream.
-        } else if unsafe { next!(fn ftrylockfile(Stream) -> c_int)(stream) } != 0 {
+        } else if !try_own(stream) {
             return libc::EBUSY;
         }
         refresh();

@@ -124,7 +124,17 @@ impl Local {
         let (connections, pids, gatherers) = Default::default();
         let restarts = environment.iter().any(|(name, _)| name == lockclock_sys::warden::VARIABLE);
         let (first, strangers) = (slots.start, children());
-        let mut local = Self { first, connections, pids, strangers, gatherers, output: None, restarts, spares_children: false, audience: audience.clone() };
+        let mut local = Self {
+            first,
+            connections,
+            pids,
+            strangers,
+            gatherers,
+            output: None,
+            restarts,
+            spares_children: false,
+            audience: audience.clone(),
+        };
         let tags = Arc::<Tags>::default();
         let mut gather = |stream| {
             let (shown, flushed) = (audience.clone(), audience.clone());
