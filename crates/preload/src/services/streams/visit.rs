@@ -139,6 +139,10 @@ impl Visit {
                 funlockfile(stream);
             }
             let stays_unoriented = self.is_wide && !closes && fields(self.stream).orientation == 0;
+            if stays_unoriented {
+                // libc could not make wide characters of bytes that it had read ahead.
+                libc::setvbuf(stream, std::ptr::null_mut(), libc::_IONBF, 0);
+            }
             let result = self.operation.apply(stream, bulk);
             if stays_unoriented {
                 fields(self.stream).orientation = 0;
