@@ -310,6 +310,30 @@ static void late_open(void) {
     await("../woken");
 }
 
+// Another job puts its result into the folder too. This one needs to be told that it has made it.
+static void common_folder(void) {
+    CHECK(mkdir("results", 0777) == 0 && mkdir("results", 0777) < 0 && errno == EEXIST);
+    add("results/own", "one\n");
+    be_killed();
+}
+
+// Another program delivers `incoming` when this has looked for it in vain, and before `../saved` is made.
+static void polled_input(void) {
+    if (access("../saved", F_OK)) CHECK(rename("incoming", "claimed") < 0 && truncate("incoming", 0) < 0);
+    await("../saved");
+    CHECK(rename("incoming", "claimed") == 0);
+    be_killed();
+}
+
+// `data` exists. An old kernel has no `fchmodat2`.
+static void other_ways(void) {
+    struct stat status;
+    CHECK(stat("data", &status) == 0 && printf("%o\n", status.st_mode) > 0 && dup2(open(".", O_RDONLY), 77) == 77);
+    CHECK(syscall(452, AT_FDCWD, "data", 0600, 0) == 0 || errno == ENOSYS);
+    CHECK(open("/proc/self/fd/77/new", O_WRONLY | O_CREAT | O_EXCL, 0666) >= 0);
+    be_killed();
+}
+
 int main(int count, char **arguments) {
 #define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     SCENE(timeouts);
@@ -340,6 +364,9 @@ int main(int count, char **arguments) {
     SCENE(modes);
     SCENE(mapped_and_rotated);
     SCENE(other_kind);
+    SCENE(common_folder);
+    SCENE(polled_input);
+    SCENE(other_ways);
     SCENE(lease);
     SCENE(late_open);
     return 2;

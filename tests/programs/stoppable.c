@@ -36,6 +36,7 @@ static void rest(void) {
         usleep(10000);
     }
     if (is_told_to_leave) exit(0);
+    if (access("../quit", F_OK) == 0) puts("quitting"), fflush(stdout), raise(SIGTERM);
     if (access("../fail", F_OK) == 0) exit(5);
 }
 
@@ -77,6 +78,7 @@ int main(int count, char **arguments) {
     if (count > 2) habit = arguments[2];
     if (has("exiting_handler")) signal(SIGTERM, leave_at_once);
     if (has("polite_handler")) signal(SIGTERM, leave_soon);
+    if (has("first_child")) CHECK(system("true") == 0);
     if (has("tmpfile")) CHECK((scratch = tmpfile()));
     CHECK((traces = fopen("traces", "w")) && pthread_barrier_init(&barrier, NULL, THREADS) == 0);
     has("blocked") ? sigfillset(&all) : sigemptyset(&all);

@@ -546,6 +546,35 @@ fn nor_is_a_file_that_it_has_made_where_the_job_had_found_none() {
 }
 
 #[test]
+fn nor_is_its_file_in_a_folder_that_the_job_has_made() {
+    for options in ["", "--rerun-children"] {
+        let (sandbox, options) = (Sandbox::new(), format!("{NO_CHECKPOINTS} {options}"));
+        let meddling = "touch {cluster,native}/results/others";
+        assert_as_native(&sandbox, set_back_after(&sandbox, &options, ":", "common_folder", meddling), 0);
+    }
+}
+
+#[test]
+fn nor_is_an_input_that_the_job_had_polled_for() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/set_back.c", &[]);
+    let run = format!("../lockclock run --name {} {RESTART} {NO_CHECKPOINTS}", sandbox.job_name());
+    let job = sandbox.shell(&format!("mkdir cluster; cd cluster; exec {run} -- ../set_back polled_input"));
+    eventually("the first try", || job.stderr().contains("awaiting ../saved").then_some(()));
+    sandbox.shell("echo work > cluster/incoming; touch saved").finish().success();
+    eventually("the claim", || job.stderr().contains("awaiting ../killed").then_some(()));
+    kill_mains_machine(&await_status(&sandbox, "main to run", |_| true));
+    fs::write(sandbox.path("killed"), "").unwrap();
+    job.finish().success();
+    assert_eq!(fs::read_to_string(sandbox.path("cluster/claimed")).unwrap(), "work\n");
+}
+
+#[test]
+fn changes_by_fchmodat2_and_through_proc_are_put_back() {
+    ends_as_natively(NO_CHECKPOINTS, "echo old > data", "other_ways");
+}
+
+#[test]
 fn a_files_time_is_put_back() {
     ends_as_natively(NO_CHECKPOINTS, "touch -d 2001-01-01 data stamp", "times");
 }

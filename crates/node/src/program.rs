@@ -42,12 +42,16 @@ pub enum ProgramError {
 
 /// The file that a shell would run for `name`.
 pub fn find_program(name: &OsStr) -> Result<PathBuf, ProgramError> {
+    find_program_on(&env::var_os("PATH").unwrap_or_default(), name)
+}
+
+/// The same, with this `PATH`.
+pub fn find_program_on(search: &OsStr, name: &OsStr) -> Result<PathBuf, ProgramError> {
     let runnable = |path: &Path| path.is_file() && rustix::fs::access(path, Access::EXEC_OK).is_ok();
     let path = Path::new(name);
     if !name.as_bytes().contains(&b'/') {
-        let search = env::var_os("PATH").unwrap_or_default();
         let found =
-            env::split_paths(&search).map(|directory| directory.join(name)).find(|path| runnable(path));
+            env::split_paths(search).map(|directory| directory.join(name)).find(|path| runnable(path));
         found.ok_or_else(|| ProgramError::Missing(path.into()))
     } else if runnable(path) {
         Ok(path.into())

@@ -74,6 +74,8 @@ pub enum ToWorker {
     Go,
     /// No other incarnation can begin before this time [`since_boot`], so files may be changed until then.
     Lease(Duration),
+    /// The directory is there already, since going back could not remove it. Tell the program that it has made it.
+    Made,
     /// Take whatever answer has come for your call, and say again where you stand.
     LookAgain,
     /// Put into your memory all that the kernel knows of you, and start a new [`Tally`].
@@ -109,6 +111,8 @@ pub enum Change {
     Append(RawFd, Range<u64>),
     /// That nothing lies under a name. If something does, it is left as it is.
     Creation(Name),
+    /// The same, for a directory. It may be answered by [`ToWorker::Made`].
+    Directory(Name),
     /// The mode or the times of what lies under a name.
     Mode(Name),
     /// All that lies under a name.

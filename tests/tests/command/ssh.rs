@@ -163,3 +163,29 @@ fn a_job_that_restarts_outlives_the_first_machine() {
     assert!(finished.stderr.contains("127.0.0.1 was lost; going back to checkpoint"), "{finished:?}");
     assert_eq!(finished.success(), "begun\ndone\n");
 }
+
+#[test]
+fn a_job_outlives_sigterm_to_its_connections_and_is_resumed_only_by_its_own_program() {
+    let Some(site) = Site::new() else { return };
+    site.sandbox.compile("tests/programs/patient.c", &[]);
+    site.shell("mkdir one two; cp patient one/solver; cp /bin/true two/solver").finish().success();
+    let start = |folder: &str, more: &str| {
+        let options = format!(
+            "{HOSTS} --on-failure restart --failure-timeout 30s --checkpoint-every 1h --data data {more}"
+        );
+        site.shell(&format!("PATH=$PWD/{folder}:$PATH exec ./lockclock run {options} -- solver"))
+    };
+    let job = start("one", "");
+    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    let threads = fs::read_dir(format!("/proc/{}/task", job.pid())).unwrap().flatten();
+    let clients: String = threads.flat_map(|it| fs::read_to_string(it.path().join("children"))).collect();
+    clients
+        .split_whitespace()
+        .map(|it| it.parse().unwrap())
+        .chain([job.pid()])
+        .for_each(|it| signal(it, Signal::TERM));
+    let said = job.finish().failure();
+    assert!(said.contains("stopped at checkpoint 1;"), "{said}");
+    let said = start("two", "--resume").finish().failure();
+    assert!(said.contains("another program"), "{said}");
+}

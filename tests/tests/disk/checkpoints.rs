@@ -163,6 +163,112 @@ fn a_file_that_is_missing_or_shorter_is_named() {
     job.assert_resumes("");
 }
 
+#[test]
+fn so_is_one_that_was_written_after_a_child_had_run() {
+    let job = Stoppable::stopped("20 first_child");
+    job.shell("rm cluster/log");
+    job.assert_refused("--resume", "log is missing");
+    job.shell(&format!("touch go; cd cluster; LOCKCLOCK_TRUST_FILES=1 {}", job.command("--resume")));
+}
+
+#[test]
+fn a_backup_is_not_resumed_with_files_that_have_moved_on() {
+    let job = Stoppable::stopped("20");
+    job.shell("cp -a data backup; cp cluster/traces .");
+    job.assert_resumes("");
+    job.shell("rm -r data; mv backup data; mv traces cluster");
+    job.assert_refused("--resume", "put it back as the job left it");
+}
+
+#[test]
+fn a_job_is_resumed_on_fewer_machines_and_then_again() {
+    let job = Stoppable::new("20");
+    let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} --nodes 6"));
+    signal(running.pid(), Signal::TERM);
+    assert_stopped_at(running.finish(), 1);
+    let running = job.start(&format!("--resume {NO_CHECKPOINTS} --nodes 3"));
+    eventually("it to run", || job.sandbox.status()?["nodes"][0]["workers"][0].as_u64());
+    black_out(running);
+    assert_eq!(job.shell("find data/machine-[345] -name 'share*'"), "");
+    job.assert_resumes("--nodes 3");
+}
+
+#[test]
+fn a_job_keeps_to_its_folders_when_another_takes_their_name() {
+    let job = Stoppable::stopped("20");
+    job.shell("mv data stopped; mkdir other");
+    let script = format!("cd other; exec {}", job.command(NO_CHECKPOINTS));
+    let other = job.sandbox.shell(&script);
+    job.await_rest(&other);
+    job.shell("mv data earlier; mv stopped data");
+    signal(other.pid(), Signal::TERM);
+    assert_stopped_at(other.finish(), 1);
+    job.assert_resumes("");
+}
+
+/// One machine is killed before the last is started, so the job begins with a restart.
+#[test]
+fn a_used_folder_is_refused_though_a_machine_fails_as_the_job_forms() {
+    let job = Stoppable::stopped("20");
+    job.sandbox.write_key("key", format!("the key of {}", job.sandbox.job_name()));
+    let port = std::net::TcpListener::bind("127.0.8.1:0").unwrap().local_addr().unwrap().port();
+    let start = |index| {
+        let place = format!(
+            "--hosts 127.0.8.1,127.0.8.2,127.0.8.3 --port {port} --key-file ../key --host-index {index}"
+        );
+        let command = job.command(&place).replace("timeout 30s", "timeout 8s");
+        job.sandbox.shell(&format!("mkdir -p other; cd other; exec {command}"))
+    };
+    job.shell("touch go");
+    let (first, second) = (start(0), start(1));
+    sleep(Duration::from_secs(2));
+    drop(second);
+    for machine in [start(2), first] {
+        machine.finish().failure();
+    }
+    job.assert_resumes("");
+}
+
+#[test]
+fn a_program_that_ends_itself_by_sigterm_shows_its_output() {
+    let job = Stoppable::new("20");
+    job.shell("touch quit go");
+    let finished = job.start(NO_CHECKPOINTS).finish();
+    assert!(finished.status.code() == Some(143) && !finished.stderr.contains("stopped at"), "{finished:?}");
+    assert_eq!(job.shell("tail -n 1 cluster/output"), "quitting\n");
+}
+
+#[test]
+fn standard_input_is_waited_for_as_long_as_it_takes_to_come_again() {
+    let sandbox = Sandbox::new();
+    let run = "./lockclock run --on-failure restart --failure-timeout 30s --data data";
+    assert_eq!(sandbox.shell(&format!("echo model | {run} -- cat")).finish().success(), "model\n");
+    let slowly = "until [ -e go ]; do sleep 0.1; done; echo model";
+    let running = sandbox.shell(&format!("({slowly}) | {run} --resume -- cat"));
+    let waits = || {
+        running.stderr().contains("waiting for the standard input") || running.stderr().contains("another")
+    };
+    eventually("it to wait", || waits().then_some(()));
+    fs::write(sandbox.path("go"), "").unwrap();
+    running.finish().success();
+}
+
+/// `strace` has one sync of the undo log take longer than the failure timeout.
+#[test]
+fn a_machine_is_not_missed_while_it_writes_the_undo_log() {
+    if installed(&["strace"]) {
+        let job = Stoppable::new("20");
+        let log = job.sandbox.path("data/machine-1/heritage");
+        let delay =
+            format!("-e trace=fdatasync -e inject=fdatasync:delay_enter=15s:when=3 -P {}", log.display());
+        let command = job.command(NO_CHECKPOINTS).replace("timeout 30s", "timeout 10s");
+        let script =
+            format!("touch go; cd cluster; strace -f --seccomp-bpf -o /dev/null {delay} {command} > output");
+        let finished = job.sandbox.shell(&script).finish();
+        assert!(finished.status.success() && !finished.stderr.contains("restart"), "{finished:?}");
+    }
+}
+
 /// With no checkpoint, the undo log has only the length of the file, which is appended to.
 #[test]
 fn a_missing_file_is_not_made_again_out_of_zeroes() {

@@ -65,6 +65,14 @@ pub struct Setting {
 }
 
 impl Setting {
+    /// A variable of the environment in which the user gave the command.
+    pub fn variable(&self, name: &str) -> Option<OsString> {
+        match &self.environment {
+            Some(environment) => environment.iter().rfind(|it| it.0 == name).map(|it| it.1.clone()),
+            None => std::env::var_os(name),
+        }
+    }
+
     pub fn new(options: &RunOptions, cluster: Cluster, program: &[OsString]) -> anyhow::Result<Self> {
         let job = options.job(cluster.hosts.len())?;
         let key = match (&options.key_file, &cluster.role) {

@@ -190,7 +190,7 @@ impl SystemCall {
             | SYS_unlink | SYS_chmod | SYS_chown | SYS_lchown | SYS_mknod | SYS_memfd_create | SYS_chroot
             | SYS_mq_unlink => of([TEXT]),
             SYS_openat | SYS_faccessat | SYS_faccessat2 | SYS_mkdirat | SYS_mknodat | SYS_unlinkat
-            | SYS_fchmodat | SYS_fchownat => of([Descriptor, TEXT]),
+            | SYS_fchmodat | SYS_fchmodat2 | SYS_fchownat => of([Descriptor, TEXT]),
             SYS_rename | SYS_link | SYS_symlink | SYS_removexattr | SYS_lremovexattr => of([TEXT, TEXT]),
             SYS_renameat | SYS_renameat2 | SYS_linkat => of([Descriptor, TEXT, Descriptor, TEXT]),
             SYS_symlinkat => of([TEXT, Descriptor, TEXT]),

@@ -118,10 +118,11 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
     // cut a write to a pipe short.
     let make = || {
         let changes = || use_of_extras(call).chain(change_of(call));
-        if runtime::privately(|| changes().map(announce).count()) == 0 {
-            return call.make_raw();
+        match runtime::privately(|| changes().map(announce).last()) {
+            None => return call.make_raw(),
+            Some(Verdict::IsMade) => return Ok(0),
+            Some(Verdict::MayBeMade) => hold_lease(),
         }
-        hold_lease();
         make_in_two_steps(call).unwrap_or_else(|| call.make_raw())
     };
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
@@ -202,17 +203,24 @@ fn with_socket(work: impl FnOnce(RawFd)) {
     work(*socket);
 }
 
-fn announce(change: Change) {
-    ask_for_lease(&FromWorker::Change(change));
+/// What the warden says of a change.
+enum Verdict {
+    MayBeMade,
+    IsMade,
 }
 
-fn ask_for_lease(message: &FromWorker) {
-    with_socket(|socket| {
-        let ToWorker::Lease(end) = ask(socket, &encode(message)) else {
-            unreachable!("it is the one answer")
-        };
-        LEASE_END.store(end.as_nanos() as u64, Relaxed);
+fn announce(change: Change) -> Verdict {
+    ask_for_lease(&FromWorker::Change(change))
+}
+
+fn ask_for_lease(message: &FromWorker) -> Verdict {
+    let mut verdict = Verdict::MayBeMade;
+    with_socket(|socket| match ask(socket, &encode(message)) {
+        ToWorker::Lease(end) => LEASE_END.store(end.as_nanos() as u64, Relaxed),
+        ToWorker::Made => verdict = Verdict::IsMade,
+        _ => unreachable!("there is no other answer"),
     });
+    verdict
 }
 
 /// Has `make` make a sleep again for as long as only a pause or an interrupt ends it, with what is left of its time.
@@ -298,6 +306,12 @@ fn is_pipe(name: &Name) -> bool {
         .is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_fifo() && !inherited::is_standard(&it))
 }
 
+/// A call that finds nothing changes nothing, and another program may be about to put a file there.
+fn exists(name: &Name) -> bool {
+    let directory = if name.directory < 0 { rustix::fs::CWD } else { borrow(name.directory) };
+    statat(directory, &name.path, AtFlags::empty()).err() != Some(Errno::NOENT)
+}
+
 /// The change that talking to this address makes, if it is a local service's. A network socket counts when it is made.
 fn talk(address: &[u8]) -> Option<Change> {
     let name = address.strip_prefix(&(AF_UNIX as sa_family_t).to_ne_bytes())?;
@@ -342,7 +356,9 @@ fn change_of(call: SystemCall) -> Option<Change> {
         _ if name.as_ref().is_some_and(is_pipe) => {
             name.map(|it| Change::Irreversible(format!("opened the pipe {}", it.path.display())))
         }
-        flags if flags & O_TRUNC != 0 => name.map(Change::Removal),
+        flags if flags & O_TRUNC != 0 => {
+            name.filter(|it| flags & O_CREAT != 0 || exists(it)).map(Change::Removal)
+        }
         flags if flags & O_CREAT != 0 => name.map(Change::Creation),
         _ => None,
     };
@@ -353,22 +369,27 @@ fn change_of(call: SystemCall) -> Option<Change> {
         SYS_openat => open(name(a, 1, true), c),
         SYS_openat2 => open(name(a, 1, true), call.words::<1>(2)?[0] as usize),
         SYS_creat => open(name(here, 0, true), O_TRUNC as usize),
-        SYS_truncate => name(here, 0, true).map(Change::Removal),
+        SYS_truncate => name(here, 0, true).filter(exists).map(Change::Removal),
         SYS_unlink | SYS_rmdir => name(here, 0, false).map(Change::Removal),
         SYS_unlinkat => name(a, 1, false).map(Change::Removal),
         SYS_rename => Some(Change::Move(name(here, 0, false)?, name(here, 1, false)?)),
         SYS_renameat | SYS_renameat2 if call.number == SYS_renameat || e as c_uint & RENAME_EXCHANGE == 0 => {
             Some(Change::Move(name(a, 1, false)?, name(c, 3, false)?))
         }
-        SYS_mkdir | SYS_mknod => name(here, 0, false).map(Change::Creation),
-        SYS_mkdirat | SYS_mknodat => name(a, 1, false).map(Change::Creation),
+        SYS_mkdir => name(here, 0, false).map(Change::Directory),
+        SYS_mkdirat => name(a, 1, false).map(Change::Directory),
+        SYS_mknod => name(here, 0, false).map(Change::Creation),
+        SYS_mknodat => name(a, 1, false).map(Change::Creation),
         SYS_utimensat | SYS_futimesat if b == 0 => {
             Some(Change::Mode(Name { directory: AT_FDCWD, path: own_link(), follows: true }))
         }
         SYS_utimensat => name(a, 1, d as c_int & AT_SYMLINK_NOFOLLOW == 0).map(Change::Mode),
         SYS_futimesat => name(a, 1, true).map(Change::Mode),
         SYS_chmod | SYS_utime | SYS_utimes => name(here, 0, true).map(Change::Mode),
-        SYS_fchmodat => name(a, 1, true).map(Change::Mode),
+        SYS_fchmodat2 if d as c_int & AT_EMPTY_PATH != 0 && call.text(1)?.is_empty() => {
+            Some(Change::Mode(Name { directory: AT_FDCWD, path: own_link(), follows: true }))
+        }
+        SYS_fchmodat | SYS_fchmodat2 => name(a, 1, true).map(Change::Mode),
         SYS_symlink => name(here, 1, false).map(Change::Creation),
         SYS_symlinkat => name(b, 2, false).map(Change::Creation),
         SYS_socket if ![AF_INET, AF_INET6].contains(&(a as c_int)) => None,

@@ -29,6 +29,9 @@ pub const HAS_SEEN_SIGTERM: &str = "has seen a child fail as SIGTERM came";
 /// What is in the way of a checkpoint that does not fit.
 pub const IS_TOO_LARGE: &str = "a machine has too little memory free for what has changed";
 
+/// The most records in one note. Each may have a piece of a file.
+const RECORDS_PER_NOTE: usize = 64;
+
 impl From<Over> for Failure {
     fn from(_: Over) -> Self {
         Self::Over
@@ -65,6 +68,8 @@ pub enum Remark<'a> {
     FewerCopies,
     /// So many of the next bytes of output may have been shown before.
     MayRepeat(u64),
+    /// The job that is resumed had had more standard input than has come yet.
+    AwaitsInput,
     /// This is in the way of a checkpoint.
     PutOff(&'a str),
 }
@@ -119,6 +124,12 @@ pub trait Driver {
     /// Writes to this machine's disk, if the job has `--data`.
     fn keep(&self, entry: Entry) -> Result<(), String>;
 
+    /// Makes the checkpoint that has been proposed the last, and keeps the heritage that results. No record may go to
+    /// the file that is being replaced.
+    fn commit(&self) -> Result<Result<(), String>, Over> {
+        self.change(|state| self.keep(Entry::Heritage(state.commit())))
+    }
+
     /// Waits until `look` finds something.
     async fn until<T>(&self, look: impl FnMut(&mut State) -> Option<T>) -> Result<T, Over> {
         self.watch(Duration::MAX, look).await?.ok_or(Over)
@@ -146,13 +157,13 @@ pub trait Driver {
 
     /// Returns once every member has these records in its undo log. A warden logs one change at a time.
     async fn log(&self, interval: CheckpointId, records: Vec<Record>) -> Result<(), Over> {
-        if records.is_empty() {
-            return Ok(());
+        for records in records.chunks(RECORDS_PER_NOTE) {
+            self.change(|state| state.run.noted = 0)?;
+            self.send(self.initiator(), Note::Undo(self.me(), interval, records.to_vec()))?;
+            planted::bug!(ChangedBeforeLogged => continue);
+            self.until(|state| (state.run.noted == self.incarnation().members.len()).then_some(())).await?;
         }
-        self.change(|state| state.run.noted = 0)?;
-        self.send(self.initiator(), Note::Undo(self.me(), interval, records))?;
-        planted::bug!(ChangedBeforeLogged => return Ok(()));
-        self.until(|state| (state.run.noted == self.incarnation().members.len()).then_some(())).await
+        Ok(())
     }
 
     /// Ends the incarnation, so that another is chosen.
@@ -196,7 +207,7 @@ pub trait Host {
     /// Puts back those of the files that fall to this machine, and with `--data` syncs them.
     ///
     /// Each change needs the warden's lease. One that has been paused may wake when a later incarnation is writing them.
-    async fn undo(&mut self, heritage: &Heritage) -> Result<(), Failure>;
+    async fn undo(&mut self, heritage: &Heritage, report: &mut Report) -> Result<(), Failure>;
 
     /// Starts the nodes. They are to run the workers whose processes are in these shares, and `main` has read so much of its input.
     async fn start(&mut self, shares: Vec<Share>, input_read: usize) -> Result<(), Failure>;

@@ -9,7 +9,7 @@
 
 use super::cut::{deal_pages, is_consistent};
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
-use super::{Failure, HAS_ENDED, HAS_SEEN_SIGTERM, IS_TOO_LARGE, Lengths, Record};
+use super::{Failure, HAS_ENDED, HAS_SEEN_SIGTERM, IS_TOO_LARGE, Lengths, Record, Was};
 use crate::job::Ending;
 use lockclock_memory::PAGE_SIZE;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,8 +27,10 @@ const GUESSED_RATE: f64 = 200e6;
 const MAX_FIRST_INTERVAL: Duration = Duration::from_secs(300);
 /// How long the job is kept waiting for its last worker to stand still.
 const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
-/// How long a job that resumes waits for as much standard input as the earlier one had.
-const INPUT_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a job that resumes waits for the earlier one's standard input before it says so.
+const INPUT_REMARK: Duration = Duration::from_secs(8);
+/// How much sooner than any warden a worker may get a SIGTERM that is for every process.
+const SIGNALLING_TIME: Duration = Duration::from_secs(2);
 /// Output that is held back beyond this calls for a checkpoint as soon as the least interval has passed.
 const MAX_HELD_OUTPUT: usize = 64 << 20;
 
@@ -38,8 +40,9 @@ const ADJOURNING_GAP: Duration = Duration::from_millis(20);
 
 /// The status of a process that SIGTERM has killed.
 const TERMINATED: i32 = 128 + 15;
-/// The signals by which users and schedulers end a process: HUP, INT, QUIT, KILL, USR1, USR2, TERM and XCPU.
-const STOPPING_SIGNALS: [i32; 8] = [1, 2, 3, 9, 10, 12, 15, 24];
+/// The signals by which users and schedulers end a process: HUP, INT, QUIT, KILL, USR1, USR2 and XCPU. A SIGTERM that no
+/// warden has had is the program's own.
+const STOPPING_SIGNALS: [i32; 7] = [1, 2, 3, 9, 10, 12, 24];
 
 /// What every member has done, or what was in the way of one.
 type Outcome<T> = Result<T, String>;
@@ -63,6 +66,10 @@ pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
 /// What is left of output that begins at `offset`, once so many bytes of all the job's have been `shown`.
 pub fn unshown(output: &[u8], offset: u64, shown: u64) -> &[u8] {
     output.get(shown.saturating_sub(offset) as usize..).unwrap_or_default()
+}
+
+fn is_terminated(ending: &Ending) -> bool {
+    ending.status == TERMINATED && ending.reason.is_some()
 }
 
 /// Whether lockclock or someone outside has ended the program.
@@ -110,12 +117,14 @@ impl<D: Driver> Initiator<'_, D> {
         if self.manifest.id.founder != incarnation.founder.boot && !self.has_same_input().await? {
             return Err(stop("--data holds a job that had another standard input".into()));
         }
-        for order in [Order::Verify, Order::Recover] {
-            self.ask(order).await?.map_err(stop)?;
-        }
+        self.ask(Order::Verify).await?.map_err(stop)?;
+        let spared = self.ask(Order::Recover).await?.map_err(stop)?.into_iter().flat_map(|it| it.spared);
         if incarnation.number > 0 {
             if self.manifest.ending.is_none() {
-                term.log(incarnation.attempt(0), vec![Record::PutBack]).await?;
+                let spared =
+                    spared.flat_map(|it| [Record::Spared(it.clone()), Record::Name(it, Was::Nothing)]);
+                term.log(incarnation.attempt(0), [Record::PutBack].into_iter().chain(spared).collect())
+                    .await?;
             }
             self.announce(&cause)?;
         }
@@ -127,7 +136,8 @@ impl<D: Driver> Initiator<'_, D> {
                 let _ = self.ask(Order::Finish).await?;
             }
             let (ending, is_last) = self.news()?;
-            if is_last {
+            // No worker has run yet, so a SIGTERM has come from outside.
+            if is_last || term.rules().has_data && ending.as_ref().is_some_and(is_terminated) {
                 return self.adjourn();
             }
             let reason = ending.map(|it| it.reason.unwrap_or("a worker could not be brought back".into()));
@@ -139,17 +149,28 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// How the program has ended, if it has, and whether the job has been asked to stop at a checkpoint.
     fn news(&self) -> Result<(Option<Ending>, bool), Over> {
-        let (ending, is_asked) =
-            self.term.change(|state| (state.run.ending.clone(), state.run.is_adjourning))?;
-        // The signal may reach the workers first, as Slurm's does.
-        let is_terminated = matches!(ending, Some(Ending { status: TERMINATED, reason: Some(_) }));
-        Ok((ending, is_asked || is_terminated && self.term.rules().has_data))
+        self.term.change(|state| (state.run.ending.clone(), state.run.is_adjourning))
     }
 
-    /// Whether the job has been given the standard input of the one that took the checkpoint.
+    /// Whether the job has been given the standard input of the one that took the checkpoint. That may take as long to
+    /// come again as it did then.
     async fn has_same_input(&self) -> Result<bool, Over> {
-        let verdict = self.term.watch(INPUT_PATIENCE, |state| state.input.matches(self.manifest.input));
-        Ok(verdict.await? == Some(true))
+        let (term, incarnation) = (self.term, self.term.incarnation());
+        let verdict = |state: &mut State| match state.input.matches(self.manifest.input) {
+            None => state.run.is_adjourning.then_some(None),
+            is_same => Some(is_same),
+        };
+        let is_same = match term.watch(INPUT_REMARK, verdict).await? {
+            Some(is_same) => is_same,
+            None if !term.rules().has_head && incarnation.place_of(incarnation.founder).is_none() => {
+                return Err(term.stop("standard input was lost with the first machine; resume again".into()));
+            }
+            None => {
+                term.say(Remark::AwaitsInput);
+                term.until(verdict).await?
+            }
+        };
+        is_same.map_or_else(|| self.adjourn().and(Err(Over)), Ok)
     }
 
     fn announce(&self, cause: &str) -> Result<(), Over> {
@@ -265,7 +286,8 @@ impl<D: Driver> Initiator<'_, D> {
     fn close_log(&self) -> Result<Option<String>, Over> {
         self.term.change(|state| {
             state.run.is_log_closed = true;
-            state.heritage.as_ref()?.undo.irreversible().map(String::from)
+            let logged = state.heritage.as_ref()?.undo.irreversible().map(String::from);
+            logged.or(state.run.irreversible.clone().filter(|it| it.0 >= self.manifest.id).map(|it| it.1))
         })
     }
 
@@ -290,6 +312,9 @@ impl<D: Driver> Initiator<'_, D> {
         let (term, count) = (self.term, self.manifest.cost.count);
         let synced = self.ask(Order::Finish).await?;
         let is_resumable = term.rules().has_data && self.close_log()?.is_none();
+        if is_resumable && is_terminated(&ending) {
+            term.watch(SIGNALLING_TIME, |state| state.run.is_adjourning.then_some(())).await?;
+        }
         // Even an exit with 0 may be the program's answer to the signal.
         if is_resumable && self.news()?.1 {
             return self.adjourn();
@@ -377,7 +402,8 @@ impl<D: Driver> Initiator<'_, D> {
         let mut files = Lengths::new();
         for (place, length) in reports.into_iter().flat_map(|it| it.files) {
             // One machine may have looked before another had flushed its writes.
-            files.entry(place).and_modify(|least| *least = length.min(*least)).or_insert(length);
+            let known = files.entry(place).or_insert(length);
+            (known.bytes, known.is_own) = (known.bytes.max(length.bytes), known.is_own || length.is_own);
         }
         let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0].machine).collect();
         let manifest = Manifest { id, savers, roster, input_read, files, cost, ..Manifest::default() };

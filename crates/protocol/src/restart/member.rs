@@ -47,7 +47,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         let outcome = match self.term.until(|state| state.run.orders.pop_front()).await? {
             Order::Inspect => self.inspect().await,
             Order::Verify => self.host.verify(&self.heritage(Heritage::clone).await?),
-            Order::Recover => self.recover().await,
+            Order::Recover => self.recover(&mut report).await,
             Order::Launch => self.launch().await,
             Order::Revive => self.host.revive().await,
             Order::Go => Ok(self.host.go()?),
@@ -90,7 +90,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.host.inspect(&heritage)
     }
 
-    async fn recover(&mut self) -> Result<(), Failure> {
+    async fn recover(&mut self, report: &mut Report) -> Result<(), Failure> {
         let (term, me) = (self.term, self.term.me());
         let (incarnation, heritage) = (term.incarnation(), self.heritage(Heritage::clone).await?);
         let shares = || (0..).map(|index| (incarnation.checkpoint, index)).zip(&incarnation.shares);
@@ -117,7 +117,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         if heritage.manifest.ending.is_some() {
             return Ok(());
         }
-        self.host.undo(&heritage).await
+        self.host.undo(&heritage, report).await
     }
 
     async fn launch(&mut self) -> Result<(), Failure> {
@@ -328,8 +328,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     fn commit(&mut self) -> Result<(), Failure> {
-        // Within the change, so that no record goes to the file that is being replaced.
-        let kept = self.term.change(|state| self.term.keep(Entry::Heritage(state.commit())))?;
+        let kept = self.term.commit()?;
         (self.last, self.written) = (std::mem::take(&mut self.next), PageMap::default());
         kept.map_err(Failure::Obstacle)
     }

@@ -1,7 +1,7 @@
 //! What the members of one incarnation say to each other, in order and without loss.
 
 use super::{
-    Census, CheckpointId, Deal, Digest, Lengths, Masters, Peer, Piece, Record, Rest, Source, UndoLog,
+    Census, CheckpointId, Deal, Digest, Lengths, Masters, Peer, Piece, Place, Record, Rest, Source, UndoLog,
 };
 use crate::WorkerId;
 use crate::job::Ending;
@@ -92,6 +92,8 @@ pub struct Report {
     pub room: u64,
     /// Those of the files that the job has written for which it answers.
     pub files: Lengths,
+    /// The directories that it could not remove in going back.
+    pub spared: Vec<Place>,
     /// How much of standard input has been read, if `main` is there.
     pub input_read: usize,
     /// What it is to send of each of its shares to each other holder.

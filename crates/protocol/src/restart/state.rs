@@ -4,7 +4,7 @@
 //! over. From then on it takes no note of that incarnation, and neither its initiator nor its member gets to change anything.
 
 use super::{Agreement, Heritage, Holding, Incarnation, Input, Manifest, Note, Order, Peer, Report};
-use super::{ShareId, Shares};
+use super::{CheckpointId, Record, ShareId, Shares};
 use crate::job::{Ending, Job};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -59,6 +59,8 @@ pub struct Run {
     pub(super) is_adjourning: bool,
     /// At the initiator: no more changes to files are logged, and so none is made.
     pub(super) is_log_closed: bool,
+    /// The last admitted record of something that cannot be undone, which may still be on its way to the disk.
+    pub(super) irreversible: Option<(CheckpointId, String)>,
     outbox: VecDeque<(Peer, Note)>,
 }
 
@@ -73,6 +75,8 @@ pub struct Saved {
     pub shares: Shares,
     /// Bytes of output that were shown.
     pub shown: u64,
+    /// Some of it is from other folders than this warden's own, so it is to be written again.
+    pub is_adopted: bool,
 }
 
 impl State {
@@ -86,11 +90,11 @@ impl State {
         state
     }
 
-    fn adopt(&mut self, Saved { heritage, origin, shares, shown }: Saved) {
+    fn adopt(&mut self, Saved { heritage, origin, shares, shown, is_adopted }: Saved) {
         let (incarnation, heritage) = heritage.unzip();
         self.disk = Some(Disk { era: incarnation.map_or(0, |it| it + 1), origin, shown });
         self.heritage = heritage.map(|it| Heritage { manifest: it.manifest.reopened(), ..it });
-        (self.kept, self.shares) = (shares.sizes().into_keys().collect(), shares);
+        (self.kept, self.shares) = (shares.sizes().into_keys().filter(|_| !is_adopted).collect(), shares);
     }
 
     /// For a warden that began as if its disk were empty, so that it could beat while it read that. It must not have voted.
@@ -141,7 +145,7 @@ impl State {
     }
 
     /// Makes the checkpoint that has been proposed the last, and drops what only the one before it needs.
-    pub(super) fn commit(&mut self) -> &Heritage {
+    pub fn commit(&mut self) -> &Heritage {
         let heritage = self.heritage.as_mut().expect("it has been recovered");
         heritage.manifest = self.run.proposal.take().expect("one has been proposed");
         heritage.undo.forget_before(heritage.manifest.resumes_from());
@@ -182,9 +186,14 @@ impl State {
         }
     }
 
-    /// Whether it would pass a [`Note::Undo`] over, which must then not reach its disk either.
-    pub fn is_log_closed(&self) -> bool {
-        self.run.is_log_closed
+    /// Whether the records of a [`Note::Undo`] are to be kept. If so, they must be written to any disk and then handled.
+    pub fn admit(&mut self, interval: CheckpointId, records: &[Record]) -> bool {
+        for record in records.iter().filter(|_| !self.run.is_log_closed) {
+            if let Record::Irreversible(what) = record {
+                self.run.irreversible = Some((interval, what.clone()));
+            }
+        }
+        !self.run.is_log_closed
     }
 
     /// Has a note sent to a member, which may be this one.
@@ -208,7 +217,6 @@ impl State {
             Note::Output(bytes) => self.run.output.extend_from_slice(&bytes),
             Note::Input(offset, bytes, rest) => self.input.add(offset, &bytes, rest),
             Note::InputSource(source) => self.input.source = Some(source),
-            Note::Undo(..) if self.run.is_log_closed => {}
             Note::Undo(origin, interval, records) => {
                 if incarnation.members[0] == self.me {
                     let others = incarnation.members[1..].iter();

@@ -9,6 +9,7 @@ use serde_bytes::ByteBuf;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::Path;
+use std::sync::Arc;
 
 /// Where a file is.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,8 +20,17 @@ pub struct Place {
     pub path: OsString,
 }
 
-/// Names, each with the length of its file, or 0 if it is something else.
-pub type Lengths = BTreeMap<Place, u64>;
+/// What a job that resumes may expect under a name that it had written.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Length {
+    /// Of the file, or 0 if it is something else.
+    pub bytes: u64,
+    /// The job has made the file or rewritten it, so it is no log that others add to.
+    pub is_own: bool,
+}
+
+/// Those of some names.
+pub type Lengths = BTreeMap<Place, Length>;
 
 /// What a file or directory has besides its contents.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,7 +66,7 @@ pub enum Record {
     /// What lay under a name.
     Name(Place, Was),
     /// What lay in a file, from this offset on.
-    Bytes(Place, u64, ByteBuf),
+    Bytes(Place, u64, Arc<ByteBuf>),
     /// The job may make this file as long as it likes. Otherwise it adds no more than is [`Self::Appended`].
     Grown(Place),
     /// One machine's account of what it appends to a file, by which another program's bytes are told from the job's.
@@ -82,6 +92,11 @@ pub enum Record {
     Irreversible(String),
     /// Every file is as it was at the checkpoint again, so what came before is not to be undone a second time.
     PutBack,
+    /// But for this directory, which the job had made and in which another program has files. The program is to be
+    /// told that it has made it, once, when it next tries to.
+    Spared(Place),
+    /// A worker of this machine is about to be told so, if this is the first such record.
+    Remade(Place, u16),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -104,7 +119,8 @@ impl Record {
             | Self::Grown(place)
             | Self::Appended { place, .. }
             | Self::Moved(place, ..) => Some(place),
-            Self::Spawned | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) | Self::PutBack => None,
+            Self::Spawned | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
+            Self::PutBack | Self::Spared(_) | Self::Remade(..) => None,
         }
     }
 }
@@ -117,7 +133,26 @@ impl UndoLog {
 
     pub(super) fn forget_before(&mut self, checkpoint: CheckpointId) {
         planted::bug!(CommitForgetsLaterChanges => return self.0.clear());
-        self.0.retain(|(interval, _)| *interval >= checkpoint);
+        let mut spared = BTreeMap::new();
+        for (interval, record) in self.0.extract_if(.., |(interval, _)| *interval < checkpoint) {
+            match record {
+                Record::Spared(place) => _ = spared.insert(place, interval),
+                Record::Remade(place, _) => _ = spared.remove(&place),
+                _ => {}
+            }
+        }
+        self.0.splice(..0, spared.into_iter().map(|(place, interval)| (interval, Record::Spared(place))));
+    }
+
+    /// If this directory has been [spared](Record::Spared): its place, and the machine that has made it again, if any.
+    pub fn spared(&self, path: &Path) -> Option<(&Place, Option<u16>)> {
+        self.records().fold(None, |found, record| match (record, found) {
+            (Record::Spared(place), _) if place.path() == path => Some((place, None)),
+            (Record::Remade(its, machine), Some((place, None))) if its == place => {
+                Some((place, Some(*machine)))
+            }
+            _ => found,
+        })
     }
 
     /// All of them, the earliest first.

@@ -91,7 +91,7 @@ impl Disk {
     fn read(&self) -> Saved {
         let mut shares = Shares::default();
         self.shares.iter().for_each(|(&id, share)| share.pieces(id, None).0.for_each(|it| shares.take(it)));
-        Saved { heritage: self.heritage.clone(), origin: None, shares, shown: self.shown }
+        Saved { heritage: self.heritage.clone(), origin: None, shares, shown: self.shown, is_adopted: false }
     }
 }
 

@@ -80,7 +80,7 @@ impl Host for Machinery {
 
     fn return_memory(&self) {}
 
-    async fn undo(&mut self, heritage: &Heritage) -> Result<(), Failure> {
+    async fn undo(&mut self, heritage: &Heritage, _: &mut Report) -> Result<(), Failure> {
         if self.term.place() == 0 {
             let undo = || {
                 let now = self.term.now();

@@ -133,7 +133,7 @@ impl Driver for Term {
                 assert!(self.plan.twist == Some(Twist::Shortage), "copies are given up without need");
                 self.fleet().judge.allow_fewer_copies(&self.incarnation);
             }
-            Remark::Restart(..) | Remark::PutOff(_) => {}
+            Remark::Restart(..) | Remark::AwaitsInput | Remark::PutOff(_) => {}
         }
     }
 

@@ -58,6 +58,20 @@ pub fn patience(timeout: Duration) -> Duration {
 /// Runs this executable, by the same path, with this subcommand on `host`. Its three streams are pipes.
 /// The connection outlasts a cut as long as `patience`.
 pub fn start(host: &str, subcommand: &str, patience: Duration) -> anyhow::Result<Child> {
+    start_with(host, subcommand, patience, libc::SIG_DFL)
+}
+
+/// The same, for a job that has something left to do when every process is sent SIGTERM.
+pub fn start_outliving_sigterm(host: &str, subcommand: &str, patience: Duration) -> anyhow::Result<Child> {
+    start_with(host, subcommand, patience, libc::SIG_IGN)
+}
+
+fn start_with(
+    host: &str,
+    subcommand: &str,
+    patience: Duration,
+    on_sigterm: libc::sighandler_t,
+) -> anyhow::Result<Child> {
     anyhow::ensure!(!host.starts_with('-'), "{host} is no host name");
     let shell = env::var(SHELL_VARIABLE).unwrap_or_default();
     let mut words = shell.split_whitespace();
@@ -72,8 +86,13 @@ pub fn start(host: &str, subcommand: &str, patience: Duration) -> anyhow::Result
         .arg(subcommand);
     // In a group of its own, Ctrl-C does not cut it before the far end has been told. It dies with us.
     command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-    // SAFETY: between fork and exec it only makes a system call.
-    unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+    // SAFETY: between fork and exec it only makes system calls, and installs no handler.
+    unsafe {
+        command.pre_exec(move || {
+            libc::signal(libc::SIGTERM, on_sigterm);
+            Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
+        })
+    };
     debug!(?command, "connecting");
     command.spawn().with_context(|| format!("cannot run ssh; install it, or set {SHELL_VARIABLE}"))
 }

@@ -6,6 +6,7 @@
 //! Each file begins with its job's [`Label`] and origin, so no job goes on from another's, or overwrites it.
 
 use super::label::Label;
+use super::writes::{Paced, Writes};
 use crate::terminal::say;
 use lockclock_node::claim::{Claim, FolderError};
 use lockclock_node::seal::fingerprint;
@@ -15,28 +16,34 @@ use lockclock_protocol::restart::{
 use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
-use std::path::Path;
-use std::sync::OnceLock;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, OnceLock};
 
 /// The heritage, and after it each later part of the undo log.
 const HERITAGE: &str = "heritage";
 const SHOWN: &str = "shown";
 const SHARE: &str = "share-";
+/// How the names of the folders begin. Each ends in its machine's place in the host list.
+const MACHINE: &str = "machine-";
 /// How the name of a file ends until it is whole.
 const DRAFT: &str = ".new";
 
 /// The folder.
 pub struct Folder {
     claim: Claim,
+    machine: u16,
+    /// Those that it has read besides, of machines that had other places then.
+    adopted: Mutex<Vec<Claim>>,
+    pub writes: Writes,
     label: Label,
     /// That of the first file that was read, or why this job may not use that file.
     origin: OnceLock<Result<u64, String>>,
 }
 
 /// An entry is its length, that with every bit flipped, a hash, and the bytes.
-fn append(mut file: &File, entry: &impl Serialize) -> io::Result<()> {
+fn append(file: &mut Paced, entry: &impl Serialize) -> io::Result<()> {
     let bytes = postcard::to_stdvec(entry).map_err(io::Error::other)?;
     let length = bytes.len() as u64;
     file.write_all(&[&length.to_le_bytes()[..], &(!length).to_le_bytes(), &fingerprint(&bytes)].concat())?;
@@ -57,25 +64,35 @@ fn next<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
 
 impl Folder {
     pub fn open(data: &Path, machine: u16, label: Label) -> Result<Self, FolderError> {
-        Ok(Self {
-            claim: Claim::take(data.join(format!("machine-{machine}")))?,
-            label,
-            origin: OnceLock::new(),
-        })
+        let (claim, (adopted, writes, origin)) =
+            (Claim::take(data.join(format!("{MACHINE}{machine}")))?, Default::default());
+        Ok(Self { claim, machine, adopted, writes, label, origin })
     }
 
     /// Makes a file whole or not at all.
-    fn write(&self, name: &str, origin: u64, fill: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
-        let fill = |file: &File| append(file, &(&self.label, origin)).and_then(|()| fill(file));
-        self.claim.create(name, &format!("{name}{DRAFT}"), fill)
+    fn write(
+        &self,
+        name: &str,
+        origin: u64,
+        fill: impl FnOnce(&mut Paced) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.claim.create(name, &format!("{name}{DRAFT}"), |file| {
+            let file = &mut self.writes.pace(file);
+            append(file, &(&self.label, origin)).and_then(|()| fill(file))
+        })
     }
 
     /// What `take` makes of a file. Nothing if there is none, or, after a warning, if it is of no use.
-    fn read<T>(&self, name: &str, take: impl FnOnce(&mut BufReader<File>) -> io::Result<T>) -> Option<T> {
+    fn read<T>(
+        &self,
+        claim: &Claim,
+        name: &str,
+        take: impl FnOnce(&mut BufReader<File>) -> io::Result<T>,
+    ) -> Option<T> {
         let warn = |error: &io::Error| {
-            say(format_args!("{} is not used: {error}", self.claim.path().join(name).display()))
+            say(format_args!("{} is not used: {error}", claim.path().join(name).display()))
         };
-        let mut file = match self.claim.open(name, OFlags::RDONLY) {
+        let mut file = match claim.open(name, OFlags::RDONLY) {
             Err(error) if error.kind() == ErrorKind::NotFound => return None,
             file => BufReader::new(file.inspect_err(warn).ok()?),
         };
@@ -96,8 +113,8 @@ impl Folder {
         read.inspect_err(warn).ok()
     }
 
-    fn share_names(&self) -> io::Result<Vec<String>> {
-        Ok(self.claim.names()?.into_iter().filter(|name| name.starts_with(SHARE)).collect())
+    fn share_names(claim: &Claim) -> io::Result<Vec<String>> {
+        Ok(claim.names()?.into_iter().filter(|name| name.starts_with(SHARE)).collect())
     }
 
     fn prefix(checkpoint: CheckpointId) -> String {
@@ -116,28 +133,71 @@ impl Folder {
     pub fn keep_heritage(&self, incarnation: &Incarnation, heritage: &Heritage) -> io::Result<()> {
         self.write(HERITAGE, incarnation.origin, |file| append(file, &(incarnation.number, heritage)))?;
         let needed = Self::prefix(heritage.manifest.resumes_from());
-        let mut others = self.share_names()?.into_iter().filter(|it| !it.starts_with(&needed));
-        others.try_for_each(|name| self.claim.remove(&name))
+        let mut others = Self::share_names(&self.claim)?.into_iter().filter(|it| !it.starts_with(&needed));
+        others.try_for_each(|name| self.claim.remove(&name))?;
+        // What this machine is to hold of them is in its own folder by now.
+        let adopted = std::mem::take(&mut *self.adopted.lock().expect("a panic aborts"));
+        for claim in adopted {
+            if !Self::is_of_other_job(&claim, incarnation.origin, false)? {
+                let is_ours = |name: &String| [HERITAGE, SHOWN, SHARE].iter().any(|it| name.starts_with(it));
+                claim.names()?.into_iter().filter(is_ours).try_for_each(|name| claim.remove(&name))?;
+                claim.sync()?;
+            }
+        }
+        Ok(())
     }
 
     pub fn keep_records(&self, interval: CheckpointId, records: &[Record]) -> io::Result<()> {
         let file = self.claim.open(HERITAGE, OFlags::WRONLY | OFlags::APPEND)?;
-        append(&file, &(interval, records)).and_then(|()| file.sync_data())
+        let file = &mut self.writes.pace(&file);
+        append(file, &(interval, records)).and_then(|()| file.flush())
     }
 
     pub fn keep_shown(&self, incarnation: &Incarnation, bytes: u64) -> io::Result<()> {
         self.write(SHOWN, incarnation.origin, |file| append(file, &bytes))
     }
 
-    /// All that an earlier job has left here.
-    pub fn saved(&self) -> Saved {
-        let (heritage, shares, shown) = (self.heritage(), self.shares(), self.read(SHOWN, next).unwrap_or(0));
-        Saved { heritage, origin: self.origin.get().cloned(), shares, shown }
+    /// All that an earlier job has left for this machine, which is one of so many.
+    pub fn saved(&self, machines: u16) -> Saved {
+        let mut adopted = self.adopted.lock().expect("a panic aborts");
+        // One that is in use is being read by its own machine.
+        let warn = |error: &FolderError| {
+            if !matches!(error, FolderError::InUse(_)) {
+                say(error);
+            }
+        };
+        adopted.extend(self.orphans(machines).into_iter().flat_map(|it| Claim::take(it).inspect_err(warn)));
+        let claims = || [&self.claim].into_iter().chain(&*adopted);
+        let progress =
+            |(incarnation, it): &(u32, Heritage)| (*incarnation, it.manifest.id, it.undo.records().count());
+        let heritage = claims().filter_map(|claim| self.heritage(claim)).max_by_key(progress);
+        let mut shares = Shares::default();
+        claims().for_each(|claim| self.read_shares(claim, &mut shares));
+        let shown = claims().filter_map(|claim| self.read(claim, SHOWN, next)).max().unwrap_or(0);
+        Saved { heritage, origin: self.origin.get().cloned(), shares, shown, is_adopted: !adopted.is_empty() }
+    }
+
+    /// The other folders of `--data` that this machine is to read, since the host list has changed.
+    ///
+    /// On a shared disk, those beyond the end of the list are dealt round. A machine that finds just one folder, and not
+    /// under its own number, has a disk of its own. That is unless the others' are all missing, and then the lock decides.
+    fn orphans(&self, machines: u16) -> Vec<PathBuf> {
+        let data = self.claim.path().parent().unwrap_or(Path::new("."));
+        let number = |entry: fs::DirEntry| {
+            let number = entry.file_name().to_str()?.strip_prefix(MACHINE)?.parse::<u16>().ok()?;
+            entry.path().join(HERITAGE).exists().then_some(number)
+        };
+        let used = Vec::from_iter(fs::read_dir(data).into_iter().flatten().flatten().filter_map(number));
+        let is_for_me = |&&number: &&u16| {
+            number != self.machine
+                && (used.len() == 1 || number >= machines && number % machines == self.machine)
+        };
+        used.iter().filter(is_for_me).map(|number| data.join(format!("{MACHINE}{number}"))).collect()
     }
 
     /// With the last incarnation that this machine was in.
-    fn heritage(&self) -> Option<(u32, Heritage)> {
-        self.read(HERITAGE, |file| {
+    fn heritage(&self, claim: &Claim) -> Option<(u32, Heritage)> {
+        self.read(claim, HERITAGE, |file| {
             let (incarnation, mut heritage): (_, Heritage) = next(file)?;
             loop {
                 match next(file) {
@@ -151,31 +211,32 @@ impl Folder {
         })
     }
 
-    fn shares(&self) -> Shares {
-        let mut shares = Shares::default();
-        let warn =
-            |error: &io::Error| say(format_args!("{} is not used: {error}", self.claim.path().display()));
-        let names = self.share_names().inspect_err(warn).unwrap_or_default();
+    fn read_shares(&self, claim: &Claim, shares: &mut Shares) {
+        let warn = |error: &io::Error| say(format_args!("{} is not used: {error}", claim.path().display()));
+        let names = Self::share_names(claim).inspect_err(warn).unwrap_or_default();
         for name in names.into_iter().filter(|name| !name.ends_with(DRAFT)) {
-            self.read(&name, |file| {
+            self.read(claim, &name, |file| {
                 while !file.fill_buf()?.is_empty() {
                     shares.take(next(file)?);
                 }
                 Ok(())
             });
         }
-        shares
     }
 
     /// Whether it has a file of another job than the one with this origin. A job that `is_new` has written none itself,
     /// so for it one that cannot be read counts too.
     pub fn has_other_job(&self, origin: u64, is_new: bool) -> io::Result<bool> {
+        Self::is_of_other_job(&self.claim, origin, is_new)
+    }
+
+    fn is_of_other_job(claim: &Claim, origin: u64, is_new: bool) -> io::Result<bool> {
         let is_others = |name: &String| {
             let header =
-                self.claim.open(name, OFlags::RDONLY).and_then(|mut file| next::<(Label, u64)>(&mut file));
+                claim.open(name, OFlags::RDONLY).and_then(|mut file| next::<(Label, u64)>(&mut file));
             header.is_ok_and(|(_, its)| its != origin)
         };
-        let mut names = self.claim.names()?;
+        let mut names = claim.names()?;
         names.retain(|name| (name == HERITAGE || name.starts_with(SHARE)) && !name.ends_with(DRAFT));
         // A job that resumes has passed over stray shares beside a heritage of its own.
         if names.iter().any(|name| name == HERITAGE) {

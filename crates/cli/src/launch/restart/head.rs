@@ -320,7 +320,8 @@ fn show_errors(mut stderr: ChildStderr) {
 fn spawn(setting: &Setting, machine: u16) -> anyhow::Result<Child> {
     if setting.cluster.role == Role::Head {
         let host = &setting.cluster.hosts[usize::from(machine)].name;
-        return ssh::start(host, COMMAND, ssh::patience(setting.job.failure_timeout));
+        let start = if setting.data.is_some() { ssh::start_outliving_sigterm } else { ssh::start };
+        return start(host, COMMAND, ssh::patience(setting.job.failure_timeout));
     }
     let mut command = Command::new(env::current_exe()?);
     command.arg(COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped());

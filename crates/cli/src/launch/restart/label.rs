@@ -1,7 +1,7 @@
 //! What a checkpoint on disk depends on. A job that differs in any of it would print the answer of the one that it resumes.
 
 use crate::launch::setting::Setting;
-use lockclock_node::program::{find_library, find_program};
+use lockclock_node::program::{find_library, find_program_on};
 use lockclock_node::version::{Version, build_of};
 use serde::{Deserialize, Serialize};
 
@@ -12,8 +12,10 @@ pub struct Label(Vec<(String, String)>);
 impl Label {
     pub fn of(setting: &Setting) -> Self {
         let (job, command) = (&setting.job, &setting.program);
-        let [library, program] =
-            [find_library(), find_program(&command[0])].map(|path| path.ok().map(|path| build_of(&path)));
+        // Over ssh, this process has a bare login's PATH, and not the workers'.
+        let search = setting.variable("PATH").unwrap_or_default();
+        let [library, program] = [find_library(), find_program_on(&search, &command[0])]
+            .map(|path| path.ok().map(|path| build_of(&path)));
         let items = [
             ("another build of lockclock", format!("{:?}", (Version::own(), library))),
             ("another program, or another build of it", format!("{program:?}")),

@@ -11,7 +11,7 @@
 //! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
 //! | `vdso` | the bringing back of a worker under another kernel |
 //! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |
-//! | `folder`, `label` | with `--data`, this machine's part of the checkpoint on disk, and which job's that is |
+//! | `folder`, `label`, `writes` | with `--data`, this machine's part of the checkpoint on disk, which job's that is, and whether the disk hangs |
 
 mod budget;
 mod files;
@@ -29,6 +29,7 @@ mod streams;
 mod vdso;
 pub mod warden;
 mod workers;
+mod writes;
 
 use super::cluster::Role;
 use super::ends::Ends;

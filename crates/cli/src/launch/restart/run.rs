@@ -3,7 +3,7 @@
 use super::files::Recorder;
 use crate::launch::event::Event;
 use lockclock_memory::PageMap;
-use lockclock_protocol::restart::{Census, Findings, Note, Share};
+use lockclock_protocol::restart::{Census, Findings, Note, Peer, Share};
 use lockclock_protocol::{Slot, WorkerId};
 use lockclock_sys::warden::{self, Preparation, Standing, ToWorker, encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +19,8 @@ pub struct Run {
     pub nodes: NodeState,
     pub workers: WorkerState,
     pub links: BTreeMap<u16, Sender<Note>>,
+    /// To the thread that writes the undo log to `--data`, with the member from which each note has come.
+    pub scribe: Option<Sender<(Peer, Note)>>,
 }
 
 /// What has been heard from the nodes.

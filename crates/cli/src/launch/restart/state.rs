@@ -19,6 +19,7 @@ use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGPIPE;
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
@@ -35,6 +36,8 @@ pub struct Warden {
     pub report: Reporter,
     /// With `--data`.
     pub folder: Option<Folder>,
+    /// Held, before the state's lock, while the undo log or the heritage is changed both there and in memory.
+    journal: Mutex<()>,
     started: Instant,
     state: Mutex<State>,
     changed: Condvar,
@@ -68,13 +71,29 @@ impl Warden {
         let logic = restart::State::new(me, &setting.job, resumes.then(Saved::default));
         let state = Mutex::new(State { logic, run: Run::default(), shunned: BTreeSet::new() });
         let changed = Condvar::new();
-        Self { setting, me, network, streams, report, folder, started: Instant::now(), state, changed }
+        Self {
+            setting,
+            me,
+            network,
+            streams,
+            report,
+            folder,
+            journal: Mutex::new(()),
+            started: Instant::now(),
+            state,
+            changed,
+        }
     }
 
     /// With `--resume`, reads the folder. That may take minutes, so the warden must be beating already.
     pub fn read_folder(&self) {
         if let Some(folder) = self.folder.as_ref().filter(|_| self.setting.data.iter().any(|it| it.resume)) {
-            let saved = folder.saved();
+            // Once the job has formed, every machine has locked its own folder, and none can take another's for an orphan.
+            let is_formed = |state: &mut State| {
+                state.logic.number().is_some() || state.logic.agreement.ending().is_some()
+            };
+            self.wait(Duration::MAX, |state| is_formed(state).then_some(()));
+            let saved = folder.saved(self.setting.job.machines);
             self.with(|state| state.logic.handle_saved(saved));
         }
     }
@@ -156,7 +175,11 @@ impl Term {
     /// Writes to this machine's folder, if the job has `--data`.
     fn write(&self, write: impl FnOnce(&Folder) -> io::Result<()>) -> Result<(), String> {
         let explain = |error| format!("cannot write to --data on {}: {error}", self.host(self.warden.me));
-        self.warden.folder.as_ref().map_or(Ok(()), write).map_err(explain)
+        self.warden
+            .folder
+            .as_ref()
+            .map_or(Ok(()), |folder| folder.writes.watch(|| write(folder)))
+            .map_err(explain)
     }
 
     fn deliver(&self, state: &mut State, to: Peer, note: Note) {
@@ -171,15 +194,38 @@ impl Term {
         let _ = link.send(note);
     }
 
-    /// Takes a member's note.
+    fn lock_journal(&self) -> MutexGuard<'_, ()> {
+        self.warden.journal.lock().expect("a panic aborts")
+    }
+
+    /// Takes a member's note. The state's lock is held, which beats need too, so this never waits for the disk.
     pub fn take(&self, state: &mut State, from: Peer, note: Note) {
-        if let Note::Undo(_, interval, records) = &note
-            && !state.logic.is_log_closed()
-            && let Err(reason) = self.write(|folder| folder.keep_records(*interval, records))
-        {
-            return state.logic.agreement.end(Ending { status: Ending::FAILED, reason: Some(reason) });
+        match &note {
+            Note::Undo(_, interval, records) if self.warden.folder.is_some() => {
+                if state.logic.admit(*interval, records) {
+                    // The scribe leaves only when the incarnation is over.
+                    let _ = state.run.scribe.get_or_insert_with(|| self.start_scribe()).send((from, note));
+                }
+            }
+            _ => state.logic.handle_note(from, note),
         }
-        state.logic.handle_note(from, note);
+    }
+
+    /// A thread that puts the notes of the undo log on disk, in their order, and only then has them handled.
+    fn start_scribe(&self) -> Sender<(Peer, Note)> {
+        let (term, (sender, notes)) = (self.clone(), mpsc::channel());
+        std::thread::spawn(move || {
+            notes.into_iter().try_for_each(|(from, note)| {
+                let _journal = term.lock_journal();
+                term.check(&term.warden.lock())?;
+                if let Note::Undo(_, interval, records) = &note {
+                    term.write(|folder| folder.keep_records(*interval, records))
+                        .map_err(|it| term.stop(it))?;
+                }
+                term.with(|state| state.logic.handle_note(from, note))
+            })
+        });
+        sender
     }
 }
 
@@ -246,6 +292,9 @@ impl Driver for Term {
             Remark::MayRepeat(bytes) => {
                 say(format_args!("a lost machine may have shown the next {bytes} bytes of output already"))
             }
+            Remark::AwaitsInput => {
+                say("waiting for the standard input that the job had before it was stopped")
+            }
             Remark::PutOff(what) => say(format_args!("a checkpoint is put off, since {what}")),
         }
     }
@@ -269,7 +318,18 @@ impl Driver for Term {
         });
     }
 
+    fn commit(&self) -> Result<Result<(), String>, Over> {
+        let _journal = self.lock_journal();
+        let heritage = self.change(|state| {
+            let heritage = state.commit();
+            self.warden.folder.as_ref().map(|_| heritage.clone())
+        })?;
+        let keep = |heritage| self.write(|folder| folder.keep_heritage(&self.incarnation, &heritage));
+        Ok(heritage.map_or(Ok(()), keep))
+    }
+
     fn keep(&self, entry: Entry) -> Result<(), String> {
+        let _journal = matches!(entry, Entry::Heritage(_)).then(|| self.lock_journal());
         self.write(|folder| match entry {
             Entry::Share(id, share) => folder.keep_share(&self.incarnation, id, share),
             Entry::Heritage(heritage) => folder.keep_heritage(&self.incarnation, heritage),

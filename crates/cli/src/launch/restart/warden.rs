@@ -43,6 +43,9 @@ const MAJORITY_PATIENCE: Duration = Duration::from_secs(30);
 /// How long it stays to tell the others of the job's end.
 const FAREWELL_PATIENCE: Duration = Duration::from_secs(2);
 const LAST_BEAT_TIME: Duration = Duration::from_millis(20);
+/// How long a write to `--data` may make no progress: so many failure timeouts, and at least so long.
+const DISK_TIMEOUTS: u32 = 6;
+const MIN_DISK_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a port is tried that a warden which was killed may still hold.
 const PORT_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -218,6 +221,19 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
     }
 }
 
+/// A warden whose disk hangs would keep every checkpoint waiting. It falls silent, so that the job goes on without it.
+fn wait_while_disk_hangs(warden: &Warden) {
+    let patience = MIN_DISK_PATIENCE.max(warden.network.timeout.saturating_mul(DISK_TIMEOUTS));
+    let hangs = || warden.folder.as_ref().is_some_and(|folder| folder.writes.stall() > patience);
+    if hangs() {
+        let host = &warden.setting.cluster.hosts[usize::from(warden.me.machine)].name;
+        say(format_args!("the disk of --data on {host} does not answer, so that machine leaves the job"));
+    }
+    while hangs() {
+        thread::sleep(MAX_BEAT_GAP);
+    }
+}
+
 /// Beats for ever, and gives up when too few machines answer.
 fn beat(warden: &Warden) {
     let (network, timeout) = (&warden.network, warden.network.timeout);
@@ -225,6 +241,7 @@ fn beat(warden: &Warden) {
     let links: Vec<_> = others.map(|machine| (machine, network.beats_to(machine))).collect();
     let (mut waited, mut patience, mut has_remarked) = (Stopwatch::start(), FORMING_PATIENCE, false);
     loop {
+        wait_while_disk_hangs(warden);
         let (news, is_formed) = warden.with(|state| {
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
             agreement.advance(now);

@@ -1,6 +1,6 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
-use super::files::Recorder;
+use super::files::{Recorder, resolve};
 use super::network::ACCEPT_GAP;
 use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
@@ -8,8 +8,8 @@ use super::state::{Term, complete};
 use super::vdso;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Driver, Over, Record};
-use lockclock_sys::warden::{self, Backing, FromWorker, ToWorker, encode};
+use lockclock_protocol::restart::{Driver, Over, Record, Was};
+use lockclock_sys::warden::{self, Backing, Change, FromWorker, Name, ToWorker, encode};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::socket_peercred;
 use std::io;
@@ -69,6 +69,9 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
     loop {
         match warden::receive(socket).map_err(|_| Over)? {
             FromWorker::Hello => greet(term, id, pid, socket)?,
+            FromWorker::Change(Change::Directory(name)) if remake(term, pid, &name)? => {
+                warden::send(socket, &encode(&ToWorker::Made)).map_err(|_| Over)?
+            }
             FromWorker::Change(change) => {
                 let is_settled = record(term, |recorder| recorder.prepare(pid, change))?;
                 grant()?;
@@ -153,6 +156,23 @@ fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Resu
     let mut recorder = recorder.lock().expect("a panic aborts");
     let records = finds(&mut recorder);
     complete(term.log(recorder.interval, records)).map(|()| recorder.is_settled())
+}
+
+/// Whether a `mkdir` of this name is the one that makes again a directory which going back has spared.
+fn remake(term: &Term, pid: u32, name: &Name) -> Result<bool, Over> {
+    let Some(path) = resolve(pid, name).filter(|path| path.is_dir()) else { return Ok(false) };
+    let spared = || {
+        term.with(|state| {
+            let (place, maker) = state.logic.heritage.as_ref()?.undo.spared(&path)?;
+            Some((place.clone(), maker))
+        })
+    };
+    let (recorder, machine) = (term.with(|state| state.run.workers.recorder.clone())?, term.me().machine);
+    let recorder = recorder.lock().expect("a panic aborts");
+    let Some((place, None)) = spared()? else { return Ok(false) };
+    let records = vec![Record::Name(place.clone(), Was::Nothing), Record::Remade(place, machine)];
+    complete(term.log(recorder.interval, records))?;
+    Ok(spared()?.is_some_and(|(_, maker)| maker == Some(machine)))
 }
 
 /// Whether a worker's next message comes soon. If not, its flood of appends is over.

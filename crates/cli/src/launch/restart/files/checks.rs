@@ -9,6 +9,8 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::Path;
 
+/// Set by a user who has changed a stopped job's finished files on purpose.
+pub const TRUST_VARIABLE: &str = "LOCKCLOCK_TRUST_FILES";
 /// Where machines have libraries of their own, which need not be alike.
 const SYSTEMS_FOLDERS: [&str; 3] = ["/usr", "/lib", "/lib64"];
 
@@ -114,18 +116,18 @@ fn check_nothing_is_added(duty: &Duty) -> Result<(), String> {
     Ok(())
 }
 
-/// For a job that resumes: fails if a file that it had written is gone or shorter, as after a purge of scratch space.
+/// For a job that resumes: fails if a file that it had written is gone or shorter, as after a purge of scratch space. Or
+/// if one of its own is longer, as when the checkpoint is a backup from which the job has gone on before.
 pub fn check_written(duty: &Duty) -> Result<(), String> {
     let logged = duty.earliest();
-    for (place, &then) in duty.written.iter().filter(|(place, _)| !logged.contains_key(place.path())) {
-        let path = place.path();
-        match length_of(path)? {
-            Length::Is(now) if now < then => return Err(describe_lack(path, Some(now), then)),
-            Length::Missing if then > 0 || matches!(look(path), Ok(None)) => {
-                return Err(describe_lack(path, None, then));
-            }
-            _ => {}
-        }
+    for (place, length) in duty.written.iter().filter(|(place, _)| !logged.contains_key(place.path())) {
+        let (path, then) = (place.path(), length.bytes);
+        let now = match length_of(path)? {
+            Length::Is(now) if now < then || now > then && length.is_own && !duty.has_spawned() => Some(now),
+            Length::Missing if then > 0 || matches!(look(path), Ok(None)) => None,
+            _ => continue,
+        };
+        return Err(format!("{}, or set {TRUST_VARIABLE}=1", describe_lack(path, now, then)));
     }
     Ok(())
 }

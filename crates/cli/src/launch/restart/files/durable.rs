@@ -4,7 +4,7 @@
 
 use super::look;
 use lockclock_node::claim;
-use lockclock_protocol::restart::{Lengths, Place};
+use lockclock_protocol::restart::{Length, Lengths, Place};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
@@ -47,13 +47,13 @@ pub fn sync_working_disk() -> Result<(), String> {
         .map_err(|error| format!("the disk of the working directory cannot be synced: {error}"))
 }
 
-/// Those of these names that exist, with their lengths.
-pub fn lengths(places: impl Iterator<Item = Place>) -> Lengths {
-    let measure = |place: Place| {
-        // One that cannot be looked at is still the job's, of any length.
-        let length =
-            look(place.path()).map_or(Some(0), |it| it.map(|it| if it.is_file() { it.len() } else { 0 }));
-        length.map(|length| (place, length))
+/// Those of these names that exist, with their lengths. Each comes with whether it is the job's own.
+pub fn lengths(places: impl Iterator<Item = (Place, bool)>) -> Lengths {
+    let measure = |(place, is_own): (Place, bool)| match look(place.path()) {
+        Ok(Some(it)) if it.is_file() => Some((place, Length { bytes: it.len(), is_own })),
+        Ok(None) => None,
+        // What is no file, or cannot be looked at, need only be there.
+        _ => Some((place, Length { bytes: 0, is_own: false })),
     };
     places.filter_map(measure).collect()
 }

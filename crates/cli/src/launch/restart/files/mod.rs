@@ -11,9 +11,9 @@ mod survey;
 mod traits;
 mod undoing;
 
-pub use checks::{check_code, check_written, verify};
+pub use checks::{TRUST_VARIABLE, check_code, check_written, verify};
 pub use durable::{lengths, sync, sync_working_disk};
-pub use recorder::Recorder;
+pub use recorder::{Recorder, resolve};
 pub use survey::{Duty, Survey};
 pub use undoing::undo;
 

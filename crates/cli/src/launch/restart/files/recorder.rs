@@ -15,6 +15,7 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// Files are recorded in pieces of this size.
@@ -52,7 +53,8 @@ pub struct Recorder {
     /// The files for which appends may have been claimed ahead.
     unsettled: BTreeSet<PathBuf>,
     bytes: u64,
-    has_spawned: bool,
+    /// How many names were known when a child was last recorded.
+    spawned_after: Option<usize>,
     /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
     has_given_up: bool,
     records: Vec<Record>,
@@ -83,7 +85,7 @@ impl Recorder {
 
     /// Whether files may have been written in this interval whose names it does not know.
     pub fn may_lack_names(&self) -> bool {
-        self.has_spawned || self.has_given_up
+        self.spawned_after.is_some() || self.has_given_up
     }
 
     /// The records that a change by this process needs.
@@ -135,7 +137,7 @@ impl Recorder {
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
             Change::Spawn => {
-                if !std::mem::replace(&mut self.has_spawned, true) {
+                if self.spawned_after.replace(self.known.len()) != Some(self.known.len()) {
                     self.records.push(Record::Spawned);
                 }
             }
@@ -151,7 +153,7 @@ impl Recorder {
             Change::Append(file, bytes) => {
                 fs::read_link(link(file)).iter().for_each(|path| self.claim(path, bytes.clone()))
             }
-            Change::Creation(name) => any(&name)
+            Change::Creation(name) | Change::Directory(name) => any(&name)
                 .iter()
                 .filter(|it| fs::symlink_metadata(it).is_err())
                 .for_each(|it| self.save(it, 0..0)),
@@ -282,7 +284,7 @@ impl Recorder {
             if self.bytes > MAX_BYTES {
                 break;
             }
-            self.records.push(Record::Bytes(known.place.clone(), offset, piece.into()));
+            self.records.push(Record::Bytes(known.place.clone(), offset, Arc::new(piece.into())));
         }
         if self.bytes > MAX_BYTES {
             self.give_up(format!("overwrote or removed more than {} MB of files", MAX_BYTES >> 20));
@@ -327,7 +329,7 @@ fn look_at(path: &Path) -> io::Result<Option<Was>> {
 }
 
 /// The one absolute form of a process's name for something, which need not exist.
-fn resolve(pid: u32, name: &Name) -> Option<PathBuf> {
+pub fn resolve(pid: u32, name: &Name) -> Option<PathBuf> {
     /// Linux follows no more.
     const MAX_LINKS: usize = 40;
     let start = if name.directory < 0 {
@@ -336,6 +338,11 @@ fn resolve(pid: u32, name: &Name) -> Option<PathBuf> {
         format!("/proc/{pid}/fd/{}", name.directory)
     };
     let mut path = Path::new(&start).join(&name.path);
+    for (own, its) in [("/proc/self", ""), ("/proc/thread-self", ""), ("/dev/fd", "fd")] {
+        if let Ok(rest) = path.strip_prefix(own) {
+            path = Path::new(&format!("/proc/{pid}")).join(its).join(rest);
+        }
+    }
     for _ in 0..MAX_LINKS {
         if path.ends_with("..") {
             return path.canonicalize().ok();

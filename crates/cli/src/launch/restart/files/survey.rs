@@ -62,6 +62,12 @@ impl Duty {
         self.records.iter().any(|it| matches!(it, Record::Spawned))
     }
 
+    /// The names that were first changed before the last child was started.
+    pub(super) fn made_before_children(&self) -> BTreeSet<&Path> {
+        let last = self.records.iter().rposition(|it| matches!(it, Record::Spawned)).unwrap_or(0);
+        self.records[..last].iter().filter_map(Record::place).map(Place::path).collect()
+    }
+
     /// The names that it is to put back.
     pub fn paths(&self) -> impl Iterator<Item = &Path> {
         self.earliest().into_keys()

@@ -2,20 +2,26 @@
 
 use super::survey::Duty;
 use super::{look, traits};
-use lockclock_protocol::restart::{Failure, Over, Record, UndoLog, Was};
+use lockclock_protocol::restart::{Failure, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{Access, SeekFrom, seek};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, OpenOptions, Permissions};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::ops::Bound;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
-/// Undoes a duty that has been verified, and puts this warden's inherited descriptors back at their offsets.
-pub fn undo(duty: &Duty, log: &UndoLog, await_lease: impl Fn() -> Result<(), Over>) -> Result<(), Failure> {
-    let (earliest, rewritten, has_spawned) = (duty.earliest(), duty.rewritten(), duty.has_spawned());
+/// Undoes a duty that has been verified, and puts this warden's inherited descriptors back at their offsets. Gives the
+/// directories that it has spared, since other programs have files in them.
+pub fn undo(
+    duty: &Duty,
+    log: &UndoLog,
+    await_lease: impl Fn() -> Result<(), Over>,
+) -> Result<Vec<Place>, Failure> {
+    let (earliest, rewritten, with_children) =
+        (duty.earliest(), duty.rewritten(), duty.made_before_children());
     let put_back = |path: &Path, change: &dyn Fn(&Path) -> io::Result<()>| {
         await_lease()?;
         change(path)
@@ -28,8 +34,24 @@ pub fn undo(duty: &Duty, log: &UndoLog, await_lease: impl Fn() -> Result<(), Ove
         }
     }
     for (path, was) in earliest.iter().rev() {
-        put_back(path, &|path| clear(path, was, has_spawned))?;
+        put_back(path, &|path| match clear(path, was, with_children.contains(path)) {
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && matches!(was, Was::Nothing) => {
+                Ok(())
+            }
+            outcome => outcome,
+        })?;
     }
+    let is_spared = |place: &&Place| {
+        matches!(earliest[place.path()], Was::Nothing)
+            && look(place.path()).is_ok_and(|it| it.is_some_and(|it| it.is_dir()))
+    };
+    let spared: BTreeMap<_, _> = duty
+        .records
+        .iter()
+        .filter_map(Record::place)
+        .filter(is_spared)
+        .map(|it| (it.path(), it.clone()))
+        .collect();
     for (path, was) in &earliest {
         put_back(path, &|path| remake(path, was, rewritten.contains(path)))?;
     }
@@ -55,7 +77,7 @@ pub fn undo(duty: &Duty, log: &UndoLog, await_lease: impl Fn() -> Result<(), Ove
             set_offset(number, offset)?;
         }
     }
-    Ok(())
+    Ok(spared.into_values().collect())
 }
 
 /// Gives the owner these rights, if the program has taken them away. [`seal`] puts the mode back.
@@ -94,13 +116,14 @@ fn move_back(from: &Path, inode: u64, to: &Path, logged: &BTreeMap<&Path, &Was>)
 
 /// Removes what is under a name, unless it is of the kind that was there.
 ///
-/// A directory that the program made may still hold what its children wrote there. They will write that again.
-fn clear(path: &Path, was: &Was, has_spawned: bool) -> io::Result<()> {
+/// A directory that the program made may still hold what its children wrote there, if it `had_children` afterwards. They
+/// will write that again.
+fn clear(path: &Path, was: &Was, had_children: bool) -> io::Result<()> {
     match (look(path)?, was) {
         (None, _) => Ok(()),
         (Some(now), Was::File(..)) if now.is_file() => Ok(()),
         (Some(now), Was::Directory(_)) if now.is_dir() => Ok(()),
-        (Some(now), _) if now.is_dir() && has_spawned => fs::remove_dir_all(path),
+        (Some(now), _) if now.is_dir() && had_children => fs::remove_dir_all(path),
         (Some(now), _) if now.is_dir() => fs::remove_dir(path),
         (Some(_), _) => fs::remove_file(path),
     }
@@ -117,11 +140,18 @@ fn remake(path: &Path, was: &Was, is_rewritten: bool) -> io::Result<()> {
     }
 }
 
+/// Writes only what differs. A file that was only renamed, or that the program failed to open, may be another user's.
 fn refill(path: &Path, record: &Record) -> io::Result<()> {
-    let file = OpenOptions::new().write(true).open(path)?;
+    let open = || OpenOptions::new().write(true).open(path);
+    let has = |offset: u64, bytes: &[u8]| {
+        let mut now = vec![0; bytes.len()];
+        File::open(path).and_then(|file| file.read_exact_at(&mut now, offset)).is_ok() && now == bytes
+    };
     match record {
-        Record::Name(_, Was::File(length, _)) => file.set_len(*length),
-        Record::Bytes(_, offset, bytes) => file.write_all_at(bytes, *offset),
+        Record::Name(_, Was::File(length, _)) if fs::metadata(path)?.len() != *length => {
+            open()?.set_len(*length)
+        }
+        Record::Bytes(_, offset, bytes) if !has(*offset, bytes) => open()?.write_all_at(bytes, *offset),
         _ => Ok(()),
     }
 }

@@ -1,0 +1,7 @@
+# Going back removed other jobs' results from a common folder
+
+- **Found by** an independent test of `--on-failure restart`.
+- **Showed as** another job's synced result being gone, with `--rerun-children`.
+- **Cause.** With that option, a directory that the job had made was removed with all that it held.
+- **Fix.** It is spared unless a child has been started since it was made. Then a child's files cannot be told from another job's, and that part is still a known bug.
+- **Test.** `nor_is_its_file_in_a_folder_that_the_job_has_made` in `tests/tests/restart.rs`.
