@@ -62,6 +62,13 @@ pub fn find_program_on(search: &OsStr, name: &OsStr) -> Result<PathBuf, ProgramE
     }
 }
 
+/// Where this command was started from, even if another file has taken its place.
+pub fn own_path() -> io::Result<PathBuf> {
+    let path = env::current_exe()?;
+    let name = path.as_os_str().as_bytes().strip_suffix(b" (deleted)");
+    Ok(name.map_or(path.clone(), |name| OsStr::from_bytes(name).into()))
+}
+
 /// The library that belongs to this command: beside it, or in `../lib`.
 pub fn find_library() -> Result<PathBuf, ProgramError> {
     let command = env::current_exe().map_err(|_| ProgramError::NoLibrary)?;

@@ -2,7 +2,7 @@
 
 use rustix::fs::{Dir, Mode, OFlags};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, waitid, waitpid};
-use std::ffi::CStr;
+use std::ffi::{CStr, CString};
 use std::time::{Duration, Instant};
 
 /// Makes this process the parent of any of its descendants that lose theirs.
@@ -87,15 +87,20 @@ pub fn numbered(folder: &CStr) -> Vec<i32> {
 
 /// The children of this process, living or not yet reaped.
 pub fn children() -> Vec<Pid> {
+    children_of(getpid())
+}
+
+/// Those of any process.
+pub fn children_of(parent: Pid) -> Vec<Pid> {
     let read = |path: String| std::fs::read_to_string(path).ok();
     let pids: Vec<i32> = if std::fs::exists("/proc/thread-self/children").unwrap_or(false) {
-        let lists = numbered(c"/proc/self/task")
+        let lists = numbered(&CString::new(format!("/proc/{parent}/task")).expect("it has no zero byte"))
             .into_iter()
-            .filter_map(|task| read(format!("/proc/self/task/{task}/children")));
+            .filter_map(|task| read(format!("/proc/{parent}/task/{task}/children")));
         lists.collect::<String>().split_whitespace().filter_map(|pid| pid.parse().ok()).collect()
     } else {
         // Not every kernel is built with those lists.
-        let line = format!("\nPPid:\t{}\n", getpid());
+        let line = format!("\nPPid:\t{parent}\n");
         let is_child =
             |pid: &i32| read(format!("/proc/{pid}/status")).is_some_and(|text| text.contains(&line));
         numbered(c"/proc").into_iter().filter(is_child).collect()

@@ -170,8 +170,17 @@ impl Mapping {
 pub enum Backing {
     /// Zeroes.
     Nothing,
-    /// A file, from an offset on, with a hash of its contents.
-    File(OsString, u64, [u8; 32]),
+    /// A file.
+    File {
+        /// Its name.
+        path: OsString,
+        /// Where in it the mapping begins.
+        offset: u64,
+        /// Of the bytes that are mapped.
+        hash: [u8; 32],
+        /// Whether stores would reach the file, once the mapping allowed them.
+        may_store: bool,
+    },
     /// Zeroes, up to the program break.
     Break,
     /// The first thread's stack, which grows by itself.

@@ -32,6 +32,20 @@ fn a_job_that_restarts_reports_the_signal_that_ended_it() {
     assert_eq!(reported_status(&sandbox), 143);
 }
 
+#[test]
+fn commands_that_share_a_report_leave_the_one_that_covers_the_job() {
+    let (sandbox, (_network, hosts)) = (furnished(), own_addresses(3));
+    for _ in 0..10 {
+        let options =
+            format!("--name {} --hosts {hosts} --key-file key --report report --ranks 3", sandbox.job_name());
+        let jobs = [0, 1, 2]
+            .map(|index| sandbox.start(&format!("run {options} --host-index {index} -- ./counter 5")));
+        jobs.into_iter().for_each(|job| drop(job.finish().success()));
+        let report: Value = serde_json::from_slice(&fs::read(sandbox.path("report")).unwrap()).unwrap();
+        assert_eq!(report["nodes_reporting"], 3);
+    }
+}
+
 /// Slurm's part is played by its variables, and an `scontrol` that knows the machines.
 #[test]
 fn a_step_that_has_lost_its_first_machine_reports_the_programs_status() {

@@ -73,7 +73,7 @@ struct Contents<'a> {
 #[derive(Clone)]
 pub struct ReportFile {
     path: PathBuf,
-    /// Whether all of a Slurm step's tasks write it. Any of them may be the last one left.
+    /// Whether each machine's command writes it, perhaps on a file system that they share. Any of them may be the last one left.
     is_shared: bool,
 }
 
@@ -89,10 +89,16 @@ impl ReportFile {
         // A pipe or a device has no old contents, and closing it now would end its reader's input.
         let is_plain = path.is_file() || !path.exists();
         let is_first = step.as_ref().is_none_or(|it| it.machine == 0);
-        if is_plain && is_first {
-            File::create(&path).with_context(|| format!("cannot write the report {}", path.display()))?;
+        match is_plain.then(|| File::create(&path)) {
+            // Only a step's first machine need have the folder.
+            Some(Err(_)) if !is_first => return Ok(None),
+            Some(Err(error)) => {
+                return Err(error).with_context(|| format!("cannot write the report {}", path.display()));
+            }
+            _ => {}
         }
-        Ok((is_plain || is_first).then_some(Self { path, is_shared: is_plain && step.is_some() }))
+        let is_apart = step.is_some() || options.host_index.is_some();
+        Ok((is_plain || is_first).then_some(Self { path, is_shared: is_plain && is_apart }))
     }
 
     pub fn write(&self, outcome: &Outcome, profile: Option<Table>) -> anyhow::Result<()> {
@@ -114,11 +120,7 @@ impl ReportFile {
     /// Replaces another task's report, unless that knows of more nodes, or this one's writer has stepped aside.
     fn improve(&self, json: &str, nodes: u64, is_aside: bool) -> io::Result<()> {
         let mut file =
-            match File::options().read(true).write(true).create(true).truncate(false).open(&self.path) {
-                // The first machine has the folder, as was checked, and this one need not.
-                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-                opened => opened?,
-            };
+            File::options().read(true).write(true).create(true).truncate(false).open(&self.path)?;
         // Some cluster file systems have no locks. Tasks that end at once may then overwrite a better report.
         let _ = file.lock();
         let mut present = Vec::new();

@@ -26,7 +26,8 @@ pub fn freeze(wait: impl FnOnce(Vec<Range<usize>>) -> Option<String>, await_othe
         Some(resumption)
     });
     let Some(resumption) = resumption else { return };
-    resumption.logic.steps.iter().for_each(redo);
+    // The program's frames are among the stores, so until all are made the stack cannot be followed.
+    super::site::without_unwinding(|| resumption.logic.steps.iter().for_each(redo));
     await_others();
     with_driver(|driver| driver.resume(resumption));
 }

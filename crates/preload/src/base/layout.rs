@@ -21,7 +21,7 @@ pub const LIBRARIES: Range<usize> = 18 * TB..19 * TB;
 /// What `dlopen` returns. Nothing is mapped there.
 pub const HANDLES: Range<usize> = 19 * TB..19 * TB + GB;
 /// Where a process that overwrites itself with a checkpoint keeps its instructions for that.
-pub const SCRIPT: Range<usize> = TB..TB + GB / 16;
+pub const SCRIPT: Range<usize> = TB..TB + 4 * GB;
 /// Heap blocks too large for any class.
 pub const VAST: Range<usize> = 2 * TB..18 * TB;
 

@@ -1,7 +1,8 @@
 //! The executable, and the libraries that are loaded with it.
 //!
 //! This library asks to be initialised before all others, so that it can withhold their constructors. `main` runs them
-//! once there is shared memory for them to use.
+//! once there is shared memory for them to use. A rank that restarts runs them once its warden sees what they do, and
+//! not again when it is brought back.
 
 use super::{is_private, share_globals};
 use crate::base::context::{MAIN, me};
@@ -10,6 +11,7 @@ use crate::base::program::{Strings, environ, program, strings};
 use crate::base::stop;
 use libc::c_int;
 use lockclock_sys::process::THREADS_VARIABLE;
+use lockclock_sys::warden;
 use std::ffi::CStr;
 use std::sync::OnceLock;
 
@@ -30,7 +32,7 @@ unsafe extern "C" fn withhold(_: c_int, _: Strings, environment: Strings) {
     let value = |name: &str| {
         variables.iter().find_map(|it| it.to_bytes().strip_prefix(name.as_bytes())?.strip_prefix(b"="))
     };
-    if value(THREADS_VARIABLE).is_none() {
+    if value(THREADS_VARIABLE).or(value(warden::VARIABLE)).is_none() {
         return;
     }
     let libraries = shareable(value("LD_PRELOAD").unwrap_or_default());

@@ -5,10 +5,10 @@
 //! the requests and deals them out.
 
 use crate::base::context::IS_DEPUTY;
-use crate::base::signals;
 use crate::remote::pieces::{Kind, Line};
 use crate::remote::{self, INTERRUPT, descriptors};
 use crate::trap::dispatch;
+use lockclock::next;
 use lockclock::runtime::{self, mail};
 use lockclock_protocol::wire::{Mail, Peer};
 use serde_bytes::ByteBuf;
@@ -25,7 +25,8 @@ static BUSY: AtomicUsize = AtomicUsize::new(0);
 
 struct Deputy {
     pieces: Sender<(Peer, ByteBuf)>,
-    thread: Arc<OnceLock<libc::pid_t>>,
+    /// libc's name for it. The kernel's changes when the process is brought back from a checkpoint.
+    thread: Arc<OnceLock<libc::pthread_t>>,
 }
 
 /// Whether an RPC may have had its effect without its caller having been told.
@@ -70,7 +71,8 @@ impl Deputy {
         let own = thread.clone();
         spawn(move || {
             IS_DEPUTY.set(true);
-            own.get_or_init(signals::own_thread);
+            // SAFETY: it takes no pointer.
+            own.get_or_init(|| unsafe { next!(fn pthread_self() -> libc::pthread_t)() });
             dispatch::watch_thread();
             serve(ToCaller { caller, queue });
             dispatch::stop_watching();
@@ -79,7 +81,9 @@ impl Deputy {
     }
 
     fn interrupt(&self) {
-        self.thread.get().inspect(|&&thread| signals::send_here(thread, INTERRUPT));
+        let kill = next!(fn pthread_kill(libc::pthread_t, libc::c_int) -> libc::c_int);
+        // SAFETY: a deputy's thread stays until this is dropped.
+        self.thread.get().inspect(|&&thread| _ = unsafe { kill(thread, INTERRUPT) });
     }
 }
 

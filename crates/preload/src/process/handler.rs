@@ -13,7 +13,7 @@ use crate::base::context::{is_alone, is_child, is_rank, me};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{rights, stop};
 use crate::libraries::loader;
-use crate::restart::files;
+use crate::restart::{effects, files};
 use crate::services::output::{self, write_output};
 use crate::services::{mappings, settings, streams};
 use crate::stdlib::clocks;
@@ -36,6 +36,7 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     let (number, site) = (registers[REG_RAX as usize], registers[REG_RIP as usize]);
     // SAFETY: the program was about to make it.
     let call = unsafe { SystemCall::new(number, arguments) };
+    effects::note_call(number);
     if number == libc::SYS_sched_yield && !is_watched() && atomics::is_worker() {
         spinning::note_yield(context);
     }

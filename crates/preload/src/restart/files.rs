@@ -2,14 +2,12 @@
 //!
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
-use super::{REQUESTS, ask, close_untrapped, connect, inherited, is_active, or_wait, termination};
+use super::{REQUESTS, ask, close_untrapped, connect, effects, inherited, is_active, or_wait, termination};
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
-use crate::base::signature::Argument;
 use crate::base::spans::{Span, TO_END};
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use libc::*;
-use lockclock::interpose::Use;
 use lockclock::runtime::{self, pause};
 use lockclock_sys::clock;
 use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL, ToWorker, encode};
@@ -24,23 +22,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-/// Calls whose effects cannot be put back, with the words that follow "the program".
-const IRREVERSIBLE: [(&[i64], &str); 5] = [
-    (&[SYS_link, SYS_linkat], "made a hard link"),
-    (&[SYS_chown, SYS_fchown, SYS_lchown, SYS_fchownat], "changed a file's owner"),
-    (
-        &[SYS_setxattr, SYS_fsetxattr, SYS_lsetxattr, SYS_removexattr, SYS_fremovexattr, SYS_lremovexattr],
-        "changed a file's extended attributes",
-    ),
-    (
-        &[SYS_shmat, SYS_shmctl, SYS_semop, SYS_semtimedop, SYS_semctl, SYS_msgsnd, SYS_msgrcv, SYS_msgctl],
-        "used a System V object",
-    ),
-    (&[SYS_io_uring_setup], "used io_uring"),
-];
-/// How the names of the sockets begin at which libc looks names up, and logs. It does no harm to do either again.
-const LIBCS_SERVICES: [&str; 5] =
-    ["/var/run/nscd/", "/run/nscd/", "/run/systemd/", "/var/lib/sss/", "/dev/log"];
 /// These matter only on standard input, and on what else the program has inherited.
 const TRANSFERS: [i64; 7] =
     [SYS_read, SYS_readv, SYS_lseek, SYS_recvfrom, SYS_recvmsg, SYS_sendto, SYS_sendmsg];
@@ -49,6 +30,9 @@ const TRANSFERS: [i64; 7] =
 static SOCKET: Mutex<RawFd> = Mutex::new(-1);
 /// The end of the last lease that came on it, in nanoseconds since boot.
 static LEASE_END: AtomicU64 = AtomicU64::new(0);
+
+/// The threads that are reading standard input.
+static READERS: AtomicU64 = AtomicU64::new(0);
 
 pub fn socket() -> RawFd {
     *SOCKET.lock().expect("never poisoned")
@@ -71,27 +55,13 @@ pub fn concerns(call: SystemCall) -> bool {
     let may_be_extra = || inherited::has_extras() && TRANSFERS.contains(&call.number);
     let is_timed = || call.number != SYS_futex || call.arguments[3] != 0;
     is_active()
-        && (may_change(call)
+        && (effects::may_matter(call)
             || call.sleeps() && is_timed()
             || is_input(call)
             || may_be_extra()
-            || termination::concerns(call))
+            || termination::concerns(call)
+            || effects::is_cut_short_by_signals(call))
         && !is_child()
-}
-
-/// Whether [`change_of`] could find anything.
-fn may_change(call: SystemCall) -> bool {
-    let has_address = call.number == SYS_connect || call.number == SYS_sendto && call.arguments[4] != 0;
-    let has_name = call.signature().iter().any(|argument| matches!(argument, Argument::Pointer(Use::Text)));
-    let is_other = [SYS_fchmod, SYS_socket].contains(&call.number) || irreversible(call).is_some();
-    call.target().is_some() || has_address || has_name || is_other
-}
-
-fn irreversible(call: SystemCall) -> Option<&'static str> {
-    if call.number == SYS_ioctl && [FICLONE, FICLONERANGE].contains(&(call.arguments[1] as c_uint as Ioctl)) {
-        return Some("cloned a file");
-    }
-    IRREVERSIBLE.into_iter().find(|(numbers, _)| numbers.contains(&call.number)).map(|(_, what)| what)
 }
 
 fn is_input(call: SystemCall) -> bool {
@@ -100,9 +70,18 @@ fn is_input(call: SystemCall) -> bool {
 
 /// Reads standard input. The warden must know of that, in case it has no more to give.
 fn read_input(call: SystemCall) -> Result<usize, Errno> {
-    let starving = |socket| or_wait(warden::send(borrow(socket), &encode(&FromWorker::Starving)));
-    runtime::privately(|| with_socket(starving));
-    call.make_raw()
+    READERS.fetch_add(1, Relaxed);
+    runtime::privately(tell_of_readers);
+    let result = call.make_raw();
+    READERS.fetch_sub(1, Relaxed);
+    result
+}
+
+/// In a copy, the kernel makes a read again without a word, so this is called there too.
+pub fn tell_of_readers() {
+    if READERS.load(Relaxed) > 0 {
+        with_socket(|socket| or_wait(warden::send(borrow(socket), &encode(&FromWorker::Starving))));
+    }
 }
 
 /// Makes a call that [`concerns`] the warden. Its pointers must be private.
@@ -111,7 +90,10 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         return outlast_pauses(call, |call| Some(call.sleep())).expect("it is made here");
     } else if termination::concerns(call) {
         return termination::wait(call);
-    } else if !may_change(call) && runtime::privately(|| use_of_extras(call).next().is_none()) {
+    } else if !effects::may_matter(call)
+        && !effects::is_cut_short_by_signals(call)
+        && runtime::privately(|| use_of_extras(call).next().is_none())
+    {
         return if is_input(call) { read_input(call) } else { call.make_raw() };
     }
     // A pause would begin a new interval of the log, which knows nothing of this change. Even a request for one would
@@ -182,6 +164,9 @@ pub fn before_write(file: RawFd, offset: Option<u64>, length: usize) {
 /// To be told before the program makes a change that is no such call.
 pub fn before(change: Change) {
     if is_active() {
+        if matches!(change, Change::Spawn) {
+            effects::note_spawning();
+        }
         runtime::privately(|| announce(change));
         hold_lease();
     }
@@ -299,26 +284,10 @@ fn use_of_extras(call: SystemCall) -> impl Iterator<Item = Change> {
     })
 }
 
-/// Whether another program may be at the other end of what has this name. No checkpoint is taken while that is open.
-fn is_pipe(name: &Name) -> bool {
-    let directory = if name.directory < 0 { rustix::fs::CWD } else { borrow(name.directory) };
-    statat(directory, &name.path, AtFlags::empty())
-        .is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_fifo() && !inherited::is_standard(&it))
-}
-
 /// A call that finds nothing changes nothing, and another program may be about to put a file there.
 fn exists(name: &Name) -> bool {
     let directory = if name.directory < 0 { rustix::fs::CWD } else { borrow(name.directory) };
     statat(directory, &name.path, AtFlags::empty()).err() != Some(Errno::NOENT)
-}
-
-/// The change that talking to this address makes, if it is a local service's. A network socket counts when it is made.
-fn talk(address: &[u8]) -> Option<Change> {
-    let name = address.strip_prefix(&(AF_UNIX as sa_family_t).to_ne_bytes())?;
-    if LIBCS_SERVICES.iter().any(|service| name.starts_with(service.as_bytes())) {
-        return None;
-    }
-    Some(Change::Irreversible("talked to a local service".into()))
 }
 
 /// The change that writing these bytes makes, if the descriptor is that of a file. A checkpoint has all of one without a name.
@@ -352,15 +321,15 @@ fn change_of(call: SystemCall) -> Option<Change> {
         }
         Some(Name { directory: directory as RawFd, path: path.into(), follows })
     };
-    let open = |name: Option<Name>, flags: usize| match flags as c_int {
-        _ if name.as_ref().is_some_and(is_pipe) => {
-            name.map(|it| Change::Irreversible(format!("opened the pipe {}", it.path.display())))
-        }
-        flags if flags & O_TRUNC != 0 => {
-            name.filter(|it| flags & O_CREAT != 0 || exists(it)).map(Change::Removal)
-        }
-        flags if flags & O_CREAT != 0 => name.map(Change::Creation),
-        _ => None,
+    let open = |name: Option<Name>, flags: usize| {
+        let (name, flags) = (name?, flags as c_int);
+        effects::opening(&name, flags).or(match flags {
+            _ if flags & O_TRUNC != 0 => {
+                (flags & O_CREAT != 0 || exists(&name)).then_some(Change::Removal(name))
+            }
+            _ if flags & O_CREAT != 0 => Some(Change::Creation(name)),
+            _ => None,
+        })
     };
     let (here, own_link) = (AT_FDCWD as usize, || format!("/proc/self/fd/{}", a as RawFd).into());
     match call.number {
@@ -392,11 +361,7 @@ fn change_of(call: SystemCall) -> Option<Change> {
         SYS_fchmodat | SYS_fchmodat2 => name(a, 1, true).map(Change::Mode),
         SYS_symlink => name(here, 1, false).map(Change::Creation),
         SYS_symlinkat => name(b, 2, false).map(Change::Creation),
-        SYS_socket if ![AF_INET, AF_INET6].contains(&(a as c_int)) => None,
-        SYS_socket => Some(Change::Irreversible("used the network".into())),
-        SYS_connect => talk(call.places(1).next()?),
-        SYS_sendto => talk(call.places(4).next()?),
         SYS_renameat2 => Some(Change::Irreversible("exchanged two names".into())),
-        _ => irreversible(call).map(|what| Change::Irreversible(what.into())),
+        _ => effects::change_of(call),
     }
 }

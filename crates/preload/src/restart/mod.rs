@@ -1,6 +1,7 @@
 //! The connection to the warden of a job that restarts, which must hear of each change to [`files`] before it is made.
 //! [`checkpoint`](crate::process::checkpoint) has the rest of a worker's part in `--on-failure restart`.
 
+pub mod effects;
 pub mod files;
 pub mod inherited;
 pub mod owners;

@@ -7,6 +7,7 @@
 
 use crate::base::own_addresses::for_attachment;
 use crate::base::system_call::{Emulated, SystemCall};
+use crate::restart::{effects, files};
 use libc::c_int;
 
 /// Makes a call that attaches such memory, at an address of our choosing.
@@ -23,6 +24,7 @@ pub fn attach(call: SystemCall) -> Emulated {
             _ => return None,
         }
     };
+    effects::mapping(call).into_iter().for_each(files::before);
     Some(placed.make())
 }
 

@@ -6,10 +6,11 @@ use crate::launch::event::News;
 use crate::shortage;
 use anyhow::Context;
 use lockclock_node::control::{self, Notice, Order};
+use lockclock_node::program::own_path;
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Exit;
 use lockclock_sys::descendants::{
-    adopt_orphans, children, end_descendants, end_descendants_within, reap_orphans,
+    adopt_orphans, children, children_of, end_descendants, end_descendants_within, reap_orphans,
 };
 use lockclock_sys::warden::ADJOURNS_VARIABLE;
 use rustix::io::{FdFlags, fcntl_setfd};
@@ -186,6 +187,21 @@ impl Local {
         }
     }
 
+    /// The nodes' children that have not ended: their workers, and the orphans that they have adopted.
+    pub fn grandchildren(&self) -> Vec<u32> {
+        let is_running = |pid: &u32| {
+            std::fs::read(format!("/proc/{pid}/stat")).is_ok_and(|stat| {
+                stat.rsplit(|&byte| byte == b')').next().is_some_and(|rest| !rest.starts_with(b" Z"))
+            })
+        };
+        self.pids
+            .iter()
+            .flat_map(|&node| children_of(node))
+            .map(|pid| pid.as_raw_pid() as u32)
+            .filter(is_running)
+            .collect()
+    }
+
     /// Sends an order that must not be missed. A node that takes none for a long time has failed anyway.
     pub fn insist(&self, slot: Slot, order: &Order) {
         let connection = &self.connections[usize::from(slot.0 - self.first)];
@@ -196,7 +212,14 @@ impl Local {
 }
 
 fn node_command(slot: Slot, connection: UnixStream, program: &[OsString]) -> std::io::Result<Command> {
-    let mut command = Command::new(std::env::current_exe()?);
+    // If lockclock has been installed again, its path may lead to another build, or to nothing.
+    let path = own_path()?;
+    let mut command = Command::new(if path == std::env::current_exe()? {
+        &path
+    } else {
+        "/proc/self/exe".as_ref() as &std::path::Path
+    });
+    command.arg0(&path);
     command.args(["node", &slot.0.to_string(), &connection.as_raw_fd().to_string(), "--"]).args(program);
     let prepare = move || {
         fcntl_setfd(&connection, FdFlags::empty())?;

@@ -137,6 +137,12 @@ impl Machine<'_> {
                 job.name_of(worker)
             )));
         }
+        // Going back would kill it, and not start it again.
+        if self.nodes().has_orphans()? {
+            return Err(Failure::Obstacle(
+                "a program that the job has started runs in the background".into(),
+            ));
+        }
         Ok(())
     }
 

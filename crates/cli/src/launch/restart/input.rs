@@ -145,10 +145,15 @@ fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
             (input.bytes().len() > state.run.workers.feed.position || *input.rest() == Rest::Nothing)
                 .then_some(())
         };
+        // A program that has taken all that came wants more, by whatever call it reads.
         let was_starving = term.with(|state| state.run.workers.feed.is_starving)?;
+        let has_taken_all = term.with(|state| {
+            state.run.workers.feed.read() == state.logic.input.bytes().len()
+                && state.run.workers.feed.position > 0
+        })?;
         if term.wait_for(LOSS_PATIENCE, has_more)?.is_none() {
             match term.with(|state| state.logic.input.rest().clone())? {
-                Rest::Unreadable(reason) if was_starving => return Err(term.stop(reason)),
+                Rest::Unreadable(reason) if was_starving || has_taken_all => return Err(term.stop(reason)),
                 _ if was_starving && is_cut_off(term) => return Err(term.stop(IS_LOST.into())),
                 _ => continue,
             }

@@ -121,6 +121,13 @@ impl Running {
         self.wait(|run| std::mem::take(&mut run.nodes.is_flushed).then_some(())).map(drop)
     }
 
+    /// Whether any process runs whose parent has ended, and which a node has adopted.
+    pub fn has_orphans(&self) -> Result<bool, Over> {
+        let mut children = Vec::new();
+        Borrowed::with(&self.local, |local| children = local.grandchildren());
+        self.term.with(|state| children.iter().any(|pid| !state.run.nodes.workers.contains_key(pid)))
+    }
+
     /// Returns once the job has ended here, and the same is true.
     pub fn await_end(&self) -> Result<(), Over> {
         self.term.wait(|state| state.run.nodes.is_gone.then_some(()))

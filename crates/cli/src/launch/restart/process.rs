@@ -2,13 +2,14 @@
 
 use super::budget::Budget;
 use super::vdso;
-use lockclock_memory::{Address, PAGE_SIZE, Page, PageBytes, runs};
+use lockclock_memory::{Address, PAGE_SIZE, Page, PageBytes};
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{LocalCheckpoint, Share};
 use lockclock_sys::warden::{Backing, Blueprint, Mapping, NODES_FILES};
 use rustix::mm::ProtFlags;
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
@@ -19,18 +20,47 @@ use std::sync::Mutex;
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const OF_FILE: u64 = 1 << 61;
+const EXCLUSIVE: u64 = 1 << 56;
 /// How the names of files begin that lie in no folder, as a library does that another thread has loaded. A private mapping
 /// of one is saved whole.
 const MEMORY_FILES: &str = "/memfd:";
 
-/// A hash of a program or library. It is worked out once for each version of the file.
-pub fn hash_of(path: &std::ffi::OsStr) -> io::Result<[u8; 32]> {
-    static KNOWN: Mutex<BTreeMap<[i64; 5], [u8; 32]>> = Mutex::new(BTreeMap::new());
+/// The type and the owner's name of the ELF note that holds a build ID.
+const BUILD_ID_NOTE: &[u8] = b"\x03\0\0\0GNU\0";
+/// The bytes of a file that are hashed at once, and the pages whose entries in `pagemap` are read at once.
+const HASHED_BYTES: usize = 1 << 20;
+const LISTED_PAGES: usize = 1 << 16;
+/// Listing a larger mapping's pages takes longer than asking whether it has any.
+const VAST_BYTES: usize = 16 << 30;
+
+/// A hash of those of these bytes that a file has. It is worked out once for each version of the file.
+pub fn hash_of(path: &OsStr, offset: u64, length: usize) -> io::Result<[u8; 32]> {
+    static KNOWN: Mutex<BTreeMap<[i64; 7], [u8; 32]>> = Mutex::new(BTreeMap::new());
     let it = fs::metadata(path)?;
-    let version = [it.dev() as i64, it.ino() as i64, it.len() as i64, it.ctime(), it.ctime_nsec()];
+    if !it.is_file() {
+        return Err(io::Error::other(format!("it has mapped {}, which is no file", path.display())));
+    }
+    let version = [
+        it.dev() as i64,
+        it.ino() as i64,
+        it.len() as i64,
+        it.ctime(),
+        it.ctime_nsec(),
+        offset as i64,
+        length as i64,
+    ];
     let mut known = KNOWN.lock().expect("a panic aborts");
-    let hash =
-        known.get(&version).copied().map_or_else(|| fs::read(path).map(|bytes| fingerprint(&bytes)), Ok)?;
+    if let Some(hash) = known.get(&version) {
+        return Ok(*hash);
+    }
+    let (file, end) = (File::open(path)?, it.len().min(offset + length as u64));
+    let (mut hash, mut buffer) = ([0; 32], Vec::new());
+    for start in (offset..end).step_by(HASHED_BYTES) {
+        buffer.resize(hash.len() + HASHED_BYTES.min((end - start) as usize), 0);
+        buffer[..hash.len()].copy_from_slice(&hash);
+        file.read_exact_at(&mut buffer[hash.len()..], start)?;
+        hash = fingerprint(&buffer);
+    }
     known.insert(version, hash);
     Ok(hash)
 }
@@ -61,16 +91,41 @@ impl Area {
         self.name.starts_with("[vdso") || self.name.starts_with("[vvar")
     }
 
-    /// Of the part that begins at `start`.
-    fn backing(&self, start: usize, memory: &File) -> io::Result<Backing> {
+    /// The words of one of its fields in `/proc/PID/smaps`, which is slow to read.
+    fn detail(&self, pid: u32, field: &str) -> io::Result<Vec<String>> {
+        let smaps = fs::read(format!("/proc/{pid}/smaps"))?;
+        let (smaps, start) = (String::from_utf8_lossy(&smaps), format!("{:08x}-", self.range.start));
+        let mut own = smaps.lines().skip_while(|line| !line.starts_with(&start));
+        let words = own.find_map(|line| line.strip_prefix(field)).ok_or(io::ErrorKind::InvalidData)?;
+        Ok(words.split_whitespace().map(String::from).collect())
+    }
+
+    /// Whether it is a vast reservation that has no memory behind it.
+    fn is_only_reserved(&self, pid: u32) -> io::Result<bool> {
+        let is_none =
+            |field| io::Result::Ok(self.detail(pid, field)?.first().is_some_and(|size| size == "0"));
+        Ok(self.range.len() >= VAST_BYTES && is_none("Rss:")? && is_none("Swap:")?)
+    }
+
+    /// Of this part of it.
+    fn backing(&self, pid: u32, part: &Range<usize>, memory: &File) -> io::Result<Backing> {
+        let start = part.start;
         let (name, access) = (&*self.name, &self.access);
         let refusal = |what| Err(io::Error::other(format!("it has mapped {name}, which {what}")));
         let offset = (self.offset + start - self.range.start) as u64;
         match name {
             _ if access.contains('s') && access.contains('w') => refusal("other processes may write"),
             _ if name.starts_with(MEMORY_FILES) && access.contains('p') => Ok(Backing::Nothing),
-            _ if name.ends_with(" (deleted)") => refusal("has been replaced or removed"),
-            _ if name.starts_with('/') => Ok(Backing::File(name.into(), offset, hash_of(name.as_ref())?)),
+            "/dev/zero" if access.contains('p') => Ok(Backing::Nothing),
+            _ if name.starts_with('/') => {
+                let path = name.strip_suffix(" (deleted)").unwrap_or(name);
+                if path != name && !is_replaced_by_its_like(pid, self, path) {
+                    return refusal("has been replaced or removed");
+                }
+                let may_store = access.contains('s') && self.detail(pid, "VmFlags:")?.contains(&"sh".into());
+                let hash = hash_of(path.as_ref(), offset, part.len())?;
+                Ok(Backing::File { path: path.into(), offset, hash, may_store })
+            }
             _ if self.is_kernels() => {
                 let mut code = vec![0; if access.contains('x') { self.range.len() } else { 0 }];
                 memory.read_exact_at(&mut code, start as u64)?;
@@ -81,6 +136,20 @@ impl Area {
             _ => Ok(Backing::Nothing),
         }
     }
+}
+
+/// Whether a library that a process has mapped has been installed again, in the very same build. Its build ID lies in
+/// its first page, which is mapped as it is in the file.
+fn is_replaced_by_its_like(pid: u32, area: &Area, path: &str) -> bool {
+    let compare = || {
+        let first = Area::all_of(pid)?.into_iter().find(|it| it.name == area.name && it.offset == 0);
+        let start = first.ok_or(io::ErrorKind::NotFound)?.range.start;
+        let (mut mapped, mut present) = ([0; PAGE_SIZE], [0; PAGE_SIZE]);
+        File::open(format!("/proc/{pid}/mem"))?.read_exact_at(&mut mapped, start as u64)?;
+        File::open(path)?.read_exact_at(&mut present, 0)?;
+        io::Result::Ok(mapped == present && mapped.windows(BUILD_ID_NOTE.len()).any(|it| it == BUILD_ID_NOTE))
+    };
+    area.access.contains('p') && compare().is_ok_and(|is_alike| is_alike)
 }
 
 /// Where a process has its vDSO, and the data of that.
@@ -113,11 +182,13 @@ pub fn read(
                 mappings.push(Mapping::blank(range, ProtFlags::READ | ProtFlags::WRITE));
                 continue;
             }
-            let backing = area.backing(range.start, &memory)?;
+            let backing = area.backing(pid, &range, &memory)?;
             let written = match backing {
                 Backing::Kernel { .. } => Vec::new(),
                 _ if name.starts_with(MEMORY_FILES) && access.contains('r') => vec![pages_in(&range)],
-                _ => written(&range, &pagemap)?,
+                _ if area.is_only_reserved(pid)? => Vec::new(),
+                Backing::File { .. } | Backing::Stack => written(&range, &pagemap, None)?,
+                Backing::Nothing | Backing::Break => written(&range, &pagemap, Some(&memory))?,
             };
             written.iter().try_for_each(|run| {
                 share.read(Some(worker), run.clone(), pages_of(&memory, budget), earlier)
@@ -163,11 +234,29 @@ fn pages_in(range: &Range<usize>) -> Range<Page> {
     Address(range.start as u64).page()..Address(range.end as u64).page()
 }
 
-/// The runs of pages that the process has a copy of its own of.
-fn written(range: &Range<usize>, pagemap: &File) -> io::Result<Vec<Range<Page>>> {
-    let (first, mut entries) = (pages_in(range).start.0, vec![[0; 8]; range.len() / PAGE_SIZE]);
-    pagemap.read_exact_at(entries.as_flattened_mut(), first * 8)?;
-    let is_own = |entry: u64| entry & (PRESENT | SWAPPED) != 0 && entry & OF_FILE == 0;
-    Ok(runs((first..).zip(entries).filter(|it| is_own(u64::from_ne_bytes(it.1))).map(|it| Page(it.0)))
-        .collect())
+/// The runs of pages that the process has a copy of its own of. If the range would come back as zeroes and its `memory`
+/// is given, pages that have only been read are left out: they are all the kernel's one page of zeroes.
+fn written(range: &Range<usize>, pagemap: &File, memory: Option<&File>) -> io::Result<Vec<Range<Page>>> {
+    let (all, mut found) = (pages_in(range), Vec::<Range<Page>>::new());
+    for first in (all.start.0..all.end.0).step_by(LISTED_PAGES) {
+        let mut entries = vec![[0; 8]; LISTED_PAGES.min((all.end.0 - first) as usize)];
+        pagemap.read_exact_at(entries.as_flattened_mut(), first * 8)?;
+        for (page, entry) in (first..).map(Page).zip(entries.into_iter().map(u64::from_ne_bytes)) {
+            if entry & (PRESENT | SWAPPED) == 0 || entry & OF_FILE != 0 {
+                continue;
+            }
+            if let Some(memory) = memory.filter(|_| entry & (EXCLUSIVE | SWAPPED) == 0) {
+                let mut bytes = [0; PAGE_SIZE];
+                memory.read_exact_at(&mut bytes, page.start().0)?;
+                if bytes == [0; PAGE_SIZE] {
+                    continue;
+                }
+            }
+            match found.last_mut().filter(|run| run.end == page) {
+                Some(run) => run.end = Page(page.0 + 1),
+                None => found.push(page..Page(page.0 + 1)),
+            }
+        }
+    }
+    Ok(found)
 }

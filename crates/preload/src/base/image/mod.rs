@@ -218,9 +218,16 @@ impl Object {
 
     /// Where it has defined a symbol.
     pub fn symbol(&self, name: &CStr) -> Option<usize> {
+        self.definition(name).map(|extent| extent.start)
+    }
+
+    /// All the addresses of a function or variable that it has defined.
+    pub fn definition(&self, name: &CStr) -> Option<Range<usize>> {
         let symbols = self.symbols();
         let is_it = |symbol: &&Elf64_Sym| symbol.st_shndx != 0 && self.text(symbol.st_name as usize) == name;
-        symbols.iter().find(is_it).map(|symbol| self.base + symbol.st_value as usize)
+        let symbol = symbols.iter().find(is_it)?;
+        let start = self.base + symbol.st_value as usize;
+        Some(start..start + symbol.st_size as usize)
     }
 
     /// The functions that it offers to other files, with their addresses.

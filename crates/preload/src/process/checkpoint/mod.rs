@@ -42,7 +42,10 @@ pub fn greet() {
     inherited::note();
     inherited::note_command(command);
     threads::find_id_word();
-    LazyLock::force(&threads::LOADERS_DATA);
+    LazyLock::force(&threads::SYSTEMS_DATA);
+    LazyLock::force(&threads::LOCKING_CODE);
+    LazyLock::force(&registrations::SEQUENCES);
+    LazyLock::force(&surroundings::FIRST_IDS);
     termination::read_environment();
     IS_ACTIVE.set(true);
 }
@@ -68,9 +71,11 @@ pub fn leave() {
 
 extern "C" fn handle(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
     REQUESTS.fetch_add(1, Relaxed);
+    let place = context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize;
     match signals::is_programs_thread() {
-        // It might go on under another kernel. It will be asked again.
-        _ if image::VDSO.contains(&(context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize)) => {}
+        // It might go on under another kernel, and would under another id. It will be asked again.
+        _ if image::VDSO.contains(&place)
+            || threads::LOCKING_CODE.iter().any(|code| code.contains(&place)) => {}
         // A rank's other threads go on last in a copy, so they must hold nothing of the runtime's.
         false if is_rank() && pause::is_busy() => {}
         false => threads::halt(),
@@ -131,6 +136,7 @@ fn prepare() {
         remote::forget_nodes();
         atomics::spinning::restart();
         drop(ask_control(&FromWorker::Running(signals::own_thread())));
+        files::tell_of_readers();
         if is_rank() {
             threads::release();
         }
@@ -161,6 +167,7 @@ fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
 }
 pub mod descriptors;
 pub mod rank;
+mod registrations;
 mod removed;
 pub mod script;
 pub mod surroundings;

@@ -6,17 +6,17 @@
 use crate::base::context::IS_RANK;
 use crate::base::program::{Routine, Strings, environ, hide_from_children, program};
 use crate::base::signal_set::Signals;
-use crate::base::system_call::{Emulated, SystemCall, borrow};
+use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{signals, stop};
-use crate::restart::files;
+use crate::restart::{effects, files};
 use crate::services::output;
 use crate::trap::dispatch;
 use libc::*;
 use lockclock::runtime::{self, Deadline, pause};
 use lockclock_sys::descendants::numbered;
-use lockclock_sys::warden::{Change, PAUSE_SIGNAL};
-use rustix::fs::{OFlags, fcntl_getfl};
+use lockclock_sys::warden::{Change, NODES_FILES, PAUSE_SIGNAL};
 use std::cell::Cell;
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -26,6 +26,7 @@ const POLL: Duration = Duration::from_millis(1);
 
 /// Taken for each pause, and for good by the thread that ends the rank.
 static IS_ENGAGED: AtomicBool = AtomicBool::new(false);
+static HAS_SHARED_MAPPING: AtomicBool = AtomicBool::new(false);
 static HAS_ENDED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
@@ -33,7 +34,7 @@ thread_local! {
     static IS_ENDING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Stands in for `main`, and for the executable's constructors.
+/// Stands in for `main`, and for the constructors of the executable and its libraries.
 pub unsafe extern "C" fn main(count: c_int, arguments: Strings, _: Strings) -> c_int {
     if runtime::joined() || numbered(c"/proc/self/task").len() > 1 {
         stop(format_args!(
@@ -112,7 +113,7 @@ pub fn create_thread(
 
 /// Sees a system call of any of the rank's threads.
 pub fn consider(call: SystemCall) -> Emulated {
-    let ([first, second, _, fourth, fifth, _], output) = (call.arguments, STDOUT_FILENO as usize);
+    let ([first, second, ..], output) = (call.arguments, STDOUT_FILENO as usize);
     match call.number {
         _ if runtime::inside() => {}
         SYS_write | SYS_writev if first == output && lockclock::ranks() > 1 => {
@@ -125,9 +126,7 @@ pub fn consider(call: SystemCall) -> Emulated {
             "called exec without fork, which would take it out of the job; with --on-failure restart, give \
                  `lockclock run` the program itself, not one that starts it"
         )),
-        SYS_mmap if fourth as c_int & MAP_SHARED != 0 && may_write(fifth as c_int) => {
-            files::before(Change::Irreversible("mapped a file that it may write".into()))
-        }
+        SYS_mmap | SYS_mprotect => before_mapping(call),
         // The small stack that Rust gives a thread for its handlers would not hold ours.
         // SAFETY: null asks for no change.
         SYS_sigaltstack => return Some(unsafe { call.with(0, 0) }.make()),
@@ -138,8 +137,33 @@ pub fn consider(call: SystemCall) -> Emulated {
     files::concerns(call).then(|| call.make_staged())
 }
 
-fn may_write(file: c_int) -> bool {
-    fcntl_getfl(borrow(file)).is_ok_and(|flags| flags.contains(OFlags::RDWR))
+/// A checkpoint keeps a shared mapping of a file that cannot be stored to at that moment, and forgets what was announced.
+fn before_mapping(call: SystemCall) {
+    let [start, length, access, ..] = call.arguments;
+    if let Some(change) = effects::mapping(call) {
+        HAS_SHARED_MAPPING.store(true, SeqCst);
+        files::before(change);
+    } else if call.number == SYS_mprotect
+        && access as c_int & PROT_WRITE != 0
+        && HAS_SHARED_MAPPING.load(SeqCst)
+        && runtime::privately(|| maps_a_file_shared(start..start.saturating_add(length)))
+    {
+        files::before(Change::Irreversible("mapped a file that it may write".into()));
+    }
+}
+
+/// Whether any of these addresses may be a shared mapping of a file.
+fn maps_a_file_shared(range: Range<usize>) -> bool {
+    let overlaps = |line: &str| {
+        let (start, rest) = line.split_once('-')?;
+        let (end, rest) = rest.split_once(' ')?;
+        let [start, end] = [start, end].map(|it| usize::from_str_radix(it, 16).ok());
+        Some(
+            start? < range.end && range.start < end? && rest.get(3..4)? == "s" && !rest.contains(NODES_FILES),
+        )
+    };
+    let maps = std::fs::read("/proc/self/maps");
+    maps.map_or(true, |maps| String::from_utf8_lossy(&maps).lines().any(|line| overlaps(line) != Some(false)))
 }
 
 fn before_clone(flags: c_int) {

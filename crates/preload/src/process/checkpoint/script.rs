@@ -4,7 +4,7 @@
 //! no worker has anything, and a loop of a few instructions makes them. That loop's own page is mapped again too, but
 //! from the same file at the same address.
 
-use super::threads;
+use super::{registrations, threads};
 use crate::base::image::{self, Object};
 use crate::base::layout;
 use crate::base::signal_set::Signals;
@@ -12,9 +12,10 @@ use crate::base::system_call::SystemCall;
 use libc::*;
 use lockclock_sys::warden::{Backing, Blueprint, Mapping};
 use rustix::fs::{Mode, OFlags};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::de::DeserializeOwned;
 use std::arch::naked_asm;
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::convert::Infallible;
 use std::io;
 use std::os::fd::{IntoRawFd, RawFd};
@@ -36,7 +37,8 @@ fn step<const N: usize>(number: i64, arguments: [usize; N], result: usize) -> St
 /// Becomes the blueprint's process, whose bytes come from `socket`. `handover` is a message for that process.
 pub fn run(blueprint: &Blueprint, socket: RawFd, handover: &[u8]) -> io::Result<Infallible> {
     let own = image::objects().into_iter().find(Object::is_this_library).map(|it| it.base);
-    let is_own = |it: &Mapping| matches!(it.backing, Backing::File(_, 0, _)) && Some(it.range.start) == own;
+    let is_own =
+        |it: &Mapping| matches!(it.backing, Backing::File { offset: 0, .. }) && Some(it.range.start) == own;
     if !blueprint.mappings.iter().any(is_own) {
         return Err(io::Error::other(
             "this machine lays processes out differently; use the same `ulimit -s`",
@@ -44,8 +46,15 @@ pub fn run(blueprint: &Blueprint, socket: RawFd, handover: &[u8]) -> io::Result<
     }
     let steps = write(blueprint, socket as usize)?;
     layout::map_private(&layout::SCRIPT)?;
+    if size_of_val(&steps[..]) > layout::SCRIPT.end - STACK_TOP {
+        return Err(io::Error::other("its memory is in too many pieces"));
+    }
+    // The stack must grow to what it was, whatever limit the program had set. That is put back later.
+    let maximum = getrlimit(Resource::Stack).maximum;
+    setrlimit(Resource::Stack, Rlimit { current: maximum, maximum })?;
     Signals(!0).block_exactly();
-    // SAFETY: the place is large enough for the most mappings that a process can have. Nothing returns from the script.
+    registrations::withdraw(threads::own_record())?;
+    // SAFETY: the place is large enough. Nothing returns from the script.
     unsafe {
         (layout::SCRIPT.start as *mut u8).copy_from_nonoverlapping(handover.as_ptr(), handover.len());
         (STACK_TOP as *mut Step).copy_from_nonoverlapping(steps.as_ptr(), steps.len());
@@ -77,22 +86,29 @@ fn write(blueprint: &Blueprint, socket: usize) -> io::Result<Vec<Step>> {
             (mapping.range.start, mapping.range.len(), mapping.protection as usize);
         let filling = if mapping.runs.is_empty() { protection } else { (PROT_READ | PROT_WRITE) as usize };
         let map = |flags: c_int, file, offset| {
-            let flags = (MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE | flags) as usize;
+            let flags = (MAP_FIXED | MAP_NORESERVE | flags) as usize;
             step(SYS_mmap, [start, length, filling, flags, file, offset], start)
         };
         match &mapping.backing {
             Backing::Kernel { .. } => continue,
             Backing::Stack => {}
-            Backing::Nothing => steps.push(map(MAP_ANONYMOUS, 0, 0)),
+            Backing::Nothing => steps.push(map(MAP_PRIVATE | MAP_ANONYMOUS, 0, 0)),
             Backing::Break => {
-                steps.extend([step(SYS_brk, [start + length], start + length), map(MAP_ANONYMOUS, 0, 0)]);
+                steps.extend([
+                    step(SYS_brk, [start + length], start + length),
+                    map(MAP_PRIVATE | MAP_ANONYMOUS, 0, 0),
+                ]);
             }
-            Backing::File(path, offset, _) => {
-                if !files.contains_key(path) {
-                    let file = rustix::fs::open(path, OFlags::RDONLY, Mode::empty())?;
-                    files.insert(path, file.into_raw_fd() as usize);
-                }
-                steps.push(map(0, files[path], *offset as usize));
+            Backing::File { path, offset, may_store, .. } => {
+                let (access, sharing) =
+                    if *may_store { (OFlags::RDWR, MAP_SHARED) } else { (OFlags::RDONLY, MAP_PRIVATE) };
+                let file = match files.entry((path, may_store)) {
+                    Entry::Occupied(known) => *known.get(),
+                    Entry::Vacant(new) => {
+                        *new.insert(rustix::fs::open(path, access, Mode::empty())?.into_raw_fd() as usize)
+                    }
+                };
+                steps.push(map(sharing, file, *offset as usize));
             }
         }
         for (at, end) in

@@ -1,15 +1,19 @@
 //! What the kernel knows of a worker besides its memory, threads and descriptors.
 
+use super::threads;
 use crate::atomics::spinning;
+use crate::base::context::is_rank;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::SystemCall;
 use crate::process::usage;
+use crate::restart::effects;
 use crate::services::settings;
 use libc::*;
 use lockclock_sys::clock;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::fs::Mode;
 use std::ffi::CString;
+use std::sync::LazyLock;
 use std::{fs, io};
 
 const SET_BYTES: usize = size_of::<u64>();
@@ -44,15 +48,34 @@ pub fn action(signal: c_int) -> Words {
     read(|old| call(SYS_rt_sigaction, [signal as usize, 0, old, SET_BYTES]))
 }
 
+/// The signals that the calling thread has blocked, and that are pending for it or for the process.
+pub fn pending() -> Signals {
+    Signals(read(|set| call(SYS_rt_sigpending, [set, SET_BYTES, 0, 0]))[0] as u64)
+}
+
+/// The real and effective user and group. A copy has those with which the process began.
+fn ids() -> [u32; 4] {
+    use rustix::process::{getegid, geteuid, getgid, getuid};
+    [getuid().as_raw(), geteuid().as_raw(), getgid().as_raw(), getegid().as_raw()]
+}
+
+/// It must be found before the program runs.
+pub static FIRST_IDS: LazyLock<[u32; 4]> = LazyLock::new(ids);
+
 impl Surroundings {
     /// For the program's thread. An error says what the worker has that cannot be kept.
     pub fn capture(may_ignore_termination: bool) -> Result<Self, String> {
         let timers = fs::read_to_string("/proc/self/timers").unwrap_or_default().matches("ID:").count();
         // These come first, so that one which runs out meanwhile is seen to have left its signal.
         let intervals = std::array::from_fn(|kind| read(|old| call(SYS_getitimer, [kind, old, 0, 0])));
-        let pending = Signals(read(|set| call(SYS_rt_sigpending, [set, SET_BYTES, 0, 0]))[0] as u64);
+        // The runtime's own threads have no signals of the program's, and are not yet halted.
+        let pending = Signals(pending().0 | if is_rank() { threads::pending() } else { 0 });
         let pending = if may_ignore_termination { pending.without(SIGTERM) } else { pending };
-        if !lockclock_sys::descendants::children().is_empty() {
+        if let Some(obstacle) = effects::obstacle() {
+            return Err(obstacle.into());
+        } else if ids() != *FIRST_IDS {
+            return Err("has changed its user or group".into());
+        } else if !lockclock_sys::descendants::children().is_empty() {
             return Err("has a child process".into());
         } else if timers > 2 * usize::from(spinning::is_watched()) {
             return Err("has a timer that it made with timer_create".into());

@@ -3,6 +3,9 @@
 //! The program's thread signals each of the others, whose handler then waits. The kernel has put that thread's
 //! registers on its stack. All that is left to keep is a stack pointer, and where its thread-local data is.
 
+use super::registrations::Registrations;
+use super::surroundings;
+use crate::base::system_call::SystemCall;
 use crate::base::{image, signals};
 use crate::trap::dispatch;
 use lockclock::next;
@@ -15,7 +18,7 @@ use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicI32, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 /// The most threads in a process that is saved: it has a deputy for each worker that uses its files.
@@ -43,12 +46,28 @@ static COUNT: AtomicUsize = AtomicUsize::new(0);
 static ROUND: AtomicU32 = AtomicU32::new(0);
 /// Where in its record of a thread libc keeps the thread's id.
 static ID_OFFSET: AtomicUsize = AtomicUsize::new(0);
-/// Where the system's loader keeps its locks. It must be found before any pause.
-pub static LOADERS_DATA: LazyLock<Range<usize>> =
-    LazyLock::new(|| image::around(image::loaders_code().start).map_or(0..0, |it| it.span(libc::PF_W)));
+/// The record of the process's first thread.
+static FIRST_RECORD: AtomicUsize = AtomicUsize::new(0);
+/// The signals that are pending for any thread that stands still.
+static PENDING: AtomicU64 = AtomicU64::new(0);
+/// Where libc and the system's loader keep their locks. They must be found before any pause.
+pub static SYSTEMS_DATA: LazyLock<[Range<usize>; 2]> = LazyLock::new(|| {
+    [image::loaders_code().start, libcs_address()]
+        .map(|address| image::around(address).map_or(0..0, |it| it.span(libc::PF_W)))
+});
+/// libc's functions that read a thread's id, and only later store it in a lock. A copy would store the old one.
+pub static LOCKING_CODE: LazyLock<[Range<usize>; 2]> = LazyLock::new(|| {
+    let libc = image::around(libcs_address());
+    [c"pthread_mutex_lock", c"pthread_rwlock_wrlock"]
+        .map(|name| libc.as_ref().and_then(|it| it.definition(name)).unwrap_or(0..0))
+});
+
+fn libcs_address() -> usize {
+    next!(fn gnu_get_libc_version() -> *const libc::c_char) as usize
+}
 
 /// Learns where libc keeps a thread's id, by asking for the clock of a record whose words are numbered. To search a real
-/// record for the id will not do: half of a pointer can be the same number.
+/// record for the id will not do: half of a pointer can be the same number. To be called by the first thread.
 pub fn find_id_word() {
     /// A thread's clock is the complement of its id, followed by so many bits.
     const KIND_BITS: u32 = 3;
@@ -63,23 +82,38 @@ pub fn find_id_word() {
     let is_id = || unsafe { *((own_record() + offset) as *const i32) } == signals::own_thread();
     assert!(offset < size_of::<Record>() && is_id(), "libc keeps each thread's id in its record");
     ID_OFFSET.store(offset, SeqCst);
+    FIRST_RECORD.store(own_record(), SeqCst);
 }
 
-/// Whether a thread that stands still, or the caller, holds a lock that knows it by its id, as the loader's do.
+/// Whether a thread that stands still, or the caller, holds a lock that knows it by its id, as the loader's and the
+/// locale's do.
 fn is_any_owner() -> bool {
-    let data = &*LOADERS_DATA;
-    // SAFETY: the loader's data can be read, and every other thread stands still.
-    let words = unsafe { std::slice::from_raw_parts((data.start / 8 * 8) as *const i32, data.len() / 4) };
+    /// The bits of a read-write lock's first word that are set while a writer holds it.
+    const WRITTEN: i32 = 3;
     let is_ours = |id| id == signals::own_thread() || listed().iter().any(|it| it.id.load(SeqCst) == id);
-    let is_held = |mutex: &[i32]| matches!(*mutex, [1..=2, _, owner, _, libc::PTHREAD_MUTEX_RECURSIVE] if is_ours(owner));
-    crate::restart::owners::is_any_held() || words.windows(5).step_by(2).any(is_held)
+    let is_held = |lock: &[i32]| match *lock {
+        [1..=2, _, owner, _, libc::PTHREAD_MUTEX_RECURSIVE, ..] if is_ours(owner) => true,
+        [state, _, _, _, _, _, writer] => state & WRITTEN == WRITTEN && is_ours(writer),
+        _ => false,
+    };
+    let has_held = |data: &Range<usize>| {
+        // SAFETY: the data can be read, and every other thread stands still.
+        let words = unsafe { std::slice::from_raw_parts((data.start / 8 * 8) as *const i32, data.len() / 4) };
+        words.windows(7).step_by(2).any(is_held)
+    };
+    crate::restart::owners::is_any_held() || SYSTEMS_DATA.iter().filter(|data| !data.is_empty()).any(has_held)
+}
+
+/// The signals that are pending for the threads that [`halt_others`] has halted.
+pub fn pending() -> u64 {
+    PENDING.load(SeqCst)
 }
 
 fn listed() -> &'static [Thread] {
     &THREADS[..COUNT.load(SeqCst).min(MAX_THREADS)]
 }
 
-fn own_record() -> usize {
+pub fn own_record() -> usize {
     let record;
     // SAFETY: the first word of a thread's record is its address.
     unsafe { asm!("mov {}, fs:0", out(reg) record, options(nostack, readonly)) };
@@ -101,8 +135,13 @@ pub fn suspend(wait: &mut dyn FnMut()) -> bool {
         thread.id.store(id, SeqCst);
         wait();
     };
+    let registrations = Registrations::capture(record);
     // SAFETY: it calls `run` with the last argument.
-    unsafe { switch(thread, run, &mut (&mut work as &mut dyn FnMut())) }
+    let is_copy = unsafe { switch(thread, run, &mut (&mut work as &mut dyn FnMut())) };
+    if is_copy {
+        registrations.restore();
+    }
+    is_copy
 }
 
 /// Pushes the registers that a call must keep, stores the stack pointer, and calls `run`. Gives false, unless it
@@ -154,6 +193,7 @@ pub fn halt() {
             let _ = futex::wait(&ROUND, futex::Flags::PRIVATE, round, None);
         }
     };
+    PENDING.fetch_or(surroundings::pending().0, SeqCst);
     if round % 2 == 1 && suspend(&mut wait) {
         wait();
         dispatch::watch_again();
@@ -170,6 +210,7 @@ pub fn release() {
 pub fn halt_others() -> Result<(), String> {
     listed().iter().for_each(|thread| thread.id.store(0, SeqCst));
     COUNT.store(0, SeqCst);
+    PENDING.store(0, SeqCst);
     ROUND.fetch_add(1, SeqCst);
     let deadline = Deadline::after(PATIENCE);
     while signal_others() != Ok(0) || listed().len() == MAX_THREADS {
@@ -181,7 +222,9 @@ pub fn halt_others() -> Result<(), String> {
     }
     if is_any_owner() {
         release();
-        return Err("is loading a library, or holds a private read-write lock or recursive mutex".into());
+        return Err(
+            "is loading a library or a locale, or holds a private read-write lock or recursive mutex".into(),
+        );
     }
     Ok(())
 }
@@ -202,7 +245,7 @@ fn signal_others() -> rustix::io::Result<usize> {
 }
 
 /// Where a copy begins, as the first thread, with all signals blocked. It starts every other thread, and then becomes
-/// the one whose record it has.
+/// the one that was first.
 pub extern "C" fn revive() -> ! {
     use libc::*;
     const FLAGS: c_int = CLONE_VM
@@ -215,11 +258,17 @@ pub extern "C" fn revive() -> ! {
         | CLONE_PARENT_SETTID
         | CLONE_CHILD_CLEARTID;
     let id_word = |thread: &Thread| thread.record.load(SeqCst) + ID_OFFSET.load(SeqCst);
+    const ARCH_SET_FS: usize = 0x1002;
+    // SAFETY: that record has come back with the rest, and nothing has used this thread's since it was overwritten.
+    let moved =
+        unsafe { SystemCall::new(SYS_arch_prctl, [ARCH_SET_FS, FIRST_RECORD.load(SeqCst)]) }.make_raw();
+    moved.expect("the record's address is a user's");
     let is_first = |thread: &&Thread| thread.record.load(SeqCst) == own_record();
-    let first = listed().iter().find(is_first).expect("the first thread's record lies where it did");
+    let first = listed().iter().find(is_first).expect("the first thread stood still too");
     // SAFETY: each thread goes on where it stood, with its own stack and record, and libc's note of its id is renewed.
     unsafe {
-        *(id_word(first) as *mut i32) = signals::own_thread();
+        let id = SystemCall::new(SYS_set_tid_address, [id_word(first)]).make_raw();
+        *(id_word(first) as *mut i32) = id.expect("it never fails") as i32;
         for thread in listed().iter().filter(|thread| !is_first(thread)) {
             let (id_word, mut result) = (id_word(thread), SYS_clone);
             asm!(

@@ -1,0 +1,279 @@
+//! What each system call means for a job that may go back.
+//!
+//! Why it is safe. A call is harmless only if it is listed here as such: its effects end with the process, or a checkpoint
+//! keeps them, or a checkpoint is put off while they last. [`files`](super::files) undoes the calls that change files.
+//! Every other call is irreversible, so that a failure stops the job where it would have done something twice.
+
+use super::inherited;
+use crate::base::context::Flag;
+use crate::base::signals;
+use crate::base::system_call::{SystemCall, borrow};
+use libc::*;
+use lockclock::runtime;
+use lockclock_sys::warden::{Change, Name};
+use rustix::fs::{AtFlags, FileType, OFlags, Stat, fcntl_getfl, fstat, major, minor, statat};
+use rustix::net::sockopt::{Timeout, socket_timeout, socket_type};
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use std::cell::Cell;
+use std::ffi::OsStr;
+use std::os::fd::RawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+
+/// Calls that the `libc` crate does not name on every target.
+const SYS_IO_PGETEVENTS: i64 = 333;
+const SYS_FUTEX_FAMILY: [i64; 4] = [449, 454, 455, 456];
+const SYS_CACHESTAT: i64 = 451;
+/// The bit of an `ioctl`'s request by which it gives the kernel data.
+const IOCTL_WRITES: usize = 1 << 30;
+/// The major number of `/dev/null` and its like, their minor numbers, and the numbers of `/dev/tty`.
+const MEMORY_DEVICES: u32 = 1;
+const STATELESS_DEVICES: [u32; 5] = [3, 5, 7, 8, 9];
+const OWN_TERMINAL: (u32, u32) = (5, 0);
+/// No signal cuts a shorter request for random bytes short.
+const WHOLE_RANDOM_BYTES: usize = 256;
+/// How the names of the sockets begin at which libc looks names up, and logs. It does no harm to do either again.
+const LIBCS_SERVICES: [&str; 5] =
+    ["/var/run/nscd/", "/run/nscd/", "/run/systemd/", "/var/lib/sss/", "/dev/log"];
+
+/// Whether the process has been confined in a way that its copy would not be.
+static IS_CONFINED: Flag = Flag::new();
+/// The threads that have announced a child, and may have yet to start it.
+static SPAWNERS: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    static IS_SPAWNING: Cell<bool> = const { Cell::new(false) };
+}
+
+enum Kind {
+    Harmless,
+    /// It changes files, in a way that is undone.
+    Undone,
+    /// It depends on the arguments: see [`change_of`].
+    Judged,
+    /// It changes the process, in a way that no checkpoint keeps.
+    Confining,
+    /// With the words that follow "the program".
+    Irreversible(&'static str),
+    Unknown,
+}
+
+#[rustfmt::skip]
+fn kind(number: i64) -> Kind {
+    match number {
+        // Memory.
+        SYS_mmap | SYS_mprotect | SYS_munmap | SYS_brk | SYS_mremap | SYS_msync | SYS_mincore | SYS_madvise | SYS_mlock
+        | SYS_mlock2 | SYS_munlock | SYS_mlockall | SYS_munlockall | SYS_mbind | SYS_set_mempolicy | SYS_get_mempolicy
+        | SYS_migrate_pages | SYS_move_pages | SYS_membarrier | SYS_memfd_create | SYS_userfaultfd | SYS_shmdt
+        | SYS_process_vm_readv | SYS_pkey_alloc | SYS_pkey_free
+        // Descriptors. One that cannot be opened again puts checkpoints off, and what it leads to was judged as it was opened.
+        | SYS_read | SYS_readv | SYS_pread64 | SYS_preadv | SYS_preadv2 | SYS_lseek | SYS_close | SYS_close_range | SYS_dup
+        | SYS_dup2 | SYS_dup3 | SYS_fcntl | SYS_flock | SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_listen | SYS_shutdown
+        | SYS_sendmsg | SYS_sendmmsg | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg | SYS_getsockname | SYS_getpeername
+        | SYS_getsockopt | SYS_setsockopt | SYS_tee | SYS_vmsplice | SYS_eventfd | SYS_eventfd2 | SYS_signalfd
+        | SYS_signalfd4 | SYS_timerfd_create | SYS_timerfd_settime | SYS_timerfd_gettime | SYS_inotify_init
+        | SYS_inotify_init1 | SYS_inotify_add_watch | SYS_inotify_rm_watch | SYS_epoll_create | SYS_epoll_create1
+        | SYS_epoll_ctl | SYS_pidfd_open | SYS_perf_event_open | SYS_io_setup | SYS_io_destroy | SYS_io_getevents
+        | SYS_IO_PGETEVENTS | SYS_io_cancel
+        // Looking at files, and syncing them.
+        | SYS_stat | SYS_fstat | SYS_lstat | SYS_newfstatat | SYS_statx | SYS_statfs | SYS_fstatfs | SYS_access
+        | SYS_faccessat | SYS_faccessat2 | SYS_readlink | SYS_readlinkat | SYS_getdents | SYS_getdents64 | SYS_getxattr
+        | SYS_lgetxattr | SYS_fgetxattr | SYS_listxattr | SYS_llistxattr | SYS_flistxattr | SYS_name_to_handle_at
+        | SYS_fsync | SYS_fdatasync | SYS_sync | SYS_syncfs | SYS_sync_file_range | SYS_fadvise64 | SYS_readahead
+        | SYS_CACHESTAT
+        // Waits and clocks.
+        | SYS_poll | SYS_ppoll | SYS_select | SYS_pselect6 | SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2 | SYS_futex
+        | SYS_pause | SYS_nanosleep | SYS_clock_nanosleep | SYS_sched_yield | SYS_restart_syscall | SYS_time
+        | SYS_gettimeofday | SYS_clock_gettime | SYS_clock_getres | SYS_times | SYS_getrusage | SYS_alarm | SYS_getitimer
+        | SYS_setitimer | SYS_timer_create | SYS_timer_settime | SYS_timer_gettime | SYS_timer_getoverrun | SYS_timer_delete
+        // Its own signals, threads and children. A child is announced before it starts.
+        | SYS_rt_sigaction | SYS_rt_sigprocmask | SYS_rt_sigreturn | SYS_rt_sigpending | SYS_rt_sigtimedwait
+        | SYS_rt_sigsuspend | SYS_sigaltstack | SYS_tkill | SYS_tgkill | SYS_rt_tgsigqueueinfo | SYS_clone | SYS_clone3
+        | SYS_fork | SYS_vfork | SYS_execve | SYS_execveat | SYS_exit | SYS_exit_group | SYS_wait4 | SYS_waitid
+        | SYS_set_tid_address | SYS_set_robust_list | SYS_get_robust_list | SYS_rseq
+        // Its own settings. A change of its user puts checkpoints off.
+        | SYS_getcwd | SYS_chdir | SYS_fchdir | SYS_umask | SYS_getrlimit | SYS_setrlimit | SYS_prlimit64 | SYS_prctl
+        | SYS_arch_prctl | SYS_personality | SYS_getpid | SYS_getppid | SYS_gettid | SYS_getpgrp | SYS_getpgid | SYS_getsid
+        | SYS_setpgid | SYS_setsid | SYS_getuid | SYS_geteuid | SYS_getresuid | SYS_getgid | SYS_getegid | SYS_getresgid
+        | SYS_getgroups | SYS_capget | SYS_setuid | SYS_setgid | SYS_setreuid | SYS_setregid | SYS_setresuid | SYS_setresgid
+        | SYS_getpriority | SYS_setpriority | SYS_ioprio_get | SYS_ioprio_set | SYS_sched_getparam | SYS_sched_setparam
+        | SYS_sched_getscheduler | SYS_sched_setscheduler | SYS_sched_getattr | SYS_sched_setattr | SYS_sched_getaffinity
+        | SYS_sched_setaffinity | SYS_sched_get_priority_max | SYS_sched_get_priority_min | SYS_sched_rr_get_interval
+        | SYS_uname | SYS_sysinfo | SYS_getcpu | SYS_getrandom | SYS_kcmp => Kind::Harmless,
+        _ if SYS_FUTEX_FAMILY.contains(&number) => Kind::Harmless,
+
+        SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_sendfile | SYS_copy_file_range | SYS_splice
+        | SYS_ftruncate | SYS_fallocate | SYS_truncate | SYS_open | SYS_openat | SYS_openat2 | SYS_creat | SYS_unlink
+        | SYS_unlinkat | SYS_rmdir | SYS_rename | SYS_renameat | SYS_renameat2 | SYS_mkdir | SYS_mkdirat | SYS_mknod
+        | SYS_mknodat | SYS_symlink | SYS_symlinkat | SYS_chmod | SYS_fchmod | SYS_fchmodat | SYS_utime | SYS_utimes
+        | SYS_utimensat | SYS_futimesat | SYS_fchmodat2 => Kind::Undone,
+
+        SYS_socket | SYS_bind | SYS_connect | SYS_sendto | SYS_ioctl | SYS_kill | SYS_rt_sigqueueinfo => Kind::Judged,
+
+        SYS_chroot | SYS_unshare | SYS_setns | SYS_seccomp | SYS_capset | SYS_setgroups | SYS_setfsuid | SYS_setfsgid
+        | SYS_pkey_mprotect | SYS_landlock_restrict_self => Kind::Confining,
+
+        SYS_link | SYS_linkat => Kind::Irreversible("made a hard link"),
+        SYS_chown | SYS_fchown | SYS_lchown | SYS_fchownat => Kind::Irreversible("changed a file's owner"),
+        SYS_setxattr | SYS_fsetxattr | SYS_lsetxattr | SYS_removexattr | SYS_fremovexattr | SYS_lremovexattr => {
+            Kind::Irreversible("changed a file's extended attributes")
+        }
+        SYS_shmget | SYS_shmat | SYS_shmctl | SYS_semget | SYS_semop | SYS_semtimedop | SYS_semctl | SYS_msgget | SYS_msgsnd
+        | SYS_msgrcv | SYS_msgctl => Kind::Irreversible("used a System V object"),
+        SYS_mq_open | SYS_mq_unlink | SYS_mq_timedsend | SYS_mq_timedreceive | SYS_mq_notify | SYS_mq_getsetattr => {
+            Kind::Irreversible("used a message queue")
+        }
+        SYS_accept | SYS_accept4 => Kind::Irreversible("served another program"),
+        SYS_io_submit => Kind::Irreversible("used io_submit"),
+        SYS_io_uring_setup | SYS_io_uring_enter | SYS_io_uring_register => Kind::Irreversible("used io_uring"),
+        _ => Kind::Unknown,
+    }
+}
+
+/// Whether the call may change anything that outlives the process, or that a checkpoint cannot keep.
+pub fn may_matter(call: SystemCall) -> bool {
+    let [_, request, _, _, address, _] = call.arguments;
+    match kind(call.number) {
+        Kind::Harmless => false,
+        Kind::Judged if call.number == SYS_sendto => address != 0,
+        Kind::Judged if call.number == SYS_ioctl => request & IOCTL_WRITES != 0,
+        _ => true,
+    }
+}
+
+fn irreversible(what: &str) -> Option<Change> {
+    Some(Change::Irreversible(what.into()))
+}
+
+/// What the warden must hear of a call that is not among those that change files.
+pub fn change_of(call: SystemCall) -> Option<Change> {
+    match kind(call.number) {
+        Kind::Harmless | Kind::Undone => None,
+        Kind::Judged => judge(call),
+        Kind::Confining => {
+            IS_CONFINED.set(true);
+            None
+        }
+        Kind::Irreversible(what) => irreversible(what),
+        Kind::Unknown => irreversible(&format!("made system call {}", call.number)),
+    }
+}
+
+fn judge(call: SystemCall) -> Option<Change> {
+    let [first, second, ..] = call.arguments;
+    match call.number {
+        SYS_socket if [AF_UNIX, AF_NETLINK].contains(&(first as c_int)) => None,
+        SYS_socket => irreversible("used the network"),
+        SYS_bind => bind(first as RawFd, local_name(call.places(1).next()?)?),
+        SYS_connect | SYS_sendto => {
+            let name = local_name(call.places(if call.number == SYS_connect { 1 } else { 4 }).next()?)?;
+            let is_libcs = LIBCS_SERVICES.iter().any(|service| name.starts_with(service.as_bytes()));
+            if is_libcs { None } else { irreversible("talked to a local service") }
+        }
+        SYS_ioctl => {
+            let kind = FileType::from_raw_mode(fstat(borrow(first as RawFd)).ok()?.st_mode);
+            let is_change = (kind.is_file() || kind.is_dir()) && second & IOCTL_WRITES != 0;
+            if is_change { irreversible("cloned a file, or changed it by ioctl") } else { None }
+        }
+        _ if second as c_int == 0 || is_own(first as pid_t) => None,
+        _ => irreversible("signalled another program"),
+    }
+}
+
+/// The name in an address, if that is of a socket on this machine.
+fn local_name(address: &[u8]) -> Option<&[u8]> {
+    address.strip_prefix(&(AF_UNIX as sa_family_t).to_ne_bytes())
+}
+
+/// A connection is seen when it is accepted, but a datagram could come unseen.
+fn bind(socket: RawFd, name: &[u8]) -> Option<Change> {
+    if socket_type(borrow(socket)).ok()? == rustix::net::SocketType::DGRAM {
+        return irreversible("served another program");
+    }
+    let path = name.split(|&byte| byte == 0).next().filter(|path| !path.is_empty())?;
+    Some(Change::Creation(Name { directory: AT_FDCWD, path: OsStr::from_bytes(path).into(), follows: false }))
+}
+
+/// Whether a process is this one, or a child of it.
+fn is_own(process: pid_t) -> bool {
+    let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    let is_child = || Pid::from_raw(process).is_some_and(|pid| waitid(WaitId::Pid(pid), peek).is_ok());
+    process == signals::own_process() || process > 0 && is_child()
+}
+
+fn is_stateless(status: &Stat) -> bool {
+    FileType::from_raw_mode(status.st_mode).is_char_device()
+        && major(status.st_rdev) == MEMORY_DEVICES
+        && STATELESS_DEVICES.contains(&minor(status.st_rdev))
+}
+
+/// The change that opening this makes, if it is a pipe or a device: what passes through those cannot be taken back.
+/// Writing to the user's terminal is like writing to standard error.
+pub fn opening(name: &Name, flags: c_int) -> Option<Change> {
+    let directory = if name.directory < 0 { rustix::fs::CWD } else { borrow(name.directory) };
+    let status = statat(directory, &name.path, AtFlags::empty()).ok()?;
+    let is_remark =
+        (major(status.st_rdev), minor(status.st_rdev)) == OWN_TERMINAL && flags & O_ACCMODE == O_WRONLY;
+    let what = match FileType::from_raw_mode(status.st_mode) {
+        _ if flags & O_PATH != 0 || is_stateless(&status) || is_remark => return None,
+        FileType::Fifo => "pipe",
+        FileType::CharacterDevice | FileType::BlockDevice => "device",
+        _ => return None,
+    };
+    (!inherited::is_standard(&status))
+        .then(|| Change::Irreversible(format!("opened the {what} {}", name.path.display())))
+}
+
+/// The change that a mapping makes, if stores to it could reach a file, or a named semaphore.
+pub fn mapping(call: SystemCall) -> Option<Change> {
+    let [_, _, _, flags, file, _] = call.arguments;
+    let is_shared = call.number == SYS_mmap && flags as c_int & (MAP_SHARED | MAP_ANONYMOUS) == MAP_SHARED;
+    let may_write = || fcntl_getfl(borrow(file as RawFd)).is_ok_and(|flags| flags.contains(OFlags::RDWR));
+    if is_shared && may_write() { irreversible("mapped a file that it may write") } else { None }
+}
+
+/// Whether the kernel would end the call early for a signal, though its handler asks for calls to be made again.
+pub fn is_cut_short_by_signals(call: SystemCall) -> bool {
+    let [file, second, third, fourth, ..] = call.arguments;
+    let has_timeout = |which| socket_timeout(borrow(file as RawFd), which).is_ok_and(|it| it.is_some());
+    match call.number {
+        SYS_getrandom => second > WHOLE_RANDOM_BYTES,
+        SYS_read | SYS_readv | SYS_pread64 => {
+            fstat(borrow(file as RawFd)).is_ok_and(|status| match FileType::from_raw_mode(status.st_mode) {
+                FileType::Socket => has_timeout(Timeout::Recv),
+                _ => is_stateless(&status) && (call.number == SYS_readv || third > WHOLE_RANDOM_BYTES),
+            })
+        }
+        SYS_recvfrom => fourth as c_int & MSG_WAITALL != 0 || has_timeout(Timeout::Recv),
+        SYS_recvmsg => third as c_int & MSG_WAITALL != 0 || has_timeout(Timeout::Recv),
+        SYS_recvmmsg => has_timeout(Timeout::Recv),
+        SYS_sendto | SYS_sendmsg | SYS_sendmmsg => has_timeout(Timeout::Send),
+        _ => false,
+    }
+}
+
+/// To be called when the thread has announced a child. A checkpoint now would drop that record, and not see the child.
+pub fn note_spawning() {
+    if !IS_SPAWNING.replace(true) {
+        SPAWNERS.fetch_add(1, SeqCst);
+    }
+}
+
+/// To be called at each of a thread's system calls. Any after the one that starts a child shows that to be over, except
+/// those of a pause that comes between.
+pub fn note_call(number: i64) {
+    if IS_SPAWNING.get() && number != SYS_rt_sigreturn && !runtime::inside() {
+        IS_SPAWNING.set(false);
+        SPAWNERS.fetch_sub(1, SeqCst);
+    }
+}
+
+/// What the process has done that stands in the way of a checkpoint.
+pub fn obstacle() -> Option<&'static str> {
+    if IS_CONFINED.get() {
+        Some("has changed its root, its privileges or its namespaces")
+    } else {
+        (SPAWNERS.load(SeqCst) > 0).then_some("has a child process")
+    }
+}

@@ -1,0 +1,205 @@
+// Scenes for a job that goes back. The first argument names one. Each prints "right" if it ends as it would natively.
+//
+// A scene stops at gates: it says "at NAME", and waits until there is a file of that name.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <locale.h>
+#include <mqueue.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+#include <time.h>
+#include <unistd.h>
+
+#define CHECK(condition) ((condition) ? (void)0 : (fprintf(stderr, "line %d: %m\n", __LINE__), exit(3)))
+
+static void gate(const char *name) {
+    fprintf(stderr, "at %s\n", name);
+    while (access(name, F_OK) != 0) usleep(10000);
+}
+
+static void plain(void) { gate("one"); }
+
+static void background(void) {
+    CHECK(system("(until [ -e one ]; do sleep 0.1; done; touch archive) &") == 0);
+    gate("one");
+    while (access("archive", F_OK) != 0) usleep(10000);
+}
+
+static void listener(void) {
+    struct sockaddr_un address = {AF_UNIX, "steering"};
+    int file = socket(AF_UNIX, SOCK_STREAM, 0);
+    CHECK(bind(file, (void *)&address, sizeof address) == 0 && listen(file, 1) == 0);
+    gate("one");
+}
+
+static void queue(void) {
+    mq_unlink("/no such queue");
+    gate("one");
+}
+
+static void device(void) {
+    close(open("/dev/ptmx", O_RDWR | O_NOCTTY));
+    gate("one");
+}
+
+static void asynchronous(void) {
+    static __thread aio_context_t context;
+    syscall(SYS_io_submit, context, 0, NULL);
+    gate("one");
+}
+
+static void unheard_of(void) {
+    syscall(9999);
+    gate("one");
+}
+
+static void semaphore(void) {
+    char name[40];
+    snprintf(name, sizeof name, "/relapses-%d-%ld", getpid(), (long)time(NULL));
+    sem_t *slots = sem_open(name, O_CREAT, 0600, 1);
+    CHECK(slots != SEM_FAILED && sem_close(slots) == 0);
+    gate("one");
+    gate("two");
+    CHECK((slots = sem_open(name, 0)) != SEM_FAILED && sem_wait(slots) == 0);
+    fprintf(stderr, "took %s\n", name);
+    gate("three");
+}
+
+static void long_calls(void) {
+    static __thread char buffer[4 << 20];
+    int file = open("/dev/urandom", O_RDONLY), pair[2];
+    for (int turn = 0; turn < 100; turn++) CHECK(read(file, buffer, sizeof buffer) == sizeof buffer);
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair) == 0);
+    CHECK(setsockopt(pair[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){1, 0}, sizeof(struct timeval)) == 0);
+    for (int turn = 0; turn < 3; turn++) CHECK(recv(pair[0], buffer, 1, 0) < 0 && errno == EAGAIN);
+}
+
+static void locales(void) {
+    CHECK(setlocale(LC_ALL, "C.UTF-8"));
+    fputs("at one\n", stderr);
+    while (access("one", F_OK) != 0)
+        for (int turn = 0; turn < 1000; turn++) setlocale(LC_NUMERIC, "C"), setlocale(LC_NUMERIC, "C.UTF-8");
+}
+
+static sigset_t awaited;
+
+static void *await_signal(void *name) {
+    int signal;
+    if (name) gate(name);
+    CHECK(sigwait(&awaited, &signal) == 0);
+    return NULL;
+}
+
+static pthread_t start_waiter(char *name) {
+    pthread_t thread;
+    sigaddset(&awaited, SIGUSR1);
+    pthread_sigmask(SIG_BLOCK, &awaited, NULL);
+    CHECK(pthread_create(&thread, NULL, await_signal, name) == 0);
+    return thread;
+}
+
+static void signal_thread(void) {
+    pthread_t thread = start_waiter(NULL);
+    gate("one");
+    pthread_kill(thread, SIGUSR1);
+    pthread_join(thread, NULL);
+}
+
+static void pending_signal(void) {
+    pthread_t thread = start_waiter("one");
+    pthread_kill(thread, SIGUSR1);
+    pthread_join(thread, NULL);
+}
+
+static void *nothing(void *unused) { return NULL; }
+
+__attribute__((noinline)) static void litter_the_stack(void) {
+    volatile double field[2048];
+    pthread_t thread;
+    for (int cell = 0; cell < 2048; cell++) field[cell] = 1.5 + cell;
+    pthread_create(&thread, NULL, nothing, (void *)field);
+    pthread_join(thread, NULL);
+}
+
+static void in_a_section(void) {
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    litter_the_stack();
+    pthread_mutex_lock(&mutex);
+    gate("one");
+    pthread_mutex_unlock(&mutex);
+}
+
+static void sealed_mapping(void) {
+    int file = open("table", O_RDWR | O_CREAT, 0644);
+    char text[4];
+    CHECK(write(file, "old.", 4) == 4);
+    char *table = mmap(NULL, 4, PROT_READ, MAP_SHARED, file, 0);
+    gate("one");
+    CHECK(mprotect(table, 4, PROT_READ | PROT_WRITE) == 0);
+    memcpy(table, "new!", 4);
+    CHECK(munmap(table, 4) == 0 && pread(file, text, 4, 0) == 4 && memcmp(text, "new!", 4) == 0);
+}
+
+// None of these takes memory: a page of a vast file, zeroes from a device, a reservation, and a table that is only read.
+static void vast_mappings(void) {
+    enum { PROBES = 100000, STRIDE = 8192 };
+    int file = open("survey", O_RDWR | O_CREAT, 0644), zeroes = open("/dev/zero", O_RDONLY), found = 0;
+    int unwritten = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+    CHECK(ftruncate(file, 1L << 30) == 0 && mmap(NULL, 4096, PROT_READ, MAP_PRIVATE, file, 0) != MAP_FAILED);
+    CHECK(access("with zeroes", F_OK) != 0 || mmap(NULL, 4096, PROT_READ, MAP_PRIVATE, zeroes, 0) != MAP_FAILED);
+    CHECK(mmap(NULL, 1L << 39, PROT_NONE, unwritten, -1, 0) != MAP_FAILED);
+    volatile char *table = mmap(NULL, (size_t)PROBES * STRIDE, PROT_READ | PROT_WRITE, unwritten, -1, 0);
+    CHECK(table != MAP_FAILED && madvise((void *)table, (size_t)PROBES * STRIDE, MADV_NOHUGEPAGE) == 0);
+    table[0] = 1;
+    for (size_t probe = 0; probe < PROBES; probe++) found += table[probe * STRIDE];
+    gate("one");
+    struct rusage usage;
+    CHECK(getrusage(RUSAGE_SELF, &usage) == 0 && usage.ru_maxrss < 200 << 10 && found == table[0]);
+}
+
+__attribute__((noinline)) static void use_a_large_frame(void) {
+    volatile char field[20 << 20];
+    for (size_t index = sizeof field; index--;) field[index] = 1;
+    gate("one");
+    CHECK(field[0] == 1);
+}
+
+static void raised_stack(void) {
+    struct rlimit limit;
+    CHECK(getrlimit(RLIMIT_STACK, &limit) == 0);
+    limit.rlim_cur = 64 << 20;
+    CHECK(setrlimit(RLIMIT_STACK, &limit) == 0);
+    use_a_large_frame();
+}
+
+static void reader(void) {
+    fputs("at one\n", stderr);
+    while (getchar() != EOF) {}
+}
+
+int main(int argc, char **argv) {
+#define SCENE(name) {#name, name}
+    const struct {
+        const char *name;
+        void (*play)(void);
+    } scenes[] = {
+        SCENE(plain),        SCENE(background),     SCENE(listener),     SCENE(queue),         SCENE(device),
+        SCENE(asynchronous), SCENE(unheard_of),     SCENE(semaphore),    SCENE(long_calls),    SCENE(locales),
+        SCENE(signal_thread), SCENE(pending_signal), SCENE(in_a_section), SCENE(sealed_mapping), SCENE(vast_mappings),
+        SCENE(raised_stack), SCENE(reader),
+    };
+    for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
+        if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;
+    return 2;
+}

@@ -1,0 +1,256 @@
+//! `--on-failure restart`: what a process has when it is brought back, and what it has done that cannot be taken back.
+
+use lockclock_tests::{Running, Sandbox, Signal, eventually, signal};
+use lockclock_workloads::chaos::Network;
+use serde_json::Value;
+use std::fs;
+use std::process::{Command, Stdio};
+use std::rc::Rc;
+
+const RESTART: &str = "--on-failure restart --failure-timeout 20s";
+const OFTEN: &str = "--checkpoint-every 100ms";
+const NEVER: &str = "--checkpoint-every 1h";
+const RANK: &str = "--ranks 1 --checkpoint-every 100ms";
+
+/// A job that plays a scene of `relapses.c`.
+struct Play {
+    job: Running,
+    sandbox: Sandbox,
+}
+
+fn stage() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/relapses.c", &["-lrt"]);
+    sandbox
+}
+
+fn await_restart_status(sandbox: &Sandbox, is_so: impl Fn(&Value) -> bool) -> Value {
+    let is_up =
+        |status: &Value| status["nodes"][1]["pid"].is_u64() && status["nodes"][0]["workers"][0].is_u64();
+    eventually("the job's status", || sandbox.status().filter(|it| is_up(it) && is_so(&it["restart"])))
+}
+
+/// Waits for a checkpoint that is begun from now on.
+fn await_checkpoint(sandbox: &Sandbox) -> Value {
+    let count = |restart: &Value| restart["checkpoints"].as_u64().unwrap();
+    let before = count(&await_restart_status(sandbox, |_| true)["restart"]);
+    await_restart_status(sandbox, |restart| count(restart) >= before + 2)
+}
+
+fn await_words(job: &Running, words: &str) {
+    eventually(words, || job.stderr().contains(words).then_some(()));
+}
+
+fn warden(status: &Value, slot: usize) -> u32 {
+    let node = fs::read_to_string(format!("/proc/{}/status", status["nodes"][slot]["pid"])).unwrap();
+    node.lines().find_map(|line| line.strip_prefix("PPid:\t")).unwrap().parse().unwrap()
+}
+
+impl Play {
+    fn start(options: &str, scene: &str) -> Self {
+        Self::on(stage(), options, scene)
+    }
+
+    /// Returns when the scene is at its first gate.
+    fn on(sandbox: Sandbox, options: &str, scene: &str) -> Self {
+        let job = sandbox
+            .start(&format!("run --name {} {RESTART} {options} -- ./relapses {scene}", sandbox.job_name()));
+        await_words(&job, "at one");
+        Self { job, sandbox }
+    }
+
+    fn open(&self, gate: &str) {
+        fs::write(self.sandbox.path(gate), "").unwrap();
+    }
+
+    fn kill_a_node(&self) {
+        let status = await_restart_status(&self.sandbox, |_| true);
+        signal(status["nodes"][1]["pid"].as_u64().unwrap() as u32, Signal::KILL);
+    }
+
+    fn go_back(&self) {
+        let next = self.job.stderr().matches("going back").count() + 1;
+        self.kill_a_node();
+        await_words(&self.job, &format!("restart {next}:"));
+    }
+
+    fn go_back_to_a_checkpoint(self) -> Self {
+        await_checkpoint(&self.sandbox);
+        self.go_back();
+        self
+    }
+
+    #[track_caller]
+    fn assert_right(self) -> Sandbox {
+        self.open("one");
+        assert_eq!(self.job.finish().success(), "right\n");
+        self.sandbox
+    }
+
+    #[track_caller]
+    fn assert_cannot_go_back(self, words: &str) {
+        self.kill_a_node();
+        eventually("the job's verdict", || self.job.stderr().contains(" back to ").then_some(()));
+        assert!(self.job.stderr().contains(words), "{}", self.job.stderr());
+        assert_eq!(self.job.finish().status.code(), Some(70));
+    }
+}
+
+#[test]
+fn a_command_in_the_background_puts_checkpoints_off() {
+    let play = Play::start(OFTEN, "background");
+    await_words(&play.job, "runs in the background");
+    play.assert_right();
+}
+
+#[test]
+fn a_ranks_libraries_are_constructed_once() {
+    let sandbox = Sandbox::new();
+    let source = r#"#include <stdio.h>
+        __attribute__((constructor)) static void begin(void) { FILE *log = fopen("log", "a"); fputs("once", log); fclose(log); }"#;
+    fs::write(sandbox.path("opener.c"), source).unwrap();
+    sandbox.shell("cc -shared -fPIC opener.c -o libopener.so").finish().success();
+    sandbox.compile("tests/programs/relapses.c", &["-lrt", "-Wl,--no-as-needed,-rpath,$ORIGIN", "-lopener"]);
+    let sandbox = Play::on(sandbox, RANK, "plain").go_back_to_a_checkpoint().assert_right();
+    assert_eq!(fs::read_to_string(sandbox.path("log")).unwrap(), "once");
+}
+
+/// The job has a mount namespace of its own, in which the loader's cache is a file of the test's.
+#[test]
+fn a_process_comes_back_though_the_loaders_cache_has_grown() {
+    for options in [OFTEN, RANK] {
+        let sandbox = stage();
+        let run =
+            format!("./lockclock run --name {} {RESTART} {options} -- ./relapses plain", sandbox.job_name());
+        let mount = "cp /etc/ld.so.cache cache && mount --bind cache /etc/ld.so.cache";
+        let job = sandbox.shell(&format!("exec unshare -cm --keep-caps sh -c '{mount} && exec {run}'"));
+        await_words(&job, "at one");
+        sandbox.shell("head -c 4096 /dev/zero >> cache").finish().success();
+        Play { job, sandbox }.go_back_to_a_checkpoint().go_back_to_a_checkpoint().assert_right();
+    }
+}
+
+#[test]
+fn a_job_goes_back_though_lockclock_has_been_installed_again() {
+    let play = Play::start(OFTEN, "plain");
+    let install = "for file in lockclock liblockclock.so; do cp $file new; mv -f new $file; done";
+    play.sandbox.shell(install).finish().success();
+    play.go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
+fn the_name_of_a_socket_is_taken_back() {
+    let play = Play::start(NEVER, "listener");
+    play.go_back();
+    eventually("it to listen again", || {
+        (play.job.stderr().matches("at one").count() == 2 || play.job.stderr().contains("line "))
+            .then_some(())
+    });
+    play.assert_right();
+}
+
+#[test]
+fn whatever_is_not_known_to_be_harmless_is_not_done_twice() {
+    let scenes = [
+        ("queue", "message queue"),
+        ("device", "/dev/ptmx"),
+        ("asynchronous", "io_submit"),
+        ("unheard_of", "call 9999"),
+    ];
+    for (scene, words) in scenes {
+        Play::start(NEVER, scene).assert_cannot_go_back(words);
+    }
+}
+
+#[test]
+fn a_named_semaphore_is_not_taken_twice() {
+    let play = Play::start(OFTEN, "semaphore");
+    play.open("one");
+    await_checkpoint(&play.sandbox);
+    play.open("two");
+    await_words(&play.job, "at three");
+    let said = play.job.stderr();
+    let name = said.lines().find_map(|line| line.strip_prefix("took /")).unwrap();
+    fs::remove_file(format!("/dev/shm/sem.{name}")).unwrap();
+    play.assert_cannot_go_back("mapped a file that it may write");
+}
+
+#[test]
+fn checkpoints_cut_no_call_short() {
+    let finished = stage().run(&format!("run {RESTART} --checkpoint-every 10ms -- ./relapses long_calls"));
+    assert_eq!(finished.success(), "right\n");
+}
+
+#[test]
+fn no_checkpoint_finds_a_thread_holding_the_locales_lock() {
+    let mut play = Play::start("--checkpoint-every 10ms", "locales");
+    for _ in 0..8 {
+        play = play.go_back_to_a_checkpoint();
+    }
+    play.assert_right();
+}
+
+#[test]
+fn a_thread_in_sigwait_gets_its_signal_after_a_restart() {
+    Play::start(OFTEN, "signal_thread").go_back_to_a_checkpoint().go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
+fn a_signal_that_is_pending_for_a_ranks_second_thread_puts_checkpoints_off() {
+    let play = Play::start(RANK, "pending_signal");
+    await_words(&play.job, "has a signal pending");
+    play.assert_right();
+}
+
+#[test]
+fn a_profiled_thread_comes_back_within_its_section() {
+    Play::start(&format!("{OFTEN} --profile"), "in_a_section").go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
+fn a_ranks_shared_mapping_is_still_shared() {
+    Play::start(RANK, "sealed_mapping").go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
+fn mappings_that_take_no_memory_take_none_in_a_checkpoint_or_after_it() {
+    let play = Play::start(RANK, "vast_mappings");
+    let figures =
+        fs::read_to_string(format!("/proc/{}/status", warden(&await_checkpoint(&play.sandbox), 0))).unwrap();
+    let peak = figures.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+    assert!(peak.unwrap().parse::<u64>().unwrap() < 500 << 10, "{figures}");
+    play.go_back();
+    play.assert_right();
+    // Only now, since a warden that read this device to its end would never stop.
+    let sandbox = stage();
+    fs::write(sandbox.path("with zeroes"), "").unwrap();
+    Play::on(sandbox, RANK, "vast_mappings").go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
+fn a_rank_that_has_raised_its_stack_limit_comes_back() {
+    Play::start(RANK, "raised_stack").go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
+fn a_reader_whose_input_was_lost_with_the_first_machine_is_stopped() {
+    let (sandbox, network) = (stage(), Network::loopback(3, Rc::new(|program| Command::new(program))));
+    sandbox.write_key("key", sandbox.job_name());
+    let hosts = Vec::from_iter(network.addresses().iter().map(ToString::to_string)).join(",");
+    let [first, others @ ..] = [0, 1, 2].map(|index| {
+        let place =
+            format!("--name {} --hosts {hosts} --host-index {index} --key-file key", sandbox.job_name());
+        let run = format!("run {place} --on-failure restart {OFTEN} -- ./relapses reader");
+        Running::start(sandbox.lockclock(&run).stdin(Stdio::piped()))
+    });
+    await_words(&first, "at one");
+    await_checkpoint(&sandbox);
+    signal(first.pid(), Signal::KILL);
+    assert!(others.map(|job| job.finish().failure()).concat().contains("standard input was lost"));
+}
+
+#[test]
+fn a_program_that_reads_more_input_than_is_kept_is_stopped_however_it_reads() {
+    let script = format!("head -c 280M /dev/zero | ./lockclock run {RESTART} -- cksum /dev/stdin");
+    assert!(Sandbox::new().shell(&script).finish().failure().contains("keeps 256 MB"));
+}
