@@ -213,6 +213,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Spreading a checkpoint, and when to take the first](258-shares.md)
 - [Going on under another kernel](440-another-kernel.md)
 - [The main job at its full size](442-the-full-size.md)
+- [A list of what is known to be harmless](751-what-is-known-to-be-harmless.md)
 
 ## Disks
 
