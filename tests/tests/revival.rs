@@ -125,7 +125,7 @@ fn a_process_comes_back_though_the_loaders_cache_has_grown() {
         let mount = "cp /etc/ld.so.cache cache && mount --bind cache /etc/ld.so.cache";
         let job = sandbox.shell(&format!("exec unshare -cm --keep-caps sh -c '{mount} && exec {run}'"));
         await_words(&job, "at one");
-        sandbox.shell("head -c 4096 /dev/zero >> cache").finish().success();
+        sandbox.shell("head -c 3000000 /dev/zero >> cache").finish().success();
         Play { job, sandbox }.go_back_to_a_checkpoint().go_back_to_a_checkpoint().assert_right();
     }
 }
@@ -204,7 +204,11 @@ fn a_signal_that_is_pending_for_a_ranks_second_thread_puts_checkpoints_off() {
 
 #[test]
 fn a_profiled_thread_comes_back_within_its_section() {
-    Play::start(&format!("{OFTEN} --profile"), "in_a_section").go_back_to_a_checkpoint().assert_right();
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/relapses.c", &["-O0", "-lrt"]);
+    Play::on(sandbox, &format!("{OFTEN} --profile --consistency auto"), "in_a_section")
+        .go_back_to_a_checkpoint()
+        .assert_right();
 }
 
 #[test]

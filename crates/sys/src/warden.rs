@@ -176,7 +176,7 @@ pub enum Backing {
         path: OsString,
         /// Where in it the mapping begins.
         offset: u64,
-        /// Of the bytes that are mapped.
+        /// Of the bytes that are mapped, or of all of a program or library.
         hash: [u8; 32],
         /// Whether stores would reach the file, once the mapping allowed them.
         may_store: bool,

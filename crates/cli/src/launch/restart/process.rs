@@ -33,13 +33,16 @@ const LISTED_PAGES: usize = 1 << 16;
 /// Listing a larger mapping's pages takes longer than asking whether it has any.
 const VAST_BYTES: usize = 16 << 30;
 
-/// A hash of those of these bytes that a file has. It is worked out once for each version of the file.
+/// A hash of those of these bytes that a file has, or of all of a program or library. It is worked out once for each version of the file.
 pub fn hash_of(path: &OsStr, offset: u64, length: usize) -> io::Result<[u8; 32]> {
     static KNOWN: Mutex<BTreeMap<[i64; 7], [u8; 32]>> = Mutex::new(BTreeMap::new());
     let it = fs::metadata(path)?;
     if !it.is_file() {
         return Err(io::Error::other(format!("it has mapped {}, which is no file", path.display())));
     }
+    let (file, mut magic) = (File::open(path)?, [0; 4]);
+    let is_code = file.read_exact_at(&mut magic, 0).is_ok() && magic == *b"\x7FELF";
+    let (offset, end) = if is_code { (0, it.len()) } else { (offset, it.len().min(offset + length as u64)) };
     let version = [
         it.dev() as i64,
         it.ino() as i64,
@@ -47,13 +50,12 @@ pub fn hash_of(path: &OsStr, offset: u64, length: usize) -> io::Result<[u8; 32]>
         it.ctime(),
         it.ctime_nsec(),
         offset as i64,
-        length as i64,
+        end as i64,
     ];
     let mut known = KNOWN.lock().expect("a panic aborts");
     if let Some(hash) = known.get(&version) {
         return Ok(*hash);
     }
-    let (file, end) = (File::open(path)?, it.len().min(offset + length as u64));
     let (mut hash, mut buffer) = ([0; 32], Vec::new());
     for start in (offset..end).step_by(HASHED_BYTES) {
         buffer.resize(hash.len() + HASHED_BYTES.min((end - start) as usize), 0);

@@ -48,11 +48,6 @@ pub fn action(signal: c_int) -> Words {
     read(|old| call(SYS_rt_sigaction, [signal as usize, 0, old, SET_BYTES]))
 }
 
-/// The signals that the calling thread has blocked, and that are pending for it or for the process.
-pub fn pending() -> Signals {
-    Signals(read(|set| call(SYS_rt_sigpending, [set, SET_BYTES, 0, 0]))[0] as u64)
-}
-
 /// The real and effective user and group. A copy has those with which the process began.
 fn ids() -> [u32; 4] {
     use rustix::process::{getegid, geteuid, getgid, getuid};
@@ -69,7 +64,7 @@ impl Surroundings {
         // These come first, so that one which runs out meanwhile is seen to have left its signal.
         let intervals = std::array::from_fn(|kind| read(|old| call(SYS_getitimer, [kind, old, 0, 0])));
         // The runtime's own threads have no signals of the program's, and are not yet halted.
-        let pending = Signals(pending().0 | if is_rank() { threads::pending() } else { 0 });
+        let pending = Signals(threads::own_pending() | if is_rank() { threads::pending() } else { 0 });
         let pending = if may_ignore_termination { pending.without(SIGTERM) } else { pending };
         if let Some(obstacle) = effects::obstacle() {
             return Err(obstacle.into());

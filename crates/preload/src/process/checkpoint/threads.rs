@@ -4,7 +4,6 @@
 //! registers on its stack. All that is left to keep is a stack pointer, and where its thread-local data is.
 
 use super::registrations::Registrations;
-use super::surroundings;
 use crate::base::system_call::SystemCall;
 use crate::base::{image, signals};
 use crate::trap::dispatch;
@@ -104,6 +103,16 @@ fn is_any_owner() -> bool {
     crate::restart::owners::is_any_held() || SYSTEMS_DATA.iter().filter(|data| !data.is_empty()).any(has_held)
 }
 
+/// The signals that the calling thread has blocked, and that are pending for it or for the process.
+pub fn own_pending() -> u64 {
+    let mut set = 0_u64;
+    // SAFETY: the kernel fills that one word.
+    let call =
+        unsafe { SystemCall::new(libc::SYS_rt_sigpending, [(&raw mut set) as usize, size_of::<u64>()]) };
+    call.make_raw().expect("its arguments are good");
+    set
+}
+
 /// The signals that are pending for the threads that [`halt_others`] has halted.
 pub fn pending() -> u64 {
     PENDING.load(SeqCst)
@@ -193,7 +202,7 @@ pub fn halt() {
             let _ = futex::wait(&ROUND, futex::Flags::PRIVATE, round, None);
         }
     };
-    PENDING.fetch_or(surroundings::pending().0, SeqCst);
+    PENDING.fetch_or(own_pending(), SeqCst);
     if round % 2 == 1 && suspend(&mut wait) {
         wait();
         dispatch::watch_again();
