@@ -33,8 +33,13 @@ const LISTED_PAGES: usize = 1 << 16;
 /// Listing a larger mapping's pages takes longer than asking whether it has any.
 const VAST_BYTES: usize = 16 << 30;
 
+/// A hash of a whole file.
+pub fn hash_of(path: &OsStr) -> io::Result<[u8; 32]> {
+    hash_of_part(path, 0, usize::MAX)
+}
+
 /// A hash of those of these bytes that a file has, or of all of a program or library. It is worked out once for each version of the file.
-pub fn hash_of(path: &OsStr, offset: u64, length: usize) -> io::Result<[u8; 32]> {
+pub fn hash_of_part(path: &OsStr, offset: u64, length: usize) -> io::Result<[u8; 32]> {
     static KNOWN: Mutex<BTreeMap<[i64; 7], [u8; 32]>> = Mutex::new(BTreeMap::new());
     let it = fs::metadata(path)?;
     if !it.is_file() {
@@ -125,7 +130,7 @@ impl Area {
                     return refusal("has been replaced or removed");
                 }
                 let may_store = access.contains('s') && self.detail(pid, "VmFlags:")?.contains(&"sh".into());
-                let hash = hash_of(path.as_ref(), offset, part.len())?;
+                let hash = hash_of_part(path.as_ref(), offset, part.len())?;
                 Ok(Backing::File { path: path.into(), offset, hash, may_store })
             }
             _ if self.is_kernels() => {

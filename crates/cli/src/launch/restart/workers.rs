@@ -138,7 +138,7 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
     let stop = |what| term.stop(format!("the job cannot go back to its checkpoint: {what} on {host}"));
     for mapping in &blueprint.mappings {
         if let Backing::File { path, offset, hash, .. } = &mapping.backing
-            && hash_of(path, *offset, mapping.range.len()).ok() != Some(*hash)
+            && process::hash_of_part(path, *offset, mapping.range.len()).ok() != Some(*hash)
         {
             return Err(stop(format!("{} has changed", path.display())));
         }
