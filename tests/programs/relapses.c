@@ -122,24 +122,6 @@ static void pending_signal(void) {
     pthread_join(thread, NULL);
 }
 
-static void *nothing(void *unused) { return NULL; }
-
-__attribute__((noinline)) static void litter_the_stack(void) {
-    volatile double field[2048];
-    pthread_t thread;
-    for (int cell = 0; cell < 2048; cell++) field[cell] = 1.5 + cell;
-    pthread_create(&thread, NULL, nothing, (void *)field);
-    pthread_join(thread, NULL);
-}
-
-static void in_a_section(void) {
-    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-    litter_the_stack();
-    pthread_mutex_lock(&mutex);
-    gate("one");
-    pthread_mutex_unlock(&mutex);
-}
-
 static void sealed_mapping(void) {
     int file = open("table", O_RDWR | O_CREAT, 0644);
     char text[4];
@@ -196,7 +178,7 @@ int main(int argc, char **argv) {
     } scenes[] = {
         SCENE(plain),        SCENE(background),     SCENE(listener),     SCENE(queue),         SCENE(device),
         SCENE(asynchronous), SCENE(unheard_of),     SCENE(semaphore),    SCENE(long_calls),    SCENE(locales),
-        SCENE(signal_thread), SCENE(pending_signal), SCENE(in_a_section), SCENE(sealed_mapping), SCENE(vast_mappings),
+        SCENE(signal_thread), SCENE(pending_signal), SCENE(sealed_mapping), SCENE(vast_mappings),
         SCENE(raised_stack), SCENE(reader),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
