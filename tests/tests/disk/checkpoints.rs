@@ -153,6 +153,17 @@ fn a_start_that_is_refused_changes_nothing() {
 }
 
 #[test]
+fn a_job_is_resumed_without_the_folder_of_the_machine_that_showed_its_output() {
+    let job = Stoppable::new("20");
+    let running = job.start_and_rest(CHECKPOINTS);
+    job.await_checkpoint();
+    signal(running.pid(), Signal::TERM);
+    running.finish().failure();
+    job.shell("rm -r data/machine-0");
+    job.assert_resumes("");
+}
+
+#[test]
 fn a_file_that_is_missing_or_shorter_is_named() {
     let job = Stoppable::stopped("20");
     job.shell("mv cluster/log .");

@@ -1,7 +1,7 @@
 //! Disks while the job runs.
 
 use crate::bank::{Bank, confirmed};
-use lockclock_tests::{Running, eventually};
+use lockclock_tests::{Running, Sandbox, eventually, is_alive};
 use std::fs;
 
 const FORGIVING: &str = "--resume --on-failure continue --failure-timeout 2s --ranks 6";
@@ -44,4 +44,21 @@ fn a_folder_stays_small_however_much_is_written() {
         assert!(files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() < LIMIT);
     }
     assert_eq!(bank.count(""), 60);
+}
+
+#[test]
+fn so_it_does_with_large_sections() {
+    const LIMIT: u64 = (3 * 60 + 64) << 20;
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/large_image.c");
+    let job = sandbox.start("run --ranks 1 --data data -- ./large_image");
+    let size = |node| {
+        let files = fs::read_dir(sandbox.path(&format!("data/node-{node}"))).into_iter().flatten().flatten();
+        files.flat_map(|file| file.metadata()).map(|it| it.len()).sum::<u64>()
+    };
+    eventually("the job to end", || {
+        (0..3).map(size).for_each(|size| assert!(size <= LIMIT, "a folder has {} MB", size >> 20));
+        (!is_alive(job.pid())).then_some(())
+    });
+    job.finish().success();
 }

@@ -19,6 +19,9 @@ const BATCHES_PER_SLACK: usize = 32;
 pub(crate) struct Room {
     /// It is time for a checkpoint, unless one is under way.
     pub crowded: bool,
+    /// A checkpoint begins with the changes that are not yet confirmed. If one has more bytes than this, it is worth
+    /// waiting for that, or it would be on the disk twice.
+    pub largest_unconfirmed: usize,
     /// Bytes of a checkpoint to put in the next batch, so that it outruns the changes.
     pub pace: usize,
 }
@@ -32,6 +35,8 @@ pub struct LogSize {
     pieces: BTreeMap<ShardId, usize>,
     /// Bytes of changes since the last reading.
     changes: usize,
+    /// The most that one reading has had in the last segment.
+    most_changes: usize,
 }
 
 impl LogSize {
@@ -59,9 +64,19 @@ impl LogSize {
     pub fn read(&mut self) -> Room {
         let (live, changes) =
             (self.head + self.pieces.values().sum::<usize>(), std::mem::take(&mut self.changes));
+        self.most_changes = self.most_changes.max(changes);
+        // One large section cannot be paced, so a checkpoint must be well ahead before the next comes.
+        let least_pace = if self.most_changes > self.slack { PACE * self.most_changes } else { 0 };
+        let most = live + live / 2 + self.slack;
         Room {
-            crowded: self.bytes > live + live / 2 + self.slack,
-            pace: (PACE * changes).clamp(self.slack / BATCHES_PER_SLACK, 2 * self.slack),
+            crowded: self.bytes > most,
+            // Large changes may overlap without end, so it waits only for those that have crowded the log.
+            largest_unconfirmed: if self.bytes.saturating_sub(changes) > most + self.slack {
+                usize::MAX
+            } else {
+                self.slack
+            },
+            pace: (PACE * changes).clamp(self.slack / BATCHES_PER_SLACK, 2 * self.slack).max(least_pace),
         }
     }
 }

@@ -117,8 +117,9 @@ impl<M> LogWriter<M> {
         self.writing.is_some()
     }
 
-    pub fn wants_checkpoint(&self) -> bool {
-        self.room.crowded && self.checkpoint.is_none()
+    /// `largest` gives the bytes of the largest change that is not yet confirmed.
+    pub fn wants_checkpoint(&self, largest: impl FnOnce() -> usize) -> bool {
+        self.room.crowded && self.checkpoint.is_none() && largest() <= self.room.largest_unconfirmed
     }
 
     /// `entries` are the copies as they are now, but for their pieces.

@@ -251,6 +251,8 @@ impl<D: Driver> Initiator<'_, D> {
     /// Shows what is left of the manifest's output, and gives its end once it is known to be out.
     async fn let_out(&self) -> Result<u64, Over> {
         let (term, Manifest { output, output_offset, .. }) = (self.term, &self.manifest);
+        // The count on disk may have been lost with the machine that showed what came before.
+        term.change(|state| state.agreement.note_shown(*output_offset))?;
         let rest = unshown(output, *output_offset, term.change(|state| state.agreement.shown())?);
         let end = output_offset + output.len() as u64;
         term.show(end - rest.len() as u64, rest);

@@ -9,6 +9,7 @@ use super::{Chains, Replica, place};
 use crate::ShardId;
 use crate::context::Context;
 use crate::disk::{AfterSync, Entry, Kept, LogWriter};
+use crate::store::Op;
 use crate::wire::{Message, Seq, ToCopy};
 use std::collections::BTreeMap;
 
@@ -98,7 +99,9 @@ impl Chains {
 
     /// Gives the log writer what it needs for a checkpoint, if it is time for one or one is under way.
     pub fn checkpoint(&self, log_writer: &mut LogWriter<Message>) {
-        if log_writer.wants_checkpoint() {
+        let bytes = |op: &Op| if let Op::Save(_, batch, _) = op { batch.changes.len() } else { 0 };
+        let unconfirmed = self.replicas.iter().flatten().flat_map(|replica| &replica.log);
+        if log_writer.wants_checkpoint(|| unconfirmed.map(|(op, _)| bytes(op)).max().unwrap_or(0)) {
             let replicas = (0..).map(ShardId).zip(&self.replicas);
             let entries = replicas.flat_map(|(shard, replica)| {
                 replica.iter().flat_map(|replica| replica.entries()).map(move |entry| (shard, entry))
