@@ -39,9 +39,10 @@ void lockclock_mark_scratch(const void *start, size_t bytes);
 /* Waits for all living ranks. Returns 0, or EOWNERDEAD for all if a rank died since the last one. */
 int lockclock_barrier(void);
 
-/* For a threads program, and no sign of ranks: says that it can go on without a thread that has died.
- * Until it is called, a thread's death ends the job even under --on-failure continue. A program that must
- * also run without the library may declare it weak, or find it with dlsym. */
+/* Says that the program can go on without a worker that has died, and is no sign of ranks. Until it is called,
+ * a thread's death ends the job even under --on-failure continue. A rank's then gives the job a status other than
+ * 0, unless some rank has called this or lockclock_alive. A program that must also run without the library may
+ * declare it weak, or find it with dlsym. */
 void lockclock_handles_deaths(void);
 
 #ifdef __cplusplus

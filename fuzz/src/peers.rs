@@ -183,6 +183,7 @@ fn program(worker: WorkerId, step: u64) -> Request {
             changes,
             opened: Vec::new(),
             keep: false,
+            promise: lockclock_protocol::request::Promise::IfChanged,
             unlocked: Unlocked::PassedOn(Within::NOWHERE),
             is_posted: false,
         })

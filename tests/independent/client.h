@@ -232,14 +232,12 @@ static inline int meet(struct worker *me, pthread_barrier_t *barrier, long numbe
     return result;
 }
 
-#ifdef THREADS
 void lockclock_handles_deaths(void) __attribute__((weak));
 
-/* The checkers judge what a client does about its threads' deaths. */
+/* The checkers judge what a client does about its workers' deaths. */
 static __attribute__((constructor)) void handle_deaths(void) {
     if (lockclock_handles_deaths) lockclock_handles_deaths();
 }
-#endif
 
 static inline pthread_t start(struct worker *me, void *(*body)(void *), intptr_t index) {
     pthread_t thread;

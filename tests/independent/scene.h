@@ -120,6 +120,7 @@ static void await_death(int role) { while (lockclock_alive(role)) usleep(1000); 
 
 static void play(void) {
     intptr_t role = lockclock_rank();
+    lockclock_handles_deaths();
     s = lockclock_region("stage", sizeof *s);
     if (role == 0) set_stage();
     lockclock_barrier();

@@ -101,6 +101,7 @@ static void waves(void *(*memory)(const char *, size_t)) {
 
 int main(int argc, char **argv) {
     setvbuf(stdout, NULL, _IOLBF, 0);
+    lockclock_handles_deaths();
     Bank *bank = lockclock_region("bank", sizeof *bank);
     if (!strcmp(argv[1], "work")) work(bank, argc > 2 ? atol(argv[2]) : -1);
     if (!strcmp(argv[1], "churn")) churn();

@@ -28,6 +28,7 @@ static void touch_cold_pages(int rank) {
 
 int main(int argc, char **argv) {
     if (argc != 2 && argc != 3) return 2;
+    lockclock_handles_deaths();
     int rank = lockclock_rank(), ranks = lockclock_ranks();
     long limit = isdigit(argv[1][0]) ? atol(argv[1]) : -1;
     Shared *shared = lockclock_region("counter", sizeof(Shared) + ranks * sizeof(long));

@@ -27,6 +27,7 @@ static double milliseconds(void) {
 
 int main(int argc, char **argv) {
     if (argc != 2) return 2;
+    lockclock_handles_deaths();
     int rank = lockclock_rank();
     struct record *record = lockclock_region("records", lockclock_ranks() * sizeof *record);
     record += rank / 2;

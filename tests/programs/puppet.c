@@ -65,6 +65,7 @@ static long obey(const char *order, long a, long b) {
 }
 
 int main(void) {
+    lockclock_handles_deaths();
     shared = lockclock_region("shared", sizeof *shared);
     accounts = lockclock_region("accounts", ACCOUNTS * sizeof *accounts);
     struct sockaddr_un address = {.sun_family = AF_UNIX, .sun_path = "puppets"};

@@ -51,6 +51,14 @@ cases! {
         are_independent on 3, 6;
         in_private_memory_are_libcs on 2, 2;
     }
+    threads_and_atomics {
+        atomics_lose_no_update on 3, 4;
+        an_atomic_flag_shows_what_came_before_it on 3, 3;
+        two_threads_take_turns on 3, 3;
+        once_runs_once on 3, 6;
+        c11_mutexes_keep_ranks_out on 3, 3;
+        advice_and_closing_harm_nothing on 3, 3;
+    }
     neighbours {
         never_disturb_each_other [40000] on 8, 64;
     }
@@ -137,4 +145,64 @@ fn a_ranks_last_writes_are_published_however_it_ends_and_its_libraries_count() {
         assert_eq!(run(ending).success(), "42 42\n", "{ending}");
     }
     assert_eq!(run("abort").status.code(), Some(128 + 6));
+}
+
+#[test]
+fn a_timed_lock_takes_a_free_mutex_however_long_its_publication_lasts() {
+    let options = "--nodes 3 --ranks 2 --link 1ms,20M --on-failure continue --failure-timeout 1h";
+    run(
+        "threads_and_atomics",
+        "a_timed_lock_takes_a_free_mutex_after_many_writes 80",
+        options,
+        MECHANISMS[0],
+    )
+    .success();
+}
+
+#[test]
+fn a_rank_that_is_killed_fails_the_job_unless_the_program_handles_deaths() {
+    let options = "--nodes 3 --ranks 3 --on-failure continue --failure-timeout 1h";
+    let job = run("threads_and_atomics", "the_last_is_killed_unnoticed", options, MECHANISMS[0]);
+    assert_eq!((job.status.code(), &*job.stdout), (Some(137), "ok\nok\n"), "{job:?}");
+    run("threads_and_atomics", "the_last_is_killed_unnoticed 1", options, MECHANISMS[0]).success();
+}
+
+#[test]
+fn ranks_with_different_builds_of_a_library_are_stopped() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/plugin_user.c");
+    let build = "echo 'int factor = 2;' | cc -shared -xc - -o plugin.so && echo 'int factor = 3;' | cc -shared -xc - -o other.so";
+    sandbox.shell(build).finish().success();
+    sandbox.run("run --ranks 2 -- ./plugin_user loads").success();
+    let complaint = sandbox.run("run --ranks 2 -- ./plugin_user loads 1").failure();
+    assert!(complaint.contains("./plugin.so differs"), "{complaint}");
+}
+
+#[test]
+fn a_rank_that_protects_a_region_is_stopped() {
+    let complaint =
+        run("threads_and_atomics", "advice_and_closing_harm_nothing 1", "--ranks 2", MECHANISMS[0]).failure();
+    assert!(complaint.contains("called mprotect on a region"), "{complaint}");
+}
+
+#[test]
+fn a_rank_that_is_killed_behind_a_script_has_died() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/threads_and_atomics.c");
+    let mut command = sandbox.lockclock("run --ranks 3 -- sh -c");
+    let complaint = Running::start(command.arg("./threads_and_atomics the_last_is_killed_in_the_job; true"))
+        .finish()
+        .failure();
+    assert!(complaint.contains("rank 2") && complaint.contains("without leaving"), "{complaint}");
+}
+
+#[test]
+fn a_rank_whose_locks_would_be_libcs_is_stopped() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/ranks/threads_and_atomics.c", &["-shared", "-fPIC", "-llockclock"]);
+    let build = "mv threads_and_atomics libwork.so && echo | cc -xc - -o thin -L. -lwork -Wl,-rpath,$PWD";
+    sandbox.shell(build).finish().success();
+    let complaint = sandbox.run("run --ranks 2 -- ./thin two_threads_take_turns").failure();
+    assert!(complaint.contains("after libc"), "{complaint}");
+    sandbox.run("run --ranks 2 -- env LD_PRELOAD=liblockclock.so ./thin two_threads_take_turns").success();
 }

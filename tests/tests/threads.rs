@@ -4,6 +4,8 @@
 mod atomics;
 #[path = "threads/endings.rs"]
 mod endings;
+#[path = "threads/failures.rs"]
+mod failures;
 #[path = "threads/files.rs"]
 mod files;
 #[path = "threads/memory.rs"]
@@ -233,14 +235,34 @@ fn an_inner_publishing_mutex_hands_over_what_was_written_under_an_outer_lock() {
 }
 
 #[test]
-fn a_job_that_outlives_its_threads_holds_such_writes_back_and_names_both_locks() {
+fn no_call_lets_half_a_section_outlive_its_holder() {
+    let program = Program::new("half_section.c");
+    for call in ["post", "barrier", "atomic", "create", "queue", "once", "dlopen"] {
+        let job = program.run("--on-failure continue --failure-timeout 1h", &format!("{call} dies"));
+        assert_eq!(job.success(), "100 100\n", "{call}");
+    }
+}
+
+#[test]
+fn whoever_is_handed_writes_that_are_held_back_waits_for_just_those() {
+    let program = Program::new("half_section.c");
+    for call in ["post", "barrier", "atomic", "create", "queue"] {
+        program.compare("--on-failure continue --failure-timeout 1h", &format!("{call} lives")).success();
+    }
+}
+
+#[test]
+fn an_inner_unlock_saves_the_bytes_that_it_stored_to_and_not_their_neighbours() {
+    let job = Program::new("shared_word.c").run("--on-failure continue --failure-timeout 1h", "");
+    assert_eq!(job.success(), "100000001 100 1 010 xxxxxxxxxxxxxxxxxxxx. 0\n");
+}
+
+#[test]
+fn a_job_that_outlives_its_threads_stops_if_such_writes_are_needed_before_the_outer_unlock() {
     let program = Program::new("outer_lock.c");
     let job = program.run("--on-failure continue", "mutex");
-    assert!(
-        job.stderr.contains("mutex `queue` did not pass on writes made under the lock `outer`"),
-        "{job:?}"
-    );
-    assert_eq!(job.success(), "10 of 10 items were stale\n");
+    assert_eq!((job.status.code(), &*job.stdout), (Some(70), ""), "{job:?}");
+    assert!(job.stderr.contains("the write to item, which is held back"), "{job:?}");
     assert_eq!(program.compare("--on-failure continue", "inside").stderr, "");
 }
 

@@ -29,8 +29,9 @@ pub use mutex::{Mutex, MutexGuard, RawMutex};
 pub use region::{mark_scratch, region, scratch, shared, shared_slice};
 
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::call::{Answer, Call};
+use lockclock_protocol::call::{Answer, Call, Question};
 use lockclock_protocol::job::Mode;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// This process's rank, from 0 to [`ranks`] - 1.
 ///
@@ -50,19 +51,26 @@ pub fn ranks() -> u32 {
 }
 
 /// False once `rank` is known to be dead, so that nothing more of it can be saved, or if there is no such rank.
+///
+/// A program that asks this counts as one that [handles deaths](handles_deaths).
 pub fn alive(rank: u32) -> bool {
+    static HAS_ASKED: AtomicBool = AtomicBool::new(false);
+    if rank < ranks() && !HAS_ASKED.swap(true, Relaxed) {
+        runtime::call(Call::Ask(Question::HandlesDeaths)).expect("any program may say so");
+    }
     rank < ranks() && runtime::call(Call::Alive(WorkerId(rank))) == Ok(Answer::Alive(true))
 }
 
-/// Says that a threads program can go on without a thread that has died, as `--on-failure continue` asks of it.
-/// Without this a thread's death ends the job. Ranks need not call it, and outside a job it does nothing.
+/// Says that the program can go on without a worker that has died, as `--on-failure continue` asks of it.
+/// Without this a thread's death ends the job, and a rank's gives it a status other than 0. Outside a job it does nothing.
 pub fn handles_deaths() {
     // A threads program's runtime is the one in `liblockclock.so`, and not this crate's.
     // SAFETY: the symbol is null, or the function that the header declares.
     unsafe {
         let symbol = libc::dlsym(libc::RTLD_DEFAULT, c"lockclock_handles_deaths".as_ptr());
         if let Some(say) = std::mem::transmute::<*mut libc::c_void, Option<extern "C" fn()>>(symbol) {
-            say();
+            return say();
         }
     }
+    runtime::handle_deaths();
 }

@@ -30,7 +30,7 @@ pub fn scratch(name: &str, bytes: usize) -> Result<NonNull<u8>, Error> {
     address(Question::Scratch { name: name.to_owned(), bytes: bytes as u64 })
 }
 
-/// Lets the whole pages of this shared memory stay on this worker's machine, with no second copy, for the rest of the job.
+/// Lets the whole pages of this shared memory stay on this worker's machine, with no second copy, until it is freed.
 ///
 /// It matters only in a job that outlives its workers, where every publication would otherwise send them to two machines.
 /// If this machine dies they are lost, and touching one stops the job. A page that a section later writes is safe again.

@@ -25,7 +25,7 @@ impl Wait {
             Self::Signal(_) => 2,
             Self::Barrier => 3,
             Self::Join(_) => 4,
-            Self::Page => 5,
+            Self::Page | Self::HeldBack(_) => 5,
             Self::Publication => 6,
             Self::Leave | Self::Answer => 7,
         }
@@ -67,6 +67,11 @@ impl Activity {
         self.leaving && self.waits.is_none()
     }
 
+    /// Whether it has asked for anything, and has not begun to leave.
+    pub fn is_in_job(&self) -> bool {
+        self.requests > 0 && !self.leaving
+    }
+
     pub fn handle_request(&mut self, request: &Request, now: Time) {
         self.requests += 1;
         let wait = match *request {
@@ -93,6 +98,9 @@ impl Activity {
             Request::Publish { .. }
             | Request::Store(_)
             | Request::Ask { question: Question::Spawn { .. }, .. } => Wait::Publication,
+            Request::AwaitBytes { ref ranges, .. } => {
+                ranges.first().map_or(Wait::Page, |it| Wait::HeldBack(it.start))
+            }
             Request::Arrive { .. } => Wait::Barrier,
             Request::Ask { question: Question::Join(thread), .. } => Wait::Join(thread),
             Request::Ask { question: Question::Leave { .. } | Question::End { .. }, .. } => Wait::Leave,

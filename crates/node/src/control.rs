@@ -38,6 +38,8 @@ pub enum Order {
     Stop(Ending),
     /// Hear no more from this node, whose output can no longer be shown, so that the job drops it.
     Shun(Slot),
+    /// The same, because the job does not form. If it turns out to be running, only this node ends.
+    GiveUp(Ending),
     /// Do this for a checkpoint, while every worker stands still. The next follows [`Notice::ChoreDone`].
     Chore(Chore),
 }

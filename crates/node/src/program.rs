@@ -93,6 +93,7 @@ pub struct Program {
     arguments: Vec<CString>,
     environment: Vec<CString>,
     layout: Layout,
+    pub(crate) is_rank: bool,
 }
 
 fn c_string(text: impl AsRef<OsStr>) -> CString {
@@ -159,6 +160,7 @@ impl Program {
         let entry = |(name, value)| c_string([name, value].join(OsStr::new("=")));
         Ok(Self {
             path: c_string(path),
+            is_rank: !threads,
             arguments: command.iter().map(c_string).collect(),
             environment: variables.into_iter().map(entry).collect(),
             layout: if preloads { Layout::Fixed } else { Layout::Random },

@@ -3,7 +3,7 @@
 use crate::plan::Plan;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::Time;
-use lockclock_protocol::job::Shortage;
+use lockclock_protocol::job::{OnFailure, Shortage};
 use std::fs::read_to_string;
 use std::num::NonZeroU64;
 use std::os::unix::fs::MetadataExt;
@@ -25,6 +25,9 @@ const CHECKPOINTS_SHARE: u64 = 4;
 /// The job ends when less than one part in this many is free, but not while so many bytes are.
 const FATAL_SHARE: u64 = 32;
 const FATAL_BYTES: u64 = 512 << 20;
+/// With `continue` it ends only if it has at least one part in this many of what is used. So many nodes may be posed on one machine.
+const BLAMED_SHARE: u64 = 8;
+const MOST_POSED: u16 = 16;
 const GROUPS: &str = "/sys/fs/cgroup";
 
 /// Looks at the memory that this process could still have.
@@ -35,6 +38,8 @@ pub struct Gauge {
     checkpoint_copies: u8,
     /// Where the image is, if the job outlives its workers.
     homed_image: Option<PathBuf>,
+    /// How many nodes may share this machine, if the job can go on without it.
+    expendable: Option<u64>,
     /// The control groups around this process that have a limit, each with that limit.
     groups: Vec<(PathBuf, u64)>,
     due: Time,
@@ -50,7 +55,15 @@ impl Gauge {
             number_in(&folder.join("memory.max")).map(|limit| (folder, limit))
         };
         let groups = Path::new(own).ancestors().filter_map(limited).collect();
-        Self { keep_free: None, copies: 1, checkpoint_copies: 0, homed_image: None, groups, due: Time(0) }
+        Self {
+            keep_free: None,
+            copies: 1,
+            checkpoint_copies: 0,
+            homed_image: None,
+            expendable: None,
+            groups,
+            due: Time(0),
+        }
     }
 
     /// A node's.
@@ -58,7 +71,9 @@ impl Gauge {
         let Plan { keep_free, checkpoint_copies, .. } = *plan;
         let copies = if plan.job.runs_ahead() { 1 } else { plan.job.copies };
         let homed_image = plan.job.outlives_workers().then(|| image.into());
-        Self { keep_free, copies, checkpoint_copies, homed_image, ..Self::of_warden() }
+        let sharing = u64::from(plan.job.slots().min(MOST_POSED).max(plan.job.nodes_per_host));
+        let expendable = (plan.job.on_failure() == OnFailure::Continue).then_some(sharing);
+        Self { keep_free, copies, checkpoint_copies, homed_image, expendable, ..Self::of_warden() }
     }
 
     /// What is lacking, if it is time to look again.
@@ -71,12 +86,19 @@ impl Gauge {
         let lasts = Duration::from_secs_f64(free.saturating_sub(margin) as f64 / FASTEST_FILL);
         self.due = now + lasts.clamp(GAP, LONGEST_GAP);
         let fatal = (size / FATAL_SHARE).min(FATAL_BYTES).min(margin / 2);
-        if free < fatal && free + free_swap() < fatal {
+        if free < fatal && free + free_swap() < fatal && !self.is_blameless(size - free) {
             let capacity =
                 (size - size / CHECKPOINTS_SHARE) / u64::from(self.copies + self.checkpoint_copies);
             return Some(Shortage::Fatal { capacity: NonZeroU64::new(capacity)? });
         }
         Some(Shortage::Pages(margin.saturating_sub(free) as usize / PAGE_SIZE))
+    }
+
+    /// Whether others have filled a machine that the job can do without. If the kernel then kills something, the job goes on.
+    fn is_blameless(&self, used: u64) -> bool {
+        let image = self.homed_image.as_ref().and_then(|image| std::fs::metadata(image).ok());
+        let own = image.zip(heap_of(std::process::id())).map(|(image, heap)| image.blocks() * 512 + heap);
+        self.expendable.zip(own).is_some_and(|(nodes, own)| nodes * own < used / BLAMED_SHARE)
     }
 
     /// The bytes that can be had beyond what is to stay free.
@@ -136,4 +158,17 @@ fn number_in(file: &Path) -> Option<u64> {
 
 fn number_after(text: &str, name: &str) -> Option<u64> {
     text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_that_can_do_without_a_machine_is_not_blamed_for_its_neighbours() {
+        let gauge =
+            |expendable| Gauge { homed_image: Some("/dev/null".into()), expendable, ..Gauge::of_warden() };
+        assert!(gauge(Some(1)).is_blameless(1 << 40));
+        assert!(!gauge(Some(1)).is_blameless(1 << 10) && !gauge(None).is_blameless(1 << 40));
+    }
 }

@@ -2,6 +2,7 @@
 
 use crate::figures::Figures;
 use crate::net::Contact;
+use lockclock_memory::Address;
 use lockclock_protocol::node::Status;
 use lockclock_protocol::{CondId, LockId, Slot, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -68,6 +69,8 @@ pub enum Wait {
     Barrier,
     /// For this thread to end.
     Join(WorkerId),
+    /// For the section to end in which another worker has written the bytes here, and handed them over.
+    HeldBack(Address),
     /// For a page.
     Page,
     /// For its unlocked writes to reach their homes.

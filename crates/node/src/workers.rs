@@ -93,6 +93,7 @@ pub struct Workers {
     to_start: Sender<(WorkerId, Plug)>,
     started: Receiver<(WorkerId, io::Result<Process>)>,
     room: CoreShare,
+    has_ranks: bool,
     /// Workers that have just been granted a lock which another node waits for, and share this node's core.
     awaited: Vec<LineId>,
     /// The workers that wait for an answer, and when the last request came.
@@ -120,7 +121,7 @@ impl Workers {
         waker: Arc<Waker>,
     ) -> io::Result<Self> {
         let mut switchboard = Switchboard::new(image)?;
-        let has_wake_thread = room.fits(3);
+        let (has_wake_thread, has_ranks) = (room.fits(3), program.is_rank);
         if has_wake_thread {
             switchboard.start_wake_thread()?;
         }
@@ -145,6 +146,7 @@ impl Workers {
             registry,
             workers,
             lines,
+            has_ranks,
             to_start,
             started,
             room,
@@ -234,6 +236,8 @@ impl Workers {
         let exit =
             status.exit_status().map(Exit::Status).or(status.terminating_signal().map(Exit::Signal))?;
         let (worker, requests) = self.remove(id);
+        let has_vanished = self.has_ranks && self.stopping.is_none() && worker.activity.is_in_job();
+        let exit = if exit == Exit::Status(0) && has_vanished { Exit::Vanished } else { exit };
         Some(Exited {
             exit,
             requests,

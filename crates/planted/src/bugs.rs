@@ -108,6 +108,20 @@ pub enum Bug {
     TokenForgottenDirty,
     /// A nested release leaves the outer section's bytes out of the words that it changes.
     TornWord,
+    /// In a job that outlives its workers, what a barrier on a seat publishes stays on that node.
+    SeatKeepsPublishedBytes,
+    /// Silent machines are dropped at once, though they have every copy of a shard.
+    LastCopiesDropped,
+    /// An unlock returns though barriers that have no round would miss its writes.
+    SavedBehindBarriers,
+    /// A node's last worker leaves it the only copy of a page on which `main` has saved a write.
+    IdleNodeKeepsSavedPage,
+    /// A worker uses bytes that another has handed over and holds back.
+    HeldBackBytesRead,
+    /// A worker that passes a barrier on a seat is not told of such bytes.
+    SeatHidesHeldBackBytes,
+    /// Such bytes are let go at their worker's death, though it had saved them and they are not yet in their pages.
+    HeldBackBytesDieUnpublished,
     /// Outer sections forget the bytes of a large release that has not been published.
     RepeatsForgottenUnpublished,
     /// A node whose waiters have given up refuses a try.
@@ -118,10 +132,6 @@ pub enum Bug {
     TeamNotPublished,
     /// It publishes its own writes, and not its team's.
     TeamPartlyPublished,
-    /// A rank's death is announced while a round is under way that began before its last save.
-    DeathOvertakesRound,
-    /// A node forgets a dead worker without publishing what it wrote before its last barrier on a seat.
-    DeadTeamNotPublished,
     /// A release's bytes leave with its node's next publication, saved or not.
     UnsavedBytesPublished,
     /// A worker that has used a lock passes a barrier on a seat, without a round.

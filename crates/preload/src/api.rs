@@ -5,7 +5,6 @@ use libc::{c_char, c_int, c_void};
 use lockclock::Error;
 use lockclock::interpose::fail;
 use lockclock::runtime::{self, host};
-use lockclock_protocol::call::{Call, Question};
 use std::ffi::CStr;
 use std::ptr::NonNull;
 
@@ -39,6 +38,7 @@ unsafe extern "C" fn lockclock_scratch(name: *const c_char, bytes: usize) -> *mu
 #[unsafe(no_mangle)]
 extern "C" fn lockclock_mark_scratch(start: *const c_void, bytes: usize) {
     lockclock::mark_scratch(std::ptr::slice_from_raw_parts(start.cast::<u8>(), bytes));
+    crate::heap::scratch::note(start.addr()..start.addr().saturating_add(bytes));
 }
 
 /// # Safety
@@ -46,6 +46,7 @@ extern "C" fn lockclock_mark_scratch(start: *const c_void, bytes: usize) {
 unsafe fn look_up(name: *const c_char, find: impl FnOnce(&str) -> Result<NonNull<u8>, Error>) -> *mut c_void {
     // SAFETY: as the caller promises.
     let name = (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) }).and_then(|name| name.to_str().ok());
+    crate::rank::prepare();
     match name.ok_or(libc::EINVAL).and_then(|name| find(name).map_err(errno)) {
         Ok(start) => start.as_ptr().cast(),
         Err(error) => {
@@ -62,9 +63,7 @@ extern "C" fn lockclock_barrier() -> c_int {
 
 #[unsafe(no_mangle)]
 extern "C" fn lockclock_handles_deaths() {
-    if runtime::joined() {
-        runtime::call(Call::Ask(Question::HandlesDeaths)).expect("any program may say so");
-    }
+    runtime::handle_deaths();
 }
 
 /// Not in the header: serves a Rust program's own copy of the runtime.

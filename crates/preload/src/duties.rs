@@ -30,6 +30,8 @@ pub fn before(call: &Call) {
 fn after() {
     thread_locals::give_back();
     settings::follow();
+    mappings::deferred::after_call();
+    mappings::unsaved::take_back_the_deads();
 }
 
 /// The part that can be done in the middle of a function on a stream.

@@ -21,6 +21,7 @@ mod libraries;
 mod locks;
 mod openmp;
 mod process;
+mod rank;
 mod remote;
 mod restart;
 mod services;

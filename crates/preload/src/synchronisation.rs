@@ -4,7 +4,7 @@
 //! named here. [`duties`](crate::duties) lists them all, and hands that list down before the program runs.
 
 use crate::base::context::{in_program, is_alone, me};
-use crate::base::{commons, single_thread};
+use crate::base::single_thread;
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::{Call, Outcome};
 use lockclock_protocol::{CondId, LockId};
@@ -50,6 +50,14 @@ pub fn publish() {
     insist(Call::Publish);
 }
 
+/// The same, and saves the section so far of a lock of the runtime's own, if that is held. It may lie within the program's.
+pub fn publish_with(lock: LockId) {
+    if runtime::welcome().job.outlives(me()) && runtime::inspect(move |worker| worker.holds(lock)) {
+        insist(Call::PublishSection(lock));
+    }
+    publish();
+}
+
 /// Runs `work` in a section of a lock of the runtime's own. No handler may take the same lock meanwhile.
 pub fn locked<R>(lock: LockId, work: impl FnOnce() -> R) -> R {
     insist(Call::Lock(lock));
@@ -79,7 +87,7 @@ pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
 ///
 /// A handler does neither this nor [`refresh`]: it would have to wait for the call that it has interrupted.
 pub fn publish_in_passing() {
-    if !runtime::in_handler() && !single_thread::is_single() && commons::may_publish() {
+    if !runtime::in_handler() && !single_thread::is_single() && !is_alone() {
         if let Some(duties) = duties() {
             (duties.in_passing)();
         }

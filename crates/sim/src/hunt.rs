@@ -16,7 +16,6 @@ const VARIATIONS: u64 = 300;
 
 /// Bugs that take hundreds of seeds, and that do no harm until something fails. Their hunts leave out the other kinds.
 const NEED_FAULTS: &[Bug] = &[
-    Bug::DeadTeamNotPublished,
     Bug::LeaseIgnored,
     Bug::ReleaseBeforeItsCauses,
     Bug::SavedPageNotPinned,
@@ -49,7 +48,6 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::BiasedUnlockPassesNothingOn,
     Bug::DeadBytesKeptPrivately,
     Bug::DeadLoanKept,
-    Bug::DeathOvertakesRound,
     Bug::DeclinedPageOfferedAgain,
     Bug::FetchOutlivesItsFrame,
     Bug::FlushMissesPostedReleases,

@@ -1,10 +1,14 @@
 //! The runtime's own file descriptors, in a process that belongs to someone else.
 
 use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_getfd, fcntl_setfd};
-use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Where the runtime keeps its descriptors: above those of most programs, below the usual limit of 1,024.
 pub const FIRST_PRIVATE: RawFd = 1000;
+
+/// A bit for each of the first of those numbers.
+static RUNTIMES: AtomicU64 = AtomicU64::new(0);
 
 /// The descriptors besides the three streams that this process's children inherit. It is for a process that opens no such
 /// descriptor itself, and closes none.
@@ -18,8 +22,22 @@ pub fn passed_on() -> impl Iterator<Item = BorrowedFd<'static>> {
 
 /// Renumbers a descriptor, so that the program's own are numbered as they would be without lockclock.
 pub fn out_of_the_way(file: OwnedFd) -> OwnedFd {
-    fcntl_dupfd_cloexec(&file, FIRST_PRIVATE).unwrap_or_else(|_| {
+    let moved = fcntl_dupfd_cloexec(&file, FIRST_PRIVATE).unwrap_or_else(|_| {
         fcntl_setfd(&file, FdFlags::CLOEXEC).expect("it is open");
         file
-    })
+    });
+    RUNTIMES.fetch_or(bit_of(moved.as_raw_fd()), Relaxed);
+    moved
+}
+
+/// Whether a descriptor has been moved [out of the way](out_of_the_way). A worker keeps those for life.
+pub fn is_runtimes(file: RawFd) -> bool {
+    RUNTIMES.load(Relaxed) & bit_of(file) != 0
+}
+
+fn bit_of(file: RawFd) -> u64 {
+    u32::try_from(file.saturating_sub(FIRST_PRIVATE))
+        .ok()
+        .and_then(|place| 1_u64.checked_shl(place))
+        .unwrap_or(0)
 }

@@ -3,6 +3,21 @@
 use crate::stage::{CONTINUE, EBUSY, EOWNERDEAD, Stage, together};
 
 #[test]
+fn a_machine_that_has_rejoined_names_deaths_if_it_is_the_first_that_is_left() {
+    let (mut stage, [.., victim]) = Stage::new::<5>(CONTINUE);
+    for machine in [0, 1] {
+        stage.cluster.kill(machine);
+        stage.await_repair();
+    }
+    stage.cluster.restart(1).unwrap();
+    stage.await_repair();
+    victim.kill();
+    lockclock_tests::eventually("word of the death", || {
+        stage.cluster.log(1).contains("rank 4").then_some(())
+    });
+}
+
+#[test]
 fn by_default_a_lost_machine_ends_the_job() {
     let (mut stage, _puppets) = Stage::new::<3>("--failure-timeout 2s");
     stage.cluster.kill(1);

@@ -4,6 +4,7 @@ use super::slurm;
 use crate::options::RunOptions;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::thread;
 
@@ -70,6 +71,17 @@ impl Cluster {
         let mut hosts = resolve(names.collect())?;
         if role == Role::Head {
             show_outward_address(&mut hosts);
+        }
+        // Host files often name a machine once for each core. Loopback addresses pose as machines on purpose.
+        let mut seen = BTreeSet::new();
+        let repeats =
+            Vec::from_iter(hosts.extract_if(.., |host| !host.ip.is_loopback() && !seen.insert(host.ip)));
+        if let (Some(host), Role::Member(_)) = (repeats.first(), &role) {
+            anyhow::bail!(
+                "--hosts names the machine {} twice, which would then hold both copies of some writes; name it once, and \
+                 give --nodes-per-host for more nodes",
+                host.name
+            );
         }
         Ok(Self { hosts, role })
     }
@@ -158,6 +170,13 @@ fn show_outward_address(hosts: &mut [Host]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_real_machine_that_is_named_twice_counts_once() {
+        let list = "10.0.0.1, 10.0.0.2, me@10.0.0.1";
+        assert_eq!(Cluster::of_hosts(list, Role::Head).unwrap().hosts.len(), 2);
+        assert!(Cluster::of_hosts(list, Role::Member(0)).is_err());
+    }
 
     #[test]
     fn a_host_named_twice_takes_further_ports() {

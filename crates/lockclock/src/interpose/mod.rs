@@ -7,6 +7,7 @@ mod files;
 mod messages;
 mod signals;
 mod stage;
+mod upkeep;
 
 pub use messages::Messages;
 pub use stage::{Stage, Use};
@@ -118,11 +119,32 @@ impl Next {
                 .filter(|found| !found.is_null())
                 .unwrap_or_else(|| libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr()))
         };
+        // If only a library needs this one, it may come after libc.
+        // SAFETY: as above.
+        let address = unsafe {
+            let first = || libc::dlsym(libc::RTLD_DEFAULT, self.name.as_ptr());
+            if address.is_null() && !comes_before_libc() { first() } else { address }
+        };
         if address.is_null() {
             crate::runtime::fatal(format_args!("this libc has no {:?}", self.name));
         }
         address
     }
+}
+
+/// Whether the program's calls of libc's functions reach those that stand in for them here.
+pub fn comes_before_libc() -> bool {
+    let file_of = |address: *const c_void| {
+        // SAFETY: all zeroes is a description, which `dladdr` fills.
+        unsafe {
+            let mut found: libc::Dl_info = std::mem::zeroed();
+            libc::dladdr(address, &mut found);
+            found.dli_fbase
+        }
+    };
+    // SAFETY: the name is a C string.
+    let first = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"sigaltstack".as_ptr()) };
+    file_of(first) == file_of(comes_before_libc as *const c_void)
 }
 
 /// Sets `errno`, and gives the -1 that goes with it.

@@ -3,27 +3,41 @@
 use super::driver::{Progress, Turn};
 use super::marks::Origin;
 use super::state::{on_private_stack, runtime, with_driver};
-use super::{ordering, pause, signals, site};
+use super::{ordering, pause, signals, site, turns};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
 use lockclock_protocol::job::SHARED_BASE;
 use lockclock_sys::futex::Deadline;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// The least time that a timed lock allows for learning whether its mutex is free.
 const REACH_TIME: Duration = Duration::from_secs(1);
+/// More than a node takes to give up a wait.
+const LATENESS: Duration = Duration::from_millis(10);
+/// A deadline may be too far off to add to.
+const LONGEST_WAIT: Duration = Duration::from_secs(1 << 32);
 
 /// The job's address space is known to have been dealt out up to here.
 static FRONTIER: AtomicU64 = AtomicU64::new(SHARED_BASE.0);
 
+/// The program has said so, and the job has yet to be told.
+pub(super) static HANDLES_DEATHS: AtomicBool = AtomicBool::new(false);
+
+pub(super) fn tell_of_handling() {
+    if HANDLES_DEATHS.load(Relaxed) && HANDLES_DEATHS.swap(false, Relaxed) {
+        make_from(None, Call::Ask(Question::HandlesDeaths), None).expect("any program may say so");
+    }
+}
+
 pub(super) fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
+    tell_of_handling();
     let size = match call {
         Call::Ask(Question::Region { bytes, .. } | Question::Scratch { bytes, .. }) => bytes,
         _ => 0,
     };
-    let outcome = make_from(site::origin_of(&call), call, deadline);
+    let outcome = turns::in_turn(call, deadline, |call| make_from(site::origin_of(&call), call, deadline));
     if let Ok(Answer::Address(start)) = outcome {
         FRONTIER.fetch_max(start.0 + size, Relaxed);
         site::note_allocation(start.0 as usize..(start.0 + size) as usize);
@@ -41,6 +55,7 @@ pub(super) fn make_from(origin: Option<Origin>, call: Call, deadline: Option<Dea
         }
         match (call, deadline) {
             (Call::Lock(lock), Some(deadline)) if deadline.left() < REACH_TIME => lock_soon(lock, deadline),
+            (Call::Lock(lock), Some(deadline)) => lock_by(lock, Call::Lock(lock), deadline),
             (call, _) => see_through(Turn::Waiting(call, deadline)),
         }
     })
@@ -57,8 +72,20 @@ pub(super) fn is_dealt(Address(address): Address) -> bool {
 
 /// A free mutex must be taken however near the deadline is, though that may take a few messages.
 fn lock_soon(lock: LockId, deadline: Deadline) -> Outcome {
-    match see_through(Turn::Waiting(Call::TryLock(lock), Some(Deadline::after(REACH_TIME)))) {
+    match lock_by(lock, Call::TryLock(lock), Deadline::after(REACH_TIME)) {
         Err(Refusal::Busy) => see_through(Turn::Waiting(Call::Lock(lock), Some(deadline))),
+        outcome => outcome,
+    }
+}
+
+/// A wait for a lock ends at its deadline. A call that ends later was still publishing, and has not asked for the lock at all.
+fn lock_by(lock: LockId, call: Call, deadline: Deadline) -> Outcome {
+    let late = Deadline::after(deadline.left().min(LONGEST_WAIT) + LATENESS);
+    match see_through(Turn::Waiting(call, Some(deadline))) {
+        Err(Refusal::TimedOut) if late.has_passed() => {
+            see_through(Turn::Waiting(Call::TryLock(lock), Some(Deadline::after(REACH_TIME))))
+                .or(Err(Refusal::TimedOut))
+        }
         outcome => outcome,
     }
 }

@@ -5,10 +5,10 @@ use super::hints::is_profiled;
 use super::marks::Origin;
 use super::space::is_shared;
 use super::state::may_fault;
-use super::{calls, signals, site};
+use super::{calls, signals, site, step, turns};
 use libc::{SIGSEGV, c_int, c_void, siginfo_t, ucontext_t};
 use lockclock_memory::{Address, PAGE_SIZE};
-use lockclock_protocol::call::{Access, Call};
+use lockclock_protocol::call::{Access, Answer, Call};
 use lockclock_sys::channel::Mark;
 use rustix::mm::{MprotectFlags, mprotect};
 use std::sync::OnceLock;
@@ -39,8 +39,12 @@ pub fn on_real_fault(serve: fn(usize, &mut ucontext_t) -> bool) {
     ON_REAL_FAULT.get_or_init(|| serve);
 }
 
-/// The handler of `SIGSEGV` and `SIGBUS`. It runs on the alternate stack, with no signal blocked.
+/// The handler of `SIGSEGV` and `SIGBUS`, and of a [`step`]'s `SIGTRAP`. It runs on the alternate stack, with no signal blocked.
 pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    if signal == libc::SIGTRAP {
+        // SAFETY: the kernel passes it.
+        return step::end(unsafe { &mut *context.cast() });
+    }
     // SAFETY: the kernel passes both.
     if unsafe {
         (*info).si_code == libc::SI_KERNEL && ON_TRAP.get().is_some_and(|serve| serve(&mut *context.cast()))
@@ -52,6 +56,8 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     let was_sent = info.si_code <= 0;
     let ours = !was_sent && is_shared(address.addr());
     let (true, Some(access)) = (ours, access) else {
+        // SAFETY: as above.
+        step::end(unsafe { &mut *context.cast() });
         // SAFETY: as above.
         let is_served = |serve: &fn(_, &mut _) -> _| serve(address.addr(), unsafe { &mut *context.cast() });
         let serve = || ON_REAL_FAULT.get().is_some_and(is_served);
@@ -66,12 +72,17 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     }
     let address = Address(address.addr() as u64);
     let page = address.page();
+    turns::enrol();
     if calls::is_dealt(page.start()) {
         let began = Mark::clock();
         // SAFETY: as above.
         let code = || site::locate(instruction(unsafe { &*context.cast() }));
         let origin = is_profiled().then(|| Origin { code: code() });
-        calls::make_from(origin, Call::Touch { address, access }, None).expect("a touch is never refused");
+        let touch = Call::Touch { address, access };
+        if calls::make_from(origin, touch, None).expect("a touch is never refused") == Answer::Watched {
+            // SAFETY: as above.
+            step::begin(address, unsafe { &mut *context.cast() });
+        }
         FAULTING_NANOSECONDS.fetch_add(Mark::clock().saturating_sub(began), Relaxed);
         return;
     }

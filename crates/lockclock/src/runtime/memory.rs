@@ -1,13 +1,16 @@
 //! The process's own pages, as the [`Memory`] of the page logic.
 
 use super::holes::Holes;
-use super::space;
+use super::{space, turns};
 use lockclock_memory::{Address, Image, PAGE_SIZE, Page, PageBytes, PageDiff, PageMap};
 use lockclock_protocol::call::{Access, Memory};
 use lockclock_protocol::job::{Job, Mode, SHARED_BASE};
 use lockclock_protocol::restart::Written;
 use lockclock_sys::image::ImageFile;
 use lockclock_sys::pages::{Mechanism, Pages};
+use rustix::mm::{MprotectFlags, mprotect};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
@@ -23,6 +26,8 @@ pub(super) struct SharedMemory {
     may_keep: bool,
     /// In a job that takes checkpoints.
     tally: Option<Written>,
+    /// The copies that have been compared in this call, and that the rank's other threads must not store to until it ends.
+    sealed: RefCell<BTreeSet<Page>>,
 }
 
 impl SharedMemory {
@@ -41,7 +46,14 @@ impl SharedMemory {
         pages.reserve(pages_of(&range))?;
         space::add(&range);
         let tally = std::env::var_os(lockclock_sys::warden::VARIABLE).map(|_| Written::default());
-        Ok(Self { pages, image, holes: Holes::default(), may_keep: job.cache.is_none(), tally })
+        Ok(Self {
+            pages,
+            image,
+            holes: Holes::default(),
+            may_keep: job.cache.is_none(),
+            tally,
+            sealed: RefCell::default(),
+        })
     }
 
     pub fn is_tallied(&self) -> bool {
@@ -76,7 +88,21 @@ impl SharedMemory {
             holes: std::mem::take(&mut self.holes),
             may_keep: self.may_keep,
             tally: Some(Written::default()),
+            sealed: RefCell::default(),
         })
+    }
+
+    /// A call has ended.
+    pub fn unseal_all(&mut self) {
+        std::mem::take(self.sealed.get_mut())
+            .into_iter()
+            .for_each(|page| protect_copy(page, MprotectFlags::WRITE));
+    }
+
+    fn unseal(&mut self, page: Page) {
+        if self.sealed.get_mut().remove(&page) {
+            protect_copy(page, MprotectFlags::WRITE);
+        }
     }
 
     fn covers(&self, pages: &Range<Page>) -> bool {
@@ -95,6 +121,12 @@ impl SharedMemory {
         space::add(range);
         Ok(())
     }
+}
+
+fn protect_copy(page: Page, more: MprotectFlags) {
+    // SAFETY: the page is a private copy, and a store that this refuses is made again after its fault.
+    unsafe { mprotect(page.start().0 as _, PAGE_SIZE, MprotectFlags::READ | more) }
+        .expect("cannot protect a copy of a page");
 }
 
 fn pages_of(range: &Range<usize>) -> Range<Page> {
@@ -139,10 +171,14 @@ impl Memory for SharedMemory {
     }
 
     fn bytes(&self, page: Page) -> &PageBytes {
+        if turns::are_several() && self.sealed.borrow_mut().insert(page) {
+            protect_copy(page, MprotectFlags::empty());
+        }
         unsafe { self.holes.hide(page, &*(page.start().0 as *const PageBytes)) }
     }
 
     fn patch(&mut self, page: Page, diff: &PageDiff) {
+        self.unseal(page);
         diff.write_to(unsafe { &mut *(page.start().0 as *mut PageBytes) });
     }
 
@@ -156,9 +192,13 @@ impl Memory for SharedMemory {
         self.note(&pages, false);
         unsafe {
             self.holes.save(pages.clone());
-            if !(self.may_keep && self.pages.keep(pages.clone())) {
-                self.pages.discard(pages, around);
+            if !(self.may_keep && !turns::are_several() && self.pages.keep(pages.clone())) {
+                self.pages.discard(pages.clone(), around);
             }
+        }
+        // Only `userfaultfd` tells absent pages by other means than their protection.
+        for page in self.sealed.get_mut().extract_if(pages, |_| true).filter(|_| self.pages.has_userfault()) {
+            protect_copy(page, MprotectFlags::WRITE);
         }
     }
 

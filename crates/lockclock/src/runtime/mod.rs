@@ -26,12 +26,15 @@ mod marks;
 pub(crate) mod mask;
 mod memory;
 mod notes;
+mod operands;
 pub mod ordering;
 pub mod pause;
 pub(crate) mod signals;
 mod site;
 mod space;
 mod state;
+mod step;
+mod turns;
 
 pub(crate) use exit::hand_in;
 pub use exit::{at_exit, give_up_call, is_in_call, on_end, part};
@@ -50,6 +53,8 @@ pub use site::{note_allocation, note_region};
 pub use space::{is_shared, overlaps_shared, shared_ranges};
 pub(crate) use state::is_driving;
 pub use state::{forbid_faults, joined, may_fault, on_private_stack};
+pub use step::without_waiting;
+pub use turns::is_another_threads_turn;
 
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Call, Outcome};
@@ -85,6 +90,14 @@ pub fn call_until(call: Call, deadline: Option<Deadline>) -> Outcome {
     }
     join::ensure();
     calls::make(call, deadline)
+}
+
+/// Tells the job that the program can go on without a dead worker: now, or with this process's first call if it ever joins.
+pub fn handle_deaths() {
+    calls::HANDLES_DEATHS.store(true, std::sync::atomic::Ordering::Relaxed);
+    if joined() {
+        calls::tell_of_handling();
+    }
 }
 
 /// Whether an address is shared, and belongs to something. To touch any other shared address is a crash.

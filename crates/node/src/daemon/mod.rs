@@ -446,6 +446,7 @@ impl<'a> Daemon<'a> {
                 Order::Survey { round, others } => self.survey(round, &others),
                 Order::Stop(ending) => self.stop(ending),
                 Order::Shun(slot) => _ = self.shunned.insert(slot),
+                Order::GiveUp(ending) => self.stop_as(None, ending),
                 Order::Chore(chore) => self.chore = Some(chore),
                 Order::Bind(_) | Order::Go => {}
             }

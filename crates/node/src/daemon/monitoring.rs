@@ -19,8 +19,13 @@ use std::collections::BTreeMap;
 impl Daemon<'_> {
     /// Ends the job here, and tells every other node, each of which does the same.
     pub(super) fn stop(&mut self, ending: Ending) {
+        self.stop_as(self.node.status().id, ending);
+    }
+
+    /// Members obey only another member.
+    pub(super) fn stop_as(&mut self, sender: Option<NodeId>, ending: Ending) {
         if self.phase == Phase::Running {
-            let (me, out_of_band) = (self.slot, OutOfBand::Stop(self.node.status().id, ending.clone()));
+            let (me, out_of_band) = (self.slot, OutOfBand::Stop(sender, ending.clone()));
             for other in (0..self.plan.job.slots()).map(Slot).filter(|&other| other != me) {
                 self.send_out_of_band(other, &out_of_band);
             }

@@ -5,6 +5,7 @@
 //! the waiters wakes them all, and no wait lasts longer than [`LONGEST_WAIT`].
 
 use super::with_word;
+use crate::base::context::Solo;
 use crate::base::patience::deadline;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
@@ -19,6 +20,11 @@ use std::time::Duration;
 
 /// Libraries skip the wake if a plain load shows no waiters, and here such a load can be out of date.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
+/// After so many of those in a row, no load of another thread's is out of date any more.
+const MOST_VAIN_WAITS: u32 = 20;
+
+/// The word of the last wait, and how many waits in a row on it have ended without a wake.
+static VAIN_WAITS: Solo<(usize, u32)> = Solo::new();
 
 /// Makes the call, if its word is shared.
 pub fn emulate(call: SystemCall) -> Emulated {
@@ -54,6 +60,12 @@ fn queue_of(word: usize) -> CondId {
     CondId(Address(word as u64))
 }
 
+/// The word may be a lock whose holder has died. A wait without a deadline lets the job see that all are blocked, if they are.
+fn is_hopeless(word: usize) -> bool {
+    VAIN_WAITS.with(|vain| vain.0 == word && vain.1 >= MOST_VAIN_WAITS)
+        && runtime::inspect(|worker| worker.has_orphans())
+}
+
 fn wait(word: usize, expected: u32, deadline: Option<Deadline>) -> Result<usize, Errno> {
     with_word(word, |lock| {
         // SAFETY: the word is the caller's.
@@ -62,7 +74,12 @@ fn wait(word: usize, expected: u32, deadline: Option<Deadline>) -> Result<usize,
         }
         let until = deadline.filter(|it| it.left() < LONGEST_WAIT).unwrap_or(Deadline::after(LONGEST_WAIT));
         let wait = Call::Wait { cond: queue_of(word), lock, publishes: false };
-        match synchronise_until(wait, Some(until)) {
+        let is_for_good = deadline.is_none() && is_hopeless(word);
+        let outcome = synchronise_until(wait, (!is_for_good).then_some(until));
+        VAIN_WAITS.with(|vain| {
+            *vain = if outcome.is_err() && vain.0 == word { (word, vain.1 + 1) } else { (word, 0) }
+        });
+        match outcome {
             Err(_) if deadline.is_some_and(Deadline::has_passed) => Err(Errno::TIMEDOUT),
             Err(_) if runtime::deferred().next().is_some() => Err(Errno::INTR),
             _ => Ok(0),

@@ -21,6 +21,7 @@ pub mod kept;
 mod libraries;
 pub mod ordering;
 mod polls;
+pub mod ranks;
 pub mod runs;
 mod scan;
 mod sites;
@@ -32,7 +33,7 @@ use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
 use crate::base::{commons, layout, single_thread};
 use crate::services::thread_locals;
-use crate::synchronisation::{insist, locked};
+use crate::synchronisation::{self, insist, locked};
 use execute::{Effect, Registers};
 use iced_x86::Instruction;
 use libc::{REG_RIP, ucontext_t};
@@ -198,7 +199,10 @@ fn with_word<T>(word: usize, work: impl FnOnce(LockId) -> T) -> T {
 
 /// Passes on what this thread has written, and shows it what others have passed on.
 fn publish() {
-    insist(if may_save() { Call::Publish } else { Call::PublishAroundSections });
+    kept::give_up();
+    // The lock of a word is named by an odd address.
+    let word = runtime::inspect(|worker| worker.held().filter(|lock| !lock.0.0.is_multiple_of(2)).last());
+    word.map_or_else(synchronisation::publish, synchronisation::publish_with);
     refresh();
 }
 
@@ -217,7 +221,7 @@ fn refresh() {
     let _ = runtime::call(Call::Alive(me()));
 }
 
-/// Whether the program's open sections may be saved so far. A job that outlives its workers must never do that unasked.
+/// Whether a word's lock may be kept. Its release saves what is written meanwhile, which may be part of the program's section.
 fn may_save() -> bool {
     !(runtime::welcome().job.outlives_workers()
         && runtime::inspect(|worker| worker.held().any(commons::is_programs)))

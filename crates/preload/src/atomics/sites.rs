@@ -61,6 +61,21 @@ pub fn watch() -> Vec<Found> {
     SITES.with(|sites| sites.files.clone())
 }
 
+/// The same in a rank, whose fences need none. Tells whether it has any trap.
+pub fn watch_in_rank() -> bool {
+    for object in runtime::privately(image::objects) {
+        let code = object.span(libc::PF_X);
+        if SITES.with(|sites| sites.files.iter().all(|file| file.code != code)) {
+            let is_local =
+                is_local(&object) || object.is_python() || object.file_name().starts_with(b"libstdc++");
+            let mut found = if is_local { Vec::new() } else { scan::atomics_in(&object, |_| {}) };
+            found.retain(|(_, kind)| matches!(kind, Kind::Other | Kind::FloatingUpdate));
+            set_traps(Found { code, is_local, may_poll: false, list: (0, 0) }, &found);
+        }
+    }
+    SITES.with(|sites| !sites.traps.is_empty())
+}
+
 /// Sets the traps of this thread's creator, in those of its files that were loaded at the start.
 pub fn adopt(files: &[Found]) {
     let loaded: Vec<_> = image::objects().iter().map(|object| object.span(libc::PF_X)).collect();

@@ -97,6 +97,7 @@ pub fn start() {
 
 /// Starts it again in a copy of the process, if it was running.
 pub fn restart() {
+    super::ranks::restart();
     if IS_WATCHED.replace(false) || !is_alone() {
         start();
     }

@@ -47,6 +47,7 @@ pub enum Place {
     Polling,
     IntervalTimer,
     Timers,
+    ScratchBlocks,
     QuickExitHandlers,
     RecordLocks,
     CxxIndices,
@@ -117,7 +118,7 @@ pub fn is_in_programs_section() -> bool {
     runtime::inspect(|worker| worker.held().any(|lock| !COMMONS.contains(&(lock.0.0 as usize))))
 }
 
-/// A publication saves the open sections so far, which a job that outlives its workers must never do unasked.
+/// Whether a publication shows others what this worker has just written. In the program's sections it may be held back.
 pub fn may_publish() -> bool {
     !(is_alone() || runtime::welcome().job.outlives_workers() && is_in_programs_section())
 }

@@ -5,13 +5,15 @@
 //! add. What it writes counts as written outside any lock, and whatever lets another thread run publishes that first.
 //! The locks that it then holds are taken in earnest beforehand, and nobody else can be holding them: a thread that
 //! leaves a region with a lock held [says so](before_idling), and nothing is elided after that. If `main` dies
-//! the job ends, so no section of its need be saved or discarded.
+//! the job ends, so no section of its need be saved or discarded. But its pages may move to a machine that the job can
+//! do without, so the registry is told that any of them may have a saved write.
 
 use super::commons::{self, Place, Record};
 use super::context::{Flag, MAIN, Solo, in_program, me};
 use lockclock::runtime;
 use lockclock_protocol::LockId;
-use lockclock_protocol::call::{Answer, Call, Outcome};
+use lockclock_protocol::call::{Answer, Call, Outcome, Question};
+use lockclock_protocol::job::Regime;
 
 // SAFETY: zero is false.
 static HAS_OWN_THREADS: Record<bool> = unsafe { Record::at(Place::OwnThreads) };
@@ -19,6 +21,10 @@ static HAS_OWN_THREADS: Record<bool> = unsafe { Record::at(Place::OwnThreads) };
 static IN_COMPANY: Flag = Flag::new();
 /// The locks that `main` holds without the job's knowledge.
 static ELIDED: Solo<Vec<LockId>> = Solo::new();
+
+/// Whether the program has unlocked one of those.
+static HAS_SAVED: Flag = Flag::new();
+static HAS_TOLD: Flag = Flag::new();
 
 /// Whether the caller is `main`, and no other thread can be running the program's code.
 pub fn is_single() -> bool {
@@ -52,12 +58,15 @@ pub fn in_company(region: impl FnOnce()) {
 /// Whether this worker holds the lock, in earnest or not.
 pub fn holds(lock: LockId) -> bool {
     let is_elided = in_program() && ELIDED.with(|elided| elided.contains(&lock));
-    is_elided || runtime::inspect(move |worker| worker.holds(lock))
+    is_elided || runtime::inspect(move |worker| worker.holds(lock) && !runtime::is_another_threads_turn())
 }
 
 /// To be called before any call that is not elided. Each lock is taken as the program's call would have taken it.
 pub fn take_in_earnest(before: fn(&Call)) {
     runtime::holding_handlers(|| {
+        if HAS_SAVED.get() && !HAS_TOLD.replace(true) && runtime::welcome().job.regime == Regime::Stop {
+            runtime::call(Call::Ask(Question::SavedPrivately)).expect("it is never refused");
+        }
         for lock in ELIDED.with(std::mem::take) {
             before(&Call::Lock(lock));
             runtime::call(Call::Lock(lock)).expect("no other thread can have taken it");
@@ -77,6 +86,9 @@ pub fn elide(call: &Call) -> Option<Outcome> {
         })?,
         Call::Signal { .. } | Call::Publish => {}
         _ => return None,
+    }
+    if let Call::Unlock(_) = call {
+        HAS_SAVED.set(true);
     }
     Some(Ok(Answer::Done))
 }

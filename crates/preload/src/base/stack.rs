@@ -60,6 +60,11 @@ pub fn thread_local_pages() -> Range<usize> {
     STACKS.with(|stacks| stacks.own.end)..arenas::own().stack_area().end
 }
 
+/// Whether `address` is among this thread's frames.
+pub fn is_own(address: usize) -> bool {
+    layout::arena_use(address).is_some() && STACKS.with(|stacks| stacks.own.contains(&address))
+}
+
 /// Whether `address` is on this thread's stack, and no other thread can reach it yet.
 pub fn is_still_private(address: usize) -> bool {
     layout::arena_use(address).is_some()

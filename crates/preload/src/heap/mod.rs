@@ -8,6 +8,7 @@ mod large;
 pub mod libcs;
 pub mod malloc;
 pub mod pages;
+pub mod scratch;
 
 use crate::base::context::Solo;
 use crate::base::{layout, stop};
@@ -61,6 +62,7 @@ pub fn free(block: usize) {
         runtime::warn(format_args!("free was given {block:#x}, which is not the start of a block"));
         std::process::abort();
     }
+    scratch::forget(block);
     CACHE.with(|cache| cache.free(block));
 }
 

@@ -95,7 +95,7 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize 
     let index = catalogue::add(&Load { request, maker: me(), files, needs });
     HANDLES.with(|handles| handles.insert(index, handle));
     construct(&arrivals);
-    synchronisation::publish();
+    synchronisation::publish_with(Place::Loading.lock());
     earlier.unwrap_or(index)
 }
 

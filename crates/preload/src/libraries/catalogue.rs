@@ -71,7 +71,7 @@ static KNOWN: Solo<Vec<Load>> = Solo::new();
 /// Lists a load, and gives its index.
 pub fn add(load: &Load) -> usize {
     let stored = Stored::copy_of(&postcard::to_stdvec(load).expect("a load can be encoded"));
-    synchronisation::publish();
+    synchronisation::publish_with(Place::Loading.lock());
     let Ok(index) = LOADS.with(|loads| loads.try_push(stored).map(|()| loads.len() - 1)) else {
         stop(format_args!("has loaded more than {MAX_LOADS} libraries"));
     };

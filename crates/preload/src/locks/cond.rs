@@ -1,6 +1,6 @@
 //! `pthread_cond_t` in shared memory. It is named by its address, and its bytes hold only its clock.
 
-use super::mutex::{pthread_mutex_lock, pthread_mutex_unlock};
+use super::mutex::{after_lock, pthread_mutex_lock, pthread_mutex_unlock};
 use super::{any_lock, is_shared, name_of};
 use crate::base::errors::status;
 use crate::base::interposers::interposers;
@@ -31,7 +31,11 @@ unsafe fn wait(cond: Address, mutex: Mutex, deadline: Option<Deadline>) -> c_int
     };
     if is_shared(mutex) {
         any_lock::before_using(cond);
-        return wait(LockId(name_of(mutex)), true);
+        let lock = LockId(name_of(mutex));
+        return match wait(lock, true) {
+            libc::EPERM => libc::EPERM,
+            outcome => after_lock(lock).err().unwrap_or(outcome),
+        };
     }
     // A private mutex keeps no other worker out, so the variable's own address stands in as the lock.
     let lock = LockId(cond);

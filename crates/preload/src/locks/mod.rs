@@ -2,6 +2,7 @@
 
 mod any_lock;
 mod barrier;
+mod c11;
 mod cond;
 mod mutex;
 mod once;

@@ -4,11 +4,12 @@
 //! when it matters: when its holder locks it again.
 
 use super::{any_lock, is_shared, name_of, stalled, waits};
-use crate::base::context::ProcessWide;
+use crate::base::context::{ProcessWide, in_program};
 use crate::base::errors::{errno, status};
 use crate::base::interposers::{interposers, with_caller};
 use crate::base::patience::Patience;
 use crate::base::single_thread::holds;
+use crate::base::stack;
 use crate::base::stores::settle;
 use crate::restart::owners::{kind_of, knows_holder, leaving, taking};
 use crate::synchronisation::{synchronise, synchronise_until};
@@ -24,6 +25,10 @@ use std::collections::BTreeMap;
 const TYPE_MASK: c_int = 3;
 /// The bit that glibc sets there when `PTHREAD_MUTEX_NORMAL` was asked for, and is not just the default.
 const EXPLICITLY_NORMAL: c_int = 512;
+/// The mark of a mutex that has been locked by the thread on whose stack it lies.
+const HELD: u32 = 1;
+/// The bit of a kind that `PTHREAD_MUTEX_ROBUST` sets.
+const ROBUST_KIND: c_int = 16;
 
 /// How many more times than once this worker holds each recursive mutex.
 static DEPTHS: ProcessWide<BTreeMap<LockId, u32>> = ProcessWide::new(BTreeMap::new());
@@ -42,10 +47,41 @@ pub(crate) fn acquire(lock: LockId, patience: Patience) -> Result<(), c_int> {
 fn lock(address: Address, patience: Patience) -> Result<(), c_int> {
     let lock = LockId(address);
     match patience {
-        _ if holds(lock) => lock_again(lock, patience),
-        Patience::None if stalled::is_stalled(lock) => Err(libc::EBUSY),
-        _ => acquire(lock, patience).inspect(|()| any_lock::note_lock(lock)),
+        // The worker has the lock of an earlier mutex at this address, which was never unlocked.
+        _ if holds(lock) && has_lost_mark(lock) => DEPTHS.with(move |depths| _ = depths.remove(&lock)),
+        _ if holds(lock) => return lock_again(lock, patience),
+        Patience::None if stalled::is_stalled(lock) => return Err(libc::EBUSY),
+        _ => acquire(lock, patience)?,
     }
+    any_lock::note_lock(lock);
+    mark(lock, HELD);
+    after_lock(lock)
+}
+
+/// What to tell a thread that has just taken a mutex. It keeps one that cannot be recovered no longer.
+pub(super) fn after_lock(lock: LockId) -> Result<(), c_int> {
+    let outcome = stalled::after_lock(lock);
+    if outcome == Err(libc::ENOTRECOVERABLE) {
+        synchronise(Call::Unlock(lock)).expect("it has just been taken");
+    }
+    outcome
+}
+
+/// A function may return with a mutex of its frame locked, and its next call makes a new one there. So such a mutex is marked
+/// when its own thread locks it, where glibc keeps the owner. The stack's page is being written anyway.
+fn place_of_mark(LockId(Address(mutex)): LockId) -> Option<*mut u32> {
+    const OWNER_OFFSET: u64 = 8;
+    (in_program() && stack::is_own(mutex as usize)).then_some((mutex + OWNER_OFFSET) as *mut u32)
+}
+
+fn mark(lock: LockId, value: u32) {
+    // SAFETY: the place lies in the caller's mutex.
+    place_of_mark(lock).inspect(|&place| unsafe { place.write_volatile(value) });
+}
+
+fn has_lost_mark(lock: LockId) -> bool {
+    // SAFETY: as above.
+    place_of_mark(lock).is_some_and(|place| unsafe { place.read_volatile() } != HELD)
 }
 
 #[cold]
@@ -88,8 +124,9 @@ fn unlock(lock: LockId) -> c_int {
         return 0;
     }
     any_lock::note_unlock(lock);
+    stalled::before_unlock(lock);
     match synchronise(Call::Unlock(lock)) {
-        Err(_) if stalled::revive(lock) => 0,
+        Err(_) if stalled::is_stalled(lock) && stalled::revive(lock) => 0,
         outcome => status(outcome),
     }
 }
@@ -114,14 +151,24 @@ waits!(pthread_mutex_t, knows_holder => lock, [], pthread_mutex_trylock, pthread
 interposers! {
     fn [pthread_mutex_init](mutex: *mut pthread_mutex_t, attributes: *const pthread_mutexattr_t) -> c_int as real
         where is_shared(mutex) => {
-        stalled::revive(LockId(name_of(mutex)));
+        let lock = LockId(name_of(mutex));
+        stalled::revive(lock);
+        // The memory has been used again without an unlock.
+        if holds(lock) {
+            DEPTHS.with(move |depths| depths.remove(&lock));
+            synchronise(Call::Unlock(lock)).expect("it is held");
+        }
         let mut model = libc::PTHREAD_MUTEX_INITIALIZER;
         let error = real(&mut model, attributes);
         if error == 0 {
-            settle(kind_of(mutex), kind_of(&mut model).read());
+            let kind = kind_of(&mut model).read();
+            settle(kind_of(mutex), kind);
+            settle(mutex.cast(), if kind & ROBUST_KIND != 0 { stalled::ROBUST } else { 0 });
         }
         error
     };
+    fn [pthread_mutex_consistent](mutex: *mut pthread_mutex_t) -> c_int where is_shared(mutex)
+        => stalled::make_consistent(LockId(name_of(mutex)));
     fn [pthread_mutex_destroy](mutex: *mut pthread_mutex_t) -> c_int where is_shared(mutex)
         => if holds(LockId(name_of(mutex))) { libc::EBUSY } else { 0 };
     fn [pthread_mutex_unlock](mutex: *mut pthread_mutex_t) -> c_int as real

@@ -6,7 +6,7 @@
 
 use super::{name_of, private_guard};
 use crate::base::commons::{Place, Record};
-use crate::base::context::{Solo, in_program, is_alone, me};
+use crate::base::context::{ACTIVE, Solo, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
 use crate::base::stop;
 use crate::synchronisation;
@@ -41,7 +41,7 @@ struct State {
 static STATE: Solo<State> = Solo::new();
 
 fn is_ours<T>(object: *mut T) -> bool {
-    super::is_shared(object) && in_program()
+    super::is_shared(object) && (in_program() || !ACTIVE.get())
 }
 
 /// Whether the caller is to run the initialiser. If so it holds the lock, until [`finish`] or [`abandon`].
@@ -79,8 +79,8 @@ unsafe fn finish(word: *mut u32, publish: bool) {
     STATE.with(|state| state.seen.insert(word.addr(), mark));
     // SAFETY: the caller's pointer is good.
     unsafe { word.write_volatile(mark) };
-    if publish && !is_alone() {
-        synchronisation::publish();
+    if publish && !(is_alone() && in_program()) {
+        synchronisation::publish_with(LockId(name_of(word)));
     }
     abandon(word);
 }
@@ -162,7 +162,7 @@ interposers! {
         // Publishing saves the program's own open sections so far, which a job that outlives its workers must not do.
         let holds_no_other = runtime::inspect(|worker| worker.held().count()) == 1;
         finish(word_of(guard), holds_no_other || !runtime::welcome().job.outlives_workers());
-        if is_alone() {
+        if is_alone() && in_program() {
             guard.cast::<u8>().write(1);
         }
     };

@@ -3,7 +3,7 @@
 //! Why it is safe. A reader takes a seat while it holds the gate, and so has seen what writers wrote. A writer
 //! holds the gate for its whole section, and begins by taking and leaving each seat: so no reader is left,
 //! and it has seen what readers wrote. Since all of these are ordinary locks, a dead worker's are re-granted,
-//! and its writes discarded. The lock's own bytes hold only the number of seats.
+//! and its writes discarded. The lock's own bytes hold its kind, and the numbers of its seats and of its writers.
 
 use super::mutex::acquire;
 use super::{any_lock, is_shared, name_of, waits};
@@ -14,7 +14,7 @@ use crate::base::patience::Patience;
 use crate::base::single_thread;
 use crate::base::stores::settle;
 use crate::restart::owners::leaving;
-use crate::synchronisation::synchronise;
+use crate::synchronisation::{self, synchronise};
 use libc::{c_int, pthread_rwlock_t, pthread_rwlockattr_t};
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;
@@ -29,8 +29,12 @@ const MAX_SEATS: u32 = (1 << (u64::BITS - ADDRESS_BITS)) - 1;
 /// Seats that a reader tries before it adds one.
 const SEATS_TRIED: u32 = 3;
 /// How long a writer keeps new readers out while it waits for an old one, who may be waiting for them.
+/// It doubles each time, so that readers whose sections overlap cannot keep it out for ever.
 const WRITERS_TURN: Duration = Duration::from_millis(100);
-/// How long a reader that is not to block waits at the gate, where other readers pass.
+/// Where glibc keeps a lock's kind, and the kind whose writers keep new readers out for as long as they wait.
+const KIND_OFFSET: u64 = 48;
+const PREFERS_WRITERS: u32 = 2;
+/// How long a reader that is not to block waits at the gate, where other readers pass, before it asks whether there is a writer.
 const READERS_PASSING: Duration = Duration::from_millis(50);
 
 struct Reading {
@@ -50,6 +54,40 @@ fn seats(lock: Address) -> *mut u32 {
     lock.0 as *mut u32
 }
 
+fn kind(lock: Address) -> *mut u32 {
+    (lock.0 + KIND_OFFSET) as *mut u32
+}
+
+fn writers(lock: Address) -> *mut u32 {
+    seats(lock).wrapping_add(1)
+}
+
+/// Changes the number of writers that hold the lock or wait for it, and gives that. A writer that dies stays counted.
+fn count_writers(lock: Address, change: i32) -> u32 {
+    // The name is that of a seat which no reader takes. Nobody waits while holding it.
+    let name = seat(lock, MAX_SEATS - 1);
+    runtime::holding_handlers(|| {
+        // SAFETY: the count is in the caller's lock.
+        synchronisation::locked(name, || unsafe {
+            let count = writers(lock).read_volatile().saturating_add_signed(change);
+            settle(writers(lock), count);
+            count
+        })
+    })
+}
+
+/// Takes the gate for a reader that is not to block, unless there is a writer.
+fn pass_readers(lock: Address) -> Result<(), c_int> {
+    let mut wait = READERS_PASSING;
+    while acquire(LockId(lock), Patience::Until(Deadline::after(wait))).is_err() {
+        if count_writers(lock, 0) > 0 {
+            return Err(libc::EBUSY);
+        }
+        wait *= 2;
+    }
+    Ok(())
+}
+
 fn leave(lock: LockId) {
     synchronise(Call::Unlock(lock)).expect("it was taken");
 }
@@ -63,16 +101,19 @@ fn is_writing(lock: Address) -> bool {
     single_thread::holds(LockId(lock))
 }
 
+fn is_reading(lock: Address) -> bool {
+    READING.with(|reading| reading.held.contains_key(&lock)) && !runtime::is_another_threads_turn()
+}
+
 fn read(lock: Address, patience: Patience) -> Result<(), c_int> {
-    if READING.with(|reading| reading.held.get_mut(&lock).map(|(_, depth)| *depth += 1)).is_some() {
+    if is_reading(lock) {
+        READING.with(|reading| reading.held.get_mut(&lock).map(|(_, depth)| *depth += 1));
         return Ok(());
     } else if is_writing(lock) {
         return Err(own_way(patience));
     }
     acquire(LockId(lock), patience).or_else(|error| match patience {
-        Patience::None => {
-            acquire(LockId(lock), Patience::Until(Deadline::after(READERS_PASSING))).map_err(|_| error)
-        }
+        Patience::None if !runtime::is_another_threads_turn() => pass_readers(lock),
         _ => Err(error),
     })?;
     let number = find_seat(lock);
@@ -91,8 +132,9 @@ fn find_seat(lock: Address) -> Option<u32> {
     let count = unsafe { seats(lock).read_volatile() };
     let first = READING.with(|reading| reading.last_seat).unwrap_or(runtime::welcome().worker.0);
     let tried = (0..SEATS_TRIED.min(count)).map(|step| first.wrapping_add(step) % count);
-    let number =
-        tried.chain(count..MAX_SEATS).find(|&number| acquire(seat(lock, number), Patience::None).is_ok())?;
+    let number = tried
+        .chain(count..MAX_SEATS - 1)
+        .find(|&number| acquire(seat(lock, number), Patience::None).is_ok())?;
     if number >= count {
         // SAFETY: as above.
         unsafe { seats(lock).write_volatile(number + 1) };
@@ -101,26 +143,42 @@ fn find_seat(lock: Address) -> Option<u32> {
 }
 
 fn write(lock: Address, patience: Patience) -> Result<(), c_int> {
-    if is_writing(lock) || READING.with(|reading| reading.held.contains_key(&lock)) {
+    if is_writing(lock) || is_reading(lock) {
         return Err(own_way(patience));
     }
+    // A try that fails never counts as a writer that waits.
+    if let Patience::None | Patience::Invalid = patience {
+        return drive_readers_out(lock, patience).inspect(|()| _ = count_writers(lock, 1));
+    }
+    count_writers(lock, 1);
+    drive_readers_out(lock, patience).inspect_err(|_| _ = count_writers(lock, -1))
+}
+
+/// Takes the gate, at a moment when no seat is occupied.
+fn drive_readers_out(lock: Address, patience: Patience) -> Result<(), c_int> {
+    let mut turn = WRITERS_TURN;
     loop {
         acquire(LockId(lock), patience)?;
-        let Some(occupied) = first_occupied(lock, patience) else { return Ok(()) };
+        let Some(occupied) = first_occupied(lock, patience, turn) else { return Ok(()) };
         leave(LockId(lock));
         acquire(occupied, patience)?;
         leave(occupied);
+        turn *= 2;
     }
 }
 
 /// Visits the seats, until one is not given up in time. The gate is held.
-fn first_occupied(lock: Address, patience: Patience) -> Option<LockId> {
+fn first_occupied(lock: Address, patience: Patience, turn: Duration) -> Option<LockId> {
+    // SAFETY: the kind is in the caller's lock.
+    let is_preferred = unsafe { kind(lock).read_volatile() } == PREFERS_WRITERS;
     let turn = || match patience {
         Patience::None | Patience::Invalid => Patience::None,
-        Patience::Until(_) | Patience::Endless => Patience::Until(Deadline::after(WRITERS_TURN)),
+        Patience::Until(deadline) if deadline.left() < turn => patience,
+        _ if is_preferred => patience,
+        Patience::Until(_) | Patience::Endless => Patience::Until(Deadline::after(turn)),
     };
     // SAFETY: the count is in the caller's lock.
-    let count = unsafe { seats(lock).read_volatile() }.min(MAX_SEATS);
+    let count = unsafe { seats(lock).read_volatile() }.min(MAX_SEATS - 1);
     (0..count)
         .map(|number| seat(lock, number))
         .find(|&seat| acquire(seat, turn()).map(|()| leave(seat)).is_err())
@@ -133,7 +191,11 @@ fn unlock(lock: Address) -> c_int {
         Some((number, depth)) => reading.held.insert(lock, (number, depth - 1)).and(None),
     });
     any_lock::note_unlock(LockId(lock));
-    given_up.map_or(0, |lock| status(synchronise(Call::Unlock(lock))))
+    let error = given_up.map_or(0, |lock| status(synchronise(Call::Unlock(lock))));
+    if error == 0 && given_up == Some(LockId(lock)) {
+        count_writers(lock, -1);
+    }
+    error
 }
 
 type Lock = pthread_rwlock_t;
@@ -144,6 +206,9 @@ waits!(Lock, |_| true => write, [pthread_rwlock_wrlock], pthread_rwlock_trywrloc
 interposers! {
     fn [pthread_rwlock_init](lock: *mut Lock, attributes: *const pthread_rwlockattr_t) -> c_int where is_shared(lock) => {
         settle(seats(name_of(lock)), 0);
+        settle(writers(name_of(lock)), 0);
+        // glibc's attributes begin with the kind.
+        settle(kind(name_of(lock)), if attributes.is_null() { 0 } else { attributes.cast::<u32>().read() });
         0
     };
     fn [pthread_rwlock_destroy](lock: *mut Lock) -> c_int where is_shared(lock) => 0;

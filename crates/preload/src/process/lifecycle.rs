@@ -159,6 +159,7 @@ fn outlive_threads(value: u64) -> ! {
     adopt_thread();
     ending::note_adopted();
     synchronisation::publish();
+    stalled::note_held();
     join::announce_mains_end(value);
     // Threads are numbered as they are created, so when all before a number have ended, none can take it.
     (1..).find(|&thread| join::await_worker(WorkerId(thread)) == Err(Refusal::NoSuchWorker));

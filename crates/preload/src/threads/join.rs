@@ -8,7 +8,7 @@ use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
 use crate::base::stop;
 use crate::synchronisation;
-use crate::synchronisation::synchronise;
+use crate::synchronisation::{synchronise, synchronise_until};
 use libc::{c_int, c_void, clockid_t, pthread_t, timespec};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
@@ -16,7 +16,7 @@ use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// How often a join with a deadline, or of `main`, looks whether the thread has ended.
+/// How often a join of `main` looks whether the thread has ended.
 const JOIN_POLL: Duration = Duration::from_millis(1);
 
 /// Whether `main` has called `pthread_exit`, and with what. Its worker stays, to end the job, so the registry cannot tell that.
@@ -47,11 +47,13 @@ fn is_running(worker: WorkerId) -> bool {
     runtime::call(Call::Alive(worker)) == Ok(Answer::Alive(true))
 }
 
-/// The thread may be waiting for what was just written. A publication would save open sections early.
+/// The thread may be waiting for what was just written, and its barriers must show what this one has saved.
 fn publish_before_waiting() {
     crate::atomics::kept::give_up();
     if runtime::inspect(|worker| worker.held().next().is_none()) {
         synchronisation::publish();
+    } else {
+        synchronisation::insist(Call::PublishAroundSections);
     }
 }
 
@@ -68,6 +70,16 @@ pub fn await_worker(worker: WorkerId) -> Outcome {
 fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
     if worker == MAIN || is_running(worker) {
         publish_before_waiting();
+    }
+    // The registry must know of a long wait, since a barrier may be waiting for a thread that has died.
+    if let Patience::Until(deadline) = patience {
+        let join = Call::Ask(Question::Join(worker));
+        while worker != MAIN
+            && !deadline.has_passed()
+            && synchronise_until(join.clone(), Some(deadline)) == Err(Refusal::Busy)
+        {
+            publish_before_waiting();
+        }
     }
     let polls = worker == MAIN || !matches!(patience, Patience::Endless);
     while worker != me() && polls && is_running(worker) {

@@ -121,6 +121,11 @@ impl Meshes {
         self.meshes.values_mut().for_each(|mesh| mesh.handle_tick(cx));
     }
 
+    /// The nodes of all its meshes.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.meshes.values().flat_map(|mesh| &mesh.nodes).copied()
+    }
+
     pub fn is_quiesced(&self) -> bool {
         self.quiesced.is_some()
     }

@@ -41,8 +41,9 @@ impl Seating {
         self.seats.get(&worker).map_or(&[], Vec::as_slice)
     }
 
-    /// The registry has let these workers of this node through a barrier together, which `is_sound` unless a death broke it.
-    pub fn pass(&mut self, barrier: Barrier, members: &[WorkerId], is_sound: bool, cx: &Context) {
+    /// The registry has let these workers of this node through a barrier together. They `may_seat` unless a death
+    /// broke it, or the next meeting needs a round.
+    pub fn pass(&mut self, barrier: Barrier, members: &[WorkerId], may_seat: bool, cx: &Context) {
         members.iter().for_each(|&worker| self.leave_closed(worker, &*cx.image));
         if self.histories.len() >= REMEMBERED_BARRIERS {
             self.histories.clear();
@@ -54,7 +55,7 @@ impl Seating {
             history.doubt = (4 * history.doubt + 4).min(MOST_DOUBT);
         }
         // With `--data`, what a barrier publishes must reach the disks before it returns.
-        history.is_seated = is_sound && history.local_meetings > history.doubt && cx.log_writer.is_none();
+        history.is_seated = may_seat && history.local_meetings > history.doubt && cx.log_writer.is_none();
         if history.is_seated {
             self.give(barrier, members, &*cx.image);
         }
@@ -87,8 +88,8 @@ impl Seating {
         self.of(worker).iter().for_each(|(_, seat)| seat.close(image));
     }
 
-    /// So must every team, once any worker has died. That one may have used their barriers too.
-    pub fn handle_death(&self, image: &dyn Image) {
+    /// So must every team, once any worker has died. That one may have used their barriers too. Likewise if they need rounds.
+    pub fn close_all(&self, image: &dyn Image) {
         self.members.keys().for_each(|seat| seat.close(image));
     }
 

@@ -18,7 +18,7 @@ use dead_bytes::DeadBytes;
 use lockclock_memory::{Block, Image, Page, Stamp};
 use pending_requests::PendingRequests;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// The engine's one unit of time, for all that waits in the hope of company.
@@ -101,6 +101,8 @@ pub(crate) struct Context {
     /// From the start of an epoch until the job is settled, if it has witnesses.
     pub unreported_fills: Option<Vec<ShardId>>,
     pub pending: PendingRequests,
+    /// The nodes with which this one had a mesh when the epoch began.
+    pub meshed: BTreeSet<NodeId>,
     /// A worker keeps its bias word for life, since it may look there at any time.
     pub bias_words: BTreeMap<WorkerId, BiasWord>,
 }
@@ -124,6 +126,7 @@ impl Context {
             loopback: VecDeque::new(),
             unreported_fills: None,
             pending: PendingRequests::default(),
+            meshed: BTreeSet::new(),
             bias_words: BTreeMap::new(),
         }
     }

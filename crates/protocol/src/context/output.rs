@@ -9,6 +9,7 @@ use lockclock_memory::Page;
 
 /// What a node asks of its driver.
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is the large one")]
 pub enum Event {
     /// Give this to a worker.
     Reply {

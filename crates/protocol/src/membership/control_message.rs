@@ -73,6 +73,8 @@ pub struct Heartbeat {
     pub deaf: u32,
     /// Whether the sender has a lease. Without one, its packets may be slow on every link.
     pub leased: bool,
+    /// The share of its heartbeats that other voters have lately left unanswered, in percent.
+    pub losses: u8,
     /// Machines from which the sender has had bulk packets since its last heartbeat.
     pub bulk_from: Vec<Machine>,
     /// Members that do not answer the sender on their links.

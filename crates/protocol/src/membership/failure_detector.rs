@@ -10,6 +10,10 @@ use super::control_message::{CONTROL_MESSAGE_ENTRIES, Heartbeat, Report};
 use super::timing::{HEARTBEAT_TICKS, LATE_TICKS, Timing};
 use crate::{Machine, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// How far apart paths may come back after an outage. Linux repeats a request for an address only once a second.
+const PATHS_RETURN: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 struct Watched {
@@ -20,6 +24,7 @@ struct Watched {
     steady: u32,
     promised: Option<Time>,
     resigned: bool,
+    losses: u8,
     out_of_reach: Vec<NodeId>,
 }
 
@@ -32,13 +37,24 @@ pub struct FailureDetector {
     members: BTreeMap<NodeId, Watched>,
     /// Machines that heartbeats since the last tick have shown to be sending or receiving bulk.
     hauling: BTreeSet<Machine>,
+    /// Ticks for which this voter has been without its lease, if it has ever had one, and for which it then accuses nobody.
+    unleased: Option<u32>,
+    grace: u32,
 }
 
 impl FailureDetector {
     pub fn new(timing: Timing, configuration: &Configuration, now: Time) -> Self {
         let members = configuration.view().nodes().map(|node| (node, Watched::default())).collect();
         let inherited = now + timing.promise;
-        Self { timing, generation: configuration.generation(), inherited, members, hauling: BTreeSet::new() }
+        Self {
+            timing,
+            generation: configuration.generation(),
+            inherited,
+            members,
+            hauling: BTreeSet::new(),
+            unleased: None,
+            grace: 0,
+        }
     }
 
     pub fn follow(&mut self, configuration: &Configuration, now: Time) {
@@ -58,6 +74,7 @@ impl FailureDetector {
         watched.promised = Some(now + self.timing.promise);
         watched.silence = watched.silence.min(heartbeat.deaf.saturating_sub(HEARTBEAT_TICKS + 1));
         watched.steady = if heartbeat.leased { watched.steady } else { 0 };
+        watched.losses = heartbeat.losses;
         watched.out_of_reach.clone_from(&heartbeat.out_of_reach);
         if !heartbeat.bulk_from.is_empty() {
             self.hauling.extend(&heartbeat.bulk_from);
@@ -87,8 +104,17 @@ impl FailureDetector {
     }
 
     /// A voter without a lease may itself be the one that is cut off, so it suspects nobody. When it has a lease
-    /// again, it gives the others half a timeout to be heard.
+    /// again, it gives the others a whole timeout to be heard, and more after a long outage.
     pub fn handle_tick(&mut self, leased: bool) {
+        self.grace = self.grace.saturating_sub(1);
+        match (leased, self.unleased) {
+            (true, Some(outage @ 1..)) => {
+                self.grace = self.timing.silence_ticks() + outage.min(self.timing.ticks_in(PATHS_RETURN));
+                self.unleased = Some(0);
+            }
+            (true, _) => self.unleased = Some(0),
+            (false, outage) => self.unleased = outage.map(|ticks| ticks.saturating_add(1)),
+        }
         let long = self.timing.silence_ticks() / 2;
         for watched in self.members.values_mut() {
             watched.silence = watched.silence.saturating_add(1).min(if leased { u32::MAX } else { long });
@@ -102,6 +128,11 @@ impl FailureDetector {
         self.members.get(&node).is_some_and(|watched| watched.silence < self.timing.silence_ticks() / 2)
     }
 
+    /// What a member last said of its own losses.
+    pub fn losses(&self, node: NodeId) -> u8 {
+        self.members.get(&node).map_or(0, |watched| watched.losses)
+    }
+
     /// Whether no member is close to being dropped. The voters change only then, because a new generation would delay
     /// the drop by a whole timeout.
     pub fn is_calm(&self) -> bool {
@@ -111,8 +142,10 @@ impl FailureDetector {
 
     pub fn report(&self, from: NodeId, configuration: &Configuration, now: Time) -> Report {
         let limit = self.timing.silence_ticks();
-        let silent =
-            self.members.iter().filter(|&(&node, it)| it.silence > limit && configuration.is_in(node));
+        let silent = self
+            .members
+            .iter()
+            .filter(|&(&node, it)| it.silence > limit && self.grace == 0 && configuration.is_in(node));
         let has_expired = |node: &NodeId| {
             let watched = &self.members[node];
             watched.resigned || (self.inherited <= now && watched.promised <= Some(now))

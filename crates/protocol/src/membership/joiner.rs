@@ -24,6 +24,9 @@ const PROMISE_LIFE: Duration = Duration::from_secs(5);
 /// How long slot 0 stays to tell the others that the job cannot be formed.
 const REFUSAL_LINGER: Duration = Duration::from_secs(1);
 
+/// The failure timeouts that a running job may need to give up this slot's last process.
+const VACANCY_TIMEOUTS: u32 = 2;
+
 /// How an attempt to join ends.
 #[derive(Debug)]
 pub enum Entry {
@@ -101,7 +104,9 @@ impl Joiner {
                 self.request_to_join(from, step);
             }
             ControlMessage::Running(formation, news) => {
-                self.running = Some(formation);
+                if self.running.replace(formation).is_none() {
+                    self.give_up_at = self.give_up_at + VACANCY_TIMEOUTS * step.timing.promise;
+                }
                 step.configuration.adopt(formation);
                 return self.catch_up(from, news, step);
             }
@@ -160,6 +165,7 @@ impl Joiner {
     fn why_not(&self, step: &Step) -> String {
         let (job, now, waited) = (step.configuration.job(), step.now, FORMATION_PATIENCE.as_secs());
         if self.running.is_some() {
+            let waited = (FORMATION_PATIENCE + VACANCY_TIMEOUTS * step.timing.promise).as_secs();
             return format!(
                 "the job is running, but did not let this machine back in within {waited} s: \
                  it has not given up the machine's last run yet, or has lost its majority"

@@ -15,6 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const FRESH_TICKS: u32 = 3;
 /// Ticks for which complaints and join requests are gathered, so that those with one cause start only one epoch.
 const GATHER_TICKS: u32 = 2 * HEARTBEAT_TICKS;
+/// A machine that misses fewer of the voters' answers is not blamed for that.
+const LOSSY_PERCENT: u8 = 25;
 
 #[derive(Debug)]
 struct Applicant {
@@ -34,12 +36,14 @@ pub struct LeaderPolicy {
     filled: BTreeSet<(Epoch, ShardId, NodeId)>,
     /// Ticks for which some pair of members has been reported cut off from each other.
     cut_ticks: u32,
+    /// The tick since which silent machines have been spared for their last copies.
+    spared_since: Option<u32>,
 }
 
 impl LeaderPolicy {
     pub fn new(me: NodeId, timing: Timing) -> Self {
         let (reports, applicants, filled) = Default::default();
-        Self { me, timing, ticks: 0, reports, applicants, filled, cut_ticks: 0 }
+        Self { me, timing, ticks: 0, reports, applicants, filled, cut_ticks: 0, spared_since: None }
     }
 
     pub fn handle_tick(&mut self) {
@@ -100,11 +104,20 @@ impl LeaderPolicy {
     }
 
     /// When a node is silent, all nodes of its machine are removed with it, unless the voter there is needed for a
-    /// majority.
-    fn revoke_silent(&self, configuration: &Configuration, detector: &FailureDetector) -> Option<ViewChange> {
+    /// majority. Machines that are silent together, and have every copy of some shard, are waited for as long as they would
+    /// wait for the voters: to drop them ends the job, and any one of them may be the one that comes back.
+    fn revoke_silent(
+        &mut self,
+        configuration: &Configuration,
+        detector: &FailureDetector,
+    ) -> Option<ViewChange> {
         let (mut doomed, silent) = (BTreeSet::new(), self.agreed(configuration, |report| &report.silent));
+        let spared = self.spare_last_copies(&silent, configuration, detector);
         for node in silent.into_iter().filter(|&node| configuration.is_in(node)) {
             let machine = configuration.job().machine_of_node(node);
+            if spared.contains(&machine) {
+                continue;
+            }
             let with_machine = configuration.nodes_on(machine).chain(doomed.clone()).collect();
             let alone = doomed.iter().copied().chain([node]).collect();
             let spared = [with_machine, alone].into_iter().find(|it| can_spare(it, configuration, detector));
@@ -113,7 +126,32 @@ impl LeaderPolicy {
         some(doomed.into_iter().filter(|&node| configuration.is_in(node)).collect()).map(ViewChange::Revoke)
     }
 
-    /// When machines reach the voters but not each other, the one that is cut off from the most others is removed.
+    fn spare_last_copies(
+        &mut self,
+        silent: &BTreeSet<NodeId>,
+        configuration: &Configuration,
+        detector: &FailureDetector,
+    ) -> BTreeSet<Machine> {
+        let job = configuration.job();
+        // A job with one copy has chosen to end with any machine that is silent for its timeout.
+        if silent.is_empty() || job.chain_length() == 1 {
+            self.spared_since = None;
+            return BTreeSet::new();
+        }
+        planted::bug!(LastCopiesDropped => return BTreeSet::new());
+        let unheard =
+            configuration.view().nodes().filter(|&node| silent.contains(&node) || !detector.hears(node));
+        let doubtful = BTreeSet::from_iter(unheard.map(|node| job.machine_of_node(node)));
+        let is_doubtful = |node| doubtful.contains(&job.machine_of_node(node)) || !configuration.is_in(node);
+        let holders = configuration.placement().last_holders(is_doubtful);
+        self.spared_since = (!holders.is_empty()).then(|| self.spared_since.unwrap_or(self.ticks));
+        let patience = self.timing.ticks_in(self.timing.patience - self.timing.promise);
+        let is_hopeless = self.spared_since.is_some_and(|since| self.ticks - since > patience);
+        holders.into_iter().filter(|_| !is_hopeless).map(|node| job.machine_of_node(node)).collect()
+    }
+
+    /// When machines reach the voters but not each other, the one that is cut off from the most others is removed, or else
+    /// the one that loses the most packets.
     /// One that has the last copy of a shard is spared, until it is plain that the network will not heal.
     fn revoke_cut(
         &mut self,
@@ -132,12 +170,21 @@ impl LeaderPolicy {
             cut_from.entry(one).or_default().insert(other);
             cut_from.entry(other).or_default().insert(one);
         }
+        // One pair does not say which end is at fault. Their links to third machines are being tried, and may yet.
+        let is_one_pair = cut_from.values().all(|others| others.len() == 1);
+        if is_one_pair && self.cut_ticks < GATHER_TICKS + self.timing.ticks_in(self.timing.promise / 2) {
+            return None;
+        }
         let is_hopeless = self.cut_ticks > self.timing.ticks_in(self.timing.patience);
         cut_from.retain(|&machine, _| {
             (is_hopeless || !configuration.placement().depends_on(machine))
                 && can_spare(&configuration.nodes_on(machine).collect(), configuration, detector)
         });
-        let (&machine, _) = cut_from.iter().max_by_key(|&(machine, others)| (others.len(), machine))?;
+        let losses =
+            |&machine: &Machine| configuration.nodes_on(machine).map(|node| detector.losses(node)).min();
+        let blame = |machine| losses(machine).filter(|&percent| percent >= LOSSY_PERCENT);
+        let (&machine, _) =
+            cut_from.iter().max_by_key(|&(machine, others)| (others.len(), blame(machine), machine))?;
         self.cut_ticks = 0;
         Some(ViewChange::Revoke(configuration.nodes_on(machine).collect()))
     }

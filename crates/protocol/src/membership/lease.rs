@@ -7,7 +7,7 @@
 
 use super::configuration::{Configuration, Generation};
 use super::control_message::Grant;
-use super::timing::Timing;
+use super::timing::{HEARTBEAT_TICKS, LATE_TICKS, Timing};
 use crate::{NodeId, Time};
 
 #[derive(Clone, Copy, Debug)]
@@ -25,20 +25,25 @@ pub struct Lease {
     generation: Generation,
     grantors: Vec<Grantor>,
     until: Time,
+    /// A moving average of the share of the other voters whose answers are overdue.
+    losses: f32,
 }
+
+/// The ticks over which that is averaged: about two timeouts.
+const LOSS_TICKS: f32 = 40.0;
 
 impl Lease {
     /// A lease that has not been granted yet.
     pub fn new(timing: Timing, configuration: &Configuration) -> Self {
         let grantors =
             configuration.voters().iter().map(|&voter| Grantor { voter, until: Time(0), deaf: 0 }).collect();
-        Self { timing, generation: configuration.generation(), grantors, until: Time(0) }
+        Self { timing, generation: configuration.generation(), grantors, until: Time(0), losses: 0.0 }
     }
 
     /// When the set of voters changes, the lease keeps its end, but only grants of the new generation can extend it.
     pub fn follow(&mut self, configuration: &Configuration) {
         if self.generation != configuration.generation() {
-            *self = Self { until: self.until, ..Self::new(self.timing, configuration) };
+            *self = Self { until: self.until, losses: self.losses, ..Self::new(self.timing, configuration) };
         }
     }
 
@@ -61,10 +66,24 @@ impl Lease {
         deaf
     }
 
-    pub fn handle_tick(&mut self) {
+    /// In percent.
+    pub fn losses(&self) -> u8 {
+        (100.0 * self.losses) as u8
+    }
+
+    pub fn handle_tick(&mut self, me: NodeId) {
+        let others = || self.grantors.iter().filter(|grantor| grantor.voter != me);
+        let overdue = others().filter(|grantor| grantor.deaf > HEARTBEAT_TICKS).count();
+        self.losses += (overdue as f32 / others().count().max(1) as f32 - self.losses) / LOSS_TICKS;
         for grantor in &mut self.grantors {
             grantor.deaf = grantor.deaf.saturating_add(1);
         }
+    }
+
+    /// Whether a majority has answered lately. A lease outlasts that by most of a failure timeout.
+    pub fn is_fresh(&self) -> bool {
+        self.grantors.iter().filter(|grantor| grantor.deaf <= 2 * LATE_TICKS).count()
+            > self.grantors.len() / 2
     }
 
     /// Each voter, with the ticks since it was last heard.

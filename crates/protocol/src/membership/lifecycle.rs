@@ -63,6 +63,11 @@ impl Membership {
         self.local_member().is_some_and(|local_member| local_member.is_leased(now))
     }
 
+    /// Whether a majority of the voters has answered this node lately.
+    pub fn is_in_touch(&self) -> bool {
+        self.local_member().is_some_and(LocalMember::is_in_touch)
+    }
+
     /// The voter that last claimed to lead.
     pub fn leader(&self) -> Option<NodeId> {
         self.local_member()?.leader()

@@ -30,6 +30,8 @@ pub struct LocalMember {
     retry: Duration,
     lease: Lease,
     ticks_unleased: u32,
+    /// Those of them since bulk last came. While it comes, the voters' answers may only be queued behind it.
+    ticks_stranded: u32,
     #[getset(get_copy = "pub")]
     leader: Option<NodeId>,
     /// The view changes that it has acted on.
@@ -53,6 +55,7 @@ impl LocalMember {
             retry: FIRST_RETRY,
             lease: Lease::new(timing, configuration),
             ticks_unleased: 0,
+            ticks_stranded: 0,
             leader: None,
             followed: configuration.view_changes().len(),
             out_of_reach: Vec::new(),
@@ -66,10 +69,14 @@ impl LocalMember {
         self.lease.holds(now)
     }
 
+    pub fn is_in_touch(&self) -> bool {
+        self.lease.is_fresh()
+    }
+
     /// Why it is time to give up, if it has been without a lease for too long.
     pub fn why_stranded(&self, step: &Step) -> Option<String> {
         let (job, patience) = (step.configuration.job(), step.timing.patience);
-        (self.ticks_unleased > step.timing.ticks_in(patience - step.timing.lease)).then(|| {
+        (self.ticks_stranded > step.timing.ticks_in(patience - step.timing.lease)).then(|| {
             let unheard = self.lease.voters().filter(|&(_, deaf)| deaf > LATE_TICKS);
             format!(
                 "lost {} for {} s, and so the majority that keeps the job together; unless only this machine \
@@ -106,7 +113,8 @@ impl LocalMember {
             _ => {}
         }
         self.ticks_unleased = if leased { 0 } else { self.ticks_unleased + 1 };
-        self.lease.handle_tick();
+        self.ticks_stranded = if leased { 0 } else { self.ticks_stranded + 1 };
+        self.lease.handle_tick(self.id);
         self.raft_group.iter_mut().for_each(|raft_group| raft_group.handle_tick());
         self.policy.iter_mut().for_each(LeaderPolicy::handle_tick);
         if let Some(detector) = &mut self.detector {
@@ -120,7 +128,9 @@ impl LocalMember {
         for (voter, deaf) in self.lease.voters() {
             self.heartbeat_to(voter, deaf, step);
         }
-        step.bulk_from.clear();
+        if !std::mem::take(&mut step.bulk_from).is_empty() {
+            self.ticks_stranded = 0;
+        }
         if self.lease.holds(step.now) {
             self.heartbeat_at = step.now + step.timing.heartbeat;
             self.retry = FIRST_RETRY;
@@ -144,6 +154,7 @@ impl LocalMember {
             sent: step.now,
             known: step.configuration.view_changes().len(),
             deaf,
+            losses: self.lease.losses(),
             leased: self.lease.holds(step.now),
             bulk_from: step.bulk_from.iter().copied().take(CONTROL_MESSAGE_ENTRIES).collect(),
             out_of_reach: self.out_of_reach.clone(),

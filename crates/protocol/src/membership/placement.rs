@@ -7,7 +7,7 @@
 use crate::types::job::Job;
 use crate::types::view::{Chain, Copy, View};
 use crate::{Epoch, Machine, NodeId, ShardId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The chains as they will be in the next epoch: the current ones, with the fills recorded since.
 #[derive(Clone, Debug, getset::Getters)]
@@ -96,6 +96,11 @@ impl Placement {
     /// Whether some shard's only filled copy is on `machine`.
     pub fn depends_on(&self, machine: Machine) -> bool {
         self.chains.iter().any(|chain| filled(chain).map(|node| self.job.machine_of_node(node)).eq([machine]))
+    }
+
+    /// The nodes that between them have every filled copy of some shard, among those that are `doubtful`.
+    pub fn last_holders(&self, is_doubtful: impl Fn(NodeId) -> bool) -> BTreeSet<NodeId> {
+        self.chains.iter().filter(|chain| filled(chain).all(&is_doubtful)).flat_map(filled).collect()
     }
 
     /// Removes the copies of all but `members`, which are in order, and starts new ones in their place.

@@ -5,7 +5,7 @@
 //! A worker's end is logged only after a round too. A rank's death may come first, but then no barrier is passed until
 //! after one. The coordinator keeps nothing that matters: a new epoch has a new one, and agents ask again.
 
-use crate::barrier::Planner;
+use crate::barrier::{Planner, Saves};
 use crate::context::{Context, TICK};
 use crate::registry::{Ask, Life, Registry};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
@@ -39,6 +39,13 @@ struct Waiting {
     meshes: Vec<(MeshId, NodeId)>,
 }
 
+impl Waiting {
+    fn has_barrier(&self) -> bool {
+        !self.meshes.is_empty()
+            || self.answers.iter().any(|(_, (.., it))| matches!(it, Ok(Answer::Passed { .. })))
+    }
+}
+
 struct Round {
     waiting: Waiting,
     /// The nodes that have yet to flush, and to write back after that.
@@ -60,6 +67,7 @@ pub(crate) struct Coordinator {
     /// Those of this epoch that the registry has yet to answer.
     arrivals: BTreeMap<WorkerId, Arrival>,
     planner: Planner,
+    saves: Saves,
     /// Barriers that have passed since the last round began. Now and then one is run, to move the low watermark on.
     roundless: u32,
     /// Whether a round has ended in this epoch, and since the last death that went ahead of one.
@@ -92,6 +100,7 @@ impl Coordinator {
             ToCoordinator::Arrival(arrival) => registry.find(arrival.worker).is_ok(),
             ToCoordinator::Flushed => self.round.as_ref().is_some_and(|round| round.unflushed > 0),
             ToCoordinator::RoundDone { .. } => self.round.as_ref().is_some_and(|round| round.unflushed == 0),
+            ToCoordinator::ExpectsSaves => matches!(self.saves, Saves::Announcing(_)),
             ToCoordinator::Heard | ToCoordinator::LastProgress(_) => {
                 self.farewells.is_some_and(|outstanding| outstanding > 0)
             }
@@ -120,6 +129,8 @@ impl Coordinator {
                 self.next.answers.push((from, (WorkerId::CHECKPOINTER, 0, Ok(Answer::Done))))
             }
             ToCoordinator::MeshWantsRound(mesh) => self.next.meshes.push((mesh, from)),
+            ToCoordinator::WantToSave => self.saves.handle_wish(cx),
+            ToCoordinator::ExpectsSaves => self.saves.handle_answer(cx),
             ToCoordinator::Stepped => self.roundless = cx.job.limits.barriers_per_round,
             ToCoordinator::MeshClosed { barrier, meetings } => self.planner.handle_closed(barrier, meetings),
             ToCoordinator::Recovered { lost } => {
@@ -215,9 +226,13 @@ impl Coordinator {
                 self.arrivals.remove(&worker);
                 // A round voids every copy of all that locks have written, so it is put off if nobody can join the dead.
                 // But one that is under way may yet seat a team, which would then never come for the next.
-                let goes_ahead =
-                    exit != Exit::Status(0) && cx.job.mode != Mode::Threads && self.round.is_none();
-                planted::bug!(DeathOvertakesRound => let goes_ahead = exit != Exit::Status(0));
+                // And whoever waits for bytes that the dead has held back must find them, if they were saved after all.
+                let holds_back = registry.workers[worker.0 as usize].holds_back;
+                planted::bug!(HeldBackBytesDieUnpublished => let holds_back = false);
+                let goes_ahead = exit != Exit::Status(0)
+                    && cx.job.mode != Mode::Threads
+                    && self.round.is_none()
+                    && !holds_back;
                 self.has_had_round &= !goes_ahead;
                 if goes_ahead { &mut self.asks } else { &mut self.next.deaths }.push(ask);
             }
@@ -276,9 +291,14 @@ impl Coordinator {
         if wanted && self.round.is_none() && !registry.ended {
             let waiting = std::mem::take(&mut self.next);
             self.roundless = 0;
-            let unflushed = if cx.flushes() { members } else { 0 };
+            let ends_saves = waiting.has_barrier() && self.saves.withdraw(cx);
+            let unflushed = if cx.flushes() || ends_saves { members } else { 0 };
             self.round = Some(Round { waiting, unflushed, outstanding: members, floor: Stamp(u64::MAX) });
-            let first = if unflushed > 0 { FromCoordinator::Flush } else { self.call_to_write_back(cx) };
+            let first = if unflushed > 0 {
+                FromCoordinator::Flush { ends_saves }
+            } else {
+                self.call_to_write_back(cx)
+            };
             cx.broadcast(&Message::FromCoordinator(first));
         }
     }
@@ -301,6 +321,7 @@ impl Coordinator {
         round.outstanding -= 1;
         if let Some(round) = self.round.take_if(|round| round.outstanding == 0) {
             self.has_had_round = true;
+            self.saves.end_round(cx);
             self.low_watermark = std::mem::replace(&mut self.floor, round.floor);
             answer(round.waiting.answers, cx);
             for (mesh, node) in round.waiting.meshes {

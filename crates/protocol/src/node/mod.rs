@@ -269,6 +269,7 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
             leader: self.membership.leader(),
             voters: configuration.voters().to_vec(),
             leased: self.membership.is_leased(self.now),
+            is_in_touch: self.membership.is_in_touch(),
         }
     }
 

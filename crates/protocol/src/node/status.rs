@@ -26,6 +26,8 @@ pub struct Status {
     pub voters: Vec<NodeId>,
     /// Whether this node held its lease when it was last driven.
     pub leased: bool,
+    /// Whether a majority of the voters has answered it lately.
+    pub is_in_touch: bool,
 }
 
 /// What a node has sent, before sealing and the network's own headers.

@@ -4,6 +4,9 @@
 //! see each other's writes, and all get `EOWNERDEAD` in the same phase. But a survivor may never come, so
 //! the coordinator's patience is limited, and once it has run out that barrier holds nobody any more. One that
 //! only lacks threads works again once enough have been created.
+//!
+//! A worker that dies before its first arrival is missed only when too few are left, or when all are blocked. A member that
+//! was blocked elsewhere may come after that. So that barrier fails in every later phase too, and none slips.
 
 use super::Registry;
 use crate::WorkerId;
@@ -21,6 +24,10 @@ struct Gathering {
     dead: usize,
     /// Patience ran out while too few workers were alive to fill it, and it has not been filled since.
     given_up: bool,
+    /// The job's deaths when it was set up. Those were not of its members.
+    earlier_deaths: usize,
+    /// How many workers the job had had when it last failed for lack of a stranger. It fails until there is a new one.
+    lacked_at: Option<usize>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,6 +36,13 @@ pub(super) struct Barriers {
     some: BTreeMap<Barrier, Gathering>,
     /// The barriers of some that have waiters.
     busy: BTreeSet<Barrier>,
+}
+
+impl Gathering {
+    /// Once all its users are known, the death of any other worker says nothing about who will come.
+    fn has_strangers(&self, barrier: Barrier) -> bool {
+        self.users.len() + self.dead < count(barrier)
+    }
 }
 
 impl Barriers {
@@ -84,6 +98,15 @@ impl Registry {
         some.values().chain([all]).all(is_sound) && busy.iter().all(|barrier| some.contains_key(barrier))
     }
 
+    pub(super) fn set_up(&mut self, barrier: Barrier) {
+        if barrier != Barrier::All && !self.barriers.some.contains_key(&barrier) {
+            self.barriers.forget_earlier(barrier);
+            self.barriers
+                .some
+                .insert(barrier, Gathering { earlier_deaths: self.deaths, ..Gathering::default() });
+        }
+    }
+
     pub(super) fn arrive(&mut self, worker: WorkerId, barrier: Barrier) {
         if barrier == Barrier::All {
             return self.barriers.all.waiting.push(worker);
@@ -96,7 +119,7 @@ impl Registry {
         gathering.users.insert(worker);
         self.barriers.busy.insert(barrier);
         if gathering.waiting.len() + gathering.dead >= count(barrier) {
-            let broken = gathering.dead > 0;
+            let broken = gathering.dead > 0 || gathering.lacked_at == Some(self.workers.len());
             self.complete(barrier, broken);
         }
     }
@@ -111,29 +134,54 @@ impl Registry {
             return;
         }
         let busy: Vec<Barrier> = self.barriers.busy.iter().copied().collect();
-        let gathered: usize = busy.iter().map(|barrier| self.barriers.some[barrier].waiting.len()).sum();
-        let stuck = gathered + self.barriers.all.waiting.len() + self.joining.len() >= self.living;
         let short = |barrier: &Barrier| {
             let gathering = &self.barriers.some[barrier];
             // More threads may yet be created, but there will be no more ranks.
             let too_few = job.mode != Mode::Threads && self.living < count(*barrier);
-            // Once all its users are known, the death of any other worker says nothing about who will come.
-            let has_strangers = gathering.users.len() + gathering.dead < count(*barrier);
-            let missing = if too_few && has_strangers { self.deaths } else { gathering.dead };
+            let missing =
+                if too_few && gathering.has_strangers(*barrier) { self.deaths } else { gathering.dead };
             gathering.waiting.len() + missing >= count(*barrier)
-                || (gathering.given_up && self.living < count(*barrier))
+                || gathering.given_up
+                    && (self.living < count(*barrier) || gathering.lacked_at == Some(self.workers.len()))
         };
         let mut broken: Vec<Barrier> = busy.iter().copied().filter(short).collect();
-        if broken.is_empty() && stuck {
-            broken = busy;
+        if broken.is_empty() && self.blocked() >= self.living {
+            broken = self.suspects();
+            broken.iter().for_each(|&barrier| self.note_lack(barrier));
         }
         broken.into_iter().for_each(|barrier| self.complete(barrier, true));
     }
 
-    /// The barriers whose waiters are sure to get `EOWNERDEAD`.
+    /// How many workers wait at barriers or in joins.
+    fn blocked(&self) -> usize {
+        let gathered: usize = self.barriers.busy.iter().map(|it| self.barriers.some[it].waiting.len()).sum();
+        gathered + self.barriers.all.waiting.len() + self.joining.len()
+    }
+
+    /// The barriers to break when all are blocked: those that are likeliest to be waiting for the dead. The waiters of the
+    /// others may well be waiting for theirs.
+    fn suspects(&self) -> Vec<Barrier> {
+        let suspicion = |barrier: &Barrier| match &self.barriers.some[barrier] {
+            it if it.dead > 0 || it.lacked_at == Some(self.workers.len()) => 3,
+            it if it.earlier_deaths >= self.deaths => 0,
+            it => 1 + u8::from(it.has_strangers(*barrier)),
+        };
+        let highest = self.barriers.busy.iter().map(suspicion).max();
+        self.barriers.busy.iter().copied().filter(|barrier| Some(suspicion(barrier)) == highest).collect()
+    }
+
+    fn note_lack(&mut self, barrier: Barrier) {
+        self.barriers.some.entry(barrier).and_modify(|it| it.lacked_at = Some(self.workers.len()));
+    }
+
+    /// The barriers whose waiters get `EOWNERDEAD`, unless that changes soon.
     pub(crate) fn doomed_barriers(&self) -> impl Iterator<Item = Barrier> {
-        let is_doomed = |barrier: &Barrier| {
-            self.deaths > 0 && (self.barriers.some[barrier].dead > 0 || self.living < count(*barrier))
+        let are_all_blocked = !self.asleep.is_empty() && self.blocked() + self.asleep.len() >= self.living;
+        let is_doomed = move |barrier: &Barrier| {
+            let gathering = &self.barriers.some[barrier];
+            gathering.dead > 0
+                || self.deaths > gathering.earlier_deaths && self.living < count(*barrier)
+                || self.deaths > 0 && are_all_blocked && gathering.has_strangers(*barrier)
         };
         self.barriers.busy.iter().copied().filter(is_doomed)
     }
@@ -145,6 +193,7 @@ impl Registry {
                 Gathering { dead: 0, given_up, .. } => *given_up = true,
                 Gathering { dead, .. } => *dead = count(barrier),
             }
+            self.note_lack(barrier);
             self.complete(barrier, true);
         }
     }

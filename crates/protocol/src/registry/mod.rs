@@ -41,6 +41,10 @@ pub enum Ask {
     GiveUp(Barrier),
     /// The job goes on from a checkpoint.
     Reinstate(Roster),
+    /// Whether a worker has long been waiting for a lock or a signal. Nodes say so only once there has been a death.
+    Asleep(WorkerId, bool),
+    /// As [`Question::SavedPrivately`], when the node has found that out.
+    SavedPrivately,
 }
 
 /// Something that every node is told, once and in order, and at once if it concerns that node.
@@ -60,6 +64,12 @@ pub enum Fact {
     MarkedScratch(Range<Page>),
     /// The job is over.
     Ended(Ending),
+    /// `main` has saved writes on pages that can be owned.
+    SavedPrivately,
+    /// A thread has ended while it held a mutex.
+    Orphan,
+    /// These pages are no longer scratch.
+    UnmarkedScratch(Range<Page>),
 }
 
 impl Fact {
@@ -103,6 +113,8 @@ pub(crate) struct Record {
     pub(crate) node: NodeId,
     pub(crate) life: Life,
     children: Vec<WorkerId>,
+    /// Others may wait for its writes without its locks.
+    pub(crate) holds_back: bool,
     /// The number of its last question, and the answer once there is one.
     pub(crate) asked: u64,
     pub(crate) verdict: Option<Verdict>,
@@ -114,8 +126,12 @@ pub struct Registry {
     pub(crate) workers: Vec<Record>,
     pub(crate) living: usize,
     pub(crate) deaths: usize,
-    /// A threads program that has not said so would go on with a dead thread's share missing.
+    /// A program that has not said so would go on with a dead worker's share missing.
     handles_deaths: bool,
+    has_private_saves: bool,
+    asleep: BTreeSet<WorkerId>,
+    /// The builds of the ranks' libraries.
+    libraries: BTreeMap<String, Vec<u8>>,
     regions: BTreeMap<(Term, String), (Address, u64)>,
     /// Bytes of the shared address space that have been dealt.
     dealt: u64,
@@ -167,19 +183,36 @@ impl Registry {
         }
         self.complete_barriers(job);
         if self.living == 0 {
-            let ending = self.failure.take().unwrap_or(Ending { status: 0, reason: None });
+            let ending = self.failure.take().or_else(|| self.unnoticed_death(job));
+            let ending = ending.unwrap_or(Ending { status: 0, reason: None });
             self.end(ending);
         }
         std::mem::take(&mut self.answered)
     }
 
+    /// The job's ending, if a rank has died and the program has never asked about deaths.
+    fn unnoticed_death(&self, job: &Job) -> Option<Ending> {
+        let died = |fact: &Fact| if let Fact::Died(death) = *fact { Some(death) } else { None };
+        let death = self.facts.iter().filter(|_| !self.handles_deaths).find_map(died)?;
+        let reason = format!(
+            "the job has failed, since {} died and no rank has called lockclock_alive() or lockclock_handles_deaths()",
+            job.name_of(death.worker)
+        );
+        Some(Ending { reason: Some(reason), ..ending_by(death, job) })
+    }
+
     /// Whether every worker that an ask would change exists.
     pub(crate) fn knows_workers_of(&self, ask: &Ask) -> bool {
         match ask {
-            Ask::Question(worker, ..) | Ask::Spawn(worker, ..) | Ask::Exit(worker, _) => {
-                self.find(*worker).is_ok()
-            }
-            Ask::Stop(_) | Ask::OutOfMemory(..) | Ask::GiveUp(_) | Ask::Reinstate(_) => true,
+            Ask::Question(worker, ..)
+            | Ask::Spawn(worker, ..)
+            | Ask::Exit(worker, _)
+            | Ask::Asleep(worker, _) => self.find(*worker).is_ok(),
+            Ask::Stop(_)
+            | Ask::OutOfMemory(..)
+            | Ask::GiveUp(_)
+            | Ask::Reinstate(_)
+            | Ask::SavedPrivately => true,
         }
     }
 
@@ -227,6 +260,11 @@ impl Registry {
                 }
             }
             Ask::Reinstate(roster) => self.reinstate(roster),
+            Ask::SavedPrivately => self.note_private_saves(),
+            Ask::Asleep(worker, true) if self.record(*worker).life == Life::Living => {
+                _ = self.asleep.insert(*worker)
+            }
+            Ask::Asleep(worker, _) => _ = self.asleep.remove(worker),
             Ask::GiveUp(barrier) => self.give_up_on(*barrier),
             Ask::Exit(worker, exit) => self.exit(*worker, *exit, job),
             Ask::Stop(reason) => self.end(Ending::failed(reason.clone())),
@@ -244,6 +282,12 @@ impl Registry {
         }
     }
 
+    fn note_private_saves(&mut self) {
+        if !std::mem::replace(&mut self.has_private_saves, true) {
+            self.facts.push(Fact::SavedPrivately);
+        }
+    }
+
     fn spawn(&mut self, creator: WorkerId, start: &[u8], node: NodeId) {
         let thread = self.add_worker(node);
         self.record(creator).children.push(thread);
@@ -257,7 +301,8 @@ impl Registry {
     }
 
     fn add_worker(&mut self, node: NodeId) -> WorkerId {
-        self.workers.push(Record { node, life: Life::Living, children: Vec::new(), asked: 0, verdict: None });
+        let (life, children) = (Life::Living, Vec::new());
+        self.workers.push(Record { node, life, children, holds_back: false, asked: 0, verdict: None });
         self.living += 1;
         WorkerId(self.workers.len() as u32 - 1)
     }
@@ -286,6 +331,32 @@ impl Registry {
             Question::Frontier => Ok(Answer::Address(Address(SHARED_BASE.0 + self.dealt))),
             Question::Allocated(bytes) => {
                 self.heap = self.heap.max(bytes);
+                Ok(Answer::Done)
+            }
+            Question::SavedPrivately => {
+                self.note_private_saves();
+                Ok(Answer::Done)
+            }
+            Question::NewBarrier(barrier) => {
+                self.set_up(barrier);
+                Ok(Answer::Done)
+            }
+            Question::Library { ref name, ref build } => {
+                let first = self.libraries.entry(name.clone()).or_insert_with(|| build.clone());
+                if first == build { Ok(Answer::Done) } else { Err(Refusal::WrongSize) }
+            }
+            Question::Orphan => {
+                self.facts.push(Fact::Orphan);
+                // After a round every node has the fact, so the mutex's next holder cannot miss it.
+                return self.answer(worker, Ok(Answer::Done), true);
+            }
+            Question::UnmarkScratch(ref pages) => {
+                self.facts.push(Fact::UnmarkedScratch(pages.clone()));
+                // After a round no node owns them, so their next user's bytes go to two machines.
+                return self.answer(worker, Ok(Answer::Done), true);
+            }
+            Question::HoldsBack => {
+                self.record(worker).holds_back = true;
                 Ok(Answer::Done)
             }
             Question::HandlesDeaths => {
@@ -399,6 +470,7 @@ impl Registry {
         self.record(worker).life = life;
         self.living -= 1;
         self.joining.remove(&worker);
+        self.asleep.remove(&worker);
         let outcome = match life {
             Life::Living => unreachable!("a worker retires by leaving or by dying"),
             Life::Left(value) => {
@@ -434,7 +506,7 @@ fn ending_by(death: Death, job: &Job) -> Ending {
     let status = match death.exit {
         Exit::Status(status) => status,
         Exit::Signal(signal) => signal.saturating_add(128),
-        Exit::MachineLost => Ending::FAILED,
+        Exit::MachineLost | Exit::Vanished => Ending::FAILED,
     };
     if death.exit == Exit::MachineLost && job.on_failure() == OnFailure::Stop {
         reason.push_str("; with --on-failure restart the job would have gone back to a checkpoint");

@@ -17,6 +17,7 @@ mod sender;
 mod signal;
 #[cfg(test)]
 mod tests;
+mod trials;
 
 pub use signal::Signal;
 
@@ -79,6 +80,8 @@ struct Link {
     ready: bool,
     /// The time of its entry in the heap of timers. Entries with other times are stale.
     alarm: Option<Time>,
+    /// It is stuck, and its [`trials`] have begun.
+    is_suspect: bool,
 }
 
 /// One node's links to all other members.
@@ -141,6 +144,7 @@ impl Links {
                 receiver: Receiver::default(),
                 ready: false,
                 alarm: None,
+                is_suspect: false,
             });
         }
     }
@@ -193,6 +197,8 @@ impl Links {
         match (Signal::decode(bytes), relay) {
             (None, _) => return self.handle_link_packet(from, relay, bytes, now, deliver),
             (Some(Signal::Detour { .. }), _) => return Err(Refusal::Malformed),
+            (Some(Signal::Stuck), _) if self.is_peer(from) => self.try_others(from),
+            (Some(Signal::Stuck), _) => {}
             (Some(Signal::Ping(sent)), _) => self.signal(from, relay, Signal::Pong(sent)),
             (Some(Signal::Pong(sent)), None) => self.paths.handle_pong(from, now - sent, &mut self.rtt),
             (Some(Signal::Pong(sent)), Some(relay)) => {
@@ -257,7 +263,15 @@ impl Links {
         }
         let is_new = packet.segment.is_some_and(|(sequence, _)| link.receiver.lacks(sequence));
         let acknowledged = link.sender.handle_ack(packet.ack, packet.flags, now, &mut self.rtt);
-        link.receiver.handle_packet(&packet, now, &mut self.rtt, |message| deliver(peer, message));
+        let mut is_trial = false;
+        link.receiver.handle_packet(&packet, now, &mut self.rtt, |message| match trials::kind_of(message) {
+            trials::Kind::Trial => is_trial = true,
+            trials::Kind::Echo => {}
+            trials::Kind::Other => deliver(peer, message),
+        });
+        if is_trial {
+            self.echo(peer);
+        }
         self.notified.remove(&from);
         self.wake(from);
         match (relay, acknowledged) {
@@ -281,6 +295,7 @@ impl Links {
             if let Some(link) = self.by_slot[slot.index()].as_mut().filter(|link| link.alarm == Some(at)) {
                 link.alarm = None;
                 link.sender.handle_timeout(now, &self.rtt);
+                self.suspect(slot);
                 self.wake(slot);
             }
         }

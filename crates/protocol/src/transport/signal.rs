@@ -22,6 +22,8 @@ pub enum Signal<'a> {
         /// The packet.
         packet: &'a [u8],
     },
+    /// The sender's link to the receiver is stuck, so both are to try their links to third machines.
+    Stuck,
 }
 
 impl<'a> Signal<'a> {

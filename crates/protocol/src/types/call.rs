@@ -16,6 +16,13 @@ pub enum Call {
         /// What it needed. A fault on a page that is present counts as a write.
         access: Access,
     },
+    /// Follows [`Answer::Watched`]: one instruction is about to use just these bytes, each range within a page. Waits while
+    /// another worker holds any of them back. Their pages can then be touched, until the next call of another kind.
+    Watch(Vec<(Range<Address>, Access)>),
+    /// The same for the runtime, which is handed nothing: it sees the bytes from before their sections, and never waits.
+    Glance(Vec<(Range<Address>, Access)>),
+    /// That instruction is over.
+    Watched,
     /// Takes a mutex. Gives up with [`Refusal::TimedOut`] once the worker is told of a deadline.
     Lock(LockId),
     /// Takes a mutex if it is free, else [`Refusal::Busy`].
@@ -42,9 +49,10 @@ pub enum Call {
         /// False for the runtime's own signals, as in [`Call::Wait`].
         publishes: bool,
     },
-    /// Saves the open sections so far, then passes on all that the worker wrote or was shown.
+    /// Passes on all that the worker wrote or was shown. Its open sections are saved so far, unless the job
+    /// [outlives](super::job::Job::outlives) it: then their writes are held back, and whoever uses those waits.
     Publish,
-    /// The same, but what is written under the locks that the worker holds stays in their sections.
+    /// For the runtime's own ends: the same, but it hands over nothing that is written in the open sections.
     PublishAroundSections,
     /// Saves what an unlock of this lock would, and publishes that too. The lock stays held.
     PublishSection(LockId),
@@ -121,12 +129,29 @@ pub enum Question {
     TryJoin(WorkerId),
     /// The node that a worker runs on. Answered by [`Answer::Node`].
     Locate(WorkerId),
-    /// Says that a threads program can go on without a thread that has died.
+    /// Says that the program can go on without a worker that has died.
     HandlesDeaths,
     /// Says that a threads program's heap has grown to so many bytes.
     Allocated(u64),
     /// Answered after a round, so that the worker is shown every write that had been saved, under any lock.
     Round,
+    /// Says that others may wait for this worker's writes without its locks. The page logic asks this by itself.
+    HoldsBack,
+    /// Says that a barrier has just been set up, so that earlier deaths were not of its members.
+    NewBarrier(Barrier),
+    /// Says that `main` has written under a lock that it did not really take, since no other thread could run.
+    SavedPrivately,
+    /// Says which build of a library a rank has. Refused with [`Refusal::WrongSize`] if another rank has another.
+    Library {
+        /// Its path.
+        name: String,
+        /// Its build ID.
+        build: Vec<u8>,
+    },
+    /// Says that a thread is ending while it holds a mutex, which later holders must then look up.
+    Orphan,
+    /// Takes back a [`Question::MarkScratch`], since these pages are being freed.
+    UnmarkScratch(Range<Page>),
 }
 
 /// What a creator says of a new thread.
@@ -177,6 +202,8 @@ pub enum Answer {
     Alive(bool),
     /// Where a worker runs.
     Node(NodeId),
+    /// The page that was touched is still absent, since each use of it needs a [`Call::Watch`].
+    Watched,
 }
 
 /// Why a call did not succeed. Each has a POSIX error.

@@ -97,6 +97,11 @@ impl Job {
         matches!(self.regime, Regime::OutliveWorkers(_))
     }
 
+    /// Whether what this worker has saved is still wanted after its death, so that only an unlock may save its sections.
+    pub fn outlives(&self, worker: WorkerId) -> bool {
+        self.outlives_workers() && (self.mode != Mode::Threads || worker.0 != 0)
+    }
+
     /// Whether an unlock returns while its save is still on the way.
     pub fn runs_ahead(&self) -> bool {
         self.regime == Regime::RunAhead
@@ -206,6 +211,9 @@ pub enum Exit {
     /// With its machine.
     #[display("was lost with its machine")]
     MachineLost,
+    /// With status 0, though the rank had used the job and had not left it.
+    #[display("ended without leaving the job, as when a script goes on after its program has been killed")]
+    Vanished,
 }
 
 fn signal_name(signal: i32) -> &'static str {

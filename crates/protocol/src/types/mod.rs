@@ -1,6 +1,7 @@
 //! What every other module speaks of: ids, the job and its limits, the view, and the calls that a program makes.
 
 pub mod bias;
+pub mod byte_set;
 pub mod call;
 pub(crate) mod ids;
 pub mod job;

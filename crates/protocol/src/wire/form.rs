@@ -1,8 +1,8 @@
 //! Whether a message makes sense in itself: no sum with its numbers overflows, and its parts agree.
 
 use super::{
-    Discarding, Fetched, FromCoordinator, LockUpdate, Message, Op, Piece, ReleaseBatch, Seq, ToCoordinator,
-    ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer,
+    Discarding, Fetched, FromCoordinator, HoldingBack, LockUpdate, Message, Op, Piece, ReleaseBatch, Seq,
+    ToCoordinator, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer,
 };
 use crate::registry::Ask;
 use crate::types::call::Question;
@@ -28,6 +28,9 @@ impl WellFormed for Message {
             Self::Discard(_, Discarding::Frozen(time) | Discarding::Thaw(time)) => time.is_well_formed(),
             Self::Reported { tombstones, .. } => {
                 tombstones.iter().all(|(pages, time)| pages.is_well_formed() && time.is_well_formed())
+            }
+            Self::HeldBack(_, HoldingBack::Changed(pages) | HoldingBack::All(pages)) => {
+                pages.iter().all(|(page, _)| page.is_well_formed())
             }
             Self::Witness { release, .. } => release.is_well_formed(),
             Self::Copy(_, message) => message.is_well_formed(),

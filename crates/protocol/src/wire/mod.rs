@@ -30,6 +30,7 @@ pub use page::{
 pub use purpose::Purpose;
 
 use crate::registry::{Ask, Fact};
+use crate::types::byte_set::ByteSet;
 use crate::types::call::{Barrier, Outcome};
 use crate::{CondId, Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Clock, Page, Stamp};
@@ -105,6 +106,19 @@ pub enum Message {
         /// So many of the oldest that you keep for me are saved by now.
         saved: u32,
     },
+    /// About the bytes that this worker holds back.
+    HeldBack(WorkerId, HoldingBack),
+}
+
+/// How every node learns which bytes a worker has handed over while they are still in its open sections.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HoldingBack {
+    /// From the worker's node: on these pages it is now these bytes.
+    Changed(Vec<(Page, ByteSet)>),
+    /// The same, and on other pages it is none.
+    All(Vec<(Page, ByteSet)>),
+    /// The answer to either.
+    Noted,
 }
 
 /// What a condition variable's home is to do. Each is answered by [`Message::Done`].
@@ -159,6 +173,10 @@ pub enum ToCoordinator {
     },
     /// A mesh, of which the sender is the first node, waits for a round that has yet to begin.
     MeshWantsRound(MeshId),
+    /// An unlock at the sender waits for [`FromCoordinator::MaySave`].
+    WantToSave,
+    /// In answer to [`FromCoordinator::ExpectSaves`].
+    ExpectsSaves,
 }
 
 /// A worker's arrival at a barrier.
@@ -201,14 +219,23 @@ pub enum FromCoordinator {
     Remember(Vec<(NodeId, u64)>),
     /// Every node knows that the job has ended.
     Dismiss,
-    /// With `--run-ahead`, a round begins with this: say when every section whose unlock has returned is saved.
-    Flush,
+    /// A round may begin with this: say when every section whose unlock has returned is saved.
+    Flush {
+        /// No more unlocks that have written may return, until [`Self::MaySave`].
+        ends_saves: bool,
+    },
     /// The team that is about to be answered is to meet by itself from now on.
     FoundMesh(Founding),
     /// Somebody waits at the registry for this mesh's barrier.
     CloseMesh(MeshId),
     /// The round that this mesh wanted is over.
     MeshHadRound(MeshId),
+    /// Have every barrier ask for a round, until [`Self::AllWrittenBack`].
+    ExpectSaves,
+    /// Every node does that, so unlocks that have written may return.
+    MaySave,
+    /// Every saved write is in its page.
+    AllWrittenBack,
 }
 
 impl Message {

@@ -46,7 +46,9 @@ impl Message {
                 | ToPageUser::Lent(_),
             ) => Purpose::Fetches,
             Self::LockHome(..) | Self::LockUser(..) => Purpose::Grants,
-            Self::PageHome(..) | Self::PageUser(..) | Self::Discard(..) => Purpose::Publications,
+            Self::PageHome(..) | Self::PageUser(..) | Self::Discard(..) | Self::HeldBack(..) => {
+                Purpose::Publications
+            }
             Self::WriteBack(..) | Self::Done(_) | Self::Interrupt(..) | Self::Interrupted(_) => {
                 Purpose::Publications
             }

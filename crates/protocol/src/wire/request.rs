@@ -5,6 +5,7 @@
 //! travels this way only as a [`Bypass`].
 
 use crate::types::bias::Bias;
+use crate::types::byte_set::ByteSet;
 use crate::types::call::{Access, Answer, Barrier, Outcome, Question};
 use crate::types::ids::Seat;
 use crate::wire::{Interruption, Mail, Peer};
@@ -96,14 +97,16 @@ pub enum Request {
     Mail(Peer, Mail),
     /// Answered only by mail: have every other worker give up its stale pages before its program goes on.
     Interrupt(Interruption),
-    /// Not answered: refuse my `Acquire`, `Sleep` or join, if it is still waiting.
+    /// Not answered: refuse my `Acquire`, `Sleep`, `AwaitBytes` or join, if it is still waiting.
     Cancel,
-    /// Not answered: a publishing mutex does not pass on what I wrote under another lock, which I still hold.
-    HeldBack {
-        /// The lock that keeps the writes.
-        outer: LockId,
-        /// The publishing mutex.
-        inner: LockId,
+    /// Tell every node that these are now the bytes of these pages which I hold back.
+    HoldBack(Vec<(Page, ByteSet)>),
+    /// Answer when no other worker holds any of these bytes back.
+    AwaitBytes {
+        /// Each lies within a page.
+        ranges: Vec<Range<Address>>,
+        /// False to be told at once whether their pages are free.
+        waits: bool,
     },
 }
 
@@ -118,6 +121,8 @@ pub struct Release {
     pub opened: Vec<Page>,
     /// Go on holding the lock.
     pub keep: bool,
+    /// What promise 4 demands for it.
+    pub promise: Promise,
     /// What becomes of the worker's unlocked writes.
     pub unlocked: Unlocked,
     /// The lock is biased to the worker, which does not wait for an answer.
@@ -130,8 +135,7 @@ pub struct Release {
 impl Request {
     /// Whether a [`Reply::Done`] answers it. If so, the worker has acted on the one before.
     pub fn is_answered(&self) -> bool {
-        !(self.is_posted()
-            || matches!(self, Self::Cancel | Self::Mail(..) | Self::Interrupt(_) | Self::HeldBack { .. }))
+        !(self.is_posted() || matches!(self, Self::Cancel | Self::Mail(..) | Self::Interrupt(_)))
     }
 
     /// Whether it can lie on the line until another request follows, or the node comes to collect it.
@@ -170,6 +174,10 @@ impl Request {
             Self::Fetch { address, .. } => address.page() < Page::END,
             Self::Rewrite { range, after } => range.end.page() < Page::END && *after <= LAST_STAMP,
             Self::Discard(pages) => pages.iter().all(super::WellFormed::is_well_formed),
+            Self::HoldBack(pages) => pages.iter().all(|&(page, _)| page < Page::END),
+            Self::AwaitBytes { ranges, .. } => ranges.iter().all(|Range { start, end }| {
+                start.page() < Page::END && start < end && *end <= start.page().next().start()
+            }),
             Self::Store(pages) => super::WellFormed::is_well_formed(pages),
             Self::Acquire { written, .. } => written.iter().all(|&(block, _)| block < Page::END.block()),
             Self::Release(Release { changes, opened, .. }) => {
@@ -179,6 +187,17 @@ impl Request {
             _ => true,
         }
     }
+}
+
+/// Which of a section's writes every barrier must show, once its release is answered.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Promise {
+    /// None, since the lock is the runtime's own or stays held.
+    None,
+    /// Whatever the node finds for this release.
+    IfChanged,
+    /// The section has written, perhaps in parts that were saved earlier.
+    Written,
 }
 
 /// What a release does about the writes that its worker made outside any lock.
@@ -259,6 +278,7 @@ pub enum WriteBack {
 
 /// From a node to one of its workers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every reply is the large one")]
 pub enum Reply {
     /// The answer to the outstanding request.
     Done(Done),
@@ -287,6 +307,9 @@ pub struct Done {
     pub stale: Vec<(Block, PageSet)>,
     /// Pages that it may still read, but no longer write.
     pub closed: Vec<(Block, PageSet)>,
+    /// Pages on which another worker holds bytes back, as far as that is news. In answer to [`Request::AwaitBytes`], any
+    /// page of that request which is not among them is free again.
+    pub held_back: Vec<Page>,
     /// Pages of the image that it may use from now on.
     pub granted: Vec<Grant>,
     /// Blocks that were costly to compare. The worker should close them when it publishes, and so learn if it writes there.
@@ -303,6 +326,8 @@ pub struct Done {
     pub bias: Option<Bias>,
     /// The lock granted is a publishing mutex.
     pub publishing: bool,
+    /// Some worker may have left a lock behind: it has died, or has ended while it held a mutex.
+    pub has_orphans: bool,
     /// Another node waits for the lock granted.
     pub awaited: bool,
     /// Which meetings of a barrier it stands for.

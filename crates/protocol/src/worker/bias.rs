@@ -47,7 +47,7 @@ impl Worker {
         if needs_stamps || !bias.word.take(bias.posted, memory.image()) {
             return false;
         }
-        self.writes.enter(lock, false);
+        self.writes.enter(lock, false, self.is_outlived);
         self.note_use(lock);
         true
     }

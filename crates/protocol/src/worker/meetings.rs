@@ -38,7 +38,11 @@ impl Meetings {
 impl Worker {
     /// Arrives at a barrier, on its seat if that can be.
     pub(super) fn meet(&mut self, barrier: Barrier, memory: &mut impl Memory) {
-        let seat = self.meetings.seats.iter().find(|seat| seat.0 == barrier && !self.writes.in_section());
+        // Where published bytes must outlive the node, its output could tell of them before they had left it.
+        let must_send = self.sections_stay_whole && self.has_written;
+        planted::bug!(SeatKeepsPublishedBytes => let must_send = false);
+        let may_sit = !self.writes.in_section() && !must_send;
+        let seat = self.meetings.seats.iter().find(|seat| seat.0 == barrier && may_sit);
         planted::bug!(SeatTakenAfterLock => self.meetings.has_only_stepped |= seat.is_some());
         let fate = match (barrier, seat) {
             (Barrier::At { count, .. }, Some((_, seat, _))) if self.meetings.has_only_stepped => {

@@ -12,12 +12,14 @@
 
 mod bias;
 mod copies;
+mod held_back;
 mod large;
 mod mappings;
 mod meetings;
 mod pages;
 mod pause;
 mod plan;
+mod watch;
 mod writes;
 
 pub use crate::barrier::seat::{Arrival, Seat};
@@ -25,7 +27,7 @@ pub use pause::{Redo, Resumption, Stance};
 
 use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question, Refusal};
 use crate::types::job::{Consistency, Job};
-use crate::wire::request::{Done, Release, Reply, Request, Unlocked, Within, WriteBack};
+use crate::wire::request::{Done, Promise, Release, Reply, Request, Unlocked, Within, WriteBack};
 use crate::{Limits, LockId, WorkerId};
 use copies::Copies;
 use lockclock_memory::{Block, Changes, Page, PageDiff, PageMap, PageSet, Stamp};
@@ -54,10 +56,13 @@ pub struct Worker {
     has_cache_limit: bool,
     /// Whether a section must stay whole even when an inner publishing mutex is unlocked.
     sections_stay_whole: bool,
-    has_held_back: bool,
     /// Whether it stores only to private copies, outside sections too.
     #[getset(get_copy = "pub")]
     keeps_stores_private: bool,
+    /// Whether the job [outlives](Job::outlives) this very worker.
+    is_outlived: bool,
+    held_back: held_back::HeldBack,
+    watch: watch::Watch,
     /// Whether it may store a [large] section in the image, and whether it has done so for the release that follows.
     may_store: bool,
     has_stored: bool,
@@ -93,6 +98,9 @@ pub struct Worker {
     /// Whether the worker's turn is near, at a lock that is on its node.
     #[getset(get_copy = "pub")]
     is_next: bool,
+    /// Whether some worker may have left a lock behind: it has died, or has ended while it held a mutex.
+    #[getset(get_copy = "pub")]
+    has_orphans: bool,
     requests: VecDeque<Request>,
 }
 
@@ -105,6 +113,7 @@ impl Worker {
             limits: job.limits,
             has_cache_limit: job.cache.is_some(),
             sections_stay_whole: job.outlives_workers(),
+            is_outlived: job.outlives(id),
             may_store: job.runs_ahead() && job.cache.is_none(),
             ..Self::default()
         }
@@ -114,6 +123,9 @@ impl Worker {
     pub fn begin(&mut self, call: Call, memory: &mut impl Memory) {
         assert!(self.outcome.is_none(), "a worker makes one call at a time");
         self.deadline_passed = false;
+        if !matches!(call, Call::Touch { .. }) {
+            self.end_pass(memory);
+        }
         self.outcome = Some(self.plan(call).map(|()| Answer::Done));
         self.advance(memory);
     }
@@ -135,7 +147,7 @@ impl Worker {
         }
     }
 
-    /// Gives up the `Lock`, `TryLock`, `Wait` or `Join` in progress, unless it has already succeeded.
+    /// Gives up the `Lock`, `TryLock`, `Wait`, `Watch` or `Join` in progress, unless it has already succeeded.
     pub fn handle_deadline(&mut self) {
         if !std::mem::replace(&mut self.deadline_passed, true) {
             self.cancel_if_late();
@@ -235,6 +247,7 @@ impl Worker {
     fn cancel_if_late(&mut self) {
         let may_end = |step: &Step| {
             matches!(step, Step::Sleep | Step::Acquire { timed: true, .. } | Step::Ask(Question::Join(_)))
+                || matches!(step, Step::Send(request) if matches!(**request, Request::AwaitBytes { .. }))
         };
         if self.deadline_passed && self.awaited.as_ref().is_some_and(may_end) {
             self.requests.push_back(Request::Cancel);
@@ -263,7 +276,8 @@ impl Worker {
             Step::Acquire { lock, wait, .. } => return self.acquire(lock, wait, memory),
             Step::Release { lock, ending } => return self.release(lock, ending, memory),
             Step::Rest => self.rest(memory),
-            Step::SaveOuter(inner) => self.save_outer(inner),
+            Step::HandOver(inner) => self.hand_over_sections(inner),
+            Step::Pass(ref uses) => self.pass(uses),
             Step::ForgetRepeated => self.writes.forget_repeated(),
             Step::PassOnTeam if self.meetings.must_publish => {
                 return self.publish(WriteBack::Nothing, memory);
@@ -300,12 +314,13 @@ impl Worker {
 
     fn finish(&mut self, step: &Step, mut done: Done, memory: &mut impl Memory) {
         self.time = self.time.max(done.time);
+        self.has_orphans |= done.has_orphans;
         // A refusal does not say which pages the posted releases have made stale.
         if !matches!(done.outcome, Err(Refusal::Busy | Refusal::TimedOut)) {
             self.writes.posted = Changes::default();
         }
         if let (&Step::Acquire { lock, .. }, Ok(_)) = (step, done.outcome) {
-            self.writes.enter(lock, done.publishing);
+            self.writes.enter(lock, done.publishing, self.is_outlived);
             if done.publishing && self.consistency == Consistency::Auto {
                 self.publishing.insert(lock);
             }
@@ -329,6 +344,10 @@ impl Worker {
             self.store_section(&std::mem::take(&mut done.predicted), memory);
         }
         self.take_grants(&done, memory);
+        self.follow_held_back(step, &done, memory);
+        if matches!(step, Step::Acquire { .. }) && self.writes.wants_stores() {
+            self.hide_watched(self.copies.pages(), memory);
+        }
         if step.shows_writes() {
             self.refresh_copies(memory);
         }
@@ -383,10 +402,16 @@ impl Worker {
     fn release(&mut self, lock: LockId, ending: Ending, memory: &mut impl Memory) -> Option<Request> {
         let keep = ending == Ending::Keep;
         let is_posted = !keep && self.may_post(lock, memory);
+        let promise = match ending {
+            Ending::Keep | Ending::UnlockOwn => Promise::None,
+            Ending::Unlock if self.writes.section(lock).is_some_and(|it| it.has_written) => Promise::Written,
+            Ending::Unlock => Promise::IfChanged,
+        };
         let (changes, opened) = self.writes.take_section(lock);
         if !changes.is_empty() {
             self.generation += 1;
         }
+        self.let_go_of_released();
         if self.writes.would_repeat(self.limits.repeated_bytes) {
             self.steps.push_front(Step::ForgetRepeated);
             self.steps.push_front(Step::Publish(None));
@@ -408,24 +433,21 @@ impl Worker {
             self.writes.posted.merge(&changes);
             self.steps.push_front(Step::Rest);
         }
-        let request =
-            Request::Release(Release { lock, changes, opened, keep, unlocked, is_posted, joined: 0 });
+        let request = Request::Release(Release {
+            lock,
+            changes,
+            opened,
+            keep,
+            promise,
+            unlocked,
+            is_posted,
+            joined: 0,
+        });
         if !is_posted {
             return Some(request);
         }
         self.requests.push_back(request);
         None
-    }
-
-    /// POSIX hands on all of a thread's writes with any unlock. Here that would save part of a section, which is
-    /// harmless only if the job ends with the section's owner.
-    fn save_outer(&mut self, inner: LockId) {
-        let Some(outer) = self.writes.unsaved_outside(inner) else { return };
-        if !self.sections_stay_whole {
-            self.steps.push_front(Step::Release { lock: outer, ending: Ending::Keep });
-        } else if !std::mem::replace(&mut self.has_held_back, true) {
-            self.requests.push_back(Request::HeldBack { outer, inner });
-        }
     }
 
     /// Asks for a publication, unless there is nothing to pass on.

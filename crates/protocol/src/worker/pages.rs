@@ -3,7 +3,7 @@
 use super::Worker;
 use super::mappings::CLOSED_TOGETHER;
 use super::plan::Step;
-use crate::types::call::{Access, Memory};
+use crate::types::call::{Access, Answer, Memory};
 use crate::wire::request::{Bypass, Done, Request};
 use lockclock_memory::{Address, Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, runs};
 use smallvec::SmallVec;
@@ -37,6 +37,10 @@ impl Worker {
         if self.copies.has(page) {
             return None;
         }
+        if self.is_watched(page) {
+            self.outcome = Some(Ok(Answer::Watched));
+            return None;
+        }
         let needs_copy = self.needs_copy(page, access, memory);
         if !self.mappings.allows(page, if needs_copy { Access::Read } else { access }) {
             self.steps.push_front(Step::Touch { address: at, access });
@@ -58,7 +62,8 @@ impl Worker {
             }
             return None;
         }
-        let own: Vec<Page> = self.writes.pages().chain(memory.unshareable()).collect();
+        let own: Vec<Page> =
+            self.writes.pages().chain(memory.unshareable()).chain(self.held_back_pages()).collect();
         let covered: Vec<_> = memory.ranges().collect();
         let eligible = |block: Block| {
             let inside = covered.iter().fold(PageSet::NONE, |all, range| all | block.part_of(range));
@@ -94,7 +99,7 @@ impl Worker {
     pub(super) fn copy(&mut self, block: Block, pages: PageSet, access: Access, memory: &mut impl Memory) {
         let covered = memory.ranges().fold(PageSet::NONE, |all, range| all | block.part_of(&range));
         let wanted = pages & covered & self.mappings.readable_in(block) & !self.copies.in_block(block);
-        for run in runs(block.pages(wanted)) {
+        for run in runs(block.pages(wanted & !self.watched_among(block, wanted))) {
             let pages = (run.start.0..run.end.0).map(|page| memory.image().busy_page(Page(page)));
             self.make_copies(run.start, &mut SmallVec::<[_; 1]>::from_iter(pages), access, memory);
         }
@@ -105,8 +110,8 @@ impl Worker {
         let &Bypass { page, offset, ref bytes } = bypass;
         let is_covered = memory.ranges().any(|range| range.contains(&page));
         let can_go = self.writes.in_section() && memory.unshareable().all(|other| other != page);
-        if is_covered && can_go && !self.copies.has(page) && self.copies.len() < self.limits.copies_for_loads
-        {
+        let is_wanted = !self.copies.has(page) && !self.is_watched(page);
+        if is_covered && can_go && is_wanted && self.copies.len() < self.limits.copies_for_loads {
             let mut whole = [[0; PAGE_SIZE]];
             whole[0][offset.into()..][..bytes.len()].copy_from_slice(bytes);
             self.make_copies(page, &mut whole, Access::Write, memory);
@@ -272,7 +277,7 @@ impl Worker {
         self.copies.within(pages.clone()).next().is_some() || self.mappings.has_mapped(pages.clone())
     }
 
-    fn shed_if_crowded(&mut self, memory: &mut impl Memory) {
+    pub(super) fn shed_if_crowded(&mut self, memory: &mut impl Memory) {
         if memory.crowded() {
             self.close(memory);
             self.compare(self.copies.pages(), memory);

@@ -37,8 +37,10 @@ pub(super) enum Step {
     },
     /// Follows a release that was posted.
     Rest,
-    /// Saves what was written under other locks and not under this publishing mutex, if the job allows that.
-    SaveOuter(LockId),
+    /// Saves the open sections so far or [holds their bytes back](super::held_back), but for this publishing mutex's.
+    HandOver(Option<LockId>),
+    /// Lets one instruction use [watched](super::watch) pages.
+    Pass(Vec<(Range<Address>, Access)>),
     /// Follows the publication that spares other sections the bytes of a large release.
     ForgetRepeated,
     /// Publishes what barriers on seats have shown only to this node.
@@ -74,7 +76,9 @@ impl Step {
     pub fn shows_writes(&self) -> bool {
         match self {
             Self::Acquire { .. } | Self::LeaveSeat(_) | Self::Arrive(_) | Self::Ask(_) => true,
-            Self::Send(request) => matches!(**request, Request::Alive(_) | Request::Rewrite { .. }),
+            Self::Send(request) => {
+                matches!(**request, Request::Alive(_) | Request::Rewrite { .. } | Request::AwaitBytes { .. })
+            }
             _ => false,
         }
     }
@@ -87,6 +91,9 @@ impl Worker {
                 let access = if self.mappings.is_mapped(address.page()) { Access::Write } else { access };
                 self.then(Step::Touch { address, access });
             }
+            Call::Watch(uses) => self.plan_watch(uses, true),
+            Call::Glance(uses) => self.plan_watch(uses, false),
+            Call::Watched => {}
             Call::Rewrite { range, after } => {
                 self.has_written = true;
                 self.mappings.note_written(range.start.page().block());
@@ -149,7 +156,7 @@ impl Worker {
     fn plan_unlock(&mut self, lock: LockId, publishing: bool, is_programs: bool) {
         self.steps.extend([Step::StoreSection, Step::Compare, Step::AgeCopies]);
         if publishing && is_programs {
-            self.then(Step::SaveOuter(lock));
+            self.then(Step::HandOver(Some(lock)));
         }
         if publishing {
             self.then(Step::Publish(Some(lock)));
@@ -183,7 +190,7 @@ impl Worker {
             if let Some(lock) = self.just_unlocked.take() {
                 self.then(Step::Ask(Question::Publishing(lock)));
                 self.plan_comparison();
-                self.steps.extend([Step::SaveOuter(lock), Step::Publish(Some(lock))]);
+                self.steps.extend([Step::HandOver(Some(lock)), Step::Publish(Some(lock))]);
             }
         }
         // With no mutex held, no unlock follows that would show the woken thread why it was woken.
@@ -202,11 +209,7 @@ impl Worker {
 
     fn plan_publication(&mut self, last: Step) {
         self.just_unlocked = None;
-        self.steps.extend([Step::Compare, Step::AgeCopies, Step::StoreUnlocked]);
-        // The oldest section has the writes of all, so it goes first and they are saved as one.
-        let held = self.writes.sections.iter();
-        self.steps.extend(held.map(|section| Step::Release { lock: section.lock, ending: Ending::Keep }));
-        self.then(last);
+        self.steps.extend([Step::Compare, Step::AgeCopies, Step::StoreUnlocked, Step::HandOver(None), last]);
     }
 
     fn plan_question(&mut self, question: Question) {

@@ -7,10 +7,14 @@
 
 use crate::LockId;
 use crate::types::shared::{Shared, are_same, change_all};
-use lockclock_memory::{Changes, Page, PageBytes, PageDiff};
+use lockclock_memory::{Address, Changes, Page, PageBytes, PageDiff, Stamp};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+
+/// The most instructions that are [watched](super::watch) in one inner section, so that a loop there loses a few tens of
+/// milliseconds and no more. After that its release takes whole words.
+const MOST_WATCHED: u32 = 2048;
 
 /// A lock that is held.
 pub(super) struct Section {
@@ -18,6 +22,12 @@ pub(super) struct Section {
     pub publishing: bool,
     /// Something was written while this was the innermost section, and no release has saved it.
     has_unsaved: bool,
+    /// Something was written while it was held.
+    pub has_written: bool,
+    /// How many more instructions may be watched while it is the innermost.
+    watches_left: u32,
+    /// It may have stored to other sections' bytes without changing them, and without being watched.
+    has_unseen_stores: bool,
     pages: Pages,
 }
 
@@ -52,8 +62,68 @@ impl Writes {
         !self.unlocked.is_empty() || !self.unreleased.is_empty()
     }
 
-    pub fn enter(&mut self, lock: LockId, publishing: bool) {
-        self.sections.push(Section { lock, publishing, has_unsaved: false, pages: Pages::new() });
+    /// Begins a section. If it `is_watched`, its release will have none of the others' bytes but those that it stores to.
+    pub fn enter(&mut self, lock: LockId, publishing: bool, is_watched: bool) {
+        let (watches_left, has_unseen_stores) = if is_watched { (MOST_WATCHED, false) } else { (0, true) };
+        let pages = Pages::new();
+        self.sections.push(Section {
+            lock,
+            publishing,
+            has_unsaved: false,
+            has_written: false,
+            watches_left,
+            has_unseen_stores,
+            pages,
+        });
+    }
+
+    pub fn wants_stores(&self) -> bool {
+        matches!(&self.sections[..], [_, .., innermost] if innermost.watches_left > 0)
+            && !self.unreleased.is_empty()
+    }
+
+    /// Whether each store to a page must be [noted](Self::note_store).
+    pub fn wants_stores_to(&self, page: Page) -> bool {
+        self.wants_stores() && self.outside(self.sections.last(), page).is_some()
+    }
+
+    /// An instruction will store to these bytes of a page. Those that outer sections have written are now the innermost's too.
+    pub fn note_store(&mut self, range: &Range<Address>, stamp: Stamp) {
+        planted::bug!(TornWord => return);
+        let page = range.start.page();
+        let Some(outer) = self.outside(self.sections.last(), page) else { return };
+        let (start, end) =
+            (range.start.offset(), range.start.offset() + (range.end.0 - range.start.0) as usize);
+        for (at, run) in outer.runs().filter(|&(at, run)| at < end && start < at + run.len()) {
+            let bytes = &run[start.saturating_sub(at)..run.len().min(end - at)];
+            self.bind(page, PageDiff::written(at.max(start), bytes, stamp));
+        }
+    }
+
+    pub fn count_watched(&mut self) {
+        if self.wants_stores()
+            && let Some(innermost) = self.sections.last_mut()
+        {
+            innermost.watches_left -= 1;
+            if innermost.watches_left == 0 {
+                self.sections.iter_mut().for_each(|section| section.has_unseen_stores = true);
+            }
+        }
+    }
+
+    /// A page's unreleased bytes that are not bound to a section, if there are any.
+    fn outside(&self, section: Option<&Section>, page: Page) -> Option<PageDiff> {
+        let mut diff = self.unreleased.get(page)?.clone();
+        if let Some(Some(bound)) = section.and_then(|section| section.pages.get(&page)) {
+            diff.drop_covered(bound);
+        }
+        (!diff.is_empty()).then_some(diff)
+    }
+
+    /// The unreleased bytes that the unlock of `lock` would leave.
+    pub fn unreleased_outside(&self, lock: Option<LockId>) -> impl Iterator<Item = (Page, PageDiff)> {
+        let section = self.sections.iter().find(|section| Some(section.lock) == lock);
+        self.unreleased.pages().filter_map(move |page| Some((page, self.outside(section, page)?)))
     }
 
     pub fn leave(&mut self, lock: LockId) {
@@ -84,6 +154,7 @@ impl Writes {
         }
         change_all(diffs, |earlier| _ = earlier.merge(&diff));
         self.unreleased.absorb(page, diff);
+        self.sections.iter_mut().for_each(|section| section.has_written = true);
     }
 
     /// Takes a page's unreleased bytes out of the only section.
@@ -103,14 +174,16 @@ impl Writes {
 
     /// Takes what a release of `lock` saves, and the pages that the section could have stored to.
     ///
-    /// That includes the other open sections' bytes in each word that it changes: if they are then
-    /// discarded, a counter is not left with one byte from each of two values.
+    /// If its stores were not all seen, that includes the other open sections' bytes in each word that it changes. Otherwise
+    /// the lock's next holder could find a counter with one byte from each of two values.
     pub fn take_section(&mut self, lock: LockId) -> (Changes, Vec<Page>) {
         for within in self.sections.iter_mut().skip_while(|section| section.lock != lock) {
             within.has_unsaved = false;
         }
-        let pages = std::mem::take(&mut self.section(lock).expect("the lock is held").pages);
-        let (opened, completions) = (pages.keys().copied().collect(), self.completions(&pages));
+        let section = self.section(lock).expect("the lock is held");
+        let (pages, takes_words) = (std::mem::take(&mut section.pages), section.has_unseen_stores);
+        let opened = pages.keys().copied().collect();
+        let completions = if takes_words { self.completions(&pages) } else { Changes::default() };
         let is_repeated = |(_, diff): &(&Page, &Shared<PageDiff>)| {
             diff.as_ref().is_some_and(|diff| Arc::strong_count(diff) > 1)
         };
@@ -205,7 +278,7 @@ impl Writes {
     }
 
     /// The earliest stamp of any byte that a release has yet to take.
-    pub fn oldest(&self) -> Option<lockclock_memory::Stamp> {
+    pub fn oldest(&self) -> Option<Stamp> {
         let diffs = self.sections.iter().flat_map(|section| section.pages.values().flatten());
         diffs.filter_map(|diff| diff.oldest()).min()
     }

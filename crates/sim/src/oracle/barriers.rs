@@ -64,6 +64,7 @@ impl Oracle {
         self.save_so_far(id);
         let mut brought = self.worker(id).known.clone();
         brought.learn(&self.published);
+        brought.learn(&self.promised);
         brought.learn(&self.worker(id).bequeathed);
         // A member can have heard of any other saved write only through a lock, a signal, a join or its creation.
         let worker = &mut self.workers[id.0 as usize];
@@ -131,6 +132,9 @@ impl Oracle {
         self.worker_mut(id).known.learn(&learnt);
         if is_local {
             self.confirm(id);
+            if self.outlives_workers {
+                self.published.learn(&self.workers[id.0 as usize].unlocked);
+            }
             let published = self.offer_private(id);
             let unlocked = published.among(|batch| self.history.batches[batch].locks.is_empty());
             self.worker_mut(id).owed.learn(&unlocked);

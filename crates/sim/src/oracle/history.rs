@@ -17,6 +17,8 @@ pub struct Batch {
     pub fate: Fate,
     /// An inner mutex that may or may not publish was unlocked while it was open.
     pub may_be_saved: bool,
+    /// It was held back, and its writer has died. Those who know of it may find it whole or absent.
+    pub is_in_doubt: bool,
 }
 
 impl Batch {
@@ -85,7 +87,7 @@ pub struct History {
 impl History {
     pub fn new_batch(&mut self, writer: WorkerId, locks: Vec<LockId>) -> BatchId {
         let fate = if locks.is_empty() { Fate::Private } else { Fate::Open };
-        self.batches.push(Batch { writer, locks, fate, may_be_saved: false });
+        self.batches.push(Batch { writer, locks, fate, may_be_saved: false, is_in_doubt: false });
         self.batches.len() - 1
     }
 
@@ -112,7 +114,11 @@ impl History {
 
     /// Whether a worker with this knowledge can use the byte without a race.
     pub fn is_settled(&self, at: Address, known: &Knowledge) -> bool {
-        self.writes(at).next().is_none_or(|latest| known.has(latest.batch))
+        self.writes(at).next().is_none_or(|latest| self.is_sure(latest.batch, known))
+    }
+
+    fn is_sure(&self, batch: BatchId, known: &Knowledge) -> bool {
+        known.has(batch) && !self.batches[batch].is_in_doubt
     }
 
     /// Checks a load within one page. Gives how many of its bytes were settled, or else the first that is wrong.
@@ -128,7 +134,7 @@ impl History {
                 return Err(at);
             } else {
                 let batch = self.writes_from(latest).next().map(|write| write.batch);
-                trusted = batch.filter(|&batch| known.has(batch));
+                trusted = batch.filter(|&batch| self.is_sure(batch, known));
                 settled += u64::from(trusted == batch);
             }
         }
@@ -140,7 +146,7 @@ impl History {
     fn allows(&self, latest: Option<u32>, known: &Knowledge, value: u8) -> bool {
         for write in self.writes_from(latest) {
             let matches = write.value.is_none_or(|written| written == value);
-            if known.has(write.batch) {
+            if self.is_sure(write.batch, known) {
                 return matches;
             }
             if matches && self.batches[write.batch].fate != Fate::Open {

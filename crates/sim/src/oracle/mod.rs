@@ -34,6 +34,8 @@ pub struct Oracle {
     consistency: Consistency,
     /// Whether sections stay whole even when an inner publishing mutex is unlocked.
     outlives_workers: bool,
+    /// Whether the job ends with its first worker all the same.
+    has_main: bool,
     /// Whether a worker that is cut off may go on with a lock that is biased to it. The job ends with that worker.
     run_ahead: bool,
     history: History,
@@ -45,6 +47,8 @@ pub struct Oracle {
     tries: Tries,
     /// Batches whose unlock has returned.
     saved: Knowledge,
+    /// Those of them that an unlock saved, and that every later barrier must show, unless unlocks run ahead.
+    promised: Knowledge,
     /// What completed publications have passed on: any later acquire shows it.
     published: Knowledge,
     /// Waiters that the signals so far may still wake.
@@ -73,6 +77,10 @@ struct Worker {
     open: Vec<BatchId>,
     /// All the batches that it has made outside any lock.
     unlocked: Knowledge,
+    /// Those that it has handed over while they were open. Whoever comes after that must wait for them.
+    held_back: Vec<BatchId>,
+    /// Those that its last unlock saved.
+    unlocking: Vec<BatchId>,
     /// The bytes whose value each open batch changed.
     changed: Vec<(BatchId, Address)>,
     /// The unlocked writes that barriers within its node have published to its team alone. Its next acquire publishes them to all.
@@ -131,6 +139,7 @@ impl Oracle {
         Self {
             consistency: job.consistency,
             outlives_workers: job.outlives_workers(),
+            has_main: job.mode == Mode::Threads,
             run_ahead: job.runs_ahead(),
             history: History::default(),
             workers: (0..workers).map(|_| Worker::default()).collect(),
@@ -140,6 +149,7 @@ impl Oracle {
             tenures: Tenures::default(),
             tries: Tries::default(),
             saved: Knowledge::default(),
+            promised: Knowledge::default(),
             published: Knowledge::default(),
             wakeups: BTreeMap::new(),
             regions: BTreeMap::new(),
@@ -157,6 +167,19 @@ impl Oracle {
 
     fn worker_mut(&mut self, id: WorkerId) -> &mut Worker {
         &mut self.workers[id.0 as usize]
+    }
+
+    /// Whether only an unlock may save the worker's sections.
+    fn is_outlived(&self, id: WorkerId) -> bool {
+        self.outlives_workers && !(self.has_main && id == WorkerId(0))
+    }
+
+    /// Whether another worker's open section has written any of these bytes.
+    pub fn is_in_others_section(&self, id: WorkerId, range: Range<Address>) -> bool {
+        let latest = addresses(range).filter_map(|at| self.history.writes(at).next());
+        latest
+            .map(|write| &self.history.batches[write.batch])
+            .any(|it| it.fate == Fate::Open && it.writer != id)
     }
 
     /// Whether the worker was killed or its node dropped. It may be running still.
@@ -224,7 +247,7 @@ impl Oracle {
         if self.is_dead(id) {
             return true;
         }
-        if !self.history.is_settled(at, &self.worker(id).known) {
+        if !self.may_change(id, at) {
             return false;
         }
         let latest = self.history.writes(at).next();
@@ -235,7 +258,12 @@ impl Oracle {
             return false;
         }
         let initialised = latest.is_some_and(|write| worker.private.contains(&write.batch));
-        if old != Some(value) || (initialised && !worker.held.is_empty()) {
+        // An inner section saves all that it stores to, even where an outer one has left the same value.
+        let is_outers = |batch: BatchId| {
+            worker.open.contains(&batch) && self.history.batches[batch].locks.len() < worker.held.len()
+        };
+        let overwrites = self.is_outlived(id) && latest.is_some_and(|write| is_outers(write.batch));
+        if old != Some(value) || overwrites || (initialised && !worker.held.is_empty()) {
             let batch = self.batch_of(id);
             self.history.record(at, batch, Some(value));
             if old != Some(value) {
@@ -245,10 +273,14 @@ impl Oracle {
         true
     }
 
+    fn may_change(&self, id: WorkerId, at: Address) -> bool {
+        self.history.is_settled(at, &self.worker(id).known)
+            && !self.is_in_others_section(id, at..Address(at.0 + 1))
+    }
+
     /// Takes `range` out of use until it is rewritten, if the worker could free it without a race.
     pub fn free(&mut self, id: WorkerId, range: Range<Address>) -> bool {
-        let known = &self.worker(id).known;
-        let usable = |at| self.history.is_settled(at, known);
+        let usable = |at| self.may_change(id, at);
         let allowed = !self.is_dead(id) && addresses(range.clone()).all(usable);
         if allowed {
             let known_to_nobody = self.history.new_batch(id, Vec::new());
@@ -389,6 +421,7 @@ impl Oracle {
             (&Call::TryLock(lock), Err(Refusal::Busy)) => self.try_failed(id, lock),
             (&Call::Unlock(lock), Ok(Answer::Done)) => {
                 self.confirm(id);
+                self.promise(id);
                 self.worker_mut(id).just_unlocked = Some(lock);
                 self.tally.sections += 1;
             }
@@ -423,7 +456,10 @@ impl Oracle {
                 assert_eq!(address, first, "region {name} has two addresses");
             }
             (Question::HandlesDeaths, Ok(Answer::Done)) => self.handles_deaths = true,
-            (Question::MarkScratch(_), Ok(Answer::Done)) => {}
+            (
+                Question::MarkScratch(_) | Question::UnmarkScratch(_) | Question::SavedPrivately,
+                Ok(Answer::Done),
+            ) => {}
             (Question::Spawn { .. }, Ok(Answer::Done)) => self.publish(id),
             (&Question::Child(_, index), Ok(Answer::Spawned(child))) => {
                 assert_eq!(child.0, index + 1, "threads are numbered in order");
@@ -520,6 +556,9 @@ impl Oracle {
     pub fn die(&mut self, id: WorkerId) {
         self.troubled = true;
         self.discard_sections(id);
+        for batch in std::mem::take(&mut self.worker_mut(id).held_back) {
+            self.history.batches[batch].is_in_doubt = !self.saved.has(batch);
+        }
         let life = &mut self.worker_mut(id).life;
         match *life {
             Life::Running => *life = Life::Dead { left: None },
@@ -532,6 +571,8 @@ impl Oracle {
     fn offer_private(&mut self, id: WorkerId) -> Knowledge {
         let worker = &mut self.workers[id.0 as usize];
         worker.private.drain(..).for_each(|batch| self.history.batches[batch].fate = Fate::Offered);
-        worker.known.without(&worker.open)
+        let kept =
+            Vec::from_iter(worker.open.iter().copied().filter(|batch| !worker.held_back.contains(batch)));
+        worker.known.without(&kept)
     }
 }

@@ -68,22 +68,33 @@ impl Oracle {
             for &lock in worker.held.keys().chain(&unlocked) {
                 self.locks.entry(lock).or_default().may_publish = true;
             }
-            if unlocked.is_some() && !self.outlives_workers {
+            if unlocked.is_some() && !self.is_outlived(id) {
                 self.offer_open(id);
             }
         }
     }
 
-    /// An inner publishing mutex first saves the sections so far, unless the job outlives its workers.
+    /// An inner publishing mutex first saves the sections so far, or holds them back.
     pub(super) fn save_outer(&mut self, id: WorkerId, inner: LockId, is_sure_to_publish: bool) {
         self.lock(inner).may_publish |= is_sure_to_publish;
-        if self.outlives_workers || self.bound_to(id, Some(inner)).len() == self.worker(id).open.len() {
+        if self.bound_to(id, Some(inner)).len() == self.worker(id).open.len() {
             return;
         }
         if is_sure_to_publish {
-            self.release(id, None);
-        } else if self.lock(inner).may_publish {
+            self.hand_over_sections(id);
+        } else if self.lock(inner).may_publish && !self.is_outlived(id) {
             self.offer_open(id);
+        }
+    }
+
+    /// Nothing but an unlock saves the section of a worker that the job outlives.
+    fn hand_over_sections(&mut self, id: WorkerId) {
+        if self.is_outlived(id) {
+            let worker = self.worker_mut(id);
+            worker.batch = None;
+            worker.held_back.extend(&worker.open);
+        } else {
+            self.release(id, None);
         }
     }
 
@@ -175,7 +186,7 @@ impl Oracle {
 
     /// Whether unlocking `lock`, or saving all sections if there is none, might save any write.
     pub fn has_writes(&self, id: WorkerId, lock: Option<LockId>) -> bool {
-        !self.bound_to(id, if self.outlives_workers { lock } else { None }).is_empty()
+        !self.bound_to(id, if self.is_outlived(id) { lock } else { None }).is_empty()
     }
 
     fn bound_to(&self, id: WorkerId, lock: Option<LockId>) -> Vec<BatchId> {
@@ -186,6 +197,7 @@ impl Oracle {
 
     pub(super) fn unlock(&mut self, id: WorkerId, lock: LockId, publishes: bool) {
         let release = self.release(id, Some(lock));
+        self.worker_mut(id).unlocking = self.releases[release].batches.clone();
         let mut passed_on = self.published.clone();
         if publishes {
             passed_on.learn(&self.offer_private(id));
@@ -205,7 +217,7 @@ impl Oracle {
 
     /// The start of a publication other than an unlock.
     pub(super) fn save_so_far(&mut self, id: WorkerId) {
-        self.release(id, None);
+        self.hand_over_sections(id);
         self.offer_private(id);
     }
 
@@ -215,7 +227,8 @@ impl Oracle {
         worker.batch = None;
         worker.open.retain(|batch| !batches.contains(batch));
         let changed: Vec<_> = worker.changed.extract_if(.., |(batch, _)| batches.contains(batch)).collect();
-        for outer in worker.open.clone() {
+        let outers = worker.open.clone();
+        for outer in if self.is_outlived(id) { Vec::new() } else { outers } {
             batches.extend(self.take_along(outer, changed.iter().map(|&(_, at)| at)));
         }
         batches.iter().for_each(|&batch| self.history.batches[batch].fate = Fate::Offered);
@@ -229,7 +242,7 @@ impl Oracle {
         release
     }
 
-    /// An outer section's bytes are saved with an inner one that changed the same 8-byte word. They move to a batch
+    /// If the job ends with its worker, an outer section's bytes are saved with an inner one that changed the same word. They move to a batch
     /// of their own, which is bound to the same locks as before.
     fn take_along(&mut self, outer: BatchId, changed: impl Iterator<Item = Address>) -> Option<BatchId> {
         let words: BTreeSet<u64> = changed.map(|at| at.0 & !7).collect();
@@ -263,8 +276,19 @@ impl Oracle {
             let maker = release.maker;
             assert!(release.state != State::Lost, "{id:?} went on from a release of {maker:?} that was lost");
             release.state = State::Saved;
-            release.batches.iter().for_each(|&batch| self.saved.add(batch));
+            for &batch in &release.batches {
+                self.saved.add(batch);
+                self.history.batches[batch].is_in_doubt = false;
+            }
             unconfirmed.append(&mut release.depends_on);
+        }
+    }
+
+    pub(super) fn promise(&mut self, id: WorkerId) {
+        for batch in
+            std::mem::take(&mut self.worker_mut(id).unlocking).into_iter().filter(|_| !self.run_ahead)
+        {
+            self.promised.add(batch);
         }
     }
 

@@ -16,12 +16,16 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 /// Faults for one access, beyond which it will never succeed.
 const MOST_FAULTS: u32 = 50;
 /// How often a waiter looks whether those it waits for are still alive.
 const VIGIL: Duration = Duration::from_millis(50);
+
+/// How long an access waits for held-back bytes before it asks whether it races with their section.
+const WATCH_PATIENCE: Duration = Duration::from_millis(100);
 
 /// How long a worker waits on a seat before it goes to the registry.
 const SEAT_PATIENCE: Duration = Duration::from_millis(200);
@@ -60,6 +64,8 @@ pub enum State {
     Relocking,
     /// An access faulted, for the n-th time.
     Faulting(Step, u32),
+    /// That was at a watched page, and it has named its bytes.
+    Watching(Step, u32),
     /// It has ended, perhaps while it waited for these pages.
     Gone(Vec<Page>),
 }
@@ -267,7 +273,12 @@ impl World {
 
     pub(super) fn deadline(&mut self, id: WorkerId, call: u64) {
         let process = &self.processes[&id];
-        let (State::Calling(_, patience), true) = (&process.state, process.calls == call) else { return };
+        let patience = match &process.state {
+            _ if process.calls != call => return,
+            State::Calling(_, patience) => patience,
+            State::Watching(..) => &Patience::Endless,
+            _ => return,
+        };
         if matches!(patience, Patience::WhileAlive(others) if !others.iter().any(|&other| self.oracle().may_be_dead(other)))
         {
             return self.agenda.after(VIGIL, Event::Deadline(id, call));
@@ -337,7 +348,11 @@ impl World {
 
     fn finish(&mut self, id: WorkerId, outcome: Outcome) {
         match std::mem::replace(&mut self.process(id).state, State::Running) {
-            State::Faulting(access, faults) => {
+            State::Faulting(access, faults) if outcome == Ok(Answer::Watched) => {
+                self.watch(id, access, faults)
+            }
+            State::Watching(access, faults) if outcome.is_err() => self.give_up_race(id, access, faults),
+            State::Faulting(access, faults) | State::Watching(access, faults) => {
                 assert!(outcome.is_ok(), "a fault of {id:?} ended with {outcome:?}");
                 self.access(id, access, faults);
             }
@@ -425,13 +440,27 @@ impl World {
         self.follow_up(id);
     }
 
+    fn watch(&mut self, id: WorkerId, step: Step, faults: u32) {
+        self.process(id).calls += 1;
+        self.set_deadline(id, &Patience::For(WATCH_PATIENCE));
+        self.begin(id, Call::Watch(vec![bytes_of(&step)]), State::Watching(step, faults));
+    }
+
+    /// A random program uses bytes of others' open sections, and those may be waiting for it. It then does without.
+    fn give_up_race(&mut self, id: WorkerId, step: Step, faults: u32) {
+        let (range, _) = bytes_of(&step);
+        if !(self.process(id).is_main && self.oracle().is_in_others_section(id, range)) {
+            return self.watch(id, step, faults);
+        }
+        if let Step::Load(_, length) = step {
+            self.process(id).thread.mailbox.loaded.set(vec![0; length]);
+        }
+        self.agenda.after(Duration::ZERO, Event::Resume(id));
+    }
+
     pub(super) fn access(&mut self, id: WorkerId, step: Step, faults: u32) {
         assert!(faults < MOST_FAULTS, "{id:?} faults for ever on {step:?}");
-        let (at, needed) = match step {
-            Step::Load(at, _) => (at, Access::Read),
-            Step::Store(at, _) => (at, Access::Write),
-            _ => unreachable!("{step:?} is no access"),
-        };
+        let (Range { start: at, .. }, needed) = bytes_of(&step);
         let process = self.processes.get_mut(&id).expect("the worker was started");
         let mut page = match process.memory.reach(at.page(), needed) {
             Ok(page) => page,
@@ -467,6 +496,16 @@ impl World {
             }
             _ => {}
         }
+        process.worker.begin(Call::Watched, &mut process.memory);
+        process.worker.poll_outcome().expect("it needs no answer").expect("it is never refused");
         self.agenda.after(Duration::ZERO, Event::Resume(id));
+    }
+}
+
+fn bytes_of(step: &Step) -> (Range<Address>, Access) {
+    match *step {
+        Step::Load(at, length) => (at..Address(at.0 + length as u64), Access::Read),
+        Step::Store(at, ref values) => (at..Address(at.0 + values.len() as u64), Access::Write),
+        _ => unreachable!("{step:?} is no access"),
     }
 }

@@ -9,6 +9,7 @@ mod found;
 mod golden;
 mod halos;
 mod handovers;
+mod held_back;
 mod large;
 mod loans;
 mod meshes;
@@ -17,6 +18,7 @@ mod nested;
 mod overtaking;
 #[cfg(feature = "planted-bugs")]
 mod planted_bugs;
+mod promises;
 mod races;
 mod restarts;
 mod seats;

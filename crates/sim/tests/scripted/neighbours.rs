@@ -4,7 +4,7 @@
 use crate::story::{Story, after, read, write};
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
 use lockclock_protocol::call::{Barrier, Call, Question, Refusal};
-use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::job::{Consistency, OnFailure};
 use lockclock_protocol::{Limits, WorkerId};
 use std::num::NonZeroU16;
 
@@ -13,13 +13,18 @@ const EITHER: [OnFailure; 2] = [OnFailure::Stop, OnFailure::Continue];
 #[test]
 pub fn what_a_seat_has_shown_is_published_before_a_lock_leaves_the_node() {
     for on_failure in EITHER {
-        let mut story = Story::in_pairs(on_failure);
+        // Under `auto` the mutex would pass those writes on by itself.
+        let mut story = Story::in_pairs_with(on_failure, |setup| setup.job.consistency = Consistency::Entry);
         let (x, flag) = (story.page_at(&[3, 0]), story.page_at(&[0, 3]));
         let lock = story.lock_at(&[0, 3], flag);
         story.seat(&[2, 3]);
         assert_eq!(story.gets(4, x), 0);
         story.sets(2, x, 1);
-        story.meet_on_seat(&[2, 3]);
+        if on_failure == OnFailure::Stop {
+            story.meet_on_seat(&[2, 3])
+        } else {
+            story.meet(&[2, 3])
+        }
         story.writes(3, lock, flag, 1);
         if on_failure == OnFailure::Continue {
             story.crash(1);
@@ -174,14 +179,14 @@ fn a_neighbour_never_sees_the_section_of_a_worker_that_is_killed_before_its_unlo
 }
 
 #[test]
-pub fn a_node_publishes_for_a_worker_that_is_killed_at_its_seat() {
+fn what_a_worker_wrote_before_its_last_barrier_outlives_its_death_at_the_next() {
     let mut story = Story::in_pairs(OnFailure::Continue);
     let (x, flag) = (story.page_at(&[3, 0]), story.page_at(&[0, 3]));
     let (lock, barrier) = (story.lock_at(&[0, 3], flag), crate::story::barrier_of(&[2, 3]));
     story.seat(&[2, 3]);
     assert_eq!(story.gets(4, x), 0);
     story.sets(2, x, 1);
-    story.meet_on_seat(&[2, 3]);
+    story.meet(&[2, 3]);
     story.blocks(2, async move |t| t.ask(Question::Barrier(barrier)).await);
     story.world.kill(WorkerId(2));
     story.settle();

@@ -1,6 +1,6 @@
 //! What an inner publishing mutex does with writes made under an outer lock.
 
-use crate::story::{Story, after};
+use crate::story::{Story, after, read};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::{Consistency, OnFailure};
 
@@ -18,12 +18,13 @@ fn handed_over(on_failure: OnFailure, consistency: Consistency) -> u64 {
         t.lock(inner).await;
         t.unlock(inner).await;
     });
-    let found = story.reads(2, inner, item);
-    if on_failure == OnFailure::Continue {
-        story.world.kill(WorkerId(1));
-        assert_eq!(story.reads(2, outer, item), 0, "the dead worker's section is discarded");
+    if on_failure == OnFailure::Stop {
+        return story.reads(2, inner, item);
     }
-    found
+    let reading = story.blocks(2, async move |t| read(&t, inner, item).await);
+    story.world.kill(WorkerId(1));
+    assert_eq!(story.reads(3, outer, item), 0, "the dead worker's section is discarded");
+    story.finishes(reading)
 }
 
 #[test]

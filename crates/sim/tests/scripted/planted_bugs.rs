@@ -15,21 +15,30 @@ use crate::ahead::*;
 use crate::conditions::*;
 use crate::discards::*;
 use crate::handovers::*;
+use crate::held_back::*;
 use crate::large::*;
 use crate::loans::*;
 use crate::meshes::*;
 use crate::neighbours::*;
 use crate::overtaking::*;
+use crate::promises::*;
 use crate::races::*;
 use crate::restarts::*;
 use crate::seats::*;
 use crate::sharing::*;
 use crate::spills::*;
-use crate::teams::*;
 use crate::tenure::*;
 use crate::witnesses::*;
 
 catches! {
+    outsiders_save: SavedBehindBarriers by a_barrier_of_some_shows_what_an_outsider_has_saved,
+    last_copies: LastCopiesDropped by a_split_that_parts_both_copies_from_the_voters_is_waited_out,
+    idle_owner: IdleNodeKeepsSavedPage by a_node_that_falls_idle_sends_home_the_pages_that_it_took_over,
+    seated_bytes: SeatKeepsPublishedBytes by what_a_team_on_one_node_has_published_outlives_that_node,
+    held_back_read: HeldBackBytesRead by a_reader_waits_for_the_unlock_but_not_for_a_neighbour,
+    held_back_on_a_seat: SeatHidesHeldBackBytes by the_word_of_them_passes_through_a_seat,
+    held_back_by_the_dead: HeldBackBytesDieUnpublished by a_reader_finds_what_was_saved_just_before_its_holder_died,
+    torn_word: TornWord by an_inner_unlock_saves_what_it_stored_to_and_no_neighbour_in_the_word,
     stale_bias: BiasHidesStalePages by an_acquire_of_a_biased_lock_shows_what_has_been_published,
     missed_post: FlushMissesPostedReleases by a_round_waits_for_a_posted_release_whose_page_has_yet_to_get_home,
     half_stored: HalfStoredSectionFreed by a_lock_whose_holder_dies_with_its_section_half_stored_is_never_granted,
@@ -49,8 +58,6 @@ catches! {
     late_stamp: SharersWritesStampedLate by a_section_overwrites_what_its_worker_stored_to_another_node_s_page,
     forgotten_sharers: HeirForgetsSharers by a_page_moves_with_its_readers_once_its_owner_has_long_stopped_writing_it,
     hasty_offer: OfferedUnderAWriter by a_page_stays_with_an_owner_that_is_still_writing_it,
-    dead_member: DeadTeamNotPublished by a_node_publishes_for_a_worker_that_is_killed_at_its_seat,
-    early_death: DeathOvertakesRound by a_team_that_is_seated_after_a_death_sees_what_the_dead_saved_during_its_round,
     frameless_fetch: FetchOutlivesItsFrame by an_owner_s_admission_may_overtake_a_fetch_that_brings_only_what_a_frame_lacked,
     lost_diff: LentWithoutLostDiff by a_page_is_not_lent_without_the_diff_that_died_with_its_writer,
     lost_marker: DeadWritersMarkerSkipped by an_owner_does_not_pass_a_barrier_without_the_diff_that_died_with_its_writer,

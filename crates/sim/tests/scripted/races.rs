@@ -3,6 +3,7 @@
 use crate::story::{Story, after, barrier_of, read, write};
 use lockclock_memory::Address;
 use lockclock_protocol::call::{Answer, Call, Question};
+use lockclock_protocol::job::Regime;
 use lockclock_protocol::{ShardId, WorkerId};
 use lockclock_sim::program::Thread;
 
@@ -197,9 +198,10 @@ fn the_root_of_a_barrier_dies_having_answered_some_waiters() {
 
 #[test]
 fn a_team_sees_an_outsider_s_write_that_a_member_has_heard_of_through_another_lock() {
-    let mut story = Story::new(4, 4);
-    let x = story.page_at(&[1, 2]);
-    let (lock, other) = (story.lock_at(&[2, 3], x), story.lock_at(&[3, 2], x));
+    // Where an unlock waits to be saved, it also waits for the coordinator, and every barrier then shows it.
+    let mut story = Story::with(4, 4, |setup| (setup.job.regime, setup.mortal) = (Regime::RunAhead, false));
+    let x = story.page_at(&[1]);
+    let (lock, other) = (story.lock_at(&[2], x), story.lock_at(&[3], x));
     assert_eq!(story.does(1, async move |t| t.get(x).await), 0);
     (0..4).for_each(|_| story.meet(&[1]));
     story.cut(3, 0);

@@ -3,6 +3,7 @@
 use lockclock_memory::{Address, BLOCK_PAGES, Block, PAGE_SIZE, Page};
 use lockclock_protocol::call::{Answer, Barrier, Call, Question};
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure, SHARED_BASE};
+use lockclock_protocol::membership::STRANDED_PATIENCE;
 use lockclock_protocol::node::engine::Counters;
 use lockclock_protocol::types::view::View;
 use lockclock_protocol::{LockId, Machine, ShardId, WorkerId};
@@ -248,6 +249,8 @@ impl Story {
 
     /// Why the job stopped.
     pub fn stops(&mut self) -> String {
+        // Silent machines that have the last copies are first waited for.
+        self.world.run_until(STRANDED_PATIENCE, |world| world.ending().is_some());
         self.until("the job stops", |world| world.ending().is_some());
         let ending = self.world.ending().expect("it has stopped");
         assert_ne!(ending.status, 0);

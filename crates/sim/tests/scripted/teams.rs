@@ -190,7 +190,7 @@ fn what_a_team_has_published_is_not_lost_with_a_token() {
 }
 
 #[test]
-fn a_seated_team_comes_to_own_only_what_it_has_marked() {
+fn a_team_on_one_node_comes_to_own_only_what_it_has_marked() {
     let mut story = Story::in_pairs(OnFailure::Continue);
     let (marked, other) = (story.page_at(&[3]), story.page_at(&[4]));
     story.marks(2, marked);
@@ -201,7 +201,7 @@ fn a_seated_team_comes_to_own_only_what_it_has_marked() {
             t.set(other, step).await;
         });
         story.settle();
-        story.meet_on_seat(&[2, 3]);
+        story.meet(&[2, 3]);
     }
 
     assert_eq!(story.total(|it| it.pages_claimed), 1);
@@ -245,7 +245,7 @@ fn a_rank_s_death_needs_no_round_until_a_team_meets() {
 }
 
 #[test]
-pub fn a_team_that_is_seated_after_a_death_sees_what_the_dead_saved_during_its_round() {
+fn a_team_that_is_seated_after_a_death_sees_what_the_dead_saved_during_its_round() {
     let mut story = Story::in_pairs(OnFailure::Continue);
     let (x, y) = (story.page_at(&[1]), story.page_at(&[2]));
     let (lock, other) = (story.lock_at(&[3], x), story.lock_at(&[1], y));

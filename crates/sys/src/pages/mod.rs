@@ -78,6 +78,11 @@ impl Pages {
         Ok(pages)
     }
 
+    /// Whether `userfaultfd` is what makes pages absent.
+    pub fn has_userfault(&self) -> bool {
+        self.userfault.is_some()
+    }
+
     /// The ranges.
     pub fn ranges(&self) -> &[Range<Page>] {
         &self.ranges

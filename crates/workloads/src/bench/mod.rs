@@ -129,6 +129,7 @@ pub fn run(settings: &Settings) -> Result<Option<Report>, Error> {
     };
     let rounds = Rounds::open()?;
     let window = Window::agree(settings, &mut tally)?;
+    lockclock::handles_deaths();
     let meter = (lockclock::rank() == 0).then(|| Meter::start(window));
 
     let mut sections = Sections::new(settings, guarded, window);

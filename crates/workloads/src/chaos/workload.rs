@@ -53,6 +53,7 @@ pub struct Workload {
 impl Workload {
     /// Does one rank's part, to the end.
     pub fn work(&self) -> Step {
+        lockclock::handles_deaths();
         let (rank, ranks) = (lockclock::rank(), lockclock::ranks());
         let first_worker = u32::from(self.run) * WORKERS_PER_RUN;
         let recorder = Recorder::create(&self.records, first_worker + rank)?;

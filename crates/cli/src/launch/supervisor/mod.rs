@@ -290,7 +290,18 @@ impl<'a> Supervisor<'a> {
             Notice::Died(death) => self.announce_death(death),
             Notice::Changed { lost, joined } => self.handle_change(&lost, &joined),
             Notice::Snapshot(snapshot) => {
-                self.formed |= snapshot.slot == slot && snapshot.status.id.is_some();
+                if snapshot.slot == slot
+                    && snapshot.status.id.is_some()
+                    && !std::mem::replace(&mut self.formed, true)
+                {
+                    // A machine that rejoins is not told of those that were dropped before.
+                    let is_vacant = |slot: &Slot| snapshot.status.nodes.iter().all(|node| node.slot != *slot);
+                    let has_rejoined =
+                        snapshot.status.id.is_some_and(|id| self.setting.job.generation_of(id) > 0);
+                    self.lost.extend(
+                        (0..self.setting.job.slots()).map(Slot).filter(|it| has_rejoined && is_vacant(it)),
+                    );
+                }
                 self.survey.record(*snapshot);
             }
             Notice::Warning(text) => self.warn("", self.summarizer.names.within(&text)),
@@ -407,9 +418,13 @@ impl<'a> Supervisor<'a> {
 
     /// Ends the job everywhere, for a reason that only the launcher can see.
     fn stop(&mut self, reason: String) {
+        self.stop_by(Order::Stop, reason);
+    }
+
+    fn stop_by(&mut self, order: fn(Ending) -> Order, reason: String) {
         warn!(reason, "stopping the job");
         let ending = Ending { status: Ending::FAILED, reason: Some(reason) };
-        let order = Order::Stop(ending.clone());
+        let order = order(ending.clone());
         self.survey.living().into_iter().for_each(|slot| self.nodes.order(slot, &order));
         self.end(ending);
     }
@@ -454,7 +469,7 @@ impl<'a> Supervisor<'a> {
             }
         } else {
             match self.forming.observe(self.setting, self.summarizer.addresses(), &self.survey) {
-                Some(Obstacle::Lasting(reason)) => self.stop(reason),
+                Some(Obstacle::Lasting(reason)) => self.stop_by(Order::GiveUp, reason),
                 Some(Obstacle::Passing(remark)) => self.warn("", remark),
                 None => {}
             }

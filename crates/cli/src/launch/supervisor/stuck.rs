@@ -35,7 +35,7 @@ pub struct DeadlockDetector {
 fn is_blocked(worker: &WorkerState) -> bool {
     let on_others = matches!(
         worker.waits,
-        Some((Wait::Lock(_) | Wait::Signal(_) | Wait::Barrier | Wait::Join(_) | Wait::Leave, waited)) if waited >= LONG_WAIT
+        Some((Wait::Lock(_) | Wait::Signal(_) | Wait::Barrier | Wait::Join(_) | Wait::HeldBack(_) | Wait::Leave, waited)) if waited >= LONG_WAIT
     );
     on_others && !worker.has_deadline
 }

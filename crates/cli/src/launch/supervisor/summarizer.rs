@@ -95,7 +95,11 @@ impl<'a> Summarizer<'a> {
             address: self.addresses[usize::from(slot.0)].to_string(),
             pid: snapshot.map(|snapshot| snapshot.pid),
             state,
-            responding: known.answered && state != State::Down && own_id == member.map(|member| member.id),
+            // A launcher may reach a node that the job's own network does not.
+            responding: known.answered
+                && snapshot.is_some_and(|it| it.status.is_in_touch || own_id.is_none())
+                && state != State::Down
+                && own_id == member.map(|member| member.id),
             voter: status.zip(member).is_some_and(|(status, member)| status.voters.contains(&member.id)),
             workers: workers.map(|worker| worker.pid).collect(),
             sections: snapshot.map_or(0, |snapshot| snapshot.figures.sections),
@@ -137,6 +141,11 @@ impl<'a> Summarizer<'a> {
             Wait::Signal(cond) => format!("on condition variable {}", self.names.of(cond.0)),
             Wait::Barrier => "at a barrier".into(),
             Wait::Join(thread) => format!("for {} to end", self.setting.worker(thread)),
+            Wait::HeldBack(address) => format!(
+                "for the write to {}, which is held back until its writer unlocks the outer lock, since a job that \
+                 outlives its workers never shows part of a section",
+                self.names.of(address)
+            ),
             Wait::Page => "for a page".into(),
             Wait::Publication => "for its writes to be published".into(),
             Wait::Leave => "for the job to end".into(),

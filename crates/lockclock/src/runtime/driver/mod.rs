@@ -351,6 +351,7 @@ impl Driver {
             {
                 restart::note_pass(&mut self.passes, barrier);
             }
+            self.memory.unseal_all();
             self.finished.push((self.begun, outcome));
         }
         Ok(())

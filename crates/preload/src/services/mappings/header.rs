@@ -135,7 +135,8 @@ impl Header {
 
     /// Runs `work` under the mapping's own lock, which guards the header, the counts and the twin.
     pub fn locked<R>(&mut self, work: impl FnOnce(&mut Self) -> R) -> R {
-        commons::locked(std::ptr::from_mut(self).addr(), || work(std::hint::black_box(self)))
+        let name = std::ptr::from_mut(self).addr();
+        commons::locked(name, || lockclock::runtime::without_waiting(|| work(std::hint::black_box(self))))
     }
 
     fn count_of(&self, address: usize) -> *mut Count {

@@ -9,6 +9,7 @@
 //! - Every mapping is given the file's bytes after anything has changed them, and that is published: after a system call
 //!   by descriptor or by name, another mapping's write-back, the wait for a child, or `MS_INVALIDATE`.
 
+pub mod deferred;
 mod file;
 mod header;
 pub mod transfers;
@@ -163,6 +164,7 @@ fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
 
 /// Maps something whose stores reach no file over a part of an earlier mapping, or of a block of the heap.
 fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int) -> Result<usize, Errno> {
+    deferred::before_reuse(&range);
     let header = Header::around(range.start);
     let has_room = match &header {
         Some(header) => header.clamp(range.clone()) == range && header.twin_of(range.clone()).is_none(),
@@ -206,6 +208,13 @@ fn unmap(address: usize, part: Range<usize>) {
     transfers::vacate(&part).into_iter().for_each(release);
     let Some(header) = Header::around(address).filter(|_| !part.is_empty()) else { return };
     transfers::write_back_part(header, part.clone(), Occasion::Reading);
+    if !deferred::put_off(address, &part) {
+        unmap_now(address, part);
+    }
+}
+
+fn unmap_now(address: usize, part: Range<usize>) {
+    let Some(header) = Header::around(address) else { return };
     let is_all = header.twin_of(0..0).is_none() && header.clamp(part.clone()) == header.range();
     if is_all || header.locked(|header| header.recount(part, |count| count - 1)) {
         release(header);

@@ -4,8 +4,10 @@
 //! others leave them alone. Nobody else may store to them before their section ends, so no store is passed over.
 //!
 //! A worker takes its bytes off the list after it has published them, and before it gives up their lock. Those of a dead
-//! worker do not count: its section is discarded, and the next write-back takes it out of the file too.
+//! worker do not count: its section is discarded, and the first thread to hear of that takes it out of the file too.
 
+use super::file::Occasion;
+use super::header::Header;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Flag, is_alone, me};
 use crate::base::stop;
@@ -119,7 +121,32 @@ pub fn list(part: &Range<usize>) {
         if !fits {
             stop(format_args!("has written more than {MAX_PAGES} mapped pages back within open sections"));
         }
+        // Whoever hears of this worker's death must find the list, and takes no lock to look.
+        runtime::call(Call::PublishAroundSections).expect("a publication is never refused");
     }
+}
+
+/// Writes back the pages on which a dead worker had listed bytes, so that their file is as its section had found it.
+pub fn take_back_the_deads() {
+    static IS_AT_WORK: Flag = Flag::new();
+    if !applies() || IS_AT_WORK.get() || runtime::in_handler() || UNSAVED.glance_at(List::is_empty) {
+        return;
+    }
+    IS_AT_WORK.during(|| {
+        let mut writers = UNSAVED.with(|list| BTreeSet::from_iter(list.iter().map(|entry| entry.writer)));
+        writers.retain(|&writer| runtime::call(Call::Alive(writer)) == Ok(Answer::Alive(false)));
+        if writers.is_empty() {
+            return;
+        }
+        let is_dead = |entry: &&Entry| writers.contains(&entry.writer);
+        for page in
+            UNSAVED.with(|list| BTreeSet::from_iter(list.iter().filter(is_dead).map(|entry| entry.page)))
+        {
+            if let Some(header) = Header::around(page) {
+                header.write_back(page..page + PAGE_SIZE, Occasion::Syncing);
+            }
+        }
+    });
 }
 
 /// The mapping is about to be released.

@@ -25,6 +25,8 @@ use std::sync::Arc;
 
 /// The most pages that a worker copies for a section before it has touched them.
 const COPIED_AHEAD: usize = 2;
+/// The most locks of a dead worker that are each given a copy of what it had saved.
+const MOST_OWING: usize = 2;
 
 /// Who holds a lock and who waits for it, among one node's workers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -260,6 +262,12 @@ impl LockUser {
             token.end_section();
         }
         clock
+    }
+
+    /// Whether a worker holds so many locks with bytes that were saved through others, that it is cheaper to write those back.
+    pub fn owes_many(&self, worker: WorkerId) -> bool {
+        let held = self.sections.get(&worker).into_iter().flat_map(|sections| &sections.held);
+        held.filter(|held| held.owed.is_some()).count() > MOST_OWING
     }
 
     /// Frees the innermost lock of a worker that will never unlock it. That lock must then be advanced.

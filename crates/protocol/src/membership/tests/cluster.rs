@@ -33,6 +33,8 @@ pub struct Cluster {
     /// What a machine's packets wait in its queues, each way.
     pub queues: BTreeMap<u16, Duration>,
     pub loss: u64,
+    /// A machine whose port loses this share of the packets, each way, that are at least this long.
+    pub bad_port: Option<(u16, u64, usize)>,
     /// The most steps that a packet takes beyond the first.
     pub jitter: u64,
     /// How far, in percent, the clocks of new processes may be off either way.
@@ -101,6 +103,7 @@ impl Cluster {
             cuts,
             queues,
             loss: 0,
+            bad_port: None,
             jitter: 0,
             drift: 0,
             dice: Dice(seed),
@@ -167,6 +170,16 @@ impl Cluster {
                 .iter_mut()
                 .for_each(|links| view.nodes().for_each(|node| _ = links.send(node, b"work")));
         }
+    }
+
+    /// One machine's first node sends another's a message that fills a packet.
+    pub fn send_large(&mut self, from: u16, to: u16) {
+        let (noise, to) = (
+            Vec::from_iter((0..1300).map(|_| self.dice.below(256) as u8)),
+            self.on(to).id.expect("it is in"),
+        );
+        let process = self.processes[usize::from(self.job.slots_on(crate::Machine(from)).start)].as_mut();
+        process.and_then(|process| process.links.as_mut()).expect("it is in").send(to, &noise);
     }
 
     /// Sends the excuses of a machine that is too busy to be driven.
@@ -268,7 +281,12 @@ impl Cluster {
             let running = self.processes[from.index()].as_mut().filter(|it| !it.paused && it.end.is_none());
             for transmit in running.map(|process| process.step(self.now)).unwrap_or_default() {
                 let path = (self.job.machine_of(from).0, self.job.machine_of(transmit.to).0);
-                if !self.cuts.contains(&path) && !self.dice.chance(self.loss) {
+                let is_spoilt = self.bad_port.is_some_and(|(machine, loss, length)| {
+                    (path.0 == machine) != (path.1 == machine)
+                        && transmit.bytes.len() >= length
+                        && self.dice.chance(loss)
+                });
+                if !self.cuts.contains(&path) && !is_spoilt && !self.dice.chance(self.loss) {
                     self.serial += 1;
                     let queues = [path.0, path.1].into_iter().filter_map(|end| self.queues.get(&end));
                     let queued = queues.filter(|_| path.0 != path.1).sum::<Duration>();

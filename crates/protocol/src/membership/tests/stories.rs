@@ -3,6 +3,7 @@
 use super::cluster::Cluster;
 use crate::membership::Turn;
 use crate::testing::{TIMEOUT, job};
+use crate::types::job::Job;
 use crate::{Epoch, NodeId};
 use std::time::Duration;
 
@@ -275,6 +276,67 @@ fn the_machine_that_is_cut_from_most_is_the_one_dropped() {
     cluster.run(TIMEOUT * 8);
     cluster.heal();
     assert_eq!(cluster.machines(), [0, 2, 3, 4, 5, 6, 7]);
+}
+
+#[test]
+fn a_machine_that_passes_no_large_packet_is_dropped_and_not_its_peer() {
+    for (from, to) in [(0, 3), (3, 0)] {
+        let mut cluster = Cluster::formed(job(5, 1, 2));
+        cluster.bad_port = Some((0, 100, 1000));
+        cluster.send_large(from, to);
+        cluster.run(TIMEOUT * 6);
+        assert_eq!(cluster.machines(), [1, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn of_a_pair_that_is_cut_the_machine_that_loses_packets_is_dropped() {
+    let mut cluster = Cluster::formed(job(6, 1, 2));
+    cluster.bad_port = Some((0, 25, 0));
+    cluster.run(TIMEOUT * 4);
+    cluster.cuts.insert((5, 0));
+    cluster.chatter();
+    cluster.run_until(|cluster| cluster.machines().len() < 6);
+    assert_eq!(cluster.machines(), [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_machine_knows_that_it_is_cut_off_long_before_its_lease_ends() {
+    let mut cluster = Cluster::formed(Job { failure_timeout: Duration::from_secs(60), ..job(3, 1, 2) });
+    assert!(cluster.on(2).membership.is_in_touch());
+    cluster.isolate(&[2]);
+    cluster.run(Duration::from_secs(4));
+    assert!(cluster.is_leased(cluster.on(2)) && !cluster.on(2).membership.is_in_touch());
+    assert!(cluster.on(1).membership.is_in_touch());
+}
+
+#[test]
+fn a_machine_that_starts_again_at_once_outwaits_a_long_timeout() {
+    let mut cluster = Cluster::formed(Job { failure_timeout: Duration::from_secs(60), ..job(3, 1, 2) });
+    cluster.kill(2);
+    cluster.start(2);
+    cluster.run(Duration::from_secs(70));
+    cluster.heal();
+    assert_eq!(cluster.machines(), [0, 1, 2]);
+}
+
+#[test]
+fn a_machine_does_not_give_up_while_bulk_still_reaches_it() {
+    let mut cluster = Cluster::formed(job(4, 1, 2));
+    let both_ways = |cluster: &mut Cluster, span: Duration| {
+        let turn = TIMEOUT / 20;
+        for _ in 0..span.div_duration_f32(turn * 2) as u32 {
+            cluster.haul(0, 3, turn);
+            cluster.haul(3, 0, turn);
+        }
+    };
+    cluster.run(TIMEOUT * 2);
+    cluster.queues.insert(3, TIMEOUT * 2);
+    both_ways(&mut cluster, Duration::from_secs(45));
+    cluster.queues.clear();
+    both_ways(&mut cluster, TIMEOUT * 2);
+    cluster.heal();
+    assert_eq!(cluster.machines(), [0, 1, 2, 3]);
 }
 
 /// Any number of faults at once may cost the job its life, but never break a lease or the agreement.

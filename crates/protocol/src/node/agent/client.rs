@@ -1,16 +1,19 @@
 //! What each of a node's workers is waiting for, and how it stands with the registry.
 
-use crate::LockId;
 use crate::barrier::Wishes;
+use crate::context::{Context, TICK};
 use crate::lock::Waiter;
 use crate::page::{Fault, Occasion};
+use crate::registry::Ask;
 use crate::types::call::{Barrier, Outcome, Question};
 use crate::types::job::Exit;
 use crate::wire::RequestId;
 use crate::wire::request::{Release, Request, Within, WriteBack};
+use crate::{LockId, WorkerId};
 use lockclock_memory::{Address, Block, Clock, Page, PageMap, Stamp};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 /// What a worker is waiting for.
 #[derive(Default)]
@@ -27,6 +30,10 @@ pub(crate) enum Task {
     Discard(Vec<Range<Page>>, RequestId),
     /// For every node to have discarded them.
     Discarding,
+    /// For every node to have noted what it holds back.
+    HoldingBack,
+    /// For no other worker to hold any of these bytes back.
+    AwaitBytes(Vec<Range<Address>>),
     Acquire(LockId),
     /// For those of the pages that a large section will store to that are still being claimed or fetched.
     Store(PageMap),
@@ -91,6 +98,12 @@ pub(crate) struct Client {
     pub wrote_in: Vec<Block>,
     /// The pages that it has been allowed to store a large section to, until that section's release.
     pub stored: PageMap,
+    /// The pages on which others have held bytes back since its last answer.
+    pub held_back: BTreeSet<Page>,
+    /// Its unlock has written, so every barrier that follows must show that.
+    pub is_promised: bool,
+    /// The ticks for which it has waited for a lock or a signal, once a worker has died.
+    pub slept: u32,
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
     pub asked: u64,
     pub oldest: Option<Stamp>,
@@ -101,7 +114,22 @@ pub(crate) struct Client {
     pub exit_sent: bool,
 }
 
+/// Ticks after which the registry is told that a worker sleeps: a second.
+pub(super) const LONG_SLEEP: u32 = (Duration::from_secs(1).as_micros() / TICK.as_micros()) as u32;
+
 impl Client {
+    /// Whether it waits for another worker in a way that the registry does not know of.
+    pub fn is_newly_asleep(&self) -> bool {
+        matches!(self.task, Task::Sleep | Task::Acquire(_)) && self.slept < LONG_SLEEP
+    }
+
+    /// It is about to be answered.
+    pub fn wake(&mut self, worker: WorkerId, cx: &mut Context) {
+        if std::mem::take(&mut self.slept) == LONG_SLEEP {
+            cx.ask_registry(Ask::Asleep(worker, false));
+        }
+    }
+
     /// Whether its next request must wait, for a release that it has posted or for a quiesced node.
     pub fn is_behind(&self) -> bool {
         matches!(

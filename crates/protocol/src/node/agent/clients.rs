@@ -3,7 +3,7 @@
 //! A worker *retires* when the registry logs that it has left or died. It has *departed* when its process has ended too,
 //! and nothing is left to do for it. Its entry then goes, so the table stays as small as the number that are alive.
 
-use super::client::{Client, Task};
+use super::client::{Client, LONG_SLEEP, Task};
 use crate::WorkerId;
 use crate::context::Context;
 use crate::node::post::Presence;
@@ -20,6 +20,8 @@ pub(crate) struct Clients {
     retired: FxHashMap<WorkerId, Option<u64>>,
     #[getset(get_copy = "pub")]
     has_job_ended: bool,
+    #[getset(get_copy = "pub")]
+    knows_of_a_death: bool,
 }
 
 impl Clients {
@@ -81,6 +83,33 @@ impl Clients {
         self.table.values().filter(|client| client.exit.is_none() && !is_joining(client)).count()
     }
 
+    /// Whether any worker here but this one has yet to begin to leave.
+    pub fn has_others_at_work(&self, worker: WorkerId) -> bool {
+        self.iter().any(|(other, client)| {
+            let is_leaving = matches!(
+                client.task,
+                Task::Question(Question::Leave { .. }) | Task::Answer(Question::Leave { .. })
+            );
+            other != worker && client.exit.is_none() && !is_leaving && !self.has_retired(other)
+        })
+    }
+
+    /// After a death the registry must learn when all are blocked, since a barrier may then be waiting for the dead.
+    pub fn has_new_sleepers(&self) -> bool {
+        self.knows_of_a_death && self.table.values().any(Client::is_newly_asleep)
+    }
+
+    pub fn count_sleep(&mut self, cx: &mut Context) {
+        for (&worker, client) in
+            self.table.iter_mut().filter(|(_, it)| self.knows_of_a_death && it.is_newly_asleep())
+        {
+            client.slept += 1;
+            if client.slept == LONG_SLEEP {
+                cx.ask_registry(Ask::Asleep(worker, true));
+            }
+        }
+    }
+
     /// In a new epoch, sends again all that the registry has not answered. A barrier then has a round in any case.
     pub fn ask_again(&self, was_sent: impl Fn(WorkerId) -> bool, cx: &mut Context) {
         let mut asks = Vec::new();
@@ -89,6 +118,9 @@ impl Clients {
                 && was_sent(worker)
             {
                 asks.push(Ask::Question(worker, client.asked, question.clone()));
+            }
+            if self.knows_of_a_death && client.exit.is_none() {
+                asks.push(Ask::Asleep(worker, client.slept == LONG_SLEEP));
             }
             if let Some(exit) = client.exit
                 && client.exit_sent
@@ -116,6 +148,7 @@ impl Clients {
     /// A worker of any node has left with a value, or has died.
     pub fn retire(&mut self, worker: WorkerId, value: Option<u64>) {
         self.retired.insert(worker, value);
+        self.knows_of_a_death |= value.is_none();
     }
 
     pub fn has_retired(&self, worker: WorkerId) -> bool {

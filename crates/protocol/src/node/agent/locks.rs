@@ -9,7 +9,7 @@ use crate::registry::Ask;
 use crate::types::bias::Bias;
 use crate::types::call::{Answer, Refusal};
 use crate::wire::ToLockUser;
-use crate::wire::request::{Done, Release, Reply, Unlocked};
+use crate::wire::request::{Done, Promise, Release, Reply, Unlocked};
 use crate::{LockId, WorkerId};
 use lockclock_memory::Clock;
 
@@ -99,14 +99,35 @@ impl Agent {
         }
         cx.counters.sections += u64::from(release.joined) + u64::from(!release.keep);
         if self.locks.held_by(worker).all(|held| held == lock) {
+            let pages = release.changes.page_count();
             self.pages.keep_private_writes(&mut release.changes, cx);
+            if release.changes.page_count() < pages && release.promise != Promise::None {
+                self.note_private_save(cx);
+            }
         }
         let (after, changes) = (self.pages.prepare_release(&mut release, cx), &release.changes);
+        let has_written = release.promise == Promise::Written
+            || release.promise == Promise::IfChanged && !changes.is_empty();
+        self.clients.of(worker).is_promised = has_written && !cx.job.runs_ahead();
+        // The coordinator is asked while the save is on its way.
+        self.may_promise(worker, cx);
         self.pages.note_section(worker, changes.pages());
         self.locks.note_release(lock, changes, std::mem::take(&mut self.clients.of(worker).stored), cx);
         let lies_beneath = |other| changes.pages().any(|page| self.pages.has_bytes_of(page, other));
         self.locks.write_back_handovers(worker, lock, lies_beneath, cx);
         self.clients.of(worker).task = Task::Release(release, after);
+    }
+
+    /// Whether the barriers of all nodes would show what a worker's release has written.
+    pub(super) fn may_promise(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
+        !self.clients.of(worker).is_promised || self.permission.is_given(cx)
+    }
+
+    /// A saved write is on a page that this node owns, and that another may take over.
+    fn note_private_save(&mut self, cx: &mut Context) {
+        if !cx.job.runs_ahead() && !std::mem::replace(&mut self.has_private_saves, true) {
+            cx.ask_registry(Ask::SavedPrivately);
+        }
     }
 
     /// Whether all that a task's release depends on is safe. If not, the worker is advanced again when that may have changed.

@@ -1,10 +1,11 @@
 //! The messages that are for the agent: whether each fits what it knows, and which of its parts takes it.
 
 use super::Agent;
+use super::client::Task;
 use crate::context::Context;
 use crate::node::home::Home;
 use crate::registry::Fact;
-use crate::wire::{FromCoordinator, Message, RequestId, ToCondHome};
+use crate::wire::{FromCoordinator, HoldingBack, Message, RequestId, ToCondHome};
 use crate::{NodeId, WorkerId};
 
 impl Agent {
@@ -46,12 +47,30 @@ impl Agent {
                     self.advance(worker, cx);
                 }
             }
+            Message::HeldBack(worker, message) => self.handle_held_back(from, worker, message, cx),
             Message::Wake(worker) => {
                 self.clients.of(worker).waiter.handle_wake();
                 self.advance(worker, cx);
             }
             Message::Done(request_id) => self.handle_done(request_id, cx),
             _ => unreachable!("the engine gives the others to the home or the post"),
+        }
+    }
+
+    fn handle_held_back(&mut self, from: NodeId, holder: WorkerId, message: HoldingBack, cx: &mut Context) {
+        let pages =
+            self.held_back.handle_message((from, holder), message, self.clients.has_retired(holder), cx);
+        for worker in self.clients.select(|client| client.exit.is_none()) {
+            if worker != holder && !pages.is_empty() {
+                self.clients.of(worker).held_back.extend(&pages);
+                planted::bug!(SeatHidesHeldBackBytes => continue);
+                self.seating.note_stale_pages(worker, &*cx.image);
+            }
+        }
+        for worker in
+            self.clients.select(|client| matches!(client.task, Task::HoldingBack | Task::AwaitBytes(_)))
+        {
+            self.advance(worker, cx);
         }
     }
 

@@ -11,6 +11,7 @@
 mod client;
 mod clients;
 mod discards;
+mod held_back;
 mod locks;
 mod messages;
 mod pages;
@@ -19,13 +20,13 @@ mod requests;
 mod sweep;
 mod warnings;
 
-use crate::barrier::{Arrivals, Meshes, Seating};
+use crate::barrier::{Arrivals, Meshes, Permission, Seating};
 use crate::context::{Context, Event};
 use crate::lock::{LockUser, Waiter};
 use crate::page::{Occasion, PageUser};
 use crate::registry::Ask;
 use crate::types::call::{Answer, Outcome, Question, Refusal};
-use crate::types::job::Exit;
+use crate::types::job::{Exit, Mode};
 use crate::wire::ToCoordinator;
 use crate::wire::request::{Done, Release, Reply, Request, WriteBack};
 use crate::{Epoch, WorkerId};
@@ -43,9 +44,17 @@ pub(crate) struct Agent {
     pub locks: LockUser,
     pub pages: PageUser,
     discards: discards::Discards,
+    held_back: held_back::HeldBack,
     arrivals: Arrivals,
     seating: Seating,
     pub meshes: Meshes,
+    permission: Permission,
+    /// Every saved write is in its page, so a barrier needs a round only if its own members ask.
+    pub is_all_written_back: bool,
+    /// `main` has saved writes on pages that can be owned.
+    has_private_saves: bool,
+    /// Some worker may have left a lock behind: it has died, or has ended while it held a mutex.
+    has_orphans: bool,
     sweep: sweep::Sweep,
     /// How many of the registry's facts have come.
     pub facts: u32,
@@ -84,12 +93,13 @@ impl Agent {
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.locks.wants_tick() || self.meshes.wants_tick()
+        self.locks.wants_tick() || self.meshes.wants_tick() || self.clients.has_new_sleepers()
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.locks.submit_held_back(cx);
         self.meshes.handle_tick(cx);
+        self.clients.count_sleep(cx);
     }
 
     /// Does what an input has left to be done, before anything that follows from it leaves the node.
@@ -144,8 +154,16 @@ impl Agent {
 
     /// Reports what this node holds, and asks again for all that it was waiting for.
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
+        cx.meshed = self.meshes.nodes().collect();
         self.pages.enter(previous, cx);
+        if self.permission == Permission::Asked {
+            self.permission = Permission::Withdrawn;
+        }
+        if self.has_private_saves {
+            cx.ask_registry(Ask::SavedPrivately);
+        }
         self.discards.enter(cx);
+        self.held_back.enter(cx);
         cx.resend_requests();
         self.meshes.enter(cx);
         self.clients.ask_again(|worker| !self.arrivals.is_unsent(worker), cx);
@@ -216,6 +234,12 @@ impl Agent {
             Task::Discarding if !self.discards.is_under_way(worker) => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
+            Task::HoldingBack if self.held_back.is_announced(worker) => {
+                (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
+            }
+            Task::AwaitBytes(ranges) if ranges.iter().all(|range| self.held_back.allows(worker, range)) => {
+                (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
+            }
             Task::Rewrite { range, .. } if range.is_empty() => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
@@ -232,7 +256,10 @@ impl Agent {
                 return Continue(Task::Save(release.lock, self.commit(worker, release, cx)));
             }
             // The release may have made a page stale, which then lacks the worker's own bytes.
-            Task::Save(lock, clock) if self.locks.may_return(worker, lock, clock, cx) => {
+            Task::Save(lock, clock)
+                if self.locks.may_return(worker, lock, clock, cx) && self.may_promise(worker, cx) =>
+            {
+                self.clients.of(worker).is_promised = false;
                 (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
             }
             Task::Publish(publication) if self.locks.await_shown_saved(worker, None, cx) => {
@@ -254,7 +281,9 @@ impl Agent {
                 outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, None, cx));
                 return Continue(Task::Idle);
             }
-            Task::Question(Question::Leave { .. }) if !self.meshes.release(worker) => {
+            Task::Question(Question::Leave { .. })
+                if !(self.meshes.release(worker) && self.may_fall_idle(worker, cx)) =>
+            {
                 return Break(Some(task));
             }
             Task::Question(question) if is_answered => {
@@ -268,14 +297,30 @@ impl Agent {
                     && !self.locks.has_bias(worker)
                     && self.meshes.release(worker) =>
             {
+                // Each of its locks would carry the bytes that it had saved through another.
+                if self.locks.owes_many(worker) {
+                    let used = WriteBack::Used { except: None };
+                    return Continue(Task::publish(Occasion::Other, used, Sequel::Answer));
+                }
                 self.abandon(worker, cx);
-                planted::bug!(DeadTeamNotPublished => return self.follow_publication(worker, Sequel::Burial, cx));
                 return Continue(Task::publish(Occasion::Other, WriteBack::Nothing, Sequel::Burial));
             }
             _ => return Break(Some(task)),
         };
         self.reply(worker, outcome, done, cx);
         Continue(Task::Idle)
+    }
+
+    /// A node without workers may be lost, and no saved write may go with it. So its last worker leaves only once the pages
+    /// that could have one are at their homes.
+    fn may_fall_idle(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
+        let has_main = cx.job.mode == Mode::Threads && cx.job.first_workers().any(|(_, node)| node == cx.me);
+        if !self.has_private_saves || has_main || self.clients.has_others_at_work(worker) {
+            return true;
+        }
+        planted::bug!(IdleNodeKeepsSavedPage => return true);
+        self.pages.send_inherited_home(cx);
+        self.pages.in_flight.await_through(worker, self.pages.in_flight.last())
     }
 
     fn follow_publication(&mut self, worker: WorkerId, sequel: Sequel, cx: &mut Context) -> Flow {
@@ -312,8 +357,12 @@ impl Agent {
     fn reply(&mut self, worker: WorkerId, outcome: Outcome, done: Done, cx: &mut Context) {
         let client = self.clients.of(worker);
         client.task = Task::Idle;
+        client.wake(worker, cx);
         if client.exit.is_none() {
-            cx.emit(Event::Reply { worker, reply: Reply::Done(Done { outcome, time: cx.time, ..done }) });
+            let mut held_back = Vec::from_iter(std::mem::take(&mut client.held_back));
+            held_back.retain(|&page| self.held_back.from(worker, page).next().is_some());
+            let done = Done { outcome, time: cx.time, held_back, has_orphans: self.has_orphans, ..done };
+            cx.emit(Event::Reply { worker, reply: Reply::Done(done) });
         }
         self.pages.make_room(cx);
     }

@@ -3,7 +3,7 @@
 use super::Agent;
 use super::client::{Client, Task};
 use crate::WorkerId;
-use crate::barrier::{MeshEvent, Passage, Wishes};
+use crate::barrier::{MeshEvent, Passage, Permission, Wishes};
 use crate::context::{Context, Event};
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
@@ -20,6 +20,32 @@ impl Agent {
         cx.tell_coordinator(ToCoordinator::RoundDone { floor, time: cx.time });
     }
 
+    pub fn handle_flush(&mut self, ends_saves: bool, cx: &mut Context) {
+        if ends_saves {
+            self.permission = Permission::Withdrawn;
+        }
+        self.locks.begin_flush(cx);
+    }
+
+    /// Some node wants to save writes that this one's barriers must then show.
+    pub fn expect_saves(&mut self, cx: &mut Context) {
+        self.is_all_written_back = false;
+        self.seating.close_all(&*cx.image);
+        cx.tell_coordinator(ToCoordinator::ExpectsSaves);
+    }
+
+    pub fn handle_may_save(&mut self, cx: &mut Context) {
+        self.permission = Permission::Given;
+        for worker in self.clients.select(|client| client.is_promised) {
+            self.advance(worker, cx);
+        }
+    }
+
+    /// Whether a barrier needs a round, whatever its own members have done.
+    fn may_miss_saves(&self, cx: &Context) -> bool {
+        !self.is_all_written_back && !cx.job.runs_ahead()
+    }
+
     pub(super) fn ask(&mut self, worker: WorkerId, question: Question, cx: &mut Context) {
         if let Some(answer) = self.recall(&question, cx) {
             return self.resume(worker, Ok(answer), None, cx);
@@ -34,7 +60,8 @@ impl Agent {
     /// A worker has published, and goes to its team's mesh, if that has one, or else to the registry.
     pub(super) fn arrive(&mut self, worker: WorkerId, barrier: Barrier, wishes: Wishes, cx: &mut Context) {
         let number = self.await_answer(worker, Question::Barrier(barrier));
-        let needs_round = wishes.needs_round;
+        let needs_round = wishes.needs_round || self.may_miss_saves(cx);
+        let wishes = Wishes { needs_round, ..wishes };
         self.arrivals.arrive(Arrival { worker, number, barrier, needs_round });
         if !self.meshes.gather(worker, barrier, wishes) {
             self.arrivals.submit(worker, self.pages.in_flight.updates(), cx);
@@ -58,6 +85,7 @@ impl Agent {
             Question::MarkScratch(ref pages) if pages.is_empty() || !cx.job.outlives_workers() => {
                 Some(Answer::Done)
             }
+            Question::NewBarrier(_) if !self.clients.knows_of_a_death() => Some(Answer::Done),
             Question::Join(thread) => self.clients.result_of(thread).map(Answer::Joined),
             _ => None,
         }
@@ -125,7 +153,8 @@ impl Agent {
     /// Answers this node's members of a team that has met, once or twice.
     fn pass(&mut self, barrier: Barrier, answers: Vec<(WorkerId, Outcome)>, pass: Pass, cx: &mut Context) {
         let members: Vec<WorkerId> = answers.iter().map(|&(worker, _)| worker).collect();
-        self.seating.pass(barrier, &members, answers.iter().all(|(_, outcome)| outcome.is_ok()), cx);
+        let may_seat = answers.iter().all(|(_, outcome)| outcome.is_ok()) && !self.may_miss_saves(cx);
+        self.seating.pass(barrier, &members, may_seat, cx);
         for (worker, outcome) in answers {
             self.arrivals.forget(worker);
             self.locks.pass_barrier(worker);
@@ -156,13 +185,18 @@ impl Agent {
             Fact::Left(worker, value) => {
                 self.clients.retire(worker, Some(value));
                 self.forget_departed(cx);
+                if self.held_back.forget(worker) {
+                    self.advance_all(cx);
+                }
             }
             Fact::Died(death) => {
                 cx.emit(Event::Died(death));
                 self.clients.retire(death.worker, None);
+                self.held_back.forget(death.worker);
+                self.has_orphans = true;
                 self.forget_departed(cx);
                 self.clients.waiters().for_each(|waiter| waiter.handle_death());
-                self.seating.handle_death(&*cx.image);
+                self.seating.close_all(&*cx.image);
                 self.advance_all(cx);
             }
             Fact::Publishing(lock) => {
@@ -173,6 +207,9 @@ impl Agent {
             Fact::Scratch(region) => {
                 cx.log_writer.iter_mut().for_each(|it| it.scratch.insert(region.clone()))
             }
+            Fact::SavedPrivately => self.has_private_saves = true,
+            Fact::Orphan => self.has_orphans = true,
+            Fact::UnmarkedScratch(pages) => self.pages.unmark(pages, cx),
             Fact::MarkedScratch(pages) => self.pages.scratch.handle_fact(pages),
             Fact::Ended(ending) => self.end(ending, cx),
         }
@@ -180,6 +217,7 @@ impl Agent {
 
     pub(super) fn start(&mut self, worker: WorkerId, start: Vec<u8>, cx: &mut Context) {
         self.clients.add(worker, Task::Wake(None), cx);
+        self.clients.of(worker).held_back.extend(self.held_back.pages());
         cx.emit(Event::Start { worker, start });
         self.advance(worker, cx);
     }

@@ -27,8 +27,8 @@ impl Agent {
             return self.take_request(worker, request, cx);
         }
         client.backlog.push_back(request);
-        // After the posted releases can come one request, a warning and a cancelling.
-        if client.backlog.len() > cx.job.limits.posted_releases as usize + 3 {
+        // After the posted releases can come one request and its cancelling.
+        if client.backlog.len() > cx.job.limits.posted_releases as usize + 2 {
             self.expel(worker, cx);
         }
     }
@@ -126,7 +126,14 @@ impl Agent {
             }
             Request::Mail(..) | Request::Interrupt(_) => unreachable!("the engine gives it to the post"),
             Request::Cancel => self.cancel(worker, cx),
-            Request::HeldBack { outer, inner } => self.warnings.handle_held_back(outer, inner, cx),
+            Request::HoldBack(pages) => {
+                client.task = Task::HoldingBack;
+                self.held_back.announce(worker, pages, cx);
+            }
+            Request::AwaitBytes { ranges, waits } => {
+                client.held_back.extend(ranges.iter().map(|range| range.start.page()));
+                client.task = Task::AwaitBytes(if waits { ranges } else { Vec::new() });
+            }
         }
     }
 
@@ -143,6 +150,7 @@ impl Agent {
             }
             Task::Publish(Publication { sequel: ref mut sequel @ Sequel::Acquire { .. }, .. })
             | Task::Publishing(ref mut sequel @ Sequel::Acquire { .. }) => *sequel = Sequel::TimeOut,
+            Task::AwaitBytes(_) => self.reply(worker, Err(Refusal::TimedOut), Done::default(), cx),
             Task::Sleep => {
                 self.clients.of(worker).waiter.dequeue(worker, cx);
                 self.clients.of(worker).task = Task::Dequeue;

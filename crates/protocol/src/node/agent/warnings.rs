@@ -12,7 +12,6 @@ pub(super) struct Warnings {
     /// The mutexes that each worker has unlocked without passing on unlocked writes that are still unpublished.
     withholding: FxHashMap<WorkerId, FxHashSet<LockId>>,
     told_of_withheld: bool,
-    told_of_held_back: bool,
 }
 
 impl Warnings {
@@ -37,17 +36,6 @@ impl Warnings {
                  writes that were made outside any lock before an earlier unlock of it; with \
                  --consistency release every unlock passes on such writes",
                 lock.0.0
-            )));
-        }
-    }
-
-    pub fn handle_held_back(&mut self, outer: LockId, inner: LockId, cx: &mut Context) {
-        if !std::mem::replace(&mut self.told_of_held_back, true) {
-            cx.emit(Event::Warning(format!(
-                "the mutex at {:#x} did not pass on writes made under the lock at {:#x}, which was still held: \
-                 a job that outlives its workers never shows part of a section; to hand data over, write it \
-                 under the inner mutex, or unlock the outer lock first",
-                inner.0.0, outer.0.0
             )));
         }
     }

@@ -381,7 +381,10 @@ impl Engine {
             FromCoordinator::Farewell => cx.answer_farewell(),
             FromCoordinator::Remember(progress) => cx.remember(progress),
             FromCoordinator::Dismiss => cx.emit(Event::Finished),
-            FromCoordinator::Flush => agent.locks.begin_flush(cx),
+            FromCoordinator::Flush { ends_saves } => agent.handle_flush(ends_saves, cx),
+            FromCoordinator::ExpectSaves => agent.expect_saves(cx),
+            FromCoordinator::MaySave => agent.handle_may_save(cx),
+            FromCoordinator::AllWrittenBack => agent.is_all_written_back = true,
             FromCoordinator::Answers(answers) => agent.handle_answers(answers, cx),
             FromCoordinator::FoundMesh(founding) => {
                 let is_whole = founding.members.iter().all(|&member| agent.clients.is_running(member));

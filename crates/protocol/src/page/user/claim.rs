@@ -86,11 +86,14 @@ impl PageUser {
 
     pub(super) fn handle_claimed(&mut self, block: Block, claimed: &Claimed, cx: &mut Context) {
         cx.time = cx.time.max(claimed.time);
+        let ownable = self.scratch.ownable(block, cx);
         let cached = self.block(block);
-        let intact = cached.claims.open.homed & !cached.claims.disturbed;
+        let intact = cached.claims.open.homed & !cached.claims.disturbed & ownable;
         let taken = cached.states.change(claimed.granted & intact, Cached, Owned);
         cached.claims.end(claimed.granted | claimed.refused);
         cached.ownership.private |= taken & claimed.private;
+        cached.ownership.inherited |=
+            block.pages(taken).filter(|&page| cached.twin(page) != [0; _]).collect();
         cached.take_up(taken);
         cx.counters.pages_claimed += taken.len() as u64;
         let homed =

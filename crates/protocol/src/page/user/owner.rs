@@ -32,6 +32,8 @@ pub(super) struct Ownership {
     pub sharers: Sharers,
     /// The owned pages that no other node has ever had.
     pub private: PageSet,
+    /// The pages that had bytes before they came to be owned here. `main` may have saved some of those.
+    pub inherited: PageSet,
     /// The pages that workers here have come back to write, and so did not merely fill.
     pub habitual: PageSet,
     /// The changes that wait for the writers, and the writers that have been asked to pause.
@@ -44,7 +46,8 @@ pub(super) struct Ownership {
     declined: PageSet,
     /// The pages that will go home then with no bytes, since they have been discarded.
     dead: PageSet,
-    /// A writer that has been dropped. A mesh may have let others pass while its last diffs were on their way here.
+    /// A writer that has been dropped from a mesh, which may have let others pass while its last diffs were on their way here.
+    /// No other barrier does that, and a mesh is dissolved here only once all its diffs have come.
     lost_writer: Option<NodeId>,
 }
 
@@ -69,7 +72,7 @@ impl Ownership {
         self.changes.retain(|change| matches!(change, Change::Surrender(..)));
         self.paused.retain(|&node| cx.view.has(node));
         let lost_writer =
-            self.sharers.writers().find(|&node| !cx.view.has(node) && !cx.job.outlives_workers());
+            self.sharers.writers().find(|&node| !cx.view.has(node) && cx.meshed.contains(&node));
         planted::bug!(LentWithoutLostDiff => let lost_writer = None);
         self.lost_writer = self.lost_writer.or(lost_writer);
         self.sharers.retain_nodes(|node| cx.view.has(node));
@@ -226,7 +229,17 @@ impl PageUser {
         self.begin_leaving(block, pages, cx);
     }
 
-    /// The same for pages that have been discarded. Their sharers need no notice, since each has that from the discard.
+    /// The node's last worker is leaving.
+    pub fn send_inherited_home(&mut self, cx: &mut Context) {
+        let inherited =
+            self.blocks.iter_mut().map(|(&block, it)| (block, std::mem::take(&mut it.ownership.inherited)));
+        for (block, pages) in Vec::from_iter(inherited.filter(|(_, pages)| !pages.is_empty())) {
+            self.surrender(block, pages, PageSet::ALL, cx);
+            self.recharge(block, cx);
+        }
+    }
+
+    /// Like a surrender, for pages that have been discarded. Their sharers need no notice, since each has that from the discard.
     pub(super) fn disown(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
         let cached = self.block(block);
         let pages = cached.states.change(pages, Owned, Absent) | cached.states.change(pages, Offered, Absent);

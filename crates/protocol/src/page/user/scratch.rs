@@ -10,6 +10,7 @@
 use super::PageUser;
 use super::in_flight::Sent;
 use crate::context::Context;
+use crate::types::blocks_within;
 use crate::wire::Pin;
 use lockclock_memory::{Block, Changes, Page, PageSet};
 use rangemap::RangeSet;
@@ -48,6 +49,17 @@ impl Scratch {
 }
 
 impl PageUser {
+    /// These pages are no longer scratch, so those that are owned here go home. Releases still pin them, as they may be on their way.
+    pub fn unmark(&mut self, pages: Range<Page>, cx: &mut Context) {
+        if !pages.is_empty() {
+            self.scratch.here.remove(pages.clone());
+            for (block, pages) in blocks_within(&self.blocks, &[pages]) {
+                self.surrender(block, pages, PageSet::ALL, cx);
+                self.recharge(block, cx);
+            }
+        }
+    }
+
     /// Whether a saved write to this page could yet be lost with some node.
     pub fn needs_pin(&self, page: Page) -> bool {
         planted::bug!(SavedPageNotPinned => return false);

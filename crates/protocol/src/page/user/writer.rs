@@ -142,7 +142,7 @@ impl PageUser {
         sharers: &[Sharer],
         cx: &mut Context,
     ) {
-        let pages = offered & !self.in_flight.surrendering(block);
+        let pages = offered & !self.in_flight.surrendering(block) & self.scratch.ownable(block, cx);
         let cached = self.block(block);
         let pages = cached.states.change(pages, Shared, Owned);
         if pages.is_empty() {
@@ -152,6 +152,7 @@ impl PageUser {
         sharers.iter().for_each(|sharer| cached.ownership.sharers.add(sharer.within(pages)));
         cached.take_up(pages);
         cached.ownership.habitual |= pages;
+        cached.ownership.inherited |= pages;
         cx.counters.pages_moved += pages.len() as u64;
         self.send(block, Sent::Moved { pages, offer: (owner, id) }, cx);
         self.recharge(block, cx);

@@ -1,0 +1,82 @@
+//! Calls by which a rank could undo what the runtime relies on: the protection and contents of a region's pages, and its descriptors.
+
+use crate::next;
+use crate::runtime;
+use libc::{c_int, c_uint, c_void};
+use lockclock_protocol::job::Mode;
+use lockclock_sys::descriptor::{FIRST_PRIVATE, is_runtimes};
+
+/// A threads program's system calls are trapped, and dealt with there.
+fn is_ranks_own() -> bool {
+    runtime::joined() && !runtime::inside() && runtime::welcome().job.mode != Mode::Threads
+}
+
+fn is_on_region(start: *mut c_void, length: usize) -> bool {
+    is_ranks_own() && runtime::overlaps_shared(start.addr(), length)
+}
+
+fn refuse(call: &str) -> ! {
+    runtime::fatal(format_args!(
+        "a rank called {call} on a region, whose pages only the runtime may change; leave that call out"
+    ))
+}
+
+/// To ask for what a region allows anyway changes nothing.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mprotect(start: *mut c_void, length: usize, access: c_int) -> c_int {
+    match is_on_region(start, length) {
+        // SAFETY: our caller has promised what libc's function asks.
+        false => unsafe { next!(fn mprotect(*mut c_void, usize, c_int) -> c_int)(start, length, access) },
+        true if access == libc::PROT_READ | libc::PROT_WRITE => 0,
+        true => refuse("mprotect"),
+    }
+}
+
+/// No other advice changes the bytes of a shared mapping.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn madvise(start: *mut c_void, length: usize, advice: c_int) -> c_int {
+    match is_on_region(start, length) {
+        // SAFETY: our caller has promised what libc's function asks.
+        false => unsafe { next!(fn madvise(*mut c_void, usize, c_int) -> c_int)(start, length, advice) },
+        true if advice == libc::MADV_REMOVE => refuse("madvise with MADV_REMOVE"),
+        true => 0,
+    }
+}
+
+/// Daemons close all that they have inherited.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn close(file: c_int) -> c_int {
+    if is_runtimes(file) && is_ranks_own() {
+        return super::fail(libc::EBADF);
+    }
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe { next!(fn close(c_int) -> c_int)(file) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn close_range(first: c_uint, last: c_uint, flags: c_int) -> c_int {
+    // SAFETY: our caller has promised what the system call asks. Older libcs have no function for it.
+    let close =
+        |first: c_uint, last: c_uint| unsafe { libc::syscall(libc::SYS_close_range, first, last, flags) }
+            as c_int;
+    let kept = (FIRST_PRIVATE..FIRST_PRIVATE + u64::BITS as c_int)
+        .filter(|&file| is_runtimes(file) && is_ranks_own());
+    let mut next = first;
+    for kept in kept.map(c_int::cast_unsigned).filter(|kept| (first..=last).contains(kept)) {
+        if next < kept && close(next, kept - 1) != 0 {
+            return -1;
+        }
+        next = kept + 1;
+    }
+    if next > last && first <= last { 0 } else { close(next, last) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn closefrom(first: c_int) {
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe {
+        if !is_ranks_own() || close_range(first.max(0).cast_unsigned(), c_uint::MAX, 0) != 0 {
+            next!(fn closefrom(c_int))(first);
+        }
+    }
+}

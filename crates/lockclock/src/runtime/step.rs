@@ -1,0 +1,97 @@
+//! Runs one instruction that uses a watched page, under the processor's trap flag.
+//!
+//! The trap is a `SIGTRAP`, which is otherwise the program's. So the runtime has that signal only for the one instruction,
+//! during which all that could be sent from outside are blocked.
+
+use super::inside::privately;
+use super::space::is_shared;
+use super::{calls, operands};
+use libc::{REG_EFL, SIGBUS, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_long, ucontext_t};
+use lockclock_memory::Address;
+use lockclock_protocol::call::Call;
+use std::cell::Cell;
+use std::ptr::{null, null_mut};
+
+const TRAP_FLAG: i64 = 1 << 8;
+const BLOCKED: u64 = !(bit(SIGSEGV) | bit(SIGBUS) | bit(SIGSYS) | bit(SIGTRAP));
+
+/// The kernel's form of a signal's action.
+type Action = [usize; 4];
+
+thread_local! {
+    /// During a step: the signals that had been blocked, and what had been done with `SIGTRAP`.
+    static BEFORE: Cell<Option<(u64, Action)>> = const { Cell::new(None) };
+    static WAITS: Cell<bool> = const { Cell::new(true) };
+}
+
+/// Runs `work`, which passes over the program's data for the runtime's own ends. Where another worker holds writes back, it
+/// finds the bytes from before those. To wait could be a deadlock that the program does not have.
+pub fn without_waiting<T>(work: impl FnOnce() -> T) -> T {
+    let waited = WAITS.replace(false);
+    let result = work();
+    WAITS.set(waited);
+    result
+}
+
+const fn bit(signal: c_int) -> u64 {
+    1 << (signal - 1)
+}
+
+/// Has the instruction that has faulted at `address` run once it may, and then trap.
+pub(super) fn begin(address: Address, context: &mut ucontext_t) {
+    let watch = privately(|| {
+        let mut uses = operands::of(context, address);
+        uses.retain(|(range, _)| is_shared(range.start.0 as usize));
+        if WAITS.get() { Call::Watch(uses) } else { Call::Glance(uses) }
+    });
+    calls::make_from(None, watch, None).expect("a watch without a deadline is never refused");
+    if BEFORE.get().is_some() {
+        return;
+    }
+    let (mut for_faults, mut before) = (Action::default(), Action::default());
+    // SAFETY: each pointer is null or to a whole value, and the handler of faults knows this signal.
+    unsafe {
+        signal_call(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, &BLOCKED, null_mut());
+        signal_call(libc::SYS_rt_sigaction, SIGSEGV, null(), &mut for_faults);
+        signal_call(libc::SYS_rt_sigaction, SIGTRAP, &for_faults, &mut before);
+    }
+    BEFORE.set(Some((std::mem::replace(mask_of(context), BLOCKED), before)));
+    context.uc_mcontext.gregs[REG_EFL as usize] |= TRAP_FLAG;
+}
+
+/// Ends the step, if this thread is making one.
+pub(super) fn end(context: &mut ucontext_t) {
+    let Some((mask, action)) = BEFORE.take() else { return };
+    context.uc_mcontext.gregs[REG_EFL as usize] &= !TRAP_FLAG;
+    *mask_of(context) = mask;
+    // SAFETY: the action is the one that was there.
+    unsafe { signal_call(libc::SYS_rt_sigaction, SIGTRAP, &action, null_mut()) };
+    calls::make_from(None, Call::Watched, None).expect("it is never refused");
+}
+
+fn mask_of(context: &mut ucontext_t) -> &mut u64 {
+    // SAFETY: the kernel's mask is the first word of libc's.
+    unsafe { &mut *std::ptr::from_mut(&mut context.uc_sigmask).cast() }
+}
+
+/// Sets and reads a mask or an action without libc, whose system calls a threads program traps.
+///
+/// # Safety
+/// The pointers must be null, or good for that call.
+unsafe fn signal_call<T>(number: c_long, what: c_int, new: *const T, old: *mut T) {
+    let result: c_long;
+    // SAFETY: the caller's promise.
+    unsafe {
+        std::arch::asm!(
+            "syscall",
+            inlateout("rax") number => result,
+            in("rdi") c_long::from(what),
+            in("rsi") new,
+            in("rdx") old,
+            in("r10") size_of::<u64>(),
+            lateout("rcx") _,
+            lateout("r11") _,
+        );
+    }
+    assert_eq!(result, 0, "a thread may set its mask, and the action of a signal that can be caught");
+}

@@ -1,0 +1,117 @@
+//! Bytes that a worker has [handed over but not saved](crate::worker), as every node knows them.
+//!
+//! Why it is safe. The hand-over waits until every node has noted the bytes, and a node names their pages in its next answer
+//! to each of its workers. So whoever learns of the hand-over asks before it uses them. Their worker takes them off the list
+//! only once they are saved and published. Its end takes them off too, and that is made known only after a round, which
+//! publishes whatever it had saved.
+
+use crate::context::Context;
+use crate::types::byte_set::ByteSet;
+use crate::wire::{HoldingBack, Message};
+use crate::{NodeId, WorkerId};
+use lockclock_memory::{Address, Page};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+type Bytes = BTreeMap<Page, ByteSet>;
+
+/// What one of this node's workers holds back.
+#[derive(Default)]
+struct Own {
+    bytes: Bytes,
+    /// The nodes that have yet to note the last change.
+    unheard: Vec<NodeId>,
+}
+
+#[derive(Default)]
+pub(super) struct HeldBack {
+    known: BTreeMap<WorkerId, Bytes>,
+    own: BTreeMap<WorkerId, Own>,
+}
+
+impl HeldBack {
+    /// Tells every node of a change by one of this node's workers.
+    pub fn announce(&mut self, worker: WorkerId, pages: Vec<(Page, ByteSet)>, cx: &mut Context) {
+        let own = self.own.entry(worker).or_default();
+        apply(&mut own.bytes, pages.clone());
+        own.unheard = cx.view.nodes().collect();
+        cx.broadcast(&Message::HeldBack(worker, HoldingBack::Changed(pages)));
+    }
+
+    pub fn is_announced(&self, worker: WorkerId) -> bool {
+        self.own.get(&worker).is_none_or(|own| own.unheard.is_empty())
+    }
+
+    /// The last change may have been dropped, and a node may have joined.
+    pub fn enter(&mut self, cx: &mut Context) {
+        for (&worker, own) in &mut self.own {
+            own.unheard = cx.view.nodes().collect();
+            cx.broadcast(&Message::HeldBack(worker, HoldingBack::All(Vec::from_iter(own.bytes.clone()))));
+        }
+    }
+
+    /// Takes a message, and gives the pages of which this node's other workers must now be told.
+    pub fn handle_message(
+        &mut self,
+        (from, worker): (NodeId, WorkerId),
+        message: HoldingBack,
+        has_retired: bool,
+        cx: &mut Context,
+    ) -> Vec<Page> {
+        let pages = match message {
+            HoldingBack::Changed(pages) => pages,
+            HoldingBack::All(pages) => {
+                self.known.remove(&worker);
+                pages
+            }
+            HoldingBack::Noted => {
+                self.own.entry(worker).and_modify(|own| own.unheard.retain(|&node| node != from));
+                self.own.retain(|_, own| !(own.bytes.is_empty() && own.unheard.is_empty()));
+                return Vec::new();
+            }
+        };
+        cx.send(from, Message::HeldBack(worker, HoldingBack::Noted));
+        if has_retired {
+            return Vec::new();
+        }
+        let news = pages.iter().filter(|(_, bytes)| !bytes.is_empty()).map(|&(page, _)| page).collect();
+        apply(self.known.entry(worker).or_default(), pages);
+        self.known.retain(|_, bytes| !bytes.is_empty());
+        news
+    }
+
+    /// A worker has left or died. Tells whether it had held anything back.
+    pub fn forget(&mut self, worker: WorkerId) -> bool {
+        self.own.remove(&worker);
+        self.known.remove(&worker).is_some()
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = Page> {
+        self.known.values().flat_map(Bytes::keys).copied()
+    }
+
+    /// What others than `worker` hold back of a page.
+    pub fn from(&self, worker: WorkerId, page: Page) -> impl Iterator<Item = &ByteSet> {
+        self.known
+            .iter()
+            .filter(move |&(&holder, _)| holder != worker)
+            .filter_map(move |(_, it)| it.get(&page))
+    }
+
+    /// Whether `worker` may use these bytes, which lie within a page.
+    pub fn allows(&self, worker: WorkerId, range: &Range<Address>) -> bool {
+        planted::bug!(HeldBackBytesRead => return true);
+        let offsets = range.start.offset()..range.start.offset() + (range.end.0 - range.start.0) as usize;
+        !self.from(worker, range.start.page()).any(|bytes| bytes.meets(offsets.clone()))
+    }
+}
+
+fn apply(all: &mut Bytes, changes: Vec<(Page, ByteSet)>) {
+    for (page, bytes) in changes {
+        if bytes.is_empty() {
+            all.remove(&page)
+        } else {
+            all.insert(page, bytes)
+        };
+    }
+}

@@ -1,0 +1,102 @@
+//! Pages that the program uses one instruction at a time, since it matters just which of their bytes it uses.
+//!
+//! A *watched* page is absent. Its fault leads to a [`Call::Watch`](crate::types::call::Call::Watch), which names the
+//! instruction's bytes, and the page is then present for that one instruction. That costs some microseconds, and is done for
+//! two reasons, both only in a job that outlives its workers.
+//!
+//! - Another worker [holds back](super::held_back) bytes of the page. To use those is to wait, but their neighbours must
+//!   not: the holder may be waiting for this worker.
+//! - This worker is in an inner section, and has unsaved bytes there from before it took that lock. The inner unlock must
+//!   save all that the inner section stores and no more. Comparing cannot tell a store that leaves some of a counter's
+//!   bytes as they were from one to the counter's neighbour.
+
+use super::Worker;
+use super::plan::Step;
+use crate::types::call::{Access, Memory};
+use crate::wire::request::{Done, Request};
+use lockclock_memory::{Address, Block, Page, PageSet};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+#[derive(Default)]
+pub(super) struct Watch {
+    /// The pages on which others may hold bytes back.
+    held_back: BTreeSet<Page>,
+    /// Those of the instruction that is being run.
+    passing: Vec<Page>,
+}
+
+impl Worker {
+    pub(super) fn is_watched(&self, page: Page) -> bool {
+        (self.watch.held_back.contains(&page) || self.writes.wants_stores_to(page))
+            && !self.watch.passing.contains(&page)
+    }
+
+    /// The pages that are watched for others' sake.
+    pub(super) fn held_back_pages(&self) -> impl Iterator<Item = Page> {
+        self.watch.held_back.iter().copied().filter(|page| !self.watch.passing.contains(page))
+    }
+
+    /// Those of these pages that are watched.
+    pub(super) fn watched_among(&self, block: Block, pages: PageSet) -> PageSet {
+        if self.watch.held_back.is_empty() && !self.writes.wants_stores() {
+            return PageSet::NONE;
+        }
+        block.pages(pages).filter(|&page| self.is_watched(page)).collect()
+    }
+
+    pub(super) fn plan_watch(&mut self, uses: Vec<(Range<Address>, Access)>, waits: bool) {
+        let ranges = uses.iter().map(|(range, _)| range.clone());
+        let awaited =
+            Vec::from_iter(ranges.filter(|range| self.watch.held_back.contains(&range.start.page())));
+        if !awaited.is_empty() {
+            self.steps.push_back(Step::Send(Request::AwaitBytes { ranges: awaited, waits }.into()));
+        }
+        self.steps.push_back(Step::Pass(uses));
+    }
+
+    /// Lets an instruction use its pages.
+    pub(super) fn pass(&mut self, uses: &[(Range<Address>, Access)]) {
+        self.time = self.time.next(self.id.0);
+        for (range, _) in uses.iter().filter(|(_, access)| *access == Access::Write) {
+            self.writes.note_store(range, self.time);
+        }
+        self.watch.passing = uses.iter().map(|(range, _)| range.start.page()).collect();
+        self.writes.count_watched();
+    }
+
+    pub(super) fn end_pass(&mut self, memory: &mut impl Memory) {
+        let passed = std::mem::take(&mut self.watch.passing);
+        self.hide_watched(passed, memory);
+    }
+
+    /// Takes what the answer to a step says of others' bytes.
+    pub(super) fn follow_held_back(&mut self, step: &Step, done: &Done, memory: &mut impl Memory) {
+        if let Step::Send(request) = step
+            && let Request::AwaitBytes { ranges, .. } = &**request
+        {
+            match done.outcome {
+                Ok(_) => ranges.iter().for_each(|range| _ = self.watch.held_back.remove(&range.start.page())),
+                Err(_) => self.steps.clear(),
+            }
+        }
+        self.watch.held_back.extend(&done.held_back);
+        self.hide_watched(done.held_back.clone(), memory);
+    }
+
+    /// Makes those of these pages absent that are watched.
+    pub(super) fn hide_watched(&mut self, mut pages: Vec<Page>, memory: &mut impl Memory) {
+        pages.retain(|&page| self.is_watched(page));
+        for page in pages {
+            self.shed_if_crowded(memory);
+            if self.copies.has(page) {
+                self.compare([page], memory);
+                self.drop_copies(vec![page], memory);
+            }
+            if self.mappings.open_in(page.block()).contains(page) {
+                *self.written.entry(page.block()).or_default() |= PageSet::of(page);
+            }
+            self.mappings.unmap(page.block(), PageSet::of(page), memory);
+        }
+    }
+}

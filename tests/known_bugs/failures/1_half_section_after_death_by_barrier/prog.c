@@ -1,1 +1,0 @@
-../../../harness/half_section.c

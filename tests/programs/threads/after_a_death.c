@@ -1,0 +1,92 @@
+/* What a thread's death must leave alone, and what it must not. The argument names a story. */
+#include "common.h"
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+enum { HALF = 8 << 20 };
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static pthread_barrier_t barrier;
+static sem_t done;
+static char *volatile mapping;
+
+static void *die(void *unused) { return raise(SIGKILL), unused; }
+
+static void *meet(void *unused) {
+    long result = pthread_barrier_wait(&barrier);
+    sem_post(&done);
+    return (void *)(result > 0 ? result : 0);
+}
+
+/* The last member comes later than a broken barrier waits. */
+static void late_member(void) {
+    CHECK(pthread_join(start(die, NULL), NULL) == EOWNERDEAD);
+    pthread_barrier_init(&barrier, NULL, 3);
+    pthread_t first = start(meet, NULL);
+    sleep(7);
+    pthread_t last = start(meet, NULL);
+    CHECK(!meet(NULL) && !finish(first) && !finish(last));
+}
+
+static void member_never_came(int is_timed) {
+    pthread_barrier_init(&barrier, NULL, 2);
+    pthread_t survivor = start(meet, NULL);
+    start(die, NULL);
+    struct timespec deadline = after_ms(CLOCK_REALTIME, 100000);
+    void *result;
+    if (!is_timed) sem_wait(&done);
+    CHECK(pthread_timedjoin_np(survivor, &result, &deadline) == 0);
+    CHECK(result == (void *)EOWNERDEAD);
+}
+
+static void *unmap_and_die(void *unused) {
+    pthread_mutex_lock(&mutex);
+    munmap(mapping, HALF);
+    return die(unused);
+}
+
+static void half_unmapped(void) {
+    mapping = strcpy(mmap(NULL, 2 * HALF, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), "first");
+    CHECK(pthread_join(start(unmap_and_die, NULL), NULL) == EOWNERDEAD);
+    munmap(mapping + HALF, HALF);
+    munmap(mmap(NULL, HALF, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), HALF);
+    CHECK(!strcmp(mapping, "first"));
+}
+
+static void *sync_and_die(void *unused) {
+    pthread_mutex_lock(&mutex);
+    mapping[0] = 'x';
+    msync(mapping, 1, MS_SYNC);
+    return die(unused);
+}
+
+/* An executable mapping is the kernel's own, so a look at it writes nothing back. */
+static void half_synced(void) {
+    int file = open("bank.txt", O_RDWR | O_CREAT | O_TRUNC, 0600);
+    CHECK(write(file, "1", 1) == 1);
+    volatile char *on_disk = mmap(NULL, 1, PROT_READ | PROT_EXEC, MAP_SHARED, file, 0);
+    mapping = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    CHECK(pthread_join(start(sync_and_die, NULL), NULL) == EOWNERDEAD);
+    CHECK(mapping[0] == '1' && on_disk[0] == '1');
+}
+
+static void *take_word(void *dies) {
+    static int word;
+    while (__atomic_exchange_n(&word, 1, __ATOMIC_ACQUIRE)) syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, 1, NULL);
+    return dies ? die(NULL) : NULL;
+}
+
+int main(int count, char **arguments) {
+    CHECK(count == 2);
+    handle_deaths();
+    if (!strcmp(arguments[1], "late-member")) late_member();
+    if (!strcmp(arguments[1], "never-came")) member_never_came(0);
+    if (!strcmp(arguments[1], "never-came-timed")) member_never_came(1);
+    if (!strcmp(arguments[1], "half-unmapped")) half_unmapped();
+    if (!strcmp(arguments[1], "half-synced")) half_synced();
+    if (!strcmp(arguments[1], "futex")) pthread_join(start(take_word, arguments), NULL), take_word(NULL);
+    return 0;
+}

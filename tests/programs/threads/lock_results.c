@@ -1,0 +1,108 @@
+/* What lock calls give in their rarer uses. The argument names one. */
+#include "common.h"
+
+static pthread_mutex_t mutex;
+static pthread_rwlock_t settings = PTHREAD_RWLOCK_INITIALIZER;
+static pthread_barrier_t barrier;
+static long value;
+
+static void make_robust(void) {
+    pthread_mutexattr_t robust;
+    pthread_mutexattr_init(&robust);
+    pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
+    pthread_mutex_init(&mutex, &robust);
+}
+
+static void *end_holding(void *unused) {
+    pthread_mutex_lock(&mutex);
+    value++;
+    return unused;
+}
+
+static void robust(void) {
+    make_robust();
+    finish(start(end_holding, NULL));
+    CHECK(pthread_mutex_lock(&mutex) == EOWNERDEAD && value == 1);
+    CHECK(pthread_mutex_consistent(&mutex) == 0 && pthread_mutex_unlock(&mutex) == 0);
+    CHECK(pthread_mutex_trylock(&mutex) == 0 && pthread_mutex_unlock(&mutex) == 0);
+    finish(start(end_holding, NULL));
+    CHECK(pthread_mutex_trylock(&mutex) == EOWNERDEAD && value == 2 && pthread_mutex_unlock(&mutex) == 0);
+    CHECK(pthread_mutex_lock(&mutex) == ENOTRECOVERABLE);
+}
+
+static void *inherit(void *unused) {
+    CHECK(pthread_mutex_lock(&mutex) == EOWNERDEAD && value == 1);
+    CHECK(pthread_mutex_consistent(&mutex) == 0 && pthread_mutex_unlock(&mutex) == 0);
+    puts("granted");
+    return unused;
+}
+
+static void main_ends(void) {
+    make_robust();
+    end_holding(NULL);
+    start(inherit, NULL);
+    pthread_exit(NULL);
+}
+
+static void *try_to_read(void *unused) {
+    pthread_barrier_wait(&barrier);
+    for (int i = 0; i < 5; i++) CHECK(pthread_rwlock_tryrdlock(&settings) == 0 && pthread_rwlock_unlock(&settings) == 0);
+    return unused;
+}
+
+static void *be_refused(void *unused) {
+    CHECK(pthread_rwlock_tryrdlock(&settings) == EBUSY);
+    return unused;
+}
+
+static void tries(void) {
+    pthread_barrier_init(&barrier, NULL, TEAM);
+    team(try_to_read);
+    pthread_rwlock_wrlock(&settings);
+    finish(start(be_refused, NULL));
+    pthread_rwlock_unlock(&settings);
+}
+
+static void *read_until_told(void *number) {
+    usleep((long)number * 200000);
+    for (long seen = 0; !seen; pthread_rwlock_unlock(&settings)) {
+        pthread_rwlock_rdlock(&settings);
+        if (!(seen = value)) usleep(600000);
+    }
+    return NULL;
+}
+
+static void preferred_writer(void) {
+    pthread_rwlockattr_t prefer;
+    pthread_rwlockattr_init(&prefer);
+    pthread_rwlockattr_setkind_np(&prefer, PTHREAD_RWLOCK_PREFER_WRITER_NONRECURSIVE_NP);
+    pthread_rwlock_init(&settings, &prefer);
+    pthread_t readers[3];
+    for (long i = 0; i < 3; i++) readers[i] = start(read_until_told, (void *)i);
+    sleep(1);
+    pthread_rwlock_wrlock(&settings), value = 1, pthread_rwlock_unlock(&settings);
+    for (int i = 0; i < 3; i++) finish(readers[i]);
+}
+
+static void *nothing(void *unused) { return unused; }
+
+__attribute__((noinline)) static void use_own_mutex(int abandons) {
+    pthread_mutex_t own = PTHREAD_MUTEX_INITIALIZER;
+    CHECK(pthread_mutex_lock(&own) == 0);
+    if (!abandons) CHECK(pthread_mutex_trylock(&own) == EBUSY && pthread_mutex_unlock(&own) == 0);
+}
+
+static void same_address(void) {
+    finish(start(nothing, NULL));
+    for (volatile int abandons = 1; abandons >= 0; abandons--) use_own_mutex(abandons);
+}
+
+int main(int count, char **arguments) {
+    CHECK(count == 2);
+    if (!strcmp(arguments[1], "robust")) robust();
+    if (!strcmp(arguments[1], "main-ends")) main_ends();
+    if (!strcmp(arguments[1], "tries")) tries();
+    if (!strcmp(arguments[1], "preferred-writer")) preferred_writer();
+    if (!strcmp(arguments[1], "same-address")) same_address();
+    return 0;
+}

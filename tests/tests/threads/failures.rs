@@ -1,0 +1,65 @@
+//! The rarer results of lock calls, and what is left after a thread's death.
+
+use super::Program;
+
+fn gives_native_result(options: &str, case: &str) {
+    Program::new("lock_results.c").compare(options, case).success();
+}
+
+fn outlives_a_death(story: &str) {
+    Program::new("after_a_death.c").run("--on-failure continue --failure-timeout 1h", story).success();
+}
+
+#[test]
+fn a_robust_mutex_tells_its_next_holder_that_the_last_has_ended() {
+    gives_native_result("", "robust");
+    gives_native_result("--on-failure continue --failure-timeout 1h", "robust");
+}
+
+#[test]
+fn a_mutex_that_main_holds_at_its_end_is_granted_again() {
+    gives_native_result("", "main-ends");
+}
+
+#[test]
+fn a_try_to_read_fails_only_for_a_writer() {
+    gives_native_result("--link 20ms", "tries");
+}
+
+#[test]
+fn a_writer_that_is_preferred_gets_in_between_long_readers() {
+    gives_native_result("", "preferred-writer");
+}
+
+#[test]
+fn a_new_mutex_is_free_though_the_last_at_its_address_was_left_locked() {
+    gives_native_result("", "same-address");
+}
+
+#[test]
+fn a_barrier_that_is_set_up_after_a_death_waits_for_all_its_members() {
+    outlives_a_death("late-member");
+}
+
+#[test]
+fn a_barrier_gives_up_on_a_dead_member_that_never_came_however_main_waits() {
+    outlives_a_death("never-came");
+    outlives_a_death("never-came-timed");
+}
+
+#[test]
+fn an_unmapping_is_discarded_with_its_section() {
+    outlives_a_death("half-unmapped");
+}
+
+#[test]
+fn what_a_discarded_section_had_synced_is_taken_out_of_the_file() {
+    outlives_a_death("half-synced");
+}
+
+#[test]
+fn a_wait_for_a_futex_lock_whose_holder_has_died_stops_the_job() {
+    let complaint =
+        Program::new("after_a_death.c").run("--on-failure continue --failure-timeout 1h", "futex").failure();
+    assert!(complaint.contains("every worker is blocked"), "{complaint}");
+}
