@@ -17,8 +17,10 @@ pub fn what_a_seat_has_shown_is_published_before_a_lock_leaves_the_node() {
         let mut story = Story::in_pairs_with(on_failure, |setup| setup.job.consistency = Consistency::Entry);
         let (x, flag) = (story.page_at(&[3, 0]), story.page_at(&[0, 3]));
         let lock = story.lock_at(&[0, 3], flag);
-        story.seat(&[2, 3]);
-        assert_eq!(story.gets(4, x), 0);
+        story.sets(2, x, 7);
+        story.meet(&[2, 3, 4]);
+        story.meet(&[2, 3]);
+        assert_eq!((story.reads(4, lock, flag), story.gets(4, x)), (0, 7));
         story.sets(2, x, 1);
         if on_failure == OnFailure::Stop {
             story.meet_on_seat(&[2, 3])
