@@ -235,8 +235,10 @@ impl Workers {
         let (_, status) = waitpid(Some(pid), WaitOptions::NOHANG).ok()??;
         let exit =
             status.exit_status().map(Exit::Status).or(status.terminating_signal().map(Exit::Signal))?;
+        let is_wrapper = !self.switchboard.is_taken_by(self.workers[&id].line, pid.as_raw_pid() as u32);
         let (worker, requests) = self.remove(id);
-        let has_vanished = self.has_ranks && self.stopping.is_none() && worker.activity.is_in_job();
+        let has_vanished =
+            self.has_ranks && is_wrapper && self.stopping.is_none() && worker.activity.is_in_job();
         let exit = if exit == Exit::Status(0) && has_vanished { Exit::Vanished } else { exit };
         Some(Exited {
             exit,

@@ -78,7 +78,10 @@ fn judge_ending(world: &World, excuses: Excuses) -> Tally {
         || (!oracle.handles_deaths() && oracle.workers().any(|id| oracle.may_be_dead(id)))
         || oracle.workers().all(|id| oracle.is_dead(id))
         || (job.on_failure() == OnFailure::Stop && job.mode == Mode::Threads && world.has_suspects());
-    if ending.status == 0 {
+    // Ranks that have not asked about deaths run to their end all the same.
+    let is_unnoticed = ending.reason.as_ref().is_some_and(|it| it.contains("no rank has called"));
+    assert!(!is_unnoticed || oracle.workers().any(|id| oracle.may_be_dead(id)), "no rank died: {ending:?}");
+    if ending.status == 0 || is_unnoticed {
         let done = if job.mode == Mode::Threads { oracle.has_left(WorkerId(0)) } else { oracle.all_done() };
         assert!(done, "the job ended well before its program did{}", world.describe());
         return Tally { finished: 1, ..Tally::default() };

@@ -26,6 +26,8 @@ pub(super) struct Wires {
     pub has_deadline: AtomicU32,
     /// Where in the program the latest call was made, if that is known. It too only describes.
     pub site: AtomicU32,
+    /// The id of the process that has taken up the line.
+    pub process: AtomicU32,
     pub to_node: Ring,
     pub to_worker: Ring,
     /// The worker's marks. It is never touched unless the job is traced or profiled.

@@ -54,6 +54,7 @@ impl Line {
             quiet_flushes: 0,
             marker: Marker::default(),
         };
+        line.wires.process.store(std::process::id(), SeqCst);
         Ok((line, ImageFile::inherit(image)?))
     }
 

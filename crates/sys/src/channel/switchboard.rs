@@ -258,6 +258,11 @@ impl Switchboard {
         Hints { has_deadline: wires.has_deadline.load(SeqCst) != 0, site: wires.site.load(SeqCst) as i32 }
     }
 
+    /// Whether this process has taken up the line, and not one that it started.
+    pub fn is_taken_by(&self, line: LineId, process: u32) -> bool {
+        self.lines[line.0].as_ref().is_some_and(|end| end.wires.process.load(SeqCst) == process)
+    }
+
     /// Has the workers that start from now on leave marks.
     pub fn ask_for_marks(&mut self, wanted: Wanted) {
         self.board.wanted_marks.store(wanted as u32, SeqCst);

@@ -40,7 +40,9 @@ pub(crate) enum Task {
     /// For all that it depends on to be saved, and for the node's requests about pages through this one.
     Release(Release, RequestId),
     Save(LockId, Clock),
-    /// The same for a release that was posted, and is not answered.
+    /// For the permission to save. The lock may leave meanwhile, and its clock be forgotten.
+    Promise,
+    /// As [`Self::Save`], for a release that was posted, and is not answered.
     SavePosted(LockId, Clock),
     /// For what it was shown under the locks that it holds to be saved, before its publication may begin.
     Publish(Publication),

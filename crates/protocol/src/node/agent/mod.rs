@@ -255,10 +255,11 @@ impl Agent {
             Task::Release(release, _) => {
                 return Continue(Task::Save(release.lock, self.commit(worker, release, cx)));
             }
+            Task::Save(lock, clock) if self.locks.may_return(worker, lock, clock, cx) => {
+                return Continue(Task::Promise);
+            }
             // The release may have made a page stale, which then lacks the worker's own bytes.
-            Task::Save(lock, clock)
-                if self.locks.may_return(worker, lock, clock, cx) && self.may_promise(worker, cx) =>
-            {
+            Task::Promise if self.may_promise(worker, cx) => {
                 self.clients.of(worker).is_promised = false;
                 (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
             }
