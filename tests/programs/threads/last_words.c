@@ -7,6 +7,7 @@ static pthread_barrier_t barrier;
 static pthread_t main_thread;
 static const char *ending;
 static char *mapping;
+static FILE *shared_log;
 static int file;
 
 static void *end(void *unused) {
@@ -46,6 +47,15 @@ static void *print_and_compute(void *unused) {
     for (int i = 0; i < 100; i++) printf("result %d\n", i);
     cue("printed");
     compute();
+}
+
+static void *log_for_ever(void *number) {
+    for (long line = 0;; line++) {
+        if (is("busy-locked")) flockfile(shared_log);
+        fprintf(shared_log, "%ld %ld\n", (long)number, line);
+        if (is("busy-locked")) funlockfile(shared_log);
+        if (line == 100) cue((char[]){'0' + (long)number, 0});
+    }
 }
 
 static void save(void) { CHECK(write(open("saved", O_WRONLY | O_CREAT, 0644), "state", 5) == 5); }
@@ -88,6 +98,10 @@ int main(int argc, char **argv) {
         CHECK(freopen("results", "w", stdout));
         start(print_and_compute, NULL);
         await_cue("printed");
+    } else if (is("busy") || is("busy-locked")) {
+        shared_log = fopen("log", "w");
+        for (long i = 0; i < TEAM; i++) start(log_for_ever, (void *)i);
+        for (long i = 0; i < TEAM; i++) await_cue((char[]){'0' + i, 0});
     } else if (is("quick-handler")) {
         at_quick_exit(save);
         in_thread(end);

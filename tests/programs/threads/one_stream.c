@@ -18,6 +18,8 @@ static void *log_and_compute(void *unused) {
 }
 
 static void *write_record(void *unused) {
+    CHECK(setvbuf(file, NULL, _IOLBF, 0) == 0 && fputs("a", file) >= 0);
+    printf("fputs %d\n", fputs("line\n", file) < 0);
     printf("fwrite %zu\n", fwrite(record, sizeof record, 1, file));
     printf("fprintf %d\n", fprintf(file, "%9000d", 1) < 0);
     return unused;
@@ -28,6 +30,8 @@ static void *open_and_write(void *unused) {
     CHECK(fputs("42\n", file) >= 0);
     return unused;
 }
+
+static void *flush_all(void *unused) { return printf("fflush %d\n", fflush(NULL)), unused; }
 
 static void *print_results(void *flushes) {
     for (int i = 0; i < 100; i++) printf("result %d\n", i);
@@ -202,6 +206,9 @@ int main(int argc, char **argv) {
         if (is("full")) file = fopen("/dev/full", "w");
         in_thread(is("full") ? write_record : open_and_write);
         printf("failed %d\n", fflush(file) != 0 || (is("full") && ferror(file)));
+    } else if (is("full-all")) {
+        open_and_write(NULL);
+        in_thread(flush_all);
     } else if (is("full-output") || is("full-output-flushed")) {
         int report = dup(STDOUT_FILENO);
         CHECK(freopen("/dev/full", "w", stdout));

@@ -78,6 +78,23 @@ fn exit_flushes_the_threads_that_run_whatever_the_program_has_done_to_its_output
 }
 
 #[test]
+fn exit_neither_repeats_nor_tears_the_lines_that_threads_are_still_writing() {
+    let program = Program::new("last_words.c");
+    for story in ["busy", "busy-locked"].repeat(5) {
+        let ((output, files), complaints) = program.observe("./lockclock run --", story);
+        assert_eq!((output + &complaints).as_str(), "");
+        let mut counts = BTreeMap::<_, u64>::new();
+        for line in files["log"].split_terminator("\\n") {
+            let (thread, number) = line.split_once(' ').unwrap();
+            let count = counts.entry(thread).or_default();
+            assert_eq!(number, count.to_string(), "{story}");
+            *count += 1;
+        }
+        assert!(counts.values().all(|&count| count > 100), "{story}: {counts:?}");
+    }
+}
+
+#[test]
 fn a_crash_in_the_last_flush_is_the_jobs_status() {
     Program::new("last_words.c").agrees("", &["crashing-flush"]);
 }
@@ -136,7 +153,7 @@ fn a_write_to_another_threads_stream_is_there_when_it_returns() {
 fn a_full_disk_fails_the_calls_that_it_fails_natively() {
     let program = Program::new("one_stream.c");
     for options in ["", "--on-failure continue"] {
-        program.agrees(options, &["full", "full-ended", "full-output", "full-output-flushed"]);
+        program.agrees(options, &["full", "full-ended", "full-all", "full-output", "full-output-flushed"]);
     }
 }
 

@@ -43,10 +43,6 @@ static HAS_MAIN_RETURNED: Flag = Flag::new();
 /// Whether this thread has called `exit`, which a handler may call again.
 static IS_EXITING: Flag = Flag::new();
 
-unsafe extern "C" {
-    safe fn fcloseall() -> c_int;
-}
-
 pub fn start() {
     runtime::on_end(end);
     runtime::on_real_fault(serve_fault);
@@ -69,8 +65,7 @@ pub fn note_main_returned() {
 fn end(status: c_int, is_by_exit: bool) {
     if is_by_exit && in_program() {
         run_each(status, |handlers| handlers.all.pop());
-        iostreams::flush_own_buffers();
-        fcloseall();
+        ending::flush_all_but_files();
     }
     ending::finish(Manner { status: Some(status), flushes_files: IS_EXITING.get() });
 }

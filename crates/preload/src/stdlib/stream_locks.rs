@@ -5,6 +5,7 @@
 use super::whole_calls::Stream;
 use crate::base::commons::Place;
 use crate::base::context::{Solo, in_program, is_alone};
+use crate::base::halting::{self, STREAM_LOCKS};
 use crate::base::interposers::interposers;
 use crate::services::output;
 use crate::services::streams::{self, is_foreign};
@@ -13,6 +14,7 @@ use libc::c_int;
 use lockclock::{next, runtime};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// How many times this thread has locked each of those two.
 static DEPTHS: Solo<[usize; 2]> = Solo::new();
@@ -99,15 +101,33 @@ fn unlock(stream: Stream) {
     }
 }
 
-interposers! {
-    fn [flockfile](stream: Stream) => if may_synchronise() { _ = lock(stream, false) } else { hold(stream) };
-    fn [ftrylockfile](stream: Stream) -> c_int as real => match () {
-        () if may_synchronise() => lock(stream, true),
-        () if is_foreign(stream) => (hold(stream), 0).1,
-        () => match real(stream) {
-            0 => (output::note_locked(stream), 0).1,
-            refused => refused,
-        },
+/// Gives what `ftrylockfile` does.
+fn take(stream: Stream, is_try: bool) -> c_int {
+    let refusal = if may_synchronise() {
+        lock(stream, is_try)
+    } else if !is_try || is_foreign(stream) {
+        hold(stream);
+        0
+    } else if try_own(stream) {
+        output::note_locked(stream);
+        0
+    } else {
+        libc::EBUSY
     };
-    fn [funlockfile](stream: Stream) => if may_synchronise() { unlock(stream) } else { let_go(stream) };
+    if refusal == 0 && in_program() {
+        STREAM_LOCKS.fetch_add(1, Relaxed);
+    }
+    refusal
+}
+
+interposers! {
+    fn [flockfile](stream: Stream) => _ = take(stream, false);
+    fn [ftrylockfile](stream: Stream) -> c_int => take(stream, true);
+    fn [funlockfile](stream: Stream) => {
+        if may_synchronise() { unlock(stream) } else { let_go(stream) }
+        if in_program() {
+            STREAM_LOCKS.store(STREAM_LOCKS.load(Relaxed).saturating_sub(1), Relaxed);
+            halting::take_chance();
+        }
+    };
 }

@@ -1,26 +1,27 @@
 //! The part of a thread that does not end the program itself.
 //!
 //! A signal has it halt, at a place where the program's own handler could run. It flushes its streams there, as `exit`
-//! would, without waiting for their locks. The same signal from its node says that the job has ended.
+//! would. The same signal from its node says that the job has ended.
 
+use super::flushing;
 use crate::base::context::{ACTIVE, Flag, IS_PROGRAMS, MAIN, ProcessWide, me};
-use crate::base::halting::IS_WANTED;
+use crate::base::halting::{IS_WANTED, STREAM_LOCKS};
 use crate::base::interposers::interposers;
 use crate::base::signal_set::Signals;
 use crate::base::signals::{self, own_process, own_thread};
-use crate::base::stream_fields::{fields, is_locked, unflushed};
+use crate::base::stream_fields::{is_locked, unflushed};
 use crate::remote::descriptors;
 use crate::services::{mappings, output};
 use crate::trap::dispatch;
 use crate::{atomics, fortran};
-use libc::{FILE, c_int, siginfo_t};
-use lockclock::next;
+use libc::{c_int, siginfo_t};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::Call;
 use lockclock_sys::process::JOB_ENDED;
 use serde::{Deserialize, Serialize};
 use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 /// How long a thread that is found in the middle of using a stream runs on, to reach a better place.
@@ -128,7 +129,8 @@ fn handle(info: &siginfo_t) -> bool {
         return false;
     };
     // SAFETY: they are open.
-    let is_amid_call = || output::is_sending() || unflushed().any(|stream| unsafe { is_locked(stream) });
+    let is_writing = || unflushed().any(|stream| unsafe { is_locked(stream) });
+    let is_amid_call = || output::is_sending() || STREAM_LOCKS.load(Relaxed) > 0 || is_writing();
     if progress == Progress::Running
         && IS_PROGRAMS.get()
         && (since.elapsed() > FINISHING_TIME || !is_amid_call())
@@ -166,7 +168,11 @@ pub fn obey() -> ! {
     }
     output::flush_for_good();
     if flushes_files {
-        runtime::privately(flush_files);
+        if me() == MAIN {
+            fortran::close_units();
+        }
+        // A pipe or a socket is left until the job has ended, since its reader may be a thread that has halted.
+        runtime::privately(|| flushing::flush(|descriptor| !descriptors::is_channel(descriptor)));
     }
     let progress = match order.stands_in_for {
         Some(_) if !can_call => Progress::AtBarrier,
@@ -177,22 +183,6 @@ pub fn obey() -> ! {
     Signals::ALL_BUT_TRAPS.without(JOB_ENDED).block_exactly();
     loop {
         Deadline::after(Duration::from_secs(1 << 20)).sleep();
-    }
-}
-
-/// A pipe or a socket is left until the job has ended, since its reader may be a thread that has halted.
-fn flush_files() {
-    if me() == MAIN {
-        fortran::close_units();
-    }
-    // SAFETY: they are open.
-    let is_due = |&stream: &*mut FILE| unsafe {
-        output::index_of_stream(stream).is_none()
-            && !descriptors::is_channel(fields(stream.addr()).descriptor)
-    };
-    for stream in unflushed().filter(is_due) {
-        // SAFETY: as above. `exit` tells nobody of an error here either.
-        unsafe { next!(fn fflush_unlocked(*mut FILE) -> c_int)(stream) };
     }
 }
 

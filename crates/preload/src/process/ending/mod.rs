@@ -5,12 +5,13 @@
 //! 1. It tells `main`'s process, which lets only the first such thread go on.
 //! 2. Each other thread [halts](halt) where it is, publishes what it has stored to mappings, and flushes.
 //! 3. `main` does so last, since all output passes through it and all Fortran's units are its.
-//! 4. The mappings are written back, as of every saved write.
+//! 4. It flushes its own files, to which the others may have written until then. The mappings are written back, as of every saved write.
 //! 5. Its process ends, and that gives the job its status.
 //!
 //! Why it is safe. The status does not exist until the last step. So a thread that crashes or is killed before it has
 //! flushed is an ordinary death, which every machine hears of. Only `exit` flushes files, as in one process.
 
+mod flushing;
 mod halt;
 
 pub use halt::{note_adopted, note_retired};
@@ -18,6 +19,7 @@ pub use halt::{note_adopted, note_retired};
 use crate::base::context::{Flag, MAIN, in_program, is_alone, is_child, me};
 use crate::base::signal_set::Signals;
 use crate::base::stop;
+use crate::remote::descriptors;
 use crate::services::{mappings, output};
 use crate::{atomics, fortran, remote, restart};
 use halt::{Order, Progress};
@@ -43,6 +45,26 @@ static HAS_BEGUN: Flag = Flag::new();
 /// In `main`'s process: who ends the program.
 static CONDUCTOR: OnceLock<WorkerId> = OnceLock::new();
 
+/// A deputy ends when its caller's process does. If the job outlasts that, it has gone on without its conductor, as it does
+/// after a death under `continue`. Nobody would ever release the threads that have halted.
+struct Watch;
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        let job = &runtime::welcome().job;
+        if job.on_failure() == OnFailure::Continue {
+            Deadline::after(2 * job.failure_timeout + ANSWER_PATIENCE).sleep();
+            runtime::fatal(format_args!(
+                "a thread died as it ended the program, so what others had buffered may be lost"
+            ));
+        }
+    }
+}
+
+thread_local! {
+    static WATCH: Watch = const { Watch };
+}
+
 /// How the program ends.
 #[derive(Clone, Copy)]
 pub struct Manner {
@@ -54,6 +76,12 @@ pub struct Manner {
 pub fn start() {
     halt::start(|order, absent| conduct(order, absent, false));
     runtime::on_crash(|| finish(Manner { status: None, flushes_files: false }));
+}
+
+/// To be called by `exit` before [`finish`]. A pipe's reader, or a stream of the program's own making, may need other threads.
+pub fn flush_all_but_files() {
+    output::flush_streams();
+    flushing::flush(|descriptor| descriptors::regular(descriptor).is_none());
 }
 
 /// Does all that must come before the end of the calling thread's process.
@@ -95,6 +123,7 @@ fn claim() -> bool {
     let claim = |claimant| {
         let is_first = *CONDUCTOR.get_or_init(|| claimant) == claimant;
         if is_first && claimant != MAIN {
+            WATCH.with(|_| ());
             halt::tell(Order { flushes_files: None, publishes: false, stands_in_for: None });
         }
         is_first
@@ -122,8 +151,12 @@ fn conduct(order: Order, absent: WorkerId, has_succeeded: bool) {
             }
         }
     }
-    if me() == MAIN && order.flushes_files == Some(true) && absent == MAIN {
-        fortran::close_units();
+    if order.flushes_files == Some(true) && absent == me() {
+        if me() == MAIN {
+            fortran::close_units();
+        }
+        flushing::flush(|descriptor| !descriptors::is_channel(descriptor));
+        flushing::purge(descriptors::is_channel);
     }
     mappings::transfers::before_exit();
 }

@@ -128,8 +128,13 @@ impl Visit {
             }
             fields(self.stream).flags = fields(self.stream).flags & !self.cleared | self.raised;
             self.unread.iter().rev().for_each(|&byte| _ = libc::ungetc(byte.into(), stream));
+            // When a line is flushed and that fails, `fwrite` only marks the stream, where `fputs` would fail.
+            let failed_before = fields(self.stream).flags & FAILED;
+            fields(self.stream).flags &= !FAILED;
             let taken = libc::fwrite(written.as_ptr().cast(), 1, written.len(), stream);
-            let mut written = if taken == written.len() { Ok(()) } else { Err(last_error()) };
+            let is_whole = taken == written.len() && fields(self.stream).flags & FAILED == 0;
+            fields(self.stream).flags |= failed_before;
+            let mut written = if is_whole { Ok(()) } else { Err(last_error()) };
             retired::write_through(stream);
             let closes = matches!(self.operation, Operation::Close | Operation::ClosePipe);
             if closes || matches!(self.operation, Operation::Flush | Operation::Seek(..)) {

@@ -1,0 +1,49 @@
+//! The last flush of a process's streams, other than `stdout` and `stderr`. Deputies may still be writing to them.
+
+use crate::base::stream_fields::{fields, unflushed};
+use crate::services::output;
+use libc::{FILE, c_int};
+use lockclock::next;
+use lockclock::runtime::Deadline;
+use std::time::Duration;
+
+/// How long a stream's lock is waited for. Its holder may have halted, and `exit` would not have waited either.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+const LOCK_POLL: Duration = Duration::from_micros(200);
+
+unsafe extern "C" {
+    fn __fpurge(stream: *mut FILE);
+}
+
+fn chosen(is_wanted: impl Fn(c_int) -> bool) -> impl Iterator<Item = *mut FILE> {
+    // SAFETY: they are open.
+    let descriptor_of = |stream: *mut FILE| unsafe { fields(stream.addr()) }.descriptor;
+    unflushed().filter(move |&it| output::index_of_stream(it).is_none() && is_wanted(descriptor_of(it)))
+}
+
+/// Flushes those whose descriptors are wanted. `exit` tells nobody of an error here.
+pub fn flush(is_wanted: impl Fn(c_int) -> bool) {
+    let deadline = Deadline::after(LOCK_PATIENCE);
+    for stream in chosen(is_wanted) {
+        // SAFETY: it is open.
+        unsafe {
+            let is_locked = loop {
+                match next!(fn ftrylockfile(*mut FILE) -> c_int)(stream) {
+                    0 => break true,
+                    _ if deadline.has_passed() => break false,
+                    _ => Deadline::after(LOCK_POLL).sleep(),
+                }
+            };
+            next!(fn fflush_unlocked(*mut FILE) -> c_int)(stream);
+            if is_locked {
+                next!(fn funlockfile(*mut FILE))(stream);
+            }
+        }
+    }
+}
+
+/// Drops what has been written to such streams since. In one process, the program would have been gone by then.
+pub fn purge(is_wanted: impl Fn(c_int) -> bool) {
+    // SAFETY: they are open.
+    chosen(is_wanted).for_each(|stream| unsafe { __fpurge(stream) });
+}
