@@ -329,6 +329,20 @@ fn killing_the_process_of_a_thread_that_has_ended_loses_nothing_that_was_written
     }
 }
 
+#[test]
+fn threads_that_only_write_to_anothers_file_stand_still_for_checkpoints() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/scribe.c", &[]);
+    let job =
+        sandbox.start(&format!("run --name {} {RESTART} {CHECKPOINTS} -- ./scribe", sandbox.job_name()));
+    eventually("the threads to be created", || job.stderr().contains("ready").then_some(()));
+    let count = |status: &Value| status["checkpoints"].as_u64().unwrap_or(0);
+    let before = count(&await_status(&sandbox, "main to run", |_| true)["restart"]);
+    await_status(&sandbox, "checkpoints", |status| count(status) >= before + 5);
+    fs::write(sandbox.path("stop"), "").unwrap();
+    job.finish().success();
+}
+
 /// A stopped worker has its node's signal pending then.
 fn is_told_of_the_end(pid: u32) -> bool {
     !field(pid, "SigPnd").trim_matches('0').is_empty()

@@ -41,6 +41,14 @@ pub fn request() {
     }
 }
 
+/// Takes a pause that was asked for while the thread was busy. One that goes from RPC to RPC makes no call, and would
+/// hardly ever be found in between.
+pub fn catch_up() {
+    if IS_WANTED.get() && !is_busy() {
+        on_private_stack(|| within(1, take_chance));
+    }
+}
+
 /// Whether the calling thread is in the middle of something of the runtime's.
 pub fn is_busy() -> bool {
     DEPTH.get() > 0 || inside()

@@ -103,6 +103,9 @@ fn unlock(stream: Stream) {
 
 /// Gives what `ftrylockfile` does.
 fn take(stream: Stream, is_try: bool) -> c_int {
+    // It is counted first, since a signal that waits for the lock's RPC comes as soon as that ends.
+    let count = usize::from(in_program());
+    STREAM_LOCKS.fetch_add(count, Relaxed);
     let refusal = if may_synchronise() {
         lock(stream, is_try)
     } else if !is_try || is_foreign(stream) {
@@ -114,8 +117,8 @@ fn take(stream: Stream, is_try: bool) -> c_int {
     } else {
         libc::EBUSY
     };
-    if refusal == 0 && in_program() {
-        STREAM_LOCKS.fetch_add(1, Relaxed);
+    if refusal != 0 {
+        STREAM_LOCKS.fetch_sub(count, Relaxed);
     }
     refusal
 }

@@ -71,6 +71,7 @@ fn is_standard_vacant() -> bool {
 
 /// `None` if the descriptors are not `owner`'s any more.
 fn make_for_program(owner: WorkerId, call: SystemCall) -> Option<Result<usize, Errno>> {
+    runtime::pause::catch_up();
     call.descriptors().for_each(output::before_use);
     channels::before_foreign(call);
     let sequel = Sequel::of(call);

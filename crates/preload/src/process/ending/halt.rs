@@ -54,14 +54,15 @@ pub enum Progress {
 }
 
 struct State {
-    /// The latest, and when the first came.
-    order: Option<(Order, Instant)>,
+    order: Option<Order>,
     progress: Progress,
 }
 
 static STATE: ProcessWide<State> = ProcessWide::new(State { order: None, progress: Progress::Running });
 /// Whether a signal is on its way to the thread, or waits for it to leave the runtime.
 static IS_SIGNALLED: Flag = Flag::new();
+/// When such a signal first reached it.
+static FIRST_SIGNALLED: OnceLock<Instant> = OnceLock::new();
 static IS_ADOPTED: Flag = Flag::new();
 static CONDUCT: OnceLock<fn(Order, WorkerId)> = OnceLock::new();
 
@@ -87,7 +88,7 @@ pub fn note_retired() {
 /// For a deputy: passes an order on to the thread.
 pub fn tell(order: Order) {
     let is_running = STATE.with(|state| {
-        state.order = Some((order, state.order.map_or_else(Instant::now, |(_, since)| since)));
+        state.order = Some(order);
         state.progress == Progress::Running
     });
     if is_running {
@@ -125,7 +126,7 @@ fn handle(info: &siginfo_t) -> bool {
     if sender.is_some_and(|sender| sender != own_process()) && own_thread() == own_process() {
         flush_and_exit();
     }
-    let (Some((_, since)), progress) = STATE.with(|state| (state.order, state.progress)) else {
+    let (Some(_), progress) = STATE.with(|state| (state.order, state.progress)) else {
         return false;
     };
     // SAFETY: they are open.
@@ -133,7 +134,7 @@ fn handle(info: &siginfo_t) -> bool {
     let is_amid_call = || output::is_sending() || STREAM_LOCKS.load(Relaxed) > 0 || is_writing();
     if progress == Progress::Running
         && IS_PROGRAMS.get()
-        && (since.elapsed() > FINISHING_TIME || !is_amid_call())
+        && (FIRST_SIGNALLED.get_or_init(Instant::now).elapsed() > FINISHING_TIME || !is_amid_call())
     {
         runtime::pause::forbidden(obey);
     }
@@ -152,7 +153,7 @@ pub fn obey() -> ! {
     }
     let (order, flushes_files) = loop {
         match STATE.with(|state| state.order) {
-            Some((order @ Order { flushes_files: Some(flushes_files), .. }, _)) => {
+            Some(order @ Order { flushes_files: Some(flushes_files), .. }) => {
                 break (order, flushes_files);
             }
             _ => Deadline::after(LONGEST_SLEEP / 4).sleep(),
@@ -193,7 +194,7 @@ fn flush_and_exit() -> ! {
     dispatch::watch_thread();
     output::flush_without_main();
     let (order, progress) = STATE.with(|state| (state.order, state.progress));
-    if order.is_none_or(|(order, _)| order.flushes_files != Some(false)) {
+    if order.is_none_or(|order| order.flushes_files != Some(false)) {
         fcloseall();
         if me() == MAIN && progress == Progress::Running {
             fortran::flush_units();

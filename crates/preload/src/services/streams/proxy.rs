@@ -118,6 +118,7 @@ fn build(stream: usize) {
 
 /// Runs `work` on the proxy of a foreign stream.
 pub(super) fn with<R>(stream: usize, work: impl FnOnce(&mut Proxy) -> R) -> R {
+    runtime::pause::catch_up();
     runtime::holding_handlers(|| {
         if !PROXIES.with(|proxies| proxies.contains_key(&stream)) {
             build(stream);
