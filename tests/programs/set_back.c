@@ -334,6 +334,30 @@ static void other_ways(void) {
     be_killed();
 }
 
+static pthread_barrier_t turn;
+
+static void *run_commands(void *unused) {
+    const char *commands[] = {"echo once >> first/log", "echo once >> second/log"};
+    for (int shot = 0; shot < 2; shot++) {
+        pthread_barrier_wait(&turn);
+        CHECK(system(commands[shot]) == 0);
+        pthread_barrier_wait(&turn);
+    }
+    return unused;
+}
+
+// One machine makes the folders, and another starts the children that write there.
+static void childrens_folders(void) {
+    pthread_t thread;
+    CHECK(pthread_barrier_init(&turn, NULL, 2) == 0 && pthread_create(&thread, NULL, run_commands, NULL) == 0);
+    for (int shot = 0; shot < 2; shot++) {
+        CHECK(mkdir(shot ? "second" : "first", 0777) == 0);
+        pthread_barrier_wait(&turn), pthread_barrier_wait(&turn);
+    }
+    CHECK(pthread_join(thread, NULL) == 0);
+    be_killed();
+}
+
 int main(int count, char **arguments) {
 #define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     SCENE(timeouts);
@@ -367,6 +391,7 @@ int main(int count, char **arguments) {
     SCENE(common_folder);
     SCENE(polled_input);
     SCENE(other_ways);
+    SCENE(childrens_folders);
     SCENE(lease);
     SCENE(late_open);
     return 2;

@@ -16,6 +16,7 @@
 enum { THREADS = 3, WORDS = 1 << 14 };
 static pthread_barrier_t barrier;
 static unsigned long field[THREADS][WORDS];
+static pthread_mutex_t news = PTHREAD_MUTEX_INITIALIZER;
 static long steps;
 static const char *habit = "";
 static FILE *traces, *scratch;
@@ -34,6 +35,7 @@ static void rest(void) {
     while (access("../go", F_OK) && !is_told_to_leave) {
         if (has("children")) CHECK(system("true") == 0);
         usleep(10000);
+        pthread_mutex_lock(&news), pthread_mutex_unlock(&news);
     }
     if (is_told_to_leave) exit(0);
     if (access("../quit", F_OK) == 0) puts("quitting"), fflush(stdout), raise(SIGTERM);
@@ -71,6 +73,14 @@ static void leave_at_once(int signal) { _exit(signal == SIGTERM); }
 
 static void leave_soon(int signal) { is_told_to_leave = signal; }
 
+static void *listen_for(void *signals) {
+    int signal;
+    CHECK(sigwait(signals, &signal) == 0);
+    is_told_to_leave = signal;
+    pthread_mutex_lock(&news), pthread_mutex_unlock(&news);
+    return NULL;
+}
+
 int main(int count, char **arguments) {
     pthread_t threads[THREADS];
     sigset_t all, usual;
@@ -78,6 +88,11 @@ int main(int count, char **arguments) {
     if (count > 2) habit = arguments[2];
     if (has("exiting_handler")) signal(SIGTERM, leave_at_once);
     if (has("polite_handler")) signal(SIGTERM, leave_soon);
+    if (has("sigwait")) {
+        static sigset_t term;
+        CHECK(sigaddset(&term, SIGTERM) == 0 && pthread_sigmask(SIG_BLOCK, &term, NULL) == 0);
+        CHECK(pthread_create(threads, NULL, listen_for, &term) == 0);
+    }
     if (has("first_child")) CHECK(system("true") == 0);
     if (has("tmpfile")) CHECK((scratch = tmpfile()));
     CHECK((traces = fopen("traces", "w")) && pthread_barrier_init(&barrier, NULL, THREADS) == 0);

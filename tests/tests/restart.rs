@@ -589,6 +589,11 @@ fn changes_by_fchmodat2_and_through_proc_are_put_back() {
 }
 
 #[test]
+fn a_childs_folder_goes_back_though_another_machine_has_made_it() {
+    ends_as_natively(&format!("{NO_CHECKPOINTS} --rerun-children --count-main"), ":", "childrens_folders");
+}
+
+#[test]
 fn a_files_time_is_put_back() {
     ends_as_natively(NO_CHECKPOINTS, "touch -d 2001-01-01 data stamp", "times");
 }

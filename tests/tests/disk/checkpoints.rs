@@ -10,6 +10,10 @@ use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+fn is_worker(pid: &u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it == "stoppable\n")
+}
+
 fn stops_and_resumes(habit: &str, stop: fn(&Running)) {
     let job = Stoppable::new(&format!("20 {habit}"));
     let running = job.start_and_rest(NO_CHECKPOINTS);
@@ -30,6 +34,14 @@ fn a_schedulers_sigterm_is_kept_from_the_programs_handler() {
             family(job.pid()).into_iter().rev().for_each(|it| signal(it, Signal::TERM))
         });
     }
+}
+
+/// Only the workers get it, since the last checkpoint might otherwise be taken before they have.
+#[test]
+fn a_schedulers_sigterm_is_kept_from_its_sigwait_too() {
+    stops_and_resumes("sigwait", |job| {
+        family(job.pid()).into_iter().filter(is_worker).for_each(|it| signal(it, Signal::TERM))
+    });
 }
 
 #[test]
@@ -54,13 +66,18 @@ fn sigterm_may_come_again_and_again() {
     });
 }
 
-/// The child's parent gets the signal first, and the command last.
+/// The wardens are held back until the program has seen its child's death.
 fn stop_with_child(job: &Stoppable, options: &str) -> Running {
     let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} {options}"));
     eventually("the child to run", || job.sandbox.path("waiting").exists().then_some(()));
-    let mut all = family(running.pid());
-    all.rotate_left(1);
-    all.into_iter().for_each(|pid| signal(pid, Signal::TERM));
+    let is_warden =
+        |pid: &u32| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.ends_with(b"warden\0"));
+    let wardens = Vec::from_iter(family(running.pid()).into_iter().filter(is_warden));
+    wardens.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    signal_all(&running, Signal::TERM);
+    let is_command = |pid: &u32| fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it == "sh\n");
+    eventually("the child to be reaped", || (!family(running.pid()).iter().any(is_command)).then_some(()));
+    wardens.iter().for_each(|&pid| signal(pid, Signal::CONT));
     running
 }
 
@@ -81,8 +98,6 @@ fn a_job_that_cannot_be_resumed_does_not_say_that_it_can() {
 #[test]
 fn sigterm_while_workers_are_brought_back_stops_the_job_as_usual() {
     let job = Stoppable::stopped("20");
-    let is_worker =
-        |pid: &u32| fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it == "stoppable\n");
     for _ in 0..5 {
         let running = job.start("--resume");
         while is_alive(running.pid()) && !family(running.pid()).iter().any(is_worker) {}

@@ -87,7 +87,7 @@ pub fn tell_of_readers() {
 /// Makes a call that [`concerns`] the warden. Its pointers must be private.
 fn make(call: SystemCall) -> Result<usize, Errno> {
     if call.sleeps() {
-        return outlast_pauses(call, |call| Some(call.sleep())).expect("it is made here");
+        return outlast_pauses(call, |call| Some(termination::sleep(call))).expect("it is made here");
     } else if termination::concerns(call) {
         return termination::wait(call);
     } else if !effects::may_matter(call)

@@ -1,6 +1,6 @@
 //! SIGTERM in a job with `--data`, where it asks for a last checkpoint.
 //!
-//! A scheduler sends it to every process. A program that has seen it, in a handler or as the failure of a child, has left
+//! A scheduler sends it to every process. A program that has seen it, in a handler, in `sigwait` or as the failure of a child, has left
 //! the course that a resumed job must follow. So a worker passes the signal to its warden and not to the program, and
 //! refuses to be saved if a child has failed as it came.
 
@@ -131,6 +131,24 @@ pub fn before_saving() -> Result<bool, String> {
     } else {
         Ok(true)
     }
+}
+
+/// Makes a sleep, whose pointers must be private. A `sigwait` that has taken the signal from outside ends as if a request
+/// for a pause had come, and so is made again.
+pub fn sleep(mut call: SystemCall) -> Result<usize, Errno> {
+    if !ADJOURNS.get() || call.number != libc::SYS_rt_sigtimedwait {
+        return call.sleep();
+    }
+    // SAFETY: all zeroes is a valid one.
+    let mut own: siginfo_t = unsafe { std::mem::zeroed() };
+    if call.arguments[1] == 0 {
+        // SAFETY: it outlives the call.
+        call = unsafe { call.with(1, &raw mut own as usize) };
+    }
+    let signal = call.make_raw()?;
+    // SAFETY: the kernel has just written there.
+    let info = unsafe { (call.arguments[1] as *const siginfo_t).read_unaligned() };
+    if signal == SIGTERM as usize && divert(&info) { Err(Errno::INTR) } else { Ok(signal) }
 }
 
 /// Whether a call must be made by [`wait`].

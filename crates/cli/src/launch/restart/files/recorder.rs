@@ -53,8 +53,7 @@ pub struct Recorder {
     /// The files for which appends may have been claimed ahead.
     unsettled: BTreeSet<PathBuf>,
     bytes: u64,
-    /// How many names were known when a child was last recorded.
-    spawned_after: Option<usize>,
+    has_spawned: bool,
     /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
     has_given_up: bool,
     records: Vec<Record>,
@@ -85,7 +84,7 @@ impl Recorder {
 
     /// Whether files may have been written in this interval whose names it does not know.
     pub fn may_lack_names(&self) -> bool {
-        self.spawned_after.is_some() || self.has_given_up
+        self.has_spawned || self.has_given_up
     }
 
     /// The records that a change by this process needs.
@@ -137,9 +136,9 @@ impl Recorder {
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
             Change::Spawn => {
-                if self.spawned_after.replace(self.known.len()) != Some(self.known.len()) {
-                    self.records.push(Record::Spawned);
-                }
+                // Each is recorded, since any machine may have made a directory for it since the last.
+                self.has_spawned = true;
+                self.records.push(Record::Spawned);
             }
             Change::InheritedOffset(file) => {
                 fs::metadata(link(file)).iter().for_each(|it| self.save_offsets(it))
