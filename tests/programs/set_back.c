@@ -358,6 +358,63 @@ static void childrens_folders(void) {
     be_killed();
 }
 
+enum { TREES = 60, CALLS = 60 };
+
+static unsigned draw(unsigned bound) {
+    static unsigned long state = 1;
+    return (state = state * 6364136223846793005UL + 1442695040888963407UL) / (1UL << 33) % bound;
+}
+
+static void draw_name(char *name, int tree) {
+    name += sprintf(name, "%d", tree);
+    for (int depth = 1 + draw(5) / 2; depth > 0; depth--) name += sprintf(name, "/%c", 'a' + draw(3));
+}
+
+// Most of these calls fail, which must do no harm either.
+static void *shuffle_trees(void *unused) {
+    for (int call = 0; call < TREES * CALLS / 2; call++) {
+        char name[32], other[32];
+        int file = -1, tree = call % TREES;
+        draw_name(name, tree), draw_name(other, tree);
+        switch (draw(12)) {
+        case 0: case 1: mkdir(name, 0777); break;
+        case 2: remove(name); break;
+        case 3: case 4: case 5: case 6: rename(name, other); break;
+        case 7: chmod(name, draw(2) ? 0700 : 0755); break;
+        case 8: close(open(name, O_WRONLY | O_CREAT, 0666)); break;
+        case 9: file = open(name, O_WRONLY | O_CREAT | O_APPEND, 0666); break;
+        case 10: file = open(name, O_WRONLY | O_TRUNC); break;
+        default: lseek(file = open(name, O_WRONLY), draw(9), SEEK_SET);
+        }
+        if (file >= 0) CHECK(write(file, other, strlen(other)) > 0 && close(file) == 0);
+    }
+    return unused;
+}
+
+static void show_tree(const char *top) {
+    struct stat status;
+    char name[256];
+    if (stat(top, &status)) return;
+    printf("%s %o ", top, status.st_mode);
+    FILE *file = S_ISREG(status.st_mode) ? fopen(top, "r") : NULL;
+    for (int byte; file && (byte = getc(file)) != EOF;) putchar(byte ? byte : '0');
+    CHECK(putchar('\n') > 0 && (!file || fclose(file) == 0));
+    for (char last = 'a'; last <= 'c'; last++) snprintf(name, sizeof name, "%.200s/%c", top, last), show_tree(name);
+}
+
+// Random calls in many small trees, by two machines in turn. What it shows after the checkpoint is what has been put back.
+static void shuffle(void) {
+    pthread_t thread;
+    char name[16];
+    for (int tree = 0; tree < TREES; tree++) CHECK(sprintf(name, "%d", tree) > 0 && mkdir(name, 0777) == 0);
+    shuffle_trees(NULL);
+    be_saved();
+    for (int tree = 0; tree < TREES; tree++) sprintf(name, "%d", tree), show_tree(name);
+    CHECK(pthread_create(&thread, NULL, shuffle_trees, NULL) == 0 && pthread_join(thread, NULL) == 0);
+    shuffle_trees(NULL);
+    be_killed();
+}
+
 int main(int count, char **arguments) {
 #define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     SCENE(timeouts);
@@ -392,6 +449,7 @@ int main(int count, char **arguments) {
     SCENE(polled_input);
     SCENE(other_ways);
     SCENE(childrens_folders);
+    SCENE(shuffle);
     SCENE(lease);
     SCENE(late_open);
     return 2;

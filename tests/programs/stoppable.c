@@ -30,6 +30,7 @@ static void add(const char *name, const char *text) {
 }
 
 static void rest(void) {
+    if (has("question")) CHECK(system("exit 1") != 0);
     fputs("resting\n", stderr);
     if (has("slow_child")) printf("the child gave %d\n", system("until [ -e ../go ]; do touch ../waiting; sleep 0.1; done"));
     while (access("../go", F_OK) && !is_told_to_leave) {

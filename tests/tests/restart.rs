@@ -594,6 +594,11 @@ fn a_childs_folder_goes_back_though_another_machine_has_made_it() {
 }
 
 #[test]
+fn random_changes_to_trees_of_files_are_put_back() {
+    ends_as_natively(&format!("{CHECKPOINTS} --count-main"), ":", "shuffle");
+}
+
+#[test]
 fn a_files_time_is_put_back() {
     ends_as_natively(NO_CHECKPOINTS, "touch -d 2001-01-01 data stamp", "times");
 }

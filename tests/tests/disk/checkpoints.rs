@@ -89,6 +89,13 @@ fn the_death_of_a_child_by_the_schedulers_sigterm_is_not_saved() {
 }
 
 #[test]
+fn a_status_that_a_command_gave_just_before_sigterm_is_saved() {
+    stops_and_resumes("question", |job| {
+        family(job.pid()).into_iter().filter(is_worker).for_each(|it| signal(it, Signal::TERM))
+    });
+}
+
+#[test]
 fn a_job_that_cannot_be_resumed_does_not_say_that_it_can() {
     let finished = stop_with_child(&Stoppable::new("20 slow_child"), "").finish();
     assert_eq!(finished.status.code(), Some(70), "{finished:?}");

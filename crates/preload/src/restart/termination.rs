@@ -15,6 +15,7 @@ use lockclock_protocol::restart::HAS_SEEN_SIGTERM;
 use lockclock_sys::warden::{self, PAUSE_SIGNAL};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
+use rustix::process::{WaitId, WaitIdOptions};
 use rustix::{net, process};
 use std::io::Write;
 use std::sync::atomic::AtomicU64;
@@ -27,6 +28,8 @@ static ADJOURNS: Flag = Flag::new();
 /// When the signal first came, and when a child was last found to have failed, in nanoseconds since boot. Or 0.
 static CAME_AT: AtomicU64 = AtomicU64::new(0);
 static CHILD_FAILED_AT: AtomicU64 = AtomicU64::new(0);
+/// A child that was there when the signal came may have handled it, and ended in any way. Otherwise a status is its answer.
+static HAS_SIGNALLED_CHILD: Flag = Flag::new();
 
 /// To be called before the environment is hidden.
 pub fn read_environment() {
@@ -47,6 +50,7 @@ pub fn start() {
 /// To be called in a copy, whose job has had no such signal.
 pub fn forget() {
     [&CAME_AT, &CHILD_FAILED_AT].into_iter().for_each(|time| time.store(0, Relaxed));
+    HAS_SIGNALLED_CHILD.set(false);
 }
 
 fn now() -> u64 {
@@ -91,10 +95,16 @@ fn parent_of(pid: c_int) -> Option<c_int> {
     str::from_utf8(after_name).ok()?.split_whitespace().nth(1)?.parse().ok()
 }
 
+fn has_children() -> bool {
+    process::waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT)
+        .is_ok()
+}
+
 fn pass_on() {
     REQUESTS.fetch_add(1, Relaxed);
     if CAME_AT.load(Relaxed) == 0 {
         CAME_AT.store(now(), Relaxed);
+        HAS_SIGNALLED_CHILD.set(has_children());
     }
     let warden = net::sockopt::socket_peercred(borrow(CONTROL.load(Relaxed)));
     // If the warden is gone, so is the job.
@@ -156,7 +166,7 @@ pub fn concerns(call: SystemCall) -> bool {
     ADJOURNS.get() && [libc::SYS_wait4, libc::SYS_waitid].contains(&call.number)
 }
 
-/// Makes a wait for a child, and notes if that has failed. Its pointers must be private.
+/// Makes a wait for a child, and notes if that may have failed by the signal. Its pointers must be private.
 pub fn wait(mut call: SystemCall) -> Result<usize, Errno> {
     // Where the call's pointer to the outcome is, and which number of that is the status.
     let (index, status) = if call.number == libc::SYS_wait4 { (1, 0) } else { (2, 6) };
@@ -167,9 +177,16 @@ pub fn wait(mut call: SystemCall) -> Result<usize, Errno> {
     }
     let result = call.make_raw()?;
     // SAFETY: the kernel has just written there. A `wait4` that gives 0 has not.
-    let has_failed = || unsafe { (call.arguments[index] as *const c_int).add(status).read_unaligned() } != 0;
-    if (result > 0 || call.number == libc::SYS_waitid) && has_failed() {
-        CHILD_FAILED_AT.store(now(), Relaxed);
+    let status = || unsafe { (call.arguments[index] as *const c_int).add(status).read_unaligned() };
+    if result > 0 || call.number == libc::SYS_waitid {
+        // A shell passes on its own child's death as a status. `waitid` gives either as a plain number.
+        let is_of_signal = [SIGTERM, 128 + SIGTERM, (128 + SIGTERM) << 8].contains(&status());
+        if is_of_signal || status() != 0 && HAS_SIGNALLED_CHILD.get() {
+            CHILD_FAILED_AT.store(now(), Relaxed);
+        }
+        if HAS_SIGNALLED_CHILD.get() && !has_children() {
+            HAS_SIGNALLED_CHILD.set(false);
+        }
     }
     Ok(result)
 }

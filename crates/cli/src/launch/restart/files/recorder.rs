@@ -231,6 +231,8 @@ impl Recorder {
     fn save_both(&mut self, from: &Path, to: &Path) {
         self.save_name(from);
         self.save_name(to);
+        // Even an empty file may be written under its new name, and then come back with those bytes.
+        self.let_grow(from);
         self.let_grow(to);
         if !from.is_symlink() {
             let entries = fs::read_dir(from).into_iter().flatten().flatten();

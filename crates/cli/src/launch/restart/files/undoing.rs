@@ -104,9 +104,15 @@ fn move_back(from: &Path, inode: u64, to: &Path, logged: &BTreeMap<&Path, &Was>)
     if look(to)?.is_none_or(|it| it.ino() != inode) || from.ancestors().skip(1).any(Path::is_symlink) {
         return Ok(());
     }
-    let below = logged.range::<Path, _>((Bound::Included(from), Bound::Unbounded));
-    let below = Vec::from_iter(below.map(|(&path, _)| path).take_while(|path| path.starts_with(from)));
-    let is_cleared = below.into_iter().rev().all(|path| clear(path, &Was::Nothing, false).is_ok());
+    let below = |top: &Path| {
+        let after = logged.range::<Path, _>((Bound::Included(top), Bound::Unbounded)).map(|(&path, _)| path);
+        Vec::from_iter(after.take_while(|path| path.starts_with(top)))
+    };
+    // All that a directory held when it was renamed is in the log under both names. The rest has been made in it since.
+    let is_later =
+        |path: &&Path| path.strip_prefix(to).is_ok_and(|rest| !logged.contains_key(&*from.join(rest)));
+    let mut in_the_way = below(from).into_iter().chain(below(to).into_iter().filter(is_later)).rev();
+    let is_cleared = in_the_way.all(|path| clear(path, &Was::Nothing, false).is_ok());
     // Any directory that is missing on the way was there at the time, so it is in the log.
     if is_cleared && from.parent().is_some_and(|parent| fs::create_dir_all(parent).is_ok()) {
         fs::rename(to, from)?;
