@@ -182,6 +182,8 @@ fn program(worker: WorkerId, step: u64) -> Request {
             lock,
             changes,
             opened: Vec::new(),
+            stack: lockclock_memory::Page(0)..lockclock_memory::Page(0),
+            time: Stamp::ZERO,
             keep: false,
             promise: lockclock_protocol::request::Promise::IfChanged,
             unlocked: Unlocked::PassedOn(Within::NOWHERE),

@@ -57,7 +57,7 @@ RULES = {
     "death_is_told_once": Rule(options=GO_ON, finishes_with=9),
     "writers_machine_dies": Rule(options=GO_ON),
     "writers_machine_dies+stop": Rule(options=("--failure-timeout", "2s"), ends=NOT_ZERO, says="rank 1|node 1"),
-    "late_first_wait_warns": Rule(("auto",), GO_ON, warns="consistency"),
+    "late_first_wait_misses_nothing": Rule(("auto",), GO_ON),
     "plain_mutex_passes_on_unlocked_writes": Rule(("auto", "release")),
     "first_machine_dies_too": Rule(options=GO_ON),
     "two_machines_die": Rule(options=(*GO_ON, "--nodes", "5"), may_stop=True, says="lost"),

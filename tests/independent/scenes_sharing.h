@@ -270,7 +270,7 @@ SCENE(plain_mutex_passes_on_unlocked_writes) {
 }
 
 /* In a job that outlives its workers, an unlocked write passed through the mutex before it first met a condition variable. */
-SCENE(late_first_wait_warns) {
+SCENE(late_first_wait_misses_nothing) {
     if (role == 1) s->word[1] = 5;
     if (role == 1) UNDER(A, s->word[0] = 1);
     if (role == 1) UNDER(B, s->word[2] = 1);
@@ -278,6 +278,7 @@ SCENE(late_first_wait_warns) {
         poll_under(A, &s->word[0], 1);
         struct timespec soon = in_ms(5);
         UNDER(A, pthread_cond_timedwait(&s->changed, &s->locks[A], &soon));
+        EXPECT(s->word[1], 5);
         tell("waited");
     }
     hear("waited");

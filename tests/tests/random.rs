@@ -19,3 +19,8 @@ fn threads_that_hand_data_on_in_every_way_read_what_the_model_says() {
 fn so_do_solvers_on_a_grid() {
     run("18 --only openmp,stencil");
 }
+
+#[test]
+fn so_do_threads_that_use_blocks_and_stacks_again() {
+    run("12 --only lives");
+}

@@ -221,7 +221,7 @@ fn publishing_mutexes_pass_on_unlocked_writes() {
 #[test]
 fn plain_mutexes_pass_on_unlocked_writes() {
     let program = Program::new("handoff.c");
-    for options in ["", "--run-ahead", "--workers-per-node 2 --on-failure restart"] {
+    for options in ["", "--run-ahead", "--workers-per-node 2 --on-failure restart", "--on-failure continue"] {
         program.compare(&format!("--consistency auto {options}"), "polling").success();
     }
 }
@@ -545,11 +545,10 @@ fn a_barrier_that_lacked_threads_works_once_they_have_been_created() {
 }
 
 #[test]
-fn a_section_that_spans_the_first_signal_is_warned_of_where_mutexes_hold_writes_back() {
+fn a_section_that_spans_the_first_signal_holds_no_write_back() {
     let program = Program::new("overlap.c");
     assert_eq!(program.compare("--consistency auto", "").stderr, "");
-    let job = program.compare("--on-failure continue", "");
-    assert!(job.stderr.contains("--consistency release"), "{}", job.stderr);
+    assert_eq!(program.compare("--on-failure continue", "").stderr, "");
 }
 
 #[test]

@@ -92,9 +92,11 @@ impl Activity {
                 Wait::Answer
             }
             Request::Sleep => self.queue.map_or(Wait::Answer, Wait::Signal),
-            Request::Fetch { .. } | Request::Rewrite { .. } | Request::Discard(_) | Request::Refresh => {
-                Wait::Page
-            }
+            Request::Fetch { .. }
+            | Request::Sift(..)
+            | Request::Rewrite { .. }
+            | Request::Discard(_)
+            | Request::Refresh => Wait::Page,
             Request::Publish { .. }
             | Request::Store(_)
             | Request::Ask { question: Question::Spawn { .. }, .. } => Wait::Publication,

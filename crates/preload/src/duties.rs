@@ -3,6 +3,7 @@
 //! Between synchronisations each service holds something back, which no other thread can know of yet. It is told here to
 //! give that up, so no service needs to know of another.
 
+use crate::base::outer_sections;
 use crate::remote::descriptors;
 use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
@@ -25,6 +26,7 @@ pub fn before(call: &Call) {
     descriptors::release_spare();
     thread_locals::give_back();
     atomics::spinning::note_progress();
+    outer_sections::before(call);
 }
 
 fn after() {
@@ -32,6 +34,7 @@ fn after() {
     settings::follow();
     mappings::deferred::after_call();
     mappings::unsaved::take_back_the_deads();
+    heap::after();
 }
 
 /// The part that can be done in the middle of a function on a stream.

@@ -2,7 +2,7 @@
 
 use crate::dice::Dice;
 use crate::job::Job;
-use crate::{Feature, Kind, grid, threads};
+use crate::{Feature, Kind, grid, lives, threads};
 
 pub struct Case {
     pub kind: Kind,
@@ -16,8 +16,8 @@ pub struct Case {
 
 impl Case {
     pub fn kind(seed: u64) -> Kind {
-        [Kind::Threads, Kind::Openmp, Kind::Threads, Kind::Openmp, Kind::Threads, Kind::Stencil]
-            [seed as usize % 6]
+        use Kind::*;
+        [Threads, Openmp, Threads, Openmp, Threads, Stencil, Lives][seed as usize % 7]
     }
 
     pub fn new(seed: u64, without: &[Feature]) -> Self {
@@ -28,6 +28,11 @@ impl Case {
         if kind == Kind::Threads {
             let file = ("script", threads::generate(dice, &job));
             return Self { kind, job, file, build: None, program: "../player script" };
+        }
+        if kind == Kind::Lives {
+            let (file, build) =
+                (("choices.h", lives::generate(dice, &job)), "-O2 -pthread -I. -o lives ../lives.c");
+            return Self { kind, job, file, build: Some(build.into()), program: "./lives" };
         }
         let file = ("solver.c", grid::generate(dice, &job, is_openmp));
         let level = dice.pick(&["-O0", "-O1", "-O2", "-O2", "-O3", "-Os"]);

@@ -6,6 +6,7 @@ mod case;
 mod dice;
 mod grid;
 mod job;
+mod lives;
 mod running;
 mod threads;
 mod workshop;
@@ -67,6 +68,8 @@ enum Kind {
     Openmp,
     /// The same with POSIX threads, which also runs under `continue`
     Stencil,
+    /// Blocks, mappings and local arrays that are used again, under plain mutexes
+    Lives,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]

@@ -9,12 +9,13 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-const SOURCES: [(&str, &str); 7] = [
+const SOURCES: [(&str, &str); 8] = [
     ("pattern.h", include_str!("../c/pattern.h")),
     ("pattern.c", include_str!("../c/pattern.c")),
     ("player.c", include_str!("../c/player.c")),
     ("grid.h", include_str!("../c/grid.h")),
     ("grid.c", include_str!("../c/grid.c")),
+    ("lives.c", include_str!("../c/lives.c")),
     ("tails.h", include_str!("../c/tails.h")),
     ("team.h", include_str!("../c/team.h")),
 ];

@@ -22,7 +22,6 @@ static void *overlap(void *unused) {
     return unused;
 }
 
-/* Not main, whose writes to its own stack would earn the warning. */
 static void *signal_late(void *unused) {
     pthread_mutex_lock(&mutex);
     pthread_mutex_unlock(&mutex);

@@ -22,6 +22,9 @@ pub(super) struct SharedMemory {
     pages: Pages,
     pub image: ImageFile,
     pub holes: Holes,
+    /// The part of the worker's stack that holds the program's frames.
+    pub stack: Range<usize>,
+    is_stack_shared: bool,
     /// Whether copies may keep their memory, which `--cache` would not count.
     may_keep: bool,
     /// In a job that takes checkpoints.
@@ -50,6 +53,8 @@ impl SharedMemory {
             pages,
             image,
             holes: Holes::default(),
+            stack: 0..0,
+            is_stack_shared: false,
             may_keep: job.cache.is_none(),
             tally,
             sealed: RefCell::default(),
@@ -86,6 +91,8 @@ impl SharedMemory {
             pages,
             image,
             holes: std::mem::take(&mut self.holes),
+            stack: self.stack.clone(),
+            is_stack_shared: self.is_stack_shared,
             may_keep: self.may_keep,
             tally: Some(Written::default()),
             sealed: RefCell::default(),
@@ -119,6 +126,7 @@ impl SharedMemory {
         // SAFETY: the caller's promise.
         unsafe { self.pages.replace(pages_of(range)) }?;
         space::add(range);
+        self.is_stack_shared |= range.start < self.stack.end && self.stack.start < range.end;
         Ok(())
     }
 }
@@ -146,6 +154,10 @@ impl Memory for SharedMemory {
 
     fn unshareable(&self) -> impl Iterator<Item = Page> {
         self.holes.pages()
+    }
+
+    fn stack(&self) -> Range<Page> {
+        if self.is_stack_shared { pages_of(&self.stack) } else { Page(0)..Page(0) }
     }
 
     fn map(&mut self, pages: Range<Page>, access: Access) {

@@ -126,10 +126,13 @@ pub unsafe fn share(range: Range<usize>) {
     });
 }
 
-/// Counts a range as shared ahead of its [`share`]: locks there are the job's, and its pages stay as they are.
-pub fn claim(range: Range<usize>) {
+/// Counts the worker's stack as shared ahead of its [`share`]: locks there are the job's, and its pages stay as they are.
+pub fn claim_stack(range: Range<usize>) {
     join::ensure();
-    with_driver(|_| space::add(&range));
+    with_driver(|driver| {
+        space::add(&range);
+        driver.memory().stack = range;
+    });
 }
 
 /// Has these bytes stay this worker's own, though the pages around them are about to be shared.

@@ -5,9 +5,9 @@
 //! living threads have one arena, and all that was written on the old stack is older than the new one. The arena of a
 //! thread that died is not used again, since pages of its stack may have died with its node.
 
-use super::commons::{Place, Record};
+use super::commons::{List, Place, Record};
 use super::context::{MAIN, me};
-use super::layout::{Site, THREAD_ARENAS};
+use super::layout::{LARGE_STACKS, Site, THREAD_ARENAS};
 use super::stop;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
@@ -15,41 +15,88 @@ use lockclock_protocol::call::{Answer, Call, Question};
 use std::ops::Range;
 use std::sync::OnceLock;
 
-/// Marks an arena that is never taken over.
+/// Marks an arena whose thread has ended with files open.
 const KEPT: u32 = 1 << 31;
+/// At least so much lies unmapped below a large stack, so that an overflow faults.
+pub const GAP_BYTES: usize = 64 << 20;
 
 /// The last thread to take over each arena, or 0 while it has its first tenant.
 // SAFETY: zeroes mean that no arena has changed hands.
 static HEIRS: Record<[u32; THREAD_ARENAS]> = unsafe { Record::at(Place::Arenas) };
-static OWN: OnceLock<Site> = OnceLock::new();
+/// The start, the end and the last tenant of each range that has been dealt for a large stack, in order.
+// SAFETY: zeroes are an empty list.
+static LARGE: Record<List<(usize, usize, WorkerId), THREAD_ARENAS>> =
+    unsafe { Record::at(Place::LargeStacks) };
+static OWN: OnceLock<Own> = OnceLock::new();
 
-/// This worker's arena.
-pub fn own() -> Site {
-    *OWN.get().expect("it is chosen before the program runs")
+/// Where this worker keeps its stack and libc's allocations.
+pub struct Own {
+    site: Site,
+    stack_area: Range<usize>,
+}
+
+impl Own {
+    pub fn libc_area(&self) -> Range<usize> {
+        self.site.libc_area()
+    }
+
+    /// The room for its stack, which starts at the end.
+    pub fn stack_area(&self) -> Range<usize> {
+        self.stack_area.clone()
+    }
+}
+
+pub fn own() -> &'static Own {
+    OWN.get().expect("it is chosen before the program runs")
 }
 
 /// Chooses this worker's arena. It must be clear of the `lenders`' stacks, which stay mapped here after they end.
-pub fn choose(stack_bytes: usize, lenders: &[Range<usize>]) {
-    let is_clear = |&index: &usize| {
-        let top = Site::Thread(index).stack_area().end;
-        lenders.iter().all(|lent| lent.end <= top.saturating_sub(stack_bytes) || top <= lent.start)
-    };
+/// `has_files` tells whether the process of a thread that has ended is still needed.
+pub fn choose(stack_bytes: usize, lenders: &[Range<usize>], has_files: fn(WorkerId) -> bool) {
+    let is_clear =
+        |area: Range<usize>| lenders.iter().all(|lent| lent.end <= area.start || area.end <= lent.start);
     let arenas = runtime::welcome().job.limits.thread_arenas.min(THREAD_ARENAS);
-    OWN.get_or_init(|| match (me().0 as usize).checked_sub(1) {
+    let site = match (me().0 as usize).checked_sub(1) {
         None => Site::Main,
         Some(index) if index < arenas => Site::Thread(index),
-        Some(later) => take_over((later..later + arenas).map(|it| it % arenas).filter(is_clear))
-            .unwrap_or_else(|| {
+        Some(later) => {
+            let candidates = (later..later + arenas).map(|it| it % arenas);
+            take_over(candidates.filter(|&index| is_clear(Site::Thread(index).stack_area())), has_files).unwrap_or_else(|| {
                 stop(format_args!(
-                    "has no room for its stack: at most {arenas} threads can be alive or have died"
+                    "has no room for its stack: at most {arenas} threads can be alive, have died or have left files open"
                 ))
-            }),
-    });
+            })
+        }
+    };
+    let stack_area = if stack_bytes <= site.stack_area().len() {
+        site.stack_area()
+    } else {
+        take_large(stack_bytes, is_clear).unwrap_or_else(|| {
+            stop(format_args!("has no room for a stack of {stack_bytes} bytes; ask for a smaller one"))
+        })
+    };
+    OWN.get_or_init(|| Own { site, stack_area });
 }
 
-/// Keeps this worker's arena from others for good, since its process stays after its thread, with streams in it.
+/// Room for a stack that no arena can hold: fresh while there is any, and then that of a thread which has ended.
+fn take_large(bytes: usize, is_clear: impl Fn(Range<usize>) -> bool) -> Option<Range<usize>> {
+    let room = bytes.checked_add(GAP_BYTES)?.checked_next_multiple_of(GAP_BYTES)?;
+    LARGE.with(|large| {
+        let start = large.last().map_or(LARGE_STACKS.start, |&(_, end, _)| end);
+        if room <= LARGE_STACKS.end - start && large.try_push((start, start + room, me())).is_ok() {
+            return Some(start..start + room);
+        }
+        let (start, end, tenant) = large.iter_mut().find(|&&mut (start, end, tenant)| {
+            end - start >= room && is_clear(start..end) && has_left(tenant)
+        })?;
+        *tenant = me();
+        Some(*start..*end)
+    })
+}
+
+/// Keeps this worker's arena from others while its process stays after its thread, with streams in it.
 pub fn keep() {
-    if let Site::Thread(index) = own() {
+    if let Site::Thread(index) = own().site {
         HEIRS.with(|heirs| heirs[index] |= KEPT);
     }
 }
@@ -64,9 +111,12 @@ fn tenant(heirs: &[u32], index: usize) -> WorkerId {
     WorkerId((heirs[index] & !KEPT).max(index as u32 + 1))
 }
 
-fn take_over(mut candidates: impl Iterator<Item = usize>) -> Option<Site> {
+fn take_over(mut candidates: impl Iterator<Item = usize>, has_files: fn(WorkerId) -> bool) -> Option<Site> {
     HEIRS.with(|heirs| {
-        let index = candidates.find(|&index| heirs[index] & KEPT == 0 && has_left(tenant(heirs, index)))?;
+        let index = candidates.find(|&index| {
+            let tenant = tenant(heirs, index);
+            has_left(tenant) && (heirs[index] & KEPT == 0 || !has_files(tenant))
+        })?;
         heirs[index] = me().0;
         Some(Site::Thread(index))
     })

@@ -29,6 +29,8 @@ pub enum Place {
     Attachments,
     MappedFiles,
     Arenas,
+    LargeStacks,
+    HashTable,
     OnceMarks,
     StandardUnits,
     Children,
@@ -82,6 +84,11 @@ impl<T> Record<T> {
     pub fn glance_at<R>(&self, look: impl FnOnce(&T) -> R) -> R {
         // SAFETY: the place is this record's. The compiler cannot know that it is the same as last time.
         look(unsafe { &*std::hint::black_box(self.0.address() as *const T) })
+    }
+
+    /// For a record that stands for a global of libc's, which the program guards as it does its own.
+    pub fn pointer(&self) -> *mut T {
+        self.0.address() as *mut T
     }
 
     /// For a record that all its users guard with some other lock than its own.

@@ -22,6 +22,8 @@ pub const LIBRARIES: Range<usize> = 18 * TB..19 * TB;
 pub const HANDLES: Range<usize> = 19 * TB..19 * TB + GB;
 /// Where a process that overwrites itself with a checkpoint keeps its instructions for that.
 pub const SCRIPT: Range<usize> = TB..TB + 4 * GB;
+/// The stacks of threads that are too large for an arena.
+pub const LARGE_STACKS: Range<usize> = 24 * TB..40 * TB;
 /// Heap blocks too large for any class.
 pub const VAST: Range<usize> = 2 * TB..18 * TB;
 
@@ -56,7 +58,7 @@ impl Site {
         ((ARENAS.end - 1 - address) / ARENA_BYTES).checked_sub(MAIN_ARENAS).map_or(Self::Main, Self::Thread)
     }
 
-    /// Arenas run downwards, so a stack that outgrows its own never covers `main`'s.
+    /// Arenas run downwards.
     fn arena(self) -> Range<usize> {
         let (index, count) = match self {
             Self::Main => (0, MAIN_ARENAS),
@@ -70,7 +72,7 @@ impl Site {
         self.arena().end - LIBC_BYTES..self.arena().end
     }
 
-    /// The part of the stack that can be shared. The stack starts at its end.
+    /// The room for a stack, which starts at its end.
     pub fn stack_area(self) -> Range<usize> {
         self.arena().start..self.libc_area().start
     }
@@ -86,11 +88,10 @@ pub fn map_private(range: &Range<usize>) -> rustix::io::Result<()> {
 
 /// What some worker keeps at `address`, if that is in an arena.
 pub fn arena_use(address: usize) -> Option<Arena> {
-    let is_libc = address % ARENA_BYTES >= ARENA_BYTES - LIBC_BYTES;
     if !ARENAS.contains(&address) {
-        return None;
+        return LARGE_STACKS.contains(&address).then_some(Arena::Stack);
     }
-    Some(if is_libc { Arena::Libc } else { Arena::Stack })
+    Some(if Site::around(address).libc_area().contains(&address) { Arena::Libc } else { Arena::Stack })
 }
 
 /// Whether `address` is in the shared heap.
@@ -115,7 +116,8 @@ mod tests {
 
     #[test]
     fn no_two_areas_overlap() {
-        let mut areas = [COMMONS, CLASSES, ATTACHMENTS, LIBRARIES, HANDLES, SCRIPT, VAST, ARENAS];
+        let mut areas =
+            [COMMONS, CLASSES, ATTACHMENTS, LIBRARIES, HANDLES, SCRIPT, VAST, LARGE_STACKS, ARENAS];
         areas.sort_by_key(|area| area.start);
         assert!(areas.windows(2).all(|pair| pair[0].end <= pair[1].start));
     }

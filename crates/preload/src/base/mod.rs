@@ -14,6 +14,7 @@ pub mod image;
 pub mod interposers;
 pub mod iostreams;
 pub mod layout;
+pub mod outer_sections;
 pub mod own_addresses;
 pub mod patience;
 pub mod program;

@@ -5,9 +5,10 @@
 //! may be held at that moment. So is the depth of `main`'s, where Fortran keeps whole arrays that would have to be copied.
 
 use super::context::{MAIN, Solo, me};
-use super::{arenas, layout, stop};
+use super::{arenas, image, layout, stop};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
+use rustix::process::{Resource, getrlimit};
 use std::ops::Range;
 
 /// Stacks of others that a thread can reach: `main`'s, and those of its nearest ancestors.
@@ -15,7 +16,10 @@ const MAX_LENDERS: usize = 20;
 /// More than the frames between a look at the stack pointer and the switch to a private stack.
 const FRAME_SLACK: usize = 2 * PAGE_SIZE;
 /// How much of `main`'s stack stays private until it creates a thread.
-const MAINS_PRIVATE_BYTES: usize = 16 << 20;
+const MAINS_PRIVATE_BYTES: usize = 15 << 20;
+
+/// Added to every stack, for the frames that are not the program's, and libc's own data for a thread.
+const RUNTIMES_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 struct Stacks {
@@ -28,6 +32,40 @@ struct Stacks {
 
 static STACKS: Solo<Stacks> = Solo::new();
 
+/// What a stack needs beyond the program's frames. libc takes a thread's thread-local data out of it, which it would not for a real `main`.
+pub fn extra_bytes() -> usize {
+    let of_file = |file: &image::Object| -> usize {
+        file.segments(libc::PT_TLS).map(|(header, data)| data.len() + header.p_align as usize).sum()
+    };
+    (RUNTIMES_BYTES + image::objects().iter().map(of_file).sum::<usize>()).next_multiple_of(PAGE_SIZE)
+}
+
+/// How deep `main`'s frames may go now.
+pub fn mains_limit() -> usize {
+    let limit = getrlimit(Resource::Stack).current.map_or(usize::MAX, |bytes| bytes as usize);
+    limit.min(layout::Site::Main.stack_area().len().saturating_sub(extra_bytes()))
+}
+
+/// Serves a fault below `main`'s stack, if the program has raised its limit since it began.
+pub fn grow_to(address: usize) -> bool {
+    let (area, bottom) = (layout::Site::Main.stack_area(), STACKS.with(|stacks| stacks.own.start));
+    if me() != MAIN || !(area.start..bottom).contains(&address) {
+        return false;
+    }
+    let lowest =
+        runtime::privately(|| area.end - (mains_limit() + extra_bytes()).next_multiple_of(PAGE_SIZE));
+    if address < lowest {
+        return false;
+    }
+    // SAFETY: nothing is mapped there.
+    unsafe { runtime::share(lowest..bottom) };
+    runtime::claim_stack(STACKS.with(|stacks| {
+        stacks.own.start = lowest;
+        stacks.own.clone()
+    }));
+    true
+}
+
 /// Maps this worker's stack. Nothing is mapped below it, so that an overflow faults.
 pub fn make(bytes: usize) -> Range<usize> {
     let top = arenas::own().stack_area().end;
@@ -35,8 +73,9 @@ pub fn make(bytes: usize) -> Range<usize> {
     if let Err(error) = layout::map_private(&stack) {
         stop(format_args!("cannot have a stack of {bytes} bytes ({error}); ask for a smaller one"));
     }
-    let bottom = stack.start.max(arenas::own().stack_area().start);
-    let private_from = if me() == MAIN { bottom.max(top - MAINS_PRIVATE_BYTES) } else { bottom };
+    let bottom = stack.start;
+    let private_from =
+        if me() == MAIN { bottom.max(top - extra_bytes() - MAINS_PRIVATE_BYTES) } else { bottom };
     if private_from > bottom {
         // SAFETY: nothing runs on it yet.
         unsafe { runtime::share(bottom..private_from) };
@@ -48,7 +87,7 @@ pub fn make(bytes: usize) -> Range<usize> {
 /// Gives the address from which the program's frames are to grow: a page boundary below the caller's frame.
 pub fn begin_frames() -> usize {
     let top = (lockclock_sys::stack::pointer() - FRAME_SLACK) / PAGE_SIZE * PAGE_SIZE;
-    runtime::claim(STACKS.with(|stacks| {
+    runtime::claim_stack(STACKS.with(|stacks| {
         stacks.own.end = top;
         stacks.own.clone()
     }));
@@ -78,16 +117,47 @@ pub fn lend() -> Vec<Range<usize>> {
         (stacks.own.clone(), from, stacks.lenders.clone())
     });
     if from < own.end {
-        let used = (lockclock_sys::stack::pointer() - FRAME_SLACK).clamp(from, own.end)..own.end;
-        let whole = from..own.end;
-        // SAFETY: the part in use is kept, and this runs on another stack.
-        runtime::on_private_stack(move || runtime::privately(move || unsafe { share_keeping(whole, used) }));
+        let (whole, pointer) = (from..own.end, lockclock_sys::stack::pointer());
+        let share = move || {
+            let used = lowest_used(&whole, pointer)..whole.end;
+            // SAFETY: the part in use is kept, and this runs on another stack.
+            unsafe { share_keeping(whole, used) }
+        };
+        runtime::on_private_stack(move || runtime::privately(share));
     }
     if lenders.len() == MAX_LENDERS {
         lenders.remove(1);
     }
     lenders.push(own);
     lenders
+}
+
+/// The lowest page of a private stack that may hold a live frame. The stack pointer does not tell, if the thread is running
+/// a coroutine. That may lie in the heap, or in a local array with other frames below it.
+fn lowest_used(stack: &Range<usize>, pointer: usize) -> usize {
+    let pages = stack.clone().step_by(PAGE_SIZE);
+    if !stack.contains(&pointer) {
+        // SAFETY: the stack is mapped, and nothing runs on it.
+        let is_used = |&page: &usize| unsafe { *(page as *const [u8; PAGE_SIZE]) != [0; PAGE_SIZE] };
+        return pages.into_iter().find(is_used).unwrap_or(stack.end);
+    }
+    let mut residence = vec![0; stack.len() / PAGE_SIZE];
+    // SAFETY: there is a byte for each page.
+    if unsafe { libc::mincore(stack.start as _, stack.len(), residence.as_mut_ptr()) } != 0 {
+        return stack.start;
+    }
+    let lowest =
+        pages.zip(residence).find(|(_, residence)| residence & 1 != 0).map_or(stack.end, |(page, _)| page);
+    lowest.min(pointer - FRAME_SLACK).max(stack.start)
+}
+
+/// The stack of a thread that is ending, if it has been shared. Its pages are to be given back, with those
+/// on either side for which its node has made memory ready.
+pub fn lent() -> Option<Range<usize>> {
+    let area = arenas::own().stack_area();
+    STACKS
+        .with(|stacks| stacks.private_from == stacks.own.end)
+        .then_some(area.start..area.end + arenas::GAP_BYTES)
 }
 
 /// Lets this worker reach its ancestors' stacks.

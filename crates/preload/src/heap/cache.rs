@@ -18,7 +18,7 @@ use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE, Page};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question, Refusal};
-use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::job::{Consistency, OnFailure};
 use smart_default::SmartDefault;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -28,8 +28,8 @@ const FIRST_BATCH_BYTES: usize = 4 << 10;
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// Spare blocks of a class beyond this, and beyond two, go back to the depot.
 const MAX_SPARE_BYTES: usize = 8 << 20;
-/// A thread that ends with less than this does not trouble the depot.
-const NEGLIGIBLE_BYTES: usize = 32 << 10;
+/// Discarded blocks take no memory, but count against `--memory`. A worker keeps one part in so many of that, in all classes together.
+const DISCARDED_SHARE: u64 = 1 << 10;
 /// Blocks that can be remembered as recently handed out.
 const RECENT: usize = 1 << 12;
 
@@ -87,6 +87,7 @@ impl Cache {
         };
         let (block, contents) = take(self).or_else(|| {
             self.recycle_all();
+            self.give_back_discarded(0);
             take(self)
         })?;
         self.large.hand_out(block, class.map_or(size, Class::size));
@@ -96,6 +97,7 @@ impl Cache {
     fn take_of(&mut self, class: Class) -> Option<(usize, Contents)> {
         if let Some(block) = self.large.take_own(class) {
             self.mark(block);
+            self.renew(block..block + class.size());
             return Some((block, Contents::Unknown));
         }
         loop {
@@ -105,8 +107,11 @@ impl Cache {
                 if self.has_sound_ends(bytes) {
                     return Some((block, Contents::Zeroes));
                 }
-            } else if was_recent || self.rewrite(bytes) {
-                return Some((block, Contents::Unknown));
+            } else {
+                self.renew(bytes.clone());
+                if was_recent || self.rewrite(bytes) {
+                    return Some((block, Contents::Unknown));
+                }
             }
             self.written_off += class.size();
         }
@@ -116,6 +121,25 @@ impl Cache {
     fn mark(&mut self, address: usize) -> bool {
         let mark = (address, self.generation);
         std::mem::replace(self.recent(address), mark) == mark
+    }
+
+    /// Has the next unlock pass on what a used block holds. Under `release` it passes on everything, and under `auto` all
+    /// that was written outside sections.
+    fn renew(&mut self, Range { start, end }: Range<usize>) {
+        let job = &runtime::welcome().job;
+        let is_passed_on = match job.consistency {
+            Consistency::Release if !job.outlives_workers() => true,
+            Consistency::Release | Consistency::Auto => self.held().is_empty(),
+            Consistency::Entry => false,
+        };
+        if !is_passed_on {
+            runtime::call(Call::Renew(Address(start as u64)..Address(end as u64)))
+                .expect("it is never refused");
+        }
+    }
+
+    fn held(&mut self) -> &[LockId] {
+        self.held.get_or_insert_with(|| runtime::inspect(|worker| worker.held().collect()))
     }
 
     /// Counts bytes as written, unless they lie on a lost page.
@@ -180,6 +204,14 @@ impl Cache {
         }
     }
 
+    /// A synchronisation is over. The blocks that waited for it go on now, since this thread may never call `malloc` again.
+    pub fn after(&mut self) {
+        if self.waiting.iter().any(|waiting| waiting.locks.is_empty()) {
+            self.settle();
+            self.recycle_beyond(TOLERATED_BYTES);
+        }
+    }
+
     /// Gives all to the depot, for a thread that is ending.
     pub fn give_back(&mut self) {
         self.settle();
@@ -189,7 +221,7 @@ impl Cache {
             runs.extend(stock.take_used(Class(index), 0));
             runs.extend(Some(std::mem::take(&mut stock.fresh)).filter(|fresh| !fresh.is_empty()));
         }
-        if runs.iter().map(Range::len).sum::<usize>() > NEGLIGIBLE_BYTES {
+        if !runs.is_empty() {
             depot::give_back(&runs);
         }
     }
@@ -224,7 +256,38 @@ impl Cache {
     /// Discards the dead blocks if they have more than so many bytes, and restocks all that have been.
     fn recycle_beyond(&mut self, bytes: usize) {
         self.large.discard_beyond(bytes);
-        self.large.take_discarded().into_iter().for_each(|block| self.restock(block.start));
+        let discarded = self.large.take_discarded();
+        discarded.iter().for_each(|block| self.restock(block.start));
+        if !discarded.is_empty() {
+            let share = (runtime::welcome().job.memory / DISCARDED_SHARE) as usize;
+            self.give_back_discarded(share.max(MAX_SPARE_BYTES));
+        }
+    }
+
+    /// Keeps at most so many bytes of discarded blocks. The smallest stay, for which a visit to the depot would count most.
+    fn give_back_discarded(&mut self, mut room: usize) {
+        if !self.unsaved.is_empty() {
+            return;
+        }
+        let mut runs = Vec::new();
+        for (class, stock) in (0..).map(Class).zip(&mut self.stocks) {
+            if class.size() >= DISCARDED_BYTES {
+                let fitting = room / class.size();
+                if stock.used.len() > fitting {
+                    runs.extend(stock.take_used(class, fitting / 2));
+                }
+                room -= stock.used.len() * class.size();
+            }
+        }
+        self.pass_on(&runs);
+    }
+
+    fn pass_on(&mut self, runs: &[Range<usize>]) {
+        if !runs.is_empty() {
+            // Another worker may now use them, and they may come back within this generation.
+            self.generation += 1;
+            depot::give_back(runs);
+        }
     }
 
     fn restock(&mut self, block: usize) {
@@ -233,13 +296,11 @@ impl Cache {
         stock.used.push(block);
         // Discarded blocks take no memory, and a worker that has asked for some will probably ask again.
         let is_cheap = class.size() >= DISCARDED_BYTES && stock.batch_bytes > 0;
-        let most = if is_cheap { class::LARGEST } else { MAX_SPARE_BYTES };
-        let has_too_many = stock.used.len() > 2 && stock.used.len() * class.size() > most;
+        let has_too_many =
+            !is_cheap && stock.used.len() > 2 && stock.used.len() * class.size() > MAX_SPARE_BYTES;
         if has_too_many && self.unsaved.is_empty() {
             let runs = stock.take_used(class, stock.used.len() / 2);
-            // Another worker may now use them, and they may come back within this generation.
-            self.generation += 1;
-            depot::give_back(&runs);
+            self.pass_on(&runs);
         }
     }
 }

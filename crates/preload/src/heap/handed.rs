@@ -1,6 +1,7 @@
 //! The functions of libc that allocate memory for the program to keep. While one runs, libc's allocations
 //! come from the shared heap.
 
+use crate::base::commons::{Place, Record};
 use crate::base::context::{Flag, in_program};
 use crate::base::interposers::{interposers, variadic};
 use libc::{c_char, c_int, c_void};
@@ -9,6 +10,16 @@ type Text = *const c_char;
 type Pointer = *mut c_void;
 
 pub static IS_HANDING: Flag = Flag::new();
+
+/// The `struct hsearch_data` of `hsearch`. The program keeps its threads from using it at once.
+// SAFETY: zeroes are a table that has not been made.
+static TABLE: Record<[usize; 2]> = unsafe { Record::at(Place::HashTable) };
+
+unsafe extern "C" {
+    /// The first two arguments are an `ENTRY`, which is passed in two registers.
+    fn hsearch_r(key: Text, data: Pointer, action: c_int, found: *mut Pointer, table: Pointer) -> c_int;
+    fn hdestroy_r(table: Pointer);
+}
 
 fn handing<R>(work: impl FnOnce() -> R) -> R {
     if in_program() { IS_HANDING.during(work) } else { work() }
@@ -27,6 +38,15 @@ interposers! {
     fn [glob, glob64](pattern: Text, flags: c_int, on_error: Pointer, found: Pointer) -> c_int as real
         => handing(|| real(pattern, flags, on_error, found));
     fn [tsearch](key: Pointer, root: Pointer, order: Pointer) -> Pointer as real => handing(|| real(key, root, order));
+    fn [hcreate_r](entries: usize, table: Pointer) -> c_int as real => handing(|| real(entries, table));
+    /// libc's own table is among its private globals.
+    fn [hcreate](entries: usize) -> c_int where in_program() => hcreate_r(entries, TABLE.pointer().cast());
+    fn [hsearch](key: Text, data: Pointer, action: c_int) -> Pointer where in_program() => {
+        let mut entry = std::ptr::null_mut();
+        hsearch_r(key, data, action, &mut entry, TABLE.pointer().cast());
+        entry
+    };
+    fn [hdestroy]() where in_program() => hdestroy_r(TABLE.pointer().cast());
     fn [setenv](name: Text, value: Text, overwrite: c_int) -> c_int as real => handing(|| real(name, value, overwrite));
     fn [putenv](entry: Text) -> c_int as real => handing(|| real(entry));
 }

@@ -75,7 +75,7 @@ impl Large {
         let bytes = block..block + size;
         runtime::call(Call::Undo(pages(&bytes))).expect("undoing is never refused");
         if size > most_own_bytes() || Class::at(block).is_none() {
-            discard_pages(runtime::inspect(|worker| worker.touched(pages(&bytes))));
+            discard_pages(runtime::inspect(move |worker| worker.touched(pages(&(block..block + size)))));
             self.discarded.push(bytes);
             return Some(BTreeSet::new());
         }

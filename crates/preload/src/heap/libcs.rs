@@ -1,30 +1,42 @@
 //! The private heap for what libc allocates for itself, such as a `FILE`.
 //!
-//! It lies in the worker's arena. In libc's own heap, another worker's pointer could land on one of this
+//! It lies in the worker's arena, and its largest blocks at other addresses of its own. In libc's own heap, another worker's pointer could land on one of this
 //! worker's objects; here it faults.
 
 use super::pages;
-use crate::base::context::ProcessWide;
+use crate::base::context::{ProcessWide, in_program};
 use crate::base::layout::{self, LIBC_BYTES};
-use crate::base::{arenas, stop};
+use crate::base::{arenas, own_addresses, stop};
 use lockclock_memory::PAGE_SIZE;
+use std::ops::Range;
 
-/// Block sizes are powers of two from this one, each with an equal share of the area.
+/// Block sizes are powers of two from this one, up to the largest `DIR`. One more index stands for the pages of streams.
 const SMALLEST: usize = 16;
-const SIZES: usize = 13;
-const SHARE_BYTES: usize = LIBC_BYTES / SIZES.next_power_of_two();
-/// The rest of the area is one more share, of the pages for streams.
+const SIZES: usize = 18;
 const STREAMS: usize = SIZES;
-const _: () = assert!(SIZES * SHARE_BYTES == pages::STREAM_AREA.start);
+/// The area below the streams is dealt in chunks, each to blocks of one size.
+const CHUNK_BYTES: usize = SMALLEST << (SIZES - 1);
+const CHUNKS: usize = pages::STREAM_AREA.start / CHUNK_BYTES;
+/// Blocks beyond this size get none of the last chunks, since they can lie outside the arena, and small ones cannot.
+const SMALL_BYTES: usize = 64 << 10;
+const CHUNKS_FOR_ANY_SIZE: usize = CHUNKS / 2;
 
 struct Share {
-    dealt: usize,
+    fresh: Range<usize>,
     spare: Vec<usize>,
 }
 
+struct Blocks {
+    shares: [Share; STREAMS + 1],
+    /// The index of the size of each chunk that has been dealt.
+    chunks: Vec<usize>,
+}
+
 /// A deputy frees blocks too, when it closes a stream.
-static SHARES: ProcessWide<[Share; STREAMS + 1]> =
-    ProcessWide::new([const { Share { dealt: 0, spare: Vec::new() } }; STREAMS + 1]);
+static BLOCKS: ProcessWide<Blocks> = ProcessWide::new(Blocks {
+    shares: [const { Share { fresh: 0..0, spare: Vec::new() } }; STREAMS + 1],
+    chunks: Vec::new(),
+});
 
 pub fn start() {
     if let Err(error) = layout::map_private(&arenas::own().libc_area()) {
@@ -32,15 +44,18 @@ pub fn start() {
             "cannot map its own memory ({error}); remove any limit on address space (ulimit -v)"
         ));
     }
+    let start = arenas::own().libc_area().start;
+    let streams = start + pages::STREAM_AREA.start..start + pages::STREAM_AREA.end;
+    BLOCKS.with(move |blocks| blocks.shares[STREAMS].fresh = streams);
 }
 
-/// `None` for a large block, or when its share is full: libc's own heap must then serve.
+/// `None` when there is no room: libc's own heap must then serve.
 pub fn allocate(size: usize) -> Option<usize> {
     if let page @ Some(_) = pages::take_place(size) {
         return page;
     }
     let index = (size.max(SMALLEST).checked_next_power_of_two()? / SMALLEST).ilog2() as usize;
-    if index < SIZES { take(index) } else { None }
+    (index < SIZES).then(|| take(index)).flatten().or_else(|| map_large(size))
 }
 
 /// A page for a new stream. With none left, the stream lies elsewhere, and stops the job if another thread uses it.
@@ -49,28 +64,55 @@ pub fn reserve_page() -> Option<usize> {
 }
 
 fn take(index: usize) -> Option<usize> {
-    let start = arenas::own().libc_area().start + index * SHARE_BYTES;
-    let room = if index == STREAMS { pages::STREAM_AREA.len() } else { SHARE_BYTES };
-    SHARES.with(|shares| {
-        let Share { dealt, spare } = &mut shares[index];
-        spare
-            .pop()
-            .or_else(|| (*dealt < room).then(|| start + std::mem::replace(dealt, *dealt + size_of(start))))
+    let size = if index == STREAMS { PAGE_SIZE } else { SMALLEST << index };
+    let (area, most) =
+        (arenas::own().libc_area(), if size > SMALL_BYTES { CHUNKS_FOR_ANY_SIZE } else { CHUNKS });
+    BLOCKS.with(move |Blocks { shares, chunks }| {
+        let Share { fresh, spare } = &mut shares[index];
+        if spare.is_empty() && Range::is_empty(fresh) && index != STREAMS && chunks.len() < most {
+            let start = area.start + chunks.len() * CHUNK_BYTES;
+            *fresh = start..start + CHUNK_BYTES;
+            chunks.push(index);
+        }
+        spare.pop().or_else(|| fresh.next().inspect(|block| fresh.start = block + size))
     })
 }
 
-fn index_of(block: usize) -> usize {
-    STREAMS.min(block % LIBC_BYTES / SHARE_BYTES)
+/// A block at addresses that no other worker maps. Only the program's thread can ask for those.
+fn map_large(size: usize) -> Option<usize> {
+    let block = (size > SMALL_BYTES && in_program()).then(|| own_addresses::borrow(size))??;
+    if layout::map_private(&block).is_err() {
+        own_addresses::give_back(block.start);
+        return None;
+    }
+    Some(block.start)
 }
 
+/// The index of the size of a block in this worker's arena.
+fn index_of(block: usize) -> usize {
+    let chunk = block % LIBC_BYTES / CHUNK_BYTES;
+    if pages::holds(block) { STREAMS } else { BLOCKS.with(move |blocks| blocks.chunks[chunk]) }
+}
+
+/// Of another worker's block, it gives the least size. To use that block is a fault in any case.
 pub fn size_of(block: usize) -> usize {
-    if pages::holds(block) { PAGE_SIZE } else { SMALLEST << index_of(block) }
+    match own_addresses::borrowed_at(block) {
+        Some(size) => size,
+        None if pages::holds(block) => PAGE_SIZE,
+        None if arenas::own().libc_area().contains(&block) => SMALLEST << index_of(block),
+        None => SMALLEST,
+    }
 }
 
 /// Takes back a block that libc has freed, or a page that it has not used. Another worker's stays with that worker.
 pub fn free(block: usize) {
     if arenas::own().libc_area().contains(&block) {
         pages::unlist(block);
-        SHARES.with(|shares| shares[index_of(block)].spare.push(block));
+        let index = index_of(block);
+        BLOCKS.with(move |blocks| blocks.shares[index].spare.push(block));
+    } else if let Some(size) = own_addresses::borrowed_at(block) {
+        // SAFETY: `map_large` has mapped just that, and its user has done with it.
+        unsafe { rustix::mm::munmap(block as _, size) }.expect("a whole mapping can be unmapped");
+        own_addresses::give_back(block);
     }
 }

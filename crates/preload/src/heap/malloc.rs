@@ -75,6 +75,7 @@ impl Heap {
             _ if CALLERS.get().is_none() => Self::Native,
             _ if layout::is_heap(block.addr()) => Self::Shared,
             Some(Arena::Libc) => Self::Libcs,
+            _ if layout::ATTACHMENTS.contains(&block.addr()) => Self::Libcs,
             _ => Self::Native,
         }
     }

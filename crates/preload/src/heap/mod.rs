@@ -57,6 +57,11 @@ pub fn discard(pages: Range<usize>) -> bool {
     may_discard
 }
 
+/// Gives back the memory of a shared stack whose thread has ended.
+pub fn discard_stack(stack: Range<usize>) {
+    large::discard(&[stack]);
+}
+
 pub fn free(block: usize) {
     if Class::at(block).is_some_and(|class| class.block_around(block) != block) {
         runtime::warn(format_args!("free was given {block:#x}, which is not the start of a block"));
@@ -93,6 +98,11 @@ pub fn copy_of<T: Copy>(items: &[T]) -> *mut T {
 /// Notes a synchronisation that is about to be made.
 pub fn before(call: &Call) {
     CACHE.with(|cache| cache.before(call));
+}
+
+/// Notes that a synchronisation is over.
+pub fn after() {
+    CACHE.with(Cache::after);
 }
 
 /// Gives this worker's spare blocks to the others.

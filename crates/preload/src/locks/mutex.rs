@@ -35,6 +35,7 @@ static DEPTHS: ProcessWide<BTreeMap<LockId, u32>> = ProcessWide::new(BTreeMap::n
 
 /// Takes a lock that this worker does not hold. A free one is taken whatever the time.
 pub(crate) fn acquire(lock: LockId, patience: Patience) -> Result<(), c_int> {
+    super::once::before_programs_lock();
     let outcome = match patience {
         Patience::Endless => synchronise(Call::Lock(lock)).map_err(errno),
         Patience::None => synchronise(Call::TryLock(lock)).or(Err(libc::EBUSY)),

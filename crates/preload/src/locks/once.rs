@@ -8,13 +8,14 @@ use super::{name_of, private_guard};
 use crate::base::commons::{Place, Record};
 use crate::base::context::{ACTIVE, Solo, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
-use crate::base::stop;
+use crate::base::{single_thread, stop};
 use crate::synchronisation;
 use crate::synchronisation::synchronise;
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
+use lockclock_protocol::job::Consistency;
 use rustc_hash::FxHashMap;
 use std::arch::naked_asm;
 
@@ -35,6 +36,8 @@ struct State {
     seen: FxHashMap<usize, u32>,
     /// The words of `pthread_once` whose initialisers are running, innermost last.
     running: Vec<*mut u32>,
+    /// The locks of all the initialisers that are running.
+    guards: Vec<LockId>,
     marks: u16,
 }
 
@@ -54,10 +57,11 @@ unsafe fn begin(word: *mut u32) -> bool {
     if synchronise(Call::Lock(LockId(name_of(word)))).is_err() {
         stop(format_args!("began an initialisation from within itself, at {word:p}"));
     }
+    STATE.with(|state| state.guards.push(LockId(name_of(word))));
     let mark = read();
     if mark != 0 {
         STATE.with(|state| state.seen.insert(word.addr(), mark));
-        abandon(word);
+        leave(word);
     }
     mark == 0
 }
@@ -82,11 +86,39 @@ unsafe fn finish(word: *mut u32, publish: bool) {
     if publish && !(is_alone() && in_program()) {
         synchronisation::publish_with(LockId(name_of(word)));
     }
-    abandon(word);
+    leave(word);
 }
 
+fn leave(word: *mut u32) {
+    let lock = LockId(name_of(word));
+    STATE.with(|state| state.guards.retain(|&guard| guard != lock));
+    synchronise(Call::UnlockOwn(lock)).expect("`begin` took the lock");
+}
+
+/// An initialiser has thrown. What it wrote would otherwise be seen only by the next to run it.
 fn abandon(word: *mut u32) {
-    synchronise(Call::UnlockOwn(LockId(name_of(word)))).expect("`begin` took the lock");
+    leave(word);
+    if !single_thread::is_single() {
+        synchronisation::insist(Call::PublishAroundSections);
+    }
+}
+
+/// To be called before the program takes a lock. As far as it knows, an initialiser or a library's constructor holds none,
+/// so this lock is to pass on what that has written.
+pub(super) fn before_programs_lock() {
+    let job = &runtime::welcome().job;
+    let is_passed_on = job.consistency == Consistency::Release && !job.outlives_workers();
+    if is_passed_on || job.consistency == Consistency::Entry || !in_program() {
+        return;
+    }
+    let Some(outermost) = runtime::inspect(|worker| worker.held().next()) else { return };
+    let is_runtimes =
+        |lock| lock == Place::Loading.lock() || STATE.with(|state| state.guards.contains(&lock));
+    if is_runtimes(outermost)
+        && runtime::inspect(|worker| Vec::from_iter(worker.held())).into_iter().all(is_runtimes)
+    {
+        synchronisation::insist(Call::PublishSection(outermost));
+    }
 }
 
 routed! {

@@ -2,7 +2,7 @@
 //!
 //! Why it is safe. A reader takes a seat while it holds the gate, and so has seen what writers wrote. A writer
 //! holds the gate for its whole section, and begins by taking and leaving each seat: so no reader is left,
-//! and it has seen what readers wrote. Since all of these are ordinary locks, a dead worker's are re-granted,
+//! and it has seen what readers wrote, which it publishes. Since all of these are ordinary locks, a dead worker's are re-granted,
 //! and its writes discarded. The lock's own bytes hold its kind, and the numbers of its seats and of its writers.
 
 use super::mutex::acquire;
@@ -20,6 +20,7 @@ use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
+use lockclock_protocol::job::Consistency;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -159,11 +160,24 @@ fn drive_readers_out(lock: Address, patience: Patience) -> Result<(), c_int> {
     let mut turn = WRITERS_TURN;
     loop {
         acquire(LockId(lock), patience)?;
-        let Some(occupied) = first_occupied(lock, patience, turn) else { return Ok(()) };
+        let Some(occupied) = first_occupied(lock, patience, turn) else {
+            pass_on_seats(lock);
+            return Ok(());
+        };
         leave(LockId(lock));
         acquire(occupied, patience)?;
         leave(occupied);
         turn *= 2;
+    }
+}
+
+/// A later reader takes only one seat, and must see what this writer has found in all. Under `release` the gate sees to that.
+fn pass_on_seats(lock: Address) {
+    // SAFETY: the count is in the caller's lock.
+    let has_seats = unsafe { seats(lock).read_volatile() } > 0;
+    if has_seats && runtime::welcome().job.consistency != Consistency::Release && !single_thread::is_single()
+    {
+        synchronise(Call::PublishAroundSections).expect("a publication is never refused");
     }
 }
 

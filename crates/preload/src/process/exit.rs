@@ -8,7 +8,7 @@ use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Flag, in_program};
 use crate::base::interposers::interposers;
 use crate::base::layout::{self, Arena};
-use crate::base::{arenas, iostreams, stop, trampolines};
+use crate::base::{arenas, iostreams, stack, stop, trampolines};
 use crate::services::streams;
 use crate::{fortran, libraries};
 use libc::{c_int, c_void};
@@ -74,7 +74,8 @@ fn end(status: c_int, is_by_exit: bool) {
 fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
     let is_served = libraries::reach(address)
         || in_program()
-            && (trampolines::follow(address, context)
+            && (stack::grow_to(address)
+                || trampolines::follow(address, context)
                 || streams::build_at(address)
                 || crate::openmp::borrow_leaders(address));
     if !is_served {
@@ -103,8 +104,8 @@ fn explain_fault(address: usize) {
              compiler has made, compile it ahead of time into a library"
         )),
         None if layout::ATTACHMENTS.contains(&address) => stop(format_args!(
-            "used another thread's named semaphore, System V segment, device or executable mapping at {address:#x}, or \
-             its thread-local data in a library that was loaded with dlopen. Those exist in one process only; use \
+            "used another thread's named semaphore, System V segment, device, MAP_STACK or executable mapping at {address:#x}, \
+             a large block that the C library made for it, or its thread-local data in a library that was loaded with dlopen. Those exist in one process only; use \
              sem_init, and malloc or mmap, or link the program with that library"
         )),
         _ => {}

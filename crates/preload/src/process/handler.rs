@@ -186,7 +186,10 @@ fn emulate(call: SystemCall) -> Emulated {
             spinning::rest();
             None
         }
-        SYS_mprotect | SYS_madvise | SYS_mlock | SYS_munlock | SYS_msync if runtime::is_shared(first) => {
+        SYS_mlockall => Some(Ok(0)),
+        SYS_mprotect | SYS_madvise | SYS_mlock | SYS_mlock2 | SYS_munlock | SYS_msync
+            if runtime::is_shared(first) =>
+        {
             mappings::advise(call);
             Some(Ok(0))
         }

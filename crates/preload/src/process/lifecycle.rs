@@ -143,6 +143,7 @@ fn leave(value: u64) -> ! {
         unsafe { next!(fn fcloseall() -> c_int)() };
     }
     heap::give_back();
+    stack::lent().into_iter().for_each(heap::discard_stack);
     checkpoint::leave();
     runtime::leave(value);
     ending::note_retired();

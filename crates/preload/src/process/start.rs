@@ -7,6 +7,7 @@ use crate::base::image::{self, Constructor, Identity, Object};
 use crate::base::interposers::interposers;
 use crate::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
 use crate::base::{arenas, clock, cores, layout, stack, stop};
+use crate::remote::descriptors;
 use crate::services::{output, streams};
 use crate::threads::creation::Launch;
 use crate::trap::dispatch;
@@ -58,7 +59,9 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     children::start();
     runtime::on_trap(atomics::serve);
     share_memory();
-    arenas::choose(launch.whole_stack_bytes(), &launch.lenders);
+    arenas::choose(launch.whole_stack_bytes(), &launch.lenders, |thread| {
+        descriptors::owners().contains(&thread)
+    });
     heap::malloc::start();
     stack::share_lenders(&launch.lenders);
     ACTIVE.set(true);

@@ -4,7 +4,7 @@ use crate::base::context::THREADED;
 use crate::base::image::Identity;
 use crate::base::program::{Routine, program};
 use crate::base::signal_set::Signals;
-use crate::base::{layout, rights, single_thread, stack, stop};
+use crate::base::{rights, single_thread, stack, stop};
 use crate::libraries;
 use crate::synchronisation::synchronise;
 use crate::threads::surroundings::Surroundings;
@@ -12,13 +12,9 @@ use crate::threads::{handles, join};
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock_protocol::call::{Call, Question, Refusal, Start};
 use lockclock_protocol::job::Place;
-use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use std::mem::MaybeUninit;
 use std::ops::Range;
-
-/// Added to every stack, for the thread-local data and the frames that are not the program's.
-const STACK_EXTRA: usize = 1 << 20;
 
 unsafe extern "C" {
     fn pthread_attr_getdetachstate(attributes: *const pthread_attr_t, state: *mut c_int) -> c_int;
@@ -58,12 +54,11 @@ impl Launch {
 
     /// What the program asked for, and the runtime's share.
     pub fn whole_stack_bytes(&self) -> usize {
-        self.stack_bytes.saturating_add(STACK_EXTRA)
+        self.stack_bytes.saturating_add(stack::extra_bytes())
     }
 
     pub fn of_main(routine: Routine, argument: *mut c_void) -> Self {
-        let limit = getrlimit(Resource::Stack).current.map_or(usize::MAX, |bytes| bytes as usize);
-        Self::new(routine, argument, limit.min(layout::Site::Main.stack_area().len() - STACK_EXTRA))
+        Self::new(routine, argument, stack::mains_limit())
     }
 }
 

@@ -61,7 +61,7 @@ impl DeadBytes {
     }
 
     /// The time through which a page's bytes are dead, if any are.
-    fn dead_through(&self, page: Page) -> Option<Stamp> {
+    pub fn dead_through(&self, page: Page) -> Option<Stamp> {
         if self.frozen(page.block()).contains(page) {
             return Some(Stamp(u64::MAX));
         }

@@ -44,6 +44,13 @@ impl Sections {
         }
     }
 
+    /// A mutex has begun to publish, perhaps in the very section that hands data over, or just after it.
+    pub fn note_publishing(&mut self, lock: LockId) {
+        if self.holds(lock) || self.used.contains(&lock) {
+            self.used_publishing.insert(lock);
+        }
+    }
+
     /// Notes a release, which ends the section unless the worker is to `keep` the lock. True if it is nested in another.
     pub fn release(&mut self, lock: LockId, changes: &Changes, keep: bool) -> bool {
         let nested = self.held.iter().any(|held| held.lock != lock);
@@ -54,14 +61,18 @@ impl Sections {
         nested
     }
 
-    /// Gives the publishing mutexes that it has used and let go, and so may have handed it data that `lock` now guards.
-    pub fn take_handovers(&mut self, lock: LockId, lies_beneath: impl Fn(LockId) -> bool) -> Vec<LockId> {
-        if self.used_publishing.contains(&lock) {
-            return Vec::new();
-        }
+    /// Gives the publishing mutexes that it has used and let go, and so may have handed it data that a lock which it holds now guards.
+    pub fn take_handovers(&mut self, lies_beneath: impl Fn(LockId) -> bool) -> Vec<LockId> {
         let is_free = |mutex: &LockId| self.held.iter().all(|held| held.lock != *mutex);
         planted::bug!(HandoverEndsUnwritten => return self.used_publishing.extract_if(.., is_free).filter(|&it| lies_beneath(it)).collect());
         self.used_publishing.extract_if(.., |mutex| is_free(mutex) && lies_beneath(*mutex)).collect()
+    }
+
+    /// Gives those of these locks that it has used and let go.
+    pub fn take_used_among(&mut self, locks: &FxHashSet<LockId>) -> Vec<LockId> {
+        let free = Vec::from_iter(self.used.intersection(locks).copied().filter(|&lock| !self.holds(lock)));
+        free.iter().for_each(|lock| _ = self.used.remove(lock));
+        free
     }
 
     /// Gives the locks that a publication must write back. A publishing mutex that is being unlocked carries its

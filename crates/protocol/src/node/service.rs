@@ -6,6 +6,8 @@ use crate::transport::{Links, Refusal};
 use crate::types::view::{Member, View};
 use crate::wire::{Message, ToPageUser};
 use crate::{Epoch, NodeId, Slot, Time};
+use lockclock_memory::Stamp;
+use rustc_hash::FxHashMap;
 
 /// The encoding buffer is kept for the next message, unless it has grown beyond this.
 const KEPT_BUFFER: usize = 1 << 20;
@@ -18,19 +20,31 @@ pub struct Service {
     pub links: Links,
     tick_at: Option<Time>,
     buffer: Vec<u8>,
+    /// The Lamport time that each member has last been sent.
+    told: FxHashMap<NodeId, Stamp>,
 }
 
 impl Service {
     pub fn new(me: NodeId, engine: Engine, mut links: Links, view: &View) -> Self {
         links.set_members(view.nodes());
         let (epoch, members) = (view.epoch, view.members.clone());
-        Self { me, epoch, members, engine, links, tick_at: None, buffer: Vec::new() }
+        Self {
+            me,
+            epoch,
+            members,
+            engine,
+            links,
+            tick_at: None,
+            buffer: Vec::new(),
+            told: FxHashMap::default(),
+        }
     }
 
     /// Gives the members of the epoch before.
     pub fn handle_view(&mut self, view: &View) -> Vec<Member> {
         self.epoch = view.epoch;
         self.links.set_members(view.nodes());
+        self.told.retain(|&node, _| view.has(node));
         self.engine.handle_view(view.clone());
         std::mem::replace(&mut self.members, view.members.clone())
     }
@@ -58,12 +72,18 @@ impl Service {
 
     /// Puts the engine's messages into their links, and times its next tick.
     pub fn flush(&mut self, traffic: &mut Traffic, now: Time) {
+        let time = self.engine.time();
         for (to, message) in self.engine.outbox().iter() {
-            self.buffer.clear();
-            postcard::to_io(message, &mut self.buffer).expect("a message can be encoded");
             let is_notice = matches!(message, Message::PageUser(_, ToPageUser::WriteNotice { .. }));
             let send = if is_notice { Links::send_notice } else { Links::send };
-            traffic.count_message(message.purpose(), send(&mut self.links, *to, &self.buffer));
+            let mut put = |message: &Message| {
+                self.buffer.clear();
+                postcard::to_io(message, &mut self.buffer).expect("a message can be encoded");
+                send(&mut self.links, *to, &self.buffer)
+            };
+            let is_behind = self.told.insert(*to, time).unwrap_or_default() < time;
+            let ahead = if is_behind { put(&Message::Time(time)) } else { 0 };
+            traffic.count_message(message.purpose(), ahead + put(message));
         }
         self.engine.outbox().clear();
         if self.buffer.capacity() > KEPT_BUFFER {

@@ -73,6 +73,12 @@ pub enum Call {
     Stay,
     /// These pages have been freed. Takes back those of the worker's stores to them that have not reached the image.
     Undo(Range<Page>),
+    /// These bytes, which were free, are being dealt again. Takes back the open sections' stores to them, and has the next
+    /// unlock pass on what they hold, whatever the consistency.
+    Renew(Range<Address>),
+    /// Saves what was written before this lock was taken, under the others that are held, and publishes nothing. It is for
+    /// memory that the lock's next holder may use anew, while those sections are still open.
+    SaveOuter(LockId),
     /// Answered by [`Answer::Alive`], without a message between nodes.
     Alive(WorkerId),
     /// A question for the job's registry. Barriers, spawns and leaving publish first.
@@ -260,6 +266,9 @@ pub trait Memory {
 
     /// The few pages that can never be mapped, because some of their bytes are the worker's own.
     fn unshareable(&self) -> impl Iterator<Item = Page>;
+
+    /// The pages of the worker's own stack, once other workers can reach them.
+    fn stack(&self) -> Range<Page>;
 
     /// Maps pages that are absent, or changes what mapped ones allow.
     fn map(&mut self, pages: Range<Page>, access: Access);

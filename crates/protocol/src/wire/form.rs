@@ -32,6 +32,7 @@ impl WellFormed for Message {
             Self::HeldBack(_, HoldingBack::Changed(pages) | HoldingBack::All(pages)) => {
                 pages.iter().all(|(page, _)| page.is_well_formed())
             }
+            Self::Time(time) => time.is_well_formed(),
             Self::Witness { release, .. } => release.is_well_formed(),
             Self::Copy(_, message) => message.is_well_formed(),
             Self::Coordinator(ToCoordinator::RoundDone { time, .. })

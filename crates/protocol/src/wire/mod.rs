@@ -106,6 +106,9 @@ pub enum Message {
         /// So many of the oldest that you keep for me are saved by now.
         saved: u32,
     },
+    /// The sender's Lamport time, ahead of any other message if it has moved on. So whatever orders two workers also
+    /// orders the stamps of their writes, though it may carry none of their bytes.
+    Time(Stamp),
     /// About the bytes that this worker holds back.
     HeldBack(WorkerId, HoldingBack),
 }

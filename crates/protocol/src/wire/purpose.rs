@@ -45,7 +45,7 @@ impl Message {
                 | ToPageUser::Relay { .. }
                 | ToPageUser::Lent(_),
             ) => Purpose::Fetches,
-            Self::LockHome(..) | Self::LockUser(..) => Purpose::Grants,
+            Self::LockHome(..) | Self::LockUser(..) | Self::Time(_) => Purpose::Grants,
             Self::PageHome(..) | Self::PageUser(..) | Self::Discard(..) | Self::HeldBack(..) => {
                 Purpose::Publications
             }

@@ -10,7 +10,7 @@ use crate::types::call::{Access, Answer, Barrier, Outcome, Question};
 use crate::types::ids::Seat;
 use crate::wire::{Interruption, Mail, Peer};
 use crate::{CondId, LockId, WorkerId};
-use lockclock_memory::{Address, Block, Changes, Page, PageMap, PageSet, Stamp};
+use lockclock_memory::{Address, Block, Changes, Page, PageDiff, PageMap, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -27,6 +27,8 @@ pub enum Request {
         /// What the program needs.
         access: Access,
     },
+    /// The same in a section, and tell me which of the page's bytes are dead or stamped later than this.
+    Sift(Page, Stamp),
     /// Count these bytes as written now, whatever they hold. If a page is lost, that is a refusal.
     Rewrite {
         /// The bytes.
@@ -119,6 +121,10 @@ pub struct Release {
     pub changes: Changes,
     /// The pages that the section could have stored to.
     pub opened: Vec<Page>,
+    /// The worker's stack, if it is shared and the mutex may not publish. Bytes there count as unlocked writes too.
+    pub stack: Range<Page>,
+    /// The worker's time, which is past that of its other sections' bytes as well.
+    pub time: Stamp,
     /// Go on holding the lock.
     pub keep: bool,
     /// What promise 4 demands for it.
@@ -153,18 +159,12 @@ impl Request {
             first.opened.extend(&next.opened);
             first.opened.sort_unstable();
             first.opened.dedup();
+            first.stack = next.stack.clone();
+            first.time = first.time.max(next.time);
             first.unlocked.join(&next.unlocked);
             first.joined += 1;
         }
         are_such
-    }
-
-    /// Whether it leaves the worker with no unlocked write that is still unpublished.
-    pub(crate) fn ends_publication(&self) -> bool {
-        matches!(
-            self,
-            Self::Publish { .. } | Self::Arrive { .. } | Self::Ask { question: Question::Spawn { .. }, .. }
-        )
     }
 
     /// Whether its pages and stamps are such as a real worker could have, so that no sum with them overflows.
@@ -172,6 +172,7 @@ impl Request {
         const LAST_STAMP: Stamp = Stamp(u64::MAX / 2);
         match self {
             Self::Fetch { address, .. } => address.page() < Page::END,
+            Self::Sift(page, _) => *page < Page::END,
             Self::Rewrite { range, after } => range.end.page() < Page::END && *after <= LAST_STAMP,
             Self::Discard(pages) => pages.iter().all(super::WellFormed::is_well_formed),
             Self::HoldBack(pages) => pages.iter().all(|&(page, _)| page < Page::END),
@@ -180,9 +181,9 @@ impl Request {
             }),
             Self::Store(pages) => super::WellFormed::is_well_formed(pages),
             Self::Acquire { written, .. } => written.iter().all(|&(block, _)| block < Page::END.block()),
-            Self::Release(Release { changes, opened, .. }) => {
-                changes.pages().chain(opened.iter().copied()).all(|page| page < Page::END)
-                    && changes.latest() <= LAST_STAMP
+            Self::Release(Release { changes, opened, stack, time, .. }) => {
+                changes.pages().chain(opened.iter().copied()).chain([stack.end]).all(|page| page < Page::END)
+                    && changes.latest().max(*time) <= LAST_STAMP
             }
             _ => true,
         }
@@ -205,8 +206,6 @@ pub enum Promise {
 pub enum Unlocked {
     /// Nothing, and nothing is expected.
     Ignored,
-    /// Nothing, though there may be some. The user is warned if the mutex turns out to publish.
-    Withheld,
     /// It waits until they are published: those of which the acquire told, and these.
     PassedOn(Within),
 }
@@ -312,6 +311,8 @@ pub struct Done {
     pub held_back: Vec<Page>,
     /// Pages of the image that it may use from now on.
     pub granted: Vec<Grant>,
+    /// The answer to [`Request::Sift`], unless it must be asked again. Only the stamps count.
+    pub later: Option<Box<(Page, PageDiff)>>,
     /// Blocks that were costly to compare. The worker should close them when it publishes, and so learn if it writes there.
     pub costly: Vec<Block>,
     /// Pages that it may copy for this section, though they are not granted.

@@ -153,6 +153,11 @@ impl Mappings {
         Within::blocks(std::mem::take(&mut self.unpublished).union(&self.open_blocks).copied())
     }
 
+    /// The same for some blocks only, while no page is open.
+    pub fn take_unpublished_among(&mut self, is_wanted: impl Fn(Block) -> bool) -> Within {
+        Within::blocks(self.unpublished.extract_if(.., |&block| is_wanted(block)))
+    }
+
     /// Closes every open page, and gives those pages.
     pub fn close_all(&mut self, memory: &mut impl Memory) -> Vec<(Block, PageSet)> {
         self.openings = 0;

@@ -19,6 +19,7 @@ mod meetings;
 mod pages;
 mod pause;
 mod plan;
+mod renewal;
 mod watch;
 mod writes;
 
@@ -84,6 +85,9 @@ pub struct Worker {
     written: BTreeMap<Block, PageSet>,
     /// Whether it may have written outside a section since its last publication.
     has_written: bool,
+    /// Under `entry`: the blocks with memory that has been [dealt anew](renewal), and not yet passed on.
+    renewed: BTreeSet<Block>,
+    sifting: renewal::Sifting,
     used: Used,
     /// The mutexes that it has found to publish, under `auto`.
     publishing: BTreeSet<LockId>,
@@ -113,6 +117,7 @@ impl Worker {
             limits: job.limits,
             has_cache_limit: job.cache.is_some(),
             sections_stay_whole: job.outlives_workers(),
+            sifting: renewal::Sifting::new(job),
             is_outlived: job.outlives(id),
             may_store: job.runs_ahead() && job.cache.is_none(),
             ..Self::default()
@@ -230,6 +235,11 @@ impl Worker {
         self.writes.unreleased(page)
     }
 
+    /// The pages that have such bytes.
+    pub fn unsaved_pages(&self) -> impl Iterator<Item = Page> {
+        self.writes.unreleased_pages()
+    }
+
     /// Takes steps until one has something for the node, or waits on a seat.
     fn advance(&mut self, memory: &mut impl Memory) {
         while self.requests.is_empty()
@@ -260,6 +270,7 @@ impl Worker {
             Step::Compare => self.compare(self.copies.pages(), memory),
             Step::StoreSection => return self.ask_to_store(memory),
             Step::Close => self.close(memory),
+            Step::Renew(ref range) => self.renew(range, memory),
             Step::Undo(ref pages) => self.undo(pages, memory),
             Step::Discard(ref pages) => {
                 pages.iter().for_each(|range| self.undo(range, memory));
@@ -348,7 +359,11 @@ impl Worker {
         if matches!(step, Step::Acquire { .. }) && self.writes.wants_stores() {
             self.hide_watched(self.copies.pages(), memory);
         }
+        if let Some((page, later)) = done.later.as_deref() {
+            self.sift(*page, later);
+        }
         if step.shows_writes() {
+            self.drop_unsifted(memory);
             self.refresh_copies(memory);
         }
         if !memory.crowded() {
@@ -376,29 +391,6 @@ impl Worker {
         })
     }
 
-    /// Whether every mutex passes on its holder's unlocked writes, though it does not publish.
-    fn passes_on_unlocked(&self) -> bool {
-        self.consistency == Consistency::Auto && !self.sections_stay_whole
-    }
-
-    /// Where the worker has written since it last told its node, if mutexes pass that on.
-    fn take_unlocked(&mut self, memory: &mut impl Memory) -> Within {
-        if self.passes_on_unlocked() { self.mappings.take_unpublished(memory) } else { Within::NOWHERE }
-    }
-
-    /// What the program's unlock of `lock` does about unlocked writes. A biased acquire has not told the node of any.
-    fn hand_over(&mut self, lock: LockId, memory: &mut impl Memory) -> Unlocked {
-        if self.passes_on_unlocked() {
-            let is_biased = self.bias_on(lock).is_some();
-            planted::bug!(BiasedUnlockPassesNothingOn => let is_biased = false);
-            Unlocked::PassedOn(if is_biased { self.take_unlocked(memory) } else { Within::NOWHERE })
-        } else if self.consistency == Consistency::Auto && self.has_written {
-            Unlocked::Withheld
-        } else {
-            Unlocked::Ignored
-        }
-    }
-
     fn release(&mut self, lock: LockId, ending: Ending, memory: &mut impl Memory) -> Option<Request> {
         let keep = ending == Ending::Keep;
         let is_posted = !keep && self.may_post(lock, memory);
@@ -419,16 +411,28 @@ impl Worker {
         }
         if !keep {
             self.writes.leave(lock);
+            self.sifting.last_unlock = self.time;
         }
         self.note_use(lock);
+        let stack = self.stack(memory);
+        let frames = Vec::from_iter(changes.pages().filter(|page| stack.contains(page)));
+        frames.iter().for_each(|page| self.mappings.note_written(page.block()));
         let unlocked = match ending {
             Ending::Keep => Unlocked::Ignored,
             _ if std::mem::take(&mut self.has_stored) => {
                 Unlocked::PassedOn(self.mappings.take_unpublished(memory))
             }
-            Ending::Unlock => self.hand_over(lock, memory),
+            // The acquire has told of most, unless it was biased. The others are of memory that the section has renewed.
+            Ending::Unlock => {
+                planted::bug!(BiasedUnlockPassesNothingOn => _ = self.take_unlocked(memory));
+                Unlocked::PassedOn(self.take_unlocked(memory))
+            }
             Ending::UnlockOwn => Unlocked::Ignored,
         };
+        if self.sections_stay_whole {
+            // The node publishes none of them before they are saved, so it is left to the next unlock.
+            frames.iter().for_each(|page| self.mappings.note_written(page.block()));
+        }
         if is_posted {
             self.writes.posted.merge(&changes);
             self.steps.push_front(Step::Rest);
@@ -437,6 +441,8 @@ impl Worker {
             lock,
             changes,
             opened,
+            stack,
+            time: self.time,
             keep,
             promise,
             unlocked,
@@ -468,6 +474,7 @@ impl Worker {
         let own = self.mappings.take_unpublished(memory);
         let within = if self.meetings.must_publish { Within::Anywhere } else { own };
         self.written.clear();
+        self.renewed.clear();
         self.copies.note_publication();
         (self.used, self.has_written, self.meetings.must_publish) = (left, self.mappings.has_open(), false);
         within

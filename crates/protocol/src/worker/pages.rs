@@ -41,6 +41,10 @@ impl Worker {
             self.outcome = Some(Ok(Answer::Watched));
             return None;
         }
+        if let Some(oldest) = self.unsifted(page) {
+            self.steps.push_front(Step::Touch { address: at, access });
+            return Some(Request::Sift(page, oldest));
+        }
         let needs_copy = self.needs_copy(page, access, memory);
         if !self.mappings.allows(page, if needs_copy { Access::Read } else { access }) {
             self.steps.push_front(Step::Touch { address: at, access });
@@ -99,6 +103,7 @@ impl Worker {
     pub(super) fn copy(&mut self, block: Block, pages: PageSet, access: Access, memory: &mut impl Memory) {
         let covered = memory.ranges().fold(PageSet::NONE, |all, range| all | block.part_of(&range));
         let wanted = pages & covered & self.mappings.readable_in(block) & !self.copies.in_block(block);
+        let wanted: PageSet = block.pages(wanted).filter(|&page| self.unsifted(page).is_none()).collect();
         for run in runs(block.pages(wanted & !self.watched_among(block, wanted))) {
             let pages = (run.start.0..run.end.0).map(|page| memory.image().busy_page(Page(page)));
             self.make_copies(run.start, &mut SmallVec::<[_; 1]>::from_iter(pages), access, memory);
@@ -108,6 +113,9 @@ impl Worker {
     /// Makes a copy of a page that is not granted, if that can go again at the unlock. Otherwise a fault asks again.
     pub(super) fn take_bypass(&mut self, bypass: &Bypass, memory: &mut impl Memory) {
         let &Bypass { page, offset, ref bytes } = bypass;
+        if self.unsifted(page).is_some() {
+            return;
+        }
         let is_covered = memory.ranges().any(|range| range.contains(&page));
         let can_go = self.writes.in_section() && memory.unshareable().all(|other| other != page);
         let is_wanted = !self.copies.has(page) && !self.is_watched(page);

@@ -22,6 +22,7 @@ pub(super) enum Step {
     Close,
     Discard(Vec<Range<Page>>),
     Undo(Range<Page>),
+    Renew(Range<Address>),
     /// Takes what is bound to none to the image.
     StoreUnlocked,
     /// Must follow a comparison at once: during any wait, a signal handler may write to a copy.
@@ -102,6 +103,16 @@ impl Worker {
             Call::Discard(pages) => self.then(Step::Discard(pages)),
             Call::Stay => self.meetings.stays = true,
             Call::Undo(pages) => self.then(Step::Undo(pages)),
+            Call::Renew(range) => self.then(Step::Renew(range)),
+            Call::SaveOuter(inner) if !self.holds(inner) => return Err(Refusal::NotHeld),
+            Call::SaveOuter(inner) => {
+                let outer = self.writes.unsaved_outside(inner);
+                self.steps.extend(
+                    outer
+                        .into_iter()
+                        .flat_map(|lock| [Step::Compare, Step::Release { lock, ending: Ending::Keep }]),
+                );
+            }
             Call::Lock(lock) if self.holds(lock) => return Err(Refusal::Deadlock),
             Call::TryLock(lock) if self.holds(lock) => return Err(Refusal::Busy),
             Call::Lock(lock) => self.plan_lock(lock),

@@ -144,6 +144,24 @@ impl Writes {
         self.sections.iter_mut().for_each(|section| section.pages.retain(|page, _| !pages.contains(page)));
     }
 
+    /// Takes out of the open sections those bytes of a page for which `dead` has a stamp at least as late. Tells whether
+    /// any was unreleased.
+    pub fn take_back(&mut self, page: Page, dead: &PageDiff) -> bool {
+        let bound = self.sections.iter_mut().filter_map(|section| section.pages.get_mut(&page));
+        change_all(bound.filter(|bound| bound.is_some()), |bound| bound.drop_covered(dead));
+        self.uncover(page, dead)
+    }
+
+    /// The same, but they stay bound to their locks, and only no longer lie on top of the page.
+    pub fn uncover(&mut self, page: Page, dead: &PageDiff) -> bool {
+        let Some(mut diff) = self.unreleased.remove(page) else { return false };
+        let before = diff.len();
+        diff.drop_covered(dead);
+        let has_lost = diff.len() < before;
+        self.unreleased.absorb(page, diff);
+        has_lost
+    }
+
     /// Binds a compared page's changes to every lock held, or to none.
     pub fn bind(&mut self, page: Page, diff: PageDiff) {
         let Some(innermost) = self.sections.last_mut() else { return self.unlocked.absorb(page, diff) };
@@ -242,6 +260,10 @@ impl Writes {
 
     pub fn unreleased(&self, page: Page) -> Option<&PageDiff> {
         self.unreleased.get(page)
+    }
+
+    pub fn unreleased_pages(&self) -> impl Iterator<Item = Page> {
+        self.unreleased.pages()
     }
 
     /// How many pages have such bytes.

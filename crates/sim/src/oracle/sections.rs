@@ -98,10 +98,10 @@ impl Oracle {
         }
     }
 
-    /// Under `auto`, unless the job outlives its workers, a mutex passes on its holder's unlocked writes, and so do
+    /// Under `auto`, a mutex passes on its holder's unlocked writes, and so do
     /// all that its later holders go on to use.
     pub(super) fn pass_on_unlocked(&mut self, id: WorkerId) {
-        if self.consistency == Consistency::Auto && !self.outlives_workers {
+        if self.consistency == Consistency::Auto {
             let worker = self.worker_mut(id);
             worker.past.published.learn(&worker.unlocked);
         }

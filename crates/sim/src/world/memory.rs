@@ -166,6 +166,10 @@ impl Memory for Pages {
         self.unshareable.iter().copied()
     }
 
+    fn stack(&self) -> Range<Page> {
+        Page(0)..Page(0)
+    }
+
     fn map(&mut self, pages: Range<Page>, access: Access) {
         self.written.note(&pages, access == Access::Write);
         for page in each(pages) {

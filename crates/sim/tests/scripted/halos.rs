@@ -4,7 +4,7 @@ use crate::story::{Story, after, barrier_of};
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
-use lockclock_protocol::job::SHARED_BASE;
+use lockclock_protocol::job::{Consistency, SHARED_BASE};
 use lockclock_sim::program::Thread;
 
 const PAGE: u64 = PAGE_SIZE as u64;
@@ -24,7 +24,10 @@ impl Stencil {
     }
 
     fn steady_on(machines: u16) -> Self {
-        let mut story = Story::new(machines, 4);
+        Self::steady_in(Story::new(machines, 4))
+    }
+
+    fn steady_in(mut story: Story) -> Self {
         let halo = story.page_at(&[3, 0]);
         story.marks(1, after(halo, BLOCK_PAGES * PAGE));
         let mut stencil = Self { story, halo };
@@ -107,7 +110,9 @@ fn a_halo_outlives_its_writer_and_its_reader() {
 
 #[test]
 fn a_section_takes_along_what_is_not_yet_published() {
-    let mut stencil = Stencil::steady();
+    // Under `auto` the unlock would wait for the publication.
+    let mut stencil =
+        Stencil::steady_in(Story::with(4, 4, |setup| setup.job.consistency = Consistency::Entry));
     let (halo, lock) = (stencil.halo, stencil.story.lock_at(&[0, 2], stencil.halo));
     stencil.story.cut(1, 3);
     stencil.write(STEADY + 1);

@@ -23,10 +23,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use windows::{Window, Windows};
 
+const WORDS_BYTES: usize = WORDS as usize * size_of::<AtomicU32>();
+
 /// One process's handle on an image. Its methods panic when the kernel refuses, which leaves no way on.
 pub struct ImageFile {
     file: OwnedFd,
-    /// They lie at the start of the file, where no program has memory. They stay mapped for the life of the process.
+    /// They lie beyond the last page, where no fetch or eviction reaches. They stay mapped for the life of the process.
     words: &'static [AtomicU32],
     windows: Windows,
     /// Each is started when it is first wanted.
@@ -37,7 +39,7 @@ pub struct ImageFile {
 impl ImageFile {
     /// An image of zeroes.
     pub fn create() -> io::Result<Self> {
-        let size = Page::END.start().0;
+        let size = Page::END.start().0 + WORDS_BYTES as u64;
         if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < size) {
             return Err(io::Error::other(
                 "shared memory is a vast sparse file in memory; set `ulimit -f unlimited`",
@@ -56,8 +58,7 @@ impl ImageFile {
     }
 
     fn with(file: OwnedFd) -> io::Result<Self> {
-        let window =
-            std::mem::ManuallyDrop::new(Window::map(&file, 0, WORDS as usize * size_of::<AtomicU32>())?);
+        let window = std::mem::ManuallyDrop::new(Window::map(&file, Page::END.start().0, WORDS_BYTES)?);
         // SAFETY: the window is that long, aligned and never unmapped, and any bits are a valid atomic.
         let words = unsafe { std::slice::from_raw_parts(window.start.as_ptr().cast(), WORDS as usize) };
         Ok(Self { file, words, windows: Windows::default(), prefaulter: None, puncher: None })

@@ -46,6 +46,10 @@ pub struct Pages {
     runs: Runs,
     /// The absent pages that still have memory.
     kept: PageMap,
+    /// The first page of each run that has been replaced. The kernel does not join two that were written while they were
+    /// apart, so each may stay a mapping of its own, whatever comes to lie around it.
+    seams: PageMap,
+    seam_count: usize,
     /// Half the kernel's limit on mappings. The rest is for the program, and for splits made between two checks.
     most_runs: usize,
 }
@@ -62,6 +66,8 @@ impl Pages {
             ranges: Vec::new(),
             runs: Runs::default(),
             kept: PageMap::default(),
+            seams: PageMap::default(),
+            seam_count: 0,
             most_runs: limit / 2,
         })
     }
@@ -189,8 +195,16 @@ impl Pages {
         for run in zeroes {
             // SAFETY: the caller's promise.
             unsafe { self.make_absent(&run, MapFlags::FIXED) }.expect("cannot drop shared pages");
-            self.runs.set(run, Kind::Replaced);
+            self.note_replaced(run);
         }
+    }
+
+    fn note_replaced(&mut self, run: Range<Page>) {
+        if !self.seams.contains(run.start) {
+            self.seams.add_run(run.start..run.start.next());
+            self.seam_count += 1;
+        }
+        self.runs.set(run, Kind::Replaced);
     }
 
     /// Makes consecutive absent pages private copies.
@@ -207,7 +221,7 @@ impl Pages {
         if !is_kept && Block::covering(pages.clone()).any(is_in_the_way) {
             // SAFETY: the caller's promise, and the pages are absent.
             unsafe { self.make_absent(&pages, MapFlags::FIXED) }.expect("cannot replace a shared page");
-            self.runs.set(pages.clone(), Kind::Replaced);
+            self.note_replaced(pages.clone());
         }
         self.kept.remove(Block::covering(pages.clone()));
         if let Some(userfault) = self.userfault.as_ref().filter(|_| !is_kept) {
@@ -276,7 +290,7 @@ impl Pages {
 
     /// Whether the kernel's limit on mappings is near.
     pub fn is_crowded(&self) -> bool {
-        self.runs.edges() > self.most_runs
+        self.runs.edges() + self.seam_count > self.most_runs
     }
 
     /// Makes every page absent, and each range one mapping again.
@@ -288,7 +302,7 @@ impl Pages {
             // SAFETY: the caller's promise.
             unsafe { self.make_absent(range, MapFlags::FIXED) }.expect("cannot drop shared pages");
         }
-        (self.runs, self.kept) = Default::default();
+        (self.runs, self.kept, self.seams, self.seam_count) = Default::default();
     }
 }
 

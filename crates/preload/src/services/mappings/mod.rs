@@ -12,13 +12,14 @@
 pub mod deferred;
 mod file;
 mod header;
+mod stacks;
 pub mod transfers;
 pub mod unsaved;
 mod writers;
 
 pub use file::{before_leaving, note_names};
 
-use crate::base::context::{in_program, is_alone};
+use crate::base::context::{in_program, is_alone, is_rank};
 use crate::base::interposers::interposers;
 use crate::base::program::program;
 use crate::base::system_call::{SystemCall, borrow};
@@ -305,22 +306,40 @@ unsafe fn resize(start: *mut c_void, old: usize, new: usize, flags: c_int) -> Re
     }
     let moved = map(new, kind, None)?;
     // SAFETY: the old mapping is the caller's, and the new one is longer.
-    unsafe { start.copy_to_nonoverlapping(moved as _, old) };
+    unsafe { start.copy_to_nonoverlapping(moved as _, before.len()) };
     unmap(start.addr(), before);
     Ok(moved)
 }
 
 interposers! {
     fn [mmap, mmap64](place: *mut c_void, length: usize, access: c_int, flags: c_int, file: c_int, offset: off_t) -> *mut c_void
-        as real where in_program() && access & libc::PROT_EXEC == 0 && flags & libc::MAP_STACK == 0
-        => map_for_program(place, length, access, flags, file, offset)
-            .map_or_else(|| real(place, length, access, flags, file, offset), mapped);
-    /// libc's own gives the error for a bad range.
-    fn [munmap](start: *mut c_void, length: usize) -> c_int
-        where is_ours(start) && length > 0 && start.addr().is_multiple_of(PAGE_SIZE) => {
-        unmap(start.addr(), pages(start, length));
-        0
+        as real where in_program() && access & libc::PROT_EXEC == 0 => {
+        let by_kernel = |place| real(place, length, access, flags, file, offset);
+        if flags & libc::MAP_STACK == 0 {
+            return map_for_program(place, length, access, flags, file, offset).map_or_else(|| by_kernel(place), mapped);
+        }
+        let Some(start) = place.is_null().then(|| stacks::place(length)).flatten() else { return by_kernel(place) };
+        let result = by_kernel(start as _);
+        if result == libc::MAP_FAILED {
+            stacks::note_unmapped(start, length);
+        }
+        result
     };
+    /// libc's own gives the error for a bad range.
+    fn [munmap](start: *mut c_void, length: usize) -> c_int as real
+        where in_program() && length > 0 && start.addr().is_multiple_of(PAGE_SIZE) => {
+        if is_ours(start) {
+            unmap(start.addr(), pages(start, length));
+            return 0;
+        }
+        let result = real(start, length);
+        if result == 0 && layout::ATTACHMENTS.contains(&start.addr()) {
+            stacks::note_unmapped(start.addr(), length);
+        }
+        result
+    };
+    /// The kernel would fill each new mapping at once, so that it never faults. What is resident is the runtime's to say.
+    fn [mlockall](flags: c_int) -> c_int where in_program() || is_rank() || runtime::joined() => 0;
     fn [mremap](start: *mut c_void, old: usize, new: usize, flags: c_int, place: *mut c_void) -> *mut c_void
         where is_ours(start) => mapped(resize(start, old, new, flags));
     /// The program's break is each worker's own.

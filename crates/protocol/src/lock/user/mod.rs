@@ -120,6 +120,7 @@ impl LockUser {
 
     pub fn make_publishing(&mut self, lock: LockId) {
         self.publishing.insert(lock);
+        self.sections.values_mut().for_each(|sections| sections.note_publishing(lock));
     }
 
     /// A token comes only when it was asked for, and its clock never goes back.

@@ -5,6 +5,7 @@ use crate::context::Context;
 use crate::wire::Message;
 use crate::{LockId, ShardId, WorkerId};
 use lockclock_memory::Clock;
+use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 
 impl LockUser {
@@ -17,7 +18,7 @@ impl LockUser {
         }
     }
 
-    /// Writes back the publishing mutexes whose bytes lie beneath a release of `lock`.
+    /// Writes back the publishing mutexes whose bytes lie beneath a release.
     ///
     /// Data may change from one lock to another by way of a publishing mutex, whose own bytes are not written back
     /// when it is unlocked. A diff names only the bytes that differ from those, so the next holder needs them in the page.
@@ -25,12 +26,17 @@ impl LockUser {
     pub fn write_back_handovers(
         &mut self,
         worker: WorkerId,
-        lock: LockId,
         lies_beneath: impl Fn(LockId) -> bool,
         cx: &mut Context,
     ) {
-        let mutexes = self.sections(worker).take_handovers(lock, lies_beneath);
+        let mutexes = self.sections(worker).take_handovers(lies_beneath);
         self.write_back(worker, mutexes, cx);
+    }
+
+    /// Writes back those of these locks that a worker has used and let go.
+    pub fn write_back_among(&mut self, worker: WorkerId, locks: &FxHashSet<LockId>, cx: &mut Context) {
+        let used = self.sections(worker).take_used_among(locks);
+        self.write_back(worker, used, cx);
     }
 
     fn write_back(&mut self, worker: WorkerId, locks: impl IntoIterator<Item = LockId>, cx: &mut Context) {

@@ -10,7 +10,7 @@ use crate::types::job::Exit;
 use crate::wire::RequestId;
 use crate::wire::request::{Release, Request, Within, WriteBack};
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Address, Block, Clock, Page, PageMap, Stamp};
+use lockclock_memory::{Address, Block, Changes, Clock, Page, PageMap, Stamp};
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -106,6 +106,8 @@ pub(crate) struct Client {
     pub is_promised: bool,
     /// The ticks for which it has waited for a lock or a signal, once a worker has died.
     pub slept: u32,
+    /// The bytes of its own stack in the release that is being saved.
+    pub frames: Changes,
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
     pub asked: u64,
     pub oldest: Option<Stamp>,

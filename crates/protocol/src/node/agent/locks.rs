@@ -86,17 +86,7 @@ impl Agent {
     /// Takes a worker's release, which is [committed](Self::commit) once all that it depends on is saved.
     pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
         let lock = release.lock;
-        match &release.unlocked {
-            Unlocked::Ignored => {}
-            Unlocked::Withheld => {
-                self.warnings.note_withheld(worker, lock);
-                // A signal made just after an unlock can find the next section begun.
-                if self.locks.is_publishing(lock, cx) {
-                    self.warnings.handle_publishing(lock, cx);
-                }
-            }
-            Unlocked::PassedOn(within) => self.pages.pass_on(worker, within, cx),
-        }
+        cx.time = cx.time.max(release.time);
         cx.counters.sections += u64::from(release.joined) + u64::from(!release.keep);
         if self.locks.held_by(worker).all(|held| held == lock) {
             let pages = release.changes.page_count();
@@ -111,10 +101,27 @@ impl Agent {
         self.clients.of(worker).is_promised = has_written && !cx.job.runs_ahead();
         // The coordinator is asked while the save is on its way.
         self.may_promise(worker, cx);
+        let frames = changes
+            .iter()
+            .filter(|(page, _)| release.stack.contains(page))
+            .map(|(page, diff)| (page, diff.clone()));
+        // Bytes that are published cannot be lost with their section, so they wait for its save if a death is survived.
+        if cx.job.outlives(worker) {
+            self.clients.of(worker).frames = frames.collect();
+        } else {
+            self.pages.count_as_unlocked(frames.collect());
+        }
+        if let Unlocked::PassedOn(within) = &release.unlocked {
+            self.pages.pass_on(worker, within, cx);
+            if !release.stack.is_empty() {
+                self.pages.note_stack(worker, &release.stack);
+                self.locks.write_back_among(worker, self.pages.locks_on_stacks(), cx);
+            }
+        }
         self.pages.note_section(worker, changes.pages());
         self.locks.note_release(lock, changes, std::mem::take(&mut self.clients.of(worker).stored), cx);
         let lies_beneath = |other| changes.pages().any(|page| self.pages.has_bytes_of(page, other));
-        self.locks.write_back_handovers(worker, lock, lies_beneath, cx);
+        self.locks.write_back_handovers(worker, lies_beneath, cx);
         self.clients.of(worker).task = Task::Release(release, after);
     }
 

@@ -18,7 +18,6 @@ mod pages;
 mod questions;
 mod requests;
 mod sweep;
-mod warnings;
 
 use crate::barrier::{Arrivals, Meshes, Permission, Seating};
 use crate::context::{Context, Event};
@@ -33,7 +32,6 @@ use crate::{Epoch, WorkerId};
 use client::{Client, Sequel, Task};
 use clients::Clients;
 use std::ops::ControlFlow::{self, Break, Continue};
-use warnings::Warnings;
 
 /// A worker's next task, or the one to wait with. There is none if the worker has been handed to another part.
 type Flow = ControlFlow<Option<Task>, Task>;
@@ -58,7 +56,6 @@ pub(crate) struct Agent {
     sweep: sweep::Sweep,
     /// How many of the registry's facts have come.
     pub facts: u32,
-    warnings: Warnings,
     begun: bool,
 }
 
@@ -143,7 +140,6 @@ impl Agent {
         self.seating.handle_exit(worker, &*cx.image);
         self.arrivals.forget(worker);
         self.meshes.release(worker);
-        self.warnings.forget(worker);
         // If the job ends with this worker, it must not wait for a page that may never come.
         if exit != Exit::Status(0) && cx.job.death_ends_job(worker) {
             cx.ask_registry(Ask::Exit(worker, exit));
@@ -256,6 +252,7 @@ impl Agent {
                 return Continue(Task::Save(release.lock, self.commit(worker, release, cx)));
             }
             Task::Save(lock, clock) if self.locks.may_return(worker, lock, clock, cx) => {
+                self.pages.count_as_unlocked(std::mem::take(&mut self.clients.of(worker).frames));
                 return Continue(Task::Promise);
             }
             // The release may have made a page stale, which then lacks the worker's own bytes.

@@ -202,7 +202,6 @@ impl Agent {
             Fact::Publishing(lock) => {
                 self.locks.make_publishing(lock);
                 self.locks.revoke_biases(cx);
-                self.warnings.handle_publishing(lock, cx);
             }
             Fact::Scratch(region) => {
                 cx.log_writer.iter_mut().for_each(|it| it.scratch.insert(region.clone()))

@@ -5,7 +5,7 @@ use super::client::{Publication, Sequel, Task};
 use crate::barrier::Wishes;
 use crate::context::{Context, Event};
 use crate::page::{Fault, Need, Occasion};
-use crate::types::call::{Answer, Question, Refusal};
+use crate::types::call::{Access, Answer, Question, Refusal};
 use crate::types::job::Exit;
 use crate::wire::request::{Done, Request, WriteBack};
 use crate::wire::{Message, ToCondHome};
@@ -46,9 +46,6 @@ impl Agent {
         if request.is_answered() {
             self.pages.note_request(worker, self.locks.holds_any(worker), cx);
         }
-        if request.ends_publication() {
-            self.warnings.forget(worker);
-        }
         self.begin_task(worker, request, cx);
         self.advance_task(worker, cx);
     }
@@ -63,8 +60,12 @@ impl Agent {
                 } else {
                     Need::Unlocked(access)
                 };
-                client.task = Task::Fault(Fault { address, need });
+                client.task = Task::Fault(Fault { address, need, sifts_after: None });
                 self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
+            }
+            Request::Sift(page, after) => {
+                let need = Need::InSection(Access::Read);
+                client.task = Task::Fault(Fault { address: page.start(), need, sifts_after: Some(after) });
             }
             Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after },
             Request::Discard(pages) => client.task = Task::Discard(pages, self.pages.in_flight.last()),

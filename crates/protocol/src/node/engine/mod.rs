@@ -76,6 +76,8 @@ impl Engine {
             self.peers.insert(from, epoch);
         } else if !message.is_well_formed() {
             self.refuse(from, Inconsistency::Malformed, &message);
+        } else if let Message::Time(time) = message {
+            self.cx.time = self.cx.time.max(time);
         } else if !self.halted {
             self.admit(from, self.peers.get(&from).copied().unwrap_or(Epoch::FIRST), message);
             self.run();
@@ -176,6 +178,11 @@ impl Engine {
     /// The messages to send, each over the link to another member.
     pub fn outbox(&mut self) -> &mut Vec<(NodeId, Message)> {
         &mut self.cx.outbox
+    }
+
+    /// The Lamport time, which must go ahead of those messages as a [`Message::Time`].
+    pub(super) fn time(&self) -> lockclock_memory::Stamp {
+        self.cx.time
     }
 
     /// The next thing for the driver to do.
@@ -336,7 +343,7 @@ impl Engine {
         }
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match message {
-            Message::Entered(_) | Message::Disk(_) => {}
+            Message::Entered(_) | Message::Time(_) | Message::Disk(_) => {}
             Message::Reported { facts, tombstones } => {
                 planted::bug!(JoinerLacksTombstones => let tombstones = Vec::new());
                 cx.time = tombstones.iter().fold(cx.time, |latest, &(_, time)| latest.max(time));

@@ -3,6 +3,7 @@
 use super::borrow::Loans;
 use super::claim::Claims;
 use super::owner::Ownership;
+use super::rivals::Rivals;
 use super::sharers::Sharers;
 use super::state::State::{Absent, Cached, Fetching, Offered, Owned, Shared};
 use super::state::States;
@@ -119,6 +120,7 @@ pub(super) struct CachedBlock {
     pub claims: Claims,
     pub admissions: Admissions,
     pub twins: Twins,
+    pub rivals: Rivals,
     pub subscription: Subscription,
     pub readers: Vec<Reader>,
     /// Workers whose faults wait here.

@@ -43,6 +43,7 @@ impl PageUser {
             cached.resident &= !pages;
             cached.drop_frames(pages);
             cached.twins.remove(pages);
+            cached.rivals.forget(pages);
             cached.claims.disturb(pages);
             cached.subscription.forget(pages);
             cached.gaps.iter_mut().for_each(|gap| gap.pages &= !pages);

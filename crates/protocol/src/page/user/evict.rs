@@ -141,6 +141,7 @@ impl PageUser {
         // A gap's reader had the lock's earlier bytes only in the frames.
         cached.gaps.iter_mut().for_each(|gap| gap.since = Clock::ZERO);
         cached.subscription.end(PageSet::ALL);
+        cached.rivals.forget(PageSet::ALL);
         cached.readers.iter().for_each(|reader| self.accounts.press(reader.worker));
         let (cold, mut freed) = (cached.cold(), cached.resident & !cached.states[Owned]);
         let is_short = self.cache.shortage > 0;

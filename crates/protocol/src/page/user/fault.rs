@@ -7,7 +7,7 @@ use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
 use crate::wire::request::Done;
-use lockclock_memory::{Address, Block, Page, PageDiff, PageMap, PageSet, Stamp};
+use lockclock_memory::{Address, Block, PAGE_SIZE, Page, PageDiff, PageMap, PageSet, Stamp};
 use std::ops::Range;
 
 /// What a worker needs a page for.
@@ -23,6 +23,8 @@ pub(crate) enum Need {
 pub(crate) struct Fault {
     pub address: Address,
     pub need: Need,
+    /// The worker has bytes there that are as old as this, and may be of the page's earlier life.
+    pub sifts_after: Option<Stamp>,
 }
 
 /// What a node remembers of the page that a worker has faulted on.
@@ -71,6 +73,9 @@ impl PageUser {
         self.bring(fault, history, &forecast, cx);
         let cached = self.block(fault.page().block());
         if cached.ready().contains(fault.page()) {
+            done.later = fault
+                .sifts_after
+                .map(|after| Box::new((fault.page(), self.later_than(fault.page(), after, cx))));
             let is_stray = forecast.is_lone && matches!(fault.need, Need::InSection(_));
             if !(is_stray && self.bypass(worker, fault.page(), &mut done, cx)) {
                 for window in forecast.grant.iter().cloned().flat_map(Block::covering) {
@@ -84,6 +89,16 @@ impl PageUser {
             return None;
         }
         Some(done)
+    }
+
+    /// What would cover an older byte that a release brought to this page.
+    fn later_than(&self, page: Page, after: Stamp, cx: &Context) -> PageDiff {
+        let frame = self.blocks[&page.block()].frames.get(&page);
+        let mut later = frame.map(|frame| frame.bytes.stamped_after(after)).unwrap_or_default();
+        if let Some(discarded) = cx.dead_bytes.dead_through(page).filter(|&discarded| discarded >= after) {
+            later.merge(&PageDiff::written(0, &[0; PAGE_SIZE], discarded));
+        }
+        later
     }
 
     fn history(&self, worker: WorkerId, fault: &Fault) -> History {

@@ -83,6 +83,7 @@ impl CachedBlock {
 impl PageUser {
     /// Merges bytes of a lock.
     pub fn merge(&mut self, changes: &Changes, lock: LockId, cx: &mut Context) {
+        self.stacks.note(lock, changes.pages());
         for (page, diff) in changes.iter() {
             let living = cx.dead_bytes.living(page, diff);
             planted::bug!(DeadLockBytesMerged => let living = Some(std::borrow::Cow::Borrowed(diff)));
@@ -124,6 +125,7 @@ impl PageUser {
     /// Notes pages whose changes under a lock, after `since`, this node has not been sent.
     pub fn add_gaps(&mut self, lock: LockId, since: Clock, extent: &Extent, cx: &mut Context) {
         let Extent { block, pages, through } = *extent;
+        self.stacks.note(lock, block.pages(pages));
         self.make_homed(block, pages, cx);
         let cached = self.blocks.entry(block).or_default();
         cached.widen_gap(lock, pages, since, through);
@@ -254,9 +256,11 @@ impl PageUser {
         changed
     }
 
-    /// Whether a page has bytes of a lock.
+    /// Whether a page has bytes of a lock. An eviction leaves a gap in their place, while a section's copy still has them.
     pub fn has_bytes_of(&self, page: Page, lock: LockId) -> bool {
-        let frame = self.blocks.get(&page.block()).and_then(|cached| cached.frames.get(&page));
+        let Some(cached) = self.blocks.get(&page.block()) else { return false };
+        let frame = cached.frames.get(&page);
         frame.is_some_and(|frame| frame.locks.binary_search_by_key(&lock, |&(merged, _)| merged).is_ok())
+            || cached.gaps.iter().any(|gap| gap.lock == lock && gap.pages.contains(page))
     }
 }

@@ -23,8 +23,10 @@ mod merge;
 mod owner;
 mod predictor;
 mod publish;
+mod rivals;
 mod scratch;
 mod sharers;
+mod stacks;
 mod state;
 mod subscription;
 mod twins;
@@ -59,6 +61,7 @@ pub(crate) struct PageUser {
     loose: BTreeMap<Block, PageSet>,
     cache: evict::Cache,
     pub scratch: scratch::Scratch,
+    stacks: stacks::Stacks,
     /// The pages that it has cleared, here or at its home, since a checkpoint last asked.
     discarded: PageMap,
     /// Some pages that have lately bypassed the image. One displaces another that has the same place here.
@@ -109,7 +112,7 @@ impl PageUser {
             ToPageUser::Relay { reader, pages, time } => self.handle_relay(block, (reader, pages, time), cx),
             ToPageUser::Lent(lent) => self.handle_lent(block, &lent, cx),
             ToPageUser::Sharing(ToSharer::Update(id, update)) => {
-                let unwanted = self.handle_update(block, &update, cx);
+                let unwanted = self.handle_update(from, block, &update, cx);
                 cx.tell_sharer(from, block, ToSharer::Answer(id, unwanted));
             }
             ToPageUser::Sharing(ToSharer::Pause(id)) => {

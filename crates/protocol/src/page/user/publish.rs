@@ -223,6 +223,11 @@ impl PageUser {
         }
     }
 
+    /// Has the next publication send these bytes of a release to their pages, with the stamps that they have.
+    pub fn count_as_unlocked(&mut self, changes: Changes) {
+        changes.into_iter().for_each(|(page, diff)| self.unpublished.add(page, diff));
+    }
+
     /// Adds to a release the unpublished bytes of the pages that its section could have stored to, and gives the last
     /// request that must be acknowledged before the release is made.
     ///

@@ -10,6 +10,7 @@ use super::PageUser;
 use super::in_flight::Sent;
 use super::sharers::Delivery;
 use super::state::State::{Fetching, Offered, Owned, Shared};
+use crate::NodeId;
 use crate::context::Context;
 use crate::wire::{ToSharer, Update};
 use lockclock_memory::{Block, EncodedDiff, PAGE_SIZE, PageSet};
@@ -28,6 +29,7 @@ impl PageUser {
         let written = changed | cached.twins.take_reopened(pages, &cx.job.limits);
         cached.subscription.note_write(written);
         let mut deliveries = Vec::new();
+        let contested = cached.sharer_lists().fold(PageSet::NONE, |all, sharers| all | sharers.writable());
         cached.sharer_lists().for_each(|sharers| sharers.deliver(changed, written, &mut deliveries));
         let sent = deliveries.iter().fold(PageSet::NONE, |all, delivery| all | delivery.sent);
         let time = cx.next_stamp();
@@ -45,6 +47,9 @@ impl PageUser {
             let update = Update { diff, unchanged, stale, is_contested, time };
             cx.tell_sharer(node, block, ToSharer::Update(id, update));
         }
+        for (page, diff) in diffs.into_iter().filter(|&(page, _)| contested.contains(page)) {
+            self.block(block).rivals.note(page, cx.me, diff);
+        }
     }
 
     /// Learns whether this node waits at a barrier that other nodes may have passed.
@@ -56,7 +61,13 @@ impl PageUser {
     }
 
     /// Takes in another node's writes, and gives the pages whose diffs this node could do without.
-    pub(super) fn handle_update(&mut self, block: Block, update: &Update, cx: &mut Context) -> PageSet {
+    pub(super) fn handle_update(
+        &mut self,
+        from: NodeId,
+        block: Block,
+        update: &Update,
+        cx: &mut Context,
+    ) -> PageSet {
         cx.time = cx.time.max(update.time);
         let cached = self.blocks.entry(block).or_default();
         let (sent, states) = (update.diff.pages().collect::<PageSet>(), &cached.states);
@@ -66,7 +77,11 @@ impl PageUser {
         let may_be_overtaken = update.is_contested && self.is_quiesced;
         planted::bug!(OvertakenDiffApplied => let may_be_overtaken = false);
         update.diff.for_each(|page, diff| {
-            let mut diff = Cow::Borrowed(diff);
+            let (whole, mut diff) = (diff, Cow::Borrowed(diff));
+            cached.rivals.sift(page, &mut diff);
+            if update.is_contested && present.contains(page) {
+                cached.rivals.note(page, from, whole.clone());
+            }
             if may_be_overtaken {
                 let recent = self.recent_diffs.entry(page).or_default();
                 diff.to_mut().drop_covered(recent);
