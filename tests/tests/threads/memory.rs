@@ -220,6 +220,12 @@ fn another_threads_stack_mapping_stops_the_job() {
 }
 
 #[test]
+fn madvise_and_mremap_leave_the_bytes_that_linux_does() {
+    let job = Program::new("memory/advice.c").run("", "");
+    assert_eq!(job.success(), "dontneed:0,0 private-file:0,7 data:0,7 remove:0,0 locked:0,0 mremap:5\n");
+}
+
+#[test]
 fn mlockall_changes_nothing() {
     let program = Program::new("memory/locked.c");
     for flags in ["1", "2", "3"] {

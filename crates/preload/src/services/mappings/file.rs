@@ -97,7 +97,11 @@ impl Header {
     }
 
     /// Runs `work` with a descriptor of the file. `None` if this thread cannot reach that.
-    fn with_file<R>(&mut self, access: OFlags, work: impl FnOnce(&mut Self, BorrowedFd) -> R) -> Option<R> {
+    pub fn with_file<R>(
+        &mut self,
+        access: OFlags,
+        work: impl FnOnce(&mut Self, BorrowedFd) -> R,
+    ) -> Option<R> {
         let kept = KEPT.with(|kept| kept.get(&self.name()).map(AsRawFd::as_raw_fd));
         match kept.filter(|_| self.file.opener == me() && self.twin_of(0..0).is_some()) {
             Some(kept) => Some(work(self, borrow(kept))),

@@ -20,6 +20,8 @@ pub enum Kind {
     PrivateZeroes,
     SharedZeroes,
     PrivateFile,
+    /// A private mapping of a file, over parts of which something else has been mapped.
+    Patchwork,
     /// A file that is shared, through a descriptor that could or could not write it.
     SharedFile {
         is_writable: bool,

@@ -9,6 +9,7 @@
 //! - Every mapping is given the file's bytes after anything has changed them, and that is published: after a system call
 //!   by descriptor or by name, another mapping's write-back, the wait for a child, or `MS_INVALIDATE`.
 
+mod advice;
 pub mod deferred;
 mod file;
 mod header;
@@ -146,6 +147,7 @@ fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
     // SAFETY: the range is new.
     read_in(file, offset, unsafe { bytes(header.range()) })?;
     if header.kind == Kind::PrivateFile {
+        header.tie_to(file, offset)?;
         publish_contents();
         return Ok(());
     }
@@ -182,6 +184,9 @@ fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int
         let is_free = may_replace || range.clone().step_by(PAGE_SIZE).all(|page| !header.is_mapped(page));
         if is_free {
             header.recount(range.clone(), |_| 0);
+            if header.kind == Kind::PrivateFile {
+                header.kind = Kind::Patchwork;
+            }
         }
         is_free
     };
@@ -375,14 +380,7 @@ pub fn advise(call: SystemCall) {
                 transfers::catch_up_with_outside();
             }
         }
-        libc::SYS_madvise
-            if advice == libc::MADV_DONTNEED
-                && mapping().is_none_or(|header| header.kind == Kind::PrivateZeroes)
-                && !heap::discard(range.clone()) =>
-        {
-            // SAFETY: the program has mapped that range.
-            clear(unsafe { bytes(range) });
-        }
+        libc::SYS_madvise => advice::follow(range, advice),
         _ => {}
     }
 }
