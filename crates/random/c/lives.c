@@ -58,8 +58,9 @@ static void check(const Errand *errand, unsigned version, const char *what) {
                 errand->size, errand->bytes, errand->bytes[at], at, byte_at(at, version));
 }
 
-__attribute__((noinline)) static void soil(volatile uint8_t *bytes, size_t size, uint8_t value) {
-    for (size_t at = 0; at < size; at++) bytes[at] = value | 0x80;
+__attribute__((noinline)) static void soil(uint8_t *bytes, size_t size, uint8_t value) {
+    memset(bytes, value | 0x80, size);
+    __asm__ volatile("" : : "r"(bytes) : "memory");
 }
 
 __attribute__((noinline)) static void soil_stack(uint8_t value) {

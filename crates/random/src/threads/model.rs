@@ -219,9 +219,12 @@ impl Model {
     }
 
     /// Saves the open sections so far, which are then passed on as well.
+    /// A job that outlives its workers holds the open sections' writes back, and a reader would wait for their unlock.
     fn save_and_publish(&mut self, thread: Thread) {
         let state = &mut self.threads[thread];
-        state.past.published.union_with(&state.open_writes);
+        if !self.outlives_workers {
+            state.past.published.union_with(&state.open_writes);
+        }
         self.publish(thread);
     }
 
