@@ -11,7 +11,7 @@ Then `main` does, the mappings are written back after a round, and only then doe
 - **The conductor flushes its own files last.** At first it did so before the others had halted, without locks as `exit` does. Their deputies were still writing there, and lines came twice.
 - **A pipe or socket is flushed after the job's end,** as before, since its reader may be a halted thread.
 - **A thread that does not halt in 2 s** waits for something that a halted one holds. It too flushes after the end.
-- **A handler's thread may be in a wait.** That is given up, unless it is a barrier. Then the thread cannot even ask where the others are, and tries their usual places for one to stand in.
+- **A handler's thread may be in a wait.** That is given up, unless it is a barrier. Then the thread cannot even ask where the others are, and has one of those that it knows stand in.
 - **Only `exit` flushes files.** Other threads' files used to be flushed at `_exit` and at a crash too.
 
 A rank leaves the job after the last destructor of any library, by an exit handler that is registered while the loader runs those.

@@ -1,5 +1,8 @@
 /* What must be in the files and the output, however the program ends. The second argument names the ending. */
 #include "stories.h"
+#ifdef _OPENMP
+#include <omp.h>
+#endif
 
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static pthread_cond_t never = PTHREAD_COND_INITIALIZER;
@@ -56,6 +59,11 @@ static void *log_for_ever(void *number) {
         if (is("busy-locked")) funlockfile(shared_log);
         if (line == 100) cue((char[]){'0' + (long)number, 0});
     }
+}
+
+static void *start_stuck_filter(void *unused) {
+    shared_log = popen("exec >&- 2>&-; while [ -d ../out ]; do sleep 0.1; done", "w");
+    return unused;
 }
 
 static void save(void) { CHECK(write(open("saved", O_WRONLY | O_CREAT, 0644), "state", 5) == 5); }
@@ -120,6 +128,23 @@ int main(int argc, char **argv) {
     } else if (is("child")) {
         FILE *filter = popen("sleep 0.3; sort -n >sorted; echo sorted", "w");
         for (int i = 0; i < 1000; i++) fprintf(filter, "%d\n", i * 7 % 1000);
+    } else if (is("daemon")) {
+        CHECK(system("(while [ -d ../out -a ! -e returned ]; do sleep 0.1; done; echo later) &") == 0);
+    } else if (is("stuck")) {
+        in_thread(start_stuck_filter);
+        alarm(1);
+        pclose(shared_log);
+    } else if (is("team")) {
+        mapping = map_file("mapped", 4096);
+#ifdef _OPENMP
+#pragma omp parallel num_threads(3)
+        {
+            mapping[omp_get_thread_num()] = 1;
+#pragma omp barrier
+            if (omp_get_thread_num() == 0) alarm(1);
+            if (omp_get_thread_num() == 1) sleep(1000);
+        }
+#endif
     } else if (is("linked")) {
         int nameless = open(".", O_TMPFILE | O_RDWR, 0644);
         CHECK(ftruncate(nameless, 4096) == 0);

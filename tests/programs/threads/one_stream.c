@@ -145,7 +145,7 @@ static void *report(void *number) {
 
 static void *redirect(void *unused) {
     close(STDOUT_FILENO);
-    CHECK(open("results", O_WRONLY | O_CREAT, 0644) == STDOUT_FILENO);
+    CHECK((is("reopened") ? open("results", O_WRONLY | O_CREAT, 0644) : fileno(fopen("results", "w"))) == STDOUT_FILENO);
     puts("42");
     return unused;
 }
@@ -168,6 +168,25 @@ static void *lock_and_close(void *unused) {
     printf("lockf %d\n", lockf(own, F_TLOCK, 0));
     show_lock_to_a_child();
     close(own);
+    return unused;
+}
+
+static void *open_and_lock(void *unused) {
+    CHECK(lockf(fileno(file = fopen("locked", "w+")), F_TLOCK, 0) == 0 && ftruncate(fileno(file), 4096) == 0);
+    return unused;
+}
+
+static void *lock_and_replace(void *unused) {
+    open_and_lock(NULL);
+    CHECK(freopen("other", "w", file));
+    return unused;
+}
+
+static void *append_records(void *unused) {
+    for (int i = 0; i < 30; i++) {
+        int own = open("journal", O_WRONLY | O_CREAT | O_APPEND, 0644);
+        CHECK(lockf(own, F_LOCK, 0) == 0 && write(own, "record\n", 7) == 7 && close(own) == 0);
+    }
     return unused;
 }
 
@@ -259,7 +278,7 @@ int main(int argc, char **argv) {
     } else if (is("reports")) {
         dup2(STDOUT_FILENO, STDERR_FILENO);
         team(report);
-    } else if (is("reopened")) {
+    } else if (is("reopened") || is("reopened-stream")) {
         in_thread(redirect);
     } else if (is("by-lines")) {
         CHECK(setvbuf(file = fopen("../input", "r"), NULL, _IOLBF, 0) == 0);
@@ -269,6 +288,18 @@ int main(int argc, char **argv) {
         CHECK(lockf(open("locked", O_RDWR | O_CREAT, 0644), F_TLOCK, 0) == 0);
         in_thread(lock_and_close);
         show_lock_to_a_child();
+    } else if (is("locks-mapped")) {
+        for (int pass = 0; pass < 2; pass++) {
+            pass ? in_thread(open_and_lock) : (void)open_and_lock(NULL);
+            char *mapping = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, fileno(file), 0);
+            mapping[0] = 1, munmap(mapping, 4096);
+            show_lock_to_a_child(), fclose(file), show_lock_to_a_child();
+        }
+    } else if (is("locks-replaced")) {
+        in_thread(lock_and_replace);
+        show_lock_to_a_child();
+    } else if (is("locks-closed")) {
+        team(append_records);
     } else if (is("folder")) {
         descriptor = open(".", O_RDONLY);
         in_thread(open_folder);

@@ -112,6 +112,25 @@ fn a_child_finishes_after_the_program_has_ended() {
 }
 
 #[test]
+fn the_command_returns_while_a_child_lives_and_its_output_still_comes() {
+    let sandbox = Program::new("last_words.c").sandbox;
+    let script = "(./lockclock run -- ./last_words daemon; echo returned; touch out/returned) | cat";
+    assert_eq!(sandbox.shell(script).finish().success(), "returned\nlater\n");
+}
+
+#[test]
+fn a_fatal_signal_ends_a_thread_that_is_stuck_on_anothers_stream() {
+    Program::new("last_words.c").agrees("", &["stuck"]);
+}
+
+#[test]
+fn a_fatal_signal_at_a_teams_barrier_loses_no_store() {
+    let sandbox = Program::with_flags("last_words.c", &["-fopenmp"]).sandbox;
+    assert_eq!(sandbox.run("run -- ./last_words team").status.code(), Some(128 + 14));
+    assert_eq!(fs::read(sandbox.path("out/mapped")).unwrap()[..4], [1, 1, 1, 0]);
+}
+
+#[test]
 fn a_librarys_static_objects_outlast_its_destructor_function() {
     if installed(&["c++"]) {
         let (sandbox, source) = (Sandbox::new(), "tests/programs/threads/summary.cpp");
@@ -184,6 +203,7 @@ fn a_stream_has_one_state() {
             "named-input",
             "named-descriptor",
             "reopened",
+            "reopened-stream",
             "folder",
             "numbers",
         ],
@@ -206,7 +226,8 @@ fn the_lock_of_a_stream_guards_memory() {
 
 #[test]
 fn record_locks_are_the_whole_programs() {
-    Program::new("one_stream.c").agrees("", &["record-locks"]);
+    Program::new("one_stream.c")
+        .agrees("", &["record-locks", "locks-mapped", "locks-replaced", "locks-closed"]);
 }
 
 #[test]

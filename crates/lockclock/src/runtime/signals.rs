@@ -215,8 +215,14 @@ fn say_last_words() {
     }
 }
 
+/// A signal that waits for this thread to leave the runtime, and will then end the process.
+pub fn deferred_fatal() -> Option<c_int> {
+    super::inside::deferred()
+        .find(|&signal| has_last_words(signal) && action_of(signal).sa_sigaction == SIG_DFL)
+}
+
 /// Has the kernel do with a signal what it does by default.
-fn die(signal: c_int) {
+pub fn die(signal: c_int) {
     privately(|| {
         kernel_action(signal, Some(&DEFAULT));
         change_mask(libc::SIG_UNBLOCK, [signal]);

@@ -14,12 +14,19 @@ use std::time::Duration;
 
 /// How often a caller looks whether its RPC should be interrupted, and says so again if it should.
 const INTERRUPT_POLL: Duration = Duration::from_millis(10);
+/// How long a fatal signal waits for an RPC that cannot be interrupted. Then the process dies without its last words.
+const DYING_PATIENCE: Duration = Duration::from_secs(1);
 
 static NODES: Solo<BTreeMap<WorkerId, NodeId>> = Solo::new();
 
 /// Says that workers may have moved, as they do when the job restarts.
 pub fn forget_nodes() {
     NODES.with(BTreeMap::clear);
+}
+
+/// The workers whose nodes this one has asked for.
+pub fn located() -> Vec<WorkerId> {
+    NODES.with(|nodes| nodes.keys().copied().collect())
 }
 
 /// Has requests for a worker go to this node, unless it is known to be at another. It seems to have ended if it is not there.
@@ -61,7 +68,13 @@ impl Line for Caller<'_> {
     }
 
     fn receive(&mut self) -> Option<ByteBuf> {
+        let mut end = None;
         loop {
+            if let Some(signal) = runtime::deferred_fatal()
+                && end.get_or_insert_with(|| Deadline::after(DYING_PATIENCE)).has_passed()
+            {
+                runtime::die(signal);
+            }
             match mail::response(Some(Deadline::after(INTERRUPT_POLL))) {
                 Some(Mail::Response(mail)) => return Some(mail),
                 Some(_) => return None,

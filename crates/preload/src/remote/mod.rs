@@ -11,10 +11,12 @@ pub mod descriptors;
 pub mod identity;
 pub mod mapped;
 pub mod opened;
+pub mod parked;
 pub mod pieces;
 pub mod renumbering;
+pub mod vacancies;
 
-pub use caller::{forget_nodes, suppose_at};
+pub use caller::{forget_nodes, located, suppose_at};
 
 use crate::base::context::me;
 use crate::base::signal_set::Signals;

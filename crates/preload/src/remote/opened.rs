@@ -1,7 +1,7 @@
 //! A file that another thread has open. To map it, a thread must open it again for itself.
 
-use super::descriptors;
 use super::identity::Identity;
+use super::{descriptors, parked};
 use crate::base::stop;
 use crate::base::system_call::borrow;
 use crate::remote;
@@ -45,7 +45,7 @@ impl Reopened {
 
 impl Drop for Reopened {
     fn drop(&mut self) {
-        runtime::privately(|| self.0 = None);
+        self.0.take().into_iter().for_each(parked::close);
     }
 }
 
@@ -99,6 +99,9 @@ impl Trail {
     /// Opens the file by a name that is still its own.
     pub fn follow(&self, flags: OFlags) -> Option<OwnedFd> {
         let identity = self.identity;
+        if let parked @ Some(_) = parked::take(identity, flags) {
+            return parked;
+        }
         [self.link.clone(), self.path.clone()].into_iter().find_map(|name| {
             let open = move || {
                 stat(&name).ok().filter(|found| found.st_ino == identity.inode)?;

@@ -8,6 +8,7 @@ use crate::base::interposers::interposers;
 use crate::base::program::{Strings, strings};
 use crate::base::stream_fields::stdout;
 use crate::services::{output, streams};
+use crate::trap::record_locks;
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::{Stage, Use};
 use lockclock::runtime::{is_shared, overlaps_shared};
@@ -97,7 +98,12 @@ interposers! {
     };
 
     fn [fflush, fflush_unlocked](stream: Stream) -> c_int as real => output::with_owed(stream, streams::flush(stream, || real(stream)));
-    fn [fclose](stream: Stream) -> c_int as real => output::with_owed(stream, streams::close(stream, false, || real(stream)));
+    fn [fclose](stream: Stream) -> c_int as real => {
+        if streams::is_foreign(stream) {
+            record_locks::before_close(libc::fileno(stream));
+        }
+        output::with_owed(stream, streams::close(stream, false, || real(stream)))
+    };
     fn [pclose](stream: Stream) -> c_int as real => streams::close(stream, true, || real(stream));
 
     /// A stream's buffer must be private. C lets the library use one of its own instead of the one offered.

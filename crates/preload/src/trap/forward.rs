@@ -5,11 +5,12 @@
 use super::forwarded::Forwarded;
 use super::sequel::Sequel;
 use super::{channels, place, polling};
-use crate::base::context::{Flag, MAIN, is_alone};
+use crate::base::context::{MAIN, is_alone};
 use crate::base::signals;
 use crate::base::signature::Argument;
+use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::remote::{self, descriptors};
+use crate::remote::{descriptors, vacancies};
 use crate::services::{output, streams};
 use crate::synchronisation;
 use libc::c_int;
@@ -19,10 +20,12 @@ use lockclock_protocol::WorkerId;
 use rustix::io::Errno;
 use std::ffi::CStr;
 
-static HAS_CLOSED_STANDARD: Flag = Flag::new();
-
 /// Makes the call elsewhere, if it is on another thread's descriptor.
 pub fn if_foreign(call: SystemCall) -> Emulated {
+    let copies_own = call.number == libc::SYS_dup && descriptors::is_own(call.arguments[0] as c_int);
+    if copies_own && vacancies::first().is_some_and(|number| number != libc::STDIN_FILENO) {
+        stop(format_args!("redirected its output by close and dup, which works only in main"));
+    }
     let attempt = || match owner_for(call).or_else(|| opener_for(call)) {
         Some(owner) => make_for_program(owner, call).map(Some),
         None => polling::Wait::if_foreign(call).map_or(Some(None), |wait| wait.run().map(Some)),
@@ -57,16 +60,7 @@ fn opener_for(call: SystemCall) -> Option<WorkerId> {
     let opens = matches!(call.number, libc::SYS_open | libc::SYS_openat | libc::SYS_creat);
     // SAFETY: the program owes the kernel a C string.
     let path = unsafe { CStr::from_ptr(path as _) };
-    descriptors::owner_by_name(path).or_else(|| (opens && is_standard_vacant()).then_some(MAIN))
-}
-
-/// Whether this thread has closed one of the standard descriptors, whose number the next file is then to have.
-fn is_standard_vacant() -> bool {
-    let is_vacant = |()| (0..=libc::STDERR_FILENO).any(|number| !descriptors::is_open(number));
-    if HAS_CLOSED_STANDARD.get() {
-        HAS_CLOSED_STANDARD.set(remote::ask(MAIN, is_vacant, ()) == Some(true));
-    }
-    HAS_CLOSED_STANDARD.get()
+    descriptors::owner_by_name(path).or_else(|| (opens && vacancies::first().is_some()).then_some(MAIN))
 }
 
 /// `None` if the descriptors are not `owner`'s any more.
@@ -80,7 +74,7 @@ fn make_for_program(owner: WorkerId, call: SystemCall) -> Option<Result<usize, E
         make_in(owner, call)
     })?;
     if call.number == libc::SYS_close && (0..=libc::STDERR_FILENO as usize).contains(&call.arguments[0]) {
-        HAS_CLOSED_STANDARD.set(true);
+        vacancies::note_closed();
     }
     if result == Err(Errno::PIPE) && raises_on_broken_pipe(call) {
         signals::raise(libc::SIGPIPE);
@@ -91,17 +85,8 @@ fn make_for_program(owner: WorkerId, call: SystemCall) -> Option<Result<usize, E
 
 /// Makes a call in another worker's process. A signal's handler interrupts it, as if it were made here.
 pub fn make_in(worker: WorkerId, call: SystemCall) -> Option<Result<usize, Errno>> {
-    carry(worker, call, call.descriptors().collect())
-}
-
-/// The same for a call on a descriptor that the runtime has opened there.
-pub(super) fn make_unchecked(worker: WorkerId, call: SystemCall) -> Option<Result<usize, Errno>> {
-    carry(worker, call, Vec::new())
-}
-
-fn carry(worker: WorkerId, call: SystemCall, owned: Vec<c_int>) -> Option<Result<usize, Errno>> {
     loop {
-        let rpc = Forwarded::pack(call, owned.clone());
+        let rpc = Forwarded::pack(call, call.descriptors().collect());
         let (result, is_restarted) =
             runtime::privately(|| Some((rpc.send(worker, signals::is_signalled)?, signals::is_restarted())))?;
         if result != Err(Errno::INTR) || !is_restarted || call.awaits_event() {

@@ -1,9 +1,10 @@
 //! Node processes on this machine.
 
 use super::Nodes;
-use super::output::{self, Stream, Style, Tags};
+use super::output::{self, Gatherer, Stream, Style, Tags};
 use crate::launch::event::News;
 use crate::shortage;
+use crate::terminal::say;
 use anyhow::Context;
 use lockclock_node::control::{self, Notice, Order};
 use lockclock_node::program::own_path;
@@ -23,7 +24,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::{Duration, Instant};
 use tracing::debug;
 
@@ -31,6 +32,8 @@ use tracing::debug;
 const ORDER_PATIENCE: Duration = Duration::from_secs(10);
 /// How long the program's children may outlast it before the user is told why the command has not returned.
 const CHILDREN_PATIENCE: Duration = Duration::from_secs(5);
+/// How long they are waited for if another process can show the rest of their output.
+const HANDING_OVER: Duration = Duration::from_secs(1);
 const CHILDREN_POLL: Duration = Duration::from_millis(50);
 const WAITING_FOR_CHILDREN: &str =
     "lockclock: the program has ended; waiting for a child of its that still has the job's output open\n";
@@ -76,6 +79,10 @@ pub trait Sink: Send + Sync + 'static {
     fn show(&self, stream: Stream, bytes: &[u8]);
     /// All that was written before [`Local::flush_output`] has been shown.
     fn note_flushed(&self) {}
+    /// Whether output is shown at once on this process's own streams, so that another process could do that too.
+    fn is_own_streams(&self) -> bool {
+        false
+    }
 }
 
 /// Some nodes that are children of this process, and all that descends from them.
@@ -85,7 +92,7 @@ pub struct Local {
     pids: Vec<Pid>,
     /// Children from before the job, such as a shell's `>(tee log)`.
     strangers: Vec<Pid>,
-    gatherers: Vec<JoinHandle<()>>,
+    gatherers: Vec<Gatherer>,
     /// The workers' end of standard output.
     output: Option<OwnedFd>,
     /// Then none of them may outlast this, since another incarnation is to have their files.
@@ -172,13 +179,16 @@ impl Local {
         self.output.iter().for_each(|socket| _ = rustix::io::write(socket, b"\n"));
     }
 
-    /// Waits for as long as a child of the program's has the job's output open, as the reader of a pipe would.
-    fn await_children(&self) {
+    /// Waits for as long as a child of the program's has the job's output open, unless that can be handed over.
+    fn await_children(&mut self) {
         let (since, mut has_explained) = (Instant::now(), false);
-        while self.gatherers.iter().any(|gatherer| !gatherer.is_finished()) {
+        while self.gatherers.iter().any(|gatherer| !gatherer.thread.is_finished()) {
             thread::sleep(since.elapsed().min(CHILDREN_POLL));
             reap_orphans(|child| self.pids.contains(&child));
             if since.elapsed() > CHILDREN_POLL && children().iter().any(|it| !self.strangers.contains(it)) {
+                if self.audience.is_own_streams() && since.elapsed() > HANDING_OVER {
+                    return self.hand_over();
+                }
                 let explains =
                     since.elapsed() > CHILDREN_PATIENCE && !std::mem::replace(&mut has_explained, true);
                 // Even no bytes tell a head that more may come.
@@ -200,6 +210,21 @@ impl Local {
             .map(|pid| pid.as_raw_pid() as u32)
             .filter(is_running)
             .collect()
+    }
+
+    /// Leaves a process behind for each stream, which shows what the program's children still write.
+    fn hand_over(&mut self) {
+        let places = [Stdio::from(std::io::stdout()), Stdio::from(std::io::stderr())];
+        for (gatherer, place) in self.gatherers.drain(..).zip(places) {
+            let copy = |socket| {
+                Command::new("cat").stdin(OwnedFd::from(socket)).stdout(place).stderr(Stdio::null()).spawn()
+            };
+            if let Err(error) = gatherer.relieve().and_then(copy) {
+                say(format_args!(
+                    "the output of the program's children will be lost: cannot start `cat` ({error})"
+                ));
+            }
+        }
     }
 
     /// Sends an order that must not be missed. A node that takes none for a long time has failed anyway.
@@ -298,7 +323,7 @@ impl Drop for Local {
             return;
         }
         for gatherer in self.gatherers.drain(..) {
-            let _ = gatherer.join();
+            let _ = gatherer.thread.join();
         }
     }
 }

@@ -135,6 +135,10 @@ impl Sink for Here {
         }
     }
 
+    fn is_own_streams(&self) -> bool {
+        true
+    }
+
     fn show(&self, stream: Stream, bytes: &[u8]) {
         self.console.write(stream, bytes);
     }

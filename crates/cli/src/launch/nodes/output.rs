@@ -4,12 +4,15 @@
 //! lose, and the kernel says which process wrote each piece.
 
 use lockclock_protocol::WorkerId;
+use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg, sockopt};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -18,6 +21,8 @@ use std::time::Duration;
 const CHUNK_BYTES: usize = 256 << 10;
 /// The longest line that is kept whole. A longer one is passed on in pieces.
 const MAX_LINE: usize = 16 << 20;
+/// How often a gatherer looks whether it has been relieved.
+const RELIEF_POLL: Duration = Duration::from_millis(250);
 /// How long a tag waits for the news of a worker's start, which its first line can overtake.
 const TAG_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -62,6 +67,21 @@ impl Tags {
     }
 }
 
+/// The thread that reads one socket.
+pub struct Gatherer {
+    pub thread: JoinHandle<UnixStream>,
+    is_relieved: Arc<AtomicBool>,
+}
+
+impl Gatherer {
+    /// Has it show what it has read, and gives the socket for someone else to read on.
+    pub fn relieve(self) -> io::Result<UnixStream> {
+        self.is_relieved.store(true, Relaxed);
+        let socket = self.thread.join().expect("a panic aborts");
+        socket.set_read_timeout(None).map(|()| socket)
+    }
+}
+
 /// Makes a socket for processes to write to, and a thread that hands their lines to `sink`.
 /// The thread ends when the last copy of the socket is closed. When this process writes a byte there itself, all that
 /// came before is handed on, and then `flushed` is called.
@@ -70,13 +90,16 @@ pub fn gather(
     tags: Arc<Tags>,
     sink: impl Fn(&[u8]) + Send + 'static,
     flushed: impl Fn() + Send + 'static,
-) -> io::Result<(UnixStream, JoinHandle<()>)> {
+) -> io::Result<(UnixStream, Gatherer)> {
     let (reader, writer) = UnixStream::pair()?;
     sockopt::set_socket_passcred(&reader, true)?;
+    reader.set_read_timeout(Some(RELIEF_POLL))?;
+    let is_relieved = Arc::<AtomicBool>::default();
+    let leaves = is_relieved.clone();
     let thread = thread::Builder::new().name("output".into()).spawn(move || {
         let mut lines = Lines { style, tags, unfinished: BTreeMap::new() };
         let mut buffer = vec![0; CHUNK_BYTES];
-        while let Some((pid, count)) = receive(&reader, &mut buffer) {
+        while let Some((pid, count)) = receive(&reader, &mut buffer, &leaves) {
             if pid == std::process::id() {
                 sink(&lines.finish());
                 flushed();
@@ -85,16 +108,24 @@ pub fn gather(
             }
         }
         sink(&lines.finish());
+        reader
     })?;
-    Ok((writer, thread))
+    Ok((writer, Gatherer { thread, is_relieved }))
 }
 
 /// The next bytes that one process wrote: who, and how many.
-fn receive(reader: &UnixStream, buffer: &mut [u8]) -> Option<(u32, usize)> {
+fn receive(reader: &UnixStream, buffer: &mut [u8], is_relieved: &AtomicBool) -> Option<(u32, usize)> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
-    let read = || recvmsg(reader, &mut [IoSliceMut::new(buffer)], &mut control, RecvFlags::empty());
-    let count = rustix::io::retry_on_intr(read).ok().filter(|message| message.bytes > 0)?.bytes;
+    let count = loop {
+        if is_relieved.load(Relaxed) {
+            return None;
+        }
+        match recvmsg(reader, &mut [IoSliceMut::new(buffer)], &mut control, RecvFlags::empty()) {
+            Err(Errno::INTR | Errno::AGAIN) => {}
+            outcome => break outcome.ok().filter(|message| message.bytes > 0)?.bytes,
+        }
+    };
     let pid = control.drain().find_map(|message| match message {
         RecvAncillaryMessage::ScmCredentials(writer) => Some(writer.pid.as_raw_pid() as u32),
         _ => None,

@@ -38,8 +38,9 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
 /// must that waits for a lock which a halted thread holds.
 const HALT_PATIENCE: Duration = Duration::from_secs(2);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(60);
-/// How many threads are asked to conduct in the place of one that cannot.
-const MAX_STAND_INS: u32 = 1024;
+/// How long a thread is given to answer at a place that has only been guessed, and how long such guesses go on.
+const GUESS_PATIENCE: Duration = Duration::from_millis(500);
+const SEARCH_PATIENCE: Duration = Duration::from_secs(3);
 
 static HAS_BEGUN: Flag = Flag::new();
 /// In `main`'s process: who ends the program.
@@ -189,17 +190,24 @@ fn see_through(thread: WorkerId, order: Order, halt_patience: Duration) -> Resul
 }
 
 /// For a signal's handler that ends the program while its thread waits at a barrier, which it cannot leave. It can make no
-/// call, not even to ask where the other threads are. So it tries the places to which they are usually dealt.
+/// call, not even to ask where the other threads are. After those that it knows of, it tries the places to which they are
+/// usually dealt.
 fn find_stand_in(order: Order, manner: Manner) {
     let (job, order) = (&runtime::welcome().job, Order { stands_in_for: Some(me()), ..order });
-    for thread in (0..MAX_STAND_INS).map(WorkerId).filter(|&thread| thread != me()) {
+    let known: BTreeSet<_> = remote::located().into_iter().chain([MAIN]).collect();
+    let mut end = None;
+    let is_in_time = |_: &WorkerId| !end.get_or_insert_with(|| Deadline::after(SEARCH_PATIENCE)).has_passed();
+    let guesses = (1..).map(WorkerId).filter(|thread| !known.contains(thread)).take_while(is_in_time);
+    for thread in known.iter().copied().chain(guesses).filter(|&thread| thread != me()) {
+        let mut patience = if known.contains(&thread) { ANSWER_PATIENCE } else { GUESS_PATIENCE };
         if runtime::give_up_call() {
             return conduct(order, me(), manner.status == Some(0));
         }
         remote::suppose_at(thread, job.node_in(job.slot_of_place(job.place_of(thread)), 0));
         let since = Instant::now();
         loop {
-            match remote::ask_until(thread, halt::attend, order, Deadline::after(ANSWER_PATIENCE)) {
+            let deadline = Deadline::after(std::mem::replace(&mut patience, ANSWER_PATIENCE));
+            match remote::ask_until(thread, halt::attend, order, deadline) {
                 Some(Progress::Done) => return,
                 Some(Progress::Running) if since.elapsed() < HALT_PATIENCE => {}
                 Some(Progress::Halted | Progress::Printing) => {}

@@ -16,12 +16,13 @@ use crate::base::system_call::borrow;
 use crate::base::{commons, stop};
 use crate::remote::identity::Identity;
 use crate::remote::opened::Trail;
+use crate::remote::parked;
 use crate::restart;
 use crate::synchronisation::insist;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
-use lockclock_sys::descriptor::out_of_the_way;
+use lockclock_sys::descriptor::FIRST_PRIVATE;
 use rustix::fs::{OFlags, Stat};
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
@@ -84,7 +85,9 @@ impl Header {
         // SAFETY: both are the mapping's.
         unsafe { copy_changed(&bytes(self.range())[..within_file], bytes(twin)) };
         KEPT.with(|kept| {
-            let copy = out_of_the_way(fcntl_dupfd_cloexec(file, 0)?);
+            let duplicate =
+                || fcntl_dupfd_cloexec(file, FIRST_PRIVATE).or_else(|_| fcntl_dupfd_cloexec(file, 0));
+            let copy = parked::take(self.file.identity, OFlags::RDWR).map_or_else(duplicate, Ok)?;
             self.file.note_trail(copy.as_fd())?;
             kept.insert(self.range().start, copy);
             Ok(())
@@ -93,7 +96,7 @@ impl Header {
 
     /// Lets go of the file of a mapping that is about to be released.
     pub fn untie(&self) {
-        KEPT.with(|kept| drop(kept.remove(&self.name())));
+        KEPT.with(|kept| kept.remove(&self.name())).into_iter().for_each(parked::close);
     }
 
     /// Runs `work` with a descriptor of the file. `None` if this thread cannot reach that.
@@ -105,7 +108,9 @@ impl Header {
         let kept = KEPT.with(|kept| kept.get(&self.name()).map(AsRawFd::as_raw_fd));
         match kept.filter(|_| self.file.opener == me() && self.twin_of(0..0).is_some()) {
             Some(kept) => Some(work(self, borrow(kept))),
-            None => self.file.trail().follow(access).map(|file| work(self, file.as_fd())),
+            None => {
+                self.file.trail().follow(access).map(|file| (work(self, file.as_fd()), parked::close(file)).0)
+            }
         }
     }
 

@@ -13,9 +13,11 @@ use crate::remote::descriptors::regular;
 use crate::remote::identity::Identity;
 use crate::remote::mapped::{MAPPED, Mapped, are_any, foreign, seems_mapped, with_list_locked};
 use crate::remote::opened::{Opened, Reopened};
+use crate::remote::{self, parked};
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
+use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Call, Question};
 use rustix::fs::{Mode, OFlags, tell};
 use rustix::io::Errno;
@@ -23,6 +25,8 @@ use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The inodes of files that signal handlers have written to, without being sure that they were not mapped.
 static HANDLERS_FILES: Solo<BTreeSet<u64>> = Solo::new();
@@ -151,11 +155,17 @@ pub fn vacate(range: &Range<usize>) -> Vec<&'static mut Header> {
 }
 
 static WERE_ANY_AT_BARRIER: Flag = Flag::new();
+/// At how many barriers that has been so.
+static BARRIERS: AtomicU64 = AtomicU64::new(0);
 
 /// To be told of each call by which the program synchronises.
 pub fn note_call(call: &Call) {
     if let Call::Ask(Question::Barrier(_)) = call {
         WERE_ANY_AT_BARRIER.set(MAPPED.glance_at(|list| list.iter().any(|mapped| mapped.is_writable)));
+        // Should a signal end the program there, another thread must write those back, and this one could not ask where any is.
+        if WERE_ANY_AT_BARRIER.get() && (BARRIERS.fetch_add(1, Relaxed) + 1).is_power_of_two() {
+            (1..).map(WorkerId).find(|&thread| !remote::exists(thread));
+        }
     }
 }
 
@@ -257,7 +267,9 @@ impl MappedFile {
             // The program's descriptor may be for writing only.
             let outcome = read(header, part.clone(), self.file).or_else(|_| {
                 let open = move || rustix::fs::open(link, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
-                runtime::privately(|| read(header, part, runtime::on_private_stack(open)?.as_fd()))
+                let file = parked::take(self.identity, OFlags::RDONLY)
+                    .map_or_else(|| runtime::on_private_stack(open), Ok)?;
+                (read(header, part, file.as_fd()), parked::close(file)).0
             });
             if let Err(error) = outcome {
                 stop(format_args!("wrote to a file that is mapped, and cannot read it again ({error})"));

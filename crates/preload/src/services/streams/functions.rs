@@ -8,7 +8,7 @@ use crate::base::interposers::interposers;
 use crate::base::stop;
 use crate::heap::{libcs, pages};
 use crate::remote;
-use crate::remote::descriptors;
+use crate::remote::{descriptors, vacancies};
 use libc::{FILE, c_char, c_int};
 use lockclock::interpose::fail;
 use lockclock::runtime;
@@ -74,14 +74,17 @@ pub fn lock_now(stream: *mut FILE, is_try: bool) -> bool {
     })
 }
 
-/// `fopen` of a name such as `/dev/stdin`, if that stands for another thread's descriptor. The stream is made where that is.
+/// `fopen` of a name such as `/dev/stdin`, if that stands for another thread's descriptor, or of a file that is to have
+/// one of `main`'s numbers. The stream is made where its descriptor is.
 ///
 /// # Safety
 /// Both must be C strings.
 pub unsafe fn open_by_descriptors_name(path: Text, mode: Text) -> Option<*mut FILE> {
     // SAFETY: the caller's promise.
     unsafe {
-        (in_program() && !path.is_null()).then(|| descriptors::owner_by_name(CStr::from_ptr(path)))??;
+        let is_elsewhere =
+            || descriptors::owner_by_name(CStr::from_ptr(path)).is_some() || vacancies::first().is_some();
+        (in_program() && !path.is_null() && is_elsewhere()).then_some(())?;
         let letters = CStr::from_ptr(mode).to_bytes();
         let flags = match letters.first()? {
             b'r' => 0,
