@@ -13,10 +13,12 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <sys/un.h>
 #include <time.h>
 #include <unistd.h>
@@ -165,6 +167,97 @@ static void raised_stack(void) {
     use_a_large_frame();
 }
 
+static void locked_folder(void) {
+    CHECK(flock(open(".", O_RDONLY), LOCK_EX) == 0);
+    gate("one");
+}
+
+static void descriptors(void) {
+    char text[100];
+    int own = open("/proc/self/statm", O_RDONLY);
+    CHECK(fcntl(0, F_SETFL, O_NONBLOCK) == 0);
+    gate("one");
+    CHECK(pread(own, text, sizeof text, 0) > 0 && fcntl(0, F_GETFL) & O_NONBLOCK);
+}
+
+static void processor_time(void) {
+    while (clock() < CLOCKS_PER_SEC / 2) {}
+    gate("one");
+    cpu_set_t cores, one;
+    CHECK(clock() >= CLOCKS_PER_SEC / 2 && sched_getaffinity(0, sizeof cores, &cores) == 0);
+    for (int core = 0; core < CPU_SETSIZE; core++) {
+        CPU_ZERO(&one);
+        CPU_SET(core, &one);
+        CHECK(!CPU_ISSET(core, &cores) || (sched_setaffinity(0, sizeof one, &one) == 0 && sched_getcpu() == core));
+    }
+}
+
+static volatile long tallies[4 << 20], is_done;
+#define LAST_TALLY tallies[sizeof tallies / sizeof *tallies - 1]
+
+static void tally(int signal) { tallies[0]++, LAST_TALLY++; }
+
+static void *take_alarms(void *unused) {
+    pthread_sigmask(SIG_UNBLOCK, &awaited, NULL);
+    while (!is_done) usleep(1000);
+    return NULL;
+}
+
+static void alarms(void) {
+    pthread_t thread;
+    memset((void *)tallies, 1, sizeof tallies);
+    sigaddset(&awaited, SIGALRM);
+    pthread_sigmask(SIG_BLOCK, &awaited, NULL);
+    signal(SIGALRM, tally);
+    CHECK(pthread_create(&thread, NULL, take_alarms, NULL) == 0);
+    setitimer(ITIMER_REAL, &(struct itimerval){{0, 2000}, {0, 2000}}, NULL);
+    gate("one");
+    is_done = 1;
+    CHECK(pthread_join(thread, NULL) == 0 && tallies[0] == LAST_TALLY);
+}
+
+static pthread_mutex_t checked = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;
+static pthread_cond_t woken = PTHREAD_COND_INITIALIZER;
+
+static void *idle(void *unused) {
+    CHECK(pthread_mutex_lock(&checked) == 0);
+    while (!is_done) CHECK(pthread_cond_wait(&woken, &checked) == 0);
+    CHECK(pthread_mutex_unlock(&checked) == 0);
+    return NULL;
+}
+
+static void idle_helper(void) {
+    pthread_t thread;
+    CHECK(pthread_create(&thread, NULL, idle, NULL) == 0);
+    gate("one");
+    CHECK(pthread_mutex_lock(&checked) == 0);
+    is_done = 1;
+    CHECK(pthread_cond_signal(&woken) == 0 && pthread_mutex_unlock(&checked) == 0 && pthread_join(thread, NULL) == 0);
+}
+
+static void *speak(void *unused) {
+    gate("one");
+    puts("after");
+    return NULL;
+}
+
+static void speaker(void) {
+    pthread_t thread;
+    CHECK(pthread_create(&thread, NULL, speak, NULL) == 0 && pthread_join(thread, NULL) == 0);
+}
+
+// Prints a megabyte at a time, and keeps the count in the length of a file.
+static void flood(void) {
+    static char text[1 << 20];
+    memset(text, '\n', sizeof text);
+    int count = open("count", O_WRONLY | O_CREAT | O_APPEND, 0644);
+    fputs("at one\n", stderr);
+    while (access("one", F_OK) != 0) {
+        CHECK(fwrite(text, sizeof text, 1, stdout) == 1 && write(count, ".", 1) == 1);
+        usleep(50000);
+    }
+}
+
 static void reader(void) {
     fputs("at one\n", stderr);
     while (getchar() != EOF) {}
@@ -179,7 +272,8 @@ int main(int argc, char **argv) {
         SCENE(plain),        SCENE(background),     SCENE(listener),     SCENE(queue),         SCENE(device),
         SCENE(asynchronous), SCENE(unheard_of),     SCENE(semaphore),    SCENE(long_calls),    SCENE(locales),
         SCENE(signal_thread), SCENE(pending_signal), SCENE(sealed_mapping), SCENE(vast_mappings),
-        SCENE(raised_stack), SCENE(reader),
+        SCENE(raised_stack), SCENE(reader), SCENE(locked_folder), SCENE(descriptors), SCENE(processor_time),
+        SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

@@ -260,3 +260,53 @@ fn a_program_that_reads_more_input_than_is_kept_is_stopped_however_it_reads() {
     let script = format!("head -c 280M /dev/zero | ./lockclock run {RESTART} -- cksum /dev/stdin");
     assert!(Sandbox::new().shell(&script).finish().failure().contains("keeps 256 MB"));
 }
+
+#[test]
+fn a_lock_on_a_directory_puts_checkpoints_off() {
+    let play = Play::start(OFTEN, "locked_folder");
+    await_words(&play.job, "has locked");
+    play.assert_right();
+}
+
+#[test]
+fn a_streams_flags_and_a_file_of_the_processs_own_come_back() {
+    Play::start(OFTEN, "descriptors").go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
+fn processor_time_and_the_present_core_are_right_after_a_restart() {
+    Play::start(OFTEN, "processor_time").go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
+fn no_handler_runs_while_a_rank_is_saved() {
+    Play::start(RANK, "alarms").go_back_to_a_checkpoint().go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
+fn a_checked_mutex_that_a_wait_has_let_go_puts_no_checkpoint_off() {
+    Play::start(RANK, "idle_helper").go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
+fn a_threads_lines_keep_their_tag() {
+    let play = Play::start(&format!("{OFTEN} --tag-output"), "speaker").go_back_to_a_checkpoint();
+    play.open("one");
+    assert_eq!(play.job.finish().success(), "[1] after\n[0] right\n");
+}
+
+#[test]
+fn a_reader_that_waits_holds_the_program_back() {
+    let sandbox = stage();
+    let reader = "until [ -e one ]; do sleep 0.1; done; tail -n 1";
+    let job = sandbox.shell(&format!("./lockclock run {RESTART} {OFTEN} -- ./relapses flood | ({reader})"));
+    await_words(&job, "at one");
+    let count = || fs::metadata(sandbox.path("count")).unwrap().len();
+    eventually("the program to wait", || {
+        let before = count();
+        assert!(before < 400, "it has printed {before} MB that nobody has read");
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        (before > 0 && count() == before).then_some(())
+    });
+    Play { job, sandbox }.assert_right();
+}

@@ -23,6 +23,7 @@ fn each_mistake_is_named() {
         ("run --key-file empty -- true".into(), "is empty"),
         ("run --key-file short -- true".into(), "fewer than 16 bytes"),
         ("run --key-file open -- true".into(), "open to other users"),
+        ("run --ranks 2 --random-addresses --on-failure restart -- true".into(), "--random-addresses"),
         ("run --hosts @absent -- true".into(), "host file"),
         ("run --hosts @empty -- true".into(), "no machine"),
         ("run --port 65535 --nodes-per-host 2 -- true".into(), "lower --port"),

@@ -89,6 +89,10 @@ impl Setting {
             options.link.is_none() || cluster.role == Role::Emulating,
             "--link is for emulated machines, and these have a network of their own; use it with --nodes"
         );
+        ensure!(
+            !options.random_addresses || options.on_failure != OnFailure::Restart,
+            "--random-addresses cannot go with --on-failure restart, which brings workers back at their old addresses"
+        );
         let link = options.link.map(|speed| EmulatedNetwork::create(speed, job.machines));
         Ok(Self {
             name,

@@ -84,12 +84,12 @@ impl SealedStream {
         Ok(Self { wire, noise: noise.into_transport_mode().map_err(io::Error::other)?, buffer })
     }
 
-    /// Sends one message. Its last piece is the first that is not full.
-    pub fn send(&mut self, message: &[u8]) -> io::Result<()> {
-        let end = message.len().is_multiple_of(MAX_PIECE).then_some(&[][..]);
-        message.chunks(MAX_PIECE).chain(end).try_for_each(|piece| {
-            self.wire.write_piece(&mut self.buffer, |out| self.noise.write_message(piece, out))
-        })
+    /// Sends one message as it is encoded, so that a large one is never copied whole. Its last piece is the first that
+    /// is not full.
+    pub fn send(&mut self, message: &impl serde::Serialize) -> io::Result<()> {
+        let mut pieces = Pieces { stream: self, piece: Vec::new() };
+        postcard::to_io(message, &mut pieces).map_err(io::Error::other)?;
+        pieces.send()
     }
 
     /// Fails if the connection has ended, perhaps with messages that were sent and never received.
@@ -115,6 +115,36 @@ impl SealedStream {
                 return Ok(message);
             }
         }
+    }
+}
+
+/// Cuts what is written into pieces, and sends each that is full.
+struct Pieces<'a> {
+    stream: &'a mut SealedStream,
+    piece: Vec<u8>,
+}
+
+impl Pieces<'_> {
+    fn send(&mut self) -> io::Result<()> {
+        let SealedStream { wire, noise, buffer } = self.stream;
+        wire.write_piece(buffer, |out| noise.write_message(&self.piece, out))?;
+        self.piece.clear();
+        Ok(())
+    }
+}
+
+impl Write for Pieces<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let count = bytes.len().min(MAX_PIECE - self.piece.len());
+        self.piece.extend_from_slice(&bytes[..count]);
+        if self.piece.len() == MAX_PIECE {
+            self.send()?;
+        }
+        Ok(count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@ use crate::base::errors::status;
 use crate::base::interposers::interposers;
 use crate::base::patience::deadline;
 use crate::base::stores::settle;
+use crate::restart::{self, owners};
 use crate::synchronisation::{synchronise, synchronise_until};
 use libc::{c_int, clockid_t, pthread_cond_t, pthread_condattr_t, pthread_mutex_t, timespec};
 use lockclock::runtime::{self, Deadline};
@@ -84,18 +85,30 @@ interposers! {
     fn [pthread_cond_destroy](cond: Cond) -> c_int where is_shared(cond) => 0;
     fn [pthread_cond_signal](cond: Cond) -> c_int where is_shared(cond) => signal(name_of(cond), false);
     fn [pthread_cond_broadcast](cond: Cond) -> c_int where is_shared(cond) => signal(name_of(cond), true);
-    fn [pthread_cond_wait](cond: Cond, mutex: Mutex) -> c_int where is_shared(cond) || is_shared(mutex) => {
-        if !is_shared(cond) {
+    fn [pthread_cond_wait](cond: Cond, mutex: Mutex) -> c_int as real where is_seen(cond, mutex) => {
+        if !is_shared(cond) && !is_shared(mutex) {
+            return owners::waiting(mutex, || real(cond, mutex));
+        } else if !is_shared(cond) {
             runtime::fatal(format_args!(
                 "no other worker can signal the private condition variable at {cond:p}; put it beside its mutex"
             ));
         }
         wait(name_of(cond), mutex, None)
     };
-    fn [pthread_cond_timedwait](cond: Cond, mutex: Mutex, moment: *const timespec) -> c_int
-        where is_shared(cond) || is_shared(mutex) => pthread_cond_clockwait(cond, mutex, read_clock(cond), moment);
+    fn [pthread_cond_timedwait](cond: Cond, mutex: Mutex, moment: *const timespec) -> c_int as real
+        where is_seen(cond, mutex) => match is_shared(cond) || is_shared(mutex) {
+            true => pthread_cond_clockwait(cond, mutex, read_clock(cond), moment),
+            false => owners::waiting(mutex, || real(cond, mutex, moment)),
+        };
     /// With a private variable this is a sleep, since signals to it go to libc.
-    fn [pthread_cond_clockwait](cond: Cond, mutex: Mutex, clock: clockid_t, moment: *const timespec) -> c_int
-        where is_shared(cond) || is_shared(mutex)
-        => deadline(clock, *moment).map_or(libc::EINVAL, |deadline| wait(name_of(cond), mutex, Some(deadline)));
+    fn [pthread_cond_clockwait](cond: Cond, mutex: Mutex, clock: clockid_t, moment: *const timespec) -> c_int as real
+        where is_seen(cond, mutex) => match is_shared(cond) || is_shared(mutex) {
+            true => deadline(clock, *moment).map_or(libc::EINVAL, |deadline| wait(name_of(cond), mutex, Some(deadline))),
+            false => owners::waiting(mutex, || real(cond, mutex, clock, moment)),
+        };
+}
+
+/// Whether a wait is ours to make, or a job that restarts must know of it.
+fn is_seen(cond: Cond, mutex: Mutex) -> bool {
+    is_shared(cond) || is_shared(mutex) || restart::is_active()
 }

@@ -44,6 +44,8 @@ pub struct Beat {
     /// The founder and the number of the sender's incarnation. All of it comes only to a machine that may not know it.
     name: Option<(Peer, u32)>,
     current: Option<Incarnation>,
+    /// Whether the sender hears too few members to go on.
+    is_stranded: bool,
     vote: Option<Vote>,
     /// Bytes of the job's output that are known to have been shown.
     shown: u64,
@@ -151,14 +153,26 @@ impl Agreement {
         } else {
             self.current.clone()
         };
-        Beat { sent: now, echo, current, election: election.unwrap_or_default(), ..self.own.clone() }
+        let is_stranded = self.current.is_some() && !self.hears_majority(now);
+        Beat {
+            sent: now,
+            echo,
+            current,
+            is_stranded,
+            election: election.unwrap_or_default(),
+            ..self.own.clone()
+        }
     }
 
     /// Takes another warden's beat.
     pub fn handle_beat(&mut self, beat: Beat, now: Duration) {
         let is_other_job = match (self.own.name, beat.name) {
             (Some((ours, _)), Some((theirs, _))) => ours != theirs,
-            (None, _) => beat.ending.is_some(),
+            // A machine that was cut off may not know that its job has ended, and that this warden is of the next.
+            (None, _) => {
+                let is_member = beat.current.as_ref().is_some_and(|it| it.place_of(self.own.from).is_some());
+                beat.ending.is_some() || beat.is_stranded && !is_member
+            }
             _ => false,
         };
         // Raft's messages are not repeated, so they count even in a beat that has been overtaken.

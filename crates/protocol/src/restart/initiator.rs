@@ -275,7 +275,8 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// Makes a checkpoint the last, with the first `output` bytes of what is held back.
     async fn commit(&mut self, manifest: Manifest, output: usize) -> Result<(), Over> {
-        let output = self.term.change(|state| state.run.output.drain(..output).collect::<Vec<_>>())?.into();
+        let output = self.term.change(|state| state.run.output.drain(..output).collect::<Vec<_>>())?;
+        let output = std::sync::Arc::new(output.into());
         let input = self.term.change(|state| state.input.digest())?;
         self.manifest = Manifest { input, output, output_offset: self.manifest.output_offset, ..manifest };
         let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;

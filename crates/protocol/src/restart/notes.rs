@@ -10,6 +10,7 @@ use lockclock_memory::PageMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 /// From one member to another.
@@ -117,8 +118,8 @@ pub struct Manifest {
     pub roster: Option<Roster>,
     /// Bytes of standard output that were known to have been shown.
     pub output_offset: u64,
-    /// The rest of standard output so far.
-    pub output: ByteBuf,
+    /// The rest of standard output so far. Every member is sent it, so its copies share it.
+    pub output: Arc<ByteBuf>,
     /// Bytes of standard input that had been read.
     pub input_read: usize,
     /// Of all that had come, whether or not it had been read.

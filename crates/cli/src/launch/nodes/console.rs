@@ -4,6 +4,8 @@ use super::output::Stream;
 use crate::launch::event::Event;
 use crate::terminal::say;
 use lockclock_node::claim;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{FileType, fstat};
 use signal_hook::consts::SIGPIPE;
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
@@ -29,6 +31,25 @@ pub fn write_output(bytes: &[u8]) -> bool {
         say(format_args!("cannot write the program's output: {error}"));
     }
     result.is_ok()
+}
+
+/// The same, but before each wait for the reader of a pipe, `note` is told how many bytes are out.
+pub fn write_output_in_steps(bytes: &[u8], note: impl Fn(usize)) -> bool {
+    /// A pipe that has any room takes so many at once.
+    const STEP_BYTES: usize = libc::PIPE_BUF;
+    let is_file = fstat(io::stdout()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
+    // An error in waiting shows again in the write.
+    let has_room = |patience| poll(&mut [PollFd::new(&io::stdout(), PollFlags::OUT)], patience) != Ok(0);
+    if is_file {
+        return write_output(bytes);
+    }
+    (0..).step_by(STEP_BYTES).zip(bytes.chunks(STEP_BYTES)).all(|(count, step)| {
+        if !has_room(Some(&Timespec { tv_sec: 0, tv_nsec: 0 })) {
+            note(count);
+            has_room(None);
+        }
+        write_output(step)
+    })
 }
 
 /// Makes what has been written to standard output durable, if that is a file. An error says why the job must stop.

@@ -7,7 +7,6 @@ use lockclock_node::emulation::Interface;
 use lockclock_node::net::listening_address;
 use lockclock_node::seal::{JobKey, SealedStream};
 use lockclock_protocol::restart::{Beat, Note};
-use lockclock_sys::warden::encode;
 use std::collections::VecDeque;
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -91,9 +90,7 @@ impl Network {
                     let sealed = network.accept(machine, own.clone());
                     known.remove(&own);
                     let Ok(mut sealed) = sealed else { return };
-                    serve(&mut std::iter::from_fn(|| {
-                        postcard::from_bytes(sealed.receive().ok()?.get(4..)?).ok()
-                    }));
+                    serve(&mut std::iter::from_fn(|| postcard::from_bytes(&sealed.receive().ok()?).ok()));
                 });
                 if spawned.is_err() {
                     strangers.remove(&stream);
@@ -134,7 +131,7 @@ impl Network {
                 if stream.is_none() {
                     beats.try_iter().for_each(drop);
                 }
-                let message = encode(&Message::Beat(Box::new(beat)));
+                let message = Message::Beat(Box::new(beat));
                 stream.take_if(|stream| stream.send(&message).is_err());
             }
         });
@@ -150,10 +147,10 @@ impl Network {
 
     fn carry(&self, machine: u16, first: Beat, notes: Receiver<Note>) -> io::Result<()> {
         let mut stream = self.connect(machine, 2 * self.timeout)?;
-        stream.send(&encode(&Message::Beat(Box::new(first))))?;
+        stream.send(&Message::Beat(Box::new(first)))?;
         loop {
             match notes.recv_timeout(CHECK_GAP) {
-                Ok(note) => stream.send(&encode(&Message::Note(Box::new(note))))?,
+                Ok(note) => stream.send(&Message::Note(Box::new(note)))?,
                 // The next note may wait for the answer to one that was lost, so a write cannot be left to find that out.
                 Err(RecvTimeoutError::Timeout) => stream.check()?,
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),

@@ -198,6 +198,18 @@ struct Tap {
 }
 
 impl Tap {
+    /// Has the initiator hold output back until its checkpoint. While the last one's is waiting for its reader, the program
+    /// must wait too, as it would natively. No checkpoint is begun meanwhile, so none can wait for this.
+    fn hold(&self, bytes: &[u8]) -> Result<(), Over> {
+        self.term.wait(|state| {
+            let manifest =
+                state.logic.heritage.as_ref().map(|it| &it.manifest).filter(|it| !it.output.is_empty());
+            let end = manifest.map_or(0, |it| it.output_offset + it.output.len() as u64);
+            (state.logic.agreement.shown() >= end).then_some(())
+        })?;
+        self.term.send(self.term.initiator(), Note::Output(bytes.to_vec().into()))
+    }
+
     /// An incarnation numbers its slots afresh, and a trace keeps the numbers that they have in the whole job.
     fn group(&self, Slot(slot): Slot) -> Group {
         let per_host = self.setting.job.nodes_per_host;
@@ -268,7 +280,7 @@ impl Sink for Tap {
                 Streams::Heads => tell(&Up::Unheld(bytes.to_vec().into())),
                 Streams::Own => _ = write_output(bytes),
             },
-            Stream::Out => drop(self.term.send(self.term.initiator(), Note::Output(bytes.to_vec().into()))),
+            Stream::Out => _ = self.hold(bytes),
             Stream::Err => drop(io::stderr().write_all(bytes)),
         }
     }

@@ -8,7 +8,7 @@ use super::network::Network;
 use super::run::Run;
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::event::Interrupted;
-use crate::launch::nodes::console::{sync_output, write_output};
+use crate::launch::nodes::console::{sync_output, write_output_in_steps};
 use crate::launch::report::Progress;
 use crate::launch::setting::Setting;
 use crate::terminal::say;
@@ -307,7 +307,11 @@ impl Driver for Term {
         // The initiator of an earlier incarnation may still be writing the same bytes to a slow reader.
         let _turn = io::stdout().lock();
         let rest = restart::unshown(output, offset, self.warden.with(|state| state.logic.agreement.shown()));
-        let outcome = match write_output(rest) {
+        let start = offset + (output.len() - rest.len()) as u64;
+        // If this machine is lost, the others show again whatever they have not heard of.
+        let note =
+            |count: usize| self.warden.with(|state| state.logic.agreement.note_shown(start + count as u64));
+        let outcome = match write_output_in_steps(rest, note) {
             false => Err(Ending { status: Interrupted(SIGPIPE).status(), reason: None }),
             true if self.warden.folder.is_some() && !rest.is_empty() => sync_output().map_err(Ending::failed),
             true => Ok(()),

@@ -2,6 +2,7 @@
 
 use super::removed::Removed;
 use crate::base::context::is_rank;
+use crate::base::signals;
 use crate::base::system_call::{SystemCall, borrow};
 use crate::remote::descriptors;
 use crate::remote::identity::Identity;
@@ -23,7 +24,8 @@ use std::{fs, io};
 const STATELESS: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
 
 enum Source {
-    Inherited(RawFd),
+    /// One of the job's three streams, with its flags.
+    Inherited(RawFd, OFlags),
     /// The job's standard input, if that is a file, with the offset in it.
     Input(u64),
     /// Another of the program's descriptors, with which it has one offset.
@@ -105,7 +107,7 @@ impl Descriptors {
                 }
                 (FileType::RegularFile, _) if twin == Some(0) => Source::SameAs(0),
                 (_, Some(&(original @ 0..=2, _))) if !kind.is_file() && !STATELESS.contains(&&*name) => {
-                    Source::Inherited(original)
+                    Source::Inherited(original, fcntl_getfl(borrow(number)).unwrap_or(OFlags::empty()))
                 }
                 _ if status.st_nlink == 0 && kind.is_file() || name.ends_with(" (deleted)") => {
                     let is_alone = || files[..index].iter().all(|it| identity(&it.1) != identity(&status));
@@ -120,7 +122,9 @@ impl Descriptors {
                         .or_else(|| keep().map(Source::Removed))
                         .ok_or(format!("has {name} open"))?
                 }
-                (FileType::RegularFile, _) if is_locked() => return Err(format!("has locked {name}")),
+                (FileType::RegularFile | FileType::Directory, _) if is_locked() => {
+                    return Err(format!("has locked {name}"));
+                }
                 _ if !matches!(kind, FileType::RegularFile | FileType::Directory)
                     && !STATELESS.contains(&&*name) =>
                 {
@@ -132,7 +136,7 @@ impl Descriptors {
                 _ => twin.map(Source::SameAs).unwrap_or(Source::Path {
                     proof: Proof::of(number, &status, &path),
                     given: given_as(number, &status),
-                    path,
+                    path: in_own_terms(path),
                     flags: fcntl_getfl(borrow(number)).unwrap_or(OFlags::RDONLY),
                     offset: tell(borrow(number)).unwrap_or(0),
                 }),
@@ -160,7 +164,14 @@ impl Descriptors {
         let complain = |why: String| (rustix::stdio::dup2_stderr(&streams[2]), io::Error::other(why)).1;
         for (number, flags, source) in &self.0 {
             let file = match source {
-                Source::Inherited(original) => fcntl_dupfd_cloexec(&streams[*original as usize], above)?,
+                Source::Inherited(original, flags) => {
+                    let stream = &streams[*original as usize];
+                    // Other workers share it, and one that has not seen the flag set must not clear it.
+                    if flags.contains(OFlags::NONBLOCK) {
+                        rustix::io::ioctl_fionbio(stream, true)?;
+                    }
+                    fcntl_dupfd_cloexec(stream, above)?
+                }
                 Source::Input(offset) => {
                     let advice = "its standard input was a file; redirect it from that file again";
                     seek(&streams[0], SeekFrom::Start(*offset)).map_err(|_| complain(advice.into()))?;
@@ -183,6 +194,21 @@ impl Descriptors {
         }
         Ok(())
     }
+}
+
+/// The kernel names a file of `/proc/self` by the process's number, and a copy has another.
+fn in_own_terms(path: CString) -> CString {
+    let Some(rest) = path.to_bytes().strip_prefix(format!("/proc/{}", getpid()).as_bytes()) else {
+        return path;
+    };
+    let own_task = format!("/task/{}", signals::own_thread());
+    let is_whole = |rest: &&[u8]| rest.is_empty() || rest.starts_with(b"/");
+    let parts = match rest.strip_prefix(own_task.as_bytes()).filter(is_whole) {
+        Some(rest) => [&b"/proc/thread-self"[..], rest],
+        None if is_whole(&rest) => [&b"/proc/self"[..], rest],
+        None => return path,
+    };
+    CString::new(parts.concat()).expect("a path has no zero byte")
 }
 
 /// Whether it is the descriptor that a mapping keeps of its file, which uses no offset.

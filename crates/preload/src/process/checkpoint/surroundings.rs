@@ -4,6 +4,7 @@ use super::threads;
 use crate::atomics::spinning;
 use crate::base::context::is_rank;
 use crate::base::signal_set::Signals;
+use crate::base::signals;
 use crate::base::system_call::SystemCall;
 use crate::process::usage;
 use crate::restart::effects;
@@ -16,6 +17,7 @@ use std::ffi::CString;
 use std::sync::LazyLock;
 use std::{fs, io};
 
+const TIMERS_SIGNALS: [c_int; 3] = [SIGALRM, SIGVTALRM, SIGPROF];
 const SET_BYTES: usize = size_of::<u64>();
 
 /// A signal's action, a stack for handlers, a timer or a limit, in the kernel's form.
@@ -25,6 +27,8 @@ pub struct Surroundings {
     actions: [Words; 64],
     handlers_stack: Words,
     timers: [Words; 3],
+    /// Those of the timers' signals that are pending.
+    expired: Vec<c_int>,
     limits: [Words; 16],
     directory: CString,
     creation_mask: Mode,
@@ -48,6 +52,14 @@ pub fn action(signal: c_int) -> Words {
     read(|old| call(SYS_rt_sigaction, [signal as usize, 0, old, SET_BYTES]))
 }
 
+/// Whether a signal is pending for the whole process, and not only for one thread.
+fn is_pending_for_process(signal: c_int) -> bool {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let set =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
+    set.is_some_and(|set| Signals(set).without(signal).0 != set)
+}
+
 /// The real and effective user and group. A copy has those with which the process began.
 fn ids() -> [u32; 4] {
     use rustix::process::{getegid, geteuid, getgid, getuid};
@@ -66,6 +78,13 @@ impl Surroundings {
         // The runtime's own threads have no signals of the program's, and are not yet halted.
         let pending = Signals(threads::own_pending() | if is_rank() { threads::pending() } else { 0 });
         let pending = if may_ignore_termination { pending.without(SIGTERM) } else { pending };
+        // A fast timer runs out in every pause. Its signal has no more to it than its number, so it can be kept.
+        let expired = Vec::from_iter(
+            TIMERS_SIGNALS
+                .into_iter()
+                .filter(|&it| pending.without(it).0 != pending.0 && is_pending_for_process(it)),
+        );
+        let pending = expired.iter().fold(pending, |pending, &signal| pending.without(signal));
         if let Some(obstacle) = effects::obstacle() {
             return Err(obstacle.into());
         } else if ids() != *FIRST_IDS {
@@ -81,6 +100,7 @@ impl Surroundings {
             actions: std::array::from_fn(|index| action(index as c_int + 1)),
             handlers_stack: read(|old| call(SYS_sigaltstack, [0, old, 0, 0])),
             timers: intervals,
+            expired,
             limits: std::array::from_fn(|resource| read(|old| call(SYS_getrlimit, [resource, old, 0, 0]))),
             directory: rustix::process::getcwd(Vec::new())
                 .map_err(|_| "is in a directory that has been removed")?,
@@ -106,6 +126,9 @@ impl Surroundings {
         (0..)
             .zip(&self.timers)
             .for_each(|(kind, timer)| call(SYS_setitimer, [kind, timer.as_ptr() as usize, 0, 0]));
+        for &signal in &self.expired {
+            signals::Sent { signal, value: None }.deliver(None);
+        }
         for (resource, limit) in self.limits.iter().enumerate() {
             call(SYS_setrlimit, [resource, limit.as_ptr() as usize, 0, 0]);
         }

@@ -4,6 +4,7 @@
 //! registers on its stack. All that is left to keep is a stack pointer, and where its thread-local data is.
 
 use super::registrations::Registrations;
+use crate::base::signal_set::Signals;
 use crate::base::system_call::SystemCall;
 use crate::base::{image, signals};
 use crate::trap::dispatch;
@@ -87,20 +88,19 @@ pub fn find_id_word() {
 /// Whether a thread that stands still, or the caller, holds a lock that knows it by its id, as the loader's and the
 /// locale's do.
 fn is_any_owner() -> bool {
-    /// The bits of a read-write lock's first word that are set while a writer holds it.
-    const WRITTEN: i32 = 3;
     let is_ours = |id| id == signals::own_thread() || listed().iter().any(|it| it.id.load(SeqCst) == id);
-    let is_held = |lock: &[i32]| match *lock {
-        [1..=2, _, owner, _, libc::PTHREAD_MUTEX_RECURSIVE, ..] if is_ours(owner) => true,
-        [state, _, _, _, _, _, writer] => state & WRITTEN == WRITTEN && is_ours(writer),
-        _ => false,
-    };
-    let has_held = |data: &Range<usize>| {
+    let is_mutex = |lock: &[i32]| matches!(*lock, [1..=2, _, owner, _, libc::PTHREAD_MUTEX_RECURSIVE, ..] if is_ours(owner));
+    // Its state has the two bits of a writer, and both its futexes are taken. Ids can be small, so all of it must fit.
+    let is_written = |lock: &[i32]| matches!(*lock, [state, _, 1 | 3, 1 | 3, 0, 0, writer, 0] if state & 3 == 3 && is_ours(writer));
+    let [loaders, libcs] = SYSTEMS_DATA.clone().map(|data| {
         // SAFETY: the data can be read, and every other thread stands still.
-        let words = unsafe { std::slice::from_raw_parts((data.start / 8 * 8) as *const i32, data.len() / 4) };
-        words.windows(7).step_by(2).any(is_held)
-    };
-    crate::restart::owners::is_any_held() || SYSTEMS_DATA.iter().filter(|data| !data.is_empty()).any(has_held)
+        let words =
+            || unsafe { std::slice::from_raw_parts((data.start / 8 * 8) as *const i32, data.len() / 4) };
+        if data.is_empty() { &[] } else { words() }
+    });
+    crate::restart::owners::is_any_held()
+        || loaders.windows(5).step_by(2).any(is_mutex)
+        || libcs.windows(8).step_by(2).any(is_written)
 }
 
 /// The signals that the calling thread has blocked, and that are pending for it or for the process.
@@ -202,8 +202,13 @@ pub fn halt() {
             let _ = futex::wait(&ROUND, futex::Flags::PRIVATE, round, None);
         }
     };
+    if round.is_multiple_of(2) {
+        return;
+    }
+    // A handler of the program's would change its memory while that is read. The mask comes back with the return from ours.
+    Signals(Signals::ALL_BUT_TRAPS.0 | Signals::blocked().0).block_exactly();
     PENDING.fetch_or(own_pending(), SeqCst);
-    if round % 2 == 1 && suspend(&mut wait) {
+    if suspend(&mut wait) {
         wait();
         dispatch::watch_again();
     }

@@ -73,6 +73,15 @@ fn inodes() -> [Option<u64>; 2] {
         .map(|status| Some(status.ok()?.st_ino))
 }
 
+/// Those of the job's own streams. A process that is brought back from a checkpoint has been given others.
+fn jobs_inodes() -> [Option<u64>; 2] {
+    if !crate::restart::is_active() {
+        return streams().inodes;
+    }
+    let given = crate::restart::inherited::streams();
+    [libc::STDOUT_FILENO, libc::STDERR_FILENO].map(|number| Some(given.iter().find(|it| it.0 == number)?.1.1))
+}
+
 pub fn start() {
     iostreams::start();
     let is_tagged = std::env::var_os("LOCKCLOCK_TAGGED").is_some();
@@ -383,5 +392,5 @@ fn write_all(index: usize, mut rest: &[u8]) -> Result<(), c_int> {
 
 /// Whether `main` has put something else in the place of either of the job's streams.
 fn is_redirected() -> bool {
-    remote::try_ask(MAIN, |()| inodes() != streams().inodes, ()) == Some(true)
+    remote::try_ask(MAIN, |()| inodes() != jobs_inodes(), ()) == Some(true)
 }
