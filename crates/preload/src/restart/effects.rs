@@ -5,7 +5,7 @@
 //! Every other call is irreversible, so that a failure stops the job where it would have done something twice.
 
 use super::inherited;
-use crate::base::context::Flag;
+use crate::base::context::{Flag, is_deputy};
 use crate::base::signals;
 use crate::base::system_call::{SystemCall, borrow};
 use libc::*;
@@ -151,6 +151,8 @@ pub fn change_of(call: SystemCall) -> Option<Change> {
     match kind(call.number) {
         Kind::Harmless | Kind::Undone => None,
         Kind::Judged => judge(call),
+        // A deputy takes a directory of its own before each call that needs one, and so does in a copy too.
+        Kind::Confining if call.number == SYS_unshare && is_deputy() => None,
         Kind::Confining => {
             IS_CONFINED.set(true);
             None
