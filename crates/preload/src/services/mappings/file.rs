@@ -59,6 +59,18 @@ pub fn time_of_change(status: &Stat) -> i64 {
     if is_settled { time.as_nanos() as i64 } else { 0 }
 }
 
+/// A copy of a piece of a page. That may be watched, and the string instruction of `memcpy` would then trap for every byte.
+///
+/// # Safety
+/// The page must be mapped.
+unsafe fn snapshot(piece: Range<usize>) -> Vec<u8> {
+    let lead = piece.start % size_of::<u128>();
+    let words = (piece.start - lead..piece.end).step_by(size_of::<u128>());
+    // SAFETY: each is aligned, and within the page.
+    let words = words.map(|at| unsafe { (at as *const u128).read_volatile() }.to_ne_bytes());
+    words.collect::<Vec<_>>().as_flattened()[lead..][..piece.len()].to_vec()
+}
+
 impl SharedFile {
     fn note_trail(&mut self, kept: BorrowedFd) -> Result<(), Errno> {
         let mut trail = Trail::of(kept)?;
@@ -207,7 +219,7 @@ impl Header {
             let real = mmap(std::ptr::null_mut(), length, access, MapFlags::SHARED, file, self.file.offset)?;
             for piece in changed.iter().map(|piece| piece.start..piece.end.min(end_of_file).max(piece.start))
             {
-                let mut now = bytes(piece.clone()).to_vec();
+                let mut now = snapshot(piece.clone());
                 let twin = bytes(self.twin_of(piece.clone()).expect("it has changed"));
                 foreign.within(piece.clone()).for_each(|at| now[at] = twin[at]);
                 let target = real.cast::<u8>().add(piece.start - start);
