@@ -34,8 +34,8 @@ SCENE(dies_after_outer_unlock) { die_in_nest(role, A); }
 SCENE(dies_after_middle_unlock) { die_in_nest(role, B); }
 SCENE(dies_after_inner_unlock) { die_in_nest(role, C); }
 
-/* The word rule must carry only the dead worker's own bytes, not its old view of a neighbour's. */
-SCENE(word_rule_spares_neighbours) {
+/* An inner unlock saves only what it stored: not the outer section's byte in that word, nor its old view of a neighbour's. */
+SCENE(inner_unlock_spares_its_words_other_bytes) {
     uint8_t *bytes = (uint8_t *)s->word;
     if (role == 1) {
         lock(A), bytes[0] = 1, bytes[8] = 1, tell("held"), hear("saved");
@@ -45,7 +45,7 @@ SCENE(word_rule_spares_neighbours) {
     hear("held");
     if (role == 2) UNDER(C, bytes[2] = 9);
     if (role == 2) tell("saved");
-    UNDER(A, EXPECT(bytes[0], 1), EXPECT(bytes[1], 1), EXPECT(bytes[8], 0));
+    UNDER(A, EXPECT(bytes[0], 0), EXPECT(bytes[1], 1), EXPECT(bytes[8], 0));
     UNDER(C, EXPECT(bytes[2], 9));
 }
 
@@ -62,14 +62,15 @@ SCENE(publication_leaves_out_held_writes) {
     UNDER(A, EXPECT(s->word[1], 0));
 }
 
-SCENE(barrier_saves_the_section_so_far) {
-    if (role == 1) lock(A), s->word[0] = 1;
+SCENE(barrier_saves_no_part_of_a_section) {
+    if (role == 1) s->word[2] = 1, lock(A), s->word[0] = 1;
     meet();
-    EXPECT(s->word[0], 1);
+    EXPECT(s->word[2], 1);
     meet();
     if (role == 1) s->word[0] = 2, s->word[1] = 1, hear("passed0"), hear("passed2"), die();
     tell(role ? "passed2" : "passed0");
-    UNDER(A, EXPECT(s->word[0], 1), EXPECT(s->word[1], 0));
+    EXPECT(s->word[0], 0);
+    UNDER(A, EXPECT(s->word[0], 0), EXPECT(s->word[1], 0));
 }
 
 /* Role 1 leaves its process id under D, so that role 0 can kill it wherever it is. A thread's getpid gives main's. */

@@ -157,8 +157,8 @@ SCENE(large_blocks_come_back_zeroed) {
     }
 }
 
-/* The child outlives the section in which it was made, so what it was shown there must have been saved. */
-SCENE(create_saves_the_section_so_far) {
+/* The child outlives the section in which it was made, which is discarded whole all the same. */
+SCENE(create_saves_no_part_of_a_section) {
     pthread_t child;
     if (role == 1) {
         hear("ready0"), hear("ready2"), lock(A), s->word[0] = 1;
@@ -168,7 +168,7 @@ SCENE(create_saves_the_section_so_far) {
     }
     tell(role ? "ready2" : "ready0");
     if (role == 0) await_death(1);
-    if (role == 0) UNDER(A, EXPECT(s->word[0], 1), EXPECT(s->word[1], 0));
+    if (role == 0) UNDER(A, EXPECT(s->word[0], 0), EXPECT(s->word[1], 0));
 }
 
 SCENE(read_write_and_spin_locks) {

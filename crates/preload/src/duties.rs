@@ -33,7 +33,7 @@ fn after() {
     thread_locals::give_back();
     settings::follow();
     mappings::deferred::after_call();
-    mappings::unsaved::take_back_the_deads();
+    mappings::take_back_the_deads();
     heap::after();
 }
 

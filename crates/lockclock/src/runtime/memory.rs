@@ -1,7 +1,7 @@
 //! The process's own pages, as the [`Memory`] of the page logic.
 
 use super::holes::Holes;
-use super::{space, turns};
+use super::{census, space};
 use lockclock_memory::{Address, Image, PAGE_SIZE, Page, PageBytes, PageDiff, PageMap};
 use lockclock_protocol::call::{Access, Memory};
 use lockclock_protocol::job::{Job, Mode, SHARED_BASE};
@@ -183,7 +183,7 @@ impl Memory for SharedMemory {
     }
 
     fn bytes(&self, page: Page) -> &PageBytes {
-        if turns::are_several() && self.sealed.borrow_mut().insert(page) {
+        if census::are_several() && self.sealed.borrow_mut().insert(page) {
             protect_copy(page, MprotectFlags::empty());
         }
         unsafe { self.holes.hide(page, &*(page.start().0 as *const PageBytes)) }
@@ -204,7 +204,7 @@ impl Memory for SharedMemory {
         self.note(&pages, false);
         unsafe {
             self.holes.save(pages.clone());
-            if !(self.may_keep && !turns::are_several() && self.pages.keep(pages.clone())) {
+            if !(self.may_keep && !census::are_several() && self.pages.keep(pages.clone())) {
                 self.pages.discard(pages.clone(), around);
             }
         }

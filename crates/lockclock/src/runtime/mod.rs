@@ -10,6 +10,7 @@
 //! `calls` as the program does, and calls take the `driver` from the process's `state`.
 
 mod calls;
+mod census;
 mod driver;
 mod exit;
 mod fatal;

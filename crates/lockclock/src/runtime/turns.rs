@@ -5,6 +5,7 @@
 //! threads store meanwhile counts as written in its sections, and is not lost: once there are several, a private copy is
 //! closed to stores from its comparison to the end of that call.
 
+use super::census;
 use super::fatal::warn;
 use super::state::{runtime, with_driver};
 use lockclock_protocol::call::{Call, Outcome, Question, Refusal};
@@ -19,9 +20,7 @@ use std::time::Duration;
 /// How long a thread waits for its turn before the user is told.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// The threads that have made a call or taken a fault.
-static THREADS: AtomicU32 = AtomicU32::new(0);
-/// The number of the one whose turn it is, or zero.
+/// The number of the thread whose turn it is, or zero.
 static TURN: AtomicU32 = AtomicU32::new(0);
 static HAS_WARNED: AtomicBool = AtomicBool::new(false);
 
@@ -35,13 +34,9 @@ pub(super) fn enrol() -> Option<u32> {
         return None;
     }
     if NUMBER.get() == 0 {
-        NUMBER.set(THREADS.fetch_add(1, SeqCst) + 1);
+        NUMBER.set(census::add());
     }
     Some(NUMBER.get())
-}
-
-pub(super) fn are_several() -> bool {
-    THREADS.load(SeqCst) > 1
 }
 
 /// Whether the locks that this worker holds are those of another of its threads.
@@ -92,7 +87,7 @@ fn take(me: u32, deadline: Option<Deadline>) -> Result<(), Refusal> {
 
 fn give_up() {
     TURN.store(0, SeqCst);
-    if are_several() {
+    if census::are_several() {
         futex::wake(&TURN, futex::Flags::empty(), i32::MAX as u32).expect("the word is mapped");
     }
 }

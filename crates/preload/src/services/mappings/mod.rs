@@ -209,6 +209,15 @@ fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int
     Ok(range.start)
 }
 
+/// Takes the open sections of dead workers out of the files that they had reached.
+pub fn take_back_the_deads() {
+    unsaved::with_pages_of_the_dead(|page| {
+        if let Some(header) = Header::around(page) {
+            header.write_back(page..page + PAGE_SIZE, Occasion::Syncing);
+        }
+    });
+}
+
 /// Unmaps a part of the mapping around `address`. Its block is freed once all of it has been, at once or piece by piece.
 fn unmap(address: usize, part: Range<usize>) {
     transfers::vacate(&part).into_iter().for_each(release);

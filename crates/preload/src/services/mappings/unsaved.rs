@@ -6,8 +6,6 @@
 //! A worker takes its bytes off the list after it has published them, and before it gives up their lock. Those of a dead
 //! worker do not count: its section is discarded, and the first thread to hear of that takes it out of the file too.
 
-use super::file::Occasion;
-use super::header::Header;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Flag, is_alone, me};
 use crate::base::stop;
@@ -126,8 +124,8 @@ pub fn list(part: &Range<usize>) {
     }
 }
 
-/// Writes back the pages on which a dead worker had listed bytes, so that their file is as its section had found it.
-pub fn take_back_the_deads() {
+/// Hands `write_back` each page on which a dead worker had listed bytes.
+pub fn with_pages_of_the_dead(write_back: impl FnMut(usize)) {
     static IS_AT_WORK: Flag = Flag::new();
     if !applies() || IS_AT_WORK.get() || runtime::in_handler() || UNSAVED.glance_at(List::is_empty) {
         return;
@@ -139,13 +137,8 @@ pub fn take_back_the_deads() {
             return;
         }
         let is_dead = |entry: &&Entry| writers.contains(&entry.writer);
-        for page in
-            UNSAVED.with(|list| BTreeSet::from_iter(list.iter().filter(is_dead).map(|entry| entry.page)))
-        {
-            if let Some(header) = Header::around(page) {
-                header.write_back(page..page + PAGE_SIZE, Occasion::Syncing);
-            }
-        }
+        let pages = UNSAVED.with(|list| BTreeSet::from_iter(list.iter().filter(is_dead).map(|it| it.page)));
+        pages.into_iter().for_each(write_back);
     });
 }
 
