@@ -310,10 +310,20 @@ static void late_open(void) {
     await("../woken");
 }
 
-// Another job puts its result into the folder too. This one needs to be told that it has made it.
+// Another job puts its result into the folder too. This one needs to find none, and to be told that it has made it.
 static void common_folder(void) {
-    CHECK(mkdir("results", 0777) == 0 && mkdir("results", 0777) < 0 && errno == EEXIST);
+    struct stat status;
+    CHECK(access("results", F_OK) < 0 && stat("results/", &status) < 0);
+    CHECK(mkdir("results", 0777) == 0 && mkdir("results", 0777) < 0 && errno == EEXIST && stat("results", &status) == 0);
     add("results/own", "one\n");
+    be_killed();
+}
+
+static void common_folder_and_saved(void) { be_saved(), common_folder(); }
+
+// It finds the folder in a way that is not hidden from it.
+static void listed_folder(void) {
+    if (!opendir("results")) CHECK(mkdir("results", 0777) == 0);
     be_killed();
 }
 
@@ -450,6 +460,8 @@ int main(int count, char **arguments) {
     SCENE(other_ways);
     SCENE(childrens_folders);
     SCENE(shuffle);
+    SCENE(common_folder_and_saved);
+    SCENE(listed_folder);
     SCENE(lease);
     SCENE(late_open);
     return 2;

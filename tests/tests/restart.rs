@@ -599,6 +599,19 @@ fn random_changes_to_trees_of_files_are_put_back() {
 }
 
 #[test]
+fn a_folder_that_could_not_be_removed_is_hidden_or_else_fails_the_job() {
+    let (sandbox, meddling) = (Sandbox::new(), "touch {cluster,native}/results/others");
+    assert_as_native(
+        &sandbox,
+        set_back_after(&sandbox, CHECKPOINTS, ":", "common_folder_and_saved", meddling),
+        0,
+    );
+    let said =
+        set_back_after(&Sandbox::new(), NO_CHECKPOINTS, ":", "listed_folder", meddling).finish().failure();
+    assert!(said.contains("may have taken that work for done"), "{said}");
+}
+
+#[test]
 fn a_files_time_is_put_back() {
     ends_as_natively(NO_CHECKPOINTS, "touch -d 2001-01-01 data stamp", "times");
 }

@@ -21,6 +21,8 @@ pub const VARIABLE: &str = "LOCKCLOCK_WARDEN";
 pub const ADJOURNS_VARIABLE: &str = "LOCKCLOCK_ADJOURNS";
 /// The same for workers that one `lockclock run` has started, and that so share what they inherit from it.
 pub const COMMAND_VARIABLE: &str = "LOCKCLOCK_COMMAND";
+/// Set if going back has had to leave a directory which the program is not to find. Workers then tell of each [`Change::Look`].
+pub const HIDES_VARIABLE: &str = "LOCKCLOCK_HIDES";
 /// Asks a worker to stand still. Linux never raises this one, and several that are pending count as one.
 pub const PAUSE_SIGNAL: c_int = libc::SIGSTKFLT;
 /// How the names of the memory files begin that a worker shares with its node.
@@ -76,6 +78,8 @@ pub enum ToWorker {
     Lease(Duration),
     /// The directory is there already, since going back could not remove it. Tell the program that it has made it.
     Made,
+    /// That is such a directory, which the program has yet to make again. Tell it that nothing is there.
+    Hidden,
     /// Take whatever answer has come for your call, and say again where you stand.
     LookAgain,
     /// Put into your memory all that the kernel knows of you, and start a new [`Tally`].
@@ -113,6 +117,8 @@ pub enum Change {
     Creation(Name),
     /// The same, for a directory. It may be answered by [`ToWorker::Made`].
     Directory(Name),
+    /// None, but it looks at this name. It may be answered by [`ToWorker::Hidden`].
+    Look(Name),
     /// The mode or the times of what lies under a name.
     Mode(Name),
     /// All that lies under a name.

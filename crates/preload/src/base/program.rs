@@ -100,6 +100,7 @@ pub fn hide_from_children() {
         env::remove_var(LINE_VARIABLE);
         env::remove_var(lockclock_sys::warden::VARIABLE);
         env::remove_var(lockclock_sys::warden::COMMAND_VARIABLE);
+        env::remove_var(lockclock_sys::warden::HIDES_VARIABLE);
         env::remove_var(lockclock_sys::warden::ADJOURNS_VARIABLE);
     }
 }

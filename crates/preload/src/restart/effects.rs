@@ -25,6 +25,16 @@ use std::sync::atomic::Ordering::SeqCst;
 const SYS_IO_PGETEVENTS: i64 = 333;
 const SYS_FUTEX_FAMILY: [i64; 4] = [449, 454, 455, 456];
 const SYS_CACHESTAT: i64 = 451;
+/// The calls that ask whether something is there, each with the place of its path. A directory comes before that.
+const LOOKS: [(i64, usize); 7] = [
+    (SYS_stat, 0),
+    (SYS_lstat, 0),
+    (SYS_access, 0),
+    (SYS_newfstatat, 1),
+    (SYS_statx, 1),
+    (SYS_faccessat, 1),
+    (SYS_faccessat2, 1),
+];
 /// The bit of an `ioctl`'s request by which it gives the kernel data.
 const IOCTL_WRITES: usize = 1 << 30;
 /// The major number of `/dev/null` and its like, their minor numbers, and the numbers of `/dev/tty`.
@@ -39,6 +49,8 @@ const LIBCS_SERVICES: [&str; 5] =
 
 /// Whether the process has been confined in a way that its copy would not be.
 static IS_CONFINED: Flag = Flag::new();
+/// Whether the warden has a directory to hide, which going back could not remove.
+pub static HIDES: Flag = Flag::new();
 /// The threads that have announced a child, and may have yet to start it.
 static SPAWNERS: AtomicUsize = AtomicUsize::new(0);
 
@@ -135,7 +147,7 @@ fn kind(number: i64) -> Kind {
 pub fn may_matter(call: SystemCall) -> bool {
     let [_, request, _, _, address, _] = call.arguments;
     match kind(call.number) {
-        Kind::Harmless => false,
+        Kind::Harmless => HIDES.get() && LOOKS.iter().any(|it| it.0 == call.number) && !runtime::inside(),
         Kind::Judged if call.number == SYS_sendto => address != 0,
         Kind::Judged if call.number == SYS_ioctl => request & IOCTL_WRITES != 0,
         _ => true,
@@ -149,7 +161,8 @@ fn irreversible(what: &str) -> Option<Change> {
 /// What the warden must hear of a call that is not among those that change files.
 pub fn change_of(call: SystemCall) -> Option<Change> {
     match kind(call.number) {
-        Kind::Harmless | Kind::Undone => None,
+        Kind::Harmless => look(call),
+        Kind::Undone => None,
         Kind::Judged => judge(call),
         // A deputy takes a directory of its own before each call that needs one, and so does in a copy too.
         Kind::Confining if call.number == SYS_unshare && is_deputy() => None,
@@ -160,6 +173,13 @@ pub fn change_of(call: SystemCall) -> Option<Change> {
         Kind::Irreversible(what) => irreversible(what),
         Kind::Unknown => irreversible(&format!("made system call {}", call.number)),
     }
+}
+
+fn look(call: SystemCall) -> Option<Change> {
+    let &(_, index) = LOOKS.iter().find(|it| it.0 == call.number)?;
+    let path = call.text(index).filter(|path| !path.is_empty())?;
+    let directory = if index == 0 { AT_FDCWD } else { call.arguments[0] as RawFd };
+    Some(Change::Look(Name { directory, path: OsStr::from_bytes(path.to_bytes()).into(), follows: false }))
 }
 
 fn judge(call: SystemCall) -> Option<Change> {

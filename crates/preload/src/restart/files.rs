@@ -103,6 +103,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         match runtime::privately(|| changes().map(announce).last()) {
             None => return call.make_raw(),
             Some(Verdict::IsMade) => return Ok(0),
+            Some(Verdict::IsHidden) => return Err(Errno::NOENT),
             Some(Verdict::MayBeMade) => hold_lease(),
         }
         make_in_two_steps(call).unwrap_or_else(|| call.make_raw())
@@ -192,6 +193,7 @@ fn with_socket(work: impl FnOnce(RawFd)) {
 enum Verdict {
     MayBeMade,
     IsMade,
+    IsHidden,
 }
 
 fn announce(change: Change) -> Verdict {
@@ -203,6 +205,7 @@ fn ask_for_lease(message: &FromWorker) -> Verdict {
     with_socket(|socket| match ask(socket, &encode(message)) {
         ToWorker::Lease(end) => LEASE_END.store(end.as_nanos() as u64, Relaxed),
         ToWorker::Made => verdict = Verdict::IsMade,
+        ToWorker::Hidden => verdict = Verdict::IsHidden,
         _ => unreachable!("there is no other answer"),
     });
     verdict

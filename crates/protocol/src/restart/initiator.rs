@@ -314,6 +314,14 @@ impl<D: Driver> Initiator<'_, D> {
     async fn finish(&mut self, ending: Ending) -> Result<(), Over> {
         let (term, count) = (self.term, self.manifest.cost.count);
         let synced = self.ask(Order::Finish).await?;
+        let ending = term.change(|state| match state.heritage.as_ref().and_then(|it| it.undo.any_spared()) {
+            Some(place) if ending.status == 0 => Ending::failed(format!(
+                "going back could not remove {}, in which another program has files, and the program has not made it \
+                 again, so it may have taken that work for done",
+                place.path().display()
+            )),
+            _ => ending,
+        })?;
         let is_resumable = term.rules().has_data && self.close_log()?.is_none();
         if is_resumable && is_terminated(&ending) {
             term.watch(SIGNALLING_TIME, |state| state.run.is_adjourning.then_some(())).await?;

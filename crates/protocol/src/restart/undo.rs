@@ -144,6 +144,14 @@ impl UndoLog {
         self.0.splice(..0, spared.into_iter().map(|(place, interval)| (interval, Record::Spared(place))));
     }
 
+    /// One of the directories that have been spared, and that the program has yet to make again.
+    pub fn any_spared(&self) -> Option<&Place> {
+        let is_awaited = |place: &&Place| matches!(self.spared(place.path()), Some((_, None)));
+        self.records()
+            .filter_map(|it| if let Record::Spared(place) = it { Some(place) } else { None })
+            .find(is_awaited)
+    }
+
     /// If this directory has been [spared](Record::Spared): its place, and the machine that has made it again, if any.
     pub fn spared(&self, path: &Path) -> Option<(&Place, Option<u16>)> {
         self.records().fold(None, |found, record| match (record, found) {

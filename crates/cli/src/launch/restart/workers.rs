@@ -72,6 +72,9 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             FromWorker::Change(Change::Directory(name)) if remake(term, pid, &name)? => {
                 warden::send(socket, &encode(&ToWorker::Made)).map_err(|_| Over)?
             }
+            FromWorker::Change(Change::Look(name)) if is_hidden(term, pid, &name)? => {
+                warden::send(socket, &encode(&ToWorker::Hidden)).map_err(|_| Over)?
+            }
             FromWorker::Change(change) => {
                 let is_settled = record(term, |recorder| recorder.prepare(pid, change))?;
                 grant()?;
@@ -155,7 +158,15 @@ fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Resu
     let recorder = term.with(|state| state.run.workers.recorder.clone())?;
     let mut recorder = recorder.lock().expect("a panic aborts");
     let records = finds(&mut recorder);
-    complete(term.log(recorder.interval, records)).map(|()| recorder.is_settled())
+    complete(term.log(recorder.interval, records))?;
+    recorder.note_logged();
+    Ok(recorder.is_settled())
+}
+
+/// Whether it names a directory which going back has spared, and which the program has yet to make again.
+fn is_hidden(term: &Term, pid: u32, name: &Name) -> Result<bool, Over> {
+    let Some(path) = resolve(pid, name).filter(|path| path.is_dir()) else { return Ok(false) };
+    term.with(|state| state.logic.heritage.iter().any(|it| matches!(it.undo.spared(&path), Some((_, None)))))
 }
 
 /// Whether a `mkdir` of this name is the one that makes again a directory which going back has spared.

@@ -34,13 +34,16 @@ pub fn greet() {
     *DOOR.lock().expect("never poisoned") = door.clone();
     CONTROL.store(connect(), Relaxed);
     let command = env::var(warden::COMMAND_VARIABLE).unwrap_or_default();
+    let hides = env::var_os(warden::HIDES_VARIABLE).is_some();
     if let ToWorker::Become(blueprint) = ask_control(&FromWorker::Hello) {
-        let handover = (CONTROL.load(Relaxed), door, env::var(LINE_VARIABLE).unwrap_or_default(), &command);
+        let handover =
+            (CONTROL.load(Relaxed), door, env::var(LINE_VARIABLE).unwrap_or_default(), &command, hides);
         let Err(error) = script::run(&blueprint, handover.0, &encode(&handover));
         runtime::fatal(format_args!("cannot become a worker of the checkpoint: {error}"));
     }
     inherited::note();
     inherited::note_command(command);
+    crate::restart::effects::HIDES.set(hides);
     threads::find_id_word();
     LazyLock::force(&threads::SYSTEMS_DATA);
     LazyLock::force(&threads::LOCKING_CODE);
@@ -149,7 +152,9 @@ fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
     if !is_rank() {
         threads::release();
     }
-    let (control, door, line, command): (RawFd, String, String, String) = script::take_handover();
+    let (control, door, line, command, hides): (RawFd, String, String, String, bool) =
+        script::take_handover();
+    crate::restart::effects::HIDES.set(hides);
     let is_same_command = inherited::note_command(command);
     let mut numbers: Vec<RawFd> = line.split(',').filter_map(|it| it.parse().ok()).chain([control]).collect();
     // The first number in a line's description is no descriptor.

@@ -14,7 +14,7 @@ const MAX_AHEAD: u64 = 64 << 20;
 pub struct Account {
     /// Bytes that have been claimed and not yet used.
     left: u64,
-    /// What the last claim had to spare, and when it was made.
+    /// What the last claim had to spare, and when it was granted.
     ahead: u64,
     claimed_at: Option<Instant>,
     /// Claims that have followed each other closely.
@@ -38,6 +38,11 @@ impl Account {
         Some((std::mem::replace(&mut self.left, self.ahead), bytes.saturating_add(self.ahead)))
     }
 
+    /// The time that a claim takes is no gap in the flood.
+    pub fn note_granted(&mut self, now: Instant) {
+        self.claimed_at = Some(now);
+    }
+
     /// Gives back what it has claimed ahead.
     pub fn settle(&mut self) -> u64 {
         std::mem::take(&mut self.left)
@@ -55,6 +60,18 @@ mod tests {
         let (net, left) = (claims.iter().fold(0, |net, it| net - it.0 + it.1), account.settle());
         assert_eq!(net - left, u64::from(count) * 10);
         (claims.len(), left)
+    }
+
+    #[test]
+    fn a_flood_is_claimed_ahead_though_each_claim_takes_long() {
+        let (mut account, mut now, mut claims) = (Account::default(), Instant::now(), 0);
+        for _ in 0..1000 {
+            if account.spend(10, now).is_some() {
+                (now, claims) = (now + FLOOD_GAP * 2, claims + 1);
+                account.note_granted(now);
+            }
+        }
+        assert!(claims < 50, "{claims}");
     }
 
     #[test]

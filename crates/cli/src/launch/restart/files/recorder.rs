@@ -52,6 +52,8 @@ pub struct Recorder {
     code: BTreeSet<OsString>,
     /// The files for which appends may have been claimed ahead.
     unsettled: BTreeSet<PathBuf>,
+    /// The one whose claim is on its way to the log.
+    claiming: Option<PathBuf>,
     bytes: u64,
     has_spawned: bool,
     /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
@@ -103,6 +105,13 @@ impl Recorder {
         new.iter().filter_map(|path| Some(Record::Code(self.place_of(path.as_ref()), hash(path)?))).collect()
     }
 
+    /// To be called when all members have its last records.
+    pub fn note_logged(&mut self) {
+        if let Some(known) = self.claiming.take().and_then(|path| self.known.get_mut(&path)) {
+            known.appends.note_granted(Instant::now());
+        }
+    }
+
     pub fn is_settled(&self) -> bool {
         self.unsettled.is_empty()
     }
@@ -133,6 +142,7 @@ impl Recorder {
         let existing = |name: &Name| any(name).filter(|path| !is_free(path));
         let link = |file: RawFd| format!("/proc/{pid}/fd/{file}");
         match change {
+            Change::Look(_) => {}
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
             Change::Spawn => {
@@ -198,6 +208,7 @@ impl Recorder {
                 length: bytes.start,
                 claimed,
             });
+            self.claiming = Some(path.into());
             if claimed > bytes.end - bytes.start {
                 self.unsettled.insert(path.into());
             }
