@@ -2,6 +2,9 @@
 //!
 //! Such a loop loads from memory and branches, and may rest in between. It carries nothing from one turn to the next: no count,
 //! no pointer along a list, and no store but to its own frame. A spin lock's exchange counts as a load.
+//!
+//! Compilers lay branches out in cycles that no run goes round twice. So a loop that gives no other sign of waiting must have
+//! only one branch.
 
 use super::code::{bytes, decoder};
 use crate::base::image::Object;
@@ -73,7 +76,25 @@ fn is_poll(body: &[Instruction], rests: impl Fn(&Instruction) -> bool) -> bool {
     // One that loads a word and then swaps it only retries an update.
     let is_swap = |instruction: &Instruction| instruction.mnemonic() == Mnemonic::Cmpxchg;
     let is_update = body.iter().any(is_swap) && !expects_constant(body);
-    loads && may_end && !is_update && !carries_state(&steps, written)
+    let is_bare = || {
+        let (last, others) = body.split_last().expect("it ends with its branch");
+        let is_straight = others.iter().all(|instruction| instruction.flow_control() == FlowControl::Next);
+        is_straight && last.flow_control() == FlowControl::ConditionalBranch && !carries_state(&steps, written.clone(), 1)
+    };
+    let waits = || body.iter().any(is_sign_of_waiting) && !carries_state(&steps, written.clone(), TURNS);
+    loads && may_end && !is_update && (waits() || is_bare())
+}
+
+/// The only calls in such a loop are rests.
+fn is_sign_of_waiting(instruction: &Instruction) -> bool {
+    matches!(instruction.flow_control(), FlowControl::Call | FlowControl::IndirectCall)
+        || matches!(instruction.mnemonic(), Mnemonic::Pause | Mnemonic::Mfence)
+        || tries_lock(instruction)
+}
+
+fn tries_lock(instruction: &Instruction) -> bool {
+    instruction.op0_kind() == OpKind::Memory && (instruction.mnemonic() == Mnemonic::Xchg || instruction.has_lock_prefix()
+        && matches!(instruction.mnemonic(), Mnemonic::Bts | Mnemonic::Cmpxchg))
 }
 
 /// Whether nothing that a loop loads, but for its swap, goes to a register.
@@ -84,8 +105,8 @@ fn expects_constant(body: &[Instruction]) -> bool {
     !body.iter().any(is_load)
 }
 
-/// Whether, after a few turns, a step still reads something that depends on what was in the cells that the loop has `written`.
-fn carries_state(steps: &[Step], written: Vec<Cell>) -> bool {
+/// Whether, in the last of so many turns, a step still reads something that depends on what was in the cells that the loop has `written`.
+fn carries_state(steps: &[Step], written: Vec<Cell>, turns: usize) -> bool {
     let mut old = written;
     let mut turn = || {
         let mut reads_old = false;
@@ -97,7 +118,7 @@ fn carries_state(steps: &[Step], written: Vec<Cell>) -> bool {
         }
         reads_old
     };
-    (0..TURNS).all(|_| turn())
+    (0..turns).all(|_| turn())
 }
 
 impl Step {
@@ -113,7 +134,7 @@ impl Step {
         for used in info.used_registers() {
             note(Cell::Register(used.register().full_register()), used.access());
         }
-        let tries_lock = matches!(instruction.mnemonic(), Mnemonic::Xchg | Mnemonic::Bts | Mnemonic::Cmpxchg);
+        let tries_lock = tries_lock(instruction);
         let mut loads = false;
         for used in info.used_memory() {
             let is_load = matches!(used.access(), Read | CondRead) || tries_lock;
@@ -169,6 +190,8 @@ mod tests {
         assert!(!polls(&[0x48, 0xFF, 0xC7, 0x80, 0x3F, 0x00, 0x75, 0xF8]));
         // lea edx, [rax + 1]; lock cmpxchg [rdi], edx; jne back
         assert!(!polls(&[0x8D, 0x50, 0x01, 0xF0, 0x0F, 0xB1, 0x17, 0x75, 0xF7]));
+        // cmp rcx, rdx; jae out; cmp dword [rbx], 4; ja back
+        assert!(!polls(&[0x48, 0x39, 0xD1, 0x73, 0x10, 0x83, 0x3B, 0x04, 0x77, 0xF6]));
         // call; cmp eax, [rbx]; je back
         assert!(!polls(&[0xE8, 0, 0, 0, 0, 0x3B, 0x03, 0x74, 0xF7]));
     }
