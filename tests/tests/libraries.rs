@@ -174,3 +174,15 @@ fn plugins_are_bound_alike_in_whatever_order_a_thread_uses_them() {
         compare_in(&sandbox, "./rivals");
     }
 }
+
+#[test]
+fn constructors_run_in_the_loaders_order() {
+    let sandbox = Sandbox::new();
+    let build = r#"
+        library() { echo "int puts(); __attribute__((constructor)) static void say(void) { puts(\"$1\"); }" |
+            cc -shared -fPIC -xc - -o lib$1.so -L. -Wl,--no-as-needed,-rpath,"$PWD" $2; }
+        library third; library second; library first -lthird
+        echo 'int main(void) {}' | cc -xc - -o ordered -L. -Wl,--no-as-needed,-rpath,"$PWD" -lthird -lsecond -lfirst"#;
+    sandbox.shell(build).finish().success();
+    compare_in(&sandbox, "./ordered");
+}

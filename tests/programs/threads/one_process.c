@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <grp.h>
 #include <locale.h>
+#include <netdb.h>
+#include <obstack.h>
 #include <pwd.h>
 #include <semaphore.h>
 #include <signal.h>
@@ -11,6 +13,7 @@
 #include <sys/resource.h>
 #include <sys/select.h>
 #include <sys/sem.h>
+#include <sys/stat.h>
 #include <sys/time.h>
 #include <sys/times.h>
 #include <sys/wait.h>
@@ -176,6 +179,53 @@ static void small_calls(void) {
     finish(start(ask_about, dlsym(dlopen("libresolv.so.2", RTLD_NOW), "ns_get16")));
 }
 
+#define obstack_chunk_alloc malloc
+#define obstack_chunk_free free
+
+static struct addrinfo *addresses;
+
+static void *print_and_free(void *text) {
+    printf("%s %s %d\n", (char *)text, addresses->ai_canonname, addresses->ai_addr->sa_family);
+    return freeaddrinfo(addresses), NULL;
+}
+
+static void allocations(void) {
+    static struct obstack pool;
+    CHECK(obstack_init(&pool) && getaddrinfo("127.0.0.1", "80", &(struct addrinfo){.ai_flags = AI_CANONNAME}, &addresses) == 0);
+    finish(start(print_and_free, obstack_copy0(&pool, "text", 4)));
+}
+
+static sem_t told;
+
+static void tell(int signal) { sem_post(&told); }
+
+static void *await_a_signal(void *unused) {
+    pthread_barrier_wait(&barrier);
+    while (sem_wait(&told)) continue;
+    return puts("the handler ran"), unused;
+}
+
+/* The signal is sent to the whole program, and `main` does not take it. */
+static void stray_signal(int stays) {
+    sigset_t wanted;
+    CHECK(sem_init(&told, 0, 0) == 0 && signal(SIGALRM, tell) != SIG_ERR && sigemptyset(&wanted) == 0 && sigaddset(&wanted, SIGALRM) == 0);
+    pthread_t thread = start(await_a_signal, NULL);
+    pthread_barrier_wait(&barrier);
+    if (!stays) alarm(1), pthread_exit(NULL);
+    CHECK(pthread_sigmask(SIG_BLOCK, &wanted, NULL) == 0 && alarm(1) == 0);
+    finish(thread);
+}
+
+static void blocked_signal(void) { stray_signal(1); }
+
+static void late_signal(void) { stray_signal(0); }
+
+static void waiting_child(void) {
+    CHECK(mkfifo("pipe", 0600) == 0);
+    if (fork() == 0) _exit(open("pipe", O_RDONLY) < 0 || execl("/bin/true", "true", NULL));
+    CHECK(open("pipe", O_WRONLY) >= 0);
+}
+
 static void own_root(void) {
     CHECK(chroot(".") == 0);
     finish(start(start_tool, NULL));
@@ -185,5 +235,6 @@ int main(int count, char **arguments) {
 #define STORY(name) (!strcmp(arguments[1], #name) ? name() : (void)0)
     CHECK(count == 2 && pthread_barrier_init(&barrier, NULL, 2) == 0);
     STORY(timers), STORY(processor_time), STORY(limits), STORY(generators), STORY(results), STORY(any_child);
-    STORY(named_semaphores), STORY(small_calls), STORY(own_root);
+    STORY(named_semaphores), STORY(small_calls), STORY(own_root), STORY(allocations), STORY(blocked_signal);
+    STORY(late_signal), STORY(waiting_child);
 }

@@ -53,3 +53,21 @@ fn a_program_that_has_changed_its_root_starts_no_thread_outside() {
 fn a_program_that_is_built_for_gprof_runs() {
     Program::with_flags("one_process.c", &["-pg"]).compare("", "processor_time").success();
 }
+
+#[test]
+fn a_list_of_addresses_and_an_obstack_can_be_handed_on() {
+    Program::new("one_process.c").compare("", "allocations").success();
+}
+
+#[test]
+fn a_signal_that_main_has_blocked_or_not_stayed_for_goes_to_another_thread() {
+    let program = Program::new("one_process.c");
+    for story in ["blocked_signal", "late_signal"] {
+        program.compare("", story).success();
+    }
+}
+
+#[test]
+fn a_child_that_waits_for_its_parent_before_exec_stops_the_job() {
+    Program::new("one_process.c").is_stopped("waiting_child", "its child waited for something first");
+}

@@ -5,9 +5,11 @@
 
 use super::inside::INTERRUPT;
 use super::state::{on_private_stack, with_driver};
-use super::{mail, pause, privately};
+use super::{holding_handlers, mail, pause, privately};
 use lockclock_protocol::request::Request;
 use lockclock_protocol::wire::Interruption;
+use rustix::process::getpid;
+use rustix::thread::gettid;
 use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
@@ -41,18 +43,21 @@ pub fn serve_soon() {
 
 /// Returns when no other worker's program can take another step before it has served an interrupt.
 pub fn send() {
-    exchange(Interruption::Refresh);
+    // A checkpoint has no mail in it.
+    pause::forbidden(|| undisturbed(|| exchange(Interruption::Refresh)));
 }
 
 /// Runs `publish` while no other worker's program can take a step, so that each sees all of it or none. It must not wait for
 /// anything that one of those programs holds, and the job must end if the caller dies.
 pub fn holding_others(publish: impl FnOnce()) {
     pause::forbidden(|| {
-        exchange(Interruption::Hold);
-        IS_HOLDING.set(true);
-        publish();
-        IS_HOLDING.set(false);
-        exchange(Interruption::Resume);
+        undisturbed(|| {
+            exchange(Interruption::Hold);
+            IS_HOLDING.set(true);
+            publish();
+            IS_HOLDING.set(false);
+            exchange(Interruption::Resume);
+        })
     });
 }
 
@@ -62,12 +67,13 @@ pub(super) fn is_holding() -> bool {
 }
 
 fn exchange(kind: Interruption) {
-    let exchange = || {
-        mail::post(Request::Interrupt(kind));
-        mail::await_interrupted();
-    };
-    // A checkpoint has no mail in it.
-    pause::forbidden(|| privately(exchange));
+    mail::post(Request::Interrupt(kind));
+    mail::await_interrupted();
+}
+
+/// Has the program's handlers wait. A process's first thread runs none of those, and must hear that the job has ended.
+fn undisturbed(work: impl FnOnce()) {
+    if gettid() == getpid() { work() } else { holding_handlers(work) }
 }
 
 fn take_chance() {

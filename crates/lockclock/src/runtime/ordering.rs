@@ -7,8 +7,8 @@
 //! the stores since the last. When the others go on it is complete, and they first give up their stale pages. So what any worker
 //! sees of this one's stores is all of them up to some point, and every worker sees the same.
 
+use super::interrupts;
 use super::state::{on_private_stack, with_driver};
-use super::{holding_handlers, interrupts};
 use lockclock_protocol::call::Call;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -46,7 +46,7 @@ pub fn show() {
     };
     if is_on() && !interrupts::is_holding() && on_private_stack(is_due) {
         let publish = || _ = super::call(Call::Publish).expect("a publication is never refused");
-        holding_handlers(|| interrupts::holding_others(publish));
+        interrupts::holding_others(publish);
     }
 }
 

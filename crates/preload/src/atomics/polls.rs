@@ -79,7 +79,9 @@ fn is_poll(body: &[Instruction], rests: impl Fn(&Instruction) -> bool) -> bool {
     let is_bare = || {
         let (last, others) = body.split_last().expect("it ends with its branch");
         let is_straight = others.iter().all(|instruction| instruction.flow_control() == FlowControl::Next);
-        is_straight && last.flow_control() == FlowControl::ConditionalBranch && !carries_state(&steps, written.clone(), 1)
+        is_straight
+            && last.flow_control() == FlowControl::ConditionalBranch
+            && !carries_state(&steps, written.clone(), 1)
     };
     let waits = || body.iter().any(is_sign_of_waiting) && !carries_state(&steps, written.clone(), TURNS);
     loads && may_end && !is_update && (waits() || is_bare())
@@ -93,8 +95,10 @@ fn is_sign_of_waiting(instruction: &Instruction) -> bool {
 }
 
 fn tries_lock(instruction: &Instruction) -> bool {
-    instruction.op0_kind() == OpKind::Memory && (instruction.mnemonic() == Mnemonic::Xchg || instruction.has_lock_prefix()
-        && matches!(instruction.mnemonic(), Mnemonic::Bts | Mnemonic::Cmpxchg))
+    instruction.op0_kind() == OpKind::Memory
+        && (instruction.mnemonic() == Mnemonic::Xchg
+            || instruction.has_lock_prefix()
+                && matches!(instruction.mnemonic(), Mnemonic::Bts | Mnemonic::Cmpxchg))
 }
 
 /// Whether nothing that a loop loads, but for its swap, goes to a register.

@@ -37,6 +37,11 @@ interposers! {
         => handing(|| real(path, entries, filter, order));
     fn [glob, glob64](pattern: Text, flags: c_int, on_error: Pointer, found: Pointer) -> c_int as real
         => handing(|| real(pattern, flags, on_error, found));
+    fn [scandirat, scandirat64](folder: c_int, path: Text, entries: Pointer, filter: Pointer, order: Pointer) -> c_int as real
+        => handing(|| real(folder, path, entries, filter, order));
+    fn [_obstack_begin](pool: Pointer, size: c_int, alignment: c_int, allocate: Pointer, free: Pointer) -> c_int as real
+        => handing(|| real(pool, size, alignment, allocate, free));
+    fn [_obstack_newchunk](pool: Pointer, length: c_int) as real => handing(|| real(pool, length));
     fn [tsearch](key: Pointer, root: Pointer, order: Pointer) -> Pointer as real => handing(|| real(key, root, order));
     fn [hcreate_r](entries: usize, table: Pointer) -> c_int as real => handing(|| real(entries, table));
     /// libc's own table is among its private globals.

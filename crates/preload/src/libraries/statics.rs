@@ -6,7 +6,7 @@
 use crate::base::context::{Solo, in_program};
 use crate::base::interposers::interposers;
 use crate::heap;
-use libc::{c_char, c_double, c_int, c_long, group, hostent, lconv, passwd, time_t, tm};
+use libc::{addrinfo, c_char, c_double, c_int, c_long, group, hostent, lconv, passwd, time_t, tm};
 use lockclock::runtime;
 use std::collections::BTreeMap;
 use std::ffi::CStr;
@@ -159,7 +159,34 @@ unsafe fn copied<T: Outcome>(function: unsafe extern "C" fn(usize) -> *mut T, ar
     copy as _
 }
 
+/// A copy of a list of addresses in the shared heap, in the blocks that `freeaddrinfo` expects. Looking names up allocates much
+/// that libc keeps, so that is not itself done there.
+///
+/// # Safety
+/// It must be null, or such a list.
+unsafe fn copied_addresses(list: *const addrinfo) -> *mut addrinfo {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let Some(&entry) = list.as_ref() else { return std::ptr::null_mut() };
+        let words = (size_of::<addrinfo>() + entry.ai_addrlen as usize).div_ceil(size_of::<u64>());
+        let copy = heap::copy_of(&vec![0_u64; words]).cast::<addrinfo>();
+        let ai_addr = copy.add(1).cast::<libc::sockaddr>();
+        ai_addr.cast::<u8>().copy_from(entry.ai_addr.cast(), entry.ai_addrlen as usize);
+        let ai_canonname =
+            if entry.ai_canonname.is_null() { entry.ai_canonname } else { libc::strdup(entry.ai_canonname) };
+        copy.write(addrinfo { ai_addr, ai_canonname, ai_next: copied_addresses(entry.ai_next), ..entry });
+        copy
+    }
+}
+
 interposers! {
+    fn [getaddrinfo](host: usize, service: usize, hints: usize, found: *mut *mut addrinfo) -> c_int as real where in_program() => {
+        let error = real(host, service, hints, found);
+        if error == 0 {
+            libc::freeaddrinfo(found.replace(copied_addresses(*found)));
+        }
+        error
+    };
     fn [gmtime, localtime, getdate](time: usize) -> *mut tm as real where in_program() => copied(real, time);
     fn [asctime, ctime](time: usize) -> *mut TimeText as real where in_program() => copied(real, time);
     fn [localeconv](unused: usize) -> *mut lconv as real where in_program() => copied(real, unused);

@@ -14,6 +14,7 @@ use crate::trap::dispatch;
 use libc::{c_int, c_void};
 use lockclock::runtime;
 use lockclock_memory::{PAGE_SIZE, PageBytes};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use rustix::net::{SendFlags, send};
@@ -24,6 +25,9 @@ use std::sync::OnceLock;
 
 /// More than any encoded [`Request`].
 const REQUEST_BYTES: usize = 16;
+
+/// As long as a job waits before it reports any other deadlock.
+const LONGEST_SLEEP: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
 
 /// What a child says to its parent, over a socket that keeps messages apart.
 #[derive(Serialize, Deserialize)]
@@ -60,9 +64,9 @@ pub fn begin(parent: OwnedFd, shared: Vec<Range<usize>>) {
 }
 
 /// Answers a child until it has called `exec`, and stops the job if it goes elsewhere.
-pub fn serve(child: &OwnedFd) {
+pub fn serve(child: &OwnedFd, process: libc::pid_t) {
     let (mut message, mut tried_exec) = ([0; REQUEST_BYTES], false);
-    while let Ok(length @ 1..) = retry_on_intr(|| rustix::io::read(child, &mut message)) {
+    while let Ok(length @ 1..) = await_request(child, process, &mut message) {
         match postcard::from_bytes(&message[..length]).expect("the same library wrote it") {
             Request::Page(address) => {
                 // SAFETY: the child asks only for shared pages, which can always be read.
@@ -77,6 +81,19 @@ pub fn serve(child: &OwnedFd) {
     if !tried_exec {
         refuse_fork();
     }
+}
+
+/// A child that sleeps for long, as in opening a named pipe or filling a pipe, may be waiting for its parent to return from `fork`.
+fn await_request(child: &OwnedFd, process: libc::pid_t, message: &mut [u8]) -> rustix::io::Result<usize> {
+    let is_asleep = || {
+        std::fs::read_to_string(format!("/proc/{process}/status")).is_ok_and(|it| it.contains("State:\tS"))
+    };
+    while retry_on_intr(|| poll(&mut [PollFd::new(child, PollFlags::IN)], Some(&LONGEST_SLEEP)))? == 0 {
+        if is_asleep() {
+            refuse_fork();
+        }
+    }
+    retry_on_intr(|| rustix::io::read(child, &mut *message))
 }
 
 extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: &mut libc::ucontext_t) {

@@ -79,7 +79,7 @@ fn fork_and_serve() -> Result<pid_t, c_int> {
     let error = std::io::Error::last_os_error();
     drop(FOR_CHILD.take());
     if child > 0 {
-        child::serve(&to_child);
+        child::serve(&to_child, child);
     }
     if child < 0 { Err(error.raw_os_error().unwrap_or(libc::EAGAIN)) } else { Ok(child) }
 }

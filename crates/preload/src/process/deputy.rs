@@ -4,10 +4,10 @@
 //! lock that a caller takes on a stream or a unit is an ordinary lock, held by a thread. One more thread receives
 //! the requests and deals them out.
 
-use crate::base::context::IS_DEPUTY;
+use crate::base::context::{IS_DEPUTY, MAIN, me};
 use crate::remote::pieces::{Kind, Line};
 use crate::remote::{self, INTERRUPT, descriptors};
-use crate::trap::dispatch;
+use crate::trap::{dispatch, strays};
 use lockclock::next;
 use lockclock::runtime::{self, mail};
 use lockclock_protocol::wire::{Mail, Peer};
@@ -37,6 +37,9 @@ pub fn is_any_busy() -> bool {
 /// Begins to take RPCs. The caller must have all signals blocked, so that none goes to these threads.
 pub fn start() {
     spawn(deal_requests);
+    if me() == MAIN {
+        spawn(|| strays::watch());
+    }
 }
 
 fn spawn(work: impl FnOnce() + Send + 'static) {
@@ -55,8 +58,13 @@ fn deal_requests() {
         let (caller, mail) = mail::next_request();
         let Mail::Request(bytes) = mail else {
             deputies.remove(&caller.worker).inspect(Deputy::interrupt);
+            strays::forget(caller.worker);
             continue;
         };
+        if Kind::of(&bytes) == Kind::Note {
+            strays::receive(caller, &bytes);
+            continue;
+        }
         let deputy = deputies.entry(caller.worker).or_insert_with(|| Deputy::hire(caller));
         match Kind::of(&bytes) {
             Kind::Interrupt => deputy.interrupt(),

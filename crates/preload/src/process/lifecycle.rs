@@ -11,7 +11,7 @@ use crate::remote::descriptors;
 use crate::services::{mappings, streams};
 use crate::threads::creation::{self, Launch};
 use crate::threads::{handles, join};
-use crate::trap::dispatch;
+use crate::trap::{dispatch, strays};
 use crate::{duties, heap, restart, synchronisation};
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock::interpose::IS_STAGED_BELOW;
@@ -97,6 +97,7 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
         surroundings.restore();
     }
     launch.blocked.block();
+    strays::greet();
     checkpoint::start();
     entry.write(Entry {
         routine: launch.routine,

@@ -16,12 +16,12 @@ pub mod pieces;
 pub mod renumbering;
 pub mod vacancies;
 
-pub use caller::{forget_nodes, located, suppose_at};
+pub use caller::{forget_nodes, locate, located, suppose_at};
 
 use crate::base::context::me;
 use crate::base::signal_set::Signals;
 use crate::synchronisation;
-use caller::{Caller, locate};
+use caller::Caller;
 use libc::c_int;
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;

@@ -19,10 +19,13 @@ pub enum Kind {
     Acknowledgement,
     /// The caller wants its RPC to stop sleeping. It is not answered.
     Interrupt,
+    /// It is no part of an RPC, and is not for a deputy.
+    Note,
 }
 
 impl Kind {
-    const ALL: [Self; 5] = [Self::Part, Self::Paced, Self::Last, Self::Acknowledgement, Self::Interrupt];
+    const ALL: [Self; 6] =
+        [Self::Part, Self::Paced, Self::Last, Self::Acknowledgement, Self::Interrupt, Self::Note];
 
     pub fn of(mail: &[u8]) -> Self {
         Self::ALL[usize::from(*mail.last().expect("the same library wrote it"))]

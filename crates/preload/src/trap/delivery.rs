@@ -52,11 +52,12 @@ pub fn send_to(thread: WorkerId, sent: Sent) {
 }
 
 fn deliver(thread: WorkerId, sent: Sent) {
-    let to_thread = |(sent, disposition): (Sent, Disposition)| {
-        disposition.adopt();
-        sent.deliver(Some(programs_thread()));
-    };
-    remote::try_ask(thread, to_thread, (sent, Disposition::of(sent.signal)));
+    remote::try_ask(thread, deliver_here, (sent, Disposition::of(sent.signal)));
+}
+
+pub(super) fn deliver_here((sent, disposition): (Sent, Disposition)) {
+    disposition.adopt();
+    sent.deliver(Some(programs_thread()));
 }
 
 /// In `main`'s process: makes a signal pending for the program. True if it still is, and `main` will not take it.
@@ -67,7 +68,7 @@ fn make_pending((sent, disposition): (Sent, Disposition)) -> bool {
 }
 
 /// Whether the program's thread in this process would take a signal now. If it has ended, it would not.
-fn accepts(signal: c_int) -> bool {
+pub(super) fn accepts(signal: c_int) -> bool {
     look_again_for(Signals(0).with(signal));
     if Signals(AWAITED.load(SeqCst)).has(signal) {
         return true;
@@ -81,14 +82,17 @@ fn accepts(signal: c_int) -> bool {
 
 /// Takes one of these from those that are pending for the whole program.
 fn take_one(wanted: Signals) -> Option<Sent> {
+    remote::try_ask(MAIN, take_here, wanted)?
+}
+
+pub(super) fn take_here(wanted: Signals) -> Option<Sent> {
     // SAFETY: all three are whole, and zeroes are valid information and no time.
-    let take = |wanted: Signals| unsafe {
+    unsafe {
         let mut info: libc::siginfo_t = std::mem::zeroed();
         let signal = libc::sigtimedwait(&wanted.into(), &mut info, &std::mem::zeroed());
         let value = (info.si_code == libc::SI_QUEUE).then(|| info.si_value().sival_ptr.addr());
         if signal > 0 { Some(Sent { signal, value }) } else { None }
-    };
-    remote::try_ask(MAIN, take, wanted)?
+    }
 }
 
 /// Does a `kill` or `sigqueue` that is meant for the program itself. Any thread's process stands for the whole.

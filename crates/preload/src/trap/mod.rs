@@ -13,3 +13,4 @@ pub mod pointers;
 mod polling;
 pub mod record_locks;
 pub mod sequel;
+pub mod strays;

@@ -81,17 +81,22 @@ impl Object {
     }
 }
 
-/// The constructors of libraries that were loaded in this order, each library's after those of all that it needs.
+/// The constructors of libraries that were loaded in this order. As in the loader, the last library comes first, but each after
+/// all that it needs.
 pub fn constructors_in_order(mut libraries: Vec<(&Object, &Withheld)>) -> Vec<Constructor> {
-    let mut ordered = Vec::new();
-    while !libraries.is_empty() {
-        let is_ready = |(library, _): &(&Object, _)| {
-            library.needed().all(|name| libraries.iter().all(|(other, _)| other.link_name() != name))
-        };
-        // Libraries may need each other in a circle.
-        let next = libraries.iter().rposition(is_ready).unwrap_or(libraries.len() - 1);
-        let (library, withheld) = libraries.remove(next);
+    fn take(index: usize, left: &mut Vec<(&Object, &Withheld)>, ordered: &mut Vec<Constructor>) {
+        // It leaves the list first, since libraries may need each other in a circle.
+        let (library, withheld) = left.remove(index);
+        for name in library.needed() {
+            if let Some(needed) = left.iter().position(|(other, _)| other.link_name() == name) {
+                take(needed, left, ordered);
+            }
+        }
         ordered.extend(library.constructors_of(withheld));
+    }
+    let mut ordered = Vec::new();
+    while let Some(last) = libraries.len().checked_sub(1) {
+        take(last, &mut libraries, &mut ordered);
     }
     ordered
 }

@@ -11,7 +11,7 @@ use crate::base::signal_set::Signals;
 use crate::base::{actions, image, signals};
 use crate::restart::{CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, connect, files, is_active};
 use crate::restart::{inherited, termination};
-use crate::trap::dispatch;
+use crate::trap::{dispatch, strays};
 use crate::{atomics, remote};
 use descriptors::Descriptors;
 use libc::{c_int, siginfo_t, ucontext_t};
@@ -142,6 +142,8 @@ fn prepare() {
         files::tell_of_readers();
         if is_rank() {
             threads::release();
+        } else {
+            strays::greet();
         }
     });
 }

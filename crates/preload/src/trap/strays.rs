@@ -1,0 +1,93 @@
+//! A signal from outside, or from a timer, that `main` has blocked or has not stayed for. Any thread that has it unblocked is to take it.
+//!
+//! It is pending in `main`'s process, and no thread of the program knows of it. So a thread of the runtime's looks there now and
+//! then. That can make no call, and so no RPC: it offers the signal by notes, which nobody waits for.
+//!
+//! Why it is safe. The signal stays pending until a thread has said that it accepts it, and only one can take it from there.
+
+use super::delivery;
+use crate::base::context::{MAIN, ProcessWide, me};
+use crate::base::dispositions::Disposition;
+use crate::base::signal_set::{SIGNALS, Signals};
+use crate::base::signals::Sent;
+use crate::remote;
+use crate::remote::pieces::Kind;
+use lockclock::runtime::{self, Deadline, mail};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::wire::{Mail, Peer};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+enum Note {
+    /// To `main`: the sender is a thread, and this is its node.
+    Here,
+    Pending(Signals),
+    Accepted(Signals),
+    Taken(Sent, Disposition),
+}
+
+/// In `main`'s process: the other threads.
+static THREADS: ProcessWide<BTreeMap<WorkerId, Peer>> = ProcessWide::new(BTreeMap::new());
+
+fn send(to: Peer, note: &Note) {
+    mail::send(to, Mail::Request(Kind::Note.with(postcard::to_stdvec(note).expect("a note can be encoded"))));
+}
+
+/// To be called by a thread as it begins, and whenever it has moved.
+pub fn greet() {
+    if me() != MAIN {
+        runtime::privately(|| remote::locate(MAIN).inspect(|&main| send(main, &Note::Here)));
+    }
+}
+
+pub fn forget(thread: WorkerId) {
+    THREADS.with(|threads| threads.remove(&thread));
+}
+
+/// For the thread that deals requests out.
+pub fn receive(from: Peer, mail: &[u8]) {
+    match postcard::from_bytes(mail).expect("the same library wrote it") {
+        Note::Here => _ = THREADS.with(|threads| threads.insert(from.worker, from)),
+        Note::Pending(pending) => {
+            let accepted = SIGNALS
+                .filter(|&it| pending.has(it) && delivery::accepts(it))
+                .fold(Signals(0), Signals::with);
+            if accepted.0 != 0 {
+                send(from, &Note::Accepted(accepted));
+            }
+        }
+        Note::Accepted(accepted) => {
+            while let Some(sent) = delivery::take_here(accepted) {
+                send(from, &Note::Taken(sent, Disposition::of(sent.signal)));
+            }
+        }
+        Note::Taken(sent, disposition) => delivery::deliver_here((sent, disposition)),
+    }
+}
+
+/// The life of the thread that looks, which has every signal blocked. One that nobody takes is offered less and less often.
+pub fn watch() -> ! {
+    let mut ages = [0_u32; u64::BITS as usize];
+    loop {
+        Deadline::after(BETWEEN_LOOKS).sleep();
+        let (pending, mut due) = (Signals::pending(), Signals(0));
+        for (signal, age) in SIGNALS.zip(&mut ages) {
+            let is_handled = || runtime::action_of(signal).sa_sigaction > libc::SIG_IGN;
+            *age = if pending.has(signal) && is_handled() { age.wrapping_add(1) } else { 0 };
+            // At its first sight `main` may only have blocked it for a moment.
+            if *age > 1 && age.is_power_of_two() {
+                due = due.with(signal);
+            }
+        }
+        if due.0 != 0 {
+            THREADS
+                .with(|threads| Vec::from_iter(threads.values().copied()))
+                .into_iter()
+                .for_each(|to| send(to, &Note::Pending(due)));
+        }
+    }
+}
