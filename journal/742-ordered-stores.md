@@ -38,7 +38,7 @@ Each publication then takes two exchanges with every machine, so the cost grows 
 So it is turned on by a sign that costs only speed when it is wrong. A loop that carries nothing from one turn to the next can be ended only by another thread's store, and
 `atomics/polls.rs` finds those in the executable before the first thread starts. It wants a rest, a `pause` or a try of a lock in the loop, or else no branch but its last: without that, cycles that no run goes round twice
 were found in most of Debian's libraries that we tried. Libraries are not searched, since a large one often has such a loop that never runs. For those, and for loops of
-other shapes, stores are ordered once a thread has been seen to spin, to yield, or to try a spin lock in vain eight times. What was stored before that moment can still be seen out of order.
+other shapes, stores are ordered once a thread has been seen to spin twice, or to yield or try a spin lock in vain eight times. What was stored before that moment can still be seen out of order.
 
 ## What is left
 

@@ -192,7 +192,7 @@ fn an_atomic_in_an_inner_loop_is_named_with_its_line() {
 #[test]
 fn a_program_that_polls_has_its_stores_seen_in_order() {
     let program = Program::new("atomics/released.c");
-    for story in ["flag", "spin-lock", "two-readers"] {
+    for story in ["flag", "spin-lock"] {
         program.compare("", story).success();
     }
     program
@@ -211,4 +211,10 @@ fn a_move_that_a_fence_follows_is_seen_after_earlier_stores_though_others_are_no
 #[test]
 fn atomics_are_found_in_code_that_is_mixed_with_data_and_the_data_is_left_alone() {
     Program::new("atomics/handwritten.c").compare("", "").success();
+}
+
+#[test]
+fn all_readers_see_sequentially_consistent_stores_in_one_order() {
+    let Program { sandbox, .. } = Program::new("atomics/two_readers.c");
+    sandbox.shell("LOCKCLOCK_STORES=unordered ./lockclock run --nodes 4 -- ./two_readers").finish().success();
 }

@@ -32,10 +32,11 @@ pub use sites::Found;
 use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
 use crate::base::{commons, layout, single_thread};
+use crate::heap;
 use crate::services::thread_locals;
 use crate::synchronisation::{self, insist, locked};
 use execute::{Effect, Registers};
-use iced_x86::Instruction;
+use iced_x86::{Instruction, Mnemonic};
 use libc::{REG_RIP, ucontext_t};
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -89,7 +90,11 @@ fn store(instruction: &Instruction, context: &mut ucontext_t) {
     }
     runtime::holding_handlers(|| {
         order_writes();
-        locked(lock_of(word), store);
+        insist(Call::Lock(lock_of(word)));
+        store();
+        if !show_at_once(&[Call::UnlockOwn(lock_of(word)), Call::Publish]) {
+            insist(Call::UnlockOwn(lock_of(word)));
+        }
     });
 }
 
@@ -161,6 +166,7 @@ fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Regi
     let mut execute = || unsafe { registers.execute(instruction, word) };
     let effect = if claims_a_slot { locked(lock_of(word), execute) } else { execute() };
     let has_spun = spinning::has_tried_in_vain(instruction.ip(), word, effect);
+    let is_store = instruction.mnemonic() == Mnemonic::Xchg && effect != Effect::Unchanged;
     let is_worth_keeping = match effect {
         // A thread that keeps failing is waiting for another to change the word.
         Effect::Failed => previous != Some(Effect::Failed),
@@ -170,12 +176,17 @@ fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Regi
     };
     if is_worth_keeping && spinning::is_watched() && kept::is_possible() {
         if effect == Effect::Seized && !is_in_run {
+            if is_store {
+                show_at_once(&[Call::Publish]);
+            }
             publish();
         }
         kept::keep(lock, effect);
     } else {
         runs::time_ending(|| {
-            if !runs::end_if_unordered() {
+            if !(runs::end_if_unordered()
+                || is_store && show_at_once(&[Call::UnlockOwn(lock), Call::Publish]))
+            {
                 insist(Call::UnlockOwn(lock));
             }
             publish();
@@ -187,6 +198,18 @@ fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Regi
     if is_in_run {
         runs::begin_gap(instruction.ip());
     }
+}
+
+/// Makes the calls that pass a store on while all other threads stand still. Otherwise two that read two words by plain loads could
+/// see their stores in opposite orders. False if it has made none, since the job could outlive the caller.
+fn show_at_once(calls: &[Call]) -> bool {
+    let may_hold = !runtime::welcome().job.outlives_workers();
+    if may_hold {
+        calls.iter().for_each(heap::before);
+        let make = |call: &Call| _ = runtime::call(call.clone()).expect("the word's lock is held");
+        runtime::interrupts::holding_others(|| calls.iter().for_each(make));
+    }
+    may_hold
 }
 
 /// Publishes, and runs `work` under the lock of a shared word. Handlers use atomics too, so none runs meanwhile.

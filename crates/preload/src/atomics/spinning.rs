@@ -42,7 +42,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const SIGHTINGS: u32 = 200;
 /// A thread is polling if it comes to a fence so often in a row, with the same registers and the same top of its stack.
 const FENCES_OF_A_POLL: u32 = 4;
-/// It is also polling if so many tries of a spin lock have failed in a row, or if it has been found spinning or yielding so often.
+/// It is also polling if so many tries of a spin lock have failed in a row, or if it has been found yielding so often.
 const VAIN_TRIES: u32 = 8;
 type TopOfStack = [u64; 32];
 /// With the value `first`, the user's word that each writer flushes before it stores a flag that another polls.
@@ -55,6 +55,8 @@ static IS_POLLING: Flag = Flag::new();
 static SAME_FENCES: AtomicU32 = AtomicU32::new(0);
 /// The ticks since it last synchronised, or passed on its writes.
 static QUIET_TICKS: AtomicU32 = AtomicU32::new(0);
+/// How often a tick has ever found it getting nowhere. Once may be chance.
+static STANDSTILLS: AtomicU32 = AtomicU32::new(0);
 static STATE_AT_FENCE: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
@@ -213,6 +215,9 @@ extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
         refresh();
         IS_POLLING.set(true);
         note_spin(site);
+        if STANDSTILLS.fetch_add(1, Relaxed) > 0 {
+            ordering::note_polling();
+        }
     }
 }
 

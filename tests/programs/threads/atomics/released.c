@@ -68,29 +68,10 @@ static void *count_under_a_spin_lock(void *unused) {
     return unused;
 }
 
-/* Two threads each make a store, and two others load both, in opposite orders. They must agree on which came first. */
-static void *store_or_compare(void *argument) {
-    static int saw_own_first[2];
-    long me = (long)argument, own = me % 2;
-    for (long round = 1; me < 4 && round <= 4 * ROUNDS; round++) {
-        if (me >= 2) (void)atomic_load(&flags[!own].value);
-        pthread_barrier_wait(&barrier);
-        if (me < 2) flags[own].value = round;
-        else {
-            while (flags[own].value != round) continue;
-            saw_own_first[own] = flags[!own].value != round;
-        }
-        pthread_barrier_wait(&barrier);
-        CHECK(me > 0 || !saw_own_first[0] || !saw_own_first[1]);
-    }
-    return NULL;
-}
-
 int main(int count, char **arguments) {
     CHECK(count == 2 && (flags = calloc(ROUNDS, sizeof *flags)) && (data = calloc(2 * WORDS, sizeof *data)));
     if (!strcmp(arguments[1], "flag")) hand_over_by_a_flag();
     if (!strcmp(arguments[1], "move-and-fence")) pthread_barrier_init(&barrier, NULL, 2), team(fill_or_check);
-    if (!strcmp(arguments[1], "two-readers")) pthread_barrier_init(&barrier, NULL, 4), team(store_or_compare);
     if (!strcmp(arguments[1], "spin-lock")) {
         team(count_under_a_spin_lock);
         for (int cell = 0; cell < CELLS; cell++) CHECK(data[cell * WORDS / CELLS] == TEAM * ROUNDS);
