@@ -13,6 +13,7 @@
 #include <sys/resource.h>
 #include <sys/select.h>
 #include <sys/sem.h>
+#include <sys/signalfd.h>
 #include <sys/stat.h>
 #include <sys/time.h>
 #include <sys/times.h>
@@ -220,6 +221,27 @@ static void blocked_signal(void) { stray_signal(1); }
 
 static void late_signal(void) { stray_signal(0); }
 
+static void *read_signals(void *wanted) {
+    struct signalfd_siginfo taken;
+    int file = signalfd(-1, wanted, 0);
+    pthread_barrier_wait(&barrier);
+    for (int i = 0; i < 2; i++) {
+        CHECK(read(file, &taken, sizeof taken) > 0);
+        printf("signal %d\n", taken.ssi_signo);
+    }
+    return NULL;
+}
+
+static void signal_file(void) {
+    sigset_t wanted;
+    CHECK(sigemptyset(&wanted) == 0 && sigaddset(&wanted, SIGALRM) == 0 && sigaddset(&wanted, SIGUSR1) == 0);
+    CHECK(pthread_sigmask(SIG_BLOCK, &wanted, NULL) == 0);
+    pthread_t reader = start(read_signals, &wanted);
+    pthread_barrier_wait(&barrier);
+    CHECK(kill(getpid(), SIGUSR1) == 0 && alarm(1) == 0);
+    finish(reader);
+}
+
 static void waiting_child(void) {
     CHECK(mkfifo("pipe", 0600) == 0);
     if (fork() == 0) _exit(open("pipe", O_RDONLY) < 0 || execl("/bin/true", "true", NULL));
@@ -236,5 +258,5 @@ int main(int count, char **arguments) {
     CHECK(count == 2 && pthread_barrier_init(&barrier, NULL, 2) == 0);
     STORY(timers), STORY(processor_time), STORY(limits), STORY(generators), STORY(results), STORY(any_child);
     STORY(named_semaphores), STORY(small_calls), STORY(own_root), STORY(allocations), STORY(blocked_signal);
-    STORY(late_signal), STORY(waiting_child);
+    STORY(late_signal), STORY(waiting_child), STORY(signal_file);
 }

@@ -71,3 +71,8 @@ fn a_signal_that_main_has_blocked_or_not_stayed_for_goes_to_another_thread() {
 fn a_child_that_waits_for_its_parent_before_exec_stops_the_job() {
     Program::new("one_process.c").is_stopped("waiting_child", "its child waited for something first");
 }
+
+#[test]
+fn a_threads_signalfd_shows_the_signals_that_are_sent_to_the_program() {
+    Program::new("one_process.c").compare("", "signal_file").success();
+}

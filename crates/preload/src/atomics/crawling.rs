@@ -1,5 +1,6 @@
 //! Names an atomic instruction in an inner loop. That makes a job thousands of times slower, so that it looks hung.
 
+use super::execute::Effect;
 use super::spinning::place_of;
 use crate::base::commons::{Place, Record};
 use crate::base::context::{Solo, me};
@@ -26,10 +27,12 @@ struct Spell {
 
 static LATEST: Solo<Spell> = Solo::new();
 
-/// Runs the work of the instruction at `site`.
-pub fn time(site: usize, work: impl FnOnce()) {
+/// Runs the work of the instruction at `site`. One that only finds a lock taken is a wait, and does not count.
+pub fn time(site: usize, work: impl FnOnce() -> Effect) {
     let began = clock::now();
-    work();
+    if work() == Effect::Unchanged {
+        return;
+    }
     let Some(worst) = LATEST.with(|spell| spell.add(site, began, clock::now())) else { return };
     if !HAS_WARNED.glance_at(|&has| has) && !HAS_WARNED.with(|has| std::mem::replace(has, true)) {
         runtime::warn(format_args!(

@@ -136,7 +136,12 @@ fn lock_around(word: usize) -> LockId {
     LockId(Address((word / NEIGHBOURHOOD * NEIGHBOURHOOD + 3) as u64))
 }
 
-fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Registers, word: usize) {
+fn perform_on_shared(
+    instruction: &Instruction,
+    kind: Kind,
+    registers: &mut Registers,
+    word: usize,
+) -> Effect {
     runs::end_gap();
     let is_in_run = kind == Kind::FloatingUpdate && runs::have_one_lock();
     let claims_a_slot = registers.claims_a_slot(instruction) && !runs::have_one_lock();
@@ -198,6 +203,7 @@ fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Regi
     if is_in_run {
         runs::begin_gap(instruction.ip());
     }
+    effect
 }
 
 /// Makes the calls that pass a store on while all other threads stand still. Otherwise two that read two words by plain loads could

@@ -20,12 +20,15 @@ use crate::base::context::{MAIN, in_program, me};
 use crate::base::interposers::routed;
 use crate::base::stop;
 use crate::remote::{self, Carried, mapped};
+use crate::services::streams;
 use crate::trap::place;
 use libc::c_int;
 use library::{Function, Reference, function, procedures};
 use lockclock::runtime;
 use parameters::{Block, Form, Parameters, Results, Statement};
 use std::ptr::from_mut;
+
+const INPUT_UNIT: c_int = 5;
 
 fn standard_index(unit: c_int) -> Option<usize> {
     [0, 6].iter().position(|&standard| standard == unit)
@@ -63,12 +66,15 @@ fn ask<A: Carried, R: Carried>(work: fn(A) -> Option<R>, argument: A) -> R {
     })
 }
 
+fn descriptor_of(unit: c_int) -> c_int {
+    let unit = [Some(unit as u64), None, None, None];
+    ask(run_intrinsic, (function!(_gfortran_fnum_i4).reference(), unit)).0 as c_int
+}
+
 /// To be called before a statement on this unit is made in `main`.
 fn refuse_if_mapped(unit: c_int, may_write: bool) {
     if mapped::are_any() {
-        let unit = [Some(unit as u64), None, None, None];
-        let (descriptor, _) = ask(run_intrinsic, (function!(_gfortran_fnum_i4).reference(), unit));
-        mapped::refuse_deputy(descriptor as c_int, may_write, "main's Fortran unit");
+        mapped::refuse_deputy(descriptor_of(unit), may_write, "main's Fortran unit");
     }
 }
 
@@ -93,6 +99,10 @@ fn execute(statement: Statement) {
         refuse_if_mapped(unit, true);
     } else if matches!(form, Form::Open | Form::Inquire) {
         place::tell_or_stop();
+    }
+    // No trap sees the deputy's seek.
+    if unit == INPUT_UNIT && statement.function.0.name() == c"_gfortran_st_rewind" {
+        streams::before_seek(descriptor_of(unit), 0, libc::SEEK_SET);
     }
     statement.store(ask(run_statement, (statement.function.reference(), statement.copy())));
 }

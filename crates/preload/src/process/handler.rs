@@ -10,6 +10,7 @@ use super::checkpoint::rank;
 use super::{child, children, masks, stubs, timers, usage};
 use crate::atomics::{self, spinning};
 use crate::base::context::{is_alone, is_child, is_rank, me};
+use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{rights, stop};
 use crate::libraries::loader;
@@ -20,7 +21,7 @@ use crate::stdlib::clocks;
 use crate::synchronisation;
 use crate::trap::dispatch::is_watched;
 use crate::trap::sequel::Sequel;
-use crate::trap::{attachments, channels, delivery, forward, numbers, pointers, record_locks};
+use crate::trap::{attachments, channels, delivery, forward, numbers, pointers, record_locks, strays};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, ucontext_t};
 use lockclock::runtime;
 
@@ -175,6 +176,10 @@ fn emulate(call: SystemCall) -> Emulated {
         | SYS_getsid
         | SYS_sched_getaffinity
         | SYS_sched_setaffinity => delivery::make_on_own_process(call),
+        SYS_signalfd | SYS_signalfd4 => {
+            strays::note_reader(Signals(call.words::<1>(1)?[0]));
+            None
+        }
         SYS_rt_sigtimedwait => delivery::wait_in_main(call),
         SYS_wait4 | SYS_waitid => children::wait(call).inspect(|&result| {
             // The child may have written to a mapped file. A `wait4` that finds none ended gives 0.

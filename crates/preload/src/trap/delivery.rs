@@ -7,7 +7,7 @@
 //! So either the offer finds it unblocked, or it finds the signal.
 
 use super::forwarded::Forwarded;
-use crate::base::context::{MAIN, in_program, is_alone, me};
+use crate::base::context::{Flag, MAIN, in_program, is_alone, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::signals::{self, Sent, mains_process, own_process, own_thread, programs_thread, raise};
@@ -28,6 +28,7 @@ static MAY_BE_PENDING: AtomicU64 = AtomicU64::new(0);
 
 /// Those that this thread is about to wait for in `sigsuspend`. It accepts them already, since it has looked for the last time.
 static AWAITED: AtomicU64 = AtomicU64::new(0);
+static MAY_READ: Flag = Flag::new();
 
 /// Says which those are, until the thread next changes its mask or returns from a handler.
 pub fn await_only(signals: Signals) {
@@ -57,7 +58,27 @@ fn deliver(thread: WorkerId, sent: Sent) {
 
 pub(super) fn deliver_here((sent, disposition): (Sent, Disposition)) {
     disposition.adopt();
-    sent.deliver(Some(programs_thread()));
+    // A deputy may be the one to read the `signalfd`, and sees only what is pending for the whole process.
+    sent.deliver(if is_read_here(sent.signal) { None } else { Some(programs_thread()) });
+}
+
+/// To be told when a thread other than `main` makes a `signalfd`.
+pub(super) fn note_reader() {
+    MAY_READ.set(true);
+}
+
+/// Whether this process has one open for the signal.
+fn is_read_here(signal: c_int) -> bool {
+    let is_for_it = |entry: std::fs::DirEntry| {
+        // A descriptor may have been closed meanwhile.
+        let about = std::fs::read_to_string(entry.path()).unwrap_or_default();
+        mask_in(&about, "sigmask:").is_some_and(|mask| mask.has(signal))
+    };
+    MAY_READ.get() && std::fs::read_dir("/proc/self/fdinfo").into_iter().flatten().flatten().any(is_for_it)
+}
+
+fn mask_in(text: &str, label: &str) -> Option<Signals> {
+    text.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(label)?.trim(), 16).ok()).map(Signals)
 }
 
 /// In `main`'s process: makes a signal pending for the program. True if it still is, and `main` will not take it.
@@ -70,14 +91,12 @@ fn make_pending((sent, disposition): (Sent, Disposition)) -> bool {
 /// Whether the program's thread in this process would take a signal now. If it has ended, it would not.
 pub(super) fn accepts(signal: c_int) -> bool {
     look_again_for(Signals(0).with(signal));
-    if Signals(AWAITED.load(SeqCst)).has(signal) {
+    if Signals(AWAITED.load(SeqCst)).has(signal) || is_read_here(signal) {
         return true;
     }
     let status =
         std::fs::read_to_string(format!("/proc/self/task/{}/status", programs_thread())).unwrap_or_default();
-    let blocked =
-        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigBlk:")?.trim(), 16).ok());
-    blocked.is_some_and(|blocked| !Signals(blocked).has(signal))
+    mask_in(&status, "SigBlk:").is_some_and(|blocked| !blocked.has(signal))
 }
 
 /// Takes one of these from those that are pending for the whole program.

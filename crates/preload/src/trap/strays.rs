@@ -25,6 +25,8 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 enum Note {
     /// To `main`: the sender is a thread, and this is its node.
     Here,
+    /// To `main`: it has a `signalfd` for these.
+    Reads(Signals),
     Pending(Signals),
     Accepted(Signals),
     Taken(Sent, Disposition),
@@ -32,6 +34,9 @@ enum Note {
 
 /// In `main`'s process: the other threads.
 static THREADS: ProcessWide<BTreeMap<WorkerId, Peer>> = ProcessWide::new(BTreeMap::new());
+
+/// And what any of them has had a `signalfd` for, with those of which that is news.
+static READ: ProcessWide<(Signals, Signals)> = ProcessWide::new((Signals(0), Signals(0)));
 
 fn send(to: Peer, note: &Note) {
     mail::send(to, Mail::Request(Kind::Note.with(postcard::to_stdvec(note).expect("a note can be encoded"))));
@@ -44,6 +49,14 @@ pub fn greet() {
     }
 }
 
+/// To be told before the program makes a `signalfd` for these signals. It would show only what is pending in this process.
+pub fn note_reader(signals: Signals) {
+    if me() != MAIN {
+        delivery::note_reader();
+        runtime::privately(|| remote::locate(MAIN).inspect(|&main| send(main, &Note::Reads(signals))));
+    }
+}
+
 pub fn forget(thread: WorkerId) {
     THREADS.with(|threads| threads.remove(&thread));
 }
@@ -52,6 +65,9 @@ pub fn forget(thread: WorkerId) {
 pub fn receive(from: Peer, mail: &[u8]) {
     match postcard::from_bytes(mail).expect("the same library wrote it") {
         Note::Here => _ = THREADS.with(|threads| threads.insert(from.worker, from)),
+        Note::Reads(Signals(more)) => {
+            READ.with(|(all, news)| (all.0, news.0) = (all.0 | more, news.0 | more))
+        }
         Note::Pending(pending) => {
             let accepted = SIGNALS
                 .filter(|&it| pending.has(it) && delivery::accepts(it))
@@ -75,9 +91,14 @@ pub fn watch() -> ! {
     loop {
         Deadline::after(BETWEEN_LOOKS).sleep();
         let (pending, mut due) = (Signals::pending(), Signals(0));
+        let (read, news) = READ.with(|(all, news)| (*all, std::mem::replace(news, Signals(0))));
         for (signal, age) in SIGNALS.zip(&mut ages) {
             let is_handled = || runtime::action_of(signal).sa_sigaction > libc::SIG_IGN;
-            *age = if pending.has(signal) && is_handled() { age.wrapping_add(1) } else { 0 };
+            *age = if pending.has(signal) && !news.has(signal) && (read.has(signal) || is_handled()) {
+                age.wrapping_add(1)
+            } else {
+                0
+            };
             // At its first sight `main` may only have blocked it for a moment.
             if *age > 1 && age.is_power_of_two() {
                 due = due.with(signal);
