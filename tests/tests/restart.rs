@@ -72,6 +72,7 @@ fn a_job_goes_on_from_its_checkpoints_though_mains_machine_dies_twice() {
     kill_mains_machine(&await_status(&sandbox, "a restart", |it| it["restarts"] == 1));
     let said = assert_as_native(&sandbox, job, 3);
     assert!(said.contains("restart 2: ") && said.contains("going back to checkpoint"), "{said}");
+    assert!(!said.contains("its namespaces"), "{said}");
 }
 
 #[test]

@@ -70,8 +70,9 @@ fn tell(owner: WorkerId) -> Result<(), String> {
 fn take((folder, mask): (Option<CString>, libc::mode_t)) -> Result<(), String> {
     let is_there = || folder.is_none() || rustix::process::getcwd(Vec::new()).ok() == folder;
     // SAFETY: it takes no pointer, and parts this thread from nothing but the process's directory and mask.
-    if unsafe { libc::unshare(libc::CLONE_FS) } != 0 {
-        let error = std::io::Error::last_os_error();
+    let part = unsafe { SystemCall::new(libc::SYS_unshare, [libc::CLONE_FS as usize]) };
+    // The program's own `unshare` puts checkpoints off. This must not, since no deputy is in one.
+    if let Err(error) = part.make_raw() {
         let has_mask = |status: String| status.contains(&format!("Umask:\t{mask:04o}\n"));
         if is_there() && std::fs::read_to_string("/proc/self/status").is_ok_and(has_mask) {
             return Ok(());
