@@ -246,6 +246,20 @@ static void speaker(void) {
     CHECK(pthread_create(&thread, NULL, speak, NULL) == 0 && pthread_join(thread, NULL) == 0);
 }
 
+static void *use_mains_files(void *folder) {
+    CHECK(printf("ri") == 2 && faccessat(*(int *)folder, "relapses", F_OK, 0) == 0);
+    return NULL;
+}
+
+// The thread's calls are made in main's process.
+static void errands(void) {
+    pthread_t thread;
+    int folder = open(".", O_RDONLY);
+    CHECK(pthread_create(&thread, NULL, use_mains_files, &folder) == 0 && pthread_join(thread, NULL) == 0);
+    gate("one");
+    exit(puts("ght") < 0);
+}
+
 // Prints a megabyte at a time, and keeps the count in the length of a file.
 static void flood(void) {
     static char text[1 << 20];
@@ -273,7 +287,7 @@ int main(int argc, char **argv) {
         SCENE(asynchronous), SCENE(unheard_of),     SCENE(semaphore),    SCENE(long_calls),    SCENE(locales),
         SCENE(signal_thread), SCENE(pending_signal), SCENE(sealed_mapping), SCENE(vast_mappings),
         SCENE(raised_stack), SCENE(reader), SCENE(locked_folder), SCENE(descriptors), SCENE(processor_time),
-        SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood),
+        SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood), SCENE(errands),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

@@ -310,3 +310,8 @@ fn a_reader_that_waits_holds_the_program_back() {
     });
     Play { job, sandbox }.assert_right();
 }
+
+#[test]
+fn checkpoints_go_on_after_a_thread_has_used_mains_files() {
+    Play::start(OFTEN, "errands").go_back_to_a_checkpoint().assert_right();
+}

@@ -98,6 +98,8 @@ fn an_error_in_the_input_is_no_end_of_it() {
     assert!(job.finish().failure().contains("cannot read standard input"));
     let unreadable = remote_shell(&sandbox, &format!("./lockclock run {REMOTE} -- ./adder 0> /dev/null"));
     assert_eq!(unreadable.finish().status.code(), Some(3));
+    let restarting = sandbox.shell("./lockclock run --on-failure restart -- ./adder 0> /dev/null");
+    assert_eq!(restarting.finish().status.code(), Some(3));
     assert!(!sandbox.path("complete").exists());
 }
 

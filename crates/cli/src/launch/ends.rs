@@ -12,6 +12,8 @@ use std::time::SystemTime;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ends {
     pub input: Option<InputFile>,
+    /// Reading its input can only fail, as under `nohup`.
+    pub is_unreadable: bool,
     /// The names of what takes its output and its errors.
     outputs: Vec<OsString>,
     /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
@@ -25,7 +27,12 @@ impl Ends {
             .flat_map(fs::read_link)
             .map(Into::into)
             .collect();
-        Self { input: InputFile::own(), outputs, is_terminal: io::stdout().is_terminal() }
+        Self {
+            input: InputFile::own(),
+            is_unreadable: !super::stdin::is_readable(),
+            outputs,
+            is_terminal: io::stdout().is_terminal(),
+        }
     }
 
     pub fn outputs(&self) -> Vec<PathBuf> {
