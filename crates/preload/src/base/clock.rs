@@ -6,7 +6,7 @@
 //!
 //! The kernel's other clocks that count from its boot are all read as this one.
 
-use super::context::{MAIN, in_program, is_rank, me};
+use super::context::{MAIN, in_program, is_alone, is_rank, me};
 use super::system_call::SystemCall;
 use libc::{c_int, clockid_t, timespec};
 use lockclock::runtime;
@@ -149,10 +149,25 @@ impl SystemCall {
         if self.number == libc::SYS_timer_settime && self.names_processor_timer() {
             return None;
         }
-        let span = time_until(moment).max(Duration::from_nanos(1));
-        let times = [period, periods_part, span.as_secs(), span.subsec_nanos().into()];
+        // A span cannot say how many ticks have been missed, nor their phase. This kernel's own moment can.
+        let start = clock::now()
+            .checked_sub(on_own_clock(moment))
+            .filter(|_| [period, periods_part] != [0, 0] && self.names_own_timer())
+            .and_then(|lateness| clock::kernels().checked_sub(lateness));
+        let time = start.unwrap_or_else(|| time_until(moment)).max(Duration::from_nanos(1));
+        let flags = if start.is_some() { libc::TIMER_ABSTIME as usize } else { 0 };
+        let times = [period, periods_part, time.as_secs(), time.subsec_nanos().into()];
         // SAFETY: those are the words of an `itimerspec`, and they outlive the call.
-        Some(make(unsafe { self.with(1, 0).with(2, times.as_ptr().expose_provenance()) }))
+        Some(make(unsafe { self.with(1, flags).with(2, times.as_ptr().expose_provenance()) }))
+    }
+
+    /// Whether the timer that it sets is surely in this process.
+    fn names_own_timer(self) -> bool {
+        let mut times = [0_u64; 4];
+        let arguments = [self.arguments[0], times.as_mut_ptr().expose_provenance()];
+        // SAFETY: those are the words of an `itimerspec`.
+        let read = unsafe { Self::new(libc::SYS_timerfd_gettime, arguments) };
+        is_rank() || is_alone() || self.number == libc::SYS_timerfd_settime && read.make_raw().is_ok()
     }
 
     /// Whether its first argument is a timer of this process's that counts processor time. Those clocks have negative numbers there.

@@ -1,7 +1,7 @@
 //! What the program has changed of its user, its groups and its limits. Those are [settings](crate::services::settings) of
 //! the whole program. What it has left alone may differ between machines, and stays as it is on each.
 
-use super::context::{Flag, ProcessWide, is_alone};
+use super::context::{Flag, MAIN, ProcessWide, is_alone, me};
 use super::stop;
 use super::system_call::{Emulated, SystemCall};
 use libc::{c_int, gid_t, uid_t};
@@ -11,6 +11,8 @@ use std::io;
 
 /// More groups do not fit in a setting.
 const MAX_GROUPS: usize = 1024;
+/// A thread's descriptors have high numbers however few they are, so it follows a limit on those no lower than this.
+const LEAST_DESCRIPTORS: u64 = 1024;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rights {
@@ -124,6 +126,9 @@ impl Rights {
     /// Puts another thread's changes in force. A limit that this machine does not allow to be raised so far stays as it is.
     pub fn adopt(&self) {
         for (&resource, wanted) in &self.limits {
+            let least =
+                if resource == libc::RLIMIT_NOFILE as usize && me() != MAIN { LEAST_DESCRIPTORS } else { 0 };
+            let wanted = &wanted.map(|wanted| wanted.max(least));
             let allowed = wanted.map(|wanted| wanted.min(limit(resource)[1]));
             let set = |limit: &[u64; 2]| {
                 let arguments = [resource, limit.as_ptr().expose_provenance()];

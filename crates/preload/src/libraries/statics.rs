@@ -39,9 +39,17 @@ fn shared(bytes: &[u8]) -> *mut c_char {
         unsafe { copy.copy_from(bytes.as_ptr(), bytes.len()) };
         copy.addr()
     };
-    PARTS.with(|parts| {
+    let copy = PARTS.with(|parts| {
         parts.get(bytes).copied().unwrap_or_else(|| *parts.entry(bytes.into()).or_insert_with(copy))
-    }) as _
+    }) as *mut u8;
+    // Programs cut such strings, as with `dirname`, and libc fills its own afresh at each call.
+    // SAFETY: it was made for these bytes.
+    unsafe {
+        if std::slice::from_raw_parts(copy, bytes.len()) != bytes {
+            copy.copy_from(bytes.as_ptr(), bytes.len());
+        }
+    }
+    copy.cast()
 }
 
 unsafe fn share_text(text: &mut *mut c_char) {
