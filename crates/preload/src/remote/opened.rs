@@ -81,7 +81,8 @@ impl Opened {
         let found = self.trail.follow(self.access());
         found.map(|file| Reopened(Some(file))).unwrap_or_else(|| {
             stop(format_args!(
-                "needs to map {:?}, which another thread opened, and cannot find it; every machine needs that file",
+                "needs to map {:?}, which another thread opened, and cannot find it or may not open it; \
+                 every machine needs that file, and the program's present user the right to open it",
                 self.trail.path
             ))
         })
