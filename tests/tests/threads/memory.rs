@@ -226,6 +226,18 @@ fn madvise_and_mremap_leave_the_bytes_that_linux_does() {
 }
 
 #[test]
+fn a_mapping_by_a_raw_system_call_works_in_its_own_thread_and_stops_the_job_in_another() {
+    let program = Program::new("memory/raw_mapping.c");
+    program.compare("", "").success();
+    program.is_stopped("hand-over", "raw system call");
+}
+
+#[test]
+fn globals_keep_what_was_stored_before_the_constructors() {
+    Program::new("memory/early_globals.c").compare("", "").success();
+}
+
+#[test]
 fn mlockall_changes_nothing() {
     let program = Program::new("memory/locked.c");
     for flags in ["1", "2", "3"] {

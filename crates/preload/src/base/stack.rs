@@ -135,20 +135,22 @@ pub fn lend() -> Vec<Range<usize>> {
 /// The lowest page of a private stack that may hold a live frame. The stack pointer does not tell, if the thread is running
 /// a coroutine. That may lie in the heap, or in a local array with other frames below it.
 fn lowest_used(stack: &Range<usize>, pointer: usize) -> usize {
-    let pages = stack.clone().step_by(PAGE_SIZE);
     if !stack.contains(&pointer) {
         // SAFETY: the stack is mapped, and nothing runs on it.
         let is_used = |&page: &usize| unsafe { *(page as *const [u8; PAGE_SIZE]) != [0; PAGE_SIZE] };
-        return pages.into_iter().find(is_used).unwrap_or(stack.end);
+        return stack.clone().step_by(PAGE_SIZE).find(is_used).unwrap_or(stack.end);
     }
-    let mut residence = vec![0; stack.len() / PAGE_SIZE];
-    // SAFETY: there is a byte for each page.
-    if unsafe { libc::mincore(stack.start as _, stack.len(), residence.as_mut_ptr()) } != 0 {
-        return stack.start;
-    }
-    let lowest =
-        pages.zip(residence).find(|(_, residence)| residence & 1 != 0).map_or(stack.end, |(page, _)| page);
+    let lowest = resident_pages(stack).next().unwrap_or(stack.end);
     lowest.min(pointer - FRAME_SLACK).max(stack.start)
+}
+
+/// Those of some private pages that have been touched, or all if the kernel does not tell.
+pub fn resident_pages(pages: &Range<usize>) -> impl Iterator<Item = usize> + use<> {
+    let mut residence = vec![0; pages.len() / PAGE_SIZE];
+    // SAFETY: there is a byte for each page.
+    let is_known = unsafe { libc::mincore(pages.start as _, pages.len(), residence.as_mut_ptr()) } == 0;
+    let starts = pages.clone().step_by(PAGE_SIZE);
+    starts.zip(residence).filter(move |(_, residence)| !is_known || residence & 1 != 0).map(|(page, _)| page)
 }
 
 /// The stack of a thread that is ending, if it has been shared. Its pages are to be given back, with those

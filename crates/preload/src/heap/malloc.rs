@@ -54,6 +54,11 @@ pub fn start() {
     });
 }
 
+/// Whether code is libc's or the loader's. Until the heap has started, all is.
+pub fn is_libcs_code(address: usize) -> bool {
+    CALLERS.get().is_none_or(|callers| callers.libc.contains(&address) || callers.loader.contains(&address))
+}
+
 impl Heap {
     fn for_caller(caller: usize) -> Self {
         match CALLERS.get() {

@@ -23,6 +23,7 @@ use crate::services::settings;
 use catalogue::Load;
 use libc::{c_int, c_void};
 use lockclock::runtime;
+use lockclock_memory::{PAGE_SIZE, PageBytes};
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::ops::Range;
@@ -102,10 +103,18 @@ unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> b
     for globals in object.globals(is_shared_variable) {
         let start = globals.pages.start;
         let kept = start..if is_first { globals.initialised_end.max(start) } else { start };
+        let rest =
+            if is_first { kept.end / PAGE_SIZE * PAGE_SIZE } else { globals.pages.end }..globals.pages.end;
+        // The loader has run resolvers and `.preinit_array` by now, and they may have stored to globals that began as zeroes.
+        // SAFETY: the pages are loaded.
+        let pages = stack::resident_pages(&rest)
+            .map(|page| (page as *mut PageBytes, unsafe { *(page as *const PageBytes) }));
+        let written = Vec::from_iter(pages.filter(|(_, bytes)| *bytes != [0; PAGE_SIZE]));
         // SAFETY: the holes are parts of the file, and the rest is the caller's promise.
         unsafe {
             runtime::keep_private(globals.private_parts);
             stack::share_keeping(globals.pages, kept);
+            written.into_iter().for_each(|(page, bytes)| page.write_volatile(bytes));
         }
     }
     SHARED_FILES.with(|files| files.push(object.extent()));

@@ -13,7 +13,7 @@ mod advice;
 pub mod deferred;
 mod file;
 mod header;
-mod stacks;
+pub mod private;
 pub mod transfers;
 pub mod unsaved;
 mod writers;
@@ -332,10 +332,10 @@ interposers! {
         if flags & libc::MAP_STACK == 0 {
             return map_for_program(place, length, access, flags, file, offset).map_or_else(|| by_kernel(place), mapped);
         }
-        let Some(start) = place.is_null().then(|| stacks::place(length)).flatten() else { return by_kernel(place) };
+        let Some(start) = place.is_null().then(|| private::place(length)).flatten() else { return by_kernel(place) };
         let result = by_kernel(start as _);
         if result == libc::MAP_FAILED {
-            stacks::note_unmapped(start, length);
+            private::note_unmapped(start, length);
         }
         result
     };
@@ -348,7 +348,7 @@ interposers! {
         }
         let result = real(start, length);
         if result == 0 && layout::ATTACHMENTS.contains(&start.addr()) {
-            stacks::note_unmapped(start.addr(), length);
+            private::note_unmapped(start.addr(), length);
         }
         result
     };
@@ -356,6 +356,8 @@ interposers! {
     fn [mlockall](flags: c_int) -> c_int where in_program() || is_rank() || runtime::joined() => 0;
     fn [mremap](start: *mut c_void, old: usize, new: usize, flags: c_int, place: *mut c_void) -> *mut c_void
         where is_ours(start) => mapped(resize(start, old, new, flags));
+    /// Allocators that know this name go on to `mmap`.
+    fn [__sbrk](increment: isize) -> *mut c_void where in_program() && increment > 0 => mapped(Err(Errno::NOMEM));
     /// The program's break is each worker's own.
     fn [sbrk](increment: isize) -> *mut c_void where in_program() && increment > 0
         => stop(format_args!("called sbrk, whose memory cannot be shared; use malloc or mmap"));
