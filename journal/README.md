@@ -43,6 +43,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A shorter protocol](600-a-shorter-protocol.md)
 - [POSIX's answer by default](700-posix-by-default.md)
 - [Time crosses every hand-over, and reused memory is passed on](701-time-and-new-lives.md)
+- [Wrong answers of memory that are left, and why](702-what-is-left-of-memory.md)
 
 ## The shared image
 

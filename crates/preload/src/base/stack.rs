@@ -7,7 +7,7 @@
 use super::context::{MAIN, Solo, me};
 use super::{arenas, image, layout, stop};
 use lockclock::runtime;
-use lockclock_memory::PAGE_SIZE;
+use lockclock_memory::{Address, PAGE_SIZE};
 use rustix::process::{Resource, getrlimit};
 use std::ops::Range;
 
@@ -18,6 +18,8 @@ const FRAME_SLACK: usize = 2 * PAGE_SIZE;
 /// How much of `main`'s stack stays private until it creates a thread.
 const MAINS_PRIVATE_BYTES: usize = 15 << 20;
 
+/// A stack that has used no more is left to its arena's next thread, since a discard waits twice for every node.
+const KEPT_BYTES: usize = 1 << 20;
 /// Added to every stack, for the frames that are not the program's, and libc's own data for a thread.
 const RUNTIMES_BYTES: usize = 1 << 20;
 
@@ -27,6 +29,8 @@ struct Stacks {
     own: Range<usize>,
     /// Where the part that is still private begins.
     private_from: usize,
+    /// How much of it was in use when it was first lent.
+    copied: usize,
     lenders: Vec<Range<usize>>,
 }
 
@@ -120,10 +124,13 @@ pub fn lend() -> Vec<Range<usize>> {
         let (whole, pointer) = (from..own.end, lockclock_sys::stack::pointer());
         let share = move || {
             let used = lowest_used(&whole, pointer)..whole.end;
+            let copied = used.len();
             // SAFETY: the part in use is kept, and this runs on another stack.
-            unsafe { share_keeping(whole, used) }
+            unsafe { share_keeping(whole, used) };
+            copied
         };
-        runtime::on_private_stack(move || runtime::privately(share));
+        let copied = runtime::on_private_stack(move || runtime::privately(share));
+        STACKS.with(|stacks| stacks.copied = copied);
     }
     if lenders.len() == MAX_LENDERS {
         lenders.remove(1);
@@ -153,12 +160,17 @@ pub fn resident_pages(pages: &Range<usize>) -> impl Iterator<Item = usize> + use
     starts.zip(residence).filter(move |(_, residence)| !is_known || residence & 1 != 0).map(|(page, _)| page)
 }
 
-/// The stack of a thread that is ending, if it has been shared. Its pages are to be given back, with those
-/// on either side for which its node has made memory ready.
+/// The stack of a thread that is ending, if it has been shared and is worth giving back. With it go the pages on either side,
+/// for which its node may have made memory ready.
 pub fn lent() -> Option<Range<usize>> {
+    let (own, copied) = STACKS.with(|stacks| {
+        (stacks.private_from == stacks.own.end).then(|| (stacks.own.clone(), stacks.copied))
+    })?;
+    let pages = Address(own.start as u64).page()..Address(own.end as u64).page();
+    let touched: u64 =
+        runtime::inspect(move |worker| worker.touched(pages).iter().map(|run| run.end.0 - run.start.0).sum());
     let area = arenas::own().stack_area();
-    STACKS
-        .with(|stacks| stacks.private_from == stacks.own.end)
+    (copied.max(touched as usize * PAGE_SIZE) > KEPT_BYTES)
         .then_some(area.start..area.end + arenas::GAP_BYTES)
 }
 

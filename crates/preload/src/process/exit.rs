@@ -105,7 +105,7 @@ fn explain_fault(address: usize) {
         )),
         None if layout::ATTACHMENTS.contains(&address) => stop(format_args!(
             "used another thread's named semaphore, System V segment, device, MAP_STACK or executable mapping at {address:#x}, \
-             memory that it mapped by a raw system call, as an allocator such as tcmalloc does, \
+             memory that it mapped by a raw system call, \
              a large block that the C library made for it, or its thread-local data in a library that was loaded with dlopen. Those exist in one process only; use \
              sem_init, and malloc or mmap, or link the program with that library"
         )),

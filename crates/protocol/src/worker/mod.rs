@@ -410,8 +410,13 @@ impl Worker {
             planted::bug!(RepeatsForgottenUnpublished => self.steps.pop_front());
         }
         if !keep {
+            // Any other hand-over holds the outer sections' bytes back, so nobody can store over them.
+            if ending == Ending::Unlock
+                && self.writes.section(lock).is_some_and(|section| !section.publishing)
+            {
+                self.sifting.last_unlock = self.time;
+            }
             self.writes.leave(lock);
-            self.sifting.last_unlock = self.time;
         }
         self.note_use(lock);
         let stack = self.stack(memory);

@@ -25,7 +25,7 @@ use std::ops::Range;
 pub(super) struct Sifting {
     /// Whether the job has a heap, and sections that cannot be saved early.
     is_needed: bool,
-    /// The time of the last unlock. Others may have heard of the bytes that are no later.
+    /// The time of the last unlock of a plain mutex. Others may have heard of the bytes that are no later.
     pub last_unlock: Stamp,
     /// The pages that have been sifted since the last synchronisation.
     done: BTreeSet<Page>,

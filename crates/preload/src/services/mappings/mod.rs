@@ -356,8 +356,6 @@ interposers! {
     fn [mlockall](flags: c_int) -> c_int where in_program() || is_rank() || runtime::joined() => 0;
     fn [mremap](start: *mut c_void, old: usize, new: usize, flags: c_int, place: *mut c_void) -> *mut c_void
         where is_ours(start) => mapped(resize(start, old, new, flags));
-    /// Allocators that know this name go on to `mmap`.
-    fn [__sbrk](increment: isize) -> *mut c_void where in_program() && increment > 0 => mapped(Err(Errno::NOMEM));
     /// The program's break is each worker's own.
     fn [sbrk](increment: isize) -> *mut c_void where in_program() && increment > 0
         => stop(format_args!("called sbrk, whose memory cannot be shared; use malloc or mmap"));
