@@ -79,9 +79,9 @@ impl Worker {
             }
         }
         self.drop_copies(pages.pages().filter(|&page| self.copies.has(page)).collect(), memory);
+        planted::bug!(StoredSectionUnpublished => return);
         pages.blocks().for_each(|(block, _)| self.mappings.note_written(block));
         self.has_written = true;
-        planted::bug!(StoredSectionUnpublished => return);
         self.has_stored = true;
     }
 }

@@ -78,6 +78,7 @@ impl PageUser {
         planted::bug!(OvertakenDiffApplied => let may_be_overtaken = false);
         update.diff.for_each(|page, diff| {
             let (whole, mut diff) = (diff, Cow::Borrowed(diff));
+            planted::bug!(OvertakenDiffApplied => cached.rivals.forget(PageSet::ALL));
             cached.rivals.sift(page, &mut diff);
             if update.is_contested && present.contains(page) {
                 cached.rivals.note(page, from, whole.clone());
