@@ -142,12 +142,13 @@ pub fn lend() -> Vec<Range<usize>> {
 /// The lowest page of a private stack that may hold a live frame. The stack pointer does not tell, if the thread is running
 /// a coroutine. That may lie in the heap, or in a local array with other frames below it.
 fn lowest_used(stack: &Range<usize>, pointer: usize) -> usize {
+    // SAFETY: the stack is mapped, and nothing runs on it.
+    let is_used = |&page: &usize| unsafe { *(page as *const [u8; PAGE_SIZE]) != [0; PAGE_SIZE] };
     if !stack.contains(&pointer) {
-        // SAFETY: the stack is mapped, and nothing runs on it.
-        let is_used = |&page: &usize| unsafe { *(page as *const [u8; PAGE_SIZE]) != [0; PAGE_SIZE] };
         return stack.clone().step_by(PAGE_SIZE).find(is_used).unwrap_or(stack.end);
     }
-    let lowest = resident_pages(stack).next().unwrap_or(stack.end);
+    // A huge page makes far more resident than has been used.
+    let lowest = resident_pages(stack).find(is_used).unwrap_or(stack.end);
     lowest.min(pointer - FRAME_SLACK).max(stack.start)
 }
 
