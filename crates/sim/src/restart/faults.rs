@@ -55,9 +55,7 @@ enum Moment {
 impl Moment {
     fn of(note: &Note) -> Self {
         match note {
-            Note::Order(Order::Inspect | Order::Verify | Order::Recover) | Note::Heritage(_) => {
-                Self::Recovery
-            }
+            Note::Order(Order::Recover) | Note::Heritage(_) => Self::Recovery,
             Note::Order(Order::Launch | Order::Revive) => Self::Launch,
             Note::Order(Order::Pause) => Self::Pause,
             Note::Order(Order::Prepare(_) | Order::Save(_) | Order::Go) => Self::Save,
@@ -227,8 +225,8 @@ impl Fleet {
             self.disks.iter().map(|it| it.heritage.as_ref().map(|it| (it.0, it.1.manifest.id))),
         );
         self.judge.resume(last.iter().filter(|&it| Some(it) == last.iter().max()).count());
-        // A job that has yet to write to any disk has not begun, and its user starts it again.
-        self.is_resuming = last.iter().any(Option::is_some);
+        // If no disk has been written to, `--resume` is refused. Its user then starts the job without.
+        self.is_resuming = last.iter().any(Option::is_some) || !self.is_resuming;
         (self.shown_by_head, self.disturbed) = (0, self.disturbed.max(self.now()));
         self.tally.resumes += 1;
         (0..self.job().machines).for_each(|machine| self.boot(machine));

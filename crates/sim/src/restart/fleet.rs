@@ -274,6 +274,13 @@ impl Fleet {
         self.plan.has_data
             && match ending.map(|ending| ending.status) {
                 None | Some(ADJOURNED) => true,
+                Some(Ending::FAILED)
+                    if self.is_resuming && self.disks.iter().all(|it| it.heritage.is_none()) =>
+                {
+                    ending
+                        .and_then(|it| it.reason.as_ref())
+                        .is_some_and(|it| it.contains("no machine has one"))
+                }
                 Some(Ending::FAILED) => is_excused() && !self.judge.may_stop(),
                 Some(_) => false,
             }
