@@ -36,6 +36,14 @@ pub fn note_pass(passes: &mut BTreeMap<BarrierName, u32>, barrier: BarrierName) 
     *passes = (*passes + 1) % barrier.1;
 }
 
+/// The name under which workers count the times that they have heard of two meetings of a barrier passed at once.
+///
+/// The second of those is no pass. So without this count, one who has yet to notice it would seem to be waiting for a
+/// meeting that the others will never come to.
+pub fn doubles_of((address, count): BarrierName) -> BarrierName {
+    (address | 1 << 63, count)
+}
+
 /// What one machine finds, or all of them together.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Census {
@@ -100,7 +108,10 @@ pub(super) fn is_consistent(earlier: &Census, later: &Census) -> bool {
     let waiting = |barrier| later.standing.values().filter(|&&at| at == Some(barrier)).count();
     let is_shut = |&barrier: &BarrierName| match barrier {
         BARRIER_OF_ALL => later.laps.len() == 1 && waiting(barrier) < later.standing.len(),
-        (_, count) => !later.passes.contains_key(&barrier) && waiting(barrier) < count as usize,
+        (_, count) => {
+            let is_noticed = [barrier, doubles_of(barrier)].iter().all(|it| !later.passes.contains_key(it));
+            is_noticed && waiting(barrier) < count as usize
+        }
     };
     earlier.is_complete()
         && later.is_complete()

@@ -23,6 +23,8 @@ pub(super) struct Meetings {
     pub stays: bool,
     /// How it passed its last.
     pub pass: Pass,
+    /// That was the second of two at once, and needed no word from its node.
+    pub has_skipped: bool,
 }
 
 impl Meetings {

@@ -77,6 +77,12 @@ impl Worker {
         self.meetings.pass != Pass::Second
     }
 
+    /// Whether its last barrier has told it that two meetings were passed at once. Every member of the team is told once.
+    pub fn has_heard_of_double(&self) -> bool {
+        planted::bug!(DoublePassCountedTwice => return false);
+        self.meetings.pass != Pass::Single && !self.meetings.has_skipped
+    }
+
     /// What a new worker must do to take this one's place. It must be standing still.
     pub fn resumption(&self, memory: &impl Memory) -> Resumption {
         let stores = |changes: Changes| changes.into_iter().map(|(page, diff)| Redo::Store(page, diff));

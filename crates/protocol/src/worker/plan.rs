@@ -226,11 +226,11 @@ impl Worker {
     fn plan_question(&mut self, question: Question) {
         match question {
             Question::Barrier(_) if self.meetings.pass == Pass::Double => {
-                self.meetings.pass = Pass::Second;
+                (self.meetings.pass, self.meetings.has_skipped) = (Pass::Second, true);
                 return self.then(Step::HasPassed);
             }
             Question::Barrier(barrier) => {
-                self.meetings.pass = Pass::Single;
+                (self.meetings.pass, self.meetings.has_skipped) = (Pass::Single, false);
                 return self.plan_publication(Step::Meet(barrier));
             }
             Question::Spawn { .. } => return self.plan_publication(Step::Ask(question)),

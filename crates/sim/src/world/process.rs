@@ -9,7 +9,7 @@ use lockclock_memory::{Address, Page};
 use lockclock_protocol::call::{Access, Answer, Call, Memory, Outcome};
 use lockclock_protocol::job::Exit;
 use lockclock_protocol::request::{Reply, Request};
-use lockclock_protocol::restart::{barrier_of, note_pass};
+use lockclock_protocol::restart::{barrier_of, doubles_of, note_pass};
 use lockclock_protocol::worker::Worker;
 use lockclock_protocol::{NodeId, Slot, WorkerId};
 use serde::Serialize;
@@ -361,10 +361,13 @@ impl World {
                 self.agenda.after(Duration::ZERO, Event::Resume(id));
             }
             State::Calling(call, _) => {
-                if let Some(barrier) = barrier_of(&call)
-                    && self.process(id).worker.counts_pass()
-                {
-                    note_pass(&mut self.process(id).pause.passes, barrier);
+                if let Some(barrier) = barrier_of(&call) {
+                    if self.process(id).worker.counts_pass() {
+                        note_pass(&mut self.process(id).pause.passes, barrier);
+                    }
+                    if self.process(id).worker.has_heard_of_double() {
+                        note_pass(&mut self.process(id).pause.passes, doubles_of(barrier));
+                    }
                 }
                 self.print(id);
                 tracing::info!("{call:?} returns {outcome:?}");

@@ -346,10 +346,13 @@ impl Driver {
             if let Some(marks) = &mut self.marks {
                 marks.end(&outcome, &mut self.line);
             }
-            if let Some(barrier) = self.current.take().and_then(|call| call.barrier)
-                && self.worker.counts_pass()
-            {
-                restart::note_pass(&mut self.passes, barrier);
+            if let Some(barrier) = self.current.take().and_then(|call| call.barrier) {
+                if self.worker.counts_pass() {
+                    restart::note_pass(&mut self.passes, barrier);
+                }
+                if self.worker.has_heard_of_double() {
+                    restart::note_pass(&mut self.passes, restart::doubles_of(barrier));
+                }
             }
             self.memory.unseal_all();
             self.finished.push((self.begun, outcome));
