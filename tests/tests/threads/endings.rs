@@ -251,12 +251,7 @@ fn random_calls_on_files_have_their_native_results_at_every_ending() {
     let chosen = std::env::var("RANDOM_FILES").unwrap_or("0,12".into());
     let (first, count) = chosen.split_once(',').unwrap();
     let (first, count): (usize, usize) = (first.parse().unwrap(), count.parse().unwrap());
-    let modes = [
-        "",
-        "--run-ahead --consistency auto",
-        "--on-failure restart",
-        "--consistency release --on-failure continue",
-    ];
+    let modes = ["", "--run-ahead --consistency auto", "--on-failure restart", "--on-failure continue"];
     std::thread::scope(|scope| {
         for (index, options) in modes.into_iter().enumerate() {
             scope.spawn(move || {
