@@ -1,6 +1,6 @@
 //! Ranks programs in C and Rust on a real local cluster, under both ways of finding writes.
 
-use lockclock_tests::{Finished, Running, Sandbox};
+use lockclock_tests::{Finished, Running, Sandbox, installed, repository};
 
 const MECHANISMS: [&str; 2] = ["userfaultfd", "mprotect"];
 
@@ -85,6 +85,8 @@ cases! {
     lives {
         exits_publish on 3, 6;
         need_no_userfaultfd on 2, 3;
+        a_handler_exits_in_a_wait on 3, 2;
+        unmapping_loses_nothing on 3, 2;
     }
 }
 
@@ -143,6 +145,8 @@ fn a_ranks_last_writes_are_published_however_it_ends_and_its_libraries_count() {
     let run = |ending| sandbox.run(&format!("run --ranks 3 -- ./last_writes {ending}"));
     for ending in ["quick_exit", "exec", "library"] {
         assert_eq!(run(ending).success(), "42 42\n", "{ending}");
+        let wrapped = format!("./lockclock run --ranks 3 -- sh -c './last_writes {ending}; true'");
+        assert_eq!(sandbox.shell(&wrapped).finish().success(), "42 42\n", "{ending}");
     }
     assert_eq!(run("abort").status.code(), Some(128 + 6));
 }
@@ -179,7 +183,7 @@ fn ranks_with_different_builds_of_a_library_are_stopped() {
 }
 
 #[test]
-fn a_rank_that_protects_a_region_is_stopped() {
+fn a_rank_that_protects_a_region_and_awaits_the_faults_is_stopped() {
     let complaint =
         run("threads_and_atomics", "advice_and_closing_harm_nothing 1", "--ranks 2", MECHANISMS[0]).failure();
     assert!(complaint.contains("called mprotect on a region"), "{complaint}");
@@ -197,12 +201,69 @@ fn a_rank_that_is_killed_behind_a_script_has_died() {
 }
 
 #[test]
-fn a_rank_whose_locks_would_be_libcs_is_stopped() {
+fn a_dead_ranks_locks_are_freed_though_its_script_runs_on() {
     let sandbox = Sandbox::new();
-    sandbox.compile("tests/programs/ranks/threads_and_atomics.c", &["-shared", "-fPIC", "-llockclock"]);
-    let build = "mv threads_and_atomics libwork.so && echo | cc -xc - -o thin -L. -lwork -Wl,-rpath,$PWD";
-    sandbox.shell(build).finish().success();
-    let complaint = sandbox.run("run --ranks 2 -- ./thin two_threads_take_turns").failure();
-    assert!(complaint.contains("after libc"), "{complaint}");
-    sandbox.run("run --ranks 2 -- env LD_PRELOAD=liblockclock.so ./thin two_threads_take_turns").success();
+    sandbox.compile_ranks("tests/programs/ranks/lives.c");
+    let mut command = sandbox.lockclock("run --ranks 3 --on-failure continue --failure-timeout 1h -- sh -c");
+    let job = Running::start(command.arg("./lives one_is_killed_in_a_section || exec sleep 3600")).finish();
+    assert!(job.stderr.contains("rank 1") && job.stderr.contains("without leaving"), "{job:?}");
+    assert_eq!(job.success(), "ok\nok\n");
+}
+
+#[test]
+fn a_script_may_run_on_after_its_rank_has_left() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/lives.c");
+    let mut command = sandbox.lockclock("run --ranks 2 -- sh -c");
+    let job = Running::start(command.arg("./lives unmapping_loses_nothing > /dev/null; sleep 4; echo after"));
+    assert_eq!(job.finish().success(), "after\nafter\n");
+}
+
+#[test]
+fn a_rank_that_replaces_a_regions_pages_is_stopped() {
+    for (size, call) in [(1, "mmap with MAP_FIXED"), (2, "mremap")] {
+        let job = run("lives", &format!("unmapping_loses_nothing {size}"), "--ranks 2", MECHANISMS[0]);
+        let complaint = job.failure();
+        assert!(complaint.contains(&format!("called {call} on a region")), "{complaint}");
+    }
+}
+
+#[test]
+fn ranks_work_alike_when_only_a_library_of_theirs_needs_lockclock() {
+    let sandbox = Sandbox::new();
+    for (program, case) in [
+        ("threads_and_atomics", "two_threads_take_turns"),
+        ("threads_and_atomics", "c11_mutexes_keep_ranks_out"),
+        ("conditions", "carry_a_queue"),
+        ("files", "move_whole_buffers"),
+    ] {
+        let flags = ["-shared", "-fPIC", "-llockclock", "-Wl,-z,now", "-Wl,-z,relro"];
+        sandbox.compile(&format!("tests/programs/ranks/{program}.c"), &flags);
+        let build = format!("mv {program} libwork.so && echo | cc -xc - -o thin -L. -lwork -Wl,-rpath,$PWD");
+        sandbox.shell(&build).finish().success();
+        assert_eq!(sandbox.run(&format!("run --ranks 4 -- ./thin {case}")).success(), "ok\n".repeat(4));
+    }
+}
+
+#[test]
+fn python_ranks_that_load_lockclock_with_ctypes_lose_no_update() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    std::fs::copy(repository().join("tests/programs/ranks/through_ctypes.py"), sandbox.path("rank.py"))
+        .unwrap();
+    let source = "int lock(void *it) { return pthread_mutex_lock(it); } int unlock(void *it) { return pthread_mutex_unlock(it); }";
+    let build = format!("echo '{source}' | cc -include pthread.h -shared -fPIC -xc - -o liblater.so");
+    sandbox.shell(&build).finish().success();
+    assert_eq!(sandbox.run("run --ranks 3 -- /usr/bin/python3 rank.py").success(), "150\n".repeat(3));
+}
+
+#[test]
+fn a_rust_rank_that_takes_libcs_lock_in_a_region_is_stopped() {
+    let sandbox = Sandbox::new();
+    sandbox.install("examples/c_in_rust");
+    assert_eq!(sandbox.run("run --ranks 2 -- ./c_in_rust").success(), "0\n0\n");
+    let complaint = sandbox.run("run --ranks 2 -- ./c_in_rust shared").failure();
+    assert!(complaint.contains("called pthread_mutex_lock in a region"), "{complaint}");
 }

@@ -809,6 +809,15 @@ fn a_job_that_does_not_fit_stops_once_and_says_what_it_needs() {
     }
 }
 
+#[test]
+fn a_deadlock_is_named_however_often_checkpoints_are_due() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/trouble.c");
+    let options = format!("--on-failure restart --failure-timeout 1h {CHECKPOINTS}");
+    let message = sandbox.run(&format!("run {options} --ranks 4 -- ./trouble embrace")).failure();
+    assert!(message.contains("deadlock") && message.contains("held by rank 1"), "{message}");
+}
+
 fn weathers(sandbox: &Sandbox, options: &str) {
     let report = sandbox.run(&format!("chaos restart --failure-timeout 2s --machines 5 {options}")).success();
     assert!(report.contains("PASSED"), "{report}");

@@ -67,11 +67,6 @@ impl Activity {
         self.leaving && self.waits.is_none()
     }
 
-    /// Whether it has asked for anything, and has not begun to leave.
-    pub fn is_in_job(&self) -> bool {
-        self.requests > 0 && !self.leaving
-    }
-
     pub fn handle_request(&mut self, request: &Request, now: Time) {
         self.requests += 1;
         let wait = match *request {

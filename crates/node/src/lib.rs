@@ -25,6 +25,7 @@ mod source;
 pub mod trace;
 pub mod version;
 mod workers;
+mod wrapped;
 
 pub use disk::claim;
 

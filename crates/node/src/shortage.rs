@@ -4,6 +4,7 @@ use crate::plan::Plan;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::Time;
 use lockclock_protocol::job::{OnFailure, Shortage};
+use lockclock_sys::descendants::children;
 use std::fs::read_to_string;
 use std::num::NonZeroU64;
 use std::os::unix::fs::MetadataExt;
@@ -25,9 +26,8 @@ const CHECKPOINTS_SHARE: u64 = 4;
 /// The job ends when less than one part in this many is free, but not while so many bytes are.
 const FATAL_SHARE: u64 = 32;
 const FATAL_BYTES: u64 = 512 << 20;
-/// With `continue` it ends only if it has at least one part in this many of what is used. So many nodes may be posed on one machine.
-const BLAMED_SHARE: u64 = 8;
-const MOST_POSED: u16 = 16;
+/// With `continue` it ends only if it may have at least one part in this many of what is used there.
+const BLAMED_SHARE: u64 = 2;
 const GROUPS: &str = "/sys/fs/cgroup";
 
 /// Looks at the memory that this process could still have.
@@ -38,7 +38,7 @@ pub struct Gauge {
     checkpoint_copies: u8,
     /// Where the image is, if the job outlives its workers.
     homed_image: Option<PathBuf>,
-    /// How many nodes may share this machine, if the job can go on without it.
+    /// How many nodes share this machine, if the job can go on without it.
     expendable: Option<u64>,
     /// The control groups around this process that have a limit, each with that limit.
     groups: Vec<(PathBuf, u64)>,
@@ -71,8 +71,9 @@ impl Gauge {
         let Plan { keep_free, checkpoint_copies, .. } = *plan;
         let copies = if plan.job.runs_ahead() { 1 } else { plan.job.copies };
         let homed_image = plan.job.outlives_workers().then(|| image.into());
-        let sharing = u64::from(plan.job.slots().min(MOST_POSED).max(plan.job.nodes_per_host));
-        let expendable = (plan.job.on_failure() == OnFailure::Continue).then_some(sharing);
+        let is_posed = plan.addresses.iter().all(|it| it.ip().is_loopback());
+        let sharing = if is_posed { plan.job.slots() } else { plan.job.nodes_per_host };
+        let expendable = (plan.job.on_failure() == OnFailure::Continue).then_some(sharing.into());
         Self { keep_free, copies, checkpoint_copies, homed_image, expendable, ..Self::of_warden() }
     }
 
@@ -96,9 +97,11 @@ impl Gauge {
 
     /// Whether others have filled a machine that the job can do without. If the kernel then kills something, the job goes on.
     fn is_blameless(&self, used: u64) -> bool {
-        let image = self.homed_image.as_ref().and_then(|image| std::fs::metadata(image).ok());
-        let own = image.zip(heap_of(std::process::id())).map(|(image, heap)| image.blocks() * 512 + heap);
-        self.expendable.zip(own).is_some_and(|(nodes, own)| nodes * own < used / BLAMED_SHARE)
+        let Some((nodes, image)) = self.expendable.zip(self.homed_image.as_ref()) else { return false };
+        let Ok(image) = std::fs::metadata(image) else { return false };
+        let workers = children().into_iter().map(|child| child.as_raw_pid().cast_unsigned());
+        let heaps: u64 = workers.chain([std::process::id()]).filter_map(heap_of).sum();
+        nodes * (image.blocks() * 512 + heaps) < used / BLAMED_SHARE
     }
 
     /// The bytes that can be had beyond what is to stay free.

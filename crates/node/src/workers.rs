@@ -8,13 +8,14 @@ use crate::room::{Computing, CoreShare};
 use crate::snapshot::{LockUse, WorkerState};
 use crate::source::Source;
 use crate::trace::{Recorder, Sample};
+use crate::wrapped::Wrapped;
 use lockclock_protocol::job::{Exit, Welcome};
 use lockclock_protocol::node::Traffic;
 use lockclock_protocol::request::{Done, Reply, Request};
 use lockclock_protocol::wire::Interruption;
 use lockclock_protocol::worker::Seat;
 use lockclock_protocol::{Time, WorkerId};
-use lockclock_sys::channel::{Garbled, LineId, Plug, State, Switchboard, Wanted};
+use lockclock_sys::channel::{Garbled, LineId, Plug, State, Switchboard, Taker, Wanted};
 use lockclock_sys::descendants::reap_orphans;
 use lockclock_sys::image::ImageFile;
 use lockclock_sys::process::Process;
@@ -46,6 +47,9 @@ struct Worker {
     activity: Activity,
     /// It has been given its place among the teams that share the cores.
     is_ranked: bool,
+    wrapped: Wrapped,
+    /// Its process is a script that the node has killed, since the program had died.
+    is_given_up: bool,
 }
 
 impl Worker {
@@ -94,6 +98,8 @@ pub struct Workers {
     started: Receiver<(WorkerId, io::Result<Process>)>,
     room: CoreShare,
     has_ranks: bool,
+    /// That of the node's process id.
+    namespace: u64,
     /// Workers that have just been granted a lock which another node waits for, and share this node's core.
     awaited: Vec<LineId>,
     /// The workers that wait for an answer, and when the last request came.
@@ -147,6 +153,7 @@ impl Workers {
             workers,
             lines,
             has_ranks,
+            namespace: lockclock_sys::process::namespace_of_ids(),
             to_start,
             started,
             room,
@@ -200,7 +207,14 @@ impl Workers {
         self.recorder.iter_mut().for_each(|recorder| recorder.mark(welcome.worker, State::Starting));
         self.workers.insert(
             welcome.worker,
-            Worker { line, process: None, activity: Activity::new(clock::now()), is_ranked: false },
+            Worker {
+                line,
+                process: None,
+                activity: Activity::new(clock::now()),
+                is_ranked: false,
+                wrapped: Wrapped::default(),
+                is_given_up: false,
+            },
         );
         self.switchboard.set_manner(self.room.manner(self.workers.len()));
         self.to_start.send((welcome.worker, plug)).map_err(io::Error::other)
@@ -235,16 +249,36 @@ impl Workers {
         let (_, status) = waitpid(Some(pid), WaitOptions::NOHANG).ok()??;
         let exit =
             status.exit_status().map(Exit::Status).or(status.terminating_signal().map(Exit::Signal))?;
-        let is_wrapper = !self.switchboard.is_taken_by(self.workers[&id].line, pid.as_raw_pid() as u32);
+        let has_vanished = self.wrapped_program(&self.workers[&id]).is_some();
         let (worker, requests) = self.remove(id);
-        let has_vanished =
-            self.has_ranks && is_wrapper && self.stopping.is_none() && worker.activity.is_in_job();
-        let exit = if exit == Exit::Status(0) && has_vanished { Exit::Vanished } else { exit };
+        let is_untold = exit == Exit::Status(0) || worker.is_given_up;
+        let exit = if has_vanished && is_untold { Exit::Vanished } else { exit };
         Some(Exited {
             exit,
             requests,
             died: self.stopping.is_none() && !worker.activity.leaving && exit != Exit::Status(0),
         })
+    }
+
+    /// A rank's program, if the node's child has started it, and its end would now be a death.
+    fn wrapped_program(&self, worker: &Worker) -> Option<Taker> {
+        let child = worker.process.as_ref()?.pid;
+        let is_in_job = self.has_ranks && self.stopping.is_none() && !worker.activity.leaving;
+        self.switchboard.taker(worker.line).filter(|it| is_in_job && it.process != child && !it.is_parting)
+    }
+
+    /// Ends the scripts whose programs have died.
+    fn look_at_wrapped_programs(&mut self, now: Time) {
+        let programs = self.workers.iter().filter_map(|(&id, it)| Some((id, self.wrapped_program(it)?)));
+        // In another namespace the id means another process. There the script's end must do.
+        let is_known = |it: &Taker| it.namespace != 0 && it.namespace == self.namespace;
+        for (id, program) in Vec::from_iter(programs.filter(|(_, it)| is_known(it))) {
+            let worker = self.workers.get_mut(&id).expect("it has just been listed");
+            if worker.wrapped.is_long_gone(program.process, now) {
+                worker.is_given_up = true;
+                worker.kill();
+            }
+        }
     }
 
     fn remove(&mut self, id: WorkerId) -> (Worker, Vec<Request>) {
@@ -410,6 +444,7 @@ impl Workers {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_GAP;
             self.switchboard.sweep();
+            self.look_at_wrapped_programs(now);
             // A worker that is being started could be any child.
             let may_be =
                 |pid, worker: &Worker| worker.process.as_ref().is_none_or(|process| process.pid == pid);

@@ -3,9 +3,11 @@
 use crate::atomics;
 use crate::base::context::{ACTIVE, ProcessWide};
 use crate::base::{image, stop};
+use lockclock::interpose::rebind::{self, StandIn, StandIns};
 use lockclock::runtime;
 use lockclock_protocol::call::{Call, Question};
 use std::collections::BTreeSet;
+use std::ffi::CStr;
 
 /// The runtimes of C, C++ and Fortran, by how their names begin. Each system has its own builds, and they do the same.
 const SYSTEM_FILES: [&str; 14] = [
@@ -25,6 +27,22 @@ const SYSTEM_FILES: [&str; 14] = [
     "libgomp",
 ];
 
+/// The files that libc consists of.
+const LIBC: [&[u8]; 4] = [b"libc", b"libpthread", b"librt", b"libdl"];
+/// How the names of locks' functions begin.
+const LOCKING: [&str; 10] = [
+    "pthread_mutex_",
+    "pthread_cond_",
+    "pthread_rwlock_",
+    "pthread_spin_",
+    "pthread_barrier_",
+    "pthread_once",
+    "sem_",
+    "mtx_",
+    "cnd_",
+    "call_once",
+];
+
 /// The libraries that have been compared with the other ranks'.
 static COMPARED: ProcessWide<BTreeSet<Vec<u8>>> = ProcessWide::new(BTreeSet::new());
 /// Held while traps are set, since two threads may come at once.
@@ -36,34 +54,34 @@ pub fn prepare() {
         return;
     }
     runtime::welcome();
-    refuse_libcs_locks();
+    rebind::install(stand_ins);
     compare_libraries();
     PREPARING.with(|()| atomics::ranks::watch());
 }
 
-/// If this library was loaded for another's sake, libc's functions come first, and their locks keep no other rank out.
-fn refuse_libcs_locks() {
-    const LOCKING: [&[u8]; 7] = [
-        b"pthread_mutex_",
-        b"pthread_rwlock_",
-        b"pthread_spin_",
-        b"pthread_barrier_",
-        b"pthread_once",
-        b"sem_post",
-        b"mtx_",
-    ];
-    if lockclock::interpose::comes_before_libc() {
-        return;
-    }
-    for object in runtime::privately(image::objects) {
-        if object.needed().any(|name| name.starts_with(b"liblockclock")) && object.names_any(&LOCKING) {
-            stop(format_args!(
-                "has loaded liblockclock.so after libc, so the locks that {} takes in a region would keep nobody out; link the \
-                 program itself with -Wl,--no-as-needed -llockclock, or start it by `env LD_PRELOAD=liblockclock.so`",
-                object.path().display()
-            ));
-        }
-    }
+/// The functions for which the loader has preferred libc's to ours, as it does if this library was loaded for another's sake.
+///
+/// Where it has preferred a third file's, that stays, unless it is a lock's. A rank's allocator and loader are libc's anyway.
+fn stand_ins() -> StandIns {
+    let objects = image::objects();
+    let own = objects.iter().position(image::Object::is_this_library).expect("it is loaded");
+    let libcs = objects[..own].iter().filter(|it| LIBC.contains(&image::stem(it.file_name())));
+    let overruled = BTreeSet::from_iter(libcs.flat_map(image::Object::functions).map(|(name, _)| name));
+    let is_wanted = |(name, StandIn { real, .. }): &(&CStr, StandIn)| {
+        let text = name.to_string_lossy();
+        let is_libcs_anyway =
+            text.starts_with("dl") || ["alloc", "memalign", "free"].iter().any(|part| text.contains(part));
+        // SAFETY: the name is a C string.
+        let is_libcs = || unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.addr() == *real;
+        LOCKING.iter().any(|start| text.starts_with(start)) || !is_libcs_anyway && *real != 0 && is_libcs()
+    };
+    let stand_in = |(name, ours)| (name, StandIn { real: lockclock::interpose::in_libc(name).addr(), ours });
+    objects[own]
+        .functions()
+        .filter(|(name, _)| overruled.contains(name))
+        .map(stand_in)
+        .filter(is_wanted)
+        .collect()
 }
 
 /// The nodes have compared the program and this library.

@@ -40,3 +40,38 @@ fn a_successor_is_chosen_in_a_few_messages_for_each_machine() {
     }
     assert!(beats_for_raft < 30 * usize::from(MACHINES), "{beats_for_raft} messages");
 }
+
+/// The machines of the second incarnation, when the nodes of the first have not formed. Each that `misses` others says so.
+fn successor_among_four(misses: impl Fn(u16, u16) -> bool) -> Vec<u16> {
+    let peers = [0, 1, 2, 3].map(|machine| Peer { machine, ..Peer::default() });
+    let mut wardens = peers.map(|peer| Agreement::new(peer, 4, 2, TIMEOUT));
+    for step in 0..200 {
+        let now = STEP * step;
+        for (me, from) in peers.into_iter().zip(0..) {
+            if step == 20 {
+                let unreached = peers.into_iter().filter(|&it| it != me && misses(me.machine, it.machine));
+                wardens[from].note_unreached(unreached.collect());
+                wardens[from].vote(
+                    None,
+                    Holding { checkpoint: Some(Default::default()), ..Holding::default() },
+                    now,
+                );
+            }
+            wardens[from].advance(now);
+            for to in (0..4).filter(|&to| to != me.machine) {
+                let beat = wardens[from].beat_for(to, now);
+                wardens[usize::from(to)].handle_beat(beat, now);
+            }
+        }
+    }
+    let next = wardens[0].current().filter(|it| it.number == 1).expect("one has been chosen");
+    next.members.iter().map(|it| it.machine).collect()
+}
+
+#[test]
+fn a_machine_whose_nodes_cannot_reach_the_others_is_left_out_unless_it_is_needed() {
+    assert_eq!(successor_among_four(|one, other| one == 0 || other == 0), [1, 2, 3]);
+    assert_eq!(successor_among_four(|one, _| one == 2), [0, 1, 3]);
+    assert_eq!(successor_among_four(|_, other| other == 2), [0, 1, 3]);
+    assert_eq!(successor_among_four(|_, _| true), [0, 1, 2, 3]);
+}

@@ -170,3 +170,8 @@ pub fn survive_file_limit() {
         libc::pthread_sigmask(libc::SIG_BLOCK, &set, std::ptr::null_mut());
     }
 }
+
+/// Names the namespace of this process's id, which is another in a container. Zero if `/proc` does not tell.
+pub fn namespace_of_ids() -> u64 {
+    rustix::fs::stat(c"/proc/self/ns/pid").map_or(0, |link| link.st_ino)
+}

@@ -36,5 +36,15 @@ impl Lines {
 
 /// A symbol as the source spells it.
 pub fn demangled(name: &str) -> String {
-    addr2line::demangle_auto(name.into(), None).into_owned()
+    // Any other would be read as a type's code, and a C variable `c` be called `char`.
+    let is_mangled = name.starts_with("_Z") || name.starts_with("_R");
+    if is_mangled { addr2line::demangle_auto(name.into(), None).into_owned() } else { name.into() }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_short_name_in_c_is_not_taken_for_a_type() {
+        assert_eq!(["c", "_ZN4pool4lockE"].map(super::demangled), ["c", "pool::lock"]);
+    }
 }

@@ -2,6 +2,8 @@
 #include "check.h"
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <signal.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
@@ -41,6 +43,63 @@ static void one_fails(void) {
     BARRIER();
 }
 
+static struct { pthread_mutex_t mutex; pthread_cond_t never; long served, is_waiting, last_word; } *queue;
+
+/* Its sections leave the rank a private copy of the page. */
+static void serve(void) {
+    queue = region("queue", sizeof *queue);
+    for (int i = 0; i < 20 && rank == 1; i++) OK(pthread_mutex_lock(&queue->mutex)), queue->served++, OK(pthread_mutex_unlock(&queue->mutex));
+}
+
+static void quit(int signal) {
+    queue->last_word = 7;
+    _exit(write(1, "ok\n", 3) != 3);
+}
+
+static void *wait_for_ever(void *unused) {
+    OK(pthread_mutex_lock(&queue->mutex));
+    for (queue->is_waiting = getpid();;) OK(pthread_cond_wait(&queue->never, &queue->mutex));
+}
+
+/* Returns when rank 1 is in its wait, with its process's id. */
+static long await_waiter(void) {
+    long waiter = 0;
+    for (; !waiter; usleep(10000)) OK(pthread_mutex_lock(&queue->mutex)), waiter = queue->is_waiting, OK(pthread_mutex_unlock(&queue->mutex));
+    usleep(200000);
+    return waiter;
+}
+
+static void a_handler_exits_in_a_wait(void) {
+    serve();
+    if (rank == 1) signal(SIGUSR1, quit), wait_for_ever(NULL);
+    OK(kill(await_waiter(), SIGUSR1));
+    BARRIER();
+    EQUAL(queue->last_word, 7);
+}
+
+static void one_is_killed_in_a_section(void) {
+    serve();
+    if (rank == 1) OK(pthread_mutex_lock(&queue->mutex)), queue->served = 0, raise(SIGKILL);
+    EQUAL(lockclock_barrier(), EOWNERDEAD);
+    CHECK(!lockclock_alive(1));
+    OK(pthread_mutex_lock(&queue->mutex));
+    EQUAL(queue->served, 20);
+    OK(pthread_mutex_unlock(&queue->mutex));
+}
+
+/* With a size it maps something in the region's place, which must stop it. */
+static void unmapping_loses_nothing(void) {
+    serve();
+    if (rank == 1) {
+        queue->last_word = 7;
+        if (size == 1) mmap(queue, PAGE, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        if (size == 2) mremap(queue, PAGE, 2 * PAGE, MREMAP_MAYMOVE);
+        OK(munmap(queue, sizeof *queue));
+    }
+    BARRIER();
+    if (rank == 0) EQUAL(queue->served, 20), EQUAL(queue->last_word, 7);
+}
+
 /* As a container's filter does. */
 __attribute__((constructor)) static void forbid_userfaultfd(int argc, char **argv) {
     if (argc < 2 || strcmp(argv[1], "need_no_userfaultfd")) return;
@@ -61,4 +120,5 @@ static void need_no_userfaultfd(void) {
     for (int other = 0; other < ranks; other++) EQUAL(numbers[other], other);
 }
 
-MAIN(CASE(exits_publish), CASE(one_fails), CASE(need_no_userfaultfd))
+MAIN(CASE(exits_publish), CASE(one_fails), CASE(need_no_userfaultfd), CASE(a_handler_exits_in_a_wait),
+     CASE(one_is_killed_in_a_section), CASE(unmapping_loses_nothing))

@@ -4,11 +4,14 @@
 
 mod exec;
 mod files;
+mod foreign;
 mod messages;
+pub mod rebind;
 mod signals;
 mod stage;
-mod upkeep;
+pub mod upkeep;
 
+pub(crate) use foreign::guard_locks;
 pub use messages::Messages;
 pub use stage::{Stage, Use};
 
@@ -120,11 +123,7 @@ impl Next {
                 .unwrap_or_else(|| libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr()))
         };
         // If only a library needs this one, it may come after libc.
-        // SAFETY: as above.
-        let address = unsafe {
-            let first = || libc::dlsym(libc::RTLD_DEFAULT, self.name.as_ptr());
-            if address.is_null() && !comes_before_libc() { first() } else { address }
-        };
+        let address = if address.is_null() { in_libc(self.name) } else { address };
         if address.is_null() {
             crate::runtime::fatal(format_args!("this libc has no {:?}", self.name));
         }
@@ -132,19 +131,27 @@ impl Next {
     }
 }
 
-/// Whether the program's calls of libc's functions reach those that stand in for them here.
-pub fn comes_before_libc() -> bool {
-    let file_of = |address: *const c_void| {
-        // SAFETY: all zeroes is a description, which `dladdr` fills.
+/// libc's own definition of a symbol, wherever libc comes in the loader's order. Or null.
+pub fn in_libc(name: &CStr) -> *mut c_void {
+    unsafe extern "C" {
+        static mut environ: *const c_void;
+    }
+    // SAFETY: the variable is only loaded, and the name is a C string.
+    unsafe {
+        // Before libc's constructor has run, `dlopen` would run it, with no environment.
+        if (&raw const environ).read().is_null() {
+            return libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
+        }
+    }
+    let look = |file: &CStr| {
+        // SAFETY: both names are C strings, and nothing is loaded.
         unsafe {
-            let mut found: libc::Dl_info = std::mem::zeroed();
-            libc::dladdr(address, &mut found);
-            found.dli_fbase
+            let handle = libc::dlopen(file.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
+            (!handle.is_null()).then(|| libc::dlsym(handle, name.as_ptr())).filter(|it| !it.is_null())
         }
     };
-    // SAFETY: the name is a C string.
-    let first = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"sigaltstack".as_ptr()) };
-    file_of(first) == file_of(comes_before_libc as *const c_void)
+    // Before glibc 2.34 the locks are in a file of their own, which needs the other.
+    [c"libpthread.so.0", c"libc.so.6"].into_iter().find_map(look).unwrap_or_default()
 }
 
 /// Sets `errno`, and gives the -1 that goes with it.

@@ -11,23 +11,30 @@ fn is_ranks_own() -> bool {
     runtime::joined() && !runtime::inside() && runtime::welcome().job.mode != Mode::Threads
 }
 
-fn is_on_region(start: *mut c_void, length: usize) -> bool {
+/// Whether a rank's program has named a part of a region.
+pub fn is_on_region(start: *mut c_void, length: usize) -> bool {
     is_ranks_own() && runtime::overlaps_shared(start.addr(), length)
 }
 
-fn refuse(call: &str) -> ! {
+/// Stops a rank that has made this call there.
+pub fn refuse(call: &str) -> ! {
     runtime::fatal(format_args!(
         "a rank called {call} on a region, whose pages only the runtime may change; leave that call out"
     ))
 }
 
-/// To ask for what a region allows anyway changes nothing.
+/// Protection is ignored, as in a threads program. That matters only to one that means to handle the faults, or to run code there.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn mprotect(start: *mut c_void, length: usize, access: c_int) -> c_int {
     match is_on_region(start, length) {
         // SAFETY: our caller has promised what libc's function asks.
         false => unsafe { next!(fn mprotect(*mut c_void, usize, c_int) -> c_int)(start, length, access) },
         true if access == libc::PROT_READ | libc::PROT_WRITE => 0,
+        true if access & libc::PROT_EXEC == 0
+            && runtime::action_of(libc::SIGSEGV).sa_sigaction == libc::SIG_DFL =>
+        {
+            0
+        }
         true => refuse("mprotect"),
     }
 }

@@ -94,7 +94,9 @@ fn see_through(mut turn: Turn) -> Outcome {
     pause::within(1, || {
         loop {
             pause::take_chance();
-            match with_driver(|driver| driver.advance(&mut turn)) {
+            let progress = with_driver(|driver| driver.advance(&mut turn));
+            turns::stand_aside();
+            match progress {
                 Progress::Done(outcome) => return outcome,
                 Progress::Sleep(ticket, deadline) => ticket.wait(deadline),
             }

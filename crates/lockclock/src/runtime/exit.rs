@@ -1,9 +1,9 @@
 //! A worker's end. A rank that exits with status 0 leaves the job in good order; any other end is a death.
 
-use super::calls;
-use super::fatal::at_once;
+use super::fatal::{at_once, fatal};
 use super::inside::inside;
 use super::state::{joined, on_private_stack, runtime, with_driver};
+use super::{calls, turns};
 use crate::next;
 use libc::{c_int, c_void};
 use lockclock_protocol::call::{Call, Question};
@@ -86,11 +86,13 @@ static DESTRUCTOR: extern "C" fn() = {
 #[used]
 #[unsafe(link_section = ".init_array")]
 static CONSTRUCTOR: extern "C" fn() = {
-    extern "C" fn last_handler(_: *mut c_void) {
-        hand_in();
+    extern "C" fn last_handler(_: *mut c_void, status: c_int) {
+        if status & 0xFF == 0 {
+            hand_in();
+        }
     }
     extern "C" fn register() {
-        let at_quick_exit = next!(fn __cxa_at_quick_exit(extern "C" fn(*mut c_void), usize) -> c_int);
+        let at_quick_exit = next!(fn __cxa_at_quick_exit(extern "C" fn(*mut c_void, c_int), usize) -> c_int);
         // SAFETY: as above.
         assert_eq!(unsafe { at_quick_exit(last_handler, 0) }, 0, "libc has room for its first handlers");
     }
@@ -107,7 +109,26 @@ fn is_worker() -> bool {
 pub(crate) fn hand_in() {
     if is_worker() && ON_END.get().is_none() && FAREWELL.get().is_none() && !is_in_call() {
         calls::make(Call::PublishAroundSections, None).expect("a publication is never refused");
+        with_driver(|driver| driver.show_parting());
     }
+}
+
+/// A barrier cannot be left, but has handed in all earlier writes. Those of a handler since then would be lost.
+fn part_at_barrier() {
+    if with_driver(|driver| driver.worker().held().next().is_none() && driver.has_private_stores()) {
+        fatal(format_args!(
+            "a rank wrote to a region and exited while it waited at a barrier, so those writes cannot be published; let the \
+             handler set a flag, and exit after the barrier"
+        ));
+    }
+    with_driver(|driver| driver.show_parting());
+}
+
+/// Ends the call that a signal's handler has interrupted, or that another thread waits in. That thread never returns from it,
+/// since it would go on without its lock. False for a barrier.
+fn end_waits() -> bool {
+    turns::keep_for_good();
+    give_up_call()
 }
 
 /// What the worker does when its process is about to exit with this status.
@@ -115,8 +136,8 @@ pub fn part(status: c_int) {
     match (ON_END.get(), FAREWELL.get()) {
         _ if !is_worker() => {}
         (Some(end), _) => end(status & 0xFF, false),
-        // A signal handler may exit in the middle of a call that never ends. That has handed in all earlier writes.
-        _ if is_in_call() => {}
+        _ if is_in_call() && status & 0xFF != 0 => {}
+        _ if is_in_call() && !end_waits() => part_at_barrier(),
         (_, Some(farewell)) => farewell(status & 0xFF),
         _ if status & 0xFF == 0 => leave(0),
         _ => {}

@@ -23,6 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// The number of the thread whose turn it is, or zero.
 static TURN: AtomicU32 = AtomicU32::new(0);
 static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+/// The number of the one that is ending the rank in the middle of a call, or zero.
+static ENDER: AtomicU32 = AtomicU32::new(0);
 
 thread_local! {
     static NUMBER: Cell<u32> = const { Cell::new(0) };
@@ -42,6 +44,18 @@ pub(super) fn enrol() -> Option<u32> {
 /// Whether the locks that this worker holds are those of another of its threads.
 pub fn is_another_threads_turn() -> bool {
     ![0, NUMBER.get()].contains(&TURN.load(SeqCst))
+}
+
+/// Lets no other thread's call return any more, since the caller is ending the rank.
+pub(super) fn keep_for_good() {
+    ENDER.store(enrol().unwrap_or(0), SeqCst);
+}
+
+/// Never returns in a rank that another thread is ending.
+pub(super) fn stand_aside() {
+    while ![0, NUMBER.get()].contains(&ENDER.load(SeqCst)) {
+        Deadline::after(PATIENCE).sleep();
+    }
 }
 
 /// Has `make` make a call, once it is this thread's turn if the call needs that.

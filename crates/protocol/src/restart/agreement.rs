@@ -28,6 +28,8 @@ struct Vote {
     holding: Holding,
     /// The members that it has not heard for the whole failure timeout.
     silent: Vec<Peer>,
+    /// Those that its nodes could not reach, in an incarnation that never formed. Wardens use TCP, and nodes need UDP too.
+    unreached: Vec<Peer>,
 }
 
 /// What a warden tells every other, several times in each failure timeout.
@@ -77,6 +79,8 @@ pub struct Agreement {
     awake: Duration,
     /// From this member's vote, or its first message of Raft's, until there is a successor.
     election: Option<Election>,
+    /// For this member's [`Vote`].
+    unreached: Vec<Peer>,
     /// How this warden ends, if the job may go on without it.
     given_up: Option<Ending>,
 }
@@ -215,9 +219,15 @@ impl Agreement {
         self.votes().next().is_some() || !self.silent(now).is_empty()
     }
 
+    /// Notes the members that this one's nodes have long tried to reach, and without which they cannot form the job.
+    pub fn note_unreached(&mut self, members: Vec<Peer>) {
+        self.unreached = members;
+    }
+
     /// Says that this member's workers are dead, and that it will hold just this until there is a successor.
     pub fn vote(&mut self, cause: Option<String>, holding: Holding, now: Duration) {
-        self.own.vote.get_or_insert(Vote { cause, holding, silent: Vec::new() });
+        let unreached = std::mem::take(&mut self.unreached);
+        self.own.vote.get_or_insert(Vote { cause, holding, silent: Vec::new(), unreached });
         self.advance(now);
     }
 
@@ -292,15 +302,26 @@ impl Agreement {
         if self.current().is_none_or(|current| current.number < incarnation.number) {
             (self.current, self.own.vote) = (Some(incarnation.clone()), None);
             self.own.name = Some((incarnation.founder, incarnation.number));
-            (self.entered, self.election) = (now, None);
+            (self.entered, self.election, self.unreached) = (now, None, Vec::new());
             self.own.promise = Some(incarnation.founder);
             self.heard.retain(|_, (_, came)| now < *came + self.timeout);
         }
     }
 
-    /// The successor, once no member can be running any more.
+    /// The successor, once no member can be running any more. It does without members whose nodes cannot reach the others,
+    /// unless it needs them. Then it may as well try again, since the network may have healed.
     fn compose(&self, now: Duration) -> Option<Incarnation> {
+        let is_split = self.votes().any(|(_, vote)| !vote.unreached.is_empty());
+        let reduced = is_split.then(|| self.compose_among(true, now)).flatten();
+        reduced.filter(|it| it.obstacle.is_none()).or_else(|| self.compose_among(false, now))
+    }
+
+    /// If it `heeds_nodes`, it takes no spares. One may have been left out for the same reason, and two could take turns for ever.
+    fn compose_among(&self, heeds_nodes: bool, now: Duration) -> Option<Incarnation> {
         let (current, votes) = (self.current()?, self.votes().collect::<BTreeMap<_, _>>());
+        let misses = |peer: &Peer, other: &Peer| {
+            votes[peer].silent.contains(other) || heeds_nodes && votes[peer].unreached.contains(other)
+        };
         let is_expired =
             |peer: &Peer| self.is_majority(votes.values().filter(|it| it.silent.contains(peer)).count());
         if !self.is_majority(votes.len())
@@ -309,11 +330,14 @@ impl Agreement {
             return None;
         }
         let mut voters: Vec<Peer> = votes.keys().copied().filter(|peer| !is_expired(peer)).collect();
-        voters.sort_by_key(|peer| (votes[peer].silent.len(), current.place_of(*peer)));
+        let cuts = |peer: &Peer| match heeds_nodes {
+            true => votes.keys().filter(|other| misses(peer, other) || misses(other, peer)).count(),
+            false => votes[peer].silent.len(),
+        };
+        voters.sort_by_cached_key(|peer| (cuts(peer), current.place_of(*peer)));
         let mut machines: Vec<(Peer, Holding)> = Vec::new();
         for peer in voters {
-            let is_cut =
-                |other: &Peer| votes[other].silent.contains(&peer) || votes[&peer].silent.contains(other);
+            let is_cut = |other: &Peer| misses(other, &peer) || misses(&peer, other);
             if !machines.iter().any(|(other, _)| is_cut(other)) {
                 machines.push((peer, votes[&peer].holding.clone()));
             }
@@ -325,7 +349,7 @@ impl Agreement {
         machines.sort_by_key(|(peer, _)| current.place_of(*peer));
         let is_spare = |beat: &&Beat| current.place_of(beat.from).is_none() && beat.name == self.own.name;
         let fresh = self.heard.values().filter(|(_, came)| now < *came + self.timeout / 2);
-        let mut spares = Vec::from_iter(fresh.filter(|(beat, _)| is_spare(&beat)));
+        let mut spares = Vec::from_iter(fresh.filter(|(beat, _)| is_spare(&beat) && !heeds_nodes));
         spares.sort_by_key(|(_, came)| std::cmp::Reverse(*came));
         for (Beat { from, .. }, _) in spares {
             if machines.iter().all(|(peer, _)| peer.machine != from.machine) {

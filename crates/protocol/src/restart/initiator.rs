@@ -198,6 +198,7 @@ impl<D: Driver> Initiator<'_, D> {
                 (is_full || state.run.is_adjourning || state.run.ending.is_some()).then_some(())
             };
             let is_urgent = term.watch(interval, is_due).await?.is_some();
+            term.until(|state| if state.run.is_still { is_due(state) } else { Some(()) }).await?;
             match self.news()? {
                 (Some(ending), _) => return self.finish(ending).await,
                 (None, true) => return self.take_last_checkpoint().await,

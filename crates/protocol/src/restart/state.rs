@@ -44,6 +44,8 @@ pub struct Run {
     pub incarnation: Option<Arc<Incarnation>>,
     /// How the program has ended, as this machine's nodes tell it.
     pub ending: Option<Ending>,
+    /// At the initiator: every worker seems to be blocked for good. The nodes must stay quiet until that is certain.
+    pub is_still: bool,
     /// How many members have kept this one's last [`Note::Undo`].
     pub(super) noted: usize,
     pub(super) pieces_on_their_way: usize,

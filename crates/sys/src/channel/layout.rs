@@ -28,6 +28,10 @@ pub(super) struct Wires {
     pub site: AtomicU32,
     /// The id of the process that has taken up the line.
     pub process: AtomicU32,
+    /// Not zero from when that is about to end well, though it cannot leave the job, until its next call.
+    pub is_parting: AtomicU32,
+    /// The [namespace](crate::process::namespace_of_ids) in which that id counts. It is stored last.
+    pub namespace: AtomicU64,
     pub to_node: Ring,
     pub to_worker: Ring,
     /// The worker's marks. It is never touched unless the job is traced or profiled.

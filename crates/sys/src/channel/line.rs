@@ -55,6 +55,7 @@ impl Line {
             marker: Marker::default(),
         };
         line.wires.process.store(std::process::id(), SeqCst);
+        line.wires.namespace.store(crate::process::namespace_of_ids(), SeqCst);
         Ok((line, ImageFile::inherit(image)?))
     }
 
@@ -93,6 +94,12 @@ impl Line {
     pub fn show(&self, hints: Hints) {
         self.wires.has_deadline.store(hints.has_deadline.into(), Relaxed);
         self.wires.site.store(hints.site as u32, Relaxed);
+        self.wires.is_parting.store(0, Relaxed);
+    }
+
+    /// Says that the process is about to end well, or to be replaced, with all its writes handed in.
+    pub fn show_parting(&self) {
+        self.wires.is_parting.store(1, SeqCst);
     }
 
     /// Which marks the node wants.

@@ -40,6 +40,17 @@ pub struct Hints {
     pub site: i32,
 }
 
+/// What the process that has taken up a line says of itself. It need not be the one that the node has started.
+#[derive(Clone, Copy, Debug)]
+pub struct Taker {
+    /// Its id.
+    pub process: rustix::process::Pid,
+    /// The [namespace](crate::process::namespace_of_ids) in which that counts.
+    pub namespace: u64,
+    /// Whether it has said that it is [about to end](Line::show_parting).
+    pub is_parting: bool,
+}
+
 /// The other end wrote something that is no message. Nothing more can be read from that line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the channel between a worker and its node was overwritten; look for a stray pointer in the program")]

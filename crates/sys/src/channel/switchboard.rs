@@ -3,10 +3,11 @@
 use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
 use super::wake_thread::WakeThread;
-use super::{Flow, Garbled, Hints, LINE_VARIABLE, Mark, Wanted};
+use super::{Flow, Garbled, Hints, LINE_VARIABLE, Mark, Taker, Wanted};
 use crate::image::ImageFile;
 use crate::spin::Manner;
 use rustix::event::{EventfdFlags, eventfd};
+use rustix::process::Pid;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
@@ -258,9 +259,12 @@ impl Switchboard {
         Hints { has_deadline: wires.has_deadline.load(SeqCst) != 0, site: wires.site.load(SeqCst) as i32 }
     }
 
-    /// Whether this process has taken up the line, and not one that it started.
-    pub fn is_taken_by(&self, line: LineId, process: u32) -> bool {
-        self.lines[line.0].as_ref().is_some_and(|end| end.wires.process.load(SeqCst) == process)
+    /// The process that has taken up a line, if any has.
+    pub fn taker(&self, line: LineId) -> Option<Taker> {
+        let wires = &self.lines[line.0].as_ref()?.wires;
+        let namespace = wires.namespace.load(SeqCst);
+        let process = Pid::from_raw(i32::try_from(wires.process.load(SeqCst)).ok()?)?;
+        Some(Taker { process, namespace, is_parting: wires.is_parting.load(SeqCst) != 0 })
     }
 
     /// Has the workers that start from now on leave marks.

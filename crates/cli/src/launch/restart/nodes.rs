@@ -16,7 +16,7 @@ use crate::launch::nodes::{self, Nodes};
 use crate::launch::report::{Outcome, Progress};
 use crate::launch::setting::Setting;
 use crate::launch::startup;
-use crate::launch::supervisor::Supervisor;
+use crate::launch::supervisor::{Finding, Supervisor};
 use crate::launch::trace::Group;
 use crate::status::picture::{Picture, Restarts};
 use crate::status::socket;
@@ -86,7 +86,7 @@ impl Running {
                 (watched.warden.report)(Progress::Picture(json));
             };
             let Outcome { ending, picture, .. } =
-                supervisor.restarting(&|| restarts(&watched), &watch).run(&events);
+                supervisor.restarting(&|| restarts(&watched), &watch, &|it| heed(&watched, it)).run(&events);
             let _ = watched.with(|state| {
                 state.logic.run.ending.get_or_insert(ending);
                 state.run.nodes.is_gone = true;
@@ -141,6 +141,22 @@ impl Running {
         let _ = self.events.send(Event::Signal(SIGTERM));
         self.supervisor.take()?.join().ok()?
     }
+}
+
+/// A job that has never formed has nothing to lose, and its user had better mend the network.
+fn heed(term: &Term, finding: Finding) -> bool {
+    let member =
+        |Slot(slot)| term.incarnation.members[usize::from(slot / term.warden.setting.job.nodes_per_host)];
+    // Once the incarnation is over, its supervisor's findings no longer matter.
+    match finding {
+        Finding::Unmet(slots) => drop(
+            term.with(|state| state.logic.agreement.note_unreached(slots.into_iter().map(member).collect())),
+        ),
+        Finding::Still(is_so) => drop(term.with(|state| state.logic.run.is_still = is_so)),
+        Finding::Cut(_) if term.incarnation.number == 0 => return false,
+        Finding::Cut(cause) => term.fail(cause),
+    }
+    true
 }
 
 fn restarts(term: &Term) -> Restarts {

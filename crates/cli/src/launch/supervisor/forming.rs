@@ -20,6 +20,8 @@ const CONFIRMATION: Duration = Duration::from_secs(5);
 pub enum Obstacle {
     /// Waiting will not help.
     Lasting(String),
+    /// Nor here, but the job could form without some of its machines.
+    Cut(String),
     /// It may.
     Passing(String),
 }
@@ -39,6 +41,17 @@ impl Forming {
         self.started.elapsed() >= LATE
     }
 
+    /// The first nodes of the machines that the launcher's own has not met, if that seems to be why the job does not form.
+    pub fn unmet(&self, setting: &Setting, survey: &Survey) -> Vec<Slot> {
+        let is_cut = matches!(self.suspected, Some((Obstacle::Cut(_), _)));
+        let own = survey.answers().find(|node| is_cut && node.slot.0 == setting.own_slots().start);
+        let contacts = (0..).map(Slot).zip(own.iter().flat_map(|node| &node.contacts));
+        let is_others_first = |Slot(slot)| {
+            slot.is_multiple_of(setting.job.nodes_per_host) && !setting.own_slots().contains(&slot)
+        };
+        contacts.filter(|&(slot, &it)| is_others_first(slot) && it != Contact::Made).map(|it| it.0).collect()
+    }
+
     /// Takes a round's answers, and gives the obstacle once it is certain.
     pub fn observe(
         &mut self,
@@ -49,8 +62,10 @@ impl Forming {
         let found = self.is_late().then(|| find(setting, addresses, survey)).flatten();
         let earlier = self.suspected.take_if(|(earlier, _)| Some(&*earlier) != found.as_ref());
         // The other side was sure a moment sooner, and has left.
-        if let (Some((obstacle @ Obstacle::Lasting(_), since)), Some(Obstacle::Passing(_))) =
-            (earlier, &found)
+        if let (
+            Some((obstacle @ (Obstacle::Lasting(_) | Obstacle::Cut(_)), since)),
+            Some(Obstacle::Passing(_)),
+        ) = (earlier, &found)
             && since.elapsed() >= CONFIRMATION * 3 / 4
         {
             return Some(obstacle);
@@ -112,10 +127,12 @@ fn find(setting: &Setting, addresses: &[SocketAddr], survey: &Survey) -> Option<
                  check that the same command runs there, and that no firewall is in the way"
             )));
         }
-        _ => format!(
-            "UDP does not get through between {here} and {others} on port {}; \
-             open that port in the firewall, or choose an open one with --port",
-            address.port()
-        ),
+        _ => {
+            return Some(Obstacle::Cut(format!(
+                "UDP does not get through between {here} and {others} on port {}; \
+                 open that port in the firewall, or choose an open one with --port",
+                address.port()
+            )));
+        }
     }))
 }

@@ -43,6 +43,16 @@ const ENDING_PATIENCE: Duration = Duration::from_secs(12);
 /// Different warnings that are shown. Further ones are not.
 const MAX_WARNINGS: usize = 100;
 
+/// What a supervisor has found that the warden of a job that restarts acts on.
+pub enum Finding {
+    /// These nodes, each the first of its machine, are not in reach while the job forms. There may be none.
+    Unmet(Vec<Slot>),
+    /// The job will not form, for this reason, unless it does without some machine.
+    Cut(String),
+    /// Whether every worker seems to be blocked for good. A checkpoint's messages would hide that.
+    Still(bool),
+}
+
 /// The launcher's loop.
 pub struct Supervisor<'a> {
     setting: &'a Setting,
@@ -76,6 +86,8 @@ pub struct Supervisor<'a> {
     restarts: Option<&'a dyn Fn() -> Restarts>,
     /// There too: who is shown each second's picture, in case the job is interrupted.
     watcher: Option<&'a dyn Fn(Picture)>,
+    /// And who acts on findings. It gives false if it has no remedy.
+    warden: Option<&'a dyn Fn(Finding) -> bool>,
 }
 
 impl<'a> Supervisor<'a> {
@@ -102,13 +114,23 @@ impl<'a> Supervisor<'a> {
             hurried: false,
             restarts: None,
             watcher: None,
+            warden: None,
         }
     }
 
     /// For one incarnation of a job that restarts.
     #[must_use]
-    pub fn restarting(self, restarts: &'a dyn Fn() -> Restarts, watcher: &'a dyn Fn(Picture)) -> Self {
-        Self { restarts: Some(restarts), watcher: Some(watcher), ..self }
+    pub fn restarting(
+        self,
+        restarts: &'a dyn Fn() -> Restarts,
+        watcher: &'a dyn Fn(Picture),
+        warden: &'a dyn Fn(Finding) -> bool,
+    ) -> Self {
+        Self { restarts: Some(restarts), watcher: Some(watcher), warden: Some(warden), ..self }
+    }
+
+    fn tell_warden(&self, finding: Finding) -> bool {
+        self.warden.is_some_and(|warden| warden(finding))
     }
 
     fn paint(&self) -> Picture {
@@ -463,13 +485,20 @@ impl<'a> Supervisor<'a> {
         let whole = wide || !self.setting.is_apart();
         if self.formed {
             let stuck = !self.setting.allow_deadlock && self.stillness.observe(&self.survey, whole);
+            self.tell_warden(Finding::Unmet(Vec::new()));
+            self.tell_warden(Finding::Still(self.stillness.is_counting()));
             let verdict = stuck.then(|| self.summarizer.paint(&self.survey).deadlock());
             if let Some(reason) = verdict.or_else(|| diagnosis::lost_majority(self.setting, &self.survey)) {
                 self.stop(reason);
             }
         } else {
-            match self.forming.observe(self.setting, self.summarizer.addresses(), &self.survey) {
-                Some(Obstacle::Lasting(reason)) => self.stop_by(Order::GiveUp, reason),
+            let obstacle = self.forming.observe(self.setting, self.summarizer.addresses(), &self.survey);
+            self.tell_warden(Finding::Unmet(self.forming.unmet(self.setting, &self.survey)));
+            match obstacle {
+                Some(Obstacle::Cut(reason)) if self.tell_warden(Finding::Cut(reason.clone())) => {}
+                Some(Obstacle::Lasting(reason) | Obstacle::Cut(reason)) => {
+                    self.stop_by(Order::GiveUp, reason)
+                }
                 Some(Obstacle::Passing(remark)) => self.warn("", remark),
                 None => {}
             }

@@ -50,6 +50,11 @@ impl DeadlockDetector {
         self.suspected
     }
 
+    /// Whether every worker of the job is, so that only time must pass.
+    pub fn is_counting(&self) -> bool {
+        self.since.is_some()
+    }
+
     /// Takes a round's answers, and says whether the job is stuck. `whole` is whether all were asked.
     pub fn observe(&mut self, survey: &Survey, whole: bool) -> bool {
         let Some(status) = survey.best().map(|best| &best.status) else { return false };

@@ -133,6 +133,10 @@ impl Driver {
         self.worker.has_private_stores(&self.memory)
     }
 
+    pub fn show_parting(&self) {
+        self.line.show_parting();
+    }
+
     pub fn is_in_call(&self) -> bool {
         self.current.is_some()
     }

@@ -210,19 +210,6 @@ impl Object {
         self.entry(DT_SONAME).map_or(self.file_name(), |offset| self.text(offset).to_bytes())
     }
 
-    /// Whether any symbol that it needs or defines begins in one of these ways.
-    pub fn names_any(&self, starts: &[&[u8]]) -> bool {
-        const DT_STRSZ: u32 = 10;
-        let size = self.entry(DT_STRSZ).unwrap_or(0);
-        let offsets = std::iter::successors(Some(0), |&at| {
-            Some(at + self.text(at).count_bytes() + 1).filter(|&next| next < size)
-        });
-        size > 0
-            && offsets
-                .into_iter()
-                .any(|at| starts.iter().any(|start| self.text(at).to_bytes().starts_with(start)))
-    }
-
     /// The [`Self::link_name`]s of the libraries that it needs.
     pub fn needed(&self) -> impl Iterator<Item = &[u8]> {
         let entries = self.entries().iter().filter(|[tag, _]| *tag == DT_NEEDED.into());

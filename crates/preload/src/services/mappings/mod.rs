@@ -33,6 +33,7 @@ use file::Occasion;
 use header::{Header, Kind};
 use libc::{c_int, c_void, off_t};
 use lockclock::interpose::fail;
+use lockclock::interpose::upkeep;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
@@ -325,9 +326,16 @@ unsafe fn resize(start: *mut c_void, old: usize, new: usize, flags: c_int) -> Re
     Ok(moved)
 }
 
+fn replaces_region(place: *mut c_void, length: usize, flags: c_int) -> bool {
+    flags & libc::MAP_FIXED != 0 && upkeep::is_on_region(place, length)
+}
+
 interposers! {
     fn [mmap, mmap64](place: *mut c_void, length: usize, access: c_int, flags: c_int, file: c_int, offset: off_t) -> *mut c_void
-        as real where in_program() && access & libc::PROT_EXEC == 0 => {
+        as real where in_program() && access & libc::PROT_EXEC == 0 || replaces_region(place, length, flags) => {
+        if replaces_region(place, length, flags) {
+            upkeep::refuse("mmap with MAP_FIXED");
+        }
         let by_kernel = |place| real(place, length, access, flags, file, offset);
         if flags & libc::MAP_STACK == 0 {
             return map_for_program(place, length, access, flags, file, offset).map_or_else(|| by_kernel(place), mapped);
@@ -339,9 +347,12 @@ interposers! {
         }
         result
     };
-    /// libc's own gives the error for a bad range.
+    /// libc's own gives the error for a bad range. A rank's region stays, as a named segment's bytes would.
     fn [munmap](start: *mut c_void, length: usize) -> c_int as real
-        where in_program() && length > 0 && start.addr().is_multiple_of(PAGE_SIZE) => {
+        where (in_program() || upkeep::is_on_region(start, length)) && length > 0 && start.addr().is_multiple_of(PAGE_SIZE) => {
+        if !in_program() {
+            return 0;
+        }
         if is_ours(start) {
             unmap(start.addr(), pages(start, length));
             return 0;
@@ -354,8 +365,12 @@ interposers! {
     };
     /// The kernel would fill each new mapping at once, so that it never faults. What is resident is the runtime's to say.
     fn [mlockall](flags: c_int) -> c_int where in_program() || is_rank() || runtime::joined() => 0;
-    fn [mremap](start: *mut c_void, old: usize, new: usize, flags: c_int, place: *mut c_void) -> *mut c_void
-        where is_ours(start) => mapped(resize(start, old, new, flags));
+    fn [mremap](start: *mut c_void, old: usize, new: usize, flags: c_int, place: *mut c_void) -> *mut c_void as real => {
+        if upkeep::is_on_region(start, old.max(1)) || flags & libc::MREMAP_FIXED != 0 && upkeep::is_on_region(place, new) {
+            upkeep::refuse("mremap");
+        }
+        if is_ours(start) { mapped(resize(start, old, new, flags)) } else { real(start, old, new, flags, place) }
+    };
     /// The program's break is each worker's own.
     fn [sbrk](increment: isize) -> *mut c_void where in_program() && increment > 0
         => stop(format_args!("called sbrk, whose memory cannot be shared; use malloc or mmap"));
