@@ -112,6 +112,8 @@ pub enum Bug {
     SeatKeepsPublishedBytes,
     /// Silent machines are dropped at once, though they have every copy of a shard.
     LastCopiesDropped,
+    /// The wait for such machines begins anew whenever a voter's report is late, and so never ends.
+    PatienceBeginsAnew,
     /// An unlock returns though barriers that have no round would miss its writes.
     SavedBehindBarriers,
     /// A node's last worker leaves it the only copy of a page on which `main` has saved a write.

@@ -15,14 +15,7 @@ use std::time::Instant;
 const VARIATIONS: u64 = 300;
 
 /// Bugs that take hundreds of seeds, and that do no harm until something fails. Their hunts leave out the other kinds.
-const NEED_FAULTS: &[Bug] = &[
-    Bug::LeaseIgnored,
-    Bug::ReleaseBeforeItsCauses,
-    Bug::SavedPageNotPinned,
-    Bug::TwinOutlivesItsSharers,
-    Bug::UnmarkedPageOwned,
-    Bug::UnsavedBytesPublished,
-];
+const NEED_FAULTS: &[Bug] = &[Bug::LeaseIgnored, Bug::TwinOutlivesItsSharers, Bug::UnmarkedPageOwned];
 
 /// Bugs in checkpoints, which only a job that takes them can show, and those that such jobs show soonest.
 const NEED_RESTARTS: &[Bug] = &[
@@ -32,9 +25,7 @@ const NEED_RESTARTS: &[Bug] = &[
     Bug::CountedBeforeWhole,
     Bug::CutMissesRelease,
     Bug::CutSplitsBarrier,
-    Bug::ForgottenBlockAwaited,
     Bug::OutputLetOutEarly,
-    Bug::ProposalIgnored,
     Bug::PutOffForgetsWrites,
 ];
 
@@ -48,37 +39,58 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::BiasedUnlockPassesNothingOn,
     Bug::DeadBytesKeptPrivately,
     Bug::DeadLoanKept,
+    Bug::DeadWritersMarkerSkipped,
     Bug::DeclinedPageOfferedAgain,
+    Bug::DoublePassCountedTwice,
     Bug::FetchOutlivesItsFrame,
     Bug::FlushMissesPostedReleases,
+    Bug::ForgottenBlockAwaited,
     Bug::GivenUpPagesForgotten,
     Bug::HalfStoredSectionFreed,
     Bug::HandoverEndsUnwritten,
     Bug::HeldBackBytesDieUnpublished,
     Bug::HeldBackBytesRead,
     Bug::IdleNodeKeepsSavedPage,
-    Bug::LastCopiesDropped,
-    Bug::SavedBehindBarriers,
-    Bug::SeatHidesHeldBackBytes,
-    Bug::SeatKeepsPublishedBytes,
-    Bug::SerialPhaseEndsAsTwoMeetings,
-    Bug::DoublePassCountedTwice,
     Bug::JoinerLacksTombstones,
-    Bug::DeadWritersMarkerSkipped,
+    Bug::LastCopiesDropped,
     Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,
     Bug::LentWithoutLostDiff,
     Bug::MeshForgetsOtherBorrowers,
-    Bug::RedoneUnderAllLocks,
+    Bug::MeshIgnoresOutsiders,
+    Bug::PatienceBeginsAnew,
+    Bug::PausedWithUpdateOnItsWay,
+    Bug::ProposalIgnored,
     Bug::QuiescenceIgnored,
+    Bug::RedoneUnderAllLocks,
+    Bug::ReleaseBeforeItsCauses,
+    Bug::SavedBehindBarriers,
+    Bug::SavedPageNotPinned,
+    Bug::SeatHidesHeldBackBytes,
+    Bug::SeatIgnoresInvalidations,
+    Bug::SeatKeepsPublishedBytes,
+    Bug::SeatWaitsForEver,
+    Bug::SerialPhaseEndsAsTwoMeetings,
+    Bug::SharersWritesStampedLate,
+    Bug::TeamNotPublished,
+    Bug::TeamPartlyPublished,
+    Bug::TornWord,
     Bug::UnlockOvertakesUnlockedWrites,
+    Bug::UnsavedBytesPublished,
+    Bug::WitnessDropsUnsaved,
+    Bug::WitnessKeepsSilent,
     Bug::WitnessSubmitsOnce,
     Bug::WitnessedOverAGap,
+    Bug::WriteBackOvertakesRelease,
 ];
 
 /// Prints a case that catches each bug, and tells whether there always was one. It can `remember` them for next time.
 pub fn catches_all(seeds: u64, remember: bool, options: &Options) -> bool {
-    let start = Instant::now();
+    let (start, stories) = (Instant::now(), include_str!("../tests/scripted/planted_bugs.rs"));
+    if let Some(&bug) = LEFT_TO_STORIES.iter().find(|bug| !stories.contains(&format!(": {bug:?} by "))) {
+        println!("NO STORY: {}", name_of(bug));
+        return false;
+    }
     let hunted = Bug::value_variants().iter().copied().filter(|bug| !LEFT_TO_STORIES.contains(bug));
     let bugs = options.bug.map_or(hunted.collect(), |bug| vec![bug]);
     let caught: Vec<Case> = bugs.iter().filter_map(|&bug| catch(bug, seeds, options)).collect();

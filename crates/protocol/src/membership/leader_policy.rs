@@ -134,8 +134,12 @@ impl LeaderPolicy {
     ) -> BTreeSet<Machine> {
         let job = configuration.job();
         // A job with one copy has chosen to end with any machine that is silent for its timeout.
-        if silent.is_empty() || job.chain_length() == 1 {
-            self.spared_since = None;
+        if job.chain_length() == 1 {
+            return BTreeSet::new();
+        }
+        planted::bug!(PatienceBeginsAnew if silent.is_empty() => self.spared_since = None);
+        // One late report can empty `silent`. So a wait that has begun ends only when its machines are heard or gone.
+        if silent.is_empty() && self.spared_since.is_none() {
             return BTreeSet::new();
         }
         planted::bug!(LastCopiesDropped => return BTreeSet::new());

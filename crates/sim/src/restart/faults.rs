@@ -3,7 +3,8 @@
 //! A checkpoint or a restart is over in a moment, beside a timeout. So most blows are aimed: they wait for one kind of
 //! note to be sent or to arrive, and fall just then, often on its sender or its receiver.
 
-use super::fleet::{Event, Fleet};
+use super::Twist;
+use super::fleet::{Event, Fleet, Input};
 use crate::{Dice, trace};
 use lockclock_protocol::Machine;
 use lockclock_protocol::restart::{Note, Order, Peer};
@@ -100,6 +101,9 @@ impl Aim {
 impl Fleet {
     /// A note is sent or arrives, and the next blow may have been waiting for that.
     pub fn watch_for(&mut self, note: &Note, from: Peer, to: Peer) {
+        if self.plan.twist == Some(Twist::LoneCommit) {
+            return;
+        }
         let (aim, dice, moment) = (&mut self.aim, &mut self.dice, Moment::of(note));
         if aim.moment.is_of_restart() && moment == Moment::Pause {
             aim.choose_moment(false, dice);
@@ -118,6 +122,28 @@ impl Fleet {
         aim.blows -= 1;
         // The next is aimed once this one has fallen.
         aim.passes = u64::MAX;
+    }
+
+    /// Whether the twist keeps a note from arriving.
+    pub fn intercepts(&mut self, note: &Note, from: Peer, number: u32) -> bool {
+        if self.plan.twist != Some(Twist::LoneCommit) {
+            return false;
+        }
+        let is_leaders = self.latest().is_some_and(|it| it.members[0] == from);
+        match (number, self.tally.faults) {
+            (0, 0) if matches!(note, Note::Order(Order::Commit)) => {
+                self.tally.faults += 1;
+                self.agenda.after(self.job().failure_timeout / 10, Event::For(from, Input::Break(number)));
+                true
+            }
+            (0, _) => matches!(note, Note::Order(Order::Commit)),
+            (1, 1) if is_leaders => {
+                self.harm(Harm::Crash, from.machine, from.machine);
+                self.links.retain(|&(sender, ..), _| sender != from);
+                true
+            }
+            _ => false,
+        }
     }
 
     pub fn strike(&mut self, blow: Blow) {

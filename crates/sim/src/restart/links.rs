@@ -81,6 +81,9 @@ impl Fleet {
         }
         let (beat, note) = (link.beat.take(), link.notes.pop_front().expect("it has one"));
         beat.into_iter().for_each(|beat| self.with(me, |state, now| state.agreement.handle_beat(beat, now)));
+        if self.intercepts(&note, from, number) {
+            return;
+        }
         self.watch_for(&note, from, me);
         let state = &self.warden(me).expect("it lives").state;
         if state.run.incarnation.as_ref().is_some_and(|it| it.number == number && state.works_for(it)) {

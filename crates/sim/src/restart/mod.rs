@@ -42,6 +42,8 @@ pub enum Twist {
     KillAtEnd,
     /// Among the usual faults, most machines have no memory to spare, and give up every copy that they can.
     Shortage,
+    /// A commit reaches only the leader, which then crashes before it has told the next incarnation anything.
+    LoneCommit,
 }
 
 /// All that is fixed about a seed's job.

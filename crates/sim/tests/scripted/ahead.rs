@@ -86,6 +86,19 @@ pub fn a_round_waits_for_a_posted_release_whose_page_has_yet_to_get_home() {
 }
 
 #[test]
+pub fn a_write_back_waits_for_a_release_that_the_token_has_overtaken() {
+    let (mut story, lock, x) = with_a_bias();
+    story.cut(1, 2);
+    story.writes(2, lock, x, 6);
+    story.writes(6, lock, after(x, 8), 7);
+    let publication = story.blocks(6, async |t| t.just(Call::Publish).await);
+    story.world.mend();
+    story.finishes(publication);
+
+    assert_eq!([x, after(x, 8)].map(|at| story.gets(8, at)), [6, 7]);
+}
+
+#[test]
 fn a_machine_that_dies_with_a_release_stops_the_job_before_its_lock_is_granted() {
     let (mut story, lock, x) = with_a_bias();
     story.writes(2, lock, x, 6);

@@ -6,7 +6,7 @@ use crate::story::{Errand, Story, after};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::{OnFailure, Regime};
-use lockclock_protocol::{LockId, Machine, WorkerId};
+use lockclock_protocol::{LockId, Machine, Slot, WorkerId};
 use lockclock_sim::program::Thread;
 use std::time::Duration;
 
@@ -182,4 +182,33 @@ pub fn a_lock_whose_holder_dies_with_its_section_half_stored_is_never_granted() 
 
     assert!(!story.is_done(&waiter));
     story.stops();
+}
+
+#[test]
+pub fn a_section_fetches_again_the_pages_that_were_spilled_before_it_used_them() {
+    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| {
+        let limits = &mut setup.job.limits;
+        (limits.large_pages, limits.unspilled_blocks, limits.entry_bytes) = (16, 0, 0);
+        setup.job.regime = Regime::RunAhead;
+    });
+    let image = Image(story.lock_at(&[3], story.page_at(&[3])), story.page_at(&[4]));
+    image.open_by(&mut story, 4);
+    let next = story.blocks(2, async move |t| t.lock(image.0).await);
+    story.does(4, async move |t| t.unlock(image.0).await);
+    story.finishes(next);
+    story.settle();
+    // A neighbour's locks bring on sweeps, which forget the block once it is bare.
+    for lock in (1..=100).map(|index| LockId(after(image.0.0, 8 * index))) {
+        story.world.run_short(Slot(1), 1000);
+        story.does(3, async move |t| {
+            t.lock(lock).await;
+            t.unlock(lock).await;
+        });
+    }
+    story.world.run_short(Slot(1), 0);
+    assert!(story.total(|it| it.blocks_forgotten) > 0);
+    story.does(2, async move |t| image.add(&t).await);
+    story.does(2, async move |t| t.unlock(image.0).await);
+
+    assert_eq!(low_byte(story.reads(6, image.0, image.page(5))), 2);
 }

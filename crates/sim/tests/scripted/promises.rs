@@ -3,6 +3,7 @@
 use crate::story::{Story, TIMEOUT, after, barrier_of};
 use lockclock_protocol::call::{Answer, Question, Refusal};
 use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::membership::STRANDED_PATIENCE;
 use lockclock_protocol::{Machine, WorkerId};
 use lockclock_sim::World;
 
@@ -50,6 +51,22 @@ pub fn a_split_that_parts_both_copies_from_the_voters_is_waited_out() {
     story.world.run_for(TIMEOUT * 5);
     story.world.mend();
     assert_eq!(story.reads(1, lock, x), 7);
+}
+
+/// The voters that are left are a bare majority, which names nobody as silent while one of their reports is late.
+#[test]
+pub fn last_copies_are_given_up_though_the_voters_are_sometimes_late() {
+    let mut story = Story::new(5, 5);
+    let x = story.page_at(&[3, 4]);
+    story.writes(0, story.lock_at(&[3, 4], x), x, 7);
+    story.crash(3);
+    story.crash(4);
+    let end = story.world.now() + STRANDED_PATIENCE + TIMEOUT * 10;
+    while !story.world.run_until(TIMEOUT * 4, |world| world.ending().is_some()) {
+        assert!(story.world.now() < end, "the crashed machines are still waited for");
+        story.world.pause(Machine(1), TIMEOUT / 4, false);
+    }
+    assert!(story.stops().starts_with("data was lost"));
 }
 
 #[test]

@@ -129,6 +129,14 @@ fn a_node_that_is_killed_before_it_has_told_of_the_end_has_failed() {
 }
 
 #[test]
+pub fn a_checkpoint_outlives_the_only_member_that_took_its_commit() {
+    let run = |seed| run_twisted(seed, Some(Twist::LoneCommit), writers);
+    let tallies = Vec::from_iter((0..SEEDS / 10).map(run));
+    assert!(tallies.iter().all(|tally| tally.finished == 1));
+    assert!(tallies.iter().any(|tally| tally.faults == 2));
+}
+
+#[test]
 pub fn a_job_goes_on_with_fewer_copies_where_memory_is_short() {
     assert!(
         (0..SEEDS).map(|seed| run_twisted(seed, Some(Twist::Shortage), writers).restarts).sum::<u64>() > 0

@@ -4,7 +4,7 @@ use crate::story::{Story, after, barrier_of};
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
 use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::job::{Consistency, OnFailure, SHARED_BASE};
-use lockclock_protocol::{Epoch, LockId, WorkerId};
+use lockclock_protocol::{Epoch, LockId, Slot, WorkerId};
 use lockclock_sim::program::Thread;
 
 const TEAM: [u32; 3] = [2, 4, 6];
@@ -172,6 +172,32 @@ pub fn a_page_moves_with_its_readers_once_its_owner_has_long_stopped_writing_it(
     }
     assert!(edge.story.total(|it| it.pages_moved) > 0);
     assert_eq!(edge.story.gets(2, edge.y), 199);
+}
+
+#[test]
+pub fn a_page_does_not_move_to_an_heir_that_lacks_a_diff() {
+    let story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.limits.unspilled_blocks = 0);
+    let x = story.page_at(&[1]);
+    let mut edge = Edge { story, x, y: after(x, 8) };
+    edge.step(1);
+    let Edge { mut story, x, y } = edge;
+    story.sets(4, y, 20);
+    story.cut(2, 3);
+    let publication = story.blocks(4, publish);
+    // The owner evicts the page, and so has done with it. It does not spill it, since it is also its home.
+    story.world.run_short(Slot(1), 1000);
+    (0..2).for_each(|_| story.does(2, async |t| t.just(Call::Alive(t.id)).await));
+    story.world.run_short(Slot(1), 0);
+    story.sets(6, after(x, 16), 1);
+    story.settle();
+    let reader = story.starts(8, async move |t| t.get(x).await);
+    story.settle();
+    story.world.mend();
+    story.finishes(publication);
+    story.finishes(reader);
+    story.meet(&[4, 8]);
+
+    assert_eq!(story.gets(8, y), 20);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use crate::story::{Story, after};
 use lockclock_memory::Address;
+use lockclock_protocol::call::Call;
 use lockclock_protocol::job::OnFailure;
 use lockclock_protocol::{LockId, Machine};
 
@@ -24,7 +25,7 @@ fn await_epoch(story: &mut Story) {
 }
 
 #[test]
-fn a_witnessed_release_outlives_either_machine() {
+pub fn a_witnessed_release_outlives_either_machine() {
     for machine in [1, 2] {
         let (mut story, lock, x) = scene();
         story.writes(2, lock, x, 6);
@@ -97,4 +98,26 @@ pub fn a_witness_submits_again_until_the_job_has_settled() {
     story.world.mend();
 
     assert_eq!(story.reads(8, lock, x), 6);
+}
+
+#[test]
+pub fn a_witness_keeps_an_unsaved_release_when_the_next_one_comes() {
+    let (mut story, lock, x) = scene();
+    story.writes(2, lock, x, 6);
+    story.writes(2, lock, after(x, 8), 7);
+    story.crash(1);
+    story.world.mend();
+
+    assert_eq!([x, after(x, 8)].map(|at| story.reads(8, lock, at)), [6, 7]);
+}
+
+#[test]
+pub fn a_publication_shows_a_release_that_only_the_witness_has_had() {
+    let (mut story, lock, x) = scene();
+    (6..=8).for_each(|value| story.writes(2, lock, x, value));
+    let publication = story.blocks(2, async |t| t.just(Call::Publish).await);
+    story.world.mend();
+    story.finishes(publication);
+
+    assert_eq!(story.gets(8, x), 8);
 }
