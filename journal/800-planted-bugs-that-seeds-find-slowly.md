@@ -1,0 +1,18 @@
+# Planted bugs that seeds find slowly
+
+Any change to the protocol gives the remembered seeds another meaning. After those for 0.3.1, one core did not find eight planted bugs again in 25 s each,
+and the hunt as a whole was never seen to end. None was removed, since a story catches each.
+
+| Bug | Its new story |
+|---|---|
+| `ForgottenBlockAwaited` | a section's pages come, are spilled and swept, and only then used |
+| `ProposalIgnored` | only the leader takes a commit, and crashes as the next incarnation begins (`Twist::LoneCommit`) |
+| `WriteBackOvertakesRelease` | a token overtakes its release, and the next holder publishes |
+| `PausedWithUpdateOnItsWay` | a page is offered to a writer that lacks another's diff |
+| `WitnessDropsUnsaved`, `FlushMissesWitnessed` | several releases that only the witness has, and then a crash or a publication |
+
+`WitnessKeepsSilent` and `CutSplitsBarrier` were already caught by stories that nobody had named for them. Sixteen bugs more are now left to their stories,
+and the hunt fails if a bug on that list has none.
+
+**Cost.** `make planted-bugs` no longer shows that random programs reach those sixteen. `TornWord`, `TeamNotPublished`, `SharersWritesStampedLate`,
+`SeatWaitsForEver` and `UnsavedBytesPublished` were not found by seeds in those 25 s, and why is not known. `lockclock-sim bugs --bug NAME` still hunts any of them.
