@@ -124,6 +124,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Every barrier shows every save](711-every-barrier-shows-every-save.md)
 - [Which machine to drop](712-which-machine-to-drop.md)
 - [Binding a rank again](760-binding-a-rank-again.md)
+- [What a rank's other threads can see](790-what-a-ranks-other-threads-can-see.md)
 - [Going round a stalled path](08-detours.md)
 - [What piggybacks and detours pay](85-what-piggybacks-and-detours-pay.md) (partly undone in [202](202-which-lock-mechanisms-stay.md))
 - [Acknowledge lazily, until loss is proven](15-lazy-acknowledgements.md)

@@ -55,6 +55,8 @@ cases! {
         atomics_lose_no_update on 3, 4;
         an_atomic_flag_shows_what_came_before_it on 3, 3;
         two_threads_take_turns on 3, 3;
+        a_thread_that_only_reads_changes_nothing on 2, 2;
+        private_atomics_work_where_signals_are_blocked on 2, 2;
         once_runs_once on 3, 6;
         c11_mutexes_keep_ranks_out on 3, 3;
         advice_and_closing_harm_nothing on 3, 3;
@@ -164,6 +166,22 @@ fn a_timed_lock_takes_a_free_mutex_however_long_its_publication_lasts() {
 }
 
 #[test]
+fn two_threads_of_a_rank_may_both_use_a_watched_page() {
+    for mechanism in MECHANISMS {
+        let options = "--ranks 2 --on-failure continue --failure-timeout 1h";
+        let job = run("threads_and_atomics", "a_thread_reads_beside_nested_sections", options, mechanism);
+        assert_eq!(job.success(), "ok\nok\n", "under {mechanism}");
+    }
+}
+
+#[test]
+fn one_threads_step_shows_another_no_stale_bytes() {
+    let options = "--ranks 2 --consistency release --on-failure continue --failure-timeout 1h";
+    let case = "a_thread_that_reads_beside_held_back_bytes_uncovers_none";
+    assert_eq!(run("threads_and_atomics", case, options, MECHANISMS[0]).success(), "ok\nok\n");
+}
+
+#[test]
 fn a_rank_that_is_killed_fails_the_job_unless_the_program_handles_deaths() {
     let options = "--nodes 3 --ranks 3 --on-failure continue --failure-timeout 1h";
     let job = run("threads_and_atomics", "the_last_is_killed_unnoticed", options, MECHANISMS[0]);
@@ -234,6 +252,7 @@ fn ranks_work_alike_when_only_a_library_of_theirs_needs_lockclock() {
     for (program, case) in [
         ("threads_and_atomics", "two_threads_take_turns"),
         ("threads_and_atomics", "c11_mutexes_keep_ranks_out"),
+        ("threads_and_atomics", "private_atomics_work_where_signals_are_blocked"),
         ("conditions", "carry_a_queue"),
         ("files", "move_whole_buffers"),
     ] {

@@ -2,6 +2,7 @@
 #include "check.h"
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 #include <threads.h>
 
 enum { TIMES = 50 };
@@ -111,6 +112,147 @@ static void the_last_is_killed_in_the_job(void) {
     lockclock_barrier();
 }
 
-MAIN(CASE(c11_mutexes_keep_ranks_out), CASE(advice_and_closing_harm_nothing), CASE(the_last_is_killed_in_the_job),
+enum { TABLES = 400, ENTRIES = 64 };
+
+static struct {
+    pthread_mutex_t outer, inner;
+    long total, count;
+    volatile long entries[ENTRIES];
+} __attribute__((aligned(PAGE))) * tables;
+static volatile int current;
+
+static void *read_tables(void *pause) {
+    for (int table; (table = current) < TABLES;) {
+        for (int i = 0; i < ENTRIES; i++) EQUAL(tables[table].entries[i], 7);
+        if (pause) usleep((long)pause);
+    }
+    return NULL;
+}
+
+static pthread_t start_reader(long pause) {
+    pthread_t reader;
+    tables = region("tables", TABLES * sizeof *tables);
+    for (int i = 0; i < TABLES * ENTRIES && rank == 0; i++) tables[i / ENTRIES].entries[i % ENTRIES] = 7;
+    BARRIER();
+    OK(pthread_create(&reader, NULL, read_tables, (void *)pause));
+    return reader;
+}
+
+static void a_thread_that_only_reads_changes_nothing(void) {
+    pthread_t reader = start_reader(0);
+    for (int table = 0; table < TABLES; current = ++table) {
+        usleep(1000);
+        OK(pthread_mutex_lock(&tables[table].outer));
+        tables[table].total++;
+        OK(pthread_mutex_unlock(&tables[table].outer));
+    }
+    OK(pthread_join(reader, NULL));
+    BARRIER();
+    for (int table = 0; table < TABLES; table++) EQUAL(tables[table].total, ranks), EQUAL(tables[table].entries[0], 7);
+}
+
+static void a_thread_reads_beside_nested_sections(void) {
+    pthread_t reader = start_reader(100);
+    for (int i = 0; i < TIMES; i++) {
+        OK(pthread_mutex_lock(&tables->outer));
+        tables->total++;
+        OK(pthread_mutex_lock(&tables->inner));
+        for (int j = 0; j < 20; j++) tables->count += tables->entries[j];
+        usleep(500);
+        OK(pthread_mutex_unlock(&tables->inner));
+        OK(pthread_mutex_unlock(&tables->outer));
+    }
+    current = TABLES;
+    OK(pthread_join(reader, NULL));
+    BARRIER();
+    EQUAL(tables->total, TIMES * ranks);
+    EQUAL(tables->count, 7 * 20 * TIMES * ranks);
+}
+
+/* The inner mutex hands over what is written under the outer one. */
+static void a_thread_that_reads_beside_held_back_bytes_uncovers_none(void) {
+    pthread_t reader = start_reader(0);
+    for (int round = 1; round <= TIMES && rank == 0; round++) {
+        OK(pthread_mutex_lock(&tables->outer));
+        tables->total = round;
+        OK(pthread_mutex_lock(&tables->inner));
+        tables->count = round;
+        OK(pthread_mutex_unlock(&tables->inner));
+        usleep(3000);
+        OK(pthread_mutex_unlock(&tables->outer));
+    }
+    for (long round = 0; round < TIMES && rank == 1;) {
+        OK(pthread_mutex_lock(&tables->inner));
+        round = tables->count;
+        OK(pthread_mutex_unlock(&tables->inner));
+        usleep(200);
+        CHECK(tables->total >= round);
+    }
+    current = TABLES;
+    OK(pthread_join(reader, NULL));
+}
+
+static _Atomic long ticks;
+
+static void tick(union sigval unused) { (void)unused, ticks++; }
+
+static void *tick_later(void *awaited) {
+    int number;
+    if (awaited) OK(sigwait(awaited, &number));
+    while (!current) usleep(1000);
+    ticks++;
+    return NULL;
+}
+
+/* The two threads that come first are older than the rank's part in the job. */
+static pthread_t early[2];
+
+__attribute__((constructor)) static void start_early_threads(int count, char **words) {
+    static sigset_t all, before;
+    if (count < 2 || strcmp(words[1], "private_atomics_work_where_signals_are_blocked")) return;
+    sigfillset(&all);
+    OK(pthread_sigmask(SIG_BLOCK, &all, &before));
+    OK(pthread_create(&early[0], NULL, tick_later, NULL));
+    OK(pthread_create(&early[1], NULL, tick_later, &all));
+    OK(pthread_sigmask(SIG_SETMASK, &before, NULL));
+}
+
+static void private_atomics_work_where_signals_are_blocked(void) {
+    sigset_t all;
+    sigfillset(&all);
+    region("unused", PAGE);
+    current = 1;
+    OK(pthread_kill(early[1], SIGUSR1));
+    OK(pthread_join(early[0], NULL));
+    OK(pthread_join(early[1], NULL));
+
+    pthread_t thread;
+    pthread_attr_t attributes;
+    OK(pthread_attr_init(&attributes));
+    OK(pthread_attr_setsigmask_np(&attributes, &all));
+    OK(pthread_create(&thread, &attributes, tick_later, NULL));
+    OK(pthread_join(thread, NULL));
+
+    timer_t timer;
+    OK(timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_THREAD, .sigev_notify_function = tick}, &timer));
+    OK(timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1}, NULL));
+    while (ticks < 4) usleep(1000);
+
+    int status;
+    pid_t child = fork();
+    if (child == 0) {
+        for (int number = 1; number < 32; number++) signal(number, SIG_DFL);
+        sigprocmask(SIG_BLOCK, &all, NULL);
+        _exit(++ticks);
+    }
+    EQUAL(waitpid(child, &status, 0), child);
+    EQUAL(WEXITSTATUS(status), 5);
+    /* This needs the signal that the runtime has borrowed from libc. */
+    OK(setgid(getgid()));
+}
+
+MAIN(CASE(a_thread_that_only_reads_changes_nothing), CASE(a_thread_reads_beside_nested_sections),
+     CASE(a_thread_that_reads_beside_held_back_bytes_uncovers_none), CASE(private_atomics_work_where_signals_are_blocked),
+     CASE(c11_mutexes_keep_ranks_out), CASE(advice_and_closing_harm_nothing), CASE(the_last_is_killed_in_the_job),
      CASE(atomics_lose_no_update), CASE(an_atomic_flag_shows_what_came_before_it), CASE(two_threads_take_turns),
      CASE(once_runs_once), CASE(a_timed_lock_takes_a_free_mutex_after_many_writes), CASE(the_last_is_killed_unnoticed))

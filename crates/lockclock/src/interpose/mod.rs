@@ -114,11 +114,14 @@ impl Next {
     fn look_up(&self) -> *mut c_void {
         // SAFETY: both names are C strings.
         let address = unsafe {
-            // Before glibc 2.36, `dlsym` finds the condition variables of 2002.
-            let is_cond = self.name.to_bytes().starts_with(b"pthread_cond_");
-            let modern =
-                is_cond.then(|| libc::dlvsym(libc::RTLD_NEXT, self.name.as_ptr(), c"GLIBC_2.3.2".as_ptr()));
-            modern
+            // Before glibc 2.36, `dlsym` finds the condition variables and the timers of 2002.
+            let version = match self.name.to_bytes() {
+                name if name.starts_with(b"pthread_cond_") => Some(c"GLIBC_2.3.2"),
+                b"timer_create" => Some(c"GLIBC_2.3.3"),
+                _ => None,
+            };
+            version
+                .map(|version| libc::dlvsym(libc::RTLD_NEXT, self.name.as_ptr(), version.as_ptr()))
                 .filter(|found| !found.is_null())
                 .unwrap_or_else(|| libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr()))
         };

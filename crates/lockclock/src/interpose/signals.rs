@@ -2,10 +2,14 @@
 
 use super::{Stage, Use, fail};
 use crate::next;
-use crate::runtime::joined;
 use crate::runtime::mask::{FAULTS, real_sigmask};
 use crate::runtime::signals::{PROGRAMS_STACK, replace_action};
+use crate::runtime::{joined, keeps_faults};
 use libc::{c_int, sighandler_t, sigset_t, stack_t};
+
+fn is_relayed(signal: c_int) -> bool {
+    if FAULTS.contains(&signal) { keeps_faults() } else { joined() }
+}
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sigaction(
@@ -15,7 +19,7 @@ unsafe extern "C" fn sigaction(
 ) -> c_int {
     // SAFETY: the caller owes libc pointers that are null or good.
     unsafe {
-        if !joined() {
+        if !is_relayed(signal) {
             return next!(fn sigaction(c_int, *const libc::sigaction, *mut libc::sigaction) -> c_int)(
                 signal, new, old,
             );
@@ -34,7 +38,7 @@ macro_rules! simple_handlers {
         unsafe extern "C" fn $name(signal: c_int, handler: sighandler_t) -> sighandler_t {
             // SAFETY: the caller answers for the handler, and all zeroes is a valid action.
             unsafe {
-                if !joined() {
+                if !is_relayed(signal) {
                     return next!(fn $name(c_int, sighandler_t) -> sighandler_t)(signal, handler);
                 }
                 let action = libc::sigaction { sa_sigaction: handler, sa_flags: $flags, ..std::mem::zeroed() };
@@ -79,7 +83,7 @@ unsafe extern "C" fn pthread_sigmask(how: c_int, new: *const sigset_t, old: *mut
     unsafe {
         let mut allowed = new.as_ref().copied();
         if let Some(set) = allowed.as_mut()
-            && joined()
+            && keeps_faults()
         {
             FAULTS.into_iter().for_each(|signal| _ = libc::sigdelset(set, signal));
         }

@@ -44,6 +44,9 @@ impl SharedMemory {
             Ok("") | Err(_) => with(Mechanism::Userfaultfd).or_else(|_| with(Mechanism::Mprotect)),
             Ok(_) => Err(io::Error::other(format!("{DETECTION_VARIABLE} must be userfaultfd or mprotect"))),
         }?;
+        if job.mode != Mode::Threads {
+            pages.expect_bystanders(census::test_for_threads());
+        }
         let base = SHARED_BASE.0 as usize;
         let range = base..base + (job.memory as usize).next_multiple_of(PAGE_SIZE);
         pages.reserve(pages_of(&range))?;
@@ -204,7 +207,7 @@ impl Memory for SharedMemory {
         self.note(&pages, false);
         unsafe {
             self.holes.save(pages.clone());
-            if !(self.may_keep && !census::are_several() && self.pages.keep(pages.clone())) {
+            if !(self.may_keep && self.pages.keep(pages.clone())) {
                 self.pages.discard(pages.clone(), around);
             }
         }

@@ -53,8 +53,8 @@ pub use signals::{
 };
 pub use site::{note_allocation, note_region};
 pub use space::{is_shared, overlaps_shared, shared_ranges};
-pub(crate) use state::is_driving;
 pub use state::{forbid_faults, joined, may_fault, on_private_stack};
+pub(crate) use state::{is_driving, keeps_faults};
 pub use step::without_waiting;
 pub use turns::is_another_threads_turn;
 

@@ -4,7 +4,7 @@ use super::driver::Driver;
 use super::fatal::fatal;
 use super::inside::privately;
 use super::space::{self, overlaps_shared};
-use lockclock_protocol::job::Welcome;
+use lockclock_protocol::job::{Mode, Welcome};
 use lockclock_sys::channel::Line;
 use lockclock_sys::futex::Event;
 use lockclock_sys::stack::{self, Stack};
@@ -69,6 +69,11 @@ pub fn forbid_faults() {
 /// Whether this process is a worker. Until it is, the runtime leaves it entirely alone.
 pub fn joined() -> bool {
     RUNTIME.get().is_some() && !FORKED.load(Relaxed)
+}
+
+/// Whether the signals of faults must stay the runtime's. They must in a rank's child too, whose atomic instructions still trap.
+pub(crate) fn keeps_faults() -> bool {
+    joined() || RUNTIME.get().is_some_and(|runtime| runtime.welcome.job.mode != Mode::Threads)
 }
 
 /// For a process that has joined the job, or has a thread that is joining it.

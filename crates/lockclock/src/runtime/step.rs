@@ -1,16 +1,18 @@
 //! Runs one instruction that uses a watched page, under the processor's trap flag.
 //!
 //! The trap is a `SIGTRAP`, which is otherwise the program's. So the runtime has that signal only for the one instruction,
-//! during which all that could be sent from outside are blocked.
+//! during which all that could be sent from outside are blocked. An action is the whole process's, so the last of a rank's threads
+//! to end its step gives it back.
 
 use super::inside::privately;
 use super::space::is_shared;
-use super::{calls, operands};
+use super::{calls, census, operands};
 use libc::{REG_EFL, SIGBUS, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_long, ucontext_t};
 use lockclock_memory::Address;
-use lockclock_protocol::call::Call;
+use lockclock_protocol::call::{Access, Call};
 use std::cell::Cell;
 use std::ptr::{null, null_mut};
+use std::sync::Mutex;
 
 const TRAP_FLAG: i64 = 1 << 8;
 const BLOCKED: u64 = !(bit(SIGSEGV) | bit(SIGBUS) | bit(SIGSYS) | bit(SIGTRAP));
@@ -18,9 +20,12 @@ const BLOCKED: u64 = !(bit(SIGSEGV) | bit(SIGBUS) | bit(SIGSYS) | bit(SIGTRAP));
 /// The kernel's form of a signal's action.
 type Action = [usize; 4];
 
+/// How many threads are making a step, and what had been done with `SIGTRAP` before. It is locked only with signals blocked.
+static STEPS: Mutex<(usize, Action)> = Mutex::new((0, [0; 4]));
+
 thread_local! {
-    /// During a step: the signals that had been blocked, and what had been done with `SIGTRAP`.
-    static BEFORE: Cell<Option<(u64, Action)>> = const { Cell::new(None) };
+    /// During a step: the signals that had been blocked.
+    static BEFORE: Cell<Option<u64>> = const { Cell::new(None) };
     static WAITS: Cell<bool> = const { Cell::new(true) };
 }
 
@@ -42,31 +47,53 @@ pub(super) fn begin(address: Address, context: &mut ucontext_t) {
     let watch = privately(|| {
         let mut uses = operands::of(context, address);
         uses.retain(|(range, _)| is_shared(range.start.0 as usize));
+        // The rank's other threads can use all of a page while it is present, so none of it may be held back then.
+        if census::are_several() {
+            let pages = Vec::from_iter(uses.iter().map(|(range, _)| range.start.page()));
+            uses.extend(pages.into_iter().map(|page| (page.start()..page.next().start(), Access::Read)));
+        }
         if WAITS.get() { Call::Watch(uses) } else { Call::Glance(uses) }
     });
     calls::make_from(None, watch, None).expect("a watch without a deadline is never refused");
     if BEFORE.get().is_some() {
         return;
     }
-    let (mut for_faults, mut before) = (Action::default(), Action::default());
-    // SAFETY: each pointer is null or to a whole value, and the handler of faults knows this signal.
-    unsafe {
-        signal_call(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, &BLOCKED, null_mut());
-        signal_call(libc::SYS_rt_sigaction, SIGSEGV, null(), &mut for_faults);
-        signal_call(libc::SYS_rt_sigaction, SIGTRAP, &for_faults, &mut before);
-    }
-    BEFORE.set(Some((std::mem::replace(mask_of(context), BLOCKED), before)));
+    // SAFETY: the mask is whole.
+    unsafe { signal_call(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, &BLOCKED, null_mut()) };
+    borrow_signal();
+    BEFORE.set(Some(std::mem::replace(mask_of(context), BLOCKED)));
     context.uc_mcontext.gregs[REG_EFL as usize] |= TRAP_FLAG;
 }
 
 /// Ends the step, if this thread is making one.
 pub(super) fn end(context: &mut ucontext_t) {
-    let Some((mask, action)) = BEFORE.take() else { return };
+    let Some(mask) = BEFORE.take() else { return };
     context.uc_mcontext.gregs[REG_EFL as usize] &= !TRAP_FLAG;
     *mask_of(context) = mask;
-    // SAFETY: the action is the one that was there.
-    unsafe { signal_call(libc::SYS_rt_sigaction, SIGTRAP, &action, null_mut()) };
+    return_signal();
     calls::make_from(None, Call::Watched, None).expect("it is never refused");
+}
+
+fn borrow_signal() {
+    let (steps, before) = &mut *STEPS.lock().expect("never poisoned");
+    if *steps == 0 {
+        let mut for_faults = Action::default();
+        // SAFETY: each pointer is null or to a whole value, and the handler of faults knows this signal.
+        unsafe {
+            signal_call(libc::SYS_rt_sigaction, SIGSEGV, null(), &mut for_faults);
+            signal_call(libc::SYS_rt_sigaction, SIGTRAP, &for_faults, before);
+        }
+    }
+    *steps += 1;
+}
+
+fn return_signal() {
+    let (steps, before) = &mut *STEPS.lock().expect("never poisoned");
+    *steps -= 1;
+    if *steps == 0 {
+        // SAFETY: the action is the one that was there.
+        unsafe { signal_call(libc::SYS_rt_sigaction, SIGTRAP, before, null_mut()) };
+    }
 }
 
 fn mask_of(context: &mut ucontext_t) -> &mut u64 {

@@ -26,6 +26,7 @@ pub mod runs;
 mod scan;
 mod sites;
 pub mod spinning;
+mod unblocking;
 
 pub use sites::Found;
 

@@ -4,8 +4,8 @@
 //! runtime handles already and no thread can block; `int3` would take `SIGTRAP` from debuggers.
 
 use super::code::{bytes, decoder};
-use super::polls;
 use super::scan::{self, Kind};
+use super::{polls, unblocking};
 use crate::base::context::ProcessWide;
 use crate::base::image::{self, Object};
 use crate::base::stop;
@@ -17,6 +17,7 @@ use rustix::mm::{MprotectFlags, mprotect};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::RwLock;
 
 const HLT: u8 = 0xF4;
 const LONGEST_INSTRUCTION: usize = 15;
@@ -37,43 +38,42 @@ pub struct Found {
     list: (usize, usize),
 }
 
-struct Sites {
-    /// The files that have been dealt with.
-    files: Vec<Found>,
-    /// The instructions that trap, by address.
-    traps: BTreeMap<usize, (Instruction, Kind)>,
-}
-
-/// Threads that libraries started before `main` run the same code, so this is not the program's thread's alone.
-static SITES: ProcessWide<Sites> = ProcessWide::new(Sites { files: Vec::new(), traps: BTreeMap::new() });
+/// The files that have been dealt with. Threads that libraries started before `main` run the same code, so this is not the
+/// program's thread's alone.
+static FILES: ProcessWide<Vec<Found>> = ProcessWide::new(Vec::new());
+/// The instructions that trap, by address. A child of `fork` can read it, although another thread was doing so.
+static TRAPS: RwLock<BTreeMap<usize, (Instruction, Kind)>> = RwLock::new(BTreeMap::new());
 
 /// Sets the traps in all loaded files that have none yet. Gives what a new thread is to [`adopt`].
 pub fn watch() -> Vec<Found> {
     for object in runtime::privately(image::objects) {
         let code = object.span(libc::PF_X);
-        if SITES.with(|sites| sites.files.iter().all(|file| file.code != code)) {
+        if FILES.with(|files| files.iter().all(|file| file.code != code)) {
             let (found, may_poll) = if is_local(&object) { Default::default() } else { search(&object) };
             let is_local = is_local(&object) || object.is_python() && found.is_empty();
             let list = if found.is_empty() { 0 } else { heap::copy_of(&found).addr() };
             set_traps(Found { code, is_local, may_poll, list: (list, found.len()) }, &found);
         }
     }
-    SITES.with(|sites| sites.files.clone())
+    FILES.with(|files| files.clone())
 }
 
 /// The same in a rank, whose fences need none. Tells whether it has any trap.
 pub fn watch_in_rank() -> bool {
     for object in runtime::privately(image::objects) {
         let code = object.span(libc::PF_X);
-        if SITES.with(|sites| sites.files.iter().all(|file| file.code != code)) {
+        if FILES.with(|files| files.iter().all(|file| file.code != code)) {
             let is_local =
                 is_local(&object) || object.is_python() || object.file_name().starts_with(b"libstdc++");
             let mut found = if is_local { Vec::new() } else { scan::atomics_in(&object, |_| {}) };
             found.retain(|(_, kind)| matches!(kind, Kind::Other | Kind::FloatingUpdate));
+            if !found.is_empty() {
+                unblocking::in_all_threads();
+            }
             set_traps(Found { code, is_local, may_poll: false, list: (0, 0) }, &found);
         }
     }
-    SITES.with(|sites| !sites.traps.is_empty())
+    runtime::privately(|| !TRAPS.read().expect("never poisoned").is_empty())
 }
 
 /// Sets the traps of this thread's creator, in those of its files that were loaded at the start.
@@ -89,12 +89,12 @@ pub fn adopt(files: &[Found]) {
 }
 
 pub fn are_any() -> bool {
-    SITES.with(|sites| !sites.files.is_empty())
+    FILES.with(|files| !files.is_empty())
 }
 
 /// Whether this is the code of a file that has been given its traps.
 pub fn is_programs_code(address: usize) -> bool {
-    SITES.with(|sites| sites.files.iter().any(|file| !file.is_local && file.code.contains(&address)))
+    FILES.with(|files| files.iter().any(|file| !file.is_local && file.code.contains(&address)))
 }
 
 fn is_local(object: &Object) -> bool {
@@ -121,9 +121,9 @@ fn search(object: &Object) -> (Vec<(usize, Kind)>, bool) {
 fn set_traps(file: Found, found: &[(usize, Kind)]) {
     let code = file.code.clone();
     let traps = found.iter().map(|&(site, kind)| (site, (decode(site..code.end), kind)));
-    SITES.with(|sites| {
-        sites.traps.extend(traps);
-        sites.files.push(file);
+    FILES.with(|files| {
+        TRAPS.write().expect("never poisoned").extend(traps);
+        files.push(file);
     });
     if !found.is_empty() {
         protect(&code, MprotectFlags::WRITE);
@@ -148,7 +148,7 @@ fn protect(code: &Range<usize>, more: MprotectFlags) {
 
 /// The instruction in whose place there is a trap at `address`.
 pub fn instruction_at(address: usize) -> Option<(Instruction, Kind)> {
-    SITES.with(|sites| sites.traps.get(&address).copied())
+    runtime::privately(|| TRAPS.read().expect("never poisoned").get(&address).copied())
 }
 
 /// The first instruction in a part of a file's code.

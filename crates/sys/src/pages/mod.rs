@@ -3,13 +3,16 @@
 //! The ranges are anonymous memory in which a touch faults, by `userfaultfd` or else by `mprotect`. A copy is such a
 //! page, filled. Runs of the image are mapped over it, and are guarded by `mprotect` in either case: that needs no recent
 //! kernel, and a run that it opens again does not fault page by page.
+//!
+//! A rank's other threads may touch a page at any moment. So none is ever accessible to them with other bytes than its own.
 
 mod runs;
 mod userfault;
 
 use lockclock_memory::{Block, PAGE_SIZE, Page, PageBytes, PageMap, PageSet};
 use runs::{Kind, Runs};
-use rustix::mm::{Advice, MapFlags, MprotectFlags, ProtFlags, madvise, mmap, mmap_anonymous, mprotect};
+use rustix::mm::{Advice, MapFlags, MprotectFlags, MremapFlags, ProtFlags};
+use rustix::mm::{madvise, mmap, mmap_anonymous, mprotect, mremap_fixed};
 use std::ffi::c_void;
 use std::io;
 use std::ops::Range;
@@ -42,6 +45,8 @@ pub struct Pages {
     userfault: Option<Userfault>,
     /// Whether a child made by `fork` has the ranges. It never has the image.
     is_inherited: bool,
+    /// Whether other threads may touch the ranges while a method runs.
+    has_bystanders: fn() -> bool,
     ranges: Vec<Range<Page>>,
     runs: Runs,
     /// The absent pages that still have memory.
@@ -63,6 +68,7 @@ impl Pages {
         Ok(Self {
             userfault,
             is_inherited,
+            has_bystanders: || false,
             ranges: Vec::new(),
             runs: Runs::default(),
             kept: PageMap::default(),
@@ -72,6 +78,11 @@ impl Pages {
         })
     }
 
+    /// Has `are_there` asked whether other threads may touch the ranges while a method runs.
+    pub fn expect_bystanders(&mut self, are_there: fn() -> bool) {
+        self.has_bystanders = are_there;
+    }
+
     /// In a copy of this process: the same ranges, in place of whatever is mapped there, with every page absent.
     ///
     /// # Safety
@@ -79,6 +90,7 @@ impl Pages {
     pub unsafe fn remake(&self) -> io::Result<Self> {
         let mechanism = if self.userfault.is_some() { Mechanism::Userfaultfd } else { Mechanism::Mprotect };
         let mut pages = Self::new(mechanism, self.is_inherited)?;
+        pages.expect_bystanders(self.has_bystanders);
         // SAFETY: the caller's promise.
         self.ranges.iter().try_for_each(|range| unsafe { pages.replace(range.clone()) })?;
         Ok(pages)
@@ -115,24 +127,46 @@ impl Pages {
 
     unsafe fn make_absent(&self, pages: &Range<Page>, placement: MapFlags) -> io::Result<()> {
         let (start, length) = span(pages);
+        let is_closed = (self.has_bystanders)();
+        let access = if is_closed { ProtFlags::empty() } else { READ_WRITE };
         // SAFETY: the caller answers for `placement`. The rest touches only what has just been mapped.
         unsafe {
-            if mmap_anonymous(start, length, READ_WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE | placement)?
-                != start
-            {
+            if self.map_private(start, length, access, placement)? != start {
                 return Err(io::ErrorKind::AddrInUse.into());
             }
-            madvise(start, length, Advice::LinuxDontDump)?;
-            if !self.is_inherited {
-                madvise(start, length, Advice::LinuxDontFork)?;
-            }
             if let Some(userfault) = &self.userfault {
-                return userfault.arm(pages);
+                userfault.arm(pages)?;
+                if is_closed {
+                    mprotect(start, length, MprotectFlags::READ | MprotectFlags::WRITE)?;
+                }
+                return Ok(());
+            }
+            if is_closed {
+                return Ok(());
             }
             // Pieces of a mapping merge again only if it was written before it was first split.
             start.cast::<u8>().write_volatile(0);
             madvise(start, length, Advice::LinuxDontNeed)?;
             Ok(mprotect(start, length, MprotectFlags::empty())?)
+        }
+    }
+
+    unsafe fn map_private(
+        &self,
+        start: *mut c_void,
+        length: usize,
+        access: ProtFlags,
+        placement: MapFlags,
+    ) -> io::Result<*mut c_void> {
+        // SAFETY: the caller answers for `placement`, and the advice is on what has just been mapped.
+        unsafe {
+            let start =
+                mmap_anonymous(start, length, access, MapFlags::PRIVATE | MapFlags::NORESERVE | placement)?;
+            madvise(start, length, Advice::LinuxDontDump)?;
+            if !self.is_inherited {
+                madvise(start, length, Advice::LinuxDontFork)?;
+            }
+            Ok(start)
         }
     }
 
@@ -200,11 +234,31 @@ impl Pages {
     }
 
     fn note_replaced(&mut self, run: Range<Page>) {
-        if !self.seams.contains(run.start) {
-            self.seams.add_run(run.start..run.start.next());
+        self.note_seam(run.start);
+        self.runs.set(run, Kind::Replaced);
+    }
+
+    fn note_seam(&mut self, page: Page) {
+        if !self.seams.contains(page) {
+            self.seams.add_run(page..page.next());
             self.seam_count += 1;
         }
-        self.runs.set(run, Kind::Replaced);
+    }
+
+    /// Fills copies elsewhere, and puts them in place at one stroke.
+    unsafe fn move_in(&mut self, pages: Range<Page>, bytes: &[PageBytes]) -> io::Result<()> {
+        let (start, length) = span(&pages);
+        // SAFETY: the kernel picks a free address for the bytes, and the caller answers for the pages.
+        unsafe {
+            let apart = self.map_private(std::ptr::null_mut(), length, READ_WRITE, MapFlags::empty())?;
+            apart.cast::<PageBytes>().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
+            mremap_fixed(apart, length, length, MremapFlags::MAYMOVE, start)?;
+        }
+        self.kept.remove(Block::covering(pages.clone()));
+        self.note_seam(pages.start);
+        self.note_seam(pages.end);
+        self.runs.set(pages, Kind::Copy);
+        Ok(())
     }
 
     /// Makes consecutive absent pages private copies.
@@ -213,8 +267,14 @@ impl Pages {
     /// See [`Self::map`].
     pub unsafe fn install(&mut self, first: Page, bytes: &[PageBytes]) {
         let pages = first..Page(first.0 + bytes.len() as u64);
-        let is_kept =
-            Block::covering(pages.clone()).all(|(block, among)| (among & !self.kept.of(block)).is_empty());
+        let has_bystanders = (self.has_bystanders)();
+        if has_bystanders && self.userfault.is_none() {
+            // SAFETY: the caller's promise.
+            return unsafe { self.move_in(pages, bytes) }
+                .expect("cannot copy a shared page; is memory exhausted?");
+        }
+        let is_kept = !has_bystanders
+            && Block::covering(pages.clone()).all(|(block, among)| (among & !self.kept.of(block)).is_empty());
         let is_in_the_way = |(block, among): (Block, PageSet)| {
             !((self.runs.of_image(block) | self.kept.of(block)) & among).is_empty()
         };
@@ -251,7 +311,10 @@ impl Pages {
     /// See [`Self::map`].
     pub unsafe fn keep(&mut self, pages: Range<Page>) -> bool {
         let count = pages.end.0 - pages.start.0;
-        if count < LEAST_KEPT_RUN || self.kept.len() + count as usize > MOST_KEPT_PAGES {
+        if (self.has_bystanders)()
+            || count < LEAST_KEPT_RUN
+            || self.kept.len() + count as usize > MOST_KEPT_PAGES
+        {
             return false;
         }
         // SAFETY: the caller's promise.

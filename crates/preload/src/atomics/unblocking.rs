@@ -1,0 +1,111 @@
+//! Keeps the signal of traps unblocked in all a rank's threads, since the kernel kills a process that traps while it is blocked.
+//!
+//! The stand-in for `pthread_sigmask` sees neither the threads that are older than the rank's part in the job, nor those that
+//! libc starts. They are reached by the one signal that libc lets no thread block, which it uses for `setuid`.
+
+use crate::base::actions::{change_action, keep_signal};
+use crate::base::context::{ACTIVE, Flag, is_rank};
+use crate::base::signals::own_process;
+use crate::base::system_call::SystemCall;
+use libc::{
+    SIGBUS, SIGSEGV, c_int, clockid_t, pthread_attr_t, sigevent, siginfo_t, sigset_t, timer_t, ucontext_t,
+};
+use lockclock::{next, runtime};
+use std::path::Path;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+
+type Handler = extern "C" fn(c_int, &siginfo_t, &mut ucontext_t);
+
+const SIGSETXID: c_int = 33;
+const FAULTS: u64 = 1 << (SIGSEGV - 1) | 1 << (SIGBUS - 1);
+
+static HAS_TRAPS: Flag = Flag::new();
+/// libc's handler of that signal.
+static LIBCS: AtomicUsize = AtomicUsize::new(libc::SIG_DFL);
+
+/// Each thread that needs it takes the signal before it runs any more of the program's code.
+pub fn in_all_threads() {
+    // In a job that restarts, the system calls that set masks are trapped.
+    if is_rank() {
+        return;
+    }
+    HAS_TRAPS.set(true);
+    runtime::privately(|| {
+        // Without `/proc` the threads cannot be found.
+        let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+        threads.filter_map(|thread| number_if_blocking(&thread.path())).for_each(ask);
+    });
+}
+
+/// A thread's number in its own namespace, unless it is known not to block faults, or has ended.
+fn number_if_blocking(thread: &Path) -> Option<usize> {
+    let status = std::fs::read(thread.join("status")).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().last());
+    let blocked = u64::from_str_radix(field("SigBlk:")?, 16).ok()?;
+    // In `sigwait`, what it waits for is shown as unblocked.
+    let is_waiting = || match std::fs::read_to_string(thread.join("syscall")) {
+        Ok(call) => call.starts_with(&format!("{} ", libc::SYS_rt_sigtimedwait)),
+        Err(_) => true,
+    };
+    (blocked & FAULTS != 0 || is_waiting()).then(|| field("NSpid:").or(field("Pid:"))?.parse().ok())?
+}
+
+fn ask(thread: usize) {
+    let mut handler = libc::SIG_DFL;
+    change_action(SIGSETXID, |action| handler = action.handler);
+    if handler != unblock as Handler as usize {
+        LIBCS.store(handler, SeqCst);
+        keep_signal(SIGSETXID, unblock, libc::SA_RESTART);
+    }
+    // SAFETY: all zeroes is valid information.
+    let mut info: siginfo_t = unsafe { std::mem::zeroed() };
+    (info.si_signo, info.si_code) = (SIGSETXID, libc::SI_QUEUE);
+    let arguments = [own_process() as usize, thread, SIGSETXID as usize, (&raw const info).addr()];
+    // SAFETY: the information is whole. The call fails if the thread has ended meanwhile.
+    _ = unsafe { SystemCall::new(libc::SYS_rt_tgsigqueueinfo, arguments) }.make_raw();
+}
+
+extern "C" fn unblock(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) {
+    // SAFETY: the kernel's mask is the first word of libc's.
+    unsafe { *(&raw mut context.uc_sigmask).cast::<u64>() &= !FAULTS };
+    let libcs = LIBCS.load(SeqCst);
+    if info.si_code != libc::SI_QUEUE && ![libc::SIG_DFL, libc::SIG_IGN].contains(&libcs) {
+        // SAFETY: libc has installed it, with `SA_SIGINFO`.
+        unsafe { std::mem::transmute::<usize, Handler>(libcs)(signal, info, context) };
+    }
+}
+
+/// The threads that run a timer's function have the mask of one that libc starts here, with all signals blocked.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn timer_create(clock: clockid_t, event: *mut sigevent, timer: *mut timer_t) -> c_int {
+    // SAFETY: the caller owes libc pointers that are null or good.
+    unsafe {
+        let result =
+            next!(fn timer_create(clockid_t, *mut sigevent, *mut timer_t) -> c_int)(clock, event, timer);
+        if result == 0
+            && HAS_TRAPS.get()
+            && event.as_ref().is_some_and(|it| it.sigev_notify == libc::SIGEV_THREAD)
+        {
+            in_all_threads();
+        }
+        result
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_attr_setsigmask_np(
+    attributes: *mut pthread_attr_t,
+    set: *const sigset_t,
+) -> c_int {
+    // SAFETY: the caller owes libc pointers that are null or good.
+    unsafe {
+        let mut allowed = set.as_ref().copied();
+        if let Some(set) = allowed.as_mut().filter(|_| runtime::joined() && !ACTIVE.get()) {
+            *std::ptr::from_mut(set).cast::<u64>() &= !FAULTS;
+        }
+        let set = allowed.as_ref().map_or(std::ptr::null(), std::ptr::from_ref);
+        next!(fn pthread_attr_setsigmask_np(*mut pthread_attr_t, *const sigset_t) -> c_int)(attributes, set)
+    }
+}
