@@ -9,10 +9,13 @@ and the hunt as a whole was never seen to end. None was removed, since a story c
 | `ProposalIgnored` | only the leader takes a commit, and crashes as the next incarnation begins (`Twist::LoneCommit`) |
 | `WriteBackOvertakesRelease` | a token overtakes its release, and the next holder publishes |
 | `PausedWithUpdateOnItsWay` | a page is offered to a writer that lacks another's diff |
+| `RecallMissesMovedPage` | the home recalls a page before it hears that the page has moved |
+| `TokenForgottenDirty` | a lock is used while a sweep waits for a machine that stands still |
 | `WitnessDropsUnsaved`, `FlushMissesWitnessed` | several releases that only the witness has, and then a crash or a publication |
 
-`WitnessKeepsSilent` and `CutSplitsBarrier` were already caught by stories that nobody had named for them. Sixteen bugs more are now left to their stories,
+Six others, such as `WitnessKeepsSilent` and `LeaseIgnored`, were already caught by stories that nobody had named for them. So 22 bugs more are now left to their stories,
 and the hunt fails if a bug on that list has none.
 
-**Cost.** `make planted-bugs` no longer shows that random programs reach those sixteen. `TornWord`, `TeamNotPublished`, `SharersWritesStampedLate`,
+**Cost.** `make planted-bugs` no longer shows that random programs reach those 22. `TornWord`, `TeamNotPublished`, `SharersWritesStampedLate`,
 `SeatWaitsForEver` and `UnsavedBytesPublished` were not found by seeds in those 25 s, and why is not known. `lockclock-sim bugs --bug NAME` still hunts any of them.
+The slowest that has no story is `SectionStoredOverLockedBytes`, at about one seed in a thousand. A plain small section before a large one does not show it.

@@ -15,7 +15,14 @@ use std::time::Instant;
 const VARIATIONS: u64 = 300;
 
 /// Bugs that take hundreds of seeds, and that do no harm until something fails. Their hunts leave out the other kinds.
-const NEED_FAULTS: &[Bug] = &[Bug::LeaseIgnored, Bug::TwinOutlivesItsSharers, Bug::UnmarkedPageOwned];
+const NEED_FAULTS: &[Bug] = &[
+    Bug::LeaseIgnored,
+    Bug::ReleaseBeforeItsCauses,
+    Bug::SavedPageNotPinned,
+    Bug::TwinOutlivesItsSharers,
+    Bug::UnmarkedPageOwned,
+    Bug::UnsavedBytesPublished,
+];
 
 /// Bugs in checkpoints, which only a job that takes them can show, and those that such jobs show soonest.
 const NEED_RESTARTS: &[Bug] = &[
@@ -25,7 +32,9 @@ const NEED_RESTARTS: &[Bug] = &[
     Bug::CountedBeforeWhole,
     Bug::CutMissesRelease,
     Bug::CutSplitsBarrier,
+    Bug::ForgottenBlockAwaited,
     Bug::OutputLetOutEarly,
+    Bug::ProposalIgnored,
     Bug::PutOffForgetsWrites,
 ];
 
@@ -54,6 +63,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::JoinerLacksTombstones,
     Bug::LastCopiesDropped,
     Bug::LastUnlockForgotten,
+    Bug::LeaseIgnored,
     Bug::LeavesBeforeItsSignals,
     Bug::LentWithoutLostDiff,
     Bug::MeshForgetsOtherBorrowers,
@@ -62,7 +72,9 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::PausedWithUpdateOnItsWay,
     Bug::ProposalIgnored,
     Bug::QuiescenceIgnored,
+    Bug::RecallMissesMovedPage,
     Bug::RedoneUnderAllLocks,
+    Bug::RegrantBeforeWriteBack,
     Bug::ReleaseBeforeItsCauses,
     Bug::SavedBehindBarriers,
     Bug::SavedPageNotPinned,
@@ -72,9 +84,12 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::SeatWaitsForEver,
     Bug::SerialPhaseEndsAsTwoMeetings,
     Bug::SharersWritesStampedLate,
+    Bug::SmallNestedReleaseDirty,
     Bug::TeamNotPublished,
     Bug::TeamPartlyPublished,
+    Bug::TokenForgottenDirty,
     Bug::TornWord,
+    Bug::TryRefusedByAPlace,
     Bug::UnlockOvertakesUnlockedWrites,
     Bug::UnsavedBytesPublished,
     Bug::WitnessDropsUnsaved,
@@ -143,7 +158,8 @@ fn catch(bug: Bug, seeds: u64, options: &Options) -> Option<Case> {
 fn kinds_for(bug: Bug) -> Vec<(Trial, Scale)> {
     let trials: &[Trial] = match bug {
         _ if NEED_RESTARTS.contains(&bug) => &[Trial::Restarts],
-        _ if NEED_STACKS.contains(&bug) => &[Trial::Stacks],
+        // With the usual limits, such a seed takes six times as long.
+        _ if NEED_STACKS.contains(&bug) => return vec![(Trial::Stacks, Scale::Shrunk)],
         _ if NEED_FAULTS.contains(&bug) => &[Trial::Faults],
         _ => &[Trial::Noise, Trial::Faults],
     };

@@ -26,7 +26,7 @@ fn a_holder_paused_past_its_lease_never_saves_its_section() {
 }
 
 #[test]
-fn a_node_that_is_cut_off_grants_nothing_once_its_lease_is_out() {
+pub fn a_node_that_is_cut_off_grants_nothing_once_its_lease_is_out() {
     let mut story = Story::new(4, 4);
     let x = story.page_at(&[0]);
     let lock = story.lock_at(&[2], x);

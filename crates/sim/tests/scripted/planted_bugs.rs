@@ -14,6 +14,7 @@ macro_rules! catches {
 use crate::ahead::*;
 use crate::conditions::*;
 use crate::discards::*;
+use crate::failures::*;
 use crate::handovers::*;
 use crate::held_back::*;
 use crate::large::*;
@@ -28,6 +29,7 @@ use crate::seats::*;
 use crate::sharing::*;
 use crate::spills::*;
 use crate::tenure::*;
+use crate::tries::*;
 use crate::witnesses::*;
 
 catches! {
@@ -105,6 +107,12 @@ catches! {
     lone_clearing: LentPageClearedAlone by a_discard_reaches_the_sharers_of_its_own_node_s_page,
     ignorant_joiner: JoinerLacksTombstones by a_node_that_joins_later_refuses_the_bytes_of_a_discarded_page,
     private_twice: LostFirstWrite by of_two_first_writers_of_a_discarded_page_neither_loses_its_bytes,
+    early_regrant: RegrantBeforeWriteBack by releases_that_are_saved_as_one_are_nested_if_any_of_them_is,
+    dirty_nested_release: SmallNestedReleaseDirty by releases_that_are_saved_as_one_are_nested_if_any_of_them_is,
+    needless_refusal: TryRefusedByAPlace by a_free_lock_is_taken_while_its_token_visits_those_who_gave_up,
+    ignored_lease: LeaseIgnored by a_node_that_is_cut_off_grants_nothing_once_its_lease_is_out,
+    lost_recall: RecallMissesMovedPage by a_recall_that_finds_the_page_gone_is_sent_again_to_its_heir,
+    swept_token: TokenForgottenDirty by a_sweep_keeps_a_token_that_was_used_while_it_waited,
     given_up_pages: GivenUpPagesForgotten by a_job_goes_on_with_fewer_copies_where_memory_is_short,
     rebound_write: RedoneUnderAllLocks by an_inner_unlock_after_a_restart_saves_nothing_of_the_outer_section,
     forgotten_unlock: LastUnlockForgotten by a_signal_after_a_restart_makes_the_mutex_that_was_just_unlocked_publish,

@@ -4,8 +4,9 @@ use crate::story::{Story, after, barrier_of};
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
 use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::job::{Consistency, OnFailure, SHARED_BASE};
-use lockclock_protocol::{Epoch, LockId, Slot, WorkerId};
+use lockclock_protocol::{Epoch, LockId, Machine, Slot, WorkerId};
 use lockclock_sim::program::Thread;
+use std::time::Duration;
 
 const TEAM: [u32; 3] = [2, 4, 6];
 
@@ -198,6 +199,34 @@ pub fn a_page_does_not_move_to_an_heir_that_lacks_a_diff() {
     story.meet(&[4, 8]);
 
     assert_eq!(story.gets(8, y), 20);
+}
+
+#[test]
+pub fn a_recall_that_finds_the_page_gone_is_sent_again_to_its_heir() {
+    let mut story = Story::in_pairs(OnFailure::Stop);
+    let x = story.page_at(&[3, 4]);
+    let lock = story.lock_at(&[4, 0], after(x, PAGE_SIZE as u64));
+    story.sets(2, x, 1);
+    story.meet(&TEAM);
+    [4, 8].into_iter().for_each(|reader| _ = story.gets(reader, x));
+    story.meet(&TEAM);
+    story.meet(&TEAM);
+    // The heir's claim gets to the home, and its word that it has taken the page does not.
+    story.world.pause(Machine(1), Duration::from_millis(40), false);
+    story.sets(4, after(x, 8), 2);
+    story.settle();
+    story.cut(2, 3);
+    story.settle();
+    let section = story.starts(8, async move |t| {
+        crate::story::write(&t, lock, after(x, 16), 3).await;
+        publish(t).await;
+    });
+    (0..3).for_each(|_| story.settle());
+    story.world.mend();
+    story.finishes(section);
+    story.meet(&[2, 4, 8]);
+
+    assert_eq!([0, 8, 16].map(|offset| story.gets(2, after(x, offset))), [1, 2, 3]);
 }
 
 #[test]

@@ -2,9 +2,10 @@
 
 use crate::story::{Story, after};
 use lockclock_memory::Address;
-use lockclock_protocol::Slot;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::{LockId, Machine, Slot};
+use std::time::Duration;
 
 /// Worker 2 stores a word to a page with these homes, and then its machine runs short.
 fn short_after_storing(value: u64, homes: &[u16]) -> (Story, Address) {
@@ -124,4 +125,30 @@ fn a_load_can_have_two_pages_at_once_though_a_sleeper_keeps_all_the_other_blocks
     let faults = load(x.page().next().start());
 
     assert_eq!(load(x), faults);
+}
+
+/// Worker 3's fresh locks bring on sweeps, whose write-back waits for a machine that stands still.
+#[test]
+pub fn a_sweep_keeps_a_token_that_was_used_while_it_waited() {
+    let mut story = Story::in_pairs_with(OnFailure::Continue, |setup| setup.job.limits.entry_bytes = 0);
+    let (x, y) = (story.page_at(&[0, 2]), story.page_at(&[2, 0]));
+    let (quick, slow) = (story.lock_at(&[0, 2], x), story.lock_at(&[3, 4], y));
+    for value in 1..=12 {
+        story.writes(3, slow, y, value);
+        let fresh =
+            Vec::from_iter((0..4).map(|page| story.lock_at(&[2, 0], after(y, (4 * value + page) << 12))));
+        story.world.pause(Machine(3), Duration::from_millis(70), false);
+        let sweeper = story.starts(3, async move |t| {
+            for lock in fresh {
+                t.lock(lock).await;
+                t.unlock(lock).await;
+            }
+        });
+        story.settle();
+        story.writes(2, quick, x, value);
+        story.finishes(sweeper);
+        story.does(2, async |t| t.just(Call::Publish).await);
+
+        assert_eq!(story.reads(8, LockId(after(x, 8)), x), value);
+    }
 }

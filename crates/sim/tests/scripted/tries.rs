@@ -37,7 +37,7 @@ fn tries(story: &mut Story, worker: u32, lock: LockId) -> Outcome {
 }
 
 #[test]
-fn a_free_lock_is_taken_while_its_token_visits_those_who_gave_up() {
+pub fn a_free_lock_is_taken_while_its_token_visits_those_who_gave_up() {
     for trier in 0..MACHINES {
         let (mut story, lock) = abandoned_queue();
         story.does(0, async move |t| t.unlock(lock).await);
