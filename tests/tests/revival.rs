@@ -214,6 +214,18 @@ fn a_profiled_thread_comes_back_within_its_section() {
 }
 
 #[test]
+fn a_rank_that_crashes_in_the_middle_of_a_line_loses_none_of_it() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/broken_off.c");
+    for (manner, signal) in [("", Signal::ABORT), ("fault", Signal::SEGV)] {
+        let run = format!("ulimit -c 0; ./lockclock run --ranks 2 {RESTART} -- ./broken_off {manner}");
+        let job = sandbox.shell(&run).finish();
+        assert_eq!(job.stdout.trim_end(), "began\nstep 7 of 9", "{}", job.stderr);
+        assert_eq!(job.status.code(), Some(128 + signal.as_raw()), "{}", job.stderr);
+    }
+}
+
+#[test]
 fn a_ranks_shared_mapping_is_still_shared() {
     Play::start(RANK, "sealed_mapping").go_back_to_a_checkpoint().assert_right();
 }

@@ -1,5 +1,6 @@
 /* What must be in the files and the output, however the program ends. The second argument names the ending. */
 #include "stories.h"
+#include <sys/signalfd.h>
 #ifdef _OPENMP
 #include <omp.h>
 #endif
@@ -64,6 +65,20 @@ static void *log_for_ever(void *number) {
 static void *start_stuck_filter(void *unused) {
     shared_log = popen("exec >&- 2>&-; while [ -d ../out ]; do sleep 0.1; done", "w");
     return unused;
+}
+
+static void *store_and_end(void *unused) {
+    memset(mapping + 3, '-', 100);
+    return end(unused);
+}
+
+static void *read_every_signal(void *all) {
+    struct signalfd_siginfo taken;
+    int signals = signalfd(-1, all, 0);
+    fputs("kept\n", fopen("own", "w"));
+    cue("reading");
+    while (read(signals, &taken, sizeof taken) > 0) dprintf(1, "signal %d\n", taken.ssi_signo);
+    return NULL;
 }
 
 static void save(void) { CHECK(write(open("saved", O_WRONLY | O_CREAT, 0644), "state", 5) == 5); }
@@ -145,6 +160,17 @@ int main(int argc, char **argv) {
             if (omp_get_thread_num() == 1) sleep(1000);
         }
 #endif
+    } else if (is("header")) {
+        in_thread(nothing);
+        mapping = memset(map_file("mapped", 4096), '.', 4096);
+        fputs("header", fopen("mapped", "r+"));
+        in_thread(store_and_end);
+    } else if (is("signal-file")) {
+        static sigset_t all;
+        CHECK(sigfillset(&all) == 0 && pthread_sigmask(SIG_BLOCK, &all, NULL) == 0);
+        start(read_every_signal, &all);
+        await_cue("reading");
+        usleep(100000);
     } else if (is("linked")) {
         int nameless = open(".", O_TMPFILE | O_RDWR, 0644);
         CHECK(ftruncate(nameless, 4096) == 0);

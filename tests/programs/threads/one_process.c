@@ -16,6 +16,7 @@
 #include <sys/signalfd.h>
 #include <sys/stat.h>
 #include <sys/time.h>
+#include <sys/timerfd.h>
 #include <sys/times.h>
 #include <sys/wait.h>
 
@@ -46,6 +47,26 @@ static void timers(void) {
     pthread_barrier_wait(&barrier);
     finish(thread);
     CHECK(alarm(0) > 2 * HOUR);
+}
+
+/* Both timers are main's. They are set to tick every PERIOD since five periods ago, and a little. */
+static void *set_late(void *file) {
+    enum { PERIOD = 20 };
+    struct itimerspec times = {.it_interval.tv_sec = PERIOD}, left;
+    struct timespec now;
+    uint64_t ticks;
+    CHECK(clock_gettime(CLOCK_MONOTONIC, &now) == 0);
+    long missed = now.tv_sec > 6 * PERIOD ? 5 : 0;
+    times.it_value.tv_sec = now.tv_sec - missed * PERIOD - 2;
+    CHECK(timerfd_settime((long)file, TFD_TIMER_ABSTIME, &times, NULL) == 0 && timer_settime(timer, TIMER_ABSTIME, &times, NULL) == 0);
+    CHECK(read((long)file, &ticks, sizeof ticks) > 0 && ticks > (uint64_t)missed);
+    CHECK(timer_gettime(timer, &left) == 0 && left.it_value.tv_sec < PERIOD - 1);
+    return NULL;
+}
+
+static void late_timers(void) {
+    CHECK(timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_NONE}, &timer) == 0);
+    finish(start(set_late, (void *)(long)timerfd_create(CLOCK_MONOTONIC, 0)));
 }
 
 static void *burn(void *waits) {
@@ -258,5 +279,5 @@ int main(int count, char **arguments) {
     CHECK(count == 2 && pthread_barrier_init(&barrier, NULL, 2) == 0);
     STORY(timers), STORY(processor_time), STORY(limits), STORY(generators), STORY(results), STORY(any_child);
     STORY(named_semaphores), STORY(small_calls), STORY(own_root), STORY(allocations), STORY(blocked_signal);
-    STORY(late_signal), STORY(waiting_child), STORY(signal_file);
+    STORY(late_signal), STORY(waiting_child), STORY(signal_file), STORY(late_timers);
 }

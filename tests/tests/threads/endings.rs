@@ -95,6 +95,22 @@ fn exit_neither_repeats_nor_tears_the_lines_that_threads_are_still_writing() {
 }
 
 #[test]
+fn what_another_threads_exit_flushes_comes_after_the_stores_to_a_mapping() {
+    let program = Program::new("last_words.c");
+    for options in ["", "--consistency auto", "--on-failure continue", "--on-failure restart"] {
+        program.agrees(options, &["header exit"]);
+    }
+}
+
+#[test]
+fn a_signalfd_for_every_signal_shows_none_of_the_runtimes() {
+    let program = Program::new("last_words.c");
+    for options in ["", "--on-failure restart --checkpoint-every 20ms"] {
+        program.agrees(options, &["signal-file"]);
+    }
+}
+
+#[test]
 fn a_crash_in_the_last_flush_is_the_jobs_status() {
     Program::new("last_words.c").agrees("", &["crashing-flush"]);
 }

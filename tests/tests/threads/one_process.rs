@@ -8,6 +8,11 @@ fn any_thread_can_read_or_call_off_a_timer() {
 }
 
 #[test]
+fn another_threads_periodic_timer_that_starts_in_the_past_keeps_its_phase_and_count() {
+    Program::new("one_process.c").compare("", "late_timers").success();
+}
+
+#[test]
 fn the_programs_processor_time_is_that_of_all_its_threads() {
     Program::new("one_process.c").compare("", "processor_time").success();
 }

@@ -31,7 +31,8 @@ static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 static DIVERSION: OnceLock<fn(&siginfo_t) -> bool> = OnceLock::new();
 /// A signal that the runtime sends too, and what takes it first.
 static RESERVED: OnceLock<(c_int, Taker)> = OnceLock::new();
-static ON_CRASH: OnceLock<fn()> = OnceLock::new();
+/// The last words, and the signals other than faults and crashes that they come before.
+static ON_CRASH: OnceLock<(fn(), &[c_int])> = OnceLock::new();
 
 /// The signals, other than faults, that a thread brings on itself.
 const CRASHES: [c_int; 4] = [libc::SIGABRT, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP];
@@ -85,11 +86,17 @@ pub fn reserve_signal(signal: c_int, handler: Taker) {
 
 /// Has `last_words` run, as a handler would, before a signal ends the process. It is left out for a crash within the runtime.
 pub fn on_crash(last_words: fn()) {
-    ON_CRASH.get_or_init(|| last_words);
-    CRASHES
-        .into_iter()
-        .chain(TERMINATIONS)
-        .for_each(|signal| _ = replace_action(signal, Some(action_of(signal))));
+    set_last_words(last_words, &TERMINATIONS);
+}
+
+/// The same, but only for faults and the other signals that a thread brings on itself.
+pub fn on_own_crash(last_words: fn()) {
+    set_last_words(last_words, &[]);
+}
+
+fn set_last_words(last_words: fn(), others: &'static [c_int]) {
+    ON_CRASH.get_or_init(|| (last_words, others));
+    CRASHES.iter().chain(others).for_each(|&signal| _ = replace_action(signal, Some(action_of(signal))));
 }
 
 fn reserved_handler(signal: c_int) -> Option<Taker> {
@@ -130,7 +137,7 @@ fn interposed(signal: c_int, action: sigaction) -> sigaction {
 }
 
 fn has_last_words(signal: c_int) -> bool {
-    ON_CRASH.get().is_some() && (CRASHES.contains(&signal) || TERMINATIONS.contains(&signal))
+    ON_CRASH.get().is_some_and(|(_, others)| CRASHES.contains(&signal) || others.contains(&signal))
 }
 
 fn kernel_action(signal: c_int, new: Option<&sigaction>) -> Option<sigaction> {
@@ -210,7 +217,7 @@ fn as_handler<R>(work: impl FnOnce() -> R) -> R {
 }
 
 fn say_last_words() {
-    if let Some(last_words) = ON_CRASH.get().filter(|_| joined() && !inside() && !holds_handlers()) {
+    if let Some(&(last_words, _)) = ON_CRASH.get().filter(|_| joined() && !inside() && !holds_handlers()) {
         as_handler(last_words);
     }
 }

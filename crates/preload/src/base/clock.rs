@@ -6,7 +6,7 @@
 //!
 //! The kernel's other clocks that count from its boot are all read as this one.
 
-use super::context::{MAIN, in_program, is_alone, is_rank, me};
+use super::context::{MAIN, in_program, is_rank, me};
 use super::system_call::SystemCall;
 use libc::{c_int, clockid_t, timespec};
 use lockclock::runtime;
@@ -102,6 +102,14 @@ fn time_until(moment: Duration) -> Duration {
     on_own_clock(moment).saturating_sub(clock::now())
 }
 
+/// When a timer began that is `lateness` old `now`. A kernel has no moment before its boot, so ticks before that are left out.
+fn first_tick(now: Duration, lateness: Duration, interval: Duration) -> Duration {
+    now.checked_sub(lateness).unwrap_or_else(|| {
+        let before_boot = (lateness - now).as_nanos() % interval.as_nanos();
+        interval - Duration::from_nanos(before_boot as u64)
+    })
+}
+
 impl SystemCall {
     /// The moment on the program's clock until which it sleeps, if it has one.
     pub fn sleeps_until(self) -> Option<Duration> {
@@ -136,7 +144,12 @@ impl SystemCall {
     }
 
     /// If it sets a timer to a moment on the program's clock, has `make` make it with a span instead. The timer may be in another process.
-    pub fn with_timers_span<R>(self, make: impl FnOnce(Self) -> R) -> Option<R> {
+    /// `keepers_clock` reads the kernel's clock there.
+    pub fn with_timers_span<R>(
+        self,
+        keepers_clock: impl FnOnce() -> Option<Duration>,
+        make: impl FnOnce(Self) -> R,
+    ) -> Option<R> {
         let flags = self.arguments[1] as c_int;
         let sets_timer = [libc::SYS_timer_settime, libc::SYS_timerfd_settime].contains(&self.number);
         if !sets_timer || flags & libc::TIMER_ABSTIME == 0 || !is_programs() {
@@ -149,25 +162,18 @@ impl SystemCall {
         if self.number == libc::SYS_timer_settime && self.names_processor_timer() {
             return None;
         }
-        // A span cannot say how many ticks have been missed, nor their phase. This kernel's own moment can.
+        // A span cannot say how many ticks have been missed, nor their phase. A moment of the timer's own kernel can.
+        // That clock is read last, so the delay makes no tick early.
+        let interval = to_duration([period, periods_part]).filter(|it| !it.is_zero());
         let start = clock::now()
             .checked_sub(on_own_clock(moment))
-            .filter(|_| [period, periods_part] != [0, 0] && self.names_own_timer())
-            .and_then(|lateness| clock::kernels().checked_sub(lateness));
+            .zip(interval)
+            .and_then(|(lateness, interval)| Some(first_tick(keepers_clock()?, lateness, interval)));
         let time = start.unwrap_or_else(|| time_until(moment)).max(Duration::from_nanos(1));
         let flags = if start.is_some() { libc::TIMER_ABSTIME as usize } else { 0 };
         let times = [period, periods_part, time.as_secs(), time.subsec_nanos().into()];
         // SAFETY: those are the words of an `itimerspec`, and they outlive the call.
         Some(make(unsafe { self.with(1, flags).with(2, times.as_ptr().expose_provenance()) }))
-    }
-
-    /// Whether the timer that it sets is surely in this process.
-    fn names_own_timer(self) -> bool {
-        let mut times = [0_u64; 4];
-        let arguments = [self.arguments[0], times.as_mut_ptr().expose_provenance()];
-        // SAFETY: those are the words of an `itimerspec`.
-        let read = unsafe { Self::new(libc::SYS_timerfd_gettime, arguments) };
-        is_rank() || is_alone() || self.number == libc::SYS_timerfd_settime && read.make_raw().is_ok()
     }
 
     /// Whether its first argument is a timer of this process's that counts processor time. Those clocks have negative numbers there.

@@ -67,6 +67,11 @@ fn note_root() {
     }
 }
 
+/// Whether the program has changed its user or groups, and so may have files open that it could not open again.
+pub fn has_changed_user() -> bool {
+    CHANGED.with(|changed| changed.ids.is_some())
+}
+
 /// To be called before a thread is started, since its node starts that outside.
 pub fn refuse_own_root() {
     if HAS_OWN_ROOT.get() {

@@ -24,6 +24,7 @@ use crate::trap::sequel::Sequel;
 use crate::trap::{attachments, channels, delivery, forward, numbers, pointers, record_locks, strays};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, ucontext_t};
 use lockclock::runtime;
+use lockclock_sys::clock;
 
 const SYS_USER_DISPATCH: c_int = 2;
 
@@ -43,7 +44,8 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     }
     let emulated = clocks::emulate(call, site as usize).or_else(|| match is_watched() {
         _ if is_rank() => masks::keep_open(call, context)
-            .or_else(|| call.with_timers_span(SystemCall::make_staged))
+            .or_else(|| call.with_timers_span(|| Some(clock::kernels()), SystemCall::make_staged))
+            .or_else(|| masks::with_open_set(call, SystemCall::make_staged))
             .or_else(|| rank::consider(call)),
         true => files::concerns(call).then(|| call.make()),
         false => masks::keep_open(call, context)
@@ -81,7 +83,9 @@ fn consider(call: SystemCall) -> Emulated {
     }
     settings::refuse_if_astray(call);
     let make_now = |call| make_for_program(call).unwrap_or_else(|| call.make_staged());
-    call.with_timers_span(make_now).or_else(|| make_for_program(call))
+    call.with_timers_span(|| timers::kernels_clock_for(call), make_now)
+        .or_else(|| masks::with_open_set(call, make_now))
+        .or_else(|| make_for_program(call))
 }
 
 fn make_for_program(call: SystemCall) -> Emulated {

@@ -53,6 +53,17 @@ pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
     None
 }
 
+/// If the call makes a `signalfd` that would swallow the runtime's signals, has `make` make it without those.
+pub fn with_open_set<R>(call: SystemCall, make: impl FnOnce(SystemCall) -> R) -> Option<R> {
+    if ![libc::SYS_signalfd, libc::SYS_signalfd4].contains(&call.number) {
+        return None;
+    }
+    let [asked] = call.words(1)?;
+    let set = opened(asked);
+    // SAFETY: it is a whole set, and outlives the call.
+    (set != asked).then(|| make(unsafe { call.with(1, (&raw const set).expose_provenance()) }))
+}
+
 /// `sigprocmask`, on the mask that counts: the one that the handler's return puts back.
 fn change(call: SystemCall, context: &mut ucontext_t) -> Result<usize, Errno> {
     let before = *mask_of(context);

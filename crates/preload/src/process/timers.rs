@@ -7,11 +7,13 @@ use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Flag, MAIN, is_alone, me};
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::remote;
+use crate::remote::{self, descriptors};
 use crate::trap::forward;
 use libc::c_int;
 use lockclock_protocol::WorkerId;
+use lockclock_sys::clock;
 use rustix::io::Errno;
+use std::time::Duration;
 
 /// The numbers from here on stand for the timers that threads other than `main` have made.
 const FIRST_NUMBER: usize = 1 << 30;
@@ -105,12 +107,26 @@ fn create(call: SystemCall) -> Result<usize, Errno> {
     Ok(0)
 }
 
-fn on_timer(call: SystemCall) -> Emulated {
+/// The worker that has made a timer, and its number there.
+fn maker_of(number: c_int) -> Option<(WorkerId, c_int)> {
+    match (number as usize).checked_sub(FIRST_NUMBER) {
+        None => Some((MAIN, number)),
+        Some(index) => MADE.glance_at(|made| made.get(index).copied()),
+    }
+}
+
+/// The kernel's clock in the process that has the timer which this call sets. `None` if there is no such timer.
+pub fn kernels_clock_for(call: SystemCall) -> Option<Duration> {
     let number = call.arguments[0] as c_int;
-    let (maker, own) = match (number as usize).checked_sub(FIRST_NUMBER) {
-        None => (MAIN, number),
-        Some(index) => MADE.glance_at(|made| made.get(index).copied())?,
-    };
+    if call.number == libc::SYS_timer_settime {
+        return remote::try_ask(maker_of(number)?.0, |()| clock::kernels(), ());
+    }
+    let read = |number| descriptors::is_own(number).then(clock::kernels);
+    descriptors::with_owners(|| remote::try_ask(descriptors::owner_of(number).unwrap_or(me()), read, number)?)
+}
+
+fn on_timer(call: SystemCall) -> Emulated {
+    let (maker, own) = maker_of(call.arguments[0] as c_int)?;
     // SAFETY: it names the same timer, as its process does.
     let call = unsafe { call.with(0, own as usize) };
     if maker == me() {

@@ -2,11 +2,13 @@
 
 use super::identity::Identity;
 use super::{descriptors, parked};
-use crate::base::stop;
+use crate::base::context::me;
 use crate::base::system_call::borrow;
+use crate::base::{rights, stop};
 use crate::remote;
 use libc::c_int;
 use lockclock::runtime;
+use lockclock_protocol::WorkerId;
 use rustix::fs::{Mode, OFlags, fcntl_getfl, readlink, stat, tell};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,15 @@ pub struct Opened {
     pub trail: Trail,
     pub offset: u64,
     mode: u32,
+    holder: Holder,
+}
+
+/// A descriptor of a file, and the worker in whose process it is open.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Holder {
+    pub worker: WorkerId,
+    pub descriptor: c_int,
+    pub identity: Identity,
 }
 
 /// A descriptor of the runtime's. Its number is not this worker's, so the trap must not see it closed.
@@ -74,18 +85,22 @@ impl Opened {
         descriptors::regular(descriptor)?;
         let file = borrow(descriptor);
         let mode = (fcntl_getfl(file).ok()? & OFlags::RWMODE).bits();
-        Some(Self { trail: Trail::of(file).ok()?, offset: tell(file).ok()?, mode })
+        let trail = Trail::of(file).ok()?;
+        let holder = Holder { worker: me(), descriptor, identity: trail.identity };
+        Some(Self { trail, offset: tell(file).ok()?, mode, holder })
     }
 
-    pub fn reopen(self) -> Reopened {
-        let found = self.trail.follow(self.access());
-        found.map(|file| Reopened(Some(file))).unwrap_or_else(|| {
-            stop(format_args!(
+    /// Gives who has it open instead, if the program may have given up the right to open it.
+    pub fn reopen(self) -> Result<Reopened, Holder> {
+        match self.trail.follow(self.access()) {
+            Some(file) => Ok(Reopened(Some(file))),
+            None if rights::has_changed_user() => Err(self.holder),
+            None => stop(format_args!(
                 "needs to map {:?}, which another thread opened, and cannot find it or may not open it; \
-                 every machine needs that file, and the program's present user the right to open it",
+                 every machine needs that file, and the program the right to open it",
                 self.trail.path
-            ))
-        })
+            )),
+        }
     }
 }
 

@@ -46,6 +46,7 @@ pub unsafe extern "C" fn main(count: c_int, arguments: Strings, _: Strings) -> c
     hide_from_children();
     signals::start();
     runtime::at_exit(end);
+    runtime::on_own_crash(output::flush_own);
     IS_RANK.store(true, SeqCst);
     if let Err(error) = dispatch::start() {
         stop(format_args!("cannot watch its system calls ({error}); checkpoints need Linux 5.11 or later"));

@@ -142,6 +142,13 @@ fn handle(info: &siginfo_t) -> bool {
     true
 }
 
+/// Saves what the calling thread has stored, but for sections that must stay whole.
+pub fn publish() {
+    let keeps_sections = runtime::welcome().job.outlives_workers();
+    let call = if keeps_sections { Call::PublishAroundSections } else { Call::Publish };
+    runtime::call(call).expect("a publication is never refused");
+}
+
 /// Halts the calling thread for good, and has it carry out its order once that has come.
 pub fn obey() -> ! {
     Signals::ALL_BUT_TRAPS.block_exactly();
@@ -162,9 +169,7 @@ pub fn obey() -> ! {
     // One that is at a barrier has published.
     let can_call = (order.publishes || order.stands_in_for.is_some()) && runtime::give_up_call();
     if can_call {
-        let keeps_sections = runtime::welcome().job.outlives_workers();
-        let call = if keeps_sections { Call::PublishAroundSections } else { Call::Publish };
-        runtime::call(call).expect("a publication is never refused");
+        publish();
         mappings::note_names();
     }
     output::flush_for_good();
@@ -173,7 +178,14 @@ pub fn obey() -> ! {
             fortran::close_units();
         }
         // A pipe or a socket is left until the job has ended, since its reader may be a thread that has halted.
-        runtime::privately(|| flushing::flush(|descriptor| !descriptors::is_channel(descriptor)));
+        let flush = || flushing::flush(|descriptor| !descriptors::is_channel(descriptor));
+        if can_call && unflushed().any(|stream| output::index_of_stream(stream).is_none()) {
+            // The trap must see these writes, or older stores to a mapping would be written back over them.
+            mappings::transfers::gather_saved_stores();
+            flush();
+        } else {
+            runtime::privately(flush);
+        }
     }
     let progress = match order.stands_in_for {
         Some(_) if !can_call => Progress::AtBarrier,

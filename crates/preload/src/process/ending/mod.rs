@@ -138,6 +138,10 @@ fn conduct(order: Order, absent: WorkerId, has_succeeded: bool) {
     if !is_alone() {
         let order =
             Order { publishes: mappings::transfers::are_any_writable(), stands_in_for: None, ..order };
+        if order.publishes {
+            // What the others flush comes after this thread's stores to the same bytes.
+            halt::publish();
+        }
         let mut patience = HALT_PATIENCE;
         for thread in others().into_iter().rev().filter(|&thread| thread != absent) {
             match see_through(thread, order, patience) {

@@ -1,5 +1,6 @@
 //! The kinds of `madvise` that change bytes. They drop a private page, which then reads as what it was made from.
 
+use super::access::File;
 use super::header::{Header, Kind};
 use super::{PIECE_BYTES, bytes, clear, copy_changed, read_in};
 use crate::base::{image, layout, stop};
@@ -10,7 +11,7 @@ use lockclock_memory::PAGE_SIZE;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use std::ops::Range;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::AsFd;
 
 const MADV_DONTNEED_LOCKED: c_int = 24;
 
@@ -48,7 +49,7 @@ fn zero(range: Range<usize>) {
 }
 
 /// Gives pages the bytes of a file, and zeroes beyond its end. Those that have them already stay unwritten.
-fn reset(range: Range<usize>, file: BorrowedFd, offset: u64) -> Result<(), Errno> {
+fn reset(range: Range<usize>, file: File, offset: u64) -> Result<(), Errno> {
     for start in range.clone().step_by(PIECE_BYTES) {
         let mut piece = vec![0; PIECE_BYTES.min(range.end - start)];
         read_in(file, offset + (start - range.start) as u64, &mut piece)?;
@@ -72,7 +73,7 @@ fn reset_globals(range: Range<usize>) -> Result<(), Errno> {
     let mut anonymous = range.clone();
     if let Some((file, offset, end)) = source {
         anonymous.start = end.min(range.end);
-        reset(start..anonymous.start, file?.as_fd(), offset)?;
+        reset(start..anonymous.start, File::Here(file?.as_fd()), offset)?;
     }
     zero(anonymous);
     Ok(())

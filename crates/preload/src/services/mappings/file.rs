@@ -8,34 +8,30 @@
 //! A store that its thread has not synced may reach the file early, through a neighbour on its node, and go back to the
 //! last synced value, through a worker that lacks it. So every call that uses those bytes of the file syncs them first.
 
+use super::access::{self, Facts, File};
 use super::header::{Header, SharedFile};
 use super::unsaved::{self, Foreign};
-use super::{PIECE_BYTES, bytes, copy_changed, read_in, status};
+use super::{PIECE_BYTES, bytes, copy_changed, read_in};
 use crate::base::context::{Solo, is_alone, me};
 use crate::base::system_call::borrow;
-use crate::base::{commons, stop};
-use crate::remote::identity::Identity;
-use crate::remote::opened::Trail;
+use crate::base::{commons, rights, stop};
+use crate::remote::identity::status;
+use crate::remote::opened::{Holder, Trail};
 use crate::remote::parked;
 use crate::restart;
 use crate::synchronisation::insist;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
-use lockclock_sys::descriptor::FIRST_PRIVATE;
-use rustix::fs::{OFlags, Stat};
-use rustix::io::{Errno, fcntl_dupfd_cloexec};
+use rustix::fs::OFlags;
+use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::time::{Duration, SystemTime};
 
 /// How many bytes are stored to a file for each look at the clock, in a job that restarts.
 const STORES_PER_LEASE_CHECK: usize = 256;
-
-/// A file's time of change is coarse, so a write this soon after the last may leave it as it is.
-const CLOCK_GRAIN: Duration = Duration::from_secs(1);
 
 /// A descriptor of the file of each writable mapping that this worker has made, by the mapping's address.
 /// It follows the file through `rename` and `unlink`.
@@ -52,13 +48,6 @@ pub enum Occasion {
     Exiting,
 }
 
-/// When a file was last changed, or 0 if a later change might bear the same time.
-pub fn time_of_change(status: &Stat) -> i64 {
-    let time = Duration::new(status.st_ctime as u64, status.st_ctime_nsec as u32);
-    let is_settled = (SystemTime::UNIX_EPOCH + time).elapsed().is_ok_and(|age| age > CLOCK_GRAIN);
-    if is_settled { time.as_nanos() as i64 } else { 0 }
-}
-
 /// A copy of a piece of a page. That may be watched, and the string instruction of `memcpy` would then trap for every byte.
 ///
 /// # Safety
@@ -72,13 +61,13 @@ unsafe fn snapshot(piece: Range<usize>) -> Vec<u8> {
 }
 
 impl SharedFile {
-    fn note_trail(&mut self, kept: BorrowedFd) -> Result<(), Errno> {
-        let mut trail = Trail::of(kept)?;
+    fn note_trail(&mut self, kept: File) -> Result<(), Errno> {
+        let mut trail = kept.run(|kept, ()| Trail::of(kept), ())?;
         // A path for which there is no room is left out.
         while postcard::to_slice(&trail, &mut self.trail).is_err() {
             trail.path = Default::default();
         }
-        self.is_linked = status(kept)?.st_nlink > 0;
+        self.is_linked = kept.facts()?.is_linked;
         Ok(())
     }
 
@@ -89,41 +78,50 @@ impl SharedFile {
 
 impl Header {
     /// Makes a new mapping, into which the file has been read, a view of that file.
-    pub fn tie_to(&mut self, file: BorrowedFd, offset: u64) -> Result<(), Errno> {
-        (self.file.offset, self.file.identity, self.file.opener) = (offset, Identity::of(file)?, me());
+    pub fn tie_to(&mut self, file: File, offset: u64) -> Result<(), Errno> {
+        (self.file.offset, self.file.identity, self.file.opener) = (offset, file.identity()?, me());
         let Some(twin) = self.twin_of(self.range()) else { return self.file.note_trail(file) };
-        let within_file =
-            (status(file)?.st_size as u64).saturating_sub(offset).min(twin.len() as u64) as usize;
+        let within_file = file.facts()?.size.saturating_sub(offset).min(twin.len() as u64) as usize;
         // SAFETY: both are the mapping's.
         unsafe { copy_changed(&bytes(self.range())[..within_file], bytes(twin)) };
-        KEPT.with(|kept| {
-            let duplicate =
-                || fcntl_dupfd_cloexec(file, FIRST_PRIVATE).or_else(|_| fcntl_dupfd_cloexec(file, 0));
-            let copy = parked::take(self.file.identity, OFlags::RDWR).map_or_else(duplicate, Ok)?;
-            self.file.note_trail(copy.as_fd())?;
-            kept.insert(self.range().start, copy);
-            Ok(())
-        })
+        // One may be left from an earlier mapping here, which another thread has released.
+        KEPT.with(|kept| kept.remove(&self.name())).into_iter().for_each(parked::close);
+        match file {
+            File::Here(file) => KEPT.with(|kept| {
+                let copy = access::duplicate(file)?;
+                self.file.note_trail(File::Here(copy.as_fd()))?;
+                self.file.kept =
+                    Holder { worker: me(), descriptor: copy.as_raw_fd(), identity: self.file.identity };
+                kept.insert(self.range().start, copy);
+                Ok(())
+            }),
+            File::There(holder) => {
+                (self.file.kept, self.file.is_lent) = (Holder { descriptor: file.lend()?, ..holder }, true);
+                self.file.note_trail(File::There(self.file.kept))
+            }
+        }
     }
 
     /// Lets go of the file of a mapping that is about to be released.
     pub fn untie(&self) {
         KEPT.with(|kept| kept.remove(&self.name())).into_iter().for_each(parked::close);
+        if self.file.is_lent {
+            access::give_back(self.file.kept);
+        }
     }
 
-    /// Runs `work` with a descriptor of the file. `None` if this thread cannot reach that.
-    pub fn with_file<R>(
-        &mut self,
-        access: OFlags,
-        work: impl FnOnce(&mut Self, BorrowedFd) -> R,
-    ) -> Option<R> {
+    /// Runs `work` with the file. `None` if this thread cannot reach that.
+    pub fn with_file<R>(&mut self, access: OFlags, work: impl FnOnce(&mut Self, File) -> R) -> Option<R> {
+        let is_kept = self.twin_of(0..0).is_some();
         let kept = KEPT.with(|kept| kept.get(&self.name()).map(AsRawFd::as_raw_fd));
-        match kept.filter(|_| self.file.opener == me() && self.twin_of(0..0).is_some()) {
-            Some(kept) => Some(work(self, borrow(kept))),
-            None => {
-                self.file.trail().follow(access).map(|file| (work(self, file.as_fd()), parked::close(file)).0)
-            }
+        if let Some(kept) = kept.filter(|_| self.file.opener == me() && is_kept) {
+            return Some(work(self, File::Here(borrow(kept))));
+        } else if let Some(file) = self.file.trail().follow(access) {
+            return Some((work(self, File::Here(file.as_fd())), parked::close(file)).0);
         }
+        let kept = File::There(self.file.kept);
+        let may_ask = is_kept && (self.file.is_lent || rights::has_changed_user());
+        (may_ask && kept.facts().is_ok()).then(|| work(self, kept))
     }
 
     /// The offsets in its file of a part of the mapping.
@@ -170,12 +168,15 @@ impl Header {
             if changed.is_empty() && occasion != Occasion::Syncing {
                 return Ok(());
             }
-            let write = |header: &mut Self, file: BorrowedFd| {
+            let write = |header: &mut Self, file: File| {
                 // It may have been given a name, or lost its last, since it was mapped.
-                if occasion == Occasion::Exiting && status(file)?.st_nlink == 0 {
+                if occasion == Occasion::Exiting && !file.facts()?.is_linked {
                     return Ok(());
                 }
                 runtime::pause::forbidden(|| {
+                    let File::Here(file) = file else {
+                        return header.send_stores(&changed, &foreign, file, keeps_twin);
+                    };
                     for piece in &changed {
                         restart::files::before_write(
                             file.as_raw_fd(),
@@ -185,7 +186,7 @@ impl Header {
                     }
                     header.store(&changed, &foreign, file, keeps_twin)
                 })?;
-                if occasion == Occasion::Syncing { rustix::fs::fdatasync(file) } else { Ok(()) }
+                if occasion == Occasion::Syncing { file.sync() } else { Ok(()) }
             };
             let is_needed = !changed.is_empty() && (header.file.is_linked || occasion != Occasion::Exiting);
             header.with_file(OFlags::RDWR, write).unwrap_or(if is_needed {
@@ -238,9 +239,37 @@ impl Header {
         }
     }
 
+    /// The same for a file that is open in another process.
+    fn send_stores(
+        &self,
+        changed: &[Range<usize>],
+        foreign: &Foreign,
+        file: File,
+        keeps_twin: bool,
+    ) -> Result<(), Errno> {
+        let end_of_file = self.showing(&(0..file.facts()?.size)).end;
+        let stores_to = |piece: &Range<usize>| {
+            let piece = piece.start..piece.end.min(end_of_file).max(piece.start);
+            let (twin, lead) =
+                (self.twin_of(piece.clone()).expect("it has changed"), piece.start % PAGE_SIZE);
+            // SAFETY: both are the mapping's.
+            let (mut now, twin) = unsafe { (snapshot(piece.clone()), bytes(twin)) };
+            foreign.within(piece.clone()).for_each(|at| now[at] = twin[at]);
+            let differing = (0..now.len()).filter(|&at| now[at] != twin[at]);
+            let stores = differing.map(|at| ((lead + at) as u16, now[at])).collect();
+            if keeps_twin {
+                twin.copy_from_slice(&now);
+            }
+            (self.offset_of(piece.start - lead), stores)
+        };
+        changed
+            .chunks(PIECE_BYTES / PAGE_SIZE)
+            .try_for_each(|it| file.store(it.iter().map(stores_to).collect()))
+    }
+
     /// Makes `part` show the bytes that have changed in the file. It stores no others, since threads may be using them.
     /// The mapping must be locked.
-    pub fn catch_up(&mut self, part: Range<usize>, file: BorrowedFd) -> Result<(), Errno> {
+    pub fn catch_up(&mut self, part: Range<usize>, file: File) -> Result<(), Errno> {
         // Where a placed mapping has been unmapped, something else may lie.
         let step = if self.is_placed() { PAGE_SIZE } else { PIECE_BYTES };
         for next in (part.start / PAGE_SIZE * PAGE_SIZE..part.end).step_by(step) {
@@ -276,17 +305,16 @@ impl Header {
     /// The same for the whole mapping, if another program may have written to its file.
     pub fn catch_up_with_outside(&mut self) {
         self.read_again(|header, file| {
-            let status = status(file)?;
-            let changed = time_of_change(&status);
+            let Facts { size, changed, .. } = file.facts()?;
             if changed == 0 || changed != header.file.changed {
-                header.catch_up(header.showing(&(0..status.st_size as u64)), file)?;
+                header.catch_up(header.showing(&(0..size)), file)?;
                 header.file.changed = changed;
             }
             Ok(())
         });
     }
 
-    fn read_again(&mut self, read: impl FnOnce(&mut Self, BorrowedFd) -> Result<(), Errno>) {
+    fn read_again(&mut self, read: impl FnOnce(&mut Self, File) -> Result<(), Errno>) {
         if let Some(Err(error)) = self.locked(|header| header.with_file(OFlags::RDONLY, read)) {
             stop(format_args!("cannot read the mapped file {:?} again ({error})", self.file.trail().path));
         }
@@ -309,6 +337,7 @@ fn for_each_kept(first: impl Fn(&mut Header)) {
         let Some(header) = Header::around(start).filter(is_kept) else { continue };
         first(header);
         // If that fails, the names from before stay.
-        header.locked(|header| _ = KEPT.with(|kept| header.file.note_trail(kept[&start].as_fd())));
+        header
+            .locked(|header| _ = KEPT.with(|kept| header.file.note_trail(File::Here(kept[&start].as_fd()))));
     }
 }

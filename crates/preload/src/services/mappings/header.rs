@@ -4,6 +4,7 @@
 use crate::base::{commons, layout};
 use crate::heap;
 use crate::remote::identity::Identity;
+use crate::remote::opened::Holder;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use rustix::io::Errno;
@@ -47,6 +48,9 @@ pub struct SharedFile {
     pub identity: Identity,
     /// The worker that made the mapping.
     pub opener: WorkerId,
+    /// The descriptor that is kept for a writable one, and whether that is in another process than the opener's.
+    pub kept: Holder,
+    pub is_lent: bool,
     /// Whether the file had a name, when the opener last looked.
     pub is_linked: bool,
     /// The file's time of change, in nanoseconds, when the whole mapping last caught up with it. 0 if that tells nothing.

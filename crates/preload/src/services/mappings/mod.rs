@@ -9,6 +9,7 @@
 //! - Every mapping is given the file's bytes after anything has changed them, and that is published: after a system call
 //!   by descriptor or by name, another mapping's write-back, the wait for a child, or `MS_INVALIDATE`.
 
+mod access;
 mod advice;
 pub mod deferred;
 mod file;
@@ -27,8 +28,9 @@ use crate::base::system_call::{SystemCall, borrow};
 use crate::base::{commons, layout, stop};
 use crate::remote::descriptors;
 use crate::remote::identity::status;
-use crate::remote::opened::{Opened, Reopened};
+use crate::remote::opened::Opened;
 use crate::{heap, synchronisation};
+use access::File;
 use file::Occasion;
 use header::{Header, Kind};
 use libc::{c_int, c_void, off_t};
@@ -37,10 +39,9 @@ use lockclock::interpose::upkeep;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
-use rustix::fs::{FileType, OFlags, fcntl_getfl};
-use rustix::io::{Errno, pread};
+use rustix::fs::{FileType, OFlags};
+use rustix::io::Errno;
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
 use transfers::MappedFile;
 
 /// How much of a file is moved at a time.
@@ -48,7 +49,7 @@ const PIECE_BYTES: usize = 1 << 20;
 const DEV_ZERO: libc::dev_t = libc::makedev(1, 5);
 
 /// An open file, and an offset in it.
-type Source<'a> = (BorrowedFd<'a>, u64);
+type Source<'a> = (File<'a>, u64);
 
 /// # Safety
 /// The range must be memory that the caller may use.
@@ -75,10 +76,10 @@ fn copy_changed(from: &[u8], to: &mut [u8]) {
 }
 
 /// Gives how many bytes the file had for `into`.
-fn read_in(file: BorrowedFd, offset: u64, into: &mut [u8]) -> Result<usize, Errno> {
+fn read_in(file: File, offset: u64, into: &mut [u8]) -> Result<usize, Errno> {
     let (mut piece, mut done) = (vec![0; PIECE_BYTES.min(into.len())], 0);
     while let count @ 1.. =
-        pread(file, &mut piece[..PIECE_BYTES.min(into.len() - done)], offset + done as u64)?
+        file.read(&mut piece[..PIECE_BYTES.min(into.len() - done)], offset + done as u64)?
     {
         into[done..done + count].copy_from_slice(&piece[..count]);
         done += count;
@@ -91,7 +92,7 @@ fn kind_of(source: Option<Source>, access: c_int, flags: c_int) -> Result<Kind, 
     let Some((file, offset)) = source else {
         return Ok(if is_shared { Kind::SharedZeroes } else { Kind::PrivateZeroes });
     };
-    let mode = fcntl_getfl(file)? & OFlags::RWMODE;
+    let mode = file.facts()?.access();
     let is_writable = mode == OFlags::RDWR;
     if !(offset as usize).is_multiple_of(PAGE_SIZE) {
         Err(Errno::INVAL)
@@ -143,7 +144,7 @@ fn publish_contents() {
 
 fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
     if header.kind != Kind::PrivateFile {
-        header.file.changed = file::time_of_change(&status(file)?);
+        header.file.changed = file.facts()?.changed;
     }
     // SAFETY: the range is new.
     read_in(file, offset, unsafe { bytes(header.range()) })?;
@@ -158,7 +159,7 @@ fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
     publish_contents();
     transfers::list(header)?;
     if writers::strike_off_all() {
-        let within_file = header.showing(&(0..status(file)?.st_size as u64));
+        let within_file = header.showing(&(0..file.facts()?.size));
         header.locked(|header| header.catch_up(within_file, file))?;
     }
     // Whoever is handed the mapping must find it listed, and up to date.
@@ -259,17 +260,15 @@ fn map_for_program(
     descriptor: c_int,
     offset: off_t,
 ) -> Option<Result<usize, Errno>> {
-    let reopened =
-        if flags & libc::MAP_ANONYMOUS == 0 { Opened::of(descriptor).map(Opened::reopen) } else { None };
-    let (mut file, descriptor) = (None, reopened.as_ref().map_or(descriptor, Reopened::number));
-    if flags & libc::MAP_ANONYMOUS == 0 {
-        if reopened.is_none() {
-            descriptors::refuse_others(descriptor, "mapped something that is no regular file, through");
-        }
+    let is_anonymous = flags & libc::MAP_ANONYMOUS != 0;
+    let foreign = if is_anonymous { None } else { Opened::of(descriptor).map(File::reach) };
+    let mut file = foreign.as_ref().map(|&(file, _)| (file, offset as u64));
+    if !is_anonymous && foreign.is_none() {
+        descriptors::refuse_others(descriptor, "mapped something that is no regular file, through");
         let opened = borrow(descriptor);
         match status(opened) {
             Ok(status) if FileType::from_raw_mode(status.st_mode).is_file() => {
-                file = Some((opened, offset as u64))
+                file = Some((File::Here(opened), offset as u64))
             }
             Ok(status) if status.st_rdev == DEV_ZERO => {}
             _ => return None,
@@ -282,7 +281,7 @@ fn map_for_program(
     if length == 0 || is_fixed && !place.addr().is_multiple_of(PAGE_SIZE) {
         return Some(Err(Errno::INVAL));
     }
-    if let Some(earlier) = file.and_then(|_| MappedFile::here(descriptor)) {
+    if let Some(earlier) = file.and_then(|(file, _)| MappedFile::at(file)) {
         earlier.write_back(offset as u64..(offset as u64).saturating_add(length as u64));
     }
     Some(kind_of(file, access, flags).and_then(|kind| {

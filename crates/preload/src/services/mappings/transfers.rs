@@ -1,6 +1,7 @@
 //! System calls on a file that is also mapped. One that reads it must find the stores made to the mapping, and the
 //! mapping must show what one has written.
 
+use super::access::File;
 use super::file::Occasion;
 use super::header::Header;
 use super::{Source, writers};
@@ -51,7 +52,7 @@ pub fn unlist(header: &Header) {
 /// Maps a part of a file once more, in an earlier mapping that has all of it, and gives its address there. If there is
 /// none, `own` becomes such a mapping.
 pub fn join_earlier((file, offset): Source, length: usize, own: Option<&Header>) -> Option<usize> {
-    let (identity, length) = (Identity::of(file).ok()?, length.checked_next_multiple_of(PAGE_SIZE)?);
+    let (identity, length) = (file.identity().ok()?, length.checked_next_multiple_of(PAGE_SIZE)?);
     let (offsets, may_offer) =
         (offset..offset.checked_add(length as u64)?, is_alone() || commons::may_publish());
     let join = |header: &mut Header| {
@@ -207,7 +208,8 @@ pub fn before_spawn() {
 
 /// An open file that has shared mappings.
 pub struct MappedFile {
-    file: BorrowedFd<'static>,
+    file: File<'static>,
+    is_foreign: bool,
     /// What `file` borrows, if the program's descriptor is another thread's.
     reopened: Option<Reopened>,
     identity: Identity,
@@ -217,19 +219,23 @@ pub struct MappedFile {
 impl MappedFile {
     /// Takes no lock. For a pipe or a socket, to which signal handlers write, it touches no shared memory either.
     pub fn of(descriptor: c_int) -> Option<Self> {
-        let reopened =
-            if descriptors::is_own(descriptor) { None } else { Some(foreign(descriptor)?.reopen()) };
-        Self::here(reopened.as_ref().map_or(descriptor, Reopened::number))
-            .map(|file| Self { reopened, ..file })
+        if descriptors::is_own(descriptor) {
+            return Self::at(File::Here(borrow(descriptor)));
+        }
+        let (file, reopened) = File::reach(foreign(descriptor)?);
+        Self::at(file).map(|file| Self { is_foreign: true, reopened, ..file })
     }
 
-    /// The same for a descriptor that is open in this process.
-    pub fn here(descriptor: c_int) -> Option<Self> {
-        let (file, status) = (borrow(descriptor), regular(descriptor)?);
-        if !seems_mapped(status.st_ino) {
+    /// The same for a file that has been reached.
+    pub fn at(file: File<'static>) -> Option<Self> {
+        let (inode, size) = match file {
+            File::Here(file) => regular(file.as_raw_fd()).map(|it| (it.st_ino, it.st_size as u64))?,
+            File::There(holder) => (holder.identity.inode, file.facts().ok()?.size),
+        };
+        if !seems_mapped(inode) {
             return None;
         }
-        Some(Self { file, reopened: None, identity: Identity::of(file).ok()?, size: status.st_size as u64 })
+        Some(Self { file, is_foreign: false, reopened: None, identity: file.identity().ok()?, size })
     }
 
     /// The same for a file that a call names.
@@ -240,12 +246,12 @@ impl MappedFile {
             rustix::fs::openat(folder_at(folder), path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
         };
         let reopened = Reopened::new(runtime::on_private_stack(open).ok()?);
-        Self::here(reopened.number()).map(|file| Self { reopened: Some(reopened), ..file })
+        Self::at(File::Here(borrow(reopened.number()))).map(|file| Self { reopened: Some(reopened), ..file })
     }
 
     /// Where the program's descriptor is in the file now.
     fn offset(&self, descriptor: c_int) -> Option<u64> {
-        if self.reopened.is_some() { Some(Opened::of(descriptor)?.offset) } else { tell(self.file).ok() }
+        if self.is_foreign { Some(Opened::of(descriptor)?.offset) } else { tell(borrow(descriptor)).ok() }
     }
 
     /// Has the file hold what was stored to its mappings at these offsets.
@@ -258,19 +264,29 @@ impl MappedFile {
     /// Has its mappings show what has changed at these offsets.
     fn catch_up(&self, offsets: Range<u64>) {
         let read =
-            |header: &mut Header, part, file: BorrowedFd| header.locked(|header| header.catch_up(part, file));
+            |header: &mut Header, part, file: File| header.locked(|header| header.catch_up(part, file));
         let refresh = |header: &mut Header| {
-            let (part, link) = (header.showing(&offsets), format!("/proc/self/fd/{}", self.file.as_raw_fd()));
+            let part = header.showing(&offsets);
             if part.is_empty() {
                 return;
             }
             // The program's descriptor may be for writing only.
-            let outcome = read(header, part.clone(), self.file).or_else(|_| {
+            let reread = |header: &mut Header, error| {
+                let File::Here(file) = self.file else { return Err(error) };
+                let link = format!("/proc/self/fd/{}", file.as_raw_fd());
                 let open = move || rustix::fs::open(link, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
                 let file = parked::take(self.identity, OFlags::RDONLY)
                     .map_or_else(|| runtime::on_private_stack(open), Ok)?;
-                (read(header, part, file.as_fd()), parked::close(file)).0
-            });
+                (read(header, part.clone(), File::Here(file.as_fd())), parked::close(file)).0
+            };
+            // The program may have given up the right to open it for reading.
+            let read_kept = |header: &mut Header, error| {
+                let catch_up = |header: &mut Header, file: File| header.catch_up(part.clone(), file);
+                header.locked(|header| header.with_file(OFlags::RDONLY, catch_up)).unwrap_or(Err(error))
+            };
+            let outcome = read(header, part.clone(), self.file)
+                .or_else(|error| reread(header, error))
+                .or_else(|error| read_kept(header, error));
             if let Err(error) = outcome {
                 stop(format_args!("wrote to a file that is mapped, and cannot read it again ({error})"));
             }
@@ -298,7 +314,8 @@ pub fn before(call: SystemCall) -> Option<Target> {
         writers::enrol();
         let mapped = (!runtime::in_handler() && are_any()).then(|| MappedFile::named(folder, path))??;
         mapped.write_back(length..u64::MAX);
-        let span = Span { descriptor: mapped.file.as_raw_fd(), offset: Some(length), length: TO_END };
+        let span =
+            Span { descriptor: mapped.reopened.as_ref()?.number(), offset: Some(length), length: TO_END };
         return Some(Target { span, mapped: Some(mapped), truncates: true });
     }
     let (source, target) = (call.source(), call.target());
@@ -344,7 +361,7 @@ impl Target {
             Some(start) => {
                 mapped.catch_up(start..start.saturating_add(length));
                 // With `O_APPEND`, Linux writes at the end whatever the offset.
-                let size = regular(mapped.file.as_raw_fd()).map_or(0, |status| status.st_size as u64);
+                let size = mapped.file.facts().map_or(0, |facts| facts.size);
                 if size > mapped.size && size != start.saturating_add(result as u64) {
                     mapped.catch_up(size.saturating_sub(result as u64)..size);
                 }

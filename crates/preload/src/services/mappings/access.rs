@@ -1,0 +1,172 @@
+//! How a thread gets at a mapped file: by a descriptor in its own process, or by one in another's.
+//!
+//! A program that has given up root may have a file open that it could not open again. That process's deputy then reads
+//! and writes it for the others. The program may close that descriptor at any time, so the deputy works on no file but the
+//! one that is meant, and a mapping that is to be written back has a copy of its own *lent* there.
+
+use crate::base::context::ProcessWide;
+use crate::base::system_call::borrow;
+use crate::remote::identity::{Identity, status};
+use crate::remote::opened::{Holder, Opened, Reopened};
+use crate::remote::{self, Carried, parked};
+use crate::restart;
+use libc::c_int;
+use lockclock_memory::PAGE_SIZE;
+use lockclock_sys::descriptor::FIRST_PRIVATE;
+use rustix::fs::{OFlags, fcntl_getfl};
+use rustix::io::{Errno, fcntl_dupfd_cloexec, pread};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::collections::BTreeMap;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::time::{Duration, SystemTime};
+
+/// A file's time of change is coarse, so a write this soon after the last may leave it as it is.
+const CLOCK_GRAIN: Duration = Duration::from_secs(1);
+
+/// The descriptors that this process keeps for other threads' mappings, by number.
+static LENT: ProcessWide<BTreeMap<c_int, OwnedFd>> = ProcessWide::new(BTreeMap::new());
+
+#[derive(Clone, Copy)]
+pub enum File<'a> {
+    Here(BorrowedFd<'a>),
+    There(Holder),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Facts {
+    pub size: u64,
+    pub is_linked: bool,
+    /// When it was last changed, or 0 if a later change might bear the same time.
+    pub changed: i64,
+    mode: u32,
+}
+
+/// The stores to one page of a file: its offset, and the place and value of each byte.
+pub type Stores = (u64, Vec<(u16, u8)>);
+
+impl Facts {
+    fn of(file: BorrowedFd) -> Result<Self, Errno> {
+        let status = status(file)?;
+        let time = Duration::new(status.st_ctime as u64, status.st_ctime_nsec as u32);
+        let is_settled = (SystemTime::UNIX_EPOCH + time).elapsed().is_ok_and(|age| age > CLOCK_GRAIN);
+        Ok(Self {
+            size: status.st_size as u64,
+            is_linked: status.st_nlink > 0,
+            changed: if is_settled { time.as_nanos() as i64 } else { 0 },
+            mode: (fcntl_getfl(file)? & OFlags::RWMODE).bits(),
+        })
+    }
+
+    /// Whether its descriptor is for reading, writing or both.
+    pub fn access(&self) -> OFlags {
+        OFlags::from_bits_retain(self.mode)
+    }
+}
+
+impl File<'_> {
+    /// The file of another thread's descriptor, and what must be kept while that is in use.
+    pub fn reach(opened: Opened) -> (Self, Option<Reopened>) {
+        match opened.reopen() {
+            Ok(reopened) => (Self::Here(borrow(reopened.number())), Some(reopened)),
+            Err(holder) => (Self::There(holder), None),
+        }
+    }
+
+    pub fn identity(self) -> Result<Identity, Errno> {
+        match self {
+            Self::Here(file) => Identity::of(file),
+            Self::There(holder) => Ok(holder.identity),
+        }
+    }
+
+    pub fn facts(self) -> Result<Facts, Errno> {
+        self.run(|file, ()| Facts::of(file), ())
+    }
+
+    pub fn sync(self) -> Result<(), Errno> {
+        self.run(|file, ()| rustix::fs::fdatasync(file), ())
+    }
+
+    /// `pread`, into private memory.
+    pub fn read(self, into: &mut [u8], offset: u64) -> Result<usize, Errno> {
+        if let Self::Here(file) = self {
+            return pread(file, into, offset);
+        }
+        let read = |file: BorrowedFd, (offset, length)| {
+            let mut piece = vec![0; length];
+            let count = pread(file, &mut piece[..], offset)?;
+            piece.truncate(count);
+            Ok(ByteBuf::from(piece))
+        };
+        let piece = self.run(read, (offset, into.len()))?;
+        into[..piece.len()].copy_from_slice(&piece);
+        Ok(piece.len())
+    }
+
+    /// Makes stores that lie within the file. They go through a real mapping, since `pwrite` may only append.
+    pub fn store(self, pages: Vec<Stores>) -> Result<(), Errno> {
+        let store = |file: BorrowedFd, pages: Vec<Stores>| {
+            for (offset, stores) in pages {
+                let (Some(&(first, _)), Some(&(last, _))) = (stores.first(), stores.last()) else { continue };
+                let length = usize::from(last - first) + 1;
+                restart::files::before_write(file.as_raw_fd(), Some(offset + u64::from(first)), length);
+                let access = ProtFlags::READ | ProtFlags::WRITE;
+                // SAFETY: the kernel picks a free address, and each place is within the page and the file.
+                unsafe {
+                    let real = mmap(std::ptr::null_mut(), PAGE_SIZE, access, MapFlags::SHARED, file, offset)?;
+                    restart::files::hold_lease();
+                    stores
+                        .iter()
+                        .for_each(|&(at, byte)| real.cast::<u8>().add(at.into()).write_volatile(byte));
+                    munmap(real, PAGE_SIZE)?;
+                }
+            }
+            Ok(())
+        };
+        self.run(store, pages)
+    }
+
+    /// Has the process with the descriptor keep a copy of that, until it is [given back](give_back). Gives its number.
+    pub fn lend(self) -> Result<c_int, Errno> {
+        let lend = |file: BorrowedFd, ()| {
+            let copy = duplicate(file)?;
+            let number = copy.as_raw_fd();
+            LENT.with(|lent| lent.insert(number, copy));
+            Ok(number)
+        };
+        self.run(lend, ())
+    }
+
+    /// Runs `work` where the descriptor is. It fails with `ENOENT` if that has been closed, or its process has ended.
+    pub fn run<A: Carried, R: Carried>(self, work: Work<A, R>, argument: A) -> Result<R, Errno> {
+        let holder = match self {
+            Self::Here(file) => return work(file, argument),
+            Self::There(holder) => holder,
+        };
+        let serve = |(holder, work, argument): (Holder, usize, A)| {
+            // SAFETY: it is the caller's function, and this library lies at the same place here.
+            let work = unsafe { std::mem::transmute::<usize, Work<A, R>>(work) };
+            let file = borrow(holder.descriptor);
+            let is_meant = Identity::of(file) == Ok(holder.identity);
+            is_meant.then(|| work(file, argument).map_err(Errno::raw_os_error))
+        };
+        let result = remote::try_ask(holder.worker, serve, (holder, work as usize, argument)).flatten();
+        result.ok_or(Errno::NOENT)?.map_err(Errno::from_raw_os_error)
+    }
+}
+
+type Work<A, R> = fn(BorrowedFd, A) -> Result<R, Errno>;
+
+/// A descriptor of the runtime's for the same file, which is open for reading and writing.
+pub fn duplicate(file: BorrowedFd) -> Result<OwnedFd, Errno> {
+    let copy = || fcntl_dupfd_cloexec(file, FIRST_PRIVATE).or_else(|_| fcntl_dupfd_cloexec(file, 0));
+    parked::take(Identity::of(file)?, OFlags::RDWR).map_or_else(copy, Ok)
+}
+
+pub fn give_back(holder: Holder) {
+    let close = |number| LENT.with(|lent| lent.remove(&number)).into_iter().for_each(parked::close);
+    // A process that has ended has closed it.
+    remote::try_ask(holder.worker, close, holder.descriptor);
+}
