@@ -3,7 +3,7 @@
 //! Many parts of the runtime have something to do at that moment, and some of them synchronise in their turn. So none is
 //! named here. [`duties`](crate::duties) lists them all, and hands that list down before the program runs.
 
-use crate::base::context::{in_program, is_alone, me};
+use crate::base::context::{Flag, in_program, is_alone, me};
 use crate::base::single_thread;
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::{Call, Outcome};
@@ -24,6 +24,8 @@ pub struct Duties {
 }
 
 static DUTIES: OnceLock<Duties> = OnceLock::new();
+/// Whether the program's thread is in a call by which it synchronises, as in a join or a wait.
+pub static IS_IN_CALL: Flag = Flag::new();
 
 pub fn impose(duties: Duties) {
     DUTIES.get_or_init(|| duties);
@@ -78,7 +80,7 @@ pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
     let Some(duties) = duties() else { return runtime::call_until(call, deadline) };
     single_thread::take_in_earnest(duties.before);
     (duties.before)(&call);
-    let outcome = runtime::call_until(call, deadline);
+    let outcome = IS_IN_CALL.during(|| runtime::call_until(call, deadline));
     (duties.after)();
     outcome
 }

@@ -242,6 +242,37 @@ static void blocked_signal(void) { stray_signal(1); }
 
 static void late_signal(void) { stray_signal(0); }
 
+static volatile sig_atomic_t has_come;
+
+static void note(int signal) { has_come = 1; }
+
+static void *stay_idle(void *unused) {
+    pthread_barrier_wait(&barrier), pthread_barrier_wait(&barrier);
+    return unused;
+}
+
+/* `main` keeps the signal out of one step, and must know of it afterwards. */
+static void put_off_signal(void) {
+    sigset_t wanted;
+    CHECK(signal(SIGALRM, note) != SIG_ERR && sigemptyset(&wanted) == 0 && sigaddset(&wanted, SIGALRM) == 0);
+    pthread_t thread = start(stay_idle, NULL);
+    pthread_barrier_wait(&barrier);
+    CHECK(pthread_sigmask(SIG_BLOCK, &wanted, NULL) == 0 && alarm(1) == 0 && sleep(3) == 0);
+    CHECK(pthread_sigmask(SIG_UNBLOCK, &wanted, NULL) == 0 && has_come);
+    pthread_barrier_wait(&barrier);
+    finish(thread);
+}
+
+static void *claim_a_file(void *unused) {
+    CHECK(close(STDIN_FILENO) == 0 && !fopen("claimed", "wx") && errno == EEXIST);
+    return unused;
+}
+
+static void claimed_file(void) {
+    CHECK(fclose(fopen("claimed", "w")) == 0);
+    finish(start(claim_a_file, NULL));
+}
+
 static void *read_signals(void *wanted) {
     struct signalfd_siginfo taken;
     int file = signalfd(-1, wanted, 0);
@@ -280,4 +311,5 @@ int main(int count, char **arguments) {
     STORY(timers), STORY(processor_time), STORY(limits), STORY(generators), STORY(results), STORY(any_child);
     STORY(named_semaphores), STORY(small_calls), STORY(own_root), STORY(allocations), STORY(blocked_signal);
     STORY(late_signal), STORY(waiting_child), STORY(signal_file), STORY(late_timers);
+    STORY(put_off_signal), STORY(claimed_file);
 }

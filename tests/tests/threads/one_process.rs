@@ -73,6 +73,16 @@ fn a_signal_that_main_has_blocked_or_not_stayed_for_goes_to_another_thread() {
 }
 
 #[test]
+fn a_signal_that_main_puts_off_is_not_lost_to_an_idle_thread() {
+    Program::new("one_process.c").compare("", "put_off_signal").success();
+}
+
+#[test]
+fn an_exclusive_fopen_fails_though_its_thread_has_closed_a_standard_descriptor() {
+    Program::new("one_process.c").compare("", "claimed_file").success();
+}
+
+#[test]
 fn a_child_that_waits_for_its_parent_before_exec_stops_the_job() {
     Program::new("one_process.c").is_stopped("waiting_child", "its child waited for something first");
 }

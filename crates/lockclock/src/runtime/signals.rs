@@ -20,6 +20,8 @@ use std::sync::{Mutex, OnceLock};
 type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
 /// Gives false if the signal is the program's.
 type Taker = fn(&siginfo_t) -> bool;
+/// What runs before a signal ends the process, and for which signals beside faults and crashes.
+type LastWords = (fn(), &'static [c_int]);
 
 // SAFETY: all zeroes is the default disposition.
 const DEFAULT: sigaction = unsafe { zeroed() };
@@ -31,8 +33,7 @@ static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 static DIVERSION: OnceLock<fn(&siginfo_t) -> bool> = OnceLock::new();
 /// A signal that the runtime sends too, and what takes it first.
 static RESERVED: OnceLock<(c_int, Taker)> = OnceLock::new();
-/// The last words, and the signals other than faults and crashes that they come before.
-static ON_CRASH: OnceLock<(fn(), &[c_int])> = OnceLock::new();
+static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
 
 /// The signals, other than faults, that a thread brings on itself.
 const CRASHES: [c_int; 4] = [libc::SIGABRT, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP];

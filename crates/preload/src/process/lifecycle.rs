@@ -148,6 +148,7 @@ fn leave(value: u64) -> ! {
     checkpoint::leave();
     runtime::leave(value);
     ending::note_retired();
+    strays::note_ended();
     descriptors::await_all_closed();
     // A deputy that has just waited for the last child has yet to say how it ended.
     while has_children && children::are_left() || deputy::is_any_busy() {
@@ -160,6 +161,7 @@ fn leave(value: u64) -> ! {
 fn outlive_threads(value: u64) -> ! {
     adopt_thread();
     ending::note_adopted();
+    strays::note_ended();
     synchronisation::publish();
     stalled::note_held();
     join::announce_mains_end(value);

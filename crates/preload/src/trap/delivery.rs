@@ -91,12 +91,17 @@ fn make_pending((sent, disposition): (Sent, Disposition)) -> bool {
 /// Whether the program's thread in this process would take a signal now. If it has ended, it would not.
 pub(super) fn accepts(signal: c_int) -> bool {
     look_again_for(Signals(0).with(signal));
-    if Signals(AWAITED.load(SeqCst)).has(signal) || is_read_here(signal) {
+    if awaits(signal) {
         return true;
     }
     let status =
         std::fs::read_to_string(format!("/proc/self/task/{}/status", programs_thread())).unwrap_or_default();
     mask_in(&status, "SigBlk:").is_some_and(|blocked| !blocked.has(signal))
+}
+
+/// Whether it has asked for the signal, by `sigsuspend` or a `signalfd`.
+pub(super) fn awaits(signal: c_int) -> bool {
+    Signals(AWAITED.load(SeqCst)).has(signal) || is_read_here(signal)
 }
 
 /// Takes one of these from those that are pending for the whole program.

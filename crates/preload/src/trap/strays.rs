@@ -3,15 +3,19 @@
 //! It is pending in `main`'s process, and no thread of the program knows of it. So a thread of the runtime's looks there now and
 //! then. That can make no call, and so no RPC: it offers the signal by notes, which nobody waits for.
 //!
+//! While `main` runs or sleeps it may only be putting the signal off, and would never see what a handler stored in a thread that is
+//! idle. So the signal then goes only to a thread that asks for it. Any other gets it only while `main` waits for other threads, or has ended.
+//!
 //! Why it is safe. The signal stays pending until a thread has said that it accepts it, and only one can take it from there.
 
 use super::delivery;
-use crate::base::context::{MAIN, ProcessWide, me};
+use crate::base::context::{Flag, MAIN, ProcessWide, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::signals::Sent;
 use crate::remote;
 use crate::remote::pieces::Kind;
+use crate::synchronisation::IS_IN_CALL;
 use lockclock::runtime::{self, Deadline, mail};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::wire::{Mail, Peer};
@@ -20,6 +24,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+/// At how many looks in a row `main` must be found in a call, to count as waiting.
+const LOOKS_AWAY: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 enum Note {
@@ -27,7 +33,8 @@ enum Note {
     Here,
     /// To `main`: it has a `signalfd` for these.
     Reads(Signals),
-    Pending(Signals),
+    /// From `main`, with whether that is waiting or has ended.
+    Pending(Signals, bool),
     Accepted(Signals),
     Taken(Sent, Disposition),
 }
@@ -37,6 +44,13 @@ static THREADS: ProcessWide<BTreeMap<WorkerId, Peer>> = ProcessWide::new(BTreeMa
 
 /// And what any of them has had a `signalfd` for, with those of which that is news.
 static READ: ProcessWide<(Signals, Signals)> = ProcessWide::new((Signals(0), Signals(0)));
+
+static HAS_THREAD_ENDED: Flag = Flag::new();
+
+/// To be told when this process's thread has ended.
+pub fn note_ended() {
+    HAS_THREAD_ENDED.set(true);
+}
 
 fn send(to: Peer, note: &Note) {
     mail::send(to, Mail::Request(Kind::Note.with(postcard::to_stdvec(note).expect("a note can be encoded"))));
@@ -68,9 +82,11 @@ pub fn receive(from: Peer, mail: &[u8]) {
         Note::Reads(Signals(more)) => {
             READ.with(|(all, news)| (all.0, news.0) = (all.0 | more, news.0 | more))
         }
-        Note::Pending(pending) => {
+        Note::Pending(pending, is_main_away) => {
             let accepted = SIGNALS
-                .filter(|&it| pending.has(it) && delivery::accepts(it))
+                .filter(|&it| {
+                    pending.has(it) && delivery::accepts(it) && (is_main_away || delivery::awaits(it))
+                })
                 .fold(Signals(0), Signals::with);
             if accepted.0 != 0 {
                 send(from, &Note::Accepted(accepted));
@@ -88,8 +104,15 @@ pub fn receive(from: Peer, mail: &[u8]) {
 /// The life of the thread that looks, which has every signal blocked. One that nobody takes is offered less and less often.
 pub fn watch() -> ! {
     let mut ages = [0_u32; u64::BITS as usize];
+    let mut looks_away = 0_u32;
     loop {
         Deadline::after(BETWEEN_LOOKS).sleep();
+        looks_away =
+            if IS_IN_CALL.get() || HAS_THREAD_ENDED.get() { looks_away.saturating_add(1) } else { 0 };
+        if looks_away == LOOKS_AWAY {
+            // More threads may take them now.
+            ages.iter_mut().for_each(|age| *age = 1.min(*age));
+        }
         let (pending, mut due) = (Signals::pending(), Signals(0));
         let (read, news) = READ.with(|(all, news)| (*all, std::mem::replace(news, Signals(0))));
         for (signal, age) in SIGNALS.zip(&mut ages) {
@@ -108,7 +131,7 @@ pub fn watch() -> ! {
             THREADS
                 .with(|threads| Vec::from_iter(threads.values().copied()))
                 .into_iter()
-                .for_each(|to| send(to, &Note::Pending(due)));
+                .for_each(|to| send(to, &Note::Pending(due, looks_away >= LOOKS_AWAY)));
         }
     }
 }

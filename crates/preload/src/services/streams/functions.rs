@@ -85,7 +85,7 @@ pub unsafe fn open_by_descriptors_name(path: Text, mode: Text) -> Option<*mut FI
         let is_elsewhere =
             || descriptors::owner_by_name(CStr::from_ptr(path)).is_some() || vacancies::first().is_some();
         (in_program() && !path.is_null() && is_elsewhere()).then_some(())?;
-        let letters = CStr::from_ptr(mode).to_bytes();
+        let letters = CStr::from_ptr(mode).to_bytes().split(|&letter| letter == b',').next()?;
         let flags = match letters.first()? {
             b'r' => 0,
             b'w' => libc::O_CREAT | libc::O_TRUNC,
@@ -98,7 +98,8 @@ pub unsafe fn open_by_descriptors_name(path: Text, mode: Text) -> Option<*mut FI
             (false, _) => libc::O_WRONLY,
         };
         let closing = if letters.contains(&b'e') { libc::O_CLOEXEC } else { 0 };
-        let descriptor = libc::open(path, flags | access | closing, 0o666);
+        let exclusive = if letters.contains(&b'x') { libc::O_EXCL } else { 0 };
+        let descriptor = libc::open(path, flags | access | closing | exclusive, 0o666);
         Some(if descriptor < 0 { std::ptr::null_mut() } else { fdopen(descriptor, mode) })
     }
 }
