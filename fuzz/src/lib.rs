@@ -11,6 +11,7 @@ use lockclock_node::seal::{Carrier, JobKey, Sealer};
 use lockclock_protocol::decoders;
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure};
 use lockclock_protocol::request::Reply;
+use lockclock_protocol::restart::{Beat, Note};
 use lockclock_protocol::wire::Message;
 use serde::{Serialize, de::DeserializeOwned};
 use std::cell::RefCell;
@@ -20,7 +21,7 @@ use std::time::Duration;
 pub type Target = fn(&[u8]);
 
 /// Every target, by name. The first two face anyone on the network, and the last two face the program.
-pub const TARGETS: [(&str, Target); 11] = [
+pub const TARGETS: [(&str, Target); 13] = [
     ("sealed", sealed),
     ("frames", frames),
     ("link", |input| decoders::links(&job(Mode::Threads), pieces(input))),
@@ -29,6 +30,8 @@ pub const TARGETS: [(&str, Target); 11] = [
     ("message", round_trip::<Message>),
     ("peers", |input| drop(peers::peers(input))),
     ("aside", round_trip::<OutOfBand>),
+    ("beat", round_trip::<Beat>),
+    ("warden", round_trip::<Note>),
     ("reply", round_trip::<Reply>),
     ("ring", workers::ring),
     ("requests", workers::requests),

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from clients import LEDGER, Client, write_input
-from machines import Violation, cluster, crash, send, status, wait_until
+from machines import CONSISTENCY, Violation, cluster, crash, send, status, wait_until
 from scenes import STOPPED
 from weather import FATES, spoil
 
@@ -60,6 +60,7 @@ class Scenario:
     own_cores: int = 0  # each machine keeps to so many, which are its own if there are enough
     per_node: int = 1  # consecutive workers that stay together
     on_failure: str = "continue"
+    consistency: str = CONSISTENCY
     fatal: str = None  # a last fault, which must end a job that does not outlive its workers
     kernels: int = 0  # the machines seem to run so many releases of Linux
     counter: str = None  # one of the job's own, which must have risen for the run to prove anything
@@ -95,8 +96,9 @@ class Job:
         options += ["--resume"] if self.resumes() else []
         program = self.build / (scenario.client.name + "_threads" * scenario.threads)
         arguments = scenario.client.arguments(self.folder, self.first_worker, scenario.workers)
-        arguments.append(f"job_seed={scenario.seed}")
-        machine.start(options, [program, *arguments], scenario.detection, self.cores_of(machine))
+        runs_ahead = scenario.on_failure == "restart" or "--run-ahead" in scenario.options
+        arguments += [f"job_seed={scenario.seed}", f"unlocks_wait={int(not runs_ahead)}"]
+        machine.start(options, [program, *arguments], scenario.detection, self.cores_of(machine), scenario.consistency)
 
     def resumes(self):
         return self.first_worker > 0

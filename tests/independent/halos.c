@@ -1,6 +1,6 @@
 /* A client that steps like a stencil: it rewrites its slab unlocked, meets its team, and checks its neighbours' edges.
  *
- *     halos edge=8192 interior=0 team=0 gap=1 outsiders=0 locks=0 rest_ms=0 recall=0 nodes=256 per_node=1
+ *     halos edge=8192 interior=0 team=0 gap=1 outsiders=0 locks=0 rest_ms=0 recall=0 unlocks_wait=0
  *
  * A worker has two slabs, used in turn, of `edge` bytes that others read and `interior` bytes that they do not,
  * unless `recall`. Workers `gap` apart sit side by side, in teams with a barrier each; with team=0 all ranks are
@@ -8,8 +8,8 @@
  * steps, unless `rest_ms` makes those writes rare.
  *
  * In the end every edge is audited, the dead's too, by workers that never had a copy of it. A resumed
- * job, whose `first` is not 0, starts with that audit of the run before it. `nodes` and `per_node` tell
- * which teams lie within one node. Nothing is marked as scratch, so no page may be lost.
+ * job, whose `first` is not 0, starts with that audit of the run before it. Nothing is marked as scratch, so no page
+ * may be lost. `unlocks_wait` says that the job does not run ahead.
  *
  * Progress is told through the lengths of files, which publish nothing, so all workers need the same folder.
  * One team can do with folder=- and no locks, if each failure is over before the next.
@@ -38,7 +38,7 @@ struct member {
 
 static uint64_t *slabs;
 static long edge, words;
-static int present_run, team, gap, seats, one_team, locks, rest_ms, recall, nodes, per_node;
+static int present_run, team, gap, seats, one_team, locks, rest_ms, recall, unlocks_wait;
 
 #ifdef THREADS
 static int deaths[MOST]; /* known to main, once it has joined them */
@@ -50,9 +50,6 @@ static int alive(int index) { return lockclock_alive(index); }
 static int seat_of(int index) { return index % gap * (workers / gap) + index / gap; }
 static uint64_t *slab(int seat, long step) { return slabs + (2 * seat + (step & 1)) * words; }
 static enum phase phase(long step) { return step / PHASE_STEPS % PHASES; }
-
-static int index_of(int seat) { return seat % (workers / gap) * gap + seat / (workers / gap); }
-static int node_of(int seat) { return (index_of(seat) + !RANKS) / per_node % nodes; }
 
 static int changes(int seat, long at, long step) {
     if (phase(step) == SOME_PAGES) return mix(mix(seat, at / PAGE_WORDS), step) % 4 == 0;
@@ -153,12 +150,12 @@ static pthread_barrier_t *team_barrier(const struct member *me) {
     return one_team ? NULL : &stage->teams[me->seat / team];
 }
 
-/* A barrier of all shows whatever was `saved` before it, and one of some only what one of them had been shown. */
+/* A barrier shows whatever was `saved` before it. Where unlocks run ahead, one of some shows only what they had been shown. */
 static long owed(const struct member *me, long step, long saved) {
     uint64_t most = 0;
     for (int seat = me->first_seat; locks && team < workers && seat < me->first_seat + team; seat++)
         if (stage->known[step & 1][seat] > most) most = stage->known[step & 1][seat];
-    return team < workers ? (long)most : saved;
+    return (team < workers && !unlocks_wait) || (long)most > saved ? (long)most : saved;
 }
 
 /* Returns whether the team goes on. */
@@ -202,20 +199,12 @@ static void turn_to(int run) {
     slabs = shared(name, 2 * seats * words * sizeof *slabs, 1);
 }
 
-/* Nothing that follows from the barriers of a team within one node has left it, so they may die with it. */
-static int died_unheard(int seat, int resumed) {
-    for (int other = seat / team * team; other < (seat / team + 1) * team; other++)
-        if (node_of(other) != node_of(seat) || (!resumed && alive(index_of(other)))) return 0;
-    return 1;
-}
-
-static void audit_slabs(struct member *me, int resumed) {
-    for (int seat = 0; seat < seats; seat++)
-        if (!died_unheard(seat, resumed)) expect_remains(&me->worker, seat, steps_passed(me, seat));
+static void audit_slabs(struct member *me) {
+    for (int seat = 0; seat < seats; seat++) expect_remains(&me->worker, seat, steps_passed(me, seat));
 }
 
 static void audit(struct member *me) {
-    audit_slabs(me, 0);
+    audit_slabs(me);
     read_diary(me, length(me->told));
     record(&me->worker, "K halo_steps %ld\nK audits 1\nE\n", me->steps);
 }
@@ -244,7 +233,7 @@ static void run(struct member *me) {
 #else
 static void run(struct member *me) {
     join_in(me, lockclock_rank());
-    if (first_worker) turn_to(first_worker - workers), audit_slabs(me, 1), turn_to(first_worker);
+    if (first_worker) turn_to(first_worker - workers), audit_slabs(me), turn_to(first_worker);
     if (lockclock_rank() == 0) set_stage();
     meet(&me->worker, NULL, -1);
     work(me);
@@ -259,7 +248,7 @@ int main(int count, char **arguments) {
     gap = atoi(setting("gap", "1")), seats = workers - atoi(setting("outsiders", "0"));
     locks = atoi(setting("locks", "0")), rest_ms = atoi(setting("rest_ms", "0"));
     recall = atoi(setting("recall", "0"));
-    nodes = atoi(setting("nodes", "256")), per_node = atoi(setting("per_node", "1"));
+    unlocks_wait = atoi(setting("unlocks_wait", "0"));
     if (workers > MOST || workers % gap || seats % team || team < 2) return fputs("the teams do not fit\n", stderr), 2;
     stage = shared("stage", sizeof *stage, 0);
     turn_to(first_worker);

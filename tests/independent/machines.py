@@ -15,6 +15,7 @@ BUILT = TARGET / os.environ.get("TESTED_PROFILE", "release")
 LOCKCLOCK = str(BUILT / "lockclock")
 # `auto` takes the most shortcuts, and all that it promises holds under `release` too.
 CONSISTENCY = os.environ.get("TESTED_CONSISTENCY", "auto")
+DEFAULT = "default"  # in place of a consistency: the job names none
 HANG_S = 120  # not a speed limit: after this long, a wait counts as a hang
 NOWHERE = "02:00:00:00:00:99"
 bridges = itertools.count()
@@ -22,6 +23,10 @@ bridges = itertools.count()
 
 class Violation(Exception):
     pass
+
+
+def naming(consistency):
+    return () if consistency == DEFAULT else ("--consistency", consistency)
 
 
 def wait_until(what, condition):
@@ -83,12 +88,12 @@ class Machine:
         ip([add, f"link set {self.port} master {bridge} up"])
         ip(["link set lo up", f"address add {self.address}/24 dev eth0", "link set eth0 up"], self.enter)
 
-    def start(self, options, program, detection, cores=()):
+    def start(self, options, program, detection, cores=(), consistency=CONSISTENCY):
         setting = ["env", f"LOCKCLOCK_DETECTION={detection}"] if detection else []
         if cores:
             setting += ["taskset", "-c", ",".join(map(str, cores))]
         # A scenario's own options come later, and prevail.
-        options = ["--workers-per-node", 1, "--count-main", "--consistency", CONSISTENCY, *options]
+        options = ["--workers-per-node", 1, "--count-main", *naming(consistency), *options]
         command = [*self.enter, *self.disguise, *setting, LOCKCLOCK, "run", "--host-index", self.index, *options]
         command += ["--", *program]
         with self.log.open("a") as log, self.input.open() as given:

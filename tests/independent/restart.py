@@ -12,8 +12,8 @@ from functools import partial
 from clients import atlas, chains, chores, crew, drawers, folios, gates, halos, ledger, parcels, peak, regions, relay
 from clients import batons, quilts, rereads, rumours, scribes, sweeps
 from faults import CUTS, DISK_STATES, Job, Scenario
-from machines import Violation, cluster, crash, send, status, wait_until
-from scenarios import IMAGING
+from machines import DEFAULT, Violation, cluster, crash, send, status, wait_until
+from scenarios import DEFAULTS, IMAGING
 
 FAULTS = ("kill", "cut", "kill-worker", "pause", "kill-node", "mute", "deafen")
 KILL_MAIN = "kill-main"  # its machine, once there is a checkpoint
@@ -207,6 +207,8 @@ def checks(build, full, isolated, explore):
     scenarios.append(Scenario("short-restart-cache", 17 + explore, ("kill",), **cached))
     reading = {**RESTARTING, "client": rereads(lines=20_000, decoy=True), "machines": 3, "workers": 3}
     scenarios.append(Scenario("short-restart-input", 19 + explore, (KILL_MAIN,), **reading))
+    posix = {**RESTARTING, "client": rumours(ways="lms", consistency="release", mortal=0), "consistency": DEFAULT}
+    scenarios.append(Scenario("short-restart-default", 21 + explore, ("kill",), machines=4, workers=4, **posix))
     for number, (name, load) in enumerate(LOADS.items() if full else ()):
         faults = (FAULTS * 2)[number % len(FAULTS) :][:5]
         scenarios.append(Scenario(f"restart-{name}", 600 + number + explore, faults, **{**RESTARTING, **load}))
@@ -222,4 +224,7 @@ def checks(build, full, isolated, explore):
     for number, name in enumerate(("drawers", "scribes", "rereads", "mosaics-locked") if full else ()):
         job = {**RESTARTING, **LOADS[name]}
         scenarios.append(Scenario(f"restart-disks-{name}", 650 + number + explore, (), ("empty", "old"), **job))
+    for number, name in enumerate(("chains-nested", "crew", "folios", "mosaics-openmp") if full else ()):
+        job = {**RESTARTING, "client": DEFAULTS[name], "consistency": DEFAULT, "workers": 12, "per_node": 2}
+        scenarios.append(Scenario(f"restart-default-{name}", 660 + number + explore, FAULTS[number:][:4], **job))
     return ((each.name, partial(run, each, build, isolated)) for each in scenarios)

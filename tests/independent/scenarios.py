@@ -3,8 +3,9 @@
 import itertools
 
 from clients import atlas, chains, chores, crew, flood, folios, gates, halos, parcels, peak, regions, relay, rumours
-from clients import batons, couriers, gathers, mosaics, quilts, ripples, scribes, slates, stacks, stills, sweeps, turns
+from clients import LEDGER, batons, couriers, gathers, mosaics, quilts, ripples, scribes, slates, stacks, stills, sweeps, turns
 from faults import CALM, DETOUR, DISK_STATES, KINDS, REBOOTS, Scenario
+from machines import DEFAULT
 from weather import FORGERY, WEATHERS
 
 LIGHT = {"machines": 4, "workers": 8, "timeout_s": 2}
@@ -49,7 +50,7 @@ LOADS = {
     "halos-cache": {"client": halos(edge=1 << 20, interior=2 << 20, locks=1), "workers": 6, "options": SMALL_CACHE},
     "halos-pairs": {"client": halos(edge=16384, interior=65536, team=2), "workers": 12},
     "halos-trios": {"client": halos(edge=3000, team=3), "workers": 12, "options": PAIRS},
-    "halos-one-node": {"client": halos(edge=8192, team=2, gap=6, nodes=6), "workers": 12},
+    "halos-one-node": {"client": halos(edge=8192, team=2, gap=6), "workers": 12},
     "halos-outsiders": {"client": halos(edge=8192, team=3, outsiders=6, locks=1)},
     "halos-threads": {"client": halos(edge=12288, interior=32768, team=2), "workers": 12, "threads": True},
     "halos-threads-large": {"client": halos(edge=2 << 20, team=2, locks=1), "workers": 6, "threads": True},
@@ -175,8 +176,8 @@ TOGETHER = {  # neighbours share a node, and so its image
     "ledger-threads": {"workers": 23, "per_node": 4, "threads": True},
     "peak": {"client": peak(locks=200, stride=328, round_ms=20, margin_every=3), "workers": 24, "per_node": 4},
     "atlas": {"client": atlas(kilobytes=3000, dabs=8, locks=3, barriers=1), "per_node": 3},
-    "halos": {"client": halos(edge=8192, interior=65536, locks=1, per_node=3), "per_node": 3},
-    "halos-teams": {"client": halos(edge=10000, team=3, locks=1, per_node=2), "workers": 12, "per_node": 2},
+    "halos": {"client": halos(edge=8192, interior=65536, locks=1), "per_node": 3},
+    "halos-teams": {"client": halos(edge=10000, team=3, locks=1), "workers": 12, "per_node": 2},
     "parcels": {"client": parcels(), "workers": 17, "per_node": 3, "threads": True},
     "relay": {"client": relay(), "per_node": 3},
     "relay-threads": {"client": relay(), "workers": 12, "per_node": 2, "threads": True},
@@ -283,7 +284,7 @@ NEIGHBOURS = {  # one machine after another is lost, so a halo's writer and its 
     "dense": {"client": halos(edge=65536, interior=65536), "workers": 7},
     "pairs": {"client": halos(edge=32768, team=2), "workers": 14},
     "locks": {"client": halos(edge=20000, locks=1), "workers": 7},
-    "together": {"client": halos(edge=32768, interior=32768, per_node=2), "workers": 14, "per_node": 2},
+    "together": {"client": halos(edge=32768, interior=32768), "workers": 14, "per_node": 2},
 }
 for number, (name, load) in enumerate(NEIGHBOURS.items()):
     for turn, drop in enumerate(("kill", "cut", "pause")):
@@ -440,3 +441,23 @@ for number, guards in enumerate(("ohrmmmwsac", "mmmmohr")):  # There a plain mut
 SHORT.append(Scenario("short-stacks", 16, ("loss", CALM), options=AHEAD, **STOPS, **IMAGING["stacks-annexed"]))
 WIPES = {**STOPS, "machines": 3, "workers": 6, "client": slates(ways="cma")}
 SHORT.append(Scenario("short-slates", 18, (CALM,) * 16, **WIPES, options=AHEAD))
+
+# Threads that name no `--consistency` are promised all that `release` gives.
+DEFAULTS = {
+    "rumours": rumours(consistency="release", mortal=0),
+    "chains": chains(node=2, plain=0, mortal=0),
+    "chains-nested": chains(**NESTING),
+    "ledger": LEDGER,
+    "crew": crew(rare=1, cells=2000),
+    "gates": gates(style="bact"),
+    "folios": folios(),
+    "stacks": stacks(weave=70, waits=1, posts=1, annex=1_500_000),
+    "mosaics": mosaics(children=40),
+    "mosaics-openmp": mosaics(openmp=True),
+}
+for number, (name, client) in enumerate(DEFAULTS.items()):
+    seed, job = 1500 + 2 * number, {**THREADED, "client": client, "consistency": DEFAULT}
+    ending = {**SQUALL, "faults": ("loss", "hiccup"), "harmless": False, "fatal": ENDINGS[number % len(ENDINGS)]}
+    FULL.append(Scenario(f"default-{name}-storm", seed, **SQUALL, **job))
+    FULL.append(Scenario(f"default-{name}-ahead-fatal", seed + 1, **ending, **job, options=AHEAD))
+SHORT.append(Scenario("short-default", 20, ("loss", CALM), client=DEFAULTS["rumours"], consistency=DEFAULT, **STOPS))

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from machines import LOCKCLOCK, Violation, crash, family, send, status, wait_until
+from machines import DEFAULT, LOCKCLOCK, Violation, crash, family, send, status, wait_until
 
 CONSISTENCIES = ("auto", "entry", "release")
 LAYOUTS = {
@@ -198,10 +198,13 @@ def judge(rule, code, folder):
         raise Violation(f"the job ended with {code}, and said: {said}")
 
 
-def settings(file, rule, full):
+def settings(file, style, rule, full):
     """The short round plays a scene one way. The full one tries each consistency, and roles that share a node."""
     consistencies = rule.consistencies if full and not rule.slow else rule.consistencies[:1]
     yield from ((consistency, ("--consistency", consistency)) for consistency in consistencies)
+    # Threads get `release` without asking, unless the job goes on after deaths.
+    if style == "threads" and "release" in consistencies and "continue" not in rule.options:
+        yield DEFAULT, ()
     for name, options in LAYOUTS.items() if full and file != "ranks" and not rule.slow and not rule.apart else ():
         if name != "run-ahead" or "continue" not in rule.options:
             yield name, ("--consistency", consistencies[0], *options)
@@ -214,5 +217,5 @@ def checks(build, full):
             variants = {label: rule for label, rule in RULES.items() if label.split("+")[0] == scene}
             variants = variants or {scene: Rule(options=GO_ON if file in ("deaths", "stills") else ())}
             for (label, rule), style in itertools.product(variants.items(), styles):
-                for name, options in settings(file, rule, full) if full or not rule.slow else ():
+                for name, options in settings(file, style, rule, full) if full or not rule.slow else ():
                     yield f"scene-{label}-{style}-{name}", partial(play, build, scene, style, options, rule)

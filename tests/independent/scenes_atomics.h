@@ -30,7 +30,7 @@ SCENE(fences_order_stores_and_loads) {
 SCENE(sequential_store_orders_earlier_writes) {
     for (uint64_t turn = role; turn < 45; turn += ROLES) {
         while (__atomic_load_n(&s->word[0], __ATOMIC_SEQ_CST) != turn) sched_yield();
-        FENCE(), expect_bulk(s->bulk, 40 * PAGE, turn), memset(s->bulk, turn + 1, 40 * PAGE);
+        expect_bulk(s->bulk, 40 * PAGE, turn), memset(s->bulk, turn + 1, 40 * PAGE);
         __atomic_store_n(&s->word[0], turn + 1, __ATOMIC_SEQ_CST);
     }
 }

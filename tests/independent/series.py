@@ -27,7 +27,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import digest
-from machines import BUILT, LOCKCLOCK, Violation, crash, family, send
+from machines import BUILT, CONSISTENCY, LOCKCLOCK, Violation, crash, family, naming, send
 from restart import check_steps
 from run import compile_clients
 
@@ -162,7 +162,7 @@ class Machine:
         defaults.append(f"job_seed={zlib.crc32(f'{settings.begin} {records.name}'.encode())}")  # the same when resumed
         command = [settings.bin / "lockclock", "run", "--hosts", settings.hosts, "--host-index", str(settings.index)]
         command += ["--key-file", settings.key_file, "--name", job.name, "--workers-per-node", str(CORES)]
-        command += ["--consistency", "auto"]  # A job's own comes later, and prevails.
+        command += naming(CONSISTENCY)  # A job's own comes later, and prevails.
         command += ["--count-main", *job.options.format(**sizes).split(), "--", settings.bin / client]
         command += [*reversed(arguments), *defaults]  # A client takes the first of two settings.
         with (settings.results / f"{job.name}.out").open("a") as out:

@@ -20,6 +20,14 @@ fn lbzip2() {
     compare("lbzip2 -n3 -1 < text");
 }
 
+/// It counts lines under one mutex and reads the count under another, which only the order of its stores makes safe.
+#[test]
+fn sort_if_stores_are_ordered() {
+    let job = "LOCKCLOCK_STORES=ordered ./lockclock run --nodes 4 -- sort --parallel=4 text > job";
+    let script = format!("seq 270000 | rev > text; export LC_ALL=C; {job} && sort text | cmp - job");
+    Sandbox::new().shell(&script).finish().success();
+}
+
 #[test]
 fn x264() {
     compare("x264 --threads 8 --quiet --demuxer raw --input-res 160x288 --frames 16 --muxer raw -o - text");

@@ -365,6 +365,13 @@ fn a_pipe_puts_checkpoints_off_and_pauses_do_not_end_a_sleep() {
 }
 
 #[test]
+fn so_does_a_file_that_is_open_under_a_removed_name_though_it_has_another() {
+    let finished = start_tethered(&Sandbox::new(), CHECKPOINTS, "linked").0.finish();
+    assert!(finished.stderr.contains("/one (deleted) open"), "{finished:?}");
+    assert_eq!(finished.success(), "begun\ndone\n");
+}
+
+#[test]
 fn what_another_program_did_is_never_done_twice() {
     let sandbox = Sandbox::new();
     let (job, status) = start_tethered(&sandbox, NO_CHECKPOINTS, "child");

@@ -6,7 +6,7 @@
 #include <stdbool.h>
 #include <sys/wait.h>
 
-enum { ROUNDS = 50 };
+enum { ROUNDS = 50, PLAIN_ROUNDS = 400 };
 
 /* Neighbours of every width, of which the first few share a lock. */
 static struct {
@@ -93,7 +93,7 @@ static atomic_flag flag;
 static long *scattered[8];
 
 static void *exclude_plainly(void *unused) {
-    for (int round = 0; round < ROUNDS; round++) {
+    for (int round = 0; round < PLAIN_ROUNDS; round++) {
         while (atomic_flag_test_and_set_explicit(&flag, memory_order_acquire)) continue;
         for (int i = 0; i < 8; i++) ++*scattered[i];
         atomic_flag_clear_explicit(&flag, memory_order_release);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 const TEAM: usize = 6;
 const ROUNDS: usize = 20;
+const LETTERS: usize = 100;
 
 fn team(body: impl Fn(usize) + Sync) {
     thread::scope(|scope| {
@@ -85,7 +86,7 @@ fn bulky_messages() {
     thread::scope(|scope| {
         for number in 0..4 {
             let sender = sender.clone();
-            scope.spawn(move || (0..ROUNDS).for_each(|it| sender.send([1000 * number + it; 1500]).unwrap()));
+            scope.spawn(move || (0..LETTERS).for_each(|it| sender.send([1000 * number + it; 1500]).unwrap()));
         }
         drop(sender);
         println!("{}", receiver.iter().flatten().sum::<usize>());

@@ -372,3 +372,17 @@ pub fn resolve(pid: u32, name: &Name) -> Option<PathBuf> {
     }
     None
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::look;
+    use super::*;
+
+    /// A name with a zero in it stands for any failure to look, such as `ESTALE`.
+    #[test]
+    fn a_failure_to_look_is_not_taken_for_a_missing_file() {
+        let (missing, failing) = (Path::new("/no such file"), Path::new("/no\0answer"));
+        assert!(matches!(look_at(missing), Ok(Some(Was::Nothing))) && matches!(look(missing), Ok(None)));
+        assert!(look_at(failing).is_err() && look(failing).is_err());
+    }
+}
