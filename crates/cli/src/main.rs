@@ -29,16 +29,20 @@ Examples:
   lockclock top                                    watch it
 
 LOCKCLOCK_SSH names another remote shell, with its options.
+LOCKCLOCK_STORES=ordered shows each thread's stores in order, which release stores need, but is slow.
 LOCKCLOCK_LOG=info, debug or trace makes the launcher and the nodes log to standard error.";
 
 static VERSION: LazyLock<String> =
     LazyLock::new(|| format!("{} ({})", env!("CARGO_PKG_VERSION"), Version::own()));
 
-/// Shared memory for a cluster, which survives the loss of a machine.
+/// Shared memory for a cluster, which can survive the loss of a machine.
 ///
 /// Runs an unmodified POSIX threads program with its threads on many machines, or a program of ranks that
-/// share named regions. Writes made under a mutex travel with it, and are on two machines before the unlock
-/// returns. Nothing needs root.
+/// share named regions. Writes made under a mutex travel with it. Nothing needs root.
+///
+/// By default those writes are on two machines before the unlock returns, but the job ends if it loses a
+/// worker. With --on-failure continue the other workers go on, with every saved write. With --on-failure
+/// restart an unlock waits for no copy, and the whole job goes back to a checkpoint.
 #[derive(Parser)]
 #[command(name = "lockclock", version = VERSION.as_str(), max_term_width = 110, after_long_help = EXAMPLES)]
 struct Cli {

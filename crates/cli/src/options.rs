@@ -51,7 +51,7 @@ pub struct RunOptions {
     /// Run N copies of main, which share named regions, instead of spreading one main's threads
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_RANKS))]
     pub ranks: Option<u32>,
-    /// Which mutexes pass on more than their own writes [default: release; auto with --ranks or continue]
+    /// What an unlock passes on to the mutex's next holder [default: release; auto with --ranks or continue]
     #[arg(long, value_enum, overrides_with = "consistency")]
     pub consistency: Option<Consistency>,
     /// What a worker's death does to the job
@@ -74,13 +74,14 @@ pub struct RunOptions {
     /// The shared address space, reserved and not allocated
     #[arg(long, value_name = "SIZE", default_value = "64G", value_parser = parse_size)]
     pub memory: u64,
-    /// The most that a node and its workers keep of pages stored elsewhere
+    /// The most that a node and its workers keep of pages stored elsewhere, apart from those that they are
+    /// writing or have just used
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub cache: Option<u64>,
-    /// With less of a machine's memory free, its node passes pages on to others [default: a sixteenth; more with restart]
+    /// With less of a machine's memory free, its node passes pages on to others [default: a sixteenth; more with restart or continue]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub keep_free: Option<u64>,
-    /// Machines that hold each saved write
+    /// Machines that hold each saved write; with restart, each checkpoint
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
     pub copies: u8,
     /// Saved also means on disk, in one folder of DIR for each node; with restart, checkpoints go there
@@ -89,10 +90,11 @@ pub struct RunOptions {
     /// Start the ranks on the regions that an earlier job saved in --data; with restart, go on from its last checkpoint
     #[arg(long, requires = "data")]
     pub resume: bool,
-    /// A file that holds the job's secret [default: a fresh secret]
+    /// A file that holds the job's secret: 16 bytes or more, and closed to other users [default: a fresh secret]
     #[arg(long, value_name = "F")]
     pub key_file: Option<PathBuf>,
-    /// The first port, UDP and TCP; each further node of a machine takes the next [default: a free one]
+    /// The first port, UDP and TCP; each further node of a machine takes the next [default: a free one;
+    /// with --host-index, one that follows from the name and the hosts]
     #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
     pub port: Option<u16>,
     /// The job's name for status and top [default: the program's]
@@ -128,7 +130,7 @@ pub struct RunOptions {
     /// core for each node, and more ranks than nodes]
     #[arg(long, value_name = "true|false", hide_possible_values = true)]
     pub bind: Option<bool>,
-    /// Keep address randomisation for ranks that outnumber the cores, which makes them slower
+    /// Keep address randomisation for ranks that outnumber the cores, which makes them slower; not with restart
     // It hardens a job that reads untrusted input. Off, since ranks that share a core then spoil each other's
     // branch predictions (journal 57).
     #[arg(long)]
@@ -141,11 +143,11 @@ pub struct RunOptions {
 /// The values of `--consistency`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Consistency {
-    /// None: each carries only its own writes
+    /// Only what was written under that mutex
     Entry,
-    /// Those that have met a condition variable; the others pass on unlocked writes too
+    /// What was written under it or under none; everything, once it has met a condition variable
     Auto,
-    /// All, which is plain POSIX and slower
+    /// Everything, which is plain POSIX and slower
     Release,
 }
 
@@ -154,7 +156,7 @@ pub enum Consistency {
 pub enum OnFailure {
     /// It ends the job
     Stop,
-    /// The others go on
+    /// The others go on, if the program handles deaths; a threads program still ends with main
     Continue,
     /// The whole job goes back to its last checkpoint, and the program sees no error
     Restart,
