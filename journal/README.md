@@ -152,7 +152,6 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 
 ## Threads programs
 
-- [One clock](741-one-clock.md)
 - [Seeing every system call of a threads program](40-trapping-system-calls.md)
 - [A heap without headers](41-the-shared-heap.md)
 - [Read-write locks from plain ones](42-read-write-locks.md)
@@ -166,7 +165,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A descriptor's number says whose it is](76-whose-descriptor.md) (partly replaced by [105](105-errands.md))
 - [Errands in another thread's process](105-errands.md)
 - [Streams, units and mappings that threads share](106-streams-units-and-mappings.md)
-- [Handing data over from inside another lock](77-inner-mutexes.md)
+- [Handing data over from inside another lock](77-inner-mutexes.md) (partly replaced by [710](710-writes-that-are-held-back.md))
 - [A race that one machine forgives](160-serial-sections.md) (undone in [201](201-plain-mutexes.md))
 - [Saying what happened, and no more](78-deaths-and-warnings.md)
 - [Numbers that come round again](79-wrap-arounds.md)
@@ -176,9 +175,10 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Right, or refused: what libc keeps for a process](240-right-or-refused.md)
 - [One list of duties, and layers](241-duties-and-layers.md)
 - [What the shortcuts of `preload` earn](242-what-preloads-shortcuts-earn.md)
-- [Writes that are sent ahead](243-writes-sent-ahead.md)
+- [Writes that are sent ahead](243-writes-sent-ahead.md) (undone in [720](720-no-write-is-confirmed-early.md))
 - [No write is confirmed before it is made](720-no-write-is-confirmed-early.md)
 - [One ending](721-one-ending.md)
+- [One clock](741-one-clock.md)
 - [Bulk goes beside an errand](423-bulk-beside-an-errand.md)
 - [A handler's return unblocks too](420-a-handlers-return-unblocks.md)
 - [One of each in `preload`](421-one-of-each-in-preload.md)
@@ -197,7 +197,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Threads that need not wait](185-threads-that-need-not-wait.md)
 - [A store that interrupts](215-a-store-that-interrupts.md)
 - [Which helps for atomics stay](216-which-helps-for-atomics-stay.md)
-- [Reductions without a lock](217-reductions-without-a-lock.md)
+- [Reductions without a lock](217-reductions-without-a-lock.md) (undone in [740](740-openmp-without-guesses.md))
 - [OpenMP without guesses](740-openmp-without-guesses.md)
 - [Ordered stores](742-ordered-stores.md)
 - [Regions and rounds on a mesh](170-regions-and-rounds-on-a-mesh.md)
@@ -220,6 +220,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Spreading a checkpoint, and when to take the first](258-shares.md)
 - [Going on under another kernel](440-another-kernel.md)
 - [The main job at its full size](442-the-full-size.md)
+- [Going back without loss](730-going-back-without-loss.md)
+- [What may remove a checkpoint](731-what-may-remove-a-checkpoint.md)
 - [A list of what is known to be harmless](751-what-is-known-to-be-harmless.md)
 
 ## Disks
@@ -248,6 +250,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [The second independent check](130-the-second-independent-check.md)
 - [The third independent check](330-the-third-independent-check.md)
 - [The independent check of 0.3](650-the-check-of-0.3.md)
+- [A second reading of the tests that were weakened](770-a-second-reading.md)
+- [Where the documents disagreed](771-where-the-documents-disagreed.md)
 - [A handler's write that came late](218-a-handlers-write-that-came-late.md)
 - [Three wrong answers that needed no fault](200-three-wrong-answers.md)
 - [Two races of pages that several nodes write](633-two-races-of-pages-that-several-write.md)
