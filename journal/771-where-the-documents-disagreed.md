@@ -4,7 +4,7 @@ In 0.3.0, one page often promised what another took back. The stronger promise n
 
 | | The stronger promise | How it stands |
 |---|---|---|
-| 1 | What cannot work stops the job with the reason | It stands, and is **not kept everywhere.** LIMITS.md and the known bugs have the silent cases. A counting poll, a deferred reduction and atomics between ranks of C are mended |
+| 1 | What cannot work stops the job with the reason | It stands, and is **not kept everywhere.** LIMITS.md and the known bugs have the silent cases. A counting poll, a deferred reduction and atomic changes between ranks of C are mended |
 | 2 | A race-free threads program gives its native answers | Kept for mutexes by [the new default](700-posix-by-default.md), and for release stores that are polled. Those that are not are a known bug |
 | 3 | Only two things give a silent wrong answer; a pause never does | The first was untrue, and is gone. The second is of `stop` and `continue`. Under `restart` a machine that wakes can make one call on a file, and FAILURES.md now says so |
 | 4 | Under `restart` any machine may die, and output and files are as from one run | **Not kept to the letter.** Nothing can show output and record that in one step, or undo a socket. The job says when output may repeat, and stops for the rest. The README links to that list |
