@@ -26,6 +26,7 @@ use lockclock_protocol::call::Call;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use std::arch::x86_64::__m128i;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -58,6 +59,23 @@ unsafe fn snapshot(piece: Range<usize>) -> Vec<u8> {
     // SAFETY: each is aligned, and within the page.
     let words = words.map(|at| unsafe { (at as *const u128).read_volatile() }.to_ne_bytes());
     words.collect::<Vec<_>>().as_flattened()[lead..][..piece.len()].to_vec()
+}
+
+/// Whether a piece of a page differs from its twin. Other threads may be storing to it, so `memcmp` will not do: that reads the
+/// first byte that differs a second time, and calls the whole equal if that one has come to agree.
+///
+/// # Safety
+/// The page must be mapped.
+unsafe fn differs(piece: Range<usize>, twin: &[u8]) -> bool {
+    const WORD: usize = size_of::<__m128i>();
+    // SAFETY: the caller's promise. Each word is aligned and within the piece, and any bytes are a number.
+    unsafe {
+        if !piece.start.is_multiple_of(WORD) || !piece.end.is_multiple_of(WORD) {
+            return snapshot(piece) != twin;
+        }
+        let load = |at| std::mem::transmute::<__m128i, [u8; WORD]>((at as *const __m128i).read_volatile());
+        piece.step_by(WORD).zip(twin.as_chunks().0).any(|(at, before)| load(at) != *before)
+    }
 }
 
 impl SharedFile {
@@ -147,7 +165,7 @@ impl Header {
         let pieces = pages.map(move |page| page.max(part.start)..part.end.min(page + PAGE_SIZE));
         pieces.filter(|piece| !piece.is_empty() && self.is_mapped(piece.start)).filter(|piece| {
             // SAFETY: both are the mapping's.
-            self.twin_of(piece.clone()).is_some_and(|twin| unsafe { bytes(twin) != bytes(piece.clone()) })
+            self.twin_of(piece.clone()).is_some_and(|twin| unsafe { differs(piece.clone(), bytes(twin)) })
         })
     }
 
