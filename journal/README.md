@@ -279,3 +279,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Going back without loss](730-going-back-without-loss.md)
 - [What may remove a checkpoint](731-what-may-remove-a-checkpoint.md)
 - [Planted bugs that seeds find slowly](800-planted-bugs-that-seeds-find-slowly.md)
+- [Strings beside held-back bytes](795-strings-beside-held-back-bytes.md)

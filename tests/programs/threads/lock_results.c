@@ -30,6 +30,13 @@ static void robust(void) {
     CHECK(pthread_mutex_lock(&mutex) == ENOTRECOVERABLE);
 }
 
+static void plain_after_robust(void) {
+    robust();
+    CHECK(pthread_mutex_destroy(&mutex) == 0);
+    mutex = (pthread_mutex_t)PTHREAD_MUTEX_INITIALIZER;
+    CHECK(pthread_mutex_lock(&mutex) == 0 && pthread_mutex_unlock(&mutex) == 0);
+}
+
 static void *inherit(void *unused) {
     CHECK(pthread_mutex_lock(&mutex) == EOWNERDEAD && value == 1);
     CHECK(pthread_mutex_consistent(&mutex) == 0 && pthread_mutex_unlock(&mutex) == 0);
@@ -84,6 +91,45 @@ static void preferred_writer(void) {
     for (int i = 0; i < 3; i++) finish(readers[i]);
 }
 
+enum { REQUESTS = 150, FILLING = 0x55 };
+
+static struct request {
+    pthread_rwlock_t lock;
+    long done;
+} requests[REQUESTS];
+
+static void *finish_requests(void *unused) {
+    for (struct request *request = requests; request < requests + REQUESTS; request++) {
+        pthread_barrier_wait(&barrier);
+        pthread_rwlock_wrlock(&request->lock);
+        request->done = 1;
+        usleep(3000);
+        pthread_rwlock_unlock(&request->lock);
+    }
+    return unused;
+}
+
+static void *reuse_requests(void *unused) {
+    for (struct request *request = requests; request < requests + REQUESTS; request++) {
+        pthread_rwlock_init(&request->lock, NULL);
+        pthread_barrier_wait(&barrier);
+        for (long done = 0; !done; pthread_rwlock_unlock(&request->lock)) {
+            pthread_rwlock_rdlock(&request->lock);
+            done = request->done;
+        }
+        pthread_rwlock_destroy(&request->lock);
+        memset(request, FILLING, sizeof *request);
+    }
+    return unused;
+}
+
+static void reused(void) {
+    pthread_barrier_init(&barrier, NULL, 2);
+    pthread_t asker = start(reuse_requests, NULL), finisher = start(finish_requests, NULL);
+    finish(asker), finish(finisher);
+    for (size_t i = 0; i < sizeof requests; i++) CHECK(((char *)requests)[i] == FILLING);
+}
+
 static void *nothing(void *unused) { return unused; }
 
 __attribute__((noinline)) static void use_own_mutex(int abandons) {
@@ -104,5 +150,7 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "tries")) tries();
     if (!strcmp(arguments[1], "preferred-writer")) preferred_writer();
     if (!strcmp(arguments[1], "same-address")) same_address();
+    if (!strcmp(arguments[1], "plain-after-robust")) plain_after_robust();
+    if (!strcmp(arguments[1], "reused")) reused();
     return 0;
 }

@@ -27,6 +27,24 @@ fn a_try_to_read_fails_only_for_a_writer() {
 }
 
 #[test]
+fn a_write_locks_memory_may_be_reused_as_soon_as_it_is_unlocked() {
+    gives_native_result("", "reused");
+}
+
+#[test]
+fn a_plain_mutex_works_where_a_robust_one_was_given_up() {
+    gives_native_result("", "plain-after-robust");
+}
+
+#[test]
+fn string_functions_wait_for_held_back_bytes_of_their_string_and_not_for_its_neighbours() {
+    let program = Program::new("short_string.c");
+    for story in ["", "renames"] {
+        program.compare("--on-failure continue --failure-timeout 1h", story).success();
+    }
+}
+
+#[test]
 fn a_writer_that_is_preferred_gets_in_between_long_readers() {
     gives_native_result("", "preferred-writer");
 }

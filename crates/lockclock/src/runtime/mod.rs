@@ -9,6 +9,7 @@
 //! The first use of a function here `join`s the job, which installs the handlers of `fault`s and of `exit`. Those make
 //! `calls` as the program does, and calls take the `driver` from the process's `state`.
 
+mod bytewise;
 mod calls;
 mod census;
 mod driver;

@@ -43,7 +43,7 @@ pub(super) fn of(context: &ucontext_t, faulted: Address) -> Vec<(Range<Address>,
     uses
 }
 
-fn decode(address: usize) -> Instruction {
+pub(super) fn decode(address: usize) -> Instruction {
     let decode = |length| {
         // SAFETY: the processor has just fetched an instruction from there. The next page is read only if that goes on in it.
         let bytes = unsafe { std::slice::from_raw_parts(address as *const u8, length) };

@@ -6,7 +6,8 @@
 
 use super::inside::privately;
 use super::space::is_shared;
-use super::{calls, census, operands};
+use super::state::with_driver;
+use super::{bytewise, calls, census, operands};
 use libc::{REG_EFL, SIGBUS, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_long, ucontext_t};
 use lockclock_memory::Address;
 use lockclock_protocol::call::{Access, Call};
@@ -44,6 +45,11 @@ const fn bit(signal: c_int) -> u64 {
 
 /// Has the instruction that has faulted at `address` run once it may, and then trap.
 pub(super) fn begin(address: Address, context: &mut ucontext_t) {
+    let is_held_back = || with_driver(|driver| driver.worker().has_held_back_bytes(address.page()));
+    if WAITS.get() && BEFORE.get().is_none() && is_held_back() && privately(|| bytewise::begin_again(context))
+    {
+        return;
+    }
     let watch = privately(|| {
         let mut uses = operands::of(context, address);
         uses.retain(|(range, _)| is_shared(range.start.0 as usize));

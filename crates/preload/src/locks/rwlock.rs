@@ -205,11 +205,11 @@ fn unlock(lock: Address) -> c_int {
         Some((number, depth)) => reading.held.insert(lock, (number, depth - 1)).and(None),
     });
     any_lock::note_unlock(LockId(lock));
-    let error = given_up.map_or(0, |lock| status(synchronise(Call::Unlock(lock))));
-    if error == 0 && given_up == Some(LockId(lock)) {
+    // Once the gate is given up, its next holder may free the lock's memory.
+    if given_up == Some(LockId(lock)) && is_writing(lock) {
         count_writers(lock, -1);
     }
-    error
+    given_up.map_or(0, |lock| status(synchronise(Call::Unlock(lock))))
 }
 
 type Lock = pthread_rwlock_t;

@@ -101,6 +101,8 @@ pub fn after_lock(lock: LockId) -> Result<(), c_int> {
     match state_of(lock) {
         None => {}
         Some(State::Locked) => set(lock, None),
+        // The memory has been used again, for a mutex that was set up by assignment.
+        Some(_) if !is_robust(lock) => set(lock, None),
         Some(State::OwnerDead) => return Err(libc::EOWNERDEAD),
         Some(State::Unrecoverable) => return Err(libc::ENOTRECOVERABLE),
     }

@@ -32,6 +32,11 @@ impl Worker {
             && !self.watch.passing.contains(&page)
     }
 
+    /// Whether another worker may hold bytes of this page back.
+    pub fn has_held_back_bytes(&self, page: Page) -> bool {
+        self.watch.held_back.contains(&page)
+    }
+
     /// The pages that are watched for others' sake.
     pub(super) fn held_back_pages(&self) -> impl Iterator<Item = Page> {
         self.watch.held_back.iter().copied().filter(|page| !self.watch.passing.contains(page))
