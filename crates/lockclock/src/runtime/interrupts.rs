@@ -18,6 +18,7 @@ static SERVE: OnceLock<fn()> = OnceLock::new();
 
 thread_local! {
     static IS_HOLDING: Cell<bool> = const { Cell::new(false) };
+    static IS_EXCHANGING: Cell<bool> = const { Cell::new(false) };
     static IS_WANTED: Cell<bool> = const { Cell::new(false) };
     static IS_SERVING: Cell<bool> = const { Cell::new(false) };
 }
@@ -61,14 +62,18 @@ pub fn holding_others(publish: impl FnOnce()) {
     });
 }
 
-/// Whether the caller is within [`holding_others`].
-pub(super) fn is_holding() -> bool {
-    IS_HOLDING.get()
+/// Whether the caller is within [`holding_others`] or [`send`]. A node would answer two interrupts of one worker's only once.
+pub(super) fn is_interrupting() -> bool {
+    IS_HOLDING.get() || IS_EXCHANGING.get()
 }
 
 fn exchange(kind: Interruption) {
+    IS_EXCHANGING.set(true);
+    compiler_fence(SeqCst);
     mail::post(Request::Interrupt(kind));
     mail::await_interrupted();
+    compiler_fence(SeqCst);
+    IS_EXCHANGING.set(false);
 }
 
 /// Has the program's handlers wait. A process's first thread runs none of those, and must hear that the job has ended.

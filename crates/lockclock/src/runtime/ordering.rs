@@ -44,7 +44,7 @@ pub fn show() {
             !driver.is_in_call() && (HAS_EARLIER.swap(false, Relaxed) || driver.has_private_stores())
         })
     };
-    if is_on() && !interrupts::is_holding() && on_private_stack(is_due) {
+    if is_on() && !interrupts::is_interrupting() && on_private_stack(is_due) {
         let publish = || _ = super::call(Call::Publish).expect("a publication is never refused");
         interrupts::holding_others(publish);
     }

@@ -193,7 +193,8 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
         {
             return die(signal);
         }
-        return defer(signal, info, context);
+        // A threads program's trap would take those system calls for the program's, and publish in the middle of this step.
+        return privately(|| defer(signal, info, context));
     }
     // The handler's mask, or that of a `sigsuspend`, may have blocked them.
     change_mask(libc::SIG_UNBLOCK, FAULTS);
