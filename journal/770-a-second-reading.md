@@ -38,4 +38,4 @@ Those that could be restored were, and all of them pass.
 ## The new default
 
 The independent check names `--consistency auto`, so none of its jobs with faults ran as a threads program now does. Jobs and scenes with `default` in their names now name nothing,
-and their clients expect what `release` gives. The short round has four, and the full one 24 more jobs and every such scene of threads. Those jobs each passed once. Of the 63 scenes that were run, `handlers_add_too` hung, as it then did under `auto`.
+and their clients expect what `release` gives. The short round has four, and the full one 24 more jobs and every such scene of threads. Those jobs each passed once. Of the 63 scenes that were run, `handlers_add_too` hung, as it then did under `auto`. That was [a new bug](bugs/runtime-signal_during_an_ordered_publication_hangs.md), and is mended.

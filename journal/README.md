@@ -276,7 +276,5 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [The peak, and a machine lost in it](462-the-peak.md)
 - [Which workers wait, when arrivals are paced](632-which-workers-wait.md)
 - [The release against earlier commits](670-the-release-against-earlier-commits.md)
-- [Going back without loss](730-going-back-without-loss.md)
-- [What may remove a checkpoint](731-what-may-remove-a-checkpoint.md)
 - [Planted bugs that seeds find slowly](800-planted-bugs-that-seeds-find-slowly.md)
 - [Strings beside held-back bytes](795-strings-beside-held-back-bytes.md)
