@@ -220,6 +220,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Spreading a checkpoint, and when to take the first](258-shares.md)
 - [Going on under another kernel](440-another-kernel.md)
 - [The main job at its full size](442-the-full-size.md)
+- [What the mends cost](752-what-the-mends-cost.md)
 - [Going back without loss](730-going-back-without-loss.md)
 - [What may remove a checkpoint](731-what-may-remove-a-checkpoint.md)
 - [A list of what is known to be harmless](751-what-is-known-to-be-harmless.md)

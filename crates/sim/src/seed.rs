@@ -64,7 +64,8 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
         (setup.job.regime, setup.job.cache) = (Regime::RunAhead, None);
         program.begin_with_stacks(&setup.job.limits, &mut dice);
     }
-    if setup.job.outlives_workers() {
+    let outlives_workers = setup.job.outlives_workers();
+    if outlives_workers {
         program.begin_with_marks();
     }
     let program = Rc::new(program);
@@ -75,5 +76,6 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     }
     let main = program.clone();
     let mut world = World::new(setup, dice.fork(), Box::new(move |thread| Some(main.clone().task(thread))));
-    play(&mut world, &program, trial, dice) + world.tally()
+    let played = play(&mut world, &program, trial, dice) + world.tally();
+    Tally { outliving: outlives_workers.into(), ..played }
 }

@@ -24,6 +24,8 @@ macro_rules! tally {
 tally! {
     /// Jobs whose program ran to its end.
     finished,
+    /// Jobs that outlive their workers.
+    outliving,
     /// Jobs that stopped, for a reason that the memory model allows.
     stopped,
     /// Jobs that waited for ever, having lost most of their voters.

@@ -8,11 +8,19 @@ fn run_all(seeds: u64, trial: Trial) -> Tally {
 }
 
 fn run_all_at(scale: Scale, seeds: u64, trial: Trial) -> Tally {
+    sum(&run_each(scale, seeds, trial))
+}
+
+fn sum(jobs: &[Tally]) -> Tally {
+    jobs.iter().fold(Tally::default(), |sum, job| sum + *job)
+}
+
+fn run_each(scale: Scale, seeds: u64, trial: Trial) -> Vec<Tally> {
     let one = |seed| {
         catch_unwind(|| run(seed, trial, scale))
             .unwrap_or_else(|_| panic!("seed {seed} fails with {trial:?}, {scale:?}"))
     };
-    (0..seeds).map(one).fold(Tally::default(), |sum, tally| sum + tally)
+    (0..seeds).map(one).collect()
 }
 
 #[test]
@@ -50,9 +58,14 @@ fn large_sections_are_right_whatever_else_is_done_with_their_pages() {
 
 #[test]
 fn teams_on_a_node_each_see_all_that_happened_before() {
-    let tally = run_all(1000, Trial::Teams);
+    let jobs = run_each(Scale::Usual, 2700, Trial::Teams);
+    let tally = sum(&jobs[..1000]);
     assert!(tally.finished > 500 && tally.views > 0, "{tally:?}");
-    // A team leaves its seat whenever a member has used a lock, so both ways to meet must be common.
+    // A team leaves its seat whenever a member has used a lock, so both ways to meet must be common. In a job that
+    // outlives its workers, no writer takes a seat.
+    let seated: Vec<_> = jobs.into_iter().filter(|job| job.outliving == 0).collect();
+    assert!(seated.len() >= 1000, "{}", seated.len());
+    let tally = sum(&seated);
     let at_the_registry = tally.barriers - tally.meetings;
     assert!(tally.meetings.min(at_the_registry) > tally.barriers / 4, "{tally:?}");
 }

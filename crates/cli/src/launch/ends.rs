@@ -13,7 +13,7 @@ use std::time::SystemTime;
 pub struct Ends {
     pub input: Option<InputFile>,
     /// Reading its input can only fail, as under `nohup`.
-    pub is_unreadable: bool,
+    pub is_write_only: bool,
     /// The names of what takes its output and its errors.
     outputs: Vec<OsString>,
     /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
@@ -29,7 +29,7 @@ impl Ends {
             .collect();
         Self {
             input: InputFile::own(),
-            is_unreadable: !super::stdin::is_readable(),
+            is_write_only: super::stdin::is_write_only(),
             outputs,
             is_terminal: io::stdout().is_terminal(),
         }

@@ -9,9 +9,14 @@ use std::time::Duration;
 /// How often a command in the background looks whether it has been brought back.
 const BACKGROUND_GAP: Duration = Duration::from_millis(200);
 
-/// Whether reading can succeed at all. `nohup`, for one, leaves a descriptor that is open only for writing.
+/// Whether the descriptor is open only for writing, as `nohup` leaves it.
+pub fn is_write_only() -> bool {
+    fcntl_getfl(io::stdin()).is_ok_and(|flags| flags & OFlags::RWMODE == OFlags::WRONLY)
+}
+
+/// Whether reading can succeed at all.
 pub fn is_readable() -> bool {
-    fcntl_getfl(io::stdin()).is_ok_and(|flags| flags & OFlags::RWMODE != OFlags::WRONLY)
+    !is_write_only()
         && fstat(io::stdin()).is_ok_and(|status| !FileType::from_raw_mode(status.st_mode).is_dir())
 }
 

@@ -23,7 +23,7 @@ const IS_LOST: &str = "the rest of standard input was lost with the first machin
 
 /// Hands this process's standard input to `take`, piece by piece, from a thread of its own.
 pub fn read(take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
-    if !stdin::is_readable() {
+    if stdin::is_write_only() {
         return take(0, &[], Rest::Nothing);
     }
     thread::spawn(move || {
@@ -91,7 +91,7 @@ pub fn spread(term: &Term) -> Result<(), Over> {
 /// What `main` is to read, from `position` on.
 pub fn open(term: &Term, position: usize) -> io::Result<OwnedFd> {
     let is_jobs = term.warden.streams == Streams::Heads || term.incarnation.founder == term.warden.me;
-    if is_jobs && term.warden.setting.ends.is_unreadable {
+    if is_jobs && term.warden.setting.ends.is_write_only {
         return Ok(File::create("/dev/null")?.into());
     }
     let Some(input) = file_of_job(term) else { return Ok(pipe(term, position)?.into()) };
