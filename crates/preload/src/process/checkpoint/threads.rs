@@ -206,7 +206,8 @@ pub fn halt() {
         return;
     }
     // A handler of the program's would change its memory while that is read. The mask comes back with the return from ours.
-    Signals(Signals::ALL_BUT_TRAPS.0 | Signals::blocked().0).block_exactly();
+    // No call here may go through libc: one that is trapped says that a child which was announced has been started.
+    Signals::ALL_BUT_TRAPS.change_mask(libc::SIG_BLOCK);
     PENDING.fetch_or(own_pending(), SeqCst);
     if suspend(&mut wait) {
         wait();
