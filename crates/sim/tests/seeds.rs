@@ -63,6 +63,9 @@ fn teams_on_a_node_each_see_all_that_happened_before() {
     assert!(tally.finished > 500 && tally.views > 0, "{tally:?}");
     // A team leaves its seat whenever a member has used a lock, so both ways to meet must be common. In a job that
     // outlives its workers, no writer takes a seat.
+    let outliving = sum(&Vec::from_iter(jobs[..1000].iter().copied().filter(|job| job.outliving == 1)));
+    let at_the_registry = outliving.barriers - outliving.meetings;
+    assert!(outliving.meetings.min(at_the_registry) > outliving.barriers / 5, "{outliving:?}");
     let seated: Vec<_> = jobs.into_iter().filter(|job| job.outliving == 0).collect();
     assert!(seated.len() >= 1000, "{}", seated.len());
     let tally = sum(&seated);

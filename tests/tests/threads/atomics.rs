@@ -44,6 +44,11 @@ fn neither_a_failed_swap_nor_a_forked_child_holds_others_up() {
 }
 
 #[test]
+fn a_forked_child_leaves_interrupts_to_its_parent() {
+    Program::new("atomics/forks.c").compare("", "").success();
+}
+
+#[test]
 fn no_ticket_is_drawn_twice_when_a_machine_dies() {
     let Program { sandbox, .. } = Program::new("atomics/tickets.c");
     let options = format!("--nodes 4 --count-main --on-failure continue --name {}", sandbox.job_name());

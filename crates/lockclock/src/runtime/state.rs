@@ -2,7 +2,7 @@
 
 use super::driver::Driver;
 use super::fatal::fatal;
-use super::inside::privately;
+use super::inside::{INTERRUPT, privately};
 use super::space::{self, overlaps_shared};
 use lockclock_protocol::job::{Mode, Welcome};
 use lockclock_sys::channel::Line;
@@ -87,6 +87,8 @@ pub(super) fn runtime() -> &'static Runtime {
 /// Runs in a child made by `fork`.
 pub(super) extern "C" fn disown() {
     FORKED.store(true, Relaxed);
+    // What came while the thread was in the runtime is for the parent to serve.
+    INTERRUPT.set(None);
     space::clear();
 }
 
