@@ -3,12 +3,13 @@
 //! Many parts of the runtime have something to do at that moment, and some of them synchronise in their turn. So none is
 //! named here. [`duties`](crate::duties) lists them all, and hands that list down before the program runs.
 
-use crate::base::context::{Flag, in_program, is_alone, me};
+use crate::base::context::{in_program, is_alone, me};
 use crate::base::single_thread;
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::{Call, Outcome};
 use lockclock_protocol::{CondId, LockId};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// What the program's thread must do at each kind of moment.
 pub struct Duties {
@@ -24,8 +25,11 @@ pub struct Duties {
 }
 
 static DUTIES: OnceLock<Duties> = OnceLock::new();
-/// Whether the program's thread is in a call by which it synchronises, as in a join or a wait.
-pub static IS_IN_CALL: Flag = Flag::new();
+/// The call by which the program's thread is synchronising: 0 for none, [`A_WAIT`], or else its number.
+pub static PRESENT_CALL: AtomicU64 = AtomicU64::new(0);
+static NEXT_NUMBER: AtomicU64 = AtomicU64::new(1);
+/// Stands for any call that is made in order to wait for others, as a join is. Taking a mutex need not be.
+pub const A_WAIT: u64 = u64::MAX;
 
 pub fn impose(duties: Duties) {
     DUTIES.get_or_init(|| duties);
@@ -80,7 +84,10 @@ pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
     let Some(duties) = duties() else { return runtime::call_until(call, deadline) };
     single_thread::take_in_earnest(duties.before);
     (duties.before)(&call);
-    let outcome = IS_IN_CALL.during(|| runtime::call_until(call, deadline));
+    let is_wait = matches!(call, Call::Wait { .. } | Call::Ask(_));
+    let outer = PRESENT_CALL.swap(if is_wait { A_WAIT } else { NEXT_NUMBER.fetch_add(1, Relaxed) }, Relaxed);
+    let outcome = runtime::call_until(call, deadline);
+    PRESENT_CALL.store(outer, Relaxed);
     (duties.after)();
     outcome
 }

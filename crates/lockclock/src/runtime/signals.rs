@@ -7,7 +7,7 @@
 use super::fatal::{FATAL_STATUS, at_once};
 use super::inside::{defer, holds_handlers, inside, privately};
 use super::mask::{FAULTS, SIGNALS, change_mask};
-use super::state::{joined, on_private_stack, runtime};
+use super::state::{is_child_of_vfork, joined, on_private_stack, runtime};
 use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::stack::{self, Stack};
@@ -110,6 +110,11 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
         privately(|| {
             let mut actions = ACTIONS.lock().expect("never poisoned");
             let action = actions.get_mut(signal as usize)?;
+            if is_child_of_vfork() {
+                // The table is its parent's. Its own actions are the kernel's alone, but for faults, which stay the runtime's.
+                return kernel_action(signal, new.as_ref().filter(|_| !FAULTS.contains(&signal)))
+                    .map(|_| *action);
+            }
             kernel_action(signal, new.map(|new| interposed(signal, new)).as_ref())?;
             Some(std::mem::replace(action, new.unwrap_or(*action)))
         })

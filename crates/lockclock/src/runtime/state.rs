@@ -71,6 +71,11 @@ pub fn joined() -> bool {
     RUNTIME.get().is_some() && !FORKED.load(Relaxed)
 }
 
+/// Whether this process has a worker's memory but is not that worker.
+pub(super) fn is_child_of_vfork() -> bool {
+    joined() && getpid().as_raw_pid() != runtime().process.load(Relaxed)
+}
+
 /// Whether the signals of faults must stay the runtime's. They must in a rank's child too, whose atomic instructions still trap.
 pub(crate) fn keeps_faults() -> bool {
     joined() || RUNTIME.get().is_some_and(|runtime| runtime.welcome.job.mode != Mode::Threads)

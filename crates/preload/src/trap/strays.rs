@@ -15,16 +15,17 @@ use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::signals::Sent;
 use crate::remote;
 use crate::remote::pieces::Kind;
-use crate::synchronisation::IS_IN_CALL;
+use crate::synchronisation::{A_WAIT, PRESENT_CALL};
 use lockclock::runtime::{self, Deadline, mail};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::wire::{Mail, Peer};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
-/// At how many looks in a row `main` must be found in a call, to count as waiting.
+/// At how many looks in a row `main` must be found in a wait, or in the same call, to count as waiting.
 const LOOKS_AWAY: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
@@ -104,11 +105,13 @@ pub fn receive(from: Peer, mail: &[u8]) {
 /// The life of the thread that looks, which has every signal blocked. One that nobody takes is offered less and less often.
 pub fn watch() -> ! {
     let mut ages = [0_u32; u64::BITS as usize];
-    let mut looks_away = 0_u32;
+    let (mut looks_away, mut last_call) = (0_u32, 0);
     loop {
         Deadline::after(BETWEEN_LOOKS).sleep();
-        looks_away =
-            if IS_IN_CALL.get() || HAS_THREAD_ENDED.get() { looks_away.saturating_add(1) } else { 0 };
+        let call = PRESENT_CALL.load(Relaxed);
+        let is_waiting = call == A_WAIT || call != 0 && call == last_call;
+        last_call = call;
+        looks_away = if is_waiting || HAS_THREAD_ENDED.get() { looks_away.saturating_add(1) } else { 0 };
         if looks_away == LOOKS_AWAY {
             // More threads may take them now.
             ages.iter_mut().for_each(|age| *age = 1.min(*age));

@@ -100,6 +100,10 @@ pub unsafe fn open_by_descriptors_name(path: Text, mode: Text) -> Option<*mut FI
         let closing = if letters.contains(&b'e') { libc::O_CLOEXEC } else { 0 };
         let exclusive = if letters.contains(&b'x') { libc::O_EXCL } else { 0 };
         let descriptor = libc::open(path, flags | access | closing | exclusive, 0o666);
+        if descriptor >= 0 && access == libc::O_WRONLY && flags & libc::O_APPEND != 0 {
+            // `fopen` does so, and `fdopen` does not. It fails for a pipe, which has no end to go to.
+            libc::lseek(descriptor, 0, libc::SEEK_END);
+        }
         Some(if descriptor < 0 { std::ptr::null_mut() } else { fdopen(descriptor, mode) })
     }
 }
