@@ -402,6 +402,25 @@ fn a_program_that_has_changed_is_not_gone_on_with() {
     assert!(job.finish().failure().contains("tethered has changed"));
 }
 
+#[test]
+fn nor_is_one_that_was_patched_some_checkpoints_ago_and_kept_its_build_id() {
+    let sandbox = Sandbox::new();
+    let (job, _) = start_tethered(&sandbox, CHECKPOINTS, "watched");
+    let checkpoints =
+        || await_status(&sandbox, "main to run", |_| true)["restart"]["checkpoints"].as_u64().unwrap_or(0);
+    eventually("a checkpoint", || (checkpoints() > 0).then_some(()));
+    sandbox
+        .shell("sed s/begun/wrong/ tethered > other; chmod +x other; mv other tethered")
+        .finish()
+        .success();
+    let (before, is_put_off) =
+        (checkpoints(), || job.stderr().contains("tethered (deleted), which has been replaced"));
+    eventually("more checkpoints", || (is_put_off() || checkpoints() > before + 1).then_some(()));
+    kill_mains_machine(&await_status(&sandbox, "main to run", |_| true));
+    fs::write(sandbox.path("go"), "").unwrap();
+    assert!(job.finish().failure().contains("tethered has changed"));
+}
+
 /// Runs a scene of `set_back` natively, and on four machines, of which `main`'s dies where the scene says. Each run has a
 /// folder that the shell's `setup` has filled, and the shell's `words` after the scene's name.
 fn set_back(sandbox: &Sandbox, checkpoints: &str, setup: &str, words: &str) -> Running {

@@ -41,11 +41,12 @@ pub fn hash_of(path: &OsStr) -> io::Result<[u8; 32]> {
 /// A hash of those of these bytes that a file has, or of all of a program or library. It is worked out once for each version of the file.
 pub fn hash_of_part(path: &OsStr, offset: u64, length: usize) -> io::Result<[u8; 32]> {
     static KNOWN: Mutex<BTreeMap<[i64; 7], [u8; 32]>> = Mutex::new(BTreeMap::new());
-    let it = fs::metadata(path)?;
-    if !it.is_file() {
+    // Opening a pipe or a device could wait, or change it.
+    if !fs::metadata(path)?.is_file() {
         return Err(io::Error::other(format!("it has mapped {}, which is no file", path.display())));
     }
     let (file, mut magic) = (File::open(path)?, [0; 4]);
+    let it = file.metadata()?;
     let is_code = file.read_exact_at(&mut magic, 0).is_ok() && magic == *b"\x7FELF";
     let (offset, end) = if is_code { (0, it.len()) } else { (offset, it.len().min(offset + length as u64)) };
     let version = [
@@ -77,6 +78,8 @@ struct Area {
     range: Range<usize>,
     access: String,
     offset: usize,
+    /// The device and the inode of its file.
+    file: String,
     name: String,
 }
 
@@ -88,7 +91,8 @@ impl Area {
             let number = |text: &str| usize::from_str_radix(text, 16).map_err(io::Error::other);
             let (start, end) = fields[0].split_once('-').ok_or(io::ErrorKind::InvalidData)?;
             let (access, name) = (fields[1].into(), fields.get(5).copied().unwrap_or_default().into());
-            Ok(Self { range: number(start)?..number(end)?, access, offset: number(fields[2])?, name })
+            let (range, file) = (number(start)?..number(end)?, fields[3..5].join(" "));
+            Ok(Self { range, access, offset: number(fields[2])?, file, name })
         };
         let maps = fs::read_to_string(format!("/proc/{pid}/maps"))?;
         maps.lines().filter(|line| !line.ends_with("[vsyscall]")).map(parse).collect()
@@ -114,23 +118,94 @@ impl Area {
         Ok(self.range.len() >= VAST_BYTES && is_none("Rss:")? && is_none("Swap:")?)
     }
 
+    /// Where this address of it lies in its file.
+    fn offset_of(&self, address: usize) -> u64 {
+        (self.offset + address - self.range.start) as u64
+    }
+
+    /// The hash of what `path` holds for this part of it, unless the path has come to name another file that is not the
+    /// very same. A program or a library may be installed again while a job runs.
+    fn hash_at(
+        &self,
+        path: &str,
+        pid: u32,
+        part: &Range<usize>,
+        memory: &File,
+    ) -> io::Result<Option<[u8; 32]>> {
+        /// For each part of a file that has been mapped, the hash that it was last known to have.
+        static MAPPED: Mutex<BTreeMap<(String, u64, usize), [u8; 32]>> = Mutex::new(BTreeMap::new());
+        let is_replaced = path != self.name;
+        if is_replaced && !self.has_build_of(path, pid, memory) {
+            return Ok(None);
+        }
+        let offset = self.offset_of(part.start);
+        let hash = hash_of_part(path.as_ref(), offset, part.len())?;
+        let (mut mapped, key) =
+            (MAPPED.lock().expect("a panic aborts"), (self.file.clone(), offset, part.len()));
+        let is_same = match mapped.get(&key) {
+            Some(known) if *known == hash => true,
+            Some(_) if is_replaced => false,
+            None if is_replaced => self.has_bytes_of(path, pid, part, memory)?,
+            // It may have been replaced since the areas were listed.
+            _ => Self::all_of(pid)?.iter().any(|it| it.range == self.range && it.name == self.name),
+        };
+        if is_same {
+            mapped.insert(key, hash);
+        }
+        Ok(is_same.then_some(hash))
+    }
+
+    /// Whether it is of a program or a library with the build ID of the one at `path`. That lies in the first page, which
+    /// is mapped as it is in the file.
+    fn has_build_of(&self, path: &str, pid: u32, memory: &File) -> bool {
+        let compare = || {
+            let first = Self::all_of(pid)?.into_iter().find(|it| it.file == self.file && it.offset == 0);
+            let start = first.ok_or(io::ErrorKind::NotFound)?.range.start;
+            let (mut mapped, mut present) = ([0; PAGE_SIZE], [0; PAGE_SIZE]);
+            memory.read_exact_at(&mut mapped, start as u64)?;
+            File::open(path)?.read_exact_at(&mut present, 0)?;
+            let has_id = mapped.windows(BUILD_ID_NOTE.len()).any(|it| it == BUILD_ID_NOTE);
+            io::Result::Ok(mapped == present && has_id)
+        };
+        self.access.contains('p') && compare().is_ok_and(|is_alike| is_alike)
+    }
+
+    /// Whether each page of this part that would come back from `path` would come back as it is. A patch keeps the build ID.
+    fn has_bytes_of(&self, path: &str, pid: u32, part: &Range<usize>, memory: &File) -> io::Result<bool> {
+        let file = File::open(path)?;
+        let (size, saved) =
+            (file.metadata()?.len(), written(part, &File::open(format!("/proc/{pid}/pagemap"))?, None)?);
+        let is_saved = |start: &usize| saved.iter().any(|run| run.contains(&Address(*start as u64).page()));
+        // The gaps between a library's segments may lie beyond its end.
+        for start in
+            part.clone().step_by(PAGE_SIZE).filter(|it| !is_saved(it) && !self.access.starts_with("---"))
+        {
+            let (mut mapped, mut present, offset) = ([0; PAGE_SIZE], [0; PAGE_SIZE], self.offset_of(start));
+            memory.read_exact_at(&mut mapped, start as u64)?;
+            file.read_exact_at(&mut present[..PAGE_SIZE.min(size.saturating_sub(offset) as usize)], offset)?;
+            if mapped != present {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Of this part of it.
     fn backing(&self, pid: u32, part: &Range<usize>, memory: &File) -> io::Result<Backing> {
         let start = part.start;
         let (name, access) = (&*self.name, &self.access);
         let refusal = |what| Err(io::Error::other(format!("it has mapped {name}, which {what}")));
-        let offset = (self.offset + start - self.range.start) as u64;
+        let offset = self.offset_of(start);
         match name {
             _ if access.contains('s') && access.contains('w') => refusal("other processes may write"),
             _ if name.starts_with(MEMORY_FILES) && access.contains('p') => Ok(Backing::Nothing),
             "/dev/zero" if access.contains('p') => Ok(Backing::Nothing),
             _ if name.starts_with('/') => {
                 let path = name.strip_suffix(" (deleted)").unwrap_or(name);
-                if path != name && !is_replaced_by_its_like(pid, self, path) {
+                let Some(hash) = self.hash_at(path, pid, part, memory)? else {
                     return refusal("has been replaced or removed");
-                }
+                };
                 let may_store = access.contains('s') && self.detail(pid, "VmFlags:")?.contains(&"sh".into());
-                let hash = hash_of_part(path.as_ref(), offset, part.len())?;
                 Ok(Backing::File { path: path.into(), offset, hash, may_store })
             }
             _ if self.is_kernels() => {
@@ -143,20 +218,6 @@ impl Area {
             _ => Ok(Backing::Nothing),
         }
     }
-}
-
-/// Whether a library that a process has mapped has been installed again, in the very same build. Its build ID lies in
-/// its first page, which is mapped as it is in the file.
-fn is_replaced_by_its_like(pid: u32, area: &Area, path: &str) -> bool {
-    let compare = || {
-        let first = Area::all_of(pid)?.into_iter().find(|it| it.name == area.name && it.offset == 0);
-        let start = first.ok_or(io::ErrorKind::NotFound)?.range.start;
-        let (mut mapped, mut present) = ([0; PAGE_SIZE], [0; PAGE_SIZE]);
-        File::open(format!("/proc/{pid}/mem"))?.read_exact_at(&mut mapped, start as u64)?;
-        File::open(path)?.read_exact_at(&mut present, 0)?;
-        io::Result::Ok(mapped == present && mapped.windows(BUILD_ID_NOTE.len()).any(|it| it == BUILD_ID_NOTE))
-    };
-    area.access.contains('p') && compare().is_ok_and(|is_alike| is_alike)
 }
 
 /// Where a process has its vDSO, and the data of that.
@@ -266,4 +327,41 @@ fn written(range: &Range<usize>, pagemap: &File, memory: Option<&File>) -> io::R
         }
     }
     Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::{Read, Write};
+    use std::process::{Command, Stdio};
+
+    /// Runs a copy of `cat`, lists its areas if that `is_early`, and installs it again with its code `patched` or not.
+    /// Tells whether a checkpoint would then rely on the new file.
+    fn is_relied_on(is_early: bool, is_patched: bool) -> bool {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, new) = (folder.path().canonicalize().unwrap().join("cat"), folder.path().join("new"));
+        // Another test's child could inherit a descriptor of ours, and so keep the copy from being run.
+        assert!(Command::new("cp").arg("/bin/cat").arg(&path).status().unwrap().success());
+        let mut cat = Command::new(&path).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        cat.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+        cat.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let (pid, name) = (cat.id(), path.to_str().unwrap());
+        let is_code = |area: &Area| area.name.starts_with(name) && area.access.contains('x');
+        let code = || Area::all_of(pid).unwrap().into_iter().find(is_code).unwrap();
+        let (early, mut bytes) = (code(), fs::read(&path).unwrap());
+        bytes[early.offset + PAGE_SIZE] ^= u8::from(is_patched);
+        fs::write(&new, bytes).and_then(|()| fs::rename(&new, &path)).unwrap();
+        let (area, memory) =
+            (if is_early { early } else { code() }, File::open(format!("/proc/{pid}/mem")).unwrap());
+        let hash = area.hash_at(name, pid, &area.range, &memory).unwrap();
+        cat.wait().unwrap();
+        hash.is_some()
+    }
+
+    #[test]
+    fn a_program_that_is_installed_again_is_relied_on_only_if_it_is_the_same() {
+        assert!(!is_relied_on(false, true));
+        assert!(!is_relied_on(true, true));
+        assert!(is_relied_on(false, false));
+    }
 }
