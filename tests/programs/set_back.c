@@ -13,6 +13,7 @@
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/sem.h>
 #include <sys/socket.h>
@@ -50,6 +51,27 @@ static void timeouts(void) {
     CHECK(poll(NULL, 0, 1500) == 0);
     CHECK(sigtimedwait(&none, NULL, &(struct timespec){1, 500000000}) < 0 && errno == EAGAIN);
     CHECK(epoll_wait(epoll_create1(0), &(struct epoll_event){}, 1, 1500) == 0);
+}
+
+static void undumpable(void) {
+    CHECK(prctl(PR_SET_DUMPABLE, 0) == 0);
+    add("log", "once\n");
+    be_killed();
+}
+
+static void add_to_inherited(void) {
+    CHECK(write(3, "once\n", 5) == 5);
+    be_killed();
+}
+
+// Its full name is longer than PATH_MAX.
+static void deep_folder(void) {
+    char name[201] = {};
+    int top = open(".", O_RDONLY);
+    memset(name, 'd', 200);
+    for (int depth = 0; depth < 25; depth++) CHECK(mkdir(name, 0777) == 0 && chdir(name) == 0);
+    CHECK(fchdir(top) == 0);
+    be_killed();
 }
 
 static sigset_t awaited;
@@ -428,6 +450,9 @@ static void shuffle(void) {
 int main(int count, char **arguments) {
 #define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     SCENE(timeouts);
+    SCENE(undumpable);
+    SCENE(add_to_inherited);
+    SCENE(deep_folder);
     SCENE(signal_thread);
     SCENE(long_write);
     SCENE(two_passes);

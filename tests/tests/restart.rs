@@ -511,6 +511,14 @@ fn what_has_passed_through_another_programs_pipe_is_not_gone_back_over() {
 }
 
 #[test]
+fn a_change_that_the_warden_cannot_see_is_not_made_twice() {
+    is_stopped(NO_CHECKPOINTS, ":", "undumpable", "could not be looked into");
+    is_stopped(NO_CHECKPOINTS, ":", "deep_folder", "cannot be reached by its full name");
+    let first_name_gone = "add_to_inherited 3>> log < $(ln log other; rm log; echo /dev/null)";
+    is_stopped(NO_CHECKPOINTS, ":", first_name_gone, "cannot be reached by its full name");
+}
+
+#[test]
 fn inherited_files_go_back_to_their_offsets() {
     ends_as_natively(NO_CHECKPOINTS, "seq 100 999 > data", "inherited 3< data 4> copy");
     ends_as_natively(CHECKPOINTS, "seq 100 999 > data", "inherited_and_saved 3< data 4> copy");

@@ -7,6 +7,7 @@ mod appends;
 mod checks;
 mod durable;
 mod recorder;
+mod sight;
 mod survey;
 mod traits;
 mod undoing;

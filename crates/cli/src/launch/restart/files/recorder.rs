@@ -1,7 +1,7 @@
 //! Finding what the undo log must have before each change on one machine.
 
 use super::appends::{Account, FLOOD_GAP};
-use super::traits;
+use super::{sight, traits};
 use lockclock_protocol::restart::{CheckpointId, Place, Record, Was};
 use lockclock_sys::descriptor::passed_on;
 use lockclock_sys::warden::{Change, Name};
@@ -91,6 +91,11 @@ impl Recorder {
 
     /// The records that a change by this process needs.
     pub fn prepare(&mut self, pid: u32, change: Change) -> Vec<Record> {
+        if !self.has_given_up
+            && let Some(obstacle) = sight::obstacle(pid, &change)
+        {
+            self.give_up(obstacle.into());
+        }
         self.record(pid, change);
         std::mem::take(&mut self.records)
     }
@@ -344,12 +349,7 @@ fn look_at(path: &Path) -> io::Result<Option<Was>> {
 pub fn resolve(pid: u32, name: &Name) -> Option<PathBuf> {
     /// Linux follows no more.
     const MAX_LINKS: usize = 40;
-    let start = if name.directory < 0 {
-        format!("/proc/{pid}/cwd")
-    } else {
-        format!("/proc/{pid}/fd/{}", name.directory)
-    };
-    let mut path = Path::new(&start).join(&name.path);
+    let mut path = sight::as_seen_by(pid, name);
     for (own, its) in [("/proc/self", ""), ("/proc/thread-self", ""), ("/dev/fd", "fd")] {
         if let Ok(rest) = path.strip_prefix(own) {
             path = Path::new(&format!("/proc/{pid}")).join(its).join(rest);

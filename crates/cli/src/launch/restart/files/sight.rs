@@ -1,0 +1,81 @@
+//! Changes that a worker can make and its warden cannot see, and so could not put back.
+//!
+//! The recorder finds a worker's files through `/proc`, by their absolute names. It takes a name that it cannot look at for
+//! one on which the worker's call will fail too, which is not always so.
+
+use lockclock_sys::warden::{Change, Name};
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::fd::RawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// A process that is dying, or a file that is being renamed, is out of sight for a moment. So it is looked for again.
+const LOOKS: usize = 50;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
+
+/// Why this change cannot be recorded, in words that follow "the program".
+pub fn obstacle(pid: u32, change: &Change) -> Option<&'static str> {
+    (1..LOOKS).try_fold(obstacle_now(pid, change)?, |_, _| {
+        std::thread::sleep(BETWEEN_LOOKS);
+        obstacle_now(pid, change)
+    })
+}
+
+fn obstacle_now(pid: u32, change: &Change) -> Option<&'static str> {
+    let is_hidden = match change {
+        Change::Look(_) | Change::Spawn | Change::Irreversible(_) => return None,
+        Change::InheritedOffset(_) => false,
+        Change::Bytes(file, _) | Change::Append(file, _) => is_nameless(pid, *file),
+        Change::Creation(name) | Change::Directory(name) | Change::Mode(name) | Change::Removal(name) => {
+            is_out_of_reach(pid, name)
+        }
+        Change::Move(from, to) => is_out_of_reach(pid, from) || is_out_of_reach(pid, to),
+    };
+    if is_hidden {
+        Some("changed a file that cannot be reached by its full name")
+    } else {
+        is_closed(pid).then_some("changed a file while its process could not be looked into")
+    }
+}
+
+/// Whether it lives, but has called `prctl(PR_SET_DUMPABLE, 0)` or has lost its first thread.
+fn is_closed(pid: u32) -> bool {
+    let has_memory =
+        |thread: fs::DirEntry| fs::read(thread.path().join("statm")).is_ok_and(|it| !it.starts_with(b"0 "));
+    fs::read_link(format!("/proc/{pid}/root")).is_err()
+        && fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|threads| threads.flatten().any(has_memory))
+}
+
+/// Whether an open file has a name, but the one by which it was opened does not lead to it.
+fn is_nameless(pid: u32, file: RawFd) -> bool {
+    let link = format!("/proc/{pid}/fd/{file}");
+    let Ok(open) = fs::metadata(&link) else { return false };
+    let leads_to_it = |path: PathBuf| {
+        path.starts_with("/proc")
+            || fs::symlink_metadata(path).is_ok_and(|it| (it.dev(), it.ino()) == (open.dev(), open.ino()))
+    };
+    open.is_file() && open.nlink() > 0 && !fs::read_link(&link).is_ok_and(leads_to_it)
+}
+
+/// Whether a name works from where the worker starts, but its absolute form is too long or passes a closed directory.
+fn is_out_of_reach(pid: u32, name: &Name) -> bool {
+    let is_barred = |look: io::Result<fs::Metadata>| {
+        look.is_err_and(|it| matches!(it.kind(), ErrorKind::PermissionDenied | ErrorKind::InvalidFilename))
+    };
+    let path = as_seen_by(pid, name);
+    let Some((parent, last)) = path.parent().zip(path.file_name()) else { return false };
+    is_barred(parent.canonicalize().and_then(|parent| fs::symlink_metadata(parent.join(last))))
+        && !is_barred(fs::symlink_metadata(&path))
+}
+
+/// A path that starts where the process's name does.
+pub fn as_seen_by(pid: u32, name: &Name) -> PathBuf {
+    let start = if name.directory < 0 {
+        format!("/proc/{pid}/cwd")
+    } else {
+        format!("/proc/{pid}/fd/{}", name.directory)
+    };
+    Path::new(&start).join(&name.path)
+}
