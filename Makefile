@@ -8,6 +8,8 @@ RELEASE := target/release
 TESTED_PROFILE ?= quick
 WHEEL_PROFILE  ?= release
 SEEDS          ?= 5000
+# Every rule takes what it has built from here, whatever the environment or Cargo's configuration says.
+export CARGO_TARGET_DIR := $(CURDIR)/target
 
 .PHONY: all quick demo product install wheel uninstall test needs privileged-tests known-bugs known-issues planted-bugs random fuzz lint advisories yardsticks comparisons clean
 

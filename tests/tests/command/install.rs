@@ -39,3 +39,14 @@ fn an_installed_copy_is_enough_to_build_and_run_a_program() {
     make("uninstall");
     assert_eq!(sandbox.shell("find local ! -type d").finish().success(), "");
 }
+
+#[test]
+fn what_is_installed_is_what_has_just_been_built() {
+    if !installed(&["make"]) {
+        return;
+    }
+    let mut make = Command::new("make");
+    make.args(["--silent", "CARGO=printenv CARGO_TARGET_DIR; true", "product"]).current_dir(repository());
+    let built_in = Running::start(make.env("CARGO_TARGET_DIR", "/elsewhere")).finish().success();
+    assert_eq!(built_in.trim_end(), repository().canonicalize().unwrap().join("target").to_str().unwrap());
+}
