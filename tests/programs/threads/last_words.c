@@ -72,6 +72,14 @@ static void *store_and_end(void *unused) {
     return end(unused);
 }
 
+static void *store_write_and_meet(void *unused) {
+    memcpy(mapping, "old", 3);
+    fputs("NEW", fopen("mapped", "r+"));
+    cue("written");
+    pthread_barrier_wait(&barrier);
+    return unused;
+}
+
 static void *read_every_signal(void *all) {
     struct signalfd_siginfo taken;
     int signals = signalfd(-1, all, 0);
@@ -165,6 +173,17 @@ int main(int argc, char **argv) {
         mapping = memset(map_file("mapped", 4096), '.', 4096);
         fputs("header", fopen("mapped", "r+"));
         in_thread(store_and_end);
+    } else if (is("at-barrier")) {
+        mapping = map_file("mapped", 4096);
+        pthread_barrier_init(&barrier, NULL, 2);
+        start(store_write_and_meet, NULL);
+        await_cue("written");
+        usleep(300000);
+    } else if (is("full-pipe")) {
+        static char block[65536];
+        FILE *filter = popen("while [ -d ../out -a ! -e returned ]; do sleep 0.1; done; wc -c", "w");
+        CHECK(write(fileno(filter), block, sizeof block) == sizeof block && fputs("tail", filter) >= 0);
+        in_thread(end);
     } else if (is("signal-file")) {
         static sigset_t all;
         CHECK(sigfillset(&all) == 0 && pthread_sigmask(SIG_BLOCK, &all, NULL) == 0);

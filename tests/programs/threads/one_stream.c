@@ -1,6 +1,7 @@
 /* A stream has one state, whichever thread uses it, and every write has its true result. The input has the numbers to 1000. */
 #include "stories.h"
 #include <dirent.h>
+#include <sys/file.h>
 #include <wchar.h>
 
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
@@ -294,6 +295,20 @@ int main(int argc, char **argv) {
             char *mapping = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, fileno(file), 0);
             mapping[0] = 1, munmap(mapping, 4096);
             show_lock_to_a_child(), fclose(file), show_lock_to_a_child();
+        }
+    } else if (is("flock-mapped")) {
+        for (int unlocks_first = 0; unlocks_first < 2; unlocks_first++) {
+            int kept = open("locked", O_RDWR | O_CREAT, 0644), mapped = open("locked", O_RDWR);
+            CHECK(ftruncate(kept, 4096) == 0 && flock(mapped, LOCK_EX) == 0);
+            char *mapping = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, mapped, 0);
+            CHECK(close(mapped) == 0 && lockf(kept, F_LOCK, 0) == 0);
+            CHECK(!unlocks_first || lockf(kept, F_ULOCK, 0) == 0);
+            printf("flock %d\n", flock(kept, LOCK_EX | LOCK_NB));
+            mapping[0] = 1, munmap(mapping, 4096);
+            show_lock_to_a_child();
+            CHECK(unlocks_first || lockf(kept, F_ULOCK, 0) == 0);
+            printf("flock %d\n", flock(kept, LOCK_EX | LOCK_NB));
+            close(kept);
         }
     } else if (is("locks-replaced")) {
         in_thread(lock_and_replace);

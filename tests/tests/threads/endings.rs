@@ -103,6 +103,35 @@ fn what_another_threads_exit_flushes_comes_after_the_stores_to_a_mapping() {
 }
 
 #[test]
+fn what_a_thread_at_a_barrier_has_buffered_comes_after_its_stores_to_a_mapping() {
+    let program = Program::new("last_words.c");
+    for options in ["", "--consistency auto", "--on-failure continue", "--on-failure restart"] {
+        program.agrees(options, &["at-barrier"]);
+    }
+}
+
+#[test]
+fn exit_in_a_thread_loses_nothing_to_the_slow_reader_of_mains_pipe() {
+    let sandbox = Program::new("last_words.c").sandbox;
+    let run = "./lockclock run --failure-timeout 20s -- ./last_words full-pipe";
+    let script = format!("({run}; echo $?; touch out/returned) | cat");
+    assert_eq!(sandbox.shell(&script).finish().success(), "0\n65540\n");
+}
+
+#[test]
+fn an_flock_ends_with_its_mapping_whatever_record_locks_have_been_taken() {
+    Program::new("one_stream.c").agrees("", &["flock-mapped"]);
+}
+
+#[test]
+fn a_childs_stores_before_exec_reach_the_memory_that_it_shares() {
+    let program = Program::new("heirs.c");
+    for options in ["", "--on-failure continue", "--on-failure restart"] {
+        program.agrees(options, &["stores"]);
+    }
+}
+
+#[test]
 fn a_signalfd_for_every_signal_shows_none_of_the_runtimes() {
     let program = Program::new("last_words.c");
     for options in ["", "--on-failure restart --checkpoint-every 20ms"] {

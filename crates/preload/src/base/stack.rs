@@ -108,6 +108,11 @@ pub fn is_own(address: usize) -> bool {
     layout::arena_use(address).is_some() && STACKS.with(|stacks| stacks.own.contains(&address))
 }
 
+/// The part of this thread's stack that is for the program's frames, and where the part of that which is still private begins.
+pub fn own() -> (Range<usize>, usize) {
+    STACKS.with(|stacks| (stacks.own.clone(), stacks.private_from))
+}
+
 /// Whether `address` is on this thread's stack, and no other thread can reach it yet.
 pub fn is_still_private(address: usize) -> bool {
     layout::arena_use(address).is_some()

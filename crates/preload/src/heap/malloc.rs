@@ -1,7 +1,7 @@
 //! `malloc` and its relatives. Who calls them decides which heap serves, and an address tells which heap it is of.
 
 use super::{ALIGNMENT, handed, libcs};
-use crate::base::context::{Flag, in_program, is_deputy};
+use crate::base::context::{Flag, in_program, is_child, is_deputy};
 use crate::base::image;
 use crate::base::interposers::with_caller;
 use crate::base::layout::{self, Arena};
@@ -40,6 +40,8 @@ struct Callers {
 
 static CALLERS: OnceLock<Callers> = OnceLock::new();
 static IS_UNSHARED: Flag = Flag::new();
+/// Whether this process is a child of `fork` that has allocated memory, which its parent cannot have.
+pub static HAS_CHILD_ALLOCATED: Flag = Flag::new();
 
 /// Runs a function of a library's so that what it allocates is private to the process.
 pub fn unshared<R>(work: impl FnOnce() -> R) -> R {
@@ -61,6 +63,9 @@ pub fn is_libcs_code(address: usize) -> bool {
 
 impl Heap {
     fn for_caller(caller: usize) -> Self {
+        if is_child() {
+            HAS_CHILD_ALLOCATED.set(true);
+        }
         match CALLERS.get() {
             // The loader comes first: it may be making room for the thread-local data that the rest looks at.
             Some(callers) if !callers.loader.contains(&caller) && in_program() && !IS_UNSHARED.get() => {

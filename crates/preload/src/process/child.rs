@@ -2,6 +2,8 @@
 //!
 //! It is no worker, and cannot fetch pages. So it closes all shared memory, and asks its parent for each page
 //! that it touches. The parent does nothing else until the child has gone, and so gives it memory as of the `fork`.
+//!
+//! The child sends back the pages that it has changed, since some of its stores are its parent's too.
 
 use crate::base::actions::change_action;
 use crate::base::context::IS_CHILD;
@@ -9,6 +11,7 @@ use crate::base::program::strings;
 use crate::base::signature::Argument;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
+use crate::heap::malloc::HAS_CHILD_ALLOCATED;
 use crate::remote::descriptors;
 use crate::trap::dispatch;
 use libc::{c_int, c_void};
@@ -22,6 +25,8 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// More than any encoded [`Request`].
 const REQUEST_BYTES: usize = 16;
@@ -37,6 +42,8 @@ enum Request {
     /// It is about to pass this descriptor on, which must be its parent's.
     Descriptor(c_int),
     Exec,
+    /// Followed by the page at this address as it was, and as it is. It says too whether the child has allocated.
+    Changed(usize, bool),
     /// It has work of its own, and ends.
     Refused,
 }
@@ -44,13 +51,39 @@ enum Request {
 struct Child {
     parent: OwnedFd,
     shared: Vec<Range<usize>>,
+    latest: AtomicPtr<Twin>,
+}
+
+/// A page as the parent knows it. Each is a mapping of its own, since another thread may have had the allocator at the `fork`.
+struct Twin {
+    bytes: PageBytes,
+    address: usize,
+    earlier: *mut Twin,
+}
+
+/// A page that a child has stored to.
+pub struct Change {
+    pub address: usize,
+    /// Whether it may point to what the child has allocated, as after `setenv`.
+    pub may_dangle: bool,
+    pub before: Box<PageBytes>,
+    pub after: Box<PageBytes>,
 }
 
 static CHILD: OnceLock<Child> = OnceLock::new();
 
-/// Makes this process a worker's child. `shared` is all of that worker's shared memory.
-pub fn begin(parent: OwnedFd, shared: Vec<Range<usize>>) {
-    let child = CHILD.get_or_init(|| Child { parent, shared });
+/// What a child is given by its parent.
+pub struct Birth {
+    pub parent: OwnedFd,
+    /// All of that worker's shared memory.
+    pub shared: Vec<Range<usize>>,
+    /// Private pages whose changes are to be sent back too.
+    pub frames: Range<usize>,
+}
+
+/// Makes this process a worker's child.
+pub fn begin(Birth { parent, shared, frames }: Birth) {
+    let child = CHILD.get_or_init(|| Child { parent, shared, latest: AtomicPtr::default() });
     IS_CHILD.set(true);
     change_action(libc::SIGSEGV, |action| action.handler = (on_fault as *const ()).addr());
     for range in &child.shared {
@@ -60,12 +93,26 @@ pub fn begin(parent: OwnedFd, shared: Vec<Range<usize>>) {
             mmap_anonymous(range.start as *mut c_void, range.len(), ProtFlags::empty(), flags)
         };
     }
+    // SAFETY: they are mapped.
+    if !frames.step_by(PAGE_SIZE).all(|page| child.keep_twin(unsafe { &*(page as *const PageBytes) })) {
+        runtime::at_once(libc::EXIT_FAILURE);
+    }
     dispatch::start().expect("it worked in the parent");
 }
 
+/// Keeps what the child has done so far from its parent. A real `vfork` would not have run the handlers of `pthread_atfork`.
+pub fn forget_changes() {
+    CHILD.get().inspect(|child| child.update_twins(|_| (), |_| ()));
+    HAS_CHILD_ALLOCATED.set(false);
+}
+
 /// Answers a child until it has called `exec`, and stops the job if it goes elsewhere.
-pub fn serve(child: &OwnedFd, process: libc::pid_t) {
-    let (mut message, mut tried_exec) = ([0; REQUEST_BYTES], false);
+pub fn serve(child: &OwnedFd, process: libc::pid_t) -> Vec<Change> {
+    let (mut message, mut tried_exec, mut changes) = ([0; REQUEST_BYTES], false, Vec::new());
+    let receive_page = || {
+        let mut page = Box::new([0; PAGE_SIZE]);
+        (retry_on_intr(|| rustix::io::read(child, &mut *page)) == Ok(PAGE_SIZE)).then_some(page)
+    };
     while let Ok(length @ 1..) = await_request(child, process, &mut message) {
         match postcard::from_bytes(&message[..length]).expect("the same library wrote it") {
             Request::Page(address) => {
@@ -75,12 +122,17 @@ pub fn serve(child: &OwnedFd, process: libc::pid_t) {
             }
             Request::Descriptor(number) => descriptors::refuse_others(number, "gave a child"),
             Request::Exec => tried_exec = true,
+            Request::Changed(address, may_dangle) => {
+                let pages = receive_page().zip(receive_page());
+                changes.extend(pages.map(|(before, after)| Change { address, may_dangle, before, after }));
+            }
             Request::Refused => refuse_fork(),
         }
     }
     if !tried_exec {
         refuse_fork();
     }
+    changes
 }
 
 /// A child that sleeps for long, as in opening a named pipe or filling a pipe, may be waiting for its parent to return from `fork`.
@@ -125,8 +177,50 @@ impl Child {
             mprotect(page.cast(), PAGE_SIZE, MprotectFlags::READ | MprotectFlags::WRITE).is_ok() && {
                 self.tell(Request::Page(page.addr()));
                 retry_on_intr(|| rustix::io::read(&self.parent, &mut *page)) == Ok(PAGE_SIZE)
+                    && self.keep_twin(&*page)
             }
         }
+    }
+
+    fn keep_twin(&self, page: &PageBytes) -> bool {
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel picks a free address, and zeroes are a twin.
+        let twin = unsafe {
+            mmap_anonymous(std::ptr::null_mut(), size_of::<Twin>(), access, MapFlags::PRIVATE)
+                .map(|place| &mut *place.cast::<Twin>())
+        };
+        let Ok(twin) = twin else { return false };
+        twin.bytes.copy_from_slice(page);
+        (twin.address, twin.earlier) = (page.as_ptr().addr(), self.latest.load(Relaxed));
+        self.latest.store(twin, Relaxed);
+        true
+    }
+
+    /// Brings each twin that differs from its page up to date, and hands it to `before` and `after` that.
+    fn update_twins(&self, before: impl Fn(&Twin), after: impl Fn(&Twin)) {
+        let mut next = self.latest.load(Relaxed);
+        // SAFETY: twins are never unmapped, and the child has one thread.
+        while let Some(twin) = unsafe { next.as_mut() } {
+            // SAFETY: it has been fetched.
+            let page = unsafe { &*(twin.address as *const PageBytes) };
+            if *page != twin.bytes {
+                before(twin);
+                twin.bytes.copy_from_slice(page);
+                after(twin);
+            }
+            next = twin.earlier;
+        }
+    }
+
+    fn send_changes(&self) {
+        // Only a parent that has gone does not take it.
+        let send_twin =
+            |twin: &Twin| _ = retry_on_intr(|| send(&self.parent, &twin.bytes, SendFlags::NOSIGNAL));
+        let announce = |twin: &Twin| {
+            self.tell(Request::Changed(twin.address, HAS_CHILD_ALLOCATED.get()));
+            send_twin(twin);
+        };
+        self.update_twins(announce, send_twin);
     }
 
     fn touch(&self, start: usize, length: usize) {
@@ -177,8 +271,10 @@ pub fn watch(call: SystemCall) -> Emulated {
             // SAFETY: the call's pointers are null or good. Measuring a string makes it present.
             let texts = call.arguments[lists].iter().flat_map(|&list| unsafe { strings(list as _) });
             texts.for_each(|text| _ = std::hint::black_box(text));
+            child.send_changes();
             child.tell(Request::Exec);
         }
+        SYS_exit | SYS_exit_group => child.send_changes(),
         SYS_read | SYS_clock_nanosleep | SYS_nanosleep | SYS_pause | SYS_rt_sigsuspend | SYS_wait4
         | SYS_poll | SYS_pselect6 | SYS_accept | SYS_recvfrom | SYS_futex | SYS_sched_yield | SYS_clone
         | SYS_clone3 | SYS_fork | SYS_vfork => {

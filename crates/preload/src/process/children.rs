@@ -3,12 +3,12 @@
 //! A child is no worker. One made by `fork` is given the pages that it asks for by its parent ([`child`]).
 //! One made by `posix_spawn` runs in its parent's memory and cannot fault, so it is given private copies.
 
-use super::child;
+use super::child::{self, Birth, Change};
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
-use crate::base::signals;
 use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::{layout, signals, stack};
 use crate::remote::descriptors;
 use crate::services::{mappings, output, settings};
 use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
@@ -18,16 +18,17 @@ use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
 use lockclock::interpose::fail;
 use lockclock::next;
 use lockclock::runtime::{self, Deadline};
+use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use lockclock_sys::descriptor::out_of_the_way;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::process::{WaitId, WaitIdOptions, waitid};
+use std::arch::naked_asm;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::ops::Range;
-use std::os::fd::OwnedFd;
 use std::ptr::{from_ref, null};
 use std::time::Duration;
 
@@ -42,58 +43,95 @@ const MAX_CHILDREN: usize = 1 << 24;
 static PARENTS: Record<List<(pid_t, WorkerId), MAX_CHILDREN>> = unsafe { Record::at(Place::Children) };
 
 thread_local! {
-    /// During a `fork`: the child's socket to its parent, and the memory that is shared.
-    static FOR_CHILD: Cell<Option<(OwnedFd, Vec<Range<usize>>)>> = const { Cell::new(None) };
+    /// During a `fork`.
+    static FOR_CHILD: Cell<Option<Birth>> = const { Cell::new(None) };
 }
 
 /// To be called before the program runs, so that a child is set up before the program's own handlers run in it.
 pub fn start() {
     extern "C" fn become_child() {
-        if let Some((parent, shared)) = FOR_CHILD.take() {
+        if let Some(birth) = FOR_CHILD.take() {
             ACTIVE.set(false);
-            child::begin(parent, shared);
+            child::begin(birth);
         }
     }
     // SAFETY: the handler lasts as long as the process.
     unsafe { libc::pthread_atfork(None, None, Some(become_child)) };
 }
 
-fn fork_for_program() -> pid_t {
+/// `frames` is where those of the caller of `vfork` begin, if it is that.
+fn fork_for_program(frames: Option<usize>) -> pid_t {
     settings::stop_if_astray();
     mappings::transfers::before_spawn();
     output::flush_streams();
     output::before_spawn();
+    let (own, private_from) = stack::own();
+    let frames = frames.filter(|frames| own.contains(frames));
+    let private = frames.map_or(0..0, |frames| private_from.max(frames / PAGE_SIZE * PAGE_SIZE)..own.end);
     // On a private stack, so that the program's stays as it is for the child to fetch.
-    runtime::on_private_stack(|| runtime::privately(fork_and_serve))
-        .inspect(|&child| list(child))
-        .unwrap_or_else(fail)
+    runtime::on_private_stack(move || runtime::privately(|| fork_and_serve(private))).map_or_else(
+        fail,
+        |(child, changes)| {
+            changes.iter().for_each(|change| take_stores(change, frames.map(|frames| own.start..frames)));
+            if child == 0 && frames.is_some() {
+                child::forget_changes();
+            }
+            list(child);
+            child
+        },
+    )
 }
 
-fn fork_and_serve() -> Result<pid_t, c_int> {
+/// Makes those of a child's stores that would have been to its parent's memory. After `vfork` that is all of it but the stack
+/// `below` the caller, where this function's own frame is.
+fn take_stores(change: &Change, below: Option<Range<usize>>) {
+    let Change { address, may_dangle, before, after } = change;
+    let is_all_shared = below.is_some() && !may_dangle && !layout::COMMONS.contains(address);
+    if !is_all_shared && !mappings::is_shared_with_children(*address) {
+        return;
+    }
+    let below = below.unwrap_or_default();
+    for index in (0..PAGE_SIZE).filter(|&at| before[at] != after[at] && !below.contains(&(address + at))) {
+        // SAFETY: it is the program's own store.
+        unsafe { ((address + index) as *mut u8).write_volatile(after[index]) };
+    }
+}
+
+fn fork_and_serve(frames: Range<usize>) -> Result<(pid_t, Vec<Change>), c_int> {
     let (to_child, to_parent) =
         socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
             .map_err(|_| libc::EAGAIN)?;
-    FOR_CHILD.set(Some((out_of_the_way(to_parent), runtime::shared_ranges().collect())));
+    let shared = runtime::shared_ranges().collect();
+    FOR_CHILD.set(Some(Birth { parent: out_of_the_way(to_parent), shared, frames }));
     // SAFETY: the child has only this thread, as it would have had anyway.
     let child = unsafe { next!(fn fork() -> pid_t)() };
     let error = std::io::Error::last_os_error();
     drop(FOR_CHILD.take());
-    if child > 0 {
-        child::serve(&to_child, child);
+    match child {
+        ..0 => Err(error.raw_os_error().unwrap_or(libc::EAGAIN)),
+        0 => Ok((child, Vec::new())),
+        1.. => Ok((child, child::serve(&to_child, child))),
     }
-    if child < 0 { Err(error.raw_os_error().unwrap_or(libc::EAGAIN)) } else { Ok(child) }
+}
+
+#[unsafe(naked)]
+extern "C" fn vfork_for_program() -> pid_t {
+    extern "C" fn fork_below(frames: usize) -> pid_t {
+        fork_for_program(Some(frames))
+    }
+    naked_asm!("lea rdi, [rsp + 8]", "jmp {}", sym fork_below)
 }
 
 routed! {
     // A real `vfork` returns twice on one stack.
-    vfork = |_, _| (if in_program() { fork } else { next!(fn vfork() -> pid_t) }) as usize;
+    vfork = |_, _| (if in_program() { vfork_for_program } else { next!(fn vfork() -> pid_t) }) as usize;
 }
 
 type Actions = *const posix_spawn_file_actions_t;
 type Attributes = *const posix_spawnattr_t;
 
 interposers! {
-    fn [fork]() -> pid_t where in_program() => fork_for_program();
+    fn [fork]() -> pid_t where in_program() => fork_for_program(None);
     fn [system](command: *const c_char) -> c_int as real => {
         let command = command.as_ref().map(|text| CStr::from_ptr(text).to_owned());
         running_shell(move || real(command.as_deref().map_or(null(), CStr::as_ptr)))

@@ -151,7 +151,7 @@ fn leave(value: u64) -> ! {
     strays::note_ended();
     descriptors::await_all_closed();
     // A deputy that has just waited for the last child has yet to say how it ended.
-    while has_children && children::are_left() || deputy::is_any_busy() {
+    while has_children && children::are_left() || mappings::are_any_lent() || deputy::is_any_busy() {
         runtime::Deadline::after(children::POLL).sleep();
     }
     runtime::at_once(0)

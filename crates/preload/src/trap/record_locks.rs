@@ -30,7 +30,15 @@ type Range = [u64; size_of::<flock>() / size_of::<u64>()];
 pub fn emulate(call: SystemCall) -> Emulated {
     let [descriptor, second, ..] = call.arguments.map(|argument| argument as c_int);
     match call.number {
-        libc::SYS_fcntl if [F_GETLK, F_SETLK, F_SETLKW].contains(&second) => return lock(call),
+        libc::SYS_fcntl if [F_GETLK, F_SETLK, F_SETLKW].contains(&second) => {
+            let result = lock(call);
+            if !parked::may_keep_locks() || !descriptors::is_own(descriptor) {
+                return result;
+            }
+            let result = result.unwrap_or_else(|| call.make_staged());
+            parked::free_kept_locks();
+            return Some(result);
+        }
         libc::SYS_close => before_close(descriptor),
         libc::SYS_dup2 | libc::SYS_dup3 if descriptor != second => before_close(second),
         _ => {}
@@ -119,7 +127,8 @@ fn lock_stand_in(
     })?;
     let arguments = [stand_in.as_raw_fd() as usize, command as usize, range.as_mut_ptr().expose_provenance()];
     // SAFETY: it is the program's call, on the same file and a private copy.
-    let result = remote::interruptibly(|| unsafe { SystemCall::new(libc::SYS_fcntl, arguments) }.make());
+    let call = unsafe { SystemCall::new(libc::SYS_fcntl, arguments) };
+    let result = parked::locking(|| remote::interruptibly(|| call.make()));
     Some((result.map(|_| range).map_err(Errno::raw_os_error), is_new))
 }
 

@@ -1,10 +1,15 @@
 //! The last flush of a process's streams, other than `stdout` and `stderr`. Deputies may still be writing to them.
 
-use crate::base::stream_fields::{fields, unflushed};
+use crate::base::stream_fields::{__fpending, fields, unflushed};
+use crate::base::system_call::borrow;
+use crate::remote::descriptors::is_channel;
 use crate::services::output;
 use libc::{FILE, c_int};
 use lockclock::next;
 use lockclock::runtime::Deadline;
+use lockclock_memory::PAGE_SIZE;
+use rustix::net::sockopt::{set_socket_send_buffer_size, socket_send_buffer_size};
+use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use std::time::Duration;
 
 /// How long a stream's lock is waited for. Its holder may have halted, and `exit` would not have waited either.
@@ -46,4 +51,19 @@ pub fn flush(is_wanted: impl Fn(c_int) -> bool) {
 pub fn purge(is_wanted: impl Fn(c_int) -> bool) {
     // SAFETY: they are open.
     chosen(is_wanted).for_each(|stream| unsafe { __fpurge(stream) });
+}
+
+/// Has the kernel take what is buffered for pipes and sockets, however slow their readers are. Nobody can wait for those, since
+/// they may in turn be waiting for a thread that has halted.
+pub fn make_room_in_channels() {
+    for stream in chosen(is_channel) {
+        // SAFETY: it is open.
+        let (channel, pending) = unsafe { (borrow(fields(stream.addr()).descriptor), __fpending(stream)) };
+        // If that is refused the flush may block, and the job fails unless it ends in time.
+        if let Ok(size) = fcntl_getpipe_size(channel) {
+            _ = fcntl_setpipe_size(channel, size + pending + PAGE_SIZE);
+        } else if let Ok(size) = socket_send_buffer_size(channel) {
+            _ = set_socket_send_buffer_size(channel, size + pending);
+        }
+    }
 }

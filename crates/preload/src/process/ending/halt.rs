@@ -49,7 +49,7 @@ pub enum Progress {
     /// It waits for the reader of the job's output.
     Printing,
     Done,
-    /// It has flushed, but cannot stand in.
+    /// It can neither stand in nor use a mapping. So it has flushed all but its [regular files](flush_regular_files).
     AtBarrier,
 }
 
@@ -167,7 +167,9 @@ pub fn obey() -> ! {
         }
     };
     // One that is at a barrier has published.
-    let can_call = (order.publishes || order.stands_in_for.is_some()) && runtime::give_up_call();
+    let needs_calls = order.publishes || order.stands_in_for.is_some();
+    let can_call = needs_calls && runtime::give_up_call();
+    let is_at_barrier = needs_calls && !can_call;
     if can_call {
         publish();
         mappings::note_names();
@@ -178,7 +180,10 @@ pub fn obey() -> ! {
             fortran::close_units();
         }
         // A pipe or a socket is left until the job has ended, since its reader may be a thread that has halted.
-        let flush = || flushing::flush(|descriptor| !descriptors::is_channel(descriptor));
+        let is_left = |descriptor| {
+            descriptors::is_channel(descriptor) || is_at_barrier && descriptors::regular(descriptor).is_some()
+        };
+        let flush = || flushing::flush(|descriptor| !is_left(descriptor));
         if can_call && unflushed().any(|stream| output::index_of_stream(stream).is_none()) {
             // The trap must see these writes, or older stores to a mapping would be written back over them.
             mappings::transfers::gather_saved_stores();
@@ -188,7 +193,7 @@ pub fn obey() -> ! {
         }
     }
     let progress = match order.stands_in_for {
-        Some(_) if !can_call => Progress::AtBarrier,
+        _ if is_at_barrier => Progress::AtBarrier,
         Some(absent) => (CONDUCT.get().expect("it is set first")(order, absent), Progress::Done).1,
         None => Progress::Done,
     };
@@ -199,6 +204,12 @@ pub fn obey() -> ! {
     }
 }
 
+/// For a deputy, once the mappings have been written back. No mapping would see these writes, so its older stores would be put
+/// over them if they came sooner.
+pub fn flush_regular_files((): ()) {
+    flushing::flush(|descriptor| descriptors::regular(descriptor).is_some());
+}
+
 /// For the process's first thread, once the job has ended. There is much to do only if nobody has conducted that.
 fn flush_and_exit() -> ! {
     IS_PROGRAMS.set(false);
@@ -207,6 +218,7 @@ fn flush_and_exit() -> ! {
     output::flush_without_main();
     let (order, progress) = STATE.with(|state| (state.order, state.progress));
     if order.is_none_or(|order| order.flushes_files != Some(false)) {
+        flushing::make_room_in_channels();
         fcloseall();
         if me() == MAIN && progress == Progress::Running {
             fortran::flush_units();

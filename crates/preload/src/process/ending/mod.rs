@@ -6,6 +6,7 @@
 //! 2. Each other thread [halts](halt) where it is, publishes what it has stored to mappings, and flushes.
 //! 3. `main` does so last, since all output passes through it and all Fortran's units are its.
 //! 4. It flushes its own files, to which the others may have written until then. The mappings are written back, as of every saved write.
+//!    Threads that halted at a barrier flush their files only now.
 //! 5. Its process ends, and that gives the job its status.
 //!
 //! Why it is safe. The status does not exist until the last step. So a thread that crashes or is killed before it has
@@ -135,6 +136,16 @@ fn claim() -> bool {
 /// Steps 2 to 4. The thread that is `absent` has done its part. If the program `has_succeeded`, it fails for any thread
 /// that could not flush.
 fn conduct(order: Order, absent: WorkerId, has_succeeded: bool) {
+    let mut at_barriers = Vec::new();
+    let note_unflushed = |thread, how| {
+        // The warden of a job that restarts goes back instead.
+        if has_succeeded && !restart::is_active() {
+            stop(format_args!(
+                "found that {} {how} as the program ended, so what it had buffered may be lost",
+                runtime::welcome().job.name_of(thread)
+            ));
+        }
+    };
     if !is_alone() {
         let order =
             Order { publishes: mappings::transfers::are_any_writable(), stands_in_for: None, ..order };
@@ -146,13 +157,9 @@ fn conduct(order: Order, absent: WorkerId, has_succeeded: bool) {
         for thread in others().into_iter().rev().filter(|&thread| thread != absent) {
             match see_through(thread, order, patience) {
                 Ok(Progress::Running) => patience = Duration::ZERO,
+                Ok(Progress::AtBarrier) => at_barriers.push(thread),
                 Ok(_) => {}
-                // The warden of a job that restarts goes back instead.
-                Err(how) if has_succeeded && !restart::is_active() => stop(format_args!(
-                    "found that {} {how} as the program ended, so what it had buffered may be lost",
-                    runtime::welcome().job.name_of(thread)
-                )),
-                Err(_) => {}
+                Err(how) => note_unflushed(thread, how),
             }
         }
     }
@@ -164,6 +171,12 @@ fn conduct(order: Order, absent: WorkerId, has_succeeded: bool) {
         flushing::purge(descriptors::is_channel);
     }
     mappings::transfers::before_exit();
+    for thread in at_barriers.into_iter().filter(|_| order.flushes_files == Some(true)) {
+        let deadline = Deadline::after(FLUSH_PATIENCE);
+        if remote::ask_until(thread, halt::flush_regular_files, (), deadline).is_none() {
+            note_unflushed(thread, "did not answer");
+        }
+    }
 }
 
 /// The other threads that have not ended, and `main`.

@@ -170,3 +170,8 @@ pub fn give_back(holder: Holder) {
     // A process that has ended has closed it.
     remote::try_ask(holder.worker, close, holder.descriptor);
 }
+
+/// Whether another thread's mapping needs this process to stay.
+pub fn are_any_lent() -> bool {
+    LENT.with(|lent| !lent.is_empty())
+}

@@ -19,6 +19,7 @@ pub mod transfers;
 pub mod unsaved;
 mod writers;
 
+pub use access::are_any_lent;
 pub use file::{before_leaving, note_names};
 
 use crate::base::context::{in_program, is_alone, is_rank};
@@ -209,6 +210,14 @@ fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int
         (_, None) => {}
     }
     Ok(range.start)
+}
+
+/// Whether a child of `fork` has this very memory, and not a copy.
+pub fn is_shared_with_children(address: usize) -> bool {
+    Header::around(address).is_some_and(|header| {
+        let is_shared = matches!(header.kind, Kind::SharedZeroes | Kind::SharedFile { is_writable: true });
+        is_shared && header.range().contains(&address)
+    })
 }
 
 /// Takes the open sections of dead workers out of the files that they had reached.
