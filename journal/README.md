@@ -279,3 +279,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [The release against earlier commits](670-the-release-against-earlier-commits.md)
 - [Planted bugs that seeds find slowly](800-planted-bugs-that-seeds-find-slowly.md)
 - [Strings beside held-back bytes](795-strings-beside-held-back-bytes.md)
+- [A child's files, or another job's](850-whose-files.md)

@@ -343,6 +343,25 @@ static void common_folder(void) {
 
 static void common_folder_and_saved(void) { be_saved(), common_folder(); }
 
+static void common_folder_and_child(void) {
+    CHECK(mkdir("results", 0777) == 0 && system("echo once >> results/log") == 0);
+    be_killed();
+    CHECK(access("../delivered", F_OK) || access("results/others", F_OK) == 0);
+}
+
+static void common_folder_and_running_child(void) {
+    CHECK(mkdir("results", 0777) == 0);
+    CHECK(system("echo once >> results/log; echo awaiting ../killed >&2; until [ -e ../killed ]; do sleep 0.1; done") == 0);
+}
+
+// As Rust's `create_dir_all` does it.
+static void deepest_first(void) {
+    struct stat status;
+    CHECK(mkdir("results/own", 0777) < 0 && errno == ENOENT && open("results/new", O_WRONLY | O_CREAT, 0666) < 0);
+    CHECK(mkdir("results", 0777) == 0 && mkdir("results/own", 0777) == 0 && stat("results", &status) == 0);
+    be_killed();
+}
+
 // It finds the folder in a way that is not hidden from it.
 static void listed_folder(void) {
     if (!opendir("results")) CHECK(mkdir("results", 0777) == 0);
@@ -486,6 +505,9 @@ int main(int count, char **arguments) {
     SCENE(childrens_folders);
     SCENE(shuffle);
     SCENE(common_folder_and_saved);
+    SCENE(common_folder_and_child);
+    SCENE(common_folder_and_running_child);
+    SCENE(deepest_first);
     SCENE(listed_folder);
     SCENE(lease);
     SCENE(late_open);

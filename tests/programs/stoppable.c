@@ -13,6 +13,9 @@
 
 #define CHECK(condition) ((condition) ? (void)0 : (perror(#condition), exit(1)))
 
+// A command that turns SIGTERM into an ordinary failure, and notes the id of the process that does so.
+#define TIDY "trap 'exit 1' TERM; sh -c 'echo $PPID' > ../tidy; until [ -e ../go ]; do sleep 0.05; done"
+
 enum { THREADS = 3, WORDS = 1 << 14 };
 static pthread_barrier_t barrier;
 static unsigned long field[THREADS][WORDS];
@@ -33,6 +36,11 @@ static void rest(void) {
     if (has("question")) CHECK(system("exit 1") != 0);
     fputs("resting\n", stderr);
     if (has("slow_child")) printf("the child gave %d\n", system("until [ -e ../go ]; do touch ../waiting; sleep 0.1; done"));
+    if (has("tidy_child") || has("tidy_grandchild")) {
+        int status = system(has("tidy_child") ? TIDY : "(" TIDY ") || exit 1");
+        printf("the child gave %d\n", status);
+        if (status) CHECK(write(2, "it has failed\n", 14) > 0);
+    }
     while (access("../go", F_OK) && !is_told_to_leave) {
         if (has("children")) CHECK(system("true") == 0);
         usleep(10000);
@@ -93,6 +101,12 @@ int main(int count, char **arguments) {
         static sigset_t term;
         CHECK(sigaddset(&term, SIGTERM) == 0 && pthread_sigmask(SIG_BLOCK, &term, NULL) == 0);
         CHECK(pthread_create(threads, NULL, listen_for, &term) == 0);
+    }
+    for (int turn = 0; has("watchdog") && turn < 50; turn++) {
+        signal(SIGTERM, leave_soon);
+        CHECK(system("kill $PPID") == 0);
+        while (!is_told_to_leave) usleep(1000);
+        is_told_to_leave = 0;
     }
     if (has("first_child")) CHECK(system("true") == 0);
     if (has("tmpfile")) CHECK((scratch = tmpfile()));

@@ -603,6 +603,39 @@ fn nor_is_its_file_in_a_folder_that_the_job_has_made() {
     }
 }
 
+/// The pause only keeps the other program's file clear of the child's time.
+#[test]
+fn nor_is_it_moved_if_a_child_had_run_before() {
+    let (sandbox, options) = (Sandbox::new(), format!("{NO_CHECKPOINTS} --rerun-children"));
+    let meddling = "sleep 0.3; touch {cluster,native}/results/others delivered";
+    assert_as_native(
+        &sandbox,
+        set_back_after(&sandbox, &options, ":", "common_folder_and_child", meddling),
+        0,
+    );
+}
+
+#[test]
+fn nor_is_it_lost_if_a_child_was_running() {
+    let (sandbox, options) = (Sandbox::new(), format!("{NO_CHECKPOINTS} --rerun-children"));
+    let meddling =
+        "for to in cluster native; do mkdir $to/results/job; echo 7 | tee $to/results/{,job/}others; done";
+    let job = set_back_after(&sandbox, &options, ":", "common_folder_and_running_child", meddling);
+    assert_as_native(&sandbox, job, 0);
+}
+
+#[test]
+fn nothing_can_be_made_in_a_hidden_folder() {
+    for other in ["results/others", "results/own/others"] {
+        let (sandbox, meddling) = (Sandbox::new(), format!("touch {{cluster,native}}/{other}"));
+        assert_as_native(
+            &sandbox,
+            set_back_after(&sandbox, NO_CHECKPOINTS, ":", "deepest_first", &meddling),
+            0,
+        );
+    }
+}
+
 #[test]
 fn nor_is_an_input_that_the_job_had_polled_for() {
     let sandbox = Sandbox::new();

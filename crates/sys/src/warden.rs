@@ -54,6 +54,8 @@ pub enum FromWorker {
     Change(Change),
     /// Its lease has run out before it could make its change. Answered by another.
     Renew,
+    /// Answered by [`ToWorker::CanGoBack`].
+    CanGoBack,
     /// Not answered: it is about to wait for standard input.
     Starving,
     /// It stands still, and takes orders until it is told to go.
@@ -78,8 +80,10 @@ pub enum ToWorker {
     Lease(Duration),
     /// The directory is there already, since going back could not remove it. Tell the program that it has made it.
     Made,
-    /// That is such a directory, which the program has yet to make again. Tell it that nothing is there.
+    /// The name is such a directory, which the program has yet to make again, or is in one. Tell it that nothing is there.
     Hidden,
+    /// Whether all that the job has done since its last checkpoint can be undone.
+    CanGoBack(bool),
     /// Take whatever answer has come for your call, and say again where you stand.
     LookAgain,
     /// Put into your memory all that the kernel knows of you, and start a new [`Tally`].
@@ -129,6 +133,8 @@ pub enum Change {
     InheritedOffset(RawFd),
     /// Whatever the program that it is about to start will do.
     Spawn,
+    /// None, but it has waited for the last of its children.
+    Reaped,
     /// Something that cannot be put back. The text follows "the program".
     Irreversible(String),
 }

@@ -88,6 +88,34 @@ fn the_death_of_a_child_by_the_schedulers_sigterm_is_not_saved() {
     job.assert_resumes("--rerun-children");
 }
 
+/// A try counts only if it is over within the time for which a child's failure is put down to the signal.
+#[test]
+fn nor_is_the_failure_of_a_child_that_has_handled_it_first() {
+    for habit in ["tidy_child", "tidy_grandchild"] {
+        let job = eventually("a try that is quick enough", || {
+            let job = Stoppable::new(&format!("20 {habit}"));
+            job.shell("rm tidy");
+            let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} --rerun-children"));
+            let named = || fs::read_to_string(job.sandbox.path("tidy")).ok()?.trim().parse().ok();
+            let (command, start) = (eventually("the command to run", named), Instant::now());
+            signal(command, Signal::TERM);
+            eventually("its failure", || running.stderr().contains("it has failed").then_some(()));
+            family(running.pid()).into_iter().filter(is_worker).for_each(|it| signal(it, Signal::TERM));
+            let finished = running.finish();
+            let counts = start.elapsed() < Duration::from_secs(2) || finished.stderr.contains("checkpoint 0");
+            counts.then(|| (assert_stopped_at(finished, 0), job).1)
+        });
+        job.assert_resumes("--rerun-children");
+    }
+}
+
+#[test]
+fn a_sigterm_from_a_child_that_has_gone_reaches_the_programs_handler() {
+    let job = Stoppable::new("20 watchdog");
+    job.shell("touch go");
+    job.start(NO_CHECKPOINTS).finish().success();
+}
+
 #[test]
 fn a_status_that_a_command_gave_just_before_sigterm_is_saved() {
     stops_and_resumes("question", |job| {

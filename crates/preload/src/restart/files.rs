@@ -2,7 +2,8 @@
 //!
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
-use super::{REQUESTS, ask, close_untrapped, connect, effects, inherited, is_active, or_wait, termination};
+use super::{REQUESTS, ask, close_untrapped, connect, effects, inherited, is_active, or_wait};
+use super::{reaping, termination};
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::spans::{Span, TO_END};
@@ -59,7 +60,7 @@ pub fn concerns(call: SystemCall) -> bool {
             || call.sleeps() && is_timed()
             || is_input(call)
             || may_be_extra()
-            || termination::concerns(call)
+            || reaping::concerns(call)
             || effects::is_cut_short_by_signals(call))
         && !is_child()
 }
@@ -88,8 +89,8 @@ pub fn tell_of_readers() {
 fn make(call: SystemCall) -> Result<usize, Errno> {
     if call.sleeps() {
         return outlast_pauses(call, |call| Some(termination::sleep(call))).expect("it is made here");
-    } else if termination::concerns(call) {
-        return termination::wait(call);
+    } else if reaping::concerns(call) {
+        return reaping::wait(call, tell_of_reaping);
     } else if !effects::may_matter(call)
         && !effects::is_cut_short_by_signals(call)
         && runtime::privately(|| use_of_extras(call).next().is_none())
@@ -171,6 +172,12 @@ pub fn before(change: Change) {
         runtime::privately(|| announce(change));
         hold_lease();
     }
+}
+
+/// Tells the warden that the process has no child left. A handler that changed a file meanwhile would find the socket taken.
+fn tell_of_reaping() {
+    let tell = || pause::forbidden(|| runtime::privately(|| _ = announce(Change::Reaped)));
+    Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, tell);
 }
 
 /// Returns only while the warden's lease lasts. It is the last step before a change that has been announced, since the

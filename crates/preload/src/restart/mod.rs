@@ -5,6 +5,7 @@ pub mod effects;
 pub mod files;
 pub mod inherited;
 pub mod owners;
+mod reaping;
 pub mod termination;
 
 use crate::base::context::Flag;

@@ -3,8 +3,10 @@
 //! A scheduler sends it to every process. A program that has seen it, in a handler, in `sigwait` or as the failure of a child, has left
 //! the course that a resumed job must follow. So a worker passes the signal to its warden and not to the program, and
 //! refuses to be saved if a child has failed as it came.
+//!
+//! The signal may reach a child first, so a failure just before it counts too, by the child's [`Exposure`].
 
-use super::{CONTROL, REQUESTS, close_untrapped};
+use super::{CONTROL, REQUESTS, ask_control, close_untrapped};
 use crate::base::context::Flag;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{SystemCall, borrow};
@@ -12,14 +14,14 @@ use crate::base::{actions, signals};
 use libc::{SIGTERM, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime;
 use lockclock_protocol::restart::HAS_SEEN_SIGTERM;
-use lockclock_sys::warden::{self, PAUSE_SIGNAL};
+use lockclock_sys::warden::{self, FromWorker, PAUSE_SIGNAL, ToWorker};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{WaitId, WaitIdOptions};
 use rustix::{net, process};
 use std::io::Write;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize};
 
 /// For how many nanoseconds a child may have been dead of the signal before that reaches its parent.
 const SIGNALLING_TIME: u64 = 2_000_000_000;
@@ -28,8 +30,30 @@ static ADJOURNS: Flag = Flag::new();
 /// When the signal first came, and when a child was last found to have failed, in nanoseconds since boot. Or 0.
 static CAME_AT: AtomicU64 = AtomicU64::new(0);
 static CHILD_FAILED_AT: AtomicU64 = AtomicU64::new(0);
-/// A child that was there when the signal came may have handled it, and ended in any way. Otherwise a status is its answer.
+/// Likewise, for a status that may as well be the child's answer.
+static CHILD_MAY_HAVE_FAILED_AT: AtomicU64 = AtomicU64::new(0);
+/// A child that was there when the signal came may have ended by it in any way.
 static HAS_SIGNALLED_CHILD: Flag = Flag::new();
+/// The last children to have been reaped. A signal of theirs may be handled when `/proc` no longer knows them.
+static REAPED: [AtomicI32; 16] = [const { AtomicI32::new(0) }; _];
+static REAPED_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Fields of `/proc/PID/stat`, as proc(5) numbers them.
+const PARENT_FIELD: usize = 4;
+const CHILDRENS_FAULTS_FIELD: usize = 11;
+const BLOCKED_FIELD: usize = 32;
+const CAUGHT_FIELD: usize = 34;
+
+/// How a child could have turned the signal into an ordinary status.
+#[derive(Clone, Copy)]
+pub(super) enum Exposure {
+    /// In no way, so its status is its answer.
+    None,
+    /// By a handler of its own. No checkpoint may keep such a failure.
+    Handles,
+    /// Perhaps by `sigwait`, or by a child of its own. The checkpoint before is the safer one, if the job can go back to that.
+    Unknown,
+}
 
 /// To be called before the environment is hidden.
 pub fn read_environment() {
@@ -49,7 +73,10 @@ pub fn start() {
 
 /// To be called in a copy, whose job has had no such signal.
 pub fn forget() {
-    [&CAME_AT, &CHILD_FAILED_AT].into_iter().for_each(|time| time.store(0, Relaxed));
+    [&CAME_AT, &CHILD_FAILED_AT, &CHILD_MAY_HAVE_FAILED_AT]
+        .into_iter()
+        .for_each(|time| time.store(0, Relaxed));
+    REAPED.iter().for_each(|child| child.store(0, SeqCst));
     HAS_SIGNALLED_CHILD.set(false);
 }
 
@@ -75,16 +102,25 @@ extern "C" fn handle(signal: c_int, info: &siginfo_t, _: &mut ucontext_t) {
 fn divert(info: &siginfo_t) -> bool {
     let node = process::getppid().map(|it| it.as_raw_pid());
     let mut ancestors = std::iter::successors(Some(sender(info)), |&pid| parent_of(pid));
-    let is_from_outside = info.si_code == libc::SI_USER && !ancestors.any(|it| Some(it) == node);
+    // A sender in another namespace has no id here.
+    let was_child = || sender(info) != 0 && REAPED.iter().any(|child| child.load(SeqCst) == sender(info));
+    let is_from_outside =
+        info.si_code == libc::SI_USER && !ancestors.any(|it| Some(it) == node) && !was_child();
     if is_from_outside {
         pass_on();
     }
     is_from_outside
 }
 
-/// It allocates nothing.
 fn parent_of(pid: c_int) -> Option<c_int> {
-    let (mut path, mut text) = ([0; 32], [0; 128]);
+    status_of(pid, [PARENT_FIELD]).map(|[parent]| parent as c_int)
+}
+
+/// Some fields of a process's `stat`. It allocates nothing.
+fn status_of<const N: usize>(pid: c_int, fields: [usize; N]) -> Option<[u64; N]> {
+    /// The first that follows the name.
+    const STATE_FIELD: usize = 3;
+    let (mut path, mut text) = ([0; 32], [0; 768]);
     write!(&mut path[..], "/proc/{pid}/stat").ok()?;
     let path = std::ffi::CStr::from_bytes_until_nul(&path).ok()?;
     let file = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()).ok()?;
@@ -92,10 +128,14 @@ fn parent_of(pid: c_int) -> Option<c_int> {
     close_untrapped(file);
     let length = length.ok()?;
     let after_name = text[..length].rsplit(|&byte| byte == b')').next()?;
-    str::from_utf8(after_name).ok()?.split_whitespace().nth(1)?.parse().ok()
+    let (words, mut values) = (str::from_utf8(after_name).ok()?.split_whitespace(), [0; N]);
+    for (value, field) in values.iter_mut().zip(fields) {
+        *value = words.clone().nth(field - STATE_FIELD)?.parse().ok()?;
+    }
+    Some(values)
 }
 
-fn has_children() -> bool {
+pub(super) fn has_children() -> bool {
     process::waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT)
         .is_ok()
 }
@@ -135,8 +175,12 @@ pub fn before_saving() -> Result<bool, String> {
         }
         return Ok(false);
     }
-    let (came, failed) = (CAME_AT.load(Relaxed), CHILD_FAILED_AT.load(Relaxed));
-    if came > 0 && failed > 0 && failed + SIGNALLING_TIME > came {
+    let came = CAME_AT.load(Relaxed);
+    let is_near = |failed: u64| came > 0 && failed > 0 && failed + SIGNALLING_TIME > came;
+    let can_go_back = || matches!(ask_control(&FromWorker::CanGoBack), ToWorker::CanGoBack(true));
+    if is_near(CHILD_FAILED_AT.load(Relaxed))
+        || is_near(CHILD_MAY_HAVE_FAILED_AT.load(Relaxed)) && can_go_back()
+    {
         Err(HAS_SEEN_SIGTERM.into())
     } else {
         Ok(true)
@@ -161,32 +205,34 @@ pub fn sleep(mut call: SystemCall) -> Result<usize, Errno> {
     if signal == SIGTERM as usize && divert(&info) { Err(Errno::INTR) } else { Ok(signal) }
 }
 
-/// Whether a call must be made by [`wait`].
-pub fn concerns(call: SystemCall) -> bool {
-    ADJOURNS.get() && [libc::SYS_wait4, libc::SYS_waitid].contains(&call.number)
+/// Whether the ends of children must be told to [`note_ending`] and [`note_end`].
+pub(super) fn watches_children() -> bool {
+    ADJOURNS.get()
 }
 
-/// Makes a wait for a child, and notes if that may have failed by the signal. Its pointers must be private.
-pub fn wait(mut call: SystemCall) -> Result<usize, Errno> {
-    // Where the call's pointer to the outcome is, and which number of that is the status.
-    let (index, status) = if call.number == libc::SYS_wait4 { (1, 0) } else { (2, 6) };
-    let mut own: [c_int; size_of::<siginfo_t>() / size_of::<c_int>()] = [0; _];
-    if call.arguments[index] == 0 {
-        // SAFETY: it is large enough for either call, and outlives it.
-        call = unsafe { call.with(index, own.as_mut_ptr() as usize) };
+/// To be called for a child that has ended, before it is reaped. Until then `/proc` knows its handlers.
+pub(super) fn note_ending(child: c_int) -> Exposure {
+    REAPED[REAPED_COUNT.fetch_add(1, SeqCst) % REAPED.len()].store(child, SeqCst);
+    let has_signal = |mask: u64| mask >> (SIGTERM - 1) & 1 == 1;
+    match status_of(child, [BLOCKED_FIELD, CAUGHT_FIELD, CHILDRENS_FAULTS_FIELD]) {
+        Some([_, caught, _]) if has_signal(caught) => Exposure::Handles,
+        Some([blocked, _, 0]) if !has_signal(blocked) => Exposure::None,
+        _ => Exposure::Unknown,
     }
-    let result = call.make_raw()?;
-    // SAFETY: the kernel has just written there. A `wait4` that gives 0 has not.
-    let status = || unsafe { (call.arguments[index] as *const c_int).add(status).read_unaligned() };
-    if result > 0 || call.number == libc::SYS_waitid {
-        // A shell passes on its own child's death as a status. `waitid` gives either as a plain number.
-        let is_of_signal = [SIGTERM, 128 + SIGTERM, (128 + SIGTERM) << 8].contains(&status());
-        if is_of_signal || status() != 0 && HAS_SIGNALLED_CHILD.get() {
-            CHILD_FAILED_AT.store(now(), Relaxed);
-        }
-        if HAS_SIGNALLED_CHILD.get() && !has_children() {
-            HAS_SIGNALLED_CHILD.set(false);
-        }
+}
+
+/// Notes a child's status, as `wait4` or `waitid` gives it.
+pub(super) fn note_end(status: c_int, exposure: Exposure, is_last: bool) {
+    // A shell passes on its own child's death as a status. `waitid` gives either as a plain number.
+    let is_of_signal = [SIGTERM, 128 + SIGTERM, (128 + SIGTERM) << 8].contains(&status);
+    match exposure {
+        _ if status == 0 => {}
+        _ if is_of_signal || HAS_SIGNALLED_CHILD.get() => CHILD_FAILED_AT.store(now(), Relaxed),
+        Exposure::Handles => CHILD_FAILED_AT.store(now(), Relaxed),
+        Exposure::Unknown => CHILD_MAY_HAVE_FAILED_AT.store(now(), Relaxed),
+        Exposure::None => {}
     }
-    Ok(result)
+    if is_last {
+        HAS_SIGNALLED_CHILD.set(false);
+    }
 }

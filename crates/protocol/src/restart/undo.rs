@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 /// Where a file is.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,8 +83,11 @@ pub enum Record {
     },
     /// What has this inode is about to get that other name.
     Moved(Place, u64, OsString),
-    /// The program has started a child that may be run again, and that may write to its files unseen.
-    Spawned,
+    /// The program has started a child that may be run again, and that may write to its files unseen. Its parent is
+    /// given by its machine's disks and its process id.
+    Spawned((u64, u32), SystemTime),
+    /// None of that parent's children, or of theirs, was running at this time.
+    Reaped((u64, u32), SystemTime),
     /// The offset of a descriptor that the job's command was given, by its number.
     Offset(i32, u64),
     /// Before the first checkpoint: a hash of the program, or of a library that it began with.
@@ -119,7 +123,8 @@ impl Record {
             | Self::Grown(place)
             | Self::Appended { place, .. }
             | Self::Moved(place, ..) => Some(place),
-            Self::Spawned | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
+            Self::Spawned(..) | Self::Reaped(..) => None,
+            Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
             Self::PutBack | Self::Spared(_) | Self::Remade(..) => None,
         }
     }
@@ -144,12 +149,22 @@ impl UndoLog {
         self.0.splice(..0, spared.into_iter().map(|(place, interval)| (interval, Record::Spared(place))));
     }
 
-    /// One of the directories that have been spared, and that the program has yet to make again.
+    /// The directories that have been spared, and that the program has yet to make again.
+    pub fn hidden(&self) -> BTreeSet<&Place> {
+        let mut hidden = BTreeSet::new();
+        for record in self.records() {
+            match record {
+                Record::Spared(place) => _ = hidden.insert(place),
+                Record::Remade(place, _) => hidden.retain(|it| it.path != place.path),
+                _ => {}
+            }
+        }
+        hidden
+    }
+
+    /// One of those.
     pub fn any_spared(&self) -> Option<&Place> {
-        let is_awaited = |place: &&Place| matches!(self.spared(place.path()), Some((_, None)));
-        self.records()
-            .filter_map(|it| if let Record::Spared(place) = it { Some(place) } else { None })
-            .find(is_awaited)
+        self.hidden().pop_first()
     }
 
     /// If this directory has been [spared](Record::Spared): its place, and the machine that has made it again, if any.

@@ -1,13 +1,14 @@
 //! This machine's nodes, workers and files, as a member's orders reach them.
 
 use super::budget::{self, Budget};
-use super::files::{self, Duty, Recorder, Survey};
+use super::files::{self, Aside, Duty, Recorder, Survey};
 use super::nodes::Running;
 use super::process;
 use super::run::{Phase, Run, Worker};
 use super::state::{State, Term, complete};
 use super::streams::Streams;
 use crate::status::picture::Picture;
+use crate::terminal::say;
 use lockclock_memory::{PageMap, runs};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{self, Census, CheckpointId, Chore, Driver, Failure, Findings};
@@ -159,6 +160,7 @@ impl Machine<'_> {
         }
         let mut places = term.with(|state| state.logic.heritage.as_ref().map(|it| it.undo.places()))?;
         let mut places = places.take().expect("it has been recovered");
+        self.settle_aside(&places, next.is_none());
         places.retain(|place| place.disks.is_none_or(|disks| disks == term.me().disks));
         let unsynced = places.iter().filter(|place| durable || place.disks.is_none());
         files::sync(unsynced.map(Place::path), durable).map_err(Failure::Obstacle)?;
@@ -166,6 +168,29 @@ impl Machine<'_> {
             files::sync_working_disk().map_err(Failure::Obstacle)?;
         }
         Ok(places)
+    }
+
+    /// Sees to what going back has set aside, given the names that the job has `changed` since the last checkpoint.
+    fn settle_aside(&self, changed: &BTreeSet<Place>, is_end: bool) {
+        let (incarnation, me) = (&self.term.incarnation, self.term.me());
+        if incarnation.number == 0 || incarnation.members.iter().find(|it| it.disks == me.disks) != Some(&me)
+        {
+            return;
+        }
+        let mut folders = vec![Aside::new(incarnation.origin, me.disks)];
+        if self.term.place() == 0 {
+            let living = Vec::from_iter(incarnation.members.iter().map(|it| it.disks));
+            folders.extend(Aside::of_lost(incarnation.origin, &living));
+        }
+        let changed = BTreeSet::from_iter(changed.iter().map(Place::path));
+        for aside in folders {
+            if aside.settle(&|path| changed.contains(path), is_end) && is_end {
+                say(format_args!(
+                    "{} has files that going back moved out of the way; unless another program made them, remove it",
+                    aside.path().display()
+                ));
+            }
+        }
     }
 }
 
@@ -221,7 +246,15 @@ impl Host for Machine<'_> {
         self.survey = None;
         let (term, duty) = (&self.term, std::mem::take(&mut self.duty));
         let await_lease = || term.wait(|state| state.logic.agreement.lease_left(term.now())).map(drop);
-        report.spared = files::undo(&duty, &heritage.undo, await_lease)?;
+        let aside = Aside::new(term.incarnation.origin, term.me().disks);
+        let was_there = aside.path().exists();
+        report.spared = files::undo(&duty, &heritage.undo, &aside, await_lease)?;
+        if !was_there && aside.path().exists() {
+            say(format_args!(
+                "what children may have written in the program's new directories is kept in {} until the job ends",
+                aside.path().display()
+            ));
+        }
         // The log is about to say that they have been put back.
         let durable = term.warden.folder.is_some();
         files::sync(duty.paths().filter(|_| durable), durable).map_err(Failure::Obstacle)

@@ -4,17 +4,19 @@ use super::files::{Recorder, resolve};
 use super::network::ACCEPT_GAP;
 use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
-use super::state::{Term, complete};
+use super::state::{State, Term, complete};
 use super::vdso;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Driver, Over, Record, Was};
+use lockclock_sys::descendants::{children, children_of};
 use lockclock_sys::warden::{self, Backing, Change, FromWorker, Name, ToWorker, encode};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::socket_peercred;
 use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -66,21 +68,29 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
     let grant = || warden::send(socket, &encode(&ToWorker::Lease(await_lease(term)?))).map_err(|_| Over);
     let enter =
         |phase| term.with(|state| state.run.workers.all.get_mut(&id).map(|it| it.phase = phase)).map(drop);
+    let hides = term.with(|state| state.logic.heritage.iter().any(|it| it.undo.any_spared().is_some()))?;
     loop {
         match warden::receive(socket).map_err(|_| Over)? {
             FromWorker::Hello => greet(term, id, pid, socket)?,
-            FromWorker::Change(Change::Directory(name)) if remake(term, pid, &name)? => {
-                warden::send(socket, &encode(&ToWorker::Made)).map_err(|_| Over)?
-            }
-            FromWorker::Change(Change::Look(name)) if is_hidden(term, pid, &name)? => {
+            FromWorker::Change(change) if hides && is_hidden(term, pid, &change)? => {
                 warden::send(socket, &encode(&ToWorker::Hidden)).map_err(|_| Over)?
             }
+            FromWorker::Change(Change::Directory(name)) if hides && remake(term, pid, &name)? => {
+                warden::send(socket, &encode(&ToWorker::Made)).map_err(|_| Over)?
+            }
+            FromWorker::Change(Change::Reaped) if has_orphans(term)? => grant()?,
             FromWorker::Change(change) => {
                 let is_settled = record(term, |recorder| recorder.prepare(pid, change))?;
                 grant()?;
                 if !is_settled && !has_more_to_say(socket) {
                     record(term, Recorder::settle)?;
                 }
+            }
+            FromWorker::CanGoBack => {
+                let can = |state: &mut State| {
+                    state.logic.heritage.iter().all(|it| it.undo.irreversible().is_none())
+                };
+                warden::send(socket, &encode(&ToWorker::CanGoBack(term.with(can)?))).map_err(|_| Over)?
             }
             FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
@@ -163,10 +173,31 @@ fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Resu
     Ok(recorder.is_settled())
 }
 
-/// Whether it names a directory which going back has spared, and which the program has yet to make again.
-fn is_hidden(term: &Term, pid: u32, name: &Name) -> Result<bool, Over> {
-    let Some(path) = resolve(pid, name).filter(|path| path.is_dir()) else { return Ok(false) };
-    term.with(|state| state.logic.heritage.iter().any(|it| matches!(it.undo.spared(&path), Some((_, None)))))
+/// Whether a change needs a directory which going back has spared, and which the program has yet to make again.
+fn is_hidden(term: &Term, pid: u32, change: &Change) -> Result<bool, Over> {
+    // Making that directory itself needs only those above it.
+    let (names, skipped) = match change {
+        Change::Directory(name) | Change::Creation(name) => (vec![name], 1),
+        Change::Look(name) | Change::Mode(name) | Change::Removal(name) => (vec![name], 0),
+        Change::Move(from, to) => (vec![from, to], 1),
+        _ => return Ok(false),
+    };
+    let paths = Vec::from_iter(names.into_iter().filter_map(|name| resolve(pid, name)));
+    let needs = |directory: &Path| {
+        paths.iter().any(|path| path.ancestors().skip(skipped).any(|it| it == directory))
+            && directory.is_dir()
+    };
+    let hidden = term
+        .with(|state| Vec::from_iter(state.logic.heritage.iter().flat_map(|it| it.undo.hidden()).cloned()))?;
+    Ok(hidden.iter().any(|place| needs(place.path())))
+}
+
+/// Whether a node has adopted a process whose parent has ended.
+fn has_orphans(term: &Term) -> Result<bool, Over> {
+    let processes = Vec::from_iter(children().into_iter().flat_map(children_of));
+    term.with(|state| {
+        processes.iter().any(|it| !state.run.nodes.workers.contains_key(&(it.as_raw_pid() as u32)))
+    })
 }
 
 /// Whether a `mkdir` of this name is the one that makes again a directory which going back has spared.

@@ -4,6 +4,7 @@
 //! To go back, a `survey` gives each file to one machine, which makes its `checks` and only then does the `undoing`.
 
 mod appends;
+mod aside;
 mod checks;
 mod durable;
 mod recorder;
@@ -12,6 +13,7 @@ mod survey;
 mod traits;
 mod undoing;
 
+pub use aside::Aside;
 pub use checks::{TRUST_VARIABLE, check_code, check_written, verify};
 pub use durable::{lengths, sync, sync_working_disk};
 pub use recorder::{Recorder, resolve};

@@ -16,7 +16,7 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 /// Files are recorded in pieces of this size.
 const PIECE_BYTES: u64 = 64 << 10;
@@ -151,10 +151,13 @@ impl Recorder {
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
             Change::Spawn => {
-                // Each is recorded, since any machine may have made a directory for it since the last.
                 self.has_spawned = true;
-                self.records.push(Record::Spawned);
+                self.records.push(Record::Spawned((self.disks, pid), SystemTime::now()));
             }
+            Change::Reaped if self.has_spawned && self.reruns_children => {
+                self.records.push(Record::Reaped((self.disks, pid), SystemTime::now()))
+            }
+            Change::Reaped => {}
             Change::InheritedOffset(file) => {
                 fs::metadata(link(file)).iter().for_each(|it| self.save_offsets(it))
             }

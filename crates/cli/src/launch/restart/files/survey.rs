@@ -59,13 +59,7 @@ impl Duty {
     }
 
     pub(super) fn has_spawned(&self) -> bool {
-        self.records.iter().any(|it| matches!(it, Record::Spawned))
-    }
-
-    /// The names that were first changed before the last child was started.
-    pub(super) fn made_before_children(&self) -> BTreeSet<&Path> {
-        let last = self.records.iter().rposition(|it| matches!(it, Record::Spawned)).unwrap_or(0);
-        self.records[..last].iter().filter_map(Record::place).map(Place::path).collect()
+        self.records.iter().any(|it| matches!(it, Record::Spawned(..)))
     }
 
     /// The names that it is to put back.
@@ -149,7 +143,9 @@ impl Survey {
             }
         }
         let is_own = |record: &&Record| {
-            record.place().map_or(matches!(record, Record::Spawned), |it| own.contains(it))
+            record
+                .place()
+                .map_or(matches!(record, Record::Spawned(..) | Record::Reaped(..)), |it| own.contains(it))
         };
         duty.records = undo.outstanding().filter(is_own).cloned().collect();
         Ok(duty)

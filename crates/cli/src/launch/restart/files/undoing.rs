@@ -1,5 +1,6 @@
 //! Putting one machine's part of the files back. It may be interrupted anywhere, and begun again.
 
+use super::aside::{Aside, ChildTimes};
 use super::survey::Duty;
 use super::{look, traits};
 use lockclock_protocol::restart::{Failure, Over, Place, Record, UndoLog, Was};
@@ -18,10 +19,10 @@ use std::path::Path;
 pub fn undo(
     duty: &Duty,
     log: &UndoLog,
+    aside: &Aside,
     await_lease: impl Fn() -> Result<(), Over>,
 ) -> Result<Vec<Place>, Failure> {
-    let (earliest, rewritten, with_children) =
-        (duty.earliest(), duty.rewritten(), duty.made_before_children());
+    let (earliest, rewritten, children) = (duty.earliest(), duty.rewritten(), ChildTimes::of(&duty.records));
     let put_back = |path: &Path, change: &dyn Fn(&Path) -> io::Result<()>| {
         await_lease()?;
         change(path)
@@ -34,7 +35,10 @@ pub fn undo(
         }
     }
     for (path, was) in earliest.iter().rev() {
-        put_back(path, &|path| match clear(path, was, with_children.contains(path)) {
+        if !matches!(was, Was::Directory(_)) && look(path).is_ok_and(|it| it.is_some_and(|it| it.is_dir())) {
+            put_back(path, &|path| aside.take(path, &children))?;
+        }
+        put_back(path, &|path| match clear(path, was) {
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && matches!(was, Was::Nothing) => {
                 Ok(())
             }
@@ -112,7 +116,7 @@ fn move_back(from: &Path, inode: u64, to: &Path, logged: &BTreeMap<&Path, &Was>)
     let is_later =
         |path: &&Path| path.strip_prefix(to).is_ok_and(|rest| !logged.contains_key(&*from.join(rest)));
     let mut in_the_way = below(from).into_iter().chain(below(to).into_iter().filter(is_later)).rev();
-    let is_cleared = in_the_way.all(|path| clear(path, &Was::Nothing, false).is_ok());
+    let is_cleared = in_the_way.all(|path| clear(path, &Was::Nothing).is_ok());
     // Any directory that is missing on the way was there at the time, so it is in the log.
     if is_cleared && from.parent().is_some_and(|parent| fs::create_dir_all(parent).is_ok()) {
         fs::rename(to, from)?;
@@ -121,15 +125,11 @@ fn move_back(from: &Path, inode: u64, to: &Path, logged: &BTreeMap<&Path, &Was>)
 }
 
 /// Removes what is under a name, unless it is of the kind that was there.
-///
-/// A directory that the program made may still hold what its children wrote there, if it `had_children` afterwards. They
-/// will write that again.
-fn clear(path: &Path, was: &Was, had_children: bool) -> io::Result<()> {
+fn clear(path: &Path, was: &Was) -> io::Result<()> {
     match (look(path)?, was) {
         (None, _) => Ok(()),
         (Some(now), Was::File(..)) if now.is_file() => Ok(()),
         (Some(now), Was::Directory(_)) if now.is_dir() => Ok(()),
-        (Some(now), _) if now.is_dir() && had_children => fs::remove_dir_all(path),
         (Some(now), _) if now.is_dir() => fs::remove_dir(path),
         (Some(_), _) => fs::remove_file(path),
     }
