@@ -278,5 +278,6 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Which workers wait, when arrivals are paced](632-which-workers-wait.md)
 - [The release against earlier commits](670-the-release-against-earlier-commits.md)
 - [Planted bugs that seeds find slowly](800-planted-bugs-that-seeds-find-slowly.md)
+- [What libc keeps for a process](830-libcs-state.md)
 - [Strings beside held-back bytes](795-strings-beside-held-back-bytes.md)
 - [A child's files, or another job's](850-whose-files.md)

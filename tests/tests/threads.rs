@@ -8,6 +8,8 @@ mod endings;
 mod failures;
 #[path = "threads/files.rs"]
 mod files;
+#[path = "threads/libcs_state.rs"]
+mod libcs_state;
 #[path = "threads/memory.rs"]
 mod memory;
 #[path = "threads/one_process.rs"]
@@ -121,7 +123,7 @@ fn what_a_thread_sets_for_the_process_holds_for_all_threads() {
     }
     if installed(&["c++"]) {
         let job = Program::with_flags("hooks.cpp", &["-std=c++17"]).compare("", "");
-        assert!(job.stderr.contains("std::locale::global"), "{}", job.stderr);
+        assert!(job.stderr.is_empty(), "{}", job.stderr);
         job.success();
     }
 }

@@ -4,7 +4,7 @@ use crate::version::build_of;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Plug;
-use lockclock_sys::process::{Layout, Process, Recipe, THREADS_VARIABLE};
+use lockclock_sys::process::{GUARD_VARIABLE, Layout, Process, Recipe, THREADS_VARIABLE};
 use rustix::fs::Access;
 use std::collections::BTreeMap;
 use std::env;
@@ -174,12 +174,14 @@ impl Program {
     }
 
     /// Starts one worker. Only the first gets the job's input.
-    pub(crate) fn start(&self, worker: WorkerId, plug: &Plug) -> io::Result<Process> {
+    pub(crate) fn start(&self, worker: WorkerId, plug: &Plug, guard: Option<u64>) -> io::Result<Process> {
+        let mut environment = [&self.environment[..], &[c_string(plug.variable())]].concat();
+        environment.extend(guard.map(|guard| c_string(format!("{GUARD_VARIABLE}={guard}"))));
         let nothing = File::open("/dev/null")?;
         let recipe = Recipe {
             path: &self.path,
             arguments: &self.arguments,
-            environment: &[&self.environment[..], &[c_string(plug.variable())]].concat(),
+            environment: &environment,
             input: (worker != WorkerId(0)).then(|| nothing.as_fd()),
             inherited: &plug.descriptors(),
             niceness: NICENESS,

@@ -94,7 +94,7 @@ pub struct Workers {
     workers: FxHashMap<WorkerId, Worker>,
     lines: FxHashMap<LineId, WorkerId>,
     /// To and from the thread that starts processes, so that a slow `exec` never holds up the node.
-    to_start: Sender<(WorkerId, Plug)>,
+    to_start: Sender<(WorkerId, Plug, Option<u64>)>,
     started: Receiver<(WorkerId, io::Result<Process>)>,
     room: CoreShare,
     has_ranks: bool,
@@ -133,15 +133,15 @@ impl Workers {
         }
         let bell = switchboard.as_fd().as_raw_fd();
         registry.register(&mut SourceFd(&bell), Source::Bell.into(), Interest::READABLE)?;
-        let (to_start, requests) = mpsc::channel::<(WorkerId, Plug)>();
+        let (to_start, requests) = mpsc::channel::<(WorkerId, Plug, Option<u64>)>();
         let (results, started) = mpsc::channel();
         thread::Builder::new().name("starter".into()).spawn(move || {
             if has_wake_thread {
                 // A worker that took the core of the node or its wake thread would hold up all the others.
                 lockclock_sys::process::never_preempt();
             }
-            for (worker, plug) in requests {
-                let _ = results.send((worker, program.start(worker, &plug)));
+            for (worker, plug, guard) in requests {
+                let _ = results.send((worker, program.start(worker, &plug, guard)));
                 let _ = waker.wake();
             }
         })?;
@@ -217,7 +217,8 @@ impl Workers {
             },
         );
         self.switchboard.set_manner(self.room.manner(self.workers.len()));
-        self.to_start.send((welcome.worker, plug)).map_err(io::Error::other)
+        let guard = welcome.start.first_chunk().copied().map(u64::from_le_bytes);
+        self.to_start.send((welcome.worker, plug, guard)).map_err(io::Error::other)
     }
 
     /// A worker that now runs, with its process id, or that could not be started and is forgotten.

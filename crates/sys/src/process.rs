@@ -13,6 +13,10 @@ use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 /// Set for the workers of a threads program, whose library then takes over from `main`.
 pub const THREADS_VARIABLE: &str = "LOCKCLOCK_THREADS";
+/// Gives a thread's worker the program's pointer guard, which it needs before libc starts, and so before it can be welcomed.
+pub const GUARD_VARIABLE: &str = "LOCKCLOCK_POINTER_GUARD";
+/// That is the number in so many first bytes of what the thread is to start with.
+pub const GUARD_BYTES: usize = 8;
 /// The number of the job's real machines.
 pub const MACHINES_VARIABLE: &str = "LOCKCLOCK_MACHINES";
 /// The digits of those of the job's standard input and output that are files, although a worker may have a pipe instead.

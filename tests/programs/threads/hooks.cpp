@@ -1,4 +1,4 @@
-// The handlers and the memory resource that main gives C++'s library hold for a thread too. A locale does not.
+// The handlers and the memory resource that main gives C++'s library hold for a thread too.
 #include <cstdio>
 #include <cstdlib>
 #include <exception>

@@ -206,12 +206,11 @@ fn a_stack_has_all_the_room_that_was_asked_for() {
 }
 
 #[test]
-fn what_libc_has_built_is_shared_or_stops_the_job() {
+fn what_libc_has_built_is_shared() {
     let program = Program::new("memory/libcs_blocks.c");
-    for story in ["table", "large-table", "hsearch"] {
+    for story in ["table", "large-table", "hsearch", "memstream"] {
         program.compare("", story).success();
     }
-    program.is_stopped("memstream", "the C library made for another thread");
 }
 
 #[test]

@@ -40,6 +40,8 @@ pub enum Place {
     /// Only a lock, like the next.
     Atomics,
     Loading,
+    /// Only a lock.
+    LocaleCaches,
     UnsavedStores,
     FileWriters,
     Settings,
@@ -53,6 +55,9 @@ pub enum Place {
     QuickExitHandlers,
     RecordLocks,
     CxxIndices,
+    Locales,
+    Registrations,
+    ForkHandlers,
     /// Only a lock, like the next.
     StandardOutput,
     StandardError,

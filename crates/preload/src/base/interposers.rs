@@ -32,14 +32,21 @@ macro_rules! interposers {
 }
 pub(crate) use interposers;
 
-/// Defines functions that jump to an address which is chosen at each call, given the first argument and the return address.
+/// Defines functions that jump to an address which is chosen at each call, given the first argument and the return address,
+/// and also the second argument if the line begins with `with_second`.
 /// They leave no frame, so the function there sees who has called it, and may throw or return twice.
 macro_rules! routed {
     ($($name:ident = $choice:expr;)*) => {$(
+        $crate::base::interposers::routed! { with_second $name = |first, caller, _| {
+            let choice: fn(usize, usize) -> usize = $choice;
+            choice(first, caller)
+        }; }
+    )*};
+    ($(with_second $name:ident = $choice:expr;)*) => {$(
         const _: () = {
-            extern "C" fn choose_target(first: usize, caller: usize) -> usize {
-                let choice: fn(usize, usize) -> usize = $choice;
-                choice(first, caller)
+            extern "C" fn choose_target(first: usize, caller: usize, second: usize) -> usize {
+                let choice: fn(usize, usize, usize) -> usize = $choice;
+                choice(first, caller, second)
             }
             #[unsafe(naked)]
             #[unsafe(export_name = stringify!($name))]
@@ -60,6 +67,7 @@ pub unsafe extern "C" fn route() {
         "push \\register",
         ".cfi_adjust_cfa_offset 8",
         ".endr",
+        "mov rdx, rsi",
         "mov rsi, [rsp + 56]",
         "call r11",
         "mov r11, rax",

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use std::ffi::CStr;
 use std::mem::transmute;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 const NAMES: [&CStr; 8] = [
     c"_ZSt4cout",
@@ -72,12 +74,50 @@ struct Ios {
 }
 
 struct Library {
-    /// The constructor of a `std::locale`, which copies the global one, and what that gave at first.
-    copy_locale: Method,
-    classic_locale: usize,
+    /// An executable that has the library linked in may offer only a part of it.
+    locales: Option<Locales>,
     /// The address of each stream's [`Ios`], and that of the buffer which it had at first.
     streams: [(usize, usize); COUNT],
     hooks: [Option<(Get, Set)>; HOOKS.len()],
+}
+
+/// What it takes to follow another thread's locale.
+struct Locales {
+    classic_locale: usize,
+    /// `std::locale::global` and `ios_base::imbue`.
+    set_global: unsafe extern "C" fn(*mut usize, *const usize),
+    imbue: unsafe extern "C" fn(*mut usize, *mut Ios, *const usize),
+    /// `basic_ios::_M_cache_locale`, for narrow and for wide characters.
+    note_facets: [unsafe extern "C" fn(*mut Ios, *const usize); 2],
+    /// `__gnu_cxx::__atomic_add`, which traps as the library's own changes of a count do.
+    add_atomically: unsafe extern "C" fn(*mut i32, i32),
+}
+
+impl Locales {
+    /// # Safety
+    /// `find` must give the library's symbols.
+    #[allow(clippy::missing_transmute_annotations, reason = "the fields have them")]
+    unsafe fn find(find: impl Fn(&CStr) -> Option<usize>) -> Option<Self> {
+        let narrow = find(c"_ZNSt9basic_iosIcSt11char_traitsIcEE15_M_cache_localeERKSt6locale")?;
+        let wide = find(c"_ZNSt9basic_iosIwSt11char_traitsIwEE15_M_cache_localeERKSt6locale")?;
+        // SAFETY: these are their types.
+        unsafe {
+            let classic =
+                transmute::<usize, unsafe extern "C" fn() -> *const usize>(find(c"_ZNSt6locale7classicEv")?);
+            keep_facets(*classic());
+            Some(Self {
+                classic_locale: *classic(),
+                set_global: transmute(find(c"_ZNSt6locale6globalERKS_")?),
+                imbue: transmute(find(c"_ZNSt8ios_base5imbueERKSt6locale")?),
+                note_facets: [transmute(narrow), transmute(wide)],
+                add_atomically: transmute(find(c"_ZN9__gnu_cxx12__atomic_addEPVii")?),
+            })
+        }
+    }
+}
+
+fn locales() -> Option<&'static Locales> {
+    LIBRARY.get()?.locales.as_ref()
 }
 
 static LIBRARY: OnceLock<Library> = OnceLock::new();
@@ -100,6 +140,8 @@ pub struct Format {
     fill: u32,
     /// The character that `unget` would put back, if it reads through stdio.
     last_read: Option<u32>,
+    /// Its locale, if others [can use that](is_lasting).
+    locale: Option<usize>,
     /// `None` for one that has read ahead for this process alone, or that no other has.
     buffer: Option<usize>,
 }
@@ -132,9 +174,8 @@ pub fn start() -> bool {
                 let [get, set] = names.map(find);
                 transmute::<*mut c_void, Option<Get>>(get).zip(transmute::<*mut c_void, Option<Set>>(set))
             });
-            let copy_locale = method(c"_ZNSt6localeC1Ev").expect("every version has it");
-            let classic_locale = global_locale(copy_locale);
-            LIBRARY.get_or_init(|| Library { copy_locale, classic_locale, streams, hooks });
+            let locales = Locales::find(|name| Some(find(name).expose_provenance()).filter(|&it| it != 0));
+            LIBRARY.get_or_init(|| Library { locales, streams, hooks });
         }
     }
     is_there()
@@ -145,27 +186,89 @@ pub fn is_there() -> bool {
     LIBRARY.get().is_some()
 }
 
-fn global_locale(copy_locale: Method) -> usize {
-    let mut locale = 0;
-    // SAFETY: a `std::locale` is one pointer. The copy is never destroyed.
-    unsafe { copy_locale((&raw mut locale).cast()) };
-    locale
+/// The beginning of what a `std::locale` points to.
+#[repr(C)]
+struct Locale {
+    users: i32,
+    facets: *const *mut Facet,
+    count: usize,
+    caches: *const *mut Facet,
 }
 
-/// Warns, once, if the program has given C++'s library a locale. Other threads cannot follow, since it has parts
-/// that belong to one process.
-pub fn warn_of_locale() {
-    static HAS_WARNED: Flag = Flag::new();
-    let (Some(library), false) = (LIBRARY.get(), HAS_WARNED.get()) else { return };
+#[repr(C)]
+struct Facet {
+    _methods: usize,
+    users: i32,
+}
+
+/// Added to a count of users, so that it never comes to 0 whatever the other processes count.
+const FOR_GOOD: i32 = 1 << 26;
+/// What `std::locale::global` was last given here, or 0 for the classic locale.
+static GLOBAL_LOCALE: AtomicUsize = AtomicUsize::new(0);
+
+/// The classic facets are each process's own. A locale that one thread has made of them may be destroyed by another, whose
+/// counts would then run out.
+///
+/// # Safety
+/// It must be the classic locale.
+unsafe fn keep_facets(classic: usize) {
+    // SAFETY: the caller's promise. Both lists have that length, and only this thread uses them.
+    unsafe {
+        let &Locale { facets, count, caches, .. } = &*(classic as *const Locale);
+        let all = [facets, caches].into_iter().flat_map(|list| std::slice::from_raw_parts(list, count));
+        all.filter_map(|facet| facet.as_mut()).for_each(|facet| facet.users += FOR_GOOD);
+    }
+}
+
+/// Whether other threads can put a locale in force. They do so within the runtime, where its count is not changed atomically.
+fn is_lasting(locale: usize) -> bool {
+    // SAFETY: a stream or the library is using it.
+    let users = || unsafe { (*(locale as *const Locale)).users };
+    locales().is_some_and(|it| it.classic_locale == locale)
+        || layout::is_heap(locale) && users() > FOR_GOOD / 2
+}
+
+/// Makes the global locale and those of the standard streams last as long as the job. To be called outside the runtime.
+pub fn keep_locales() {
+    let Some(library) = LIBRARY.get() else { return };
     // SAFETY: the streams are set up.
     let imbued = library.streams.map(|(ios, _)| unsafe { (*(ios as *const Ios)).locale });
-    if imbued.into_iter().chain([global_locale(library.copy_locale)]).any(|it| it != library.classic_locale) {
-        HAS_WARNED.set(true);
-        runtime::warn(format_args!(
-            "std::locale::global, and imbue on a standard stream, hold only for the thread that calls them, so others \
-             may format and parse differently; call them in each thread"
-        ));
+    imbued.into_iter().chain([global_locale()]).for_each(keep_locale);
+}
+
+/// The same for one that is about to be put in force.
+pub fn keep_locale(locale: usize) {
+    if let Some(library) = locales().filter(|_| layout::is_heap(locale) && !is_lasting(locale)) {
+        // SAFETY: it is in use, and begins with its count.
+        unsafe { (library.add_atomically)(locale as _, FOR_GOOD) };
     }
+}
+
+pub fn is_standard_stream(ios: usize) -> bool {
+    LIBRARY.get().is_some_and(|library| library.streams.iter().any(|&(standard, _)| standard == ios))
+}
+
+pub fn global_locale() -> usize {
+    GLOBAL_LOCALE.load(Relaxed)
+}
+
+pub fn note_global_locale(locale: usize) {
+    GLOBAL_LOCALE.store(if layout::is_heap(locale) { locale } else { 0 }, Relaxed);
+}
+
+/// Leaves C's locale as it is, since that is a setting of its own.
+///
+/// # Safety
+/// Another thread must have [kept](keep_locales) it, and given it as its [`global_locale`].
+pub unsafe fn set_global_locale(locale: usize) {
+    let Some(library) = locales() else { return };
+    // SAFETY: the caller's promise. A `std::locale` is one pointer, and the former one need not be destroyed.
+    unsafe {
+        let name = CStr::from_ptr(libc::setlocale(libc::LC_ALL, std::ptr::null())).to_owned();
+        (library.set_global)(&mut 0, if locale == 0 { &library.classic_locale } else { &locale });
+        libc::setlocale(libc::LC_ALL, name.as_ptr());
+    }
+    note_global_locale(locale);
 }
 
 fn is_programs(buffer: usize) -> bool {
@@ -257,7 +360,7 @@ impl Format {
     pub fn of(index: usize) -> Option<Self> {
         let streams = LIBRARY.get()?.streams;
         // SAFETY: the stream is set up.
-        let &Ios { precision, width, flags, exceptions, state, fill, buffer, .. } =
+        let &Ios { precision, width, flags, exceptions, state, locale, fill, buffer, .. } =
             unsafe { &*(streams[index].0 as *const Ios) };
         let is_first = streams.iter().any(|&(_, first)| first == buffer);
         let is_own_output = OWN_BUFFERS.get().is_some_and(|all| all[..CIN].contains(&buffer));
@@ -274,7 +377,8 @@ impl Format {
         let (bytes, mut character) = (character_bytes(index), [0; 4]);
         character[..bytes].copy_from_slice(&fill[..bytes]);
         let fill = if fill[bytes] == 0 { b' '.into() } else { u32::from_le_bytes(character) };
-        Some(Self { precision, width, flags, exceptions, state, fill, last_read, buffer })
+        let locale = is_lasting(locale).then_some(locale);
+        Some(Self { precision, width, flags, exceptions, state, fill, last_read, locale, buffer })
     }
 
     pub fn apply_to(&self, index: usize) {
@@ -284,6 +388,13 @@ impl Format {
         (ios.precision, ios.width, ios.flags) = (self.precision, self.width, self.flags);
         (ios.exceptions, ios.state) = (self.exceptions, self.state);
         let bytes = character_bytes(index);
+        if let Some((library, locale)) = locales().zip(self.locale.filter(|&locale| locale != ios.locale)) {
+            // SAFETY: it lasts. The stream's buffer has been given it already, if that is the program's.
+            unsafe {
+                (library.imbue)(&mut 0, ios, &locale);
+                library.note_facets[usize::from(bytes > 1)](ios, &locale);
+            }
+        }
         ios.fill[..bytes].copy_from_slice(&self.fill.to_le_bytes()[..bytes]);
         ios.fill[bytes] = true.into();
         // Once the streams have buffers of their own, the first ones have been destroyed.

@@ -3,7 +3,7 @@
 use super::image::{self, Constructor, Identity, Object};
 use libc::{c_char, c_int, c_void};
 use lockclock_sys::channel::LINE_VARIABLE;
-use lockclock_sys::process::{MACHINES_VARIABLE, THREADS_VARIABLE};
+use lockclock_sys::process::{GUARD_VARIABLE, MACHINES_VARIABLE, THREADS_VARIABLE};
 use std::env;
 use std::ffi::{CStr, OsStr};
 use std::os::unix::ffi::OsStrExt;
@@ -97,6 +97,7 @@ pub fn hide_from_children() {
             None => env::remove_var(PRELOAD_VARIABLE),
         }
         env::remove_var(THREADS_VARIABLE);
+        env::remove_var(GUARD_VARIABLE);
         env::remove_var(LINE_VARIABLE);
         env::remove_var(lockclock_sys::warden::VARIABLE);
         env::remove_var(lockclock_sys::warden::COMMAND_VARIABLE);

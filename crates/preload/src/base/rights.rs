@@ -1,16 +1,19 @@
 //! What the program has changed of its user, its groups and its limits. Those are [settings](crate::services::settings) of
 //! the whole program. What it has left alone may differ between machines, and stays as it is on each.
 
-use super::context::{Flag, MAIN, ProcessWide, is_alone, me};
+use super::context::{Flag, IS_PROGRAMS, MAIN, ProcessWide, is_alone, is_child, me};
+use super::interposers::interposers;
 use super::stop;
 use super::system_call::{Emulated, SystemCall};
-use libc::{c_int, gid_t, uid_t};
+use libc::{c_char, c_int, gid_t, uid_t};
+use lockclock::runtime;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
 
 /// More groups do not fit in a setting.
 const MAX_GROUPS: usize = 1024;
+const KERNELS_MAX_GROUPS: usize = 1 << 16;
 /// A thread's descriptors have high numbers however few they are, so it follows a limit on those no lower than this.
 const LEAST_DESCRIPTORS: u64 = 1024;
 
@@ -151,4 +154,31 @@ impl Rights {
         }
         CHANGED.with(|changed| *changed = self.clone());
     }
+}
+
+/// libc has every thread of the process make such a change, and leaves their orders on the caller's stack. The others are the
+/// runtime's, and cannot use shared memory.
+fn in_all_threads(change: impl FnOnce() -> c_int) -> c_int {
+    runtime::holding_handlers(|| runtime::on_private_stack(change))
+}
+
+fn has_shared_stack() -> bool {
+    IS_PROGRAMS.get() && !is_child()
+}
+
+interposers! {
+    fn [setuid, setgid, seteuid, setegid](id: u32) -> c_int as real where has_shared_stack() => in_all_threads(move || real(id));
+    fn [setreuid, setregid](first: u32, second: u32) -> c_int as real where has_shared_stack()
+        => in_all_threads(move || real(first, second));
+    fn [setresuid, setresgid](first: u32, second: u32, third: u32) -> c_int as real where has_shared_stack()
+        => in_all_threads(move || real(first, second, third));
+    fn [initgroups](user: *const c_char, group: gid_t) -> c_int as real where has_shared_stack()
+        => in_all_threads(move || real(user, group));
+    /// The kernel refuses a longer list without reading it.
+    fn [setgroups](count: usize, groups: *const gid_t) -> c_int as real where has_shared_stack() => {
+        let is_read = (1..=KERNELS_MAX_GROUPS).contains(&count) && !groups.is_null();
+        let copy = is_read.then(|| std::slice::from_raw_parts(groups, count).to_vec());
+        let groups = copy.as_ref().map_or(groups, Vec::as_ptr);
+        in_all_threads(move || real(count, groups))
+    };
 }

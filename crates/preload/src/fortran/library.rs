@@ -5,7 +5,7 @@ use crate::base::image::{self, Object};
 use crate::base::interposers::interposers;
 use crate::base::program;
 use crate::heap::malloc;
-use libc::{c_char, c_int, c_void, locale_t};
+use libc::{c_char, c_int, c_void};
 use lockclock::interpose::Next;
 use lockclock::{next, runtime};
 use serde::{Deserialize, Serialize};
@@ -150,7 +150,4 @@ interposers! {
         let value = |entry: &'static CStr| entry.to_bytes().strip_prefix(name)?.strip_prefix(b"=");
         program::first_environment().find_map(value).map_or(std::ptr::null(), |value| value.as_ptr().cast())
     };
-    /// The library would have libc read the environment, to choose the language of a message.
-    fn [newlocale](parts: c_int, name: *const c_char, base: locale_t) -> locale_t as real where is_deputy()
-        => real(parts, c"C".as_ptr(), base);
 }

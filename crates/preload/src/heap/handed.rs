@@ -42,6 +42,7 @@ interposers! {
     fn [_obstack_begin](pool: Pointer, size: c_int, alignment: c_int, allocate: Pointer, free: Pointer) -> c_int as real
         => handing(|| real(pool, size, alignment, allocate, free));
     fn [_obstack_newchunk](pool: Pointer, length: c_int) as real => handing(|| real(pool, length));
+    fn [backtrace_symbols](frames: Pointer, count: c_int) -> Pointer as real => handing(|| real(frames, count));
     fn [tsearch](key: Pointer, root: Pointer, order: Pointer) -> Pointer as real => handing(|| real(key, root, order));
     fn [hcreate_r](entries: usize, table: Pointer) -> c_int as real => handing(|| real(entries, table));
     /// libc's own table is among its private globals.

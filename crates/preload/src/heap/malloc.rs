@@ -6,9 +6,10 @@ use crate::base::image;
 use crate::base::interposers::with_caller;
 use crate::base::layout::{self, Arena};
 use libc::{c_int, c_void};
-use lockclock::interpose::fail;
-use lockclock::next;
+use lockclock::interpose::{Next, fail, in_libc};
+use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;
+use std::ffi::CStr;
 use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
@@ -51,7 +52,7 @@ pub fn unshared<R>(work: impl FnOnce() -> R) -> R {
 pub fn start() {
     libcs::start();
     CALLERS.get_or_init(|| Callers {
-        libc: image::code_around(next!(fn malloc(usize) -> Block) as usize),
+        libc: image::code_around(next!(fn gnu_get_libc_version() -> Block) as usize),
         loader: image::loaders_code(),
     });
 }
@@ -208,6 +209,39 @@ unsafe extern "C" fn malloc_usable_size(block: Block) -> usize {
         Heap::Shared => super::block_around(block.addr()).map_or(0, |block| block.len()),
         Heap::Libcs => libcs::size_of(block.addr()),
         // SAFETY: the caller's block is null or good.
-        Heap::Native => unsafe { next!(fn malloc_usable_size(Block) -> usize)(block) },
+        Heap::Native => unsafe { natives_usable_size()(block) },
+    }
+}
+
+/// That of the allocator which serves `__libc_malloc`. Another may come between this library and that.
+fn natives_usable_size() -> unsafe extern "C" fn(Block) -> usize {
+    static FUNCTION: Next = Next::new("malloc_usable_size\0");
+    let find = |name: &CStr| {
+        let allocator = image::around((__libc_malloc as *const ()).addr());
+        allocator.and_then(|it| it.symbol(name)).map(|address| address as Block)
+    };
+    let address =
+        FUNCTION.found_by(|name| runtime::privately(|| find(name)).unwrap_or_else(|| in_libc(name)));
+    // SAFETY: that is its type.
+    unsafe { std::mem::transmute::<Block, unsafe extern "C" fn(Block) -> usize>(address) }
+}
+
+/// Moves a block that libc has allocated for the program to the shared heap. It stays where it is if there is no room.
+///
+/// # Safety
+/// It must be null or a block, to which the caller has the only pointer.
+pub unsafe fn share<T>(place: *mut *mut T) {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let block: Block = place.read().cast();
+        if block.is_null() || Heap::of(block) != Heap::Libcs {
+            return;
+        }
+        let size = malloc_usable_size(block);
+        if let Some(moved) = super::allocate(size, ALIGNMENT, false) {
+            block.copy_to_nonoverlapping(moved as _, size);
+            place.write(moved as _);
+            free(block);
+        }
     }
 }

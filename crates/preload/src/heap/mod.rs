@@ -8,6 +8,7 @@ mod large;
 pub mod libcs;
 pub mod malloc;
 pub mod pages;
+pub mod results;
 pub mod scratch;
 
 use crate::base::context::Solo;

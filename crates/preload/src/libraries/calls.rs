@@ -4,7 +4,7 @@
 
 use super::catalogue::{self, Load, Request};
 use super::loader::{self, Arrival, DLOPEN, original};
-use super::{HANDLES, handle_of, is_programs, load_all, load_each, take_in};
+use super::{HANDLES, bypasses, handle_of, is_programs, load_all, load_each, take_in};
 use crate::base::commons::Place;
 use crate::base::context::{in_program, me};
 use crate::base::image::Definition;
@@ -29,10 +29,13 @@ static CALLER: AtomicUsize = AtomicUsize::new(0);
 
 routed! {
     dlopen = |_, caller| choose_opener(caller);
-    dlsym = |handle, _| choose_search(handle, symbol as _, &DLSYM);
-    dlvsym = |handle, _| choose_search(handle, versioned_symbol as _, &DLVSYM);
     dlinfo = |handle, _| choose_by_handle(handle, information as _, &DLINFO);
     dlclose = |handle, _| choose_by_handle(handle, close as _, &DLCLOSE);
+}
+
+routed! {
+    with_second dlsym = |handle, caller, name| choose_search(handle, name, caller, symbol as _, &DLSYM);
+    with_second dlvsym = |handle, caller, name| choose_search(handle, name, caller, versioned_symbol as _, &DLVSYM);
 }
 
 fn choose_opener(caller: usize) -> usize {
@@ -47,11 +50,24 @@ fn choose_by_handle(handle: usize, ours: *const (), libcs: &Next) -> usize {
     if layout::HANDLES.contains(&handle) { ours.addr() } else { original(libcs) }
 }
 
-fn choose_search(handle: usize, ours: *const (), libcs: &Next) -> usize {
+fn choose_search(handle: usize, name: usize, caller: usize, ours: *const (), libcs: &Next) -> usize {
     if in_program() {
         load_each(Load::is_global);
+        let is_next = handle == libc::RTLD_NEXT.addr();
+        if (is_next || handle == libc::RTLD_DEFAULT.addr()) && name != 0 && is_programs(caller) {
+            // SAFETY: the caller's name is good.
+            let name = unsafe { CStr::from_ptr(name as _) };
+            if bypasses::would_pass_us_by(name, is_next, std::ptr::eq(libcs, &DLVSYM), caller) {
+                return (interposer as *const ()).addr();
+            }
+        }
     }
     choose_by_handle(handle, ours, libcs)
+}
+
+unsafe extern "C" fn interposer(_: usize, name: *const c_char) -> usize {
+    // SAFETY: the caller's name is good.
+    bypasses::interposer(unsafe { CStr::from_ptr(name) }).unwrap_or(0)
 }
 
 /// One thread loads at a time, constructors included, and the next is shown all that it wrote.
@@ -147,11 +163,8 @@ unsafe extern "C" fn versioned_symbol(handle: usize, name: *const c_char, versio
 
 /// A program that asks libc by name for `malloc`, as Python's `ctypes` does, must get the one that shares.
 unsafe fn or_interposer(found: usize, name: *const c_char) -> usize {
-    let ours = || {
-        let this = image::objects().into_iter().find(image::Object::is_this_library)?;
-        // SAFETY: the caller's promise.
-        this.symbol(unsafe { CStr::from_ptr(name) })
-    };
+    // SAFETY: the caller's promise.
+    let ours = || bypasses::interposer(unsafe { CStr::from_ptr(name) });
     if found == 0 || is_programs(found) { found } else { ours().unwrap_or(found) }
 }
 

@@ -8,6 +8,7 @@
 //! and its [`loader`] is given those contents and that address. So a worker loads only what it uses, which for the
 //! threads of a Python program is one kernel among a hundred modules.
 
+mod bypasses;
 mod calls;
 mod catalogue;
 pub mod loader;
@@ -100,6 +101,7 @@ pub fn refuse_private_routine(routine: usize) {
 /// # Safety
 /// Nothing in this process may have used them yet.
 unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> bool, is_first: bool) {
+    bypasses::bind_aliases(object);
     for globals in object.globals(is_shared_variable) {
         let start = globals.pages.start;
         let kept = start..if is_first { globals.initialised_end.max(start) } else { start };

@@ -4,13 +4,13 @@
 //! once there is shared memory for them to use. A rank that restarts runs them once its warden sees what they do, and
 //! not again when it is brought back.
 
-use super::{is_private, share_globals};
+use super::{bypasses, is_private, share_globals};
 use crate::base::context::{MAIN, me};
 use crate::base::image::{self, Constructor, Object, Withheld};
 use crate::base::program::{Strings, environ, program, strings};
-use crate::base::stop;
+use crate::base::{guards, stop};
 use libc::c_int;
-use lockclock_sys::process::THREADS_VARIABLE;
+use lockclock_sys::process::{GUARD_VARIABLE, THREADS_VARIABLE};
 use lockclock_sys::warden;
 use std::ffi::CStr;
 use std::sync::OnceLock;
@@ -37,6 +37,11 @@ unsafe extern "C" fn withhold(_: c_int, _: Strings, environment: Strings) {
     }
     let libraries = shareable(value("LD_PRELOAD").unwrap_or_default());
     if !is_late {
+        // SAFETY: nothing of libc's has run.
+        value(GUARD_VARIABLE).inspect(|text| unsafe { guards::adopt_pointer_guard(text) });
+        if value(THREADS_VARIABLE).is_some() {
+            bypasses::set_allocator_aside();
+        }
         // SAFETY: the seal has been lifted.
         let withhold = |it: Object| (it.unsealed(|| unsafe { it.withhold_constructors() }), it);
         SHARED.get_or_init(|| libraries.into_iter().map(withhold).collect());

@@ -5,6 +5,7 @@
 //! one barrier, or under its one lock. Whatever can be worked out by each thread alone is, so a region with
 //! static loops takes no lock, and adds one small write to the program's own.
 
+mod affinity;
 mod allocators;
 mod dealer;
 mod decks;

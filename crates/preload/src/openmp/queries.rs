@@ -13,7 +13,7 @@ use libc::c_int;
 /// Defines functions of the task alone, under their names in C and in Fortran.
 macro_rules! getters {
     ($($c:ident, $fortran:ident: |$task:pat_param| $value:expr;)*) => {$(
-        extern "C" fn $c() -> c_int {
+        pub(super) extern "C" fn $c() -> c_int {
             with_task(|$task: &mut Task| $value as c_int)
         }
         exports! { $c: $c, $fortran; }
@@ -23,7 +23,7 @@ macro_rules! getters {
 /// The same for functions of the task and one integer.
 macro_rules! with_integer {
     ($($c:ident, $fortran:ident, $wide:ident: |$task:ident, $integer:ident| $(-> $result:ty)? $body:block)*) => {$(
-        extern "C" fn $c($integer: c_int) $(-> $result)? {
+        pub(super) extern "C" fn $c($integer: c_int) $(-> $result)? {
             with_task(|$task| $body)
         }
         extern "C" fn $fortran(integer: &c_int) $(-> $result)? {

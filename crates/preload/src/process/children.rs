@@ -4,6 +4,7 @@
 //! One made by `posix_spawn` runs in its parent's memory and cannot fault, so it is given private copies.
 
 use super::child::{self, Birth, Change};
+use super::fork_handlers;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
@@ -131,7 +132,7 @@ type Actions = *const posix_spawn_file_actions_t;
 type Attributes = *const posix_spawnattr_t;
 
 interposers! {
-    fn [fork]() -> pid_t where in_program() => fork_for_program(None);
+    fn [fork]() -> pid_t where in_program() => fork_handlers::around(|| fork_for_program(None));
     fn [system](command: *const c_char) -> c_int as real => {
         let command = command.as_ref().map(|text| CStr::from_ptr(text).to_owned());
         running_shell(move || real(command.as_deref().map_or(null(), CStr::as_ptr)))

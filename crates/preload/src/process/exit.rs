@@ -8,7 +8,7 @@ use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Flag, in_program};
 use crate::base::interposers::interposers;
 use crate::base::layout::{self, Arena};
-use crate::base::{arenas, iostreams, stack, stop, trampolines};
+use crate::base::{arenas, iostreams, locales, stack, stop, trampolines};
 use crate::services::streams;
 use crate::{fortran, libraries};
 use libc::{c_int, c_void};
@@ -77,6 +77,7 @@ fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
             && (stack::grow_to(address)
                 || trampolines::follow(address, context)
                 || streams::build_at(address)
+                || locales::build_at(address)
                 || crate::openmp::borrow_leaders(address));
     if !is_served {
         explain_fault(address);

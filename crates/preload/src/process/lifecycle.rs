@@ -5,7 +5,7 @@ use crate::base::context::{IS_PROGRAMS, MAIN, in_program, is_rank, me};
 use crate::base::interposers::interposers;
 use crate::base::program::Routine;
 use crate::base::signal_set::Signals;
-use crate::base::{arenas, signals, stack, stop};
+use crate::base::{arenas, guards, signals, stack, stop};
 use crate::locks::stalled;
 use crate::remote::descriptors;
 use crate::services::{mappings, streams};
@@ -88,6 +88,8 @@ unsafe extern "C" fn enter(launch: *mut c_void) -> *mut c_void {
 }
 
 extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
+    // SAFETY: the only such function is libc's `start_thread`, which ends with a system call.
+    unsafe { guards::set_canary(launch.canary) };
     signals::start();
     deputy::start();
     streams::start();

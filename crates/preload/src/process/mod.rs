@@ -7,6 +7,7 @@ pub mod children;
 pub mod deputy;
 pub mod ending;
 pub mod exit;
+mod fork_handlers;
 pub mod handler;
 pub mod lifecycle;
 pub mod masks;

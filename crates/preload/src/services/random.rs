@@ -1,26 +1,32 @@
 //! `rand`, `drand48` and their kin: one sequence for the whole program, not the same one in every worker.
 //!
-//! Each number is handed out once. A lock for each would make a simulation thousands of times slower, so a thread that
-//! has drawn many takes them in batches. It gives back what it has left before it synchronises. So draws that the program
-//! has put in order get the numbers that they would get on one machine.
+//! A round trip for each number would make a simulation thousands of times slower. So a thread that draws many *borrows* the
+//! generator, and steps a copy in its own process until it synchronises or another thread recalls it.
+//!
+//! Why it is safe. The record names the one borrower, and whoever takes its lock first has that borrower's deputy end the
+//! loan and send the state. So there is one state at any time, and no number is passed over or drawn twice. A borrower that dies
+//! takes with it only draws since it last synchronised, of which nothing was saved.
 
-use crate::base::commons::{List, Place, Record};
-use crate::base::context::{Solo, in_program, is_alone};
+use crate::base::commons::{Place, Record};
+use crate::base::context::{ProcessWide, Solo, in_program, is_alone, me};
 use crate::base::interposers::interposers;
+use crate::remote::{self, Carried};
 use libc::{c_char, c_double, c_int, c_long, c_uint, c_ushort};
-use smart_default::SmartDefault;
-use std::collections::VecDeque;
+use lockclock_protocol::WorkerId;
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
-/// So many of a thread's draws take one number each.
-const SINGLE_DRAWS: usize = 128;
-const MAX_BATCH: usize = 1 << 16;
-/// Room for the rest of every thread's batch.
-const MAX_SPARE: usize = MAX_BATCH << 14;
+/// A thread borrows a generator once it has drawn so many numbers since it last synchronised.
+const SINGLE_DRAWS: usize = 2;
 /// POSIX's linear congruential generator.
 const MULTIPLIER: u64 = 0x5_DEEC_E66D;
 const INCREMENT: u64 = 0xB;
 const STATE_BITS: u32 = 48;
 const SEED_SUFFIX: u64 = 0x330E;
+/// That of `random`, if it has room for only one word.
+const SMALLEST_MULTIPLIER: u32 = 1_103_515_245;
+const SMALLEST_INCREMENT: u32 = 12_345;
 /// Park and Miller's generator.
 const FORTRANS_MULTIPLIER: u64 = 16807;
 pub const FORTRANS_MODULUS: u64 = (1 << 31) - 1;
@@ -28,14 +34,21 @@ pub const FORTRANS_MODULUS: u64 = (1 << 31) - 1;
 /// glibc's `struct random_data`, and the state that it starts with.
 #[repr(C)]
 struct Additive {
-    data: [usize; 6],
+    front: *mut u32,
+    rear: *mut u32,
+    words: *mut u32,
+    _kind: c_int,
+    /// How many words there are, or 0 for the kind that has one.
+    degree: c_int,
+    _separation: c_int,
+    _end: usize,
     first_state: [c_char; 128],
     /// The room that is in use.
     room: *mut c_char,
 }
 
 /// The generator of `drand48`, with the multiplier and the increment that `lcong48` may have given it.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[repr(C)]
 struct Congruential {
     state: u64,
@@ -59,7 +72,7 @@ unsafe extern "C" {
 
 impl Additive {
     fn ready(&mut self) -> *mut Self {
-        if self.data[0] == 0 {
+        if self.room.is_null() {
             // SAFETY: the state lasts as long as the job.
             unsafe { initstate_r(1, self.first_state.as_mut_ptr(), self.first_state.len(), self) };
             self.room = self.first_state.as_mut_ptr();
@@ -73,100 +86,201 @@ impl Additive {
     }
 }
 
-/// A generator of the job, and the numbers that this worker has taken from it.
-pub struct Sequence<T> {
-    generator: Record<Generator<T>>,
-    step: fn(&mut T) -> u64,
-    taken: Solo<Taken>,
+/// The state of a generator, as it lies in the job's record.
+pub trait Generator: 'static {
+    /// The same state, apart from shared memory.
+    type Copy: Carried + Clone;
+
+    fn step(&mut self) -> u64;
+    fn step_copy(copy: &mut Self::Copy) -> u64;
+    fn copy(&mut self) -> Self::Copy;
+    fn restore(&mut self, copy: Self::Copy);
+}
+
+/// The words of an [`Additive`], and the two places among them that its next step adds.
+#[derive(Clone, Serialize, Deserialize)]
+struct Table {
+    words: Vec<u32>,
+    front: usize,
+    rear: usize,
+}
+
+impl Generator for Additive {
+    type Copy = Table;
+
+    fn step(&mut self) -> u64 {
+        let mut result = 0;
+        // SAFETY: both pointers are good.
+        unsafe { random_r(self.ready(), &mut result) };
+        result as u64
+    }
+
+    fn step_copy(Table { words, front, rear }: &mut Table) -> u64 {
+        if let [word] = &mut words[..] {
+            *word = word.wrapping_mul(SMALLEST_MULTIPLIER).wrapping_add(SMALLEST_INCREMENT) & i32::MAX as u32;
+            return (*word).into();
+        }
+        let sum = words[*front].wrapping_add(words[*rear]);
+        words[*front] = sum;
+        (*front, *rear) = ((*front + 1) % words.len(), (*rear + 1) % words.len());
+        (sum >> 1).into()
+    }
+
+    fn copy(&mut self) -> Table {
+        self.ready();
+        let index = |place: *mut u32| place.addr().wrapping_sub(self.words.addr()) / size_of::<u32>();
+        // SAFETY: the room has that many words.
+        let words = unsafe { std::slice::from_raw_parts(self.words, self.degree.max(1) as usize) };
+        Table { words: words.to_vec(), front: index(self.front), rear: index(self.rear) }
+    }
+
+    fn restore(&mut self, Table { words, front, rear }: Table) {
+        // SAFETY: the copy was made of this room, which nothing has changed during the loan.
+        unsafe { self.words.copy_from_nonoverlapping(words.as_ptr(), words.len()) };
+        (self.front, self.rear) = (self.words.wrapping_add(front), self.words.wrapping_add(rear));
+    }
+}
+
+/// A generator whose state is plain numbers.
+pub trait Plain: Carried + Clone + 'static {
+    fn next(&mut self) -> u64;
+}
+
+impl<T: Plain> Generator for T {
+    type Copy = T;
+
+    fn step(&mut self) -> u64 {
+        self.next()
+    }
+
+    fn step_copy(copy: &mut T) -> u64 {
+        copy.next()
+    }
+
+    fn copy(&mut self) -> T {
+        self.clone()
+    }
+
+    fn restore(&mut self, copy: T) {
+        *self = copy;
+    }
+}
+
+impl Plain for Congruential {
+    fn next(&mut self) -> u64 {
+        let [multiplier, increment] = if self.has_own_step { self.step } else { [MULTIPLIER, INCREMENT] };
+        self.state = self.state.wrapping_mul(multiplier).wrapping_add(increment) % (1 << STATE_BITS);
+        self.state
+    }
+}
+
+/// GNU Fortran's `RAND`. It holds one less than its state.
+impl Plain for u64 {
+    fn next(&mut self) -> u64 {
+        let state = self.wrapping_add(1).wrapping_mul(FORTRANS_MULTIPLIER) % FORTRANS_MODULUS;
+        *self = state.wrapping_sub(1);
+        state
+    }
+}
+
+/// A generator of the job, and this worker's loan of it.
+pub struct Sequence<T: Generator> {
+    record: Record<Lendable<T>>,
+    loan: ProcessWide<Option<Loan<T::Copy>>>,
+    /// How many numbers this thread has drawn under the record's lock since it last synchronised.
+    draws: AtomicUsize,
 }
 
 #[repr(C)]
-pub struct Generator<T> {
+struct Lendable<T> {
     state: T,
-    /// Numbers that have been given back. The last is the next.
-    spare: List<u64, MAX_SPARE>,
+    /// One more than the number of the worker that has borrowed it, or 0.
+    borrower: u32,
 }
 
-#[derive(SmartDefault)]
-struct Taken {
-    numbers: VecDeque<u64>,
-    draws: usize,
-    /// The size of the next batch. It doubles until the thread synchronises.
-    #[default(1)]
-    batch: usize,
+/// It stays once it is over, since the thread that has recalled it may die before it has saved the state.
+struct Loan<C> {
+    state: C,
+    is_over: bool,
 }
 
-impl<T> Sequence<T> {
-    pub const fn new(generator: Record<Generator<T>>, step: fn(&mut T) -> u64) -> Self {
-        Self { generator, step, taken: Solo::new() }
+impl<T: Generator> Sequence<T> {
+    /// # Safety
+    /// Zeroes must be a `T`, and no other record may have this place.
+    const unsafe fn at(place: Place) -> Self {
+        // SAFETY: the caller's promise.
+        let record = unsafe { Record::at(place) };
+        Self { record, loan: ProcessWide::new(None), draws: AtomicUsize::new(0) }
     }
 
-    pub fn draw(&self) -> u64 {
-        let next =
-            |Generator { state, spare }: &mut Generator<T>| spare.pop().unwrap_or_else(|| (self.step)(state));
+    pub fn draw(&'static self) -> u64 {
         if is_alone() {
-            return self.generator.with(next);
+            return self.record.with(|it| it.state.step());
         }
-        self.taken.with(|taken| {
-            taken.draws += 1;
-            if taken.numbers.is_empty() {
-                self.generator
-                    .with(|generator| taken.numbers.extend((0..taken.batch).map(|_| next(generator))));
-                if taken.draws > SINGLE_DRAWS {
-                    taken.batch = MAX_BATCH.min(2 * taken.batch);
+        self.with_loan(T::step_copy).unwrap_or_else(|| {
+            self.with_record(|Lendable { state, borrower }| {
+                let number = state.step();
+                if self.draws.fetch_add(1, Relaxed) >= SINGLE_DRAWS {
+                    let state = state.copy();
+                    self.loan.with(move |loan| *loan = Some(Loan { state, is_over: false }));
+                    *borrower = me().0 + 1;
                 }
-            }
-            taken.numbers.pop_front().expect("a batch is never empty")
+                number
+            })
         })
     }
 
-    pub fn seed<R>(&self, change: impl FnOnce(&mut T) -> R) -> R {
-        self.taken.with(|taken| taken.numbers.clear());
-        self.generator.with(|Generator { state, spare }| {
-            spare.clear();
-            change(state)
+    pub fn seed<R>(&'static self, change: impl FnOnce(&mut T) -> R) -> R {
+        self.with_record(|it| change(&mut it.state))
+    }
+
+    fn with_loan<R>(&self, work: impl FnOnce(&mut T::Copy) -> R) -> Option<R> {
+        self.loan.with(move |loan| loan.as_mut().filter(|it| !it.is_over).map(|it| work(&mut it.state)))
+    }
+
+    /// Runs `work` on the record, once any loan has been recalled.
+    fn with_record<R>(&'static self, work: impl FnOnce(&mut Lendable<T>) -> R) -> R {
+        self.record.with(|record| {
+            let borrower = std::mem::take(&mut record.borrower).checked_sub(1).map(WorkerId);
+            let address = std::ptr::from_ref(self).expose_provenance();
+            if let Some(state) = borrower.and_then(|it| remote::ask(it, Self::end_loan, address)?) {
+                record.state.restore(state);
+            }
+            work(record)
         })
     }
 
-    fn give_back(&self) {
-        self.taken.with(|taken| {
-            taken.batch = 1;
-            if !taken.numbers.is_empty() {
-                let numbers = taken.numbers.drain(..).rev();
-                self.generator
-                    .with(|generator| numbers.for_each(|number| _ = generator.spare.try_push(number)));
-            }
-        });
+    /// For the borrower's deputy.
+    fn end_loan(address: usize) -> Option<T::Copy> {
+        // SAFETY: it is a static of this library, which lies at one address in every worker.
+        unsafe { &*(address as *const Self) }.loan.with(|loan| {
+            let loan = loan.as_mut()?;
+            loan.is_over = true;
+            Some(loan.state.clone())
+        })
+    }
+
+    /// Takes the record's lock even if the loan is over, or this process could end while another is still saving the state.
+    fn give_back(&'static self) {
+        if self.draws.swap(0, Relaxed) > SINGLE_DRAWS {
+            self.with_record(|_| ());
+        }
     }
 }
 
-/// Gives back the numbers that this thread has taken and not drawn.
+/// Gives back the generators that this thread has borrowed.
 pub fn give_back() {
     ADDITIVE.give_back();
     CONGRUENTIAL.give_back();
     FORTRANS.give_back();
 }
 
-/// GNU Fortran's `RAND`. Its record holds one less than its state.
 // SAFETY: zero stands for the first state, which is 1.
-pub static FORTRANS: Sequence<u64> = Sequence::new(unsafe { Record::at(Place::FortransRandom) }, |kept| {
-    let state = kept.wrapping_add(1).wrapping_mul(FORTRANS_MULTIPLIER) % FORTRANS_MODULUS;
-    *kept = state.wrapping_sub(1);
-    state
-});
-// SAFETY: both are plain numbers, and the additive one is set up on first use.
-static ADDITIVE: Sequence<Additive> = Sequence::new(unsafe { Record::at(Place::Random) }, |state| {
-    let mut result = 0;
-    // SAFETY: both pointers are good.
-    unsafe { random_r(state.ready(), &mut result) };
-    result as u64
-});
-// SAFETY: as above.
-static CONGRUENTIAL: Sequence<Congruential> = Sequence::new(unsafe { Record::at(Place::Rand48) }, |it| {
-    let [multiplier, increment] = if it.has_own_step { it.step } else { [MULTIPLIER, INCREMENT] };
-    it.state = it.state.wrapping_mul(multiplier).wrapping_add(increment) % (1 << STATE_BITS);
-    it.state
-});
+pub static FORTRANS: Sequence<u64> = unsafe { Sequence::at(Place::FortransRandom) };
+// SAFETY: it is set up on first use.
+static ADDITIVE: Sequence<Additive> = unsafe { Sequence::at(Place::Random) };
+// SAFETY: it is plain numbers.
+static CONGRUENTIAL: Sequence<Congruential> = unsafe { Sequence::at(Place::Rand48) };
 
 /// The number that has these parts, the lowest first.
 fn join(parts: &[c_ushort]) -> u64 {

@@ -11,10 +11,10 @@ use crate::base::iostreams::{self, Format};
 use crate::base::program::environ;
 use crate::base::rights::{self, Rights};
 use crate::base::signal_set::SIGNALS;
-use crate::base::stop;
 use crate::base::stores::settle;
 use crate::base::stream_fields::{stderr, stdin, stdout};
 use crate::base::system_call::SystemCall;
+use crate::base::{registrations, stop};
 use libc::{FILE, c_int, c_long};
 use lockclock::runtime;
 use rustc_hash::FxBuildHasher;
@@ -33,6 +33,10 @@ const SETTING_BYTES: usize = 2 * libc::PATH_MAX as usize;
 
 unsafe extern "C" {
     static mut timezone: c_long;
+    static mut optind: c_int;
+    static mut opterr: c_int;
+    static mut optopt: c_int;
+    static mut optarg: usize;
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -54,6 +58,12 @@ enum Setting {
     Unsynced(bool),
     Iostream(usize, Option<Format>),
     Hook(usize, usize),
+    /// What `std::locale::global` was given, or 0.
+    GlobalLocale(usize),
+    /// How much of the job's [`registrations`] is in force.
+    Registered(usize),
+    /// `optind`, `opterr`, `optopt` and `optarg`.
+    Options([c_int; 3], usize),
     Disposition(Disposition),
 }
 
@@ -111,6 +121,9 @@ impl Setting {
             Self::Locale(CString::default()),
             Self::Standard([0; 3]),
             Self::Unsynced(false),
+            Self::GlobalLocale(0),
+            Self::Registered(0),
+            Self::Options([0; 3], 0),
         ];
         blanks.extend((0..iostreams::COUNT).map(|index| Self::Iostream(index, None)));
         blanks.extend((0..iostreams::HOOKS.len()).map(|index| Self::Hook(index, 0)));
@@ -132,7 +145,9 @@ impl Setting {
                 Self::Locale(name) if name.as_c_str() == locale() => return None,
                 &Self::Folder(_, entries) if entries == ENTRIES.load(Relaxed) => return None,
                 // Until then it keeps what it has been told of those.
-                Self::Iostream(..) | Self::Hook(..) if !iostreams::is_there() => return None,
+                Self::Iostream(..) | Self::Hook(..) | Self::GlobalLocale(_) if !iostreams::is_there() => {
+                    return None;
+                }
                 Self::Environment(_) => Self::Environment(environ.addr()),
                 Self::TimeZone(..) => Self::TimeZone(timezone, ZONE.load(Relaxed)),
                 Self::Locale(_) => Self::Locale(locale().into()),
@@ -144,6 +159,9 @@ impl Setting {
                 Self::Unsynced(_) => Self::Unsynced(iostreams::are_unsynced()),
                 &Self::Iostream(index, _) => Self::Iostream(index, Format::of(index)),
                 &Self::Hook(index, _) => Self::Hook(index, iostreams::hook(index)),
+                Self::GlobalLocale(_) => Self::GlobalLocale(iostreams::global_locale()),
+                Self::Registered(_) => Self::Registered(registrations::in_force()),
+                Self::Options(..) => Self::Options([optind, opterr, optopt], optarg),
                 Self::Disposition(known) => Self::Disposition(Disposition::of(known.signal())),
             }
         };
@@ -155,6 +173,9 @@ impl Setting {
         if let Self::Folder(folder, _) = self {
             enter(folder.clone().unwrap_or_default());
             return Self::Folder(folder, ENTRIES.load(Relaxed));
+        } else if let Self::Registered(1..) = self {
+            // Two threads may have posted in another order than they registered, so the number tells little.
+            return Self::Registered(registrations::catch_up());
         } else if self.successor().is_none() {
             return self;
         }
@@ -183,8 +204,15 @@ impl Setting {
                 Self::Unsynced(true) => iostreams::follow_unsynced(),
                 Self::Iostream(index, Some(format)) => format.apply_to(*index),
                 &Self::Hook(index, value) => iostreams::set_hook(index, value),
+                &Self::GlobalLocale(locale) => iostreams::set_global_locale(locale),
+                &Self::Options([index, complains, letter], argument) => {
+                    settle(&raw mut optind, index);
+                    settle(&raw mut opterr, complains);
+                    settle(&raw mut optopt, letter);
+                    settle(&raw mut optarg, argument);
+                }
                 Self::Disposition(disposition) => disposition.adopt(),
-                Self::Folder(..) | Self::Unsynced(false) | Self::Iostream(_, None) => {}
+                Self::Folder(..) | Self::Registered(_) | Self::Unsynced(false) | Self::Iostream(_, None) => {}
             }
         }
         self.successor().unwrap_or(self)
@@ -255,8 +283,8 @@ interposers! {
 impl Settings {
     /// Those of this thread, for one that it is about to create.
     pub fn capture() -> Self {
+        iostreams::keep_locales();
         KNOWN.with(|known| {
-            iostreams::warn_of_locale();
             let all = Setting::all();
             let posts = known.get_or_insert_with(|| Self { all: all.clone(), posts: 0 }).posts;
             Self { all, posts }
@@ -273,7 +301,6 @@ impl Settings {
     }
 
     fn post_changes(&mut self) {
-        iostreams::warn_of_locale();
         let asks_kernel = IS_KERNELS_CHANGED.get();
         IS_KERNELS_CHANGED.set(false);
         let may_differ = |setting: &&mut Setting| asks_kernel || !matches!(setting, Setting::Folder(..));
@@ -310,7 +337,9 @@ pub fn note_cxx() {
         Setting::Iostream(_, None) | Setting::Hook(_, 0) => {
             *setting = setting.successor().unwrap_or(setting.clone())
         }
-        Setting::Iostream(..) | Setting::Hook(..) => *setting = setting.clone().adopt(),
+        Setting::Iostream(..) | Setting::Hook(..) | Setting::GlobalLocale(_) => {
+            *setting = setting.clone().adopt()
+        }
         _ => {}
     };
     KNOWN.with(|known| known.iter_mut().flat_map(|known| &mut known.all).for_each(adopt));

@@ -1,7 +1,9 @@
 //! Interposers for the C library's functions on streams, paths and strings.
 
 pub mod clocks;
+mod conversions;
 mod cxx_indices;
+mod cxx_locales;
 pub mod spawn_texts;
 pub mod stdio;
 mod stream_locks;

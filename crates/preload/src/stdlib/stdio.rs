@@ -7,6 +7,7 @@ use crate::base::image::Constructor;
 use crate::base::interposers::interposers;
 use crate::base::program::{Strings, strings};
 use crate::base::stream_fields::stdout;
+use crate::heap::results;
 use crate::services::{output, streams};
 use crate::trap::record_locks;
 use libc::{FILE, c_char, c_int, c_void};
@@ -102,7 +103,7 @@ interposers! {
         if streams::is_foreign(stream) {
             record_locks::before_close(libc::fileno(stream));
         }
-        output::with_owed(stream, streams::close(stream, false, || real(stream)))
+        results::closing(stream, || output::with_owed(stream, streams::close(stream, false, || real(stream))))
     };
     fn [pclose](stream: Stream) -> c_int as real => streams::close(stream, true, || real(stream));
 

@@ -6,6 +6,7 @@
 use crate::base::halting;
 use crate::base::interposers::{interposers, variadic};
 use crate::base::stream_fields::stdout;
+use crate::heap::results::scanning;
 use crate::services::output;
 use crate::services::streams::{self, is_foreign, standard_input};
 use libc::{FILE, c_char, c_int, c_void};
@@ -69,9 +70,9 @@ interposers! {
     fn [__vprintf_chk](level: c_int, format: Text, values: Values) -> c_int as real
         => printing(stdout, || real(level, format, values));
     fn [vfscanf, __isoc99_vfscanf, __isoc23_vfscanf](stream: Stream, format: Text, values: Values) -> c_int as real
-        => while_locked(stream, || real(stream, format, values));
+        => scanning(format, values.cast(), || while_locked(stream, || real(stream, format, values)));
     fn [vscanf, __isoc99_vscanf, __isoc23_vscanf](format: Text, values: Values) -> c_int as real
-        => while_locked(standard_input() as _, || real(format, values));
+        => scanning(format, values.cast(), || while_locked(standard_input() as _, || real(format, values)));
     fn [fgets, fgets_unlocked](line: Text, room: c_int, stream: Stream) -> Text as real
         => while_locked(stream, || real(line, room, stream));
     fn [__fgets_chk, __fgets_unlocked_chk](line: Text, size: usize, room: c_int, stream: Stream) -> Text as real

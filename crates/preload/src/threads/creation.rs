@@ -4,7 +4,7 @@ use crate::base::context::THREADED;
 use crate::base::image::Identity;
 use crate::base::program::{Routine, program};
 use crate::base::signal_set::Signals;
-use crate::base::{rights, single_thread, stack, stop};
+use crate::base::{guards, rights, single_thread, stack, stop};
 use crate::libraries;
 use crate::synchronisation::synchronise;
 use crate::threads::surroundings::Surroundings;
@@ -12,6 +12,7 @@ use crate::threads::{handles, join};
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock_protocol::call::{Call, Question, Refusal, Start};
 use lockclock_protocol::job::Place;
+use lockclock_sys::process::GUARD_BYTES;
 use serde::{Deserialize, Serialize};
 use std::mem::MaybeUninit;
 use std::ops::Range;
@@ -24,6 +25,9 @@ unsafe extern "C" {
 /// All that a worker needs to become a thread.
 #[derive(Serialize, Deserialize)]
 pub struct Launch {
+    /// It comes first, since the node passes it on in [a variable](lockclock_sys::process::GUARD_VARIABLE).
+    pointer_guard: [u8; GUARD_BYTES],
+    pub canary: u64,
     pub routine: usize,
     pub argument: usize,
     pub handle: pthread_t,
@@ -41,6 +45,8 @@ impl Launch {
         let (routine, argument, files) = (routine as usize, argument.addr(), program().files.clone());
         let (handle, blocked) = (handles::MAINS, Signals::blocked());
         Self {
+            pointer_guard: guards::pointer_guard(),
+            canary: guards::canary(),
             routine,
             argument,
             handle,

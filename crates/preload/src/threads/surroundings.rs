@@ -12,17 +12,10 @@ use libc::{c_int, c_long};
 use serde::{Deserialize, Serialize};
 use std::arch::asm;
 
-unsafe extern "C" {
-    static mut optind: c_int;
-    static mut optarg: usize;
-}
-
 /// The state of a process, as its threads would share it.
 #[derive(Serialize, Deserialize)]
 pub struct Surroundings {
     settings: Settings,
-    /// `optind` and `optarg`.
-    options: (c_int, usize),
     mains_process: libc::pid_t,
     /// Rounding, traps, and whether tiny numbers are flushed to zero: for the vector unit, and for the x87.
     floating_point: (u32, u16),
@@ -41,7 +34,6 @@ impl Surroundings {
             asm!("stmxcsr [{}]", "fnstcw [{}]", in(reg) &raw mut vector, in(reg) &raw mut x87, options(nostack));
             Self {
                 settings: Settings::capture(),
-                options: (optind, optarg),
                 mains_process: signals::mains_process(),
                 floating_point: (vector, x87),
                 sends_lines: output::sends_lines(),
@@ -64,7 +56,6 @@ impl Surroundings {
         self.fortran.inspect(fortran::Options::restore);
         // SAFETY: the creator had all these in force, in the same program.
         unsafe {
-            (optind, optarg) = self.options;
             let (vector, x87) = &self.floating_point;
             asm!("ldmxcsr [{}]", "fnclex", "fldcw [{}]", in(reg) vector, in(reg) x87, options(nostack));
         }

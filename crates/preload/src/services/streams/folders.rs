@@ -1,22 +1,34 @@
 //! A `DIR` works from any thread. Programs cannot look inside one, so each function on it is simply an RPC.
 
-use crate::base::context::{Solo, in_program};
+use crate::base::context::{Solo, in_program, is_child};
 use crate::base::errors::last_error;
 use crate::base::interposers::interposers;
 use crate::base::layout::{self, Arena};
 use crate::base::{arenas, stop};
-use crate::remote;
 use crate::remote::descriptors;
+use crate::{heap, remote};
 use libc::{DIR, c_int, c_long, dirent64};
 use lockclock::interpose::fail;
+use lockclock::next;
 use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
 
 /// Any of libc's functions on a folder. Most ignore the position.
 type Function = unsafe extern "C" fn(*mut DIR, c_long) -> c_long;
 
-/// The latest entry of each foreign folder that this thread reads.
-static ENTRIES: Solo<BTreeMap<usize, Box<dirent64>>> = Solo::new();
+/// As much as libc reads of a folder at a time, on most file systems.
+const KEPT_BYTES: usize = 32 << 10;
+/// Some file systems allow longer names than a `dirent` has room for, but none longer than a path.
+const LONGEST_ENTRY: usize = size_of::<dirent64>() + libc::PATH_MAX as usize;
+
+/// A block of the shared heap with the latest entries that this thread has read of a folder, so that it can hand them on.
+/// Many programs keep an entry for longer than POSIX allows, and get away with that until libc's buffer is full.
+struct Entries {
+    block: usize,
+    used: usize,
+}
+
+static ENTRIES: Solo<BTreeMap<usize, Entries>> = Solo::new();
 
 /// An entry must be copied before another deputy reads the next.
 static READING: std::sync::Mutex<()> = std::sync::Mutex::new(());
@@ -25,6 +37,30 @@ fn is_foreign(folder: *mut DIR) -> bool {
     matches!(layout::arena_use(folder.addr()), Some(Arena::Libc))
         && in_program()
         && !arenas::own().libc_area().contains(&folder.addr())
+}
+
+/// Gives a shared copy of an entry.
+fn keep(folder: *mut DIR, entry: &[u8]) -> c_long {
+    let folder = folder.addr();
+    let Entries { block, used } = ENTRIES.with(move |entries| entries.remove(&folder)).unwrap_or_else(|| {
+        let block = heap::allocate(KEPT_BYTES + LONGEST_ENTRY, align_of::<dirent64>(), false);
+        Entries {
+            block: block
+                .unwrap_or_else(|| stop(format_args!("has run out of shared memory; raise --memory"))),
+            used: 0,
+        }
+    });
+    let start = if used > KEPT_BYTES { 0 } else { used };
+    // SAFETY: the block is this thread's, and has room for the longest entry from there.
+    unsafe { entry.as_ptr().copy_to_nonoverlapping((block + start) as _, entry.len().min(LONGEST_ENTRY)) };
+    let used = start + entry.len();
+    ENTRIES.with(move |entries| entries.insert(folder, Entries { block, used }));
+    (block + start) as c_long
+}
+
+fn forget(folder: *mut DIR) {
+    let folder = folder.addr();
+    ENTRIES.with(move |entries| entries.remove(&folder)).inspect(|entries| heap::free(entries.block));
 }
 
 /// For a deputy: gives what the function returned and the entry that it has read, or `errno`.
@@ -73,16 +109,24 @@ interposers! {
         };
         descriptors::with_owners(attempt).unwrap_or_else(|| (fail(libc::EBADF), std::ptr::null_mut()).1)
     };
-    fn [readdir, readdir64](folder: *mut DIR, unused: c_long) -> c_long as real where is_foreign(folder) => {
-        let (_, bytes) = visit(real, folder, 0, true);
-        let entry = ENTRIES.with(|entries| &raw mut **entries.entry(folder.addr()).or_insert_with(|| Box::new(std::mem::zeroed())));
-        entry.cast::<u8>().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len().min(size_of::<dirent64>()));
-        if bytes.is_empty() { 0 } else { entry as c_long }
+    fn [readdir, readdir64](folder: *mut DIR, unused: c_long) -> c_long as real where in_program() && !is_child() => {
+        if is_foreign(folder) {
+            let (_, entry) = visit(real, folder, 0, true);
+            return if entry.is_empty() { 0 } else { keep(folder, &entry) };
+        }
+        let entry = real(folder, 0) as *const dirent64;
+        if entry.is_null() { 0 } else { keep(folder, std::slice::from_raw_parts(entry.cast(), (*entry).d_reclen.into())) }
+    };
+    fn [readdir_r, readdir64_r](folder: *mut DIR, room: *mut dirent64, found: *mut *mut dirent64) -> c_int where is_foreign(folder) => {
+        let (result, entry) = visit(next!(fn readdir(*mut DIR, c_long) -> c_long), folder, 0, true);
+        room.cast::<u8>().copy_from_nonoverlapping(entry.as_ptr(), entry.len().min(size_of::<dirent64>()));
+        *found = if entry.is_empty() { std::ptr::null_mut() } else { room };
+        if result == -1 { last_error() } else { 0 }
     };
     fn [rewinddir, seekdir, telldir, dirfd](folder: *mut DIR, position: c_long) -> c_long as real where is_foreign(folder)
         => visit(real, folder, position, false).0;
-    fn [closedir](folder: *mut DIR, unused: c_long) -> c_long as real where is_foreign(folder) => {
-        ENTRIES.with(|entries| entries.remove(&folder.addr()));
-        visit(real, folder, 0, false).0
+    fn [closedir](folder: *mut DIR, unused: c_long) -> c_long as real where in_program() && !is_child() => {
+        forget(folder);
+        if is_foreign(folder) { visit(real, folder, 0, false).0 } else { real(folder, 0) }
     };
 }
