@@ -3,11 +3,11 @@
 //! Between synchronisations each service holds something back, which no other thread can know of yet. It is told here to
 //! give that up, so no service needs to know of another.
 
-use crate::base::outer_sections;
+use crate::base::{outer_sections, stack};
 use crate::remote::descriptors;
 use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
-use crate::{atomics, heap};
+use crate::{atomics, heap, locks};
 use lockclock_protocol::call::Call;
 
 pub const ALL: Duties = Duties {
@@ -27,6 +27,7 @@ pub fn before(call: &Call) {
     thread_locals::give_back();
     atomics::spinning::note_progress();
     outer_sections::before(call);
+    stack::before(call);
 }
 
 fn after() {
@@ -45,4 +46,5 @@ fn hand_over(call: &Call) {
     random::give_back();
     mappings::transfers::refuse_handlers_writes();
     heap::before(call);
+    locks::once::before(call);
 }

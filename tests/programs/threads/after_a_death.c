@@ -42,6 +42,51 @@ static void member_never_came(int is_timed) {
     CHECK(result == (void *)EOWNERDEAD);
 }
 
+static void member_never_came_while_main_keeps_watch(void) {
+    pthread_barrier_init(&barrier, NULL, 2);
+    pthread_t survivor = start(meet, NULL);
+    start(die, NULL);
+    void *result;
+    for (struct timespec deadline = {}; pthread_timedjoin_np(survivor, &result, &deadline);) deadline = after_ms(CLOCK_REALTIME, 200);
+    CHECK(result == (void *)EOWNERDEAD);
+}
+
+static void *meet_twice(void *unused) { return meet(unused) ?: meet(unused); }
+
+static void member_keeps_watch(void) {
+    CHECK(pthread_join(start(die, NULL), NULL) == EOWNERDEAD);
+    pthread_barrier_init(&barrier, NULL, 2);
+    pthread_t other = start(meet_twice, NULL);
+    CHECK(!meet(NULL));
+    struct timespec deadline = after_ms(CLOCK_REALTIME, 1000);
+    CHECK(pthread_timedjoin_np(other, NULL, &deadline) == ETIMEDOUT);
+    CHECK(!meet(NULL) && !finish(other));
+}
+
+struct account {
+    pthread_mutex_t mutex;
+    long balance, draft;
+};
+
+static void *audit(void *argument) {
+    struct account *account = argument;
+    pthread_mutex_lock(&mutex);
+    pthread_mutex_lock(&account->mutex);
+    CHECK(account->balance == 1000 && account->draft == 1);
+    return sem_post(&done), NULL;
+}
+
+static void *start_auditor_and_die(void *unused) {
+    struct account account = {PTHREAD_MUTEX_INITIALIZER, .draft = 1};
+    pthread_mutex_lock(&account.mutex);
+    account.balance = 1000;
+    pthread_mutex_unlock(&account.mutex);
+    pthread_mutex_lock(&mutex);
+    account.draft = 2;
+    start(audit, &account);
+    return die(unused);
+}
+
 static void *unmap_and_die(void *unused) {
     pthread_mutex_lock(&mutex);
     munmap(mapping, HALF);
@@ -85,6 +130,9 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "late-member")) late_member();
     if (!strcmp(arguments[1], "never-came")) member_never_came(0);
     if (!strcmp(arguments[1], "never-came-timed")) member_never_came(1);
+    if (!strcmp(arguments[1], "never-came-watched")) member_never_came_while_main_keeps_watch();
+    if (!strcmp(arguments[1], "keeps-watch")) member_keeps_watch();
+    if (!strcmp(arguments[1], "first-child")) start(start_auditor_and_die, NULL), sem_wait(&done);
     if (!strcmp(arguments[1], "half-unmapped")) half_unmapped();
     if (!strcmp(arguments[1], "half-synced")) half_synced();
     if (!strcmp(arguments[1], "futex")) pthread_join(start(take_word, arguments), NULL), take_word(NULL);

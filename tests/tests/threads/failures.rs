@@ -63,6 +63,39 @@ fn a_barrier_that_is_set_up_after_a_death_waits_for_all_its_members() {
 fn a_barrier_gives_up_on_a_dead_member_that_never_came_however_main_waits() {
     outlives_a_death("never-came");
     outlives_a_death("never-came-timed");
+    outlives_a_death("never-came-watched");
+}
+
+#[test]
+fn a_members_timed_join_does_not_break_a_barrier_of_the_living() {
+    outlives_a_death("keeps-watch");
+}
+
+#[test]
+fn a_section_that_creates_the_first_thread_takes_only_its_own_stores_to_the_stack_with_it() {
+    outlives_a_death("first-child");
+}
+
+fn hands_over(story: &str) {
+    for consistency in ["auto", "release"] {
+        let options = format!("--on-failure continue --failure-timeout 1h --consistency {consistency}");
+        Program::new("handing_over.c").compare(&options, story).success();
+    }
+}
+
+#[test]
+fn that_first_thread_does_not_wait_for_what_was_on_the_stack_before() {
+    hands_over("argument");
+}
+
+#[test]
+fn an_initialiser_may_wait_for_threads_that_read_what_it_has_written() {
+    hands_over("initialiser");
+}
+
+#[test]
+fn a_large_block_that_is_freed_unread_comes_back_as_new_to_the_section_that_filled_it() {
+    hands_over("dropped-frames");
 }
 
 #[test]

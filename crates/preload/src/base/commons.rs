@@ -37,7 +37,8 @@ pub enum Place {
     OwnThreads,
     Loads,
     LibraryPlaces,
-    /// Only a lock, like the next.
+    /// Only a lock, like the next two.
+    Lending,
     Atomics,
     Loading,
     /// Only a lock.

@@ -3,11 +3,16 @@
 //! Threads are commonly handed pointers into their creator's stack, so a stack is shared from its thread's
 //! first `pthread_create`. Until then it costs nothing. Locks on it are the job's from the start, since one
 //! may be held at that moment. So is the depth of `main`'s, where Fortran keeps whole arrays that would have to be copied.
+//!
+//! That first creation may come within a section, in a job that outlives the thread. What the stack held before the section
+//! must not be discarded or held back with it, so such a thread keeps a copy of its frames as each section begins.
 
+use super::commons::Place;
 use super::context::{MAIN, Solo, me};
 use super::{arenas, image, layout, stop};
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_protocol::call::Call;
 use rustix::process::{Resource, getrlimit};
 use std::ops::Range;
 
@@ -32,6 +37,8 @@ struct Stacks {
     /// How much of it was in use when it was first lent.
     copied: usize,
     lenders: Vec<Range<usize>>,
+    /// While it is private: the frames as they would be if the open sections were discarded. Empty if that is not known.
+    saved: Vec<u8>,
 }
 
 static STACKS: Solo<Stacks> = Solo::new();
@@ -119,6 +126,30 @@ pub fn is_still_private(address: usize) -> bool {
         && STACKS.with(|stacks| (stacks.private_from..stacks.own.end).contains(&address))
 }
 
+/// To be told of each call that the program's synchronisation makes. An inner unlock saves the outer sections' frames too,
+/// since they cannot be told from its own.
+pub fn before(call: &Call) {
+    let is_edge = match call {
+        Call::Lock(_) | Call::TryLock(_) => |held| held == 0,
+        Call::Unlock(_) => |held| held > 1,
+        Call::Wait { .. } => |_| true,
+        _ => return,
+    };
+    if !runtime::welcome().job.outlives(me()) {
+        return;
+    }
+    let private = STACKS.with(|stacks| stacks.private_from..stacks.own.end);
+    if !private.is_empty() && is_edge(runtime::inspect(|worker| worker.held().count())) {
+        let pointer = lockclock_sys::stack::pointer();
+        let frames = if private.contains(&pointer) { pointer..private.end } else { private.end..private.end };
+        STACKS.with(move |stacks| {
+            stacks.saved.resize(frames.len(), 0);
+            // SAFETY: the frames are mapped, and there is room for them.
+            unsafe { stacks.saved.as_mut_ptr().copy_from(frames.start as *const u8, frames.len()) };
+        });
+    }
+}
+
 /// Shares this thread's stack, and gives all the stacks that a thread which it creates can reach.
 pub fn lend() -> Vec<Range<usize>> {
     let (own, from, mut lenders) = STACKS.with(|stacks| {
@@ -130,8 +161,11 @@ pub fn lend() -> Vec<Range<usize>> {
         let share = move || {
             let used = lowest_used(&whole, pointer)..whole.end;
             let copied = used.len();
+            let saved = STACKS.with(|stacks| std::mem::take(&mut stacks.saved));
+            let may_be_discarded = runtime::welcome().job.outlives(me())
+                && runtime::inspect(|worker| worker.held().next().is_some());
             // SAFETY: the part in use is kept, and this runs on another stack.
-            unsafe { share_keeping(whole, used) };
+            unsafe { share_in_layers(whole, used, may_be_discarded.then_some(&saved)) };
             copied
         };
         let copied = runtime::on_private_stack(move || runtime::privately(share));
@@ -194,11 +228,28 @@ pub fn share_lenders(lenders: &[Range<usize>]) {
 /// # Safety
 /// As for [`runtime::share`], for the rest of the pages.
 pub unsafe fn share_keeping(pages: Range<usize>, kept: Range<usize>) {
+    // SAFETY: the caller's promise.
+    unsafe { share_in_layers(pages, kept, None) }
+}
+
+/// The same. If what the end of `kept` held `earlier` is given, that is saved in a section of its own, and the open
+/// sections get only the changes to it.
+unsafe fn share_in_layers(pages: Range<usize>, kept: Range<usize>, earlier: Option<&[u8]>) {
+    let (call, lock) =
+        (|call| _ = runtime::call(call).expect("the lock is taken in turn"), Place::Lending.lock());
     let mut contents = vec![0; kept.len()];
     // SAFETY: the bytes are mapped before and after; the rest is the caller's promise.
     unsafe {
+        let write_end =
+            |bytes: &[u8]| bytes.as_ptr().copy_to((kept.end - bytes.len()) as *mut u8, bytes.len());
         contents.as_mut_ptr().copy_from(kept.start as *const u8, kept.len());
         runtime::share(pages);
-        contents.as_ptr().copy_to(kept.start as *mut u8, kept.len());
+        if let Some(earlier) = earlier {
+            call(Call::Lock(lock));
+            write_end(if earlier.is_empty() { &contents } else { earlier });
+            call(Call::PublishSection(lock));
+            call(Call::UnlockOwn(lock));
+        }
+        write_end(&contents);
     }
 }

@@ -5,7 +5,7 @@ mod barrier;
 mod c11;
 mod cond;
 mod mutex;
-mod once;
+pub mod once;
 mod private_guard;
 mod rwlock;
 mod semaphore;

@@ -14,7 +14,7 @@ use crate::synchronisation::synchronise;
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
 use lockclock_protocol::LockId;
-use lockclock_protocol::call::Call;
+use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::job::Consistency;
 use rustc_hash::FxHashMap;
 use std::arch::naked_asm;
@@ -111,14 +111,28 @@ pub(super) fn before_programs_lock() {
     if is_passed_on || job.consistency == Consistency::Entry || !in_program() {
         return;
     }
-    let Some(outermost) = runtime::inspect(|worker| worker.held().next()) else { return };
+    if let Some(section) = initialisers_section() {
+        synchronisation::insist(Call::PublishSection(section));
+    }
+}
+
+/// To be told of each call that the program's synchronisation makes. Nor may a post, a barrier or a new thread hold that back.
+pub fn before(call: &Call) {
+    if matches!(call, Call::Publish | Call::Ask(Question::Barrier(_) | Question::Spawn { .. }))
+        && runtime::welcome().job.outlives(me())
+        && let Some(section) = initialisers_section()
+    {
+        runtime::call(Call::PublishSection(section)).expect("the lock is held");
+    }
+}
+
+/// The outermost lock, if all that are held are those of initialisers and constructors.
+fn initialisers_section() -> Option<LockId> {
+    let outermost = runtime::inspect(|worker| worker.held().next())?;
     let is_runtimes =
         |lock| lock == Place::Loading.lock() || STATE.with(|state| state.guards.contains(&lock));
-    if is_runtimes(outermost)
-        && runtime::inspect(|worker| Vec::from_iter(worker.held())).into_iter().all(is_runtimes)
-    {
-        synchronisation::insist(Call::PublishSection(outermost));
-    }
+    let are_all = || runtime::inspect(|worker| Vec::from_iter(worker.held())).into_iter().all(is_runtimes);
+    (is_runtimes(outermost) && are_all()).then_some(outermost)
 }
 
 routed! {

@@ -74,10 +74,13 @@ fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
     // The registry must know of a long wait, since a barrier may be waiting for a thread that has died.
     if let Patience::Until(deadline) = patience {
         let join = Call::Ask(Question::Join(worker));
-        while worker != MAIN
-            && !deadline.has_passed()
-            && synchronise_until(join.clone(), Some(deadline)) == Err(Refusal::Busy)
-        {
+        while worker != MAIN && !deadline.has_passed() {
+            if runtime::welcome().job.outlives_workers() {
+                runtime::call(Call::Ask(Question::TimesJoin(worker))).expect("it is never refused");
+            }
+            if synchronise_until(join.clone(), Some(deadline)) != Err(Refusal::Busy) {
+                break;
+            }
             publish_before_waiting();
         }
     }

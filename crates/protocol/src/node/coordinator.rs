@@ -86,6 +86,8 @@ pub(crate) struct Coordinator {
     spawned: usize,
     /// Broken barriers that have waiters, and the ticks for which they have had them.
     doomed: BTreeMap<Barrier, u128>,
+    /// The same for those that were doomed earlier in their present phase. A watchdog's short joins add up.
+    reprieved: BTreeMap<Barrier, u128>,
 }
 
 impl Coordinator {
@@ -278,7 +280,9 @@ impl Coordinator {
     }
 
     fn advance(&mut self, registry: &Registry, cx: &mut Context) {
-        let waited = |barrier| (barrier, self.doomed.get(&barrier).copied().unwrap_or(0));
+        self.reprieved.append(&mut self.doomed);
+        self.reprieved.retain(|&barrier, _| registry.is_busy(barrier));
+        let waited = |barrier| (barrier, self.reprieved.remove(&barrier).unwrap_or(0));
         self.doomed = registry.doomed_barriers().map(waited).collect();
         let members = cx.view.members.len();
         if registry.ended && self.farewells.is_none() {

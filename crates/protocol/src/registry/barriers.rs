@@ -145,7 +145,7 @@ impl Registry {
                     && (self.living < count(*barrier) || gathering.lacked_at == Some(self.workers.len()))
         };
         let mut broken: Vec<Barrier> = busy.iter().copied().filter(short).collect();
-        if broken.is_empty() && self.blocked() >= self.living {
+        if broken.is_empty() && self.blocked() >= self.living && !self.has_timed_join() {
             broken = self.suspects();
             broken.iter().for_each(|&barrier| self.note_lack(barrier));
         }
@@ -156,6 +156,16 @@ impl Registry {
     fn blocked(&self) -> usize {
         let gathered: usize = self.barriers.busy.iter().map(|it| self.barriers.some[it].waiting.len()).sum();
         gathered + self.barriers.all.waiting.len() + self.joining.len()
+    }
+
+    /// Whether one of those may go on by itself. It then counts only as a sleeper does.
+    fn has_timed_join(&self) -> bool {
+        self.timed.iter().any(|(worker, target)| self.joining.get(worker) == Some(target))
+    }
+
+    /// Whether any worker waits at this barrier.
+    pub(crate) fn is_busy(&self, barrier: Barrier) -> bool {
+        self.barriers.busy.contains(&barrier)
     }
 
     /// The barriers to break when all are blocked: those that are likeliest to be waiting for the dead. The waiters of the
@@ -176,7 +186,8 @@ impl Registry {
 
     /// The barriers whose waiters get `EOWNERDEAD`, unless that changes soon.
     pub(crate) fn doomed_barriers(&self) -> impl Iterator<Item = Barrier> {
-        let are_all_blocked = !self.asleep.is_empty() && self.blocked() + self.asleep.len() >= self.living;
+        let has_sleeper = !self.asleep.is_empty() || self.has_timed_join();
+        let are_all_blocked = has_sleeper && self.blocked() + self.asleep.len() >= self.living;
         let is_doomed = move |barrier: &Barrier| {
             let gathering = &self.barriers.some[barrier];
             gathering.dead > 0

@@ -140,6 +140,8 @@ pub struct Registry {
     barriers: Barriers,
     /// Who waits for whom to finish.
     pub(crate) joining: BTreeMap<WorkerId, WorkerId>,
+    /// The same for the joins that have a deadline, or are about to.
+    timed: BTreeMap<WorkerId, WorkerId>,
     publishing: BTreeSet<LockId>,
     pub(crate) facts: Vec<Fact>,
     /// The first rank that exited with a status other than 0, under `--on-failure continue`.
@@ -355,6 +357,10 @@ impl Registry {
                 // After a round no node owns them, so their next user's bytes go to two machines.
                 return self.answer(worker, Ok(Answer::Done), true);
             }
+            Question::TimesJoin(target) => {
+                self.timed.insert(worker, target);
+                Ok(Answer::Done)
+            }
             Question::HoldsBack => {
                 self.record(worker).holds_back = true;
                 Ok(Answer::Done)
@@ -392,6 +398,7 @@ impl Registry {
                     Ok(Life::Dead(_)) => Err(Refusal::OwnerDead),
                     Ok(Life::Living) if matches!(question, Question::TryJoin(_)) => {
                         self.joining.remove(&worker);
+                        self.timed.remove(&worker);
                         Err(Refusal::Busy)
                     }
                     Ok(Life::Living) => {
@@ -471,6 +478,7 @@ impl Registry {
         self.living -= 1;
         self.joining.remove(&worker);
         self.asleep.remove(&worker);
+        self.timed.remove(&worker);
         let outcome = match life {
             Life::Living => unreachable!("a worker retires by leaving or by dying"),
             Life::Left(value) => {

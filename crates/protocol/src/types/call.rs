@@ -143,6 +143,8 @@ pub enum Question {
     Round,
     /// Says that others may wait for this worker's writes without its locks. The page logic asks this by itself.
     HoldsBack,
+    /// Says that the join of this worker which follows has a deadline, so that the asker may yet come to a barrier.
+    TimesJoin(WorkerId),
     /// Says that a barrier has just been set up, so that earlier deaths were not of its members.
     NewBarrier(Barrier),
     /// Says that `main` has written under a lock that it did not really take, since no other thread could run.

@@ -23,6 +23,7 @@ pub(super) struct HeldBack {
 impl Worker {
     /// Hands over what is written in the open sections, but for that of an `inner` mutex which carries its own bytes.
     pub(super) fn hand_over_sections(&mut self, inner: Option<LockId>) {
+        self.sifting.last_hand_over = self.time;
         let outer = inner.map(|inner| self.writes.unsaved_outside(inner));
         let saved = match outer {
             Some(None) => return,

@@ -410,11 +410,8 @@ impl Worker {
             planted::bug!(RepeatsForgottenUnpublished => self.steps.pop_front());
         }
         if !keep {
-            // Any other hand-over holds the outer sections' bytes back, so nobody can store over them.
-            if ending == Ending::Unlock
-                && self.writes.section(lock).is_some_and(|section| !section.publishing)
-            {
-                self.sifting.last_unlock = self.time;
+            if ending == Ending::Unlock {
+                self.sifting.last_hand_over = self.time;
             }
             self.writes.leave(lock);
         }

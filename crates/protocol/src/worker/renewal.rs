@@ -8,7 +8,7 @@
 //! writes. What a section stores to the worker's own stack, as every call does, counts as an unlocked write as well. The
 //! next unlock of any of the program's mutexes passes both on, even under `entry`.
 //!
-//! An inner unlock may also hand over a block of which an outer section has bytes, and its taker may free it. Where that section
+//! An inner unlock, a post or a new thread may also hand over a block of which an outer section has bytes, and its taker may free it. Where that section
 //! must stay whole, its bytes would hide the block's next life from this worker. So after each synchronisation their page is
 //! *sifted* before its next use: those bytes go which would lose at the release in any case, to a later stamp or a discard.
 
@@ -25,8 +25,8 @@ use std::ops::Range;
 pub(super) struct Sifting {
     /// Whether the job has a heap, and sections that cannot be saved early.
     is_needed: bool,
-    /// The time of the last unlock of a plain mutex. Others may have heard of the bytes that are no later.
-    pub last_unlock: Stamp,
+    /// Others may have heard of the bytes that are no later. Even if those are held back, their block can be freed unread.
+    pub last_hand_over: Stamp,
     /// The pages that have been sifted since the last synchronisation.
     done: BTreeSet<Page>,
 }
@@ -40,11 +40,11 @@ impl Sifting {
 impl Worker {
     /// The oldest stamp of a page's unreleased bytes, if they must be sifted before the program sees them again.
     pub(super) fn unsifted(&self, page: Page) -> Option<Stamp> {
-        let Sifting { is_needed: true, last_unlock, ref done } = self.sifting else { return None };
+        let Sifting { is_needed: true, last_hand_over, ref done } = self.sifting else { return None };
         self.writes
             .unreleased(page)?
             .oldest()
-            .filter(|&oldest| oldest <= last_unlock && !done.contains(&page))
+            .filter(|&oldest| oldest <= last_hand_over && !done.contains(&page))
     }
 
     /// The worker has synchronised, so it gives up the copies that must be sifted.

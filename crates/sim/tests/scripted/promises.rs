@@ -1,10 +1,10 @@
 //! Promises 1 and 4 as they are worded, and barriers that a death has broken.
 
 use crate::story::{Story, TIMEOUT, after, barrier_of};
-use lockclock_protocol::call::{Answer, Question, Refusal};
-use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::call::{Answer, Question, Refusal, Start};
+use lockclock_protocol::job::{Mode, OnFailure, Place};
 use lockclock_protocol::membership::STRANDED_PATIENCE;
-use lockclock_protocol::{Machine, WorkerId};
+use lockclock_protocol::{Epoch, Machine, WorkerId};
 use lockclock_sim::World;
 
 #[test]
@@ -25,6 +25,29 @@ pub fn a_barrier_of_some_shows_what_an_outsider_has_saved() {
             assert_eq!(story.gets(2, x), value);
         }
     }
+}
+
+#[test]
+fn so_does_it_if_the_outsider_is_on_a_machine_that_has_rejoined() {
+    let mut story = Story::with(4, 1, |setup| setup.job.mode = Mode::Threads);
+    let create = |story: &mut Story, place, workers| {
+        let start = Start { bytes: vec![1], place: Some(Place(place)) };
+        story.does(0, async |t| t.ask(Question::Spawn { start }).await).unwrap();
+        story.until("the thread has started", |world| world.workers().count() == workers);
+    };
+    let x = story.page_at(&[1]);
+    let lock = story.lock_at(&[2], after(x, 4096));
+    create(&mut story, 1, 2);
+    assert_eq!(story.gets(1, x), 0);
+    (0..4).for_each(|_| story.meet(&[0, 1]));
+    story.crash(3);
+    story.until("machine 3 is dropped", |world| world.epoch() > Epoch::FIRST);
+    story.world.restart(Machine(3));
+    story.until("it is back", World::is_healthy);
+    create(&mut story, 3, 3);
+    story.writes(2, lock, x, 42);
+    story.meet(&[0, 1]);
+    assert_eq!(story.gets(1, x), 42);
 }
 
 #[test]

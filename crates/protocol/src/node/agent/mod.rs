@@ -152,7 +152,8 @@ impl Agent {
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
         cx.meshed = self.meshes.nodes().collect();
         self.pages.enter(previous, cx);
-        if self.permission == Permission::Asked {
+        // A node that joins cannot know whether the others' barriers have rounds.
+        if self.permission == Permission::Asked || previous < Epoch::FIRST {
             self.permission = Permission::Withdrawn;
         }
         if self.has_private_saves {
