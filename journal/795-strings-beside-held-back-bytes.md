@@ -18,3 +18,5 @@ On a page where another worker holds bytes back, those functions take a single s
 ## What is left
 
 Nine functions are known, and only their first loads. Any other wide load still waits for its neighbours, which at worst stops the job as a deadlock, and never gives a wrong answer.
+
+[Entry 820](820-instructions-that-the-runtime-runs.md) has replaced all this.

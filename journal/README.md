@@ -280,4 +280,6 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Planted bugs that seeds find slowly](800-planted-bugs-that-seeds-find-slowly.md)
 - [What libc keeps for a process](830-libcs-state.md)
 - [Strings beside held-back bytes](795-strings-beside-held-back-bytes.md)
+- [Instructions that the runtime runs itself](820-instructions-that-the-runtime-runs.md)
+- [A try out of turn](821-a-try-out-of-turn.md)
 - [A child's files, or another job's](850-whose-files.md)

@@ -57,6 +57,10 @@ cases! {
         two_threads_take_turns on 3, 3;
         a_thread_that_only_reads_changes_nothing on 2, 2;
         private_atomics_work_where_signals_are_blocked on 2, 2;
+        private_atomics_work_in_contexts_and_handlers_with_full_masks on 2, 2;
+        children_reset_signals_while_a_thread_sets_one on 2, 2;
+        a_try_takes_a_free_mutex_while_another_thread_holds_one on 2, 1;
+        threads_that_try_count_exactly on 3, 3;
         once_runs_once on 3, 6;
         c11_mutexes_keep_ranks_out on 3, 3;
         advice_and_closing_harm_nothing on 3, 3;
@@ -179,6 +183,44 @@ fn one_threads_step_shows_another_no_stale_bytes() {
     let options = "--ranks 2 --consistency release --on-failure continue --failure-timeout 1h";
     let case = "a_thread_that_reads_beside_held_back_bytes_uncovers_none";
     assert_eq!(run("threads_and_atomics", case, options, MECHANISMS[0]).success(), "ok\nok\n");
+}
+
+#[test]
+fn ranks_with_several_threads_wait_only_for_the_held_back_bytes_that_they_use() {
+    for mechanism in MECHANISMS {
+        let options = "--ranks 2 --on-failure continue --failure-timeout 1h";
+        let job = run("held_back", "threads_wait_only_for_the_bytes_that_they_use", options, mechanism);
+        assert_eq!(job.success(), "ok\nok\n", "under {mechanism}");
+    }
+}
+
+#[test]
+fn a_rust_rank_may_lend_a_guard_to_threads_and_lock_during_a_panic() {
+    let sandbox = Sandbox::new();
+    sandbox.install("examples/lent_guard");
+    assert_eq!(sandbox.run("run --ranks 3 -- ./lent_guard").success(), "33 30\n");
+}
+
+#[test]
+fn ranks_that_find_different_builds_of_a_library_in_different_folders_are_stopped() {
+    let sandbox = Sandbox::new();
+    for (folder, factor) in [("old", 2), ("same", 2), ("new", 3)] {
+        let build = format!(
+            "mkdir {folder} && echo 'int factor = {factor};' | cc -shared -xc - -o {folder}/libmodel.so"
+        );
+        sandbox.shell(&build).finish().success();
+    }
+    let old = format!("-L{}", sandbox.path("old").display());
+    sandbox
+        .compile("tests/programs/ranks/mutexes.c", &["-llockclock", "-Wl,--no-as-needed", &old, "-lmodel"]);
+    let run = |other: &str| {
+        let choice = format!("mkdir {other}/taken 2>/dev/null && d=old || d={other}");
+        let rank = format!("{choice}; LD_LIBRARY_PATH=$d:$LD_LIBRARY_PATH exec ./mutexes count_exactly");
+        sandbox.shell(&format!("./lockclock run --ranks 2 -- sh -c '{rank}'")).finish()
+    };
+    assert_eq!(run("same").success(), "ok\nok\n");
+    let complaint = run("new").failure();
+    assert!(complaint.contains("libmodel.so differs"), "{complaint}");
 }
 
 #[test]

@@ -20,13 +20,13 @@ pub struct Condvar(Cell<u64>);
 impl Condvar {
     /// Saves the section and waits for a notification, in one step; then locks again.
     pub fn wait<'a, T>(&self, guard: MutexGuard<'a, T>) -> MutexGuard<'a, T> {
-        self.wait_raw(&guard.0.raw, None).expect("a guard's mutex is held");
+        self.wait_raw(&guard.mutex.raw, None).expect("a guard's mutex is held");
         guard
     }
 
     /// Like [`Condvar::wait`], but also says, by `true`, that `patience` ran out first.
     pub fn wait_for<'a, T>(&self, guard: MutexGuard<'a, T>, patience: Duration) -> (MutexGuard<'a, T>, bool) {
-        let timed_out = self.wait_raw(&guard.0.raw, Some(patience)) == Err(Error::TimedOut);
+        let timed_out = self.wait_raw(&guard.mutex.raw, Some(patience)) == Err(Error::TimedOut);
         (guard, timed_out)
     }
 

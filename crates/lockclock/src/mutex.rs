@@ -76,7 +76,7 @@ impl<T> Mutex<T> {
 
     /// Takes the mutex if it is free.
     pub fn try_lock(&self) -> Option<MutexGuard<'_, T>> {
-        self.raw.try_lock().ok().map(|()| MutexGuard(self))
+        self.raw.try_lock().ok().map(|()| MutexGuard::new(self))
     }
 
     /// Like [`Mutex::lock`], but gives up after `patience`.
@@ -86,7 +86,7 @@ impl<T> Mutex<T> {
 
     fn guard(&self, locked: Result<(), Error>) -> Option<MutexGuard<'_, T>> {
         match locked {
-            Ok(()) => Some(MutexGuard(self)),
+            Ok(()) => Some(MutexGuard::new(self)),
             Err(Error::TimedOut) => None,
             Err(error) => panic!("cannot lock a mutex: {error}"),
         }
@@ -95,32 +95,42 @@ impl<T> Mutex<T> {
 
 /// A critical section. Dropping it unlocks, and returns when the section is saved.
 ///
-/// A panic ends the rank instead, so that half a section is never saved.
+/// A panic that begins within it ends the rank instead, so that half a section is never saved.
 #[must_use]
-pub struct MutexGuard<'a, T>(pub(crate) &'a Mutex<T>);
+pub struct MutexGuard<'a, T> {
+    pub(crate) mutex: &'a Mutex<T>,
+    /// The section is a destructor's, on the way of an earlier panic. Another that left the destructor would abort.
+    began_in_panic: bool,
+}
+
+impl<'a, T> MutexGuard<'a, T> {
+    fn new(mutex: &'a Mutex<T>) -> Self {
+        Self { mutex, began_in_panic: std::thread::panicking() }
+    }
+}
 
 impl<T> Deref for MutexGuard<'_, T> {
     type Target = T;
     fn deref(&self) -> &T {
         // SAFETY: a rank cannot lock what it holds, so this is the only guard.
-        unsafe { &*self.0.value.get() }
+        unsafe { &*self.mutex.value.get() }
     }
 }
 
 impl<T> DerefMut for MutexGuard<'_, T> {
     fn deref_mut(&mut self) -> &mut T {
         // SAFETY: as for `deref`.
-        unsafe { &mut *self.0.value.get() }
+        unsafe { &mut *self.mutex.value.get() }
     }
 }
 
 impl<T> Drop for MutexGuard<'_, T> {
     fn drop(&mut self) {
-        if std::thread::panicking() {
+        if std::thread::panicking() && !self.began_in_panic {
             runtime::fatal(format_args!(
                 "a panic in a critical section ends the rank; the section is discarded"
             ));
         }
-        self.0.raw.unlock().expect("a guard's mutex is held");
+        self.mutex.raw.unlock().expect("a guard's mutex is held");
     }
 }

@@ -84,16 +84,31 @@ fn stand_ins() -> StandIns {
         .collect()
 }
 
-/// The nodes have compared the program and this library.
+/// The names of the libraries that the program needs, itself or through others.
+fn needed_by_program(objects: &[image::Object]) -> BTreeSet<&[u8]> {
+    let (mut needed, mut left) = (BTreeSet::new(), Vec::from_iter(objects.first()));
+    while let Some(object) = left.pop() {
+        for name in object.needed().filter(|&name| needed.insert(name)) {
+            left.extend(objects.iter().find(|other| other.link_name() == name));
+        }
+    }
+    needed
+}
+
+/// A library that the program needs is known by its name, wherever each machine finds it. One that a rank has chosen to load is
+/// known by its path, since each may have its own. The nodes have compared the program and this library.
 fn compare_libraries() {
-    for object in runtime::privately(image::objects).iter().skip(1).filter(|object| !object.is_this_library())
-    {
+    let objects = runtime::privately(image::objects);
+    let needed = needed_by_program(&objects);
+    for object in objects.iter().skip(1).filter(|object| !object.is_this_library()) {
         let name = object.file_name();
         let is_systems = SYSTEM_FILES.iter().any(|start| name.starts_with(start.as_bytes()));
         if !is_systems
             && COMPARED.with(|compared| compared.insert(object.path().as_os_str().as_encoded_bytes().into()))
             && let Some(image::Identity { name, build, .. }) = object.identity()
-            && runtime::call(Call::Ask(Question::Library { name: name.clone(), build })).is_err()
+            && let key =
+                needed.get(object.link_name()).map_or(name.clone(), |it| String::from_utf8_lossy(it).into())
+            && runtime::call(Call::Ask(Question::Library { name: key, build })).is_err()
         {
             stop(format_args!(
                 "found that the library {name} differs from another rank's; install the same build on every machine"

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <threads.h>
+#include <ucontext.h>
 
 enum { TIMES = 50 };
 
@@ -251,7 +252,118 @@ static void private_atomics_work_where_signals_are_blocked(void) {
     OK(setgid(getgid()));
 }
 
-MAIN(CASE(a_thread_that_only_reads_changes_nothing), CASE(a_thread_reads_beside_nested_sections),
+static void add_tick() { ticks++; }
+
+static int status_of(pid_t child) {
+    int status;
+    EQUAL(waitpid(child, &status, 0), child);
+    return status;
+}
+
+static void private_atomics_work_in_contexts_and_handlers_with_full_masks(void) {
+    static char stack[MEGABYTE];
+    static ucontext_t caller, coroutine;
+    region("unused", PAGE);
+    OK(getcontext(&coroutine));
+    coroutine.uc_stack = (stack_t){.ss_sp = stack, .ss_size = sizeof stack}, coroutine.uc_link = &caller;
+    sigfillset(&coroutine.uc_sigmask);
+    makecontext(&coroutine, add_tick, 0);
+    OK(swapcontext(&caller, &coroutine));
+    pid_t child = fork();
+    if (child == 0) {
+        struct sigaction action = {.sa_handler = add_tick};
+        sigfillset(&action.sa_mask);
+        OK(sigaction(SIGUSR1, &action, NULL));
+        /* What a child of vfork resets is its own. */
+        pid_t grandchild = vfork();
+        if (grandchild == 0) signal(SIGUSR1, SIG_DFL), _exit(0);
+        OK(status_of(grandchild));
+        raise(SIGUSR1);
+        _exit(ticks);
+    }
+    EQUAL(status_of(child), 2 << 8);
+}
+
+static void *ignore_broken_pipes(void *unused) {
+    while (!current) signal(SIGPIPE, SIG_IGN);
+    return unused;
+}
+
+static void children_reset_signals_while_a_thread_sets_one(void) {
+    pthread_t thread;
+    region("unused", PAGE);
+    OK(pthread_create(&thread, NULL, ignore_broken_pipes, NULL));
+    for (int i = 0; i < 200; i++) {
+        pid_t child = fork();
+        for (int number = 1; number < 32 && child == 0; number++) signal(number, SIG_DFL);
+        if (child == 0) _exit(0);
+        OK(status_of(child));
+    }
+    current = 1;
+    OK(pthread_join(thread, NULL));
+}
+
+static struct {
+    pthread_mutex_t mutexes[3];
+    pthread_rwlock_t table;
+    pthread_cond_t changed;
+    long counts[3], stage;
+} *locks;
+
+static void *try_beside_main(void *unused) {
+    EQUAL(pthread_mutex_trylock(&locks->mutexes[0]), EBUSY);
+    OK(pthread_rwlock_trywrlock(&locks->table));
+    OK(pthread_rwlock_unlock(&locks->table));
+    OK(pthread_mutex_trylock(&locks->mutexes[1]));
+    EQUAL(pthread_mutex_trylock(&locks->mutexes[1]), EBUSY);
+    current = 1;
+    /* This is free only while main waits. */
+    OK(pthread_mutex_lock(&locks->mutexes[0]));
+    locks->stage = 1;
+    OK(pthread_cond_signal(&locks->changed));
+    OK(pthread_mutex_unlock(&locks->mutexes[0]));
+    OK(pthread_mutex_unlock(&locks->mutexes[1]));
+    return unused;
+}
+
+static void a_try_takes_a_free_mutex_while_another_thread_holds_one(void) {
+    pthread_t thread;
+    locks = region("locks", sizeof *locks);
+    OK(pthread_mutex_lock(&locks->mutexes[0]));
+    OK(pthread_create(&thread, NULL, try_beside_main, NULL));
+    while (!current) usleep(1000);
+    while (!locks->stage) OK(pthread_cond_wait(&locks->changed, &locks->mutexes[0]));
+    OK(pthread_mutex_unlock(&locks->mutexes[0]));
+    OK(pthread_join(thread, NULL));
+}
+
+/* Takes one of the first two mutexes, by turns with a try, and then the third. */
+static void *try_and_count(void *which) {
+    for (int i = 0; i < 2 * TIMES; i++) {
+        int first = (i / 2 + (long)which) % 2;
+        if (i % 2) OK(pthread_mutex_lock(&locks->mutexes[first]));
+        else while (pthread_mutex_trylock(&locks->mutexes[first])) usleep(100);
+        locks->counts[first]++;
+        OK(pthread_mutex_lock(&locks->mutexes[2]));
+        locks->counts[2]++;
+        OK(pthread_mutex_unlock(&locks->mutexes[2]));
+        OK(pthread_mutex_unlock(&locks->mutexes[first]));
+    }
+    return NULL;
+}
+
+static void threads_that_try_count_exactly(void) {
+    pthread_t threads[3];
+    locks = region("locks", sizeof *locks);
+    for (long i = 0; i < 3; i++) OK(pthread_create(&threads[i], NULL, try_and_count, (void *)i));
+    for (long i = 0; i < 3; i++) OK(pthread_join(threads[i], NULL));
+    BARRIER();
+    for (int i = 0; i < 3; i++) EQUAL(locks->counts[i], (i == 2 ? 6 : 3) * TIMES * ranks);
+}
+
+MAIN(CASE(private_atomics_work_in_contexts_and_handlers_with_full_masks), CASE(children_reset_signals_while_a_thread_sets_one),
+     CASE(a_try_takes_a_free_mutex_while_another_thread_holds_one), CASE(threads_that_try_count_exactly),
+     CASE(a_thread_that_only_reads_changes_nothing), CASE(a_thread_reads_beside_nested_sections),
      CASE(a_thread_that_reads_beside_held_back_bytes_uncovers_none), CASE(private_atomics_work_where_signals_are_blocked),
      CASE(c11_mutexes_keep_ranks_out), CASE(advice_and_closing_harm_nothing), CASE(the_last_is_killed_in_the_job),
      CASE(atomics_lose_no_update), CASE(an_atomic_flag_shows_what_came_before_it), CASE(two_threads_take_turns),

@@ -31,10 +31,9 @@ static void *help(void *unused) {
     printf("%td %p %p\n", (char *)memchr(name, 'h', nine) - name, memchr(name, 'h', three), strchr(name, absent));
     printf("%d %d %d\n", strcmp(name, other) < 0, strcmp(other, name) > 0, strcmp(name, name));
     printf("%d %d %s\n", strncmp(name, other, three), strncmp(name, other, nine) < 0, name);
-    sem_post(&answered);
-    /* On some processors these wait for the unlock. */
     printf("%d %d\n", memcmp(name, other, three), memcmp(name, other, nine) < 0);
     printf("%zu %zu %td\n", strnlen(name, three), strnlen(name, nine), strrchr(name, 'a') - name);
+    sem_post(&answered);
     return unused;
 }
 

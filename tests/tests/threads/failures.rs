@@ -45,6 +45,12 @@ fn string_functions_wait_for_held_back_bytes_of_their_string_and_not_for_its_nei
 }
 
 #[test]
+fn no_string_function_waits_for_the_neighbours_of_its_string() {
+    let program = Program::new("strings_beside.c");
+    program.compare("--on-failure continue --failure-timeout 1h", "").success();
+}
+
+#[test]
 fn a_writer_that_is_preferred_gets_in_between_long_readers() {
     gives_native_result("", "preferred-writer");
 }

@@ -2,14 +2,10 @@
 
 use super::{Stage, Use, fail};
 use crate::next;
+use crate::runtime::keeps_faults;
 use crate::runtime::mask::{FAULTS, real_sigmask};
 use crate::runtime::signals::{PROGRAMS_STACK, replace_action};
-use crate::runtime::{joined, keeps_faults};
 use libc::{c_int, sighandler_t, sigset_t, stack_t};
-
-fn is_relayed(signal: c_int) -> bool {
-    if FAULTS.contains(&signal) { keeps_faults() } else { joined() }
-}
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sigaction(
@@ -19,7 +15,7 @@ unsafe extern "C" fn sigaction(
 ) -> c_int {
     // SAFETY: the caller owes libc pointers that are null or good.
     unsafe {
-        if !is_relayed(signal) {
+        if !keeps_faults() {
             return next!(fn sigaction(c_int, *const libc::sigaction, *mut libc::sigaction) -> c_int)(
                 signal, new, old,
             );
@@ -38,7 +34,7 @@ macro_rules! simple_handlers {
         unsafe extern "C" fn $name(signal: c_int, handler: sighandler_t) -> sighandler_t {
             // SAFETY: the caller answers for the handler, and all zeroes is a valid action.
             unsafe {
-                if !is_relayed(signal) {
+                if !keeps_faults() {
                     return next!(fn $name(c_int, sighandler_t) -> sighandler_t)(signal, handler);
                 }
                 let action = libc::sigaction { sa_sigaction: handler, sa_flags: $flags, ..std::mem::zeroed() };

@@ -45,6 +45,10 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
         // SAFETY: the kernel passes it.
         return step::end(unsafe { &mut *context.cast() });
     }
+    // SAFETY: as above.
+    if unsafe { (*info).si_code > 0 && signals::leave_programs_stack(&mut *context.cast()) } {
+        return;
+    }
     // SAFETY: the kernel passes both.
     if unsafe {
         (*info).si_code == libc::SI_KERNEL && ON_TRAP.get().is_some_and(|serve| serve(&mut *context.cast()))

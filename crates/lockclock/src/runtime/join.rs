@@ -5,7 +5,7 @@ use super::fatal::fatal;
 use super::inside::privately;
 use super::memory::SharedMemory;
 use super::state::{RUNTIME, Runtime, disown};
-use super::{fault, signals};
+use super::{fault, lookahead, signals};
 use lockclock_sys::channel::LINE_VARIABLE;
 use lockclock_sys::stack::Stack;
 use rustix::process::getpid;
@@ -30,6 +30,9 @@ fn join() -> Runtime {
 fn set_up(description: &str) -> io::Result<Runtime> {
     let (line, image, welcome) = take_line(description)?;
     let memory = SharedMemory::new(&welcome.job, image)?;
+    if welcome.job.outlives_workers() {
+        lookahead::find_libc();
+    }
     signals::take_over(fault::handle)?;
     // SAFETY: the handler only stores to atomics.
     unsafe { libc::pthread_atfork(None, None, Some(disown)) };

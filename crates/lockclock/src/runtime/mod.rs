@@ -9,13 +9,15 @@
 //! The first use of a function here `join`s the job, which installs the handlers of `fault`s and of `exit`. Those make
 //! `calls` as the program does, and calls take the `driver` from the process's `state`.
 
-mod bytewise;
+mod borrowing;
 mod calls;
 mod census;
 mod driver;
+mod emulator;
 mod exit;
 mod fatal;
 mod fault;
+mod fork_safe;
 mod freeze;
 mod hints;
 mod holes;
@@ -23,6 +25,7 @@ pub mod host;
 mod inside;
 pub mod interrupts;
 mod join;
+mod lookahead;
 pub mod mail;
 mod marks;
 pub(crate) mod mask;
@@ -31,12 +34,14 @@ mod notes;
 mod operands;
 pub mod ordering;
 pub mod pause;
+mod probe;
 pub(crate) mod signals;
 mod site;
 mod space;
 mod state;
 mod step;
 mod turns;
+mod waiting;
 
 pub(crate) use exit::hand_in;
 pub use exit::{at_exit, give_up_call, is_in_call, on_end, part};
@@ -54,10 +59,10 @@ pub use signals::{
 };
 pub use site::{note_allocation, note_region};
 pub use space::{is_shared, overlaps_shared, shared_ranges};
-pub use state::{forbid_faults, joined, may_fault, on_private_stack};
-pub(crate) use state::{is_driving, keeps_faults};
-pub use step::without_waiting;
-pub use turns::is_another_threads_turn;
+pub(crate) use state::is_driving;
+pub use state::{forbid_faults, joined, keeps_faults, may_fault, on_private_stack};
+pub use turns::{is_another_threads_turn, is_own, thread_number};
+pub use waiting::without_waiting;
 
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Call, Outcome};

@@ -1,5 +1,6 @@
 //! Which bytes the instruction that has faulted is about to use.
 
+use super::emulator::GENERAL;
 use iced_x86::{
     Decoder, DecoderError, DecoderOptions, Instruction, InstructionInfoFactory, OpAccess, Register,
     UsedMemory,
@@ -9,15 +10,7 @@ use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::Access;
 use std::ops::Range;
 
-const LONGEST_INSTRUCTION: usize = 15;
-/// Where the kernel keeps each general register, in the processor's order.
-const GENERAL: [libc::c_int; 16] = {
-    use libc::*;
-    [
-        REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP, REG_RSI, REG_RDI, REG_R8, REG_R9, REG_R10,
-        REG_R11, REG_R12, REG_R13, REG_R14, REG_R15,
-    ]
-};
+pub(super) const LONGEST_INSTRUCTION: usize = 15;
 /// In what `xsave` stores: the word that says which parts are not all zeroes, and the part with the mask registers.
 const PARTS_IN_USE: usize = 512;
 const MASKS_PART: u32 = 5;

@@ -4,7 +4,8 @@
 //! never blocked. The program's other handlers are called through a relay, on the runtime's alternate stack,
 //! and never while the thread is inside the runtime. The program sees the dispositions that it set.
 
-use super::fatal::{FATAL_STATUS, at_once};
+use super::fatal::{FATAL_STATUS, at_once, fatal};
+use super::fork_safe::ForkSafe;
 use super::inside::{defer, holds_handlers, inside, privately};
 use super::mask::{FAULTS, SIGNALS, change_mask};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime};
@@ -26,7 +27,7 @@ type LastWords = (fn(), &'static [c_int]);
 // SAFETY: all zeroes is the default disposition.
 const DEFAULT: sigaction = unsafe { zeroed() };
 /// What the program asked for.
-static ACTIONS: Mutex<[sigaction; SIGNALS]> = Mutex::new([DEFAULT; SIGNALS]);
+static ACTIONS: ForkSafe<[sigaction; SIGNALS]> = ForkSafe::new([DEFAULT; SIGNALS]);
 /// What the kernel is to call for faults, whatever the program asks for.
 static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 /// Sees each SIGTERM that the program would handle, and tells whether it has taken it instead.
@@ -66,10 +67,57 @@ pub fn adopt_thread() -> io::Result<()> {
     Ok(())
 }
 
+/// For a fault's handler. If it runs on an alternate stack of the program's, which may be as small as Rust's, gives the thread one
+/// of the runtime's from the handler's return on. Says whether it has: the instruction is then to fault again.
+pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> bool {
+    /// The stacks that were given in this way, each with its thread. One is used again once that has ended.
+    static GIVEN: Mutex<Vec<(c_int, Stack)>> = Mutex::new(Vec::new());
+    let programs = context.uc_stack;
+    let is_on_it = |pointer: usize| pointer.wrapping_sub(programs.ss_sp.addr()) < programs.ss_size;
+    let interrupted = context.uc_mcontext.gregs[libc::REG_RSP as usize] as usize;
+    if OWN_STACK.get() != 0
+        || programs.ss_size >= Stack::BYTES
+        || !is_on_it(stack::pointer())
+        || is_on_it(interrupted)
+    {
+        return false;
+    }
+    let stack = privately(|| {
+        let mut given = GIVEN.lock().expect("never poisoned");
+        let process = rustix::process::getpid().as_raw_pid();
+        // SAFETY: it takes no pointer, and sends nothing.
+        let has_ended = |thread: c_int| unsafe { libc::syscall(libc::SYS_tgkill, process, thread, 0) } != 0;
+        let stack = match given.iter().position(|&(thread, _)| has_ended(thread)) {
+            Some(index) => given.swap_remove(index).1,
+            None => Stack::new()
+                .unwrap_or_else(|error| fatal(format_args!("cannot map a stack for faults: {error}"))),
+        };
+        given.push((rustix::thread::gettid().as_raw_pid(), stack));
+        stack
+    });
+    PROGRAMS_STACK.set(Some(programs));
+    OWN_STACK.set(stack.bottom().addr());
+    context.uc_stack = stack_t { ss_sp: stack.bottom().cast(), ss_flags: 0, ss_size: Stack::BYTES };
+    // The kernel lets no thread change the stack that it is on, and meanwhile a signal's frame would overwrite this one.
+    // The handler's return puts the mask back.
+    change_mask(libc::SIG_BLOCK, 1..SIGNALS as c_int);
+    let install = next!(fn sigaltstack(*const stack_t, *mut stack_t) -> c_int);
+    // SAFETY: nothing else runs on the stack, which is mapped for good.
+    let result = unsafe { stack.run(|| install(&context.uc_stack, std::ptr::null_mut())) };
+    assert_eq!(result, 0, "a thread may change the alternate stack that it is not on");
+    true
+}
+
 /// Puts the runtime in front of the handlers that the process has so far.
 pub(super) fn take_over(on_fault: Handler) -> io::Result<()> {
     ON_FAULT.get_or_init(|| on_fault);
     adopt_thread()?;
+    extern "C" fn in_child() {
+        // SAFETY: a child has one thread, which was not within the runtime. An entry that is half set is still an action.
+        unsafe { ACTIONS.free() }
+    }
+    // SAFETY: the handler only stores to memory.
+    unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
     for signal in 1..SIGNALS as c_int {
         if let Some(action) = kernel_action(signal, None) {
             replace_action(signal, Some(action));
@@ -108,7 +156,7 @@ fn reserved_handler(signal: c_int) -> Option<Taker> {
 pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<sigaction> {
     on_private_stack(move || {
         privately(|| {
-            let mut actions = ACTIONS.lock().expect("never poisoned");
+            let mut actions = ACTIONS.lock();
             let action = actions.get_mut(signal as usize)?;
             if is_child_of_vfork() {
                 // The table is its parent's. Its own actions are the kernel's alone, but for faults, which stay the runtime's.
@@ -159,7 +207,7 @@ fn has_handler(action: &sigaction) -> bool {
 
 /// The disposition that the program has asked for. It takes no system call.
 pub fn action_of(signal: c_int) -> sigaction {
-    super::on_private_stack(move || privately(|| ACTIONS.lock().expect("never poisoned")[signal as usize]))
+    super::on_private_stack(move || privately(|| ACTIONS.lock()[signal as usize]))
 }
 
 /// Whether the program has a handler for `signal`.
@@ -179,7 +227,8 @@ pub fn divert_termination(divert: fn(&siginfo_t) -> bool) {
 
 extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes it to a handler with `SA_SIGINFO`.
-    if signal == libc::SIGTERM && DIVERSION.get().is_some_and(|divert| divert(unsafe { &*info })) {
+    if signal == libc::SIGTERM && joined() && DIVERSION.get().is_some_and(|divert| divert(unsafe { &*info }))
+    {
         return;
     }
     RELAYED.set(RELAYED.get() + 1);
@@ -194,7 +243,7 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
             unsafe { (*info).si_code > 0 || (*info).si_pid() == rustix::process::getpid().as_raw_pid() };
         if CRASHES.contains(&signal)
             && is_own
-            && ACTIONS.try_lock().is_ok_and(|it| !has_handler(&it[signal as usize]))
+            && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal as usize]))
         {
             return die(signal);
         }

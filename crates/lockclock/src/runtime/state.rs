@@ -71,13 +71,15 @@ pub fn joined() -> bool {
     RUNTIME.get().is_some() && !FORKED.load(Relaxed)
 }
 
-/// Whether this process has a worker's memory but is not that worker.
+/// Whether this process has the memory of a worker, or of a rank's child of `fork`, but is not that process.
 pub(super) fn is_child_of_vfork() -> bool {
-    joined() && getpid().as_raw_pid() != runtime().process.load(Relaxed)
+    keeps_faults()
+        && RUNTIME.get().is_some_and(|runtime| getpid().as_raw_pid() != runtime.process.load(Relaxed))
 }
 
-/// Whether the signals of faults must stay the runtime's. They must in a rank's child too, whose atomic instructions still trap.
-pub(crate) fn keeps_faults() -> bool {
+/// Whether the signals of faults must stay the runtime's, and unblocked. They must in a rank's child too, whose atomic
+/// instructions still trap.
+pub fn keeps_faults() -> bool {
     joined() || RUNTIME.get().is_some_and(|runtime| runtime.welcome.job.mode != Mode::Threads)
 }
 
@@ -92,6 +94,7 @@ pub(super) fn runtime() -> &'static Runtime {
 /// Runs in a child made by `fork`.
 pub(super) extern "C" fn disown() {
     FORKED.store(true, Relaxed);
+    RUNTIME.get().inspect(|runtime| runtime.process.store(getpid().as_raw_pid(), Relaxed));
     // What came while the thread was in the runtime is for the parent to serve.
     INTERRUPT.set(None);
     space::clear();

@@ -6,14 +6,18 @@
 
 use super::inside::privately;
 use super::space::is_shared;
-use super::state::with_driver;
-use super::{bytewise, calls, census, operands};
+use super::state::{runtime, with_driver};
+use super::waiting::WAITS;
+use super::{borrowing, calls, census, lookahead, operands};
 use libc::{REG_EFL, SIGBUS, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_long, ucontext_t};
 use lockclock_memory::Address;
 use lockclock_protocol::call::{Access, Call};
+use lockclock_protocol::job::Mode;
+use lockclock_sys::futex::Deadline;
 use std::cell::Cell;
 use std::ptr::{null, null_mut};
 use std::sync::Mutex;
+use std::time::Duration;
 
 const TRAP_FLAG: i64 = 1 << 8;
 const BLOCKED: u64 = !(bit(SIGSEGV) | bit(SIGBUS) | bit(SIGSYS) | bit(SIGTRAP));
@@ -27,16 +31,6 @@ static STEPS: Mutex<(usize, Action)> = Mutex::new((0, [0; 4]));
 thread_local! {
     /// During a step: the signals that had been blocked.
     static BEFORE: Cell<Option<u64>> = const { Cell::new(None) };
-    static WAITS: Cell<bool> = const { Cell::new(true) };
-}
-
-/// Runs `work`, which passes over the program's data for the runtime's own ends. Where another worker holds writes back, it
-/// finds the bytes from before those. To wait could be a deadlock that the program does not have.
-pub fn without_waiting<T>(work: impl FnOnce() -> T) -> T {
-    let waited = WAITS.replace(false);
-    let result = work();
-    WAITS.set(waited);
-    result
 }
 
 const fn bit(signal: c_int) -> u64 {
@@ -45,21 +39,35 @@ const fn bit(signal: c_int) -> u64 {
 
 /// Has the instruction that has faulted at `address` run once it may, and then trap.
 pub(super) fn begin(address: Address, context: &mut ucontext_t) {
-    let is_held_back = || with_driver(|driver| driver.worker().has_held_back_bytes(address.page()));
-    if WAITS.get() && BEFORE.get().is_none() && is_held_back() && privately(|| bytewise::begin_again(context))
-    {
-        return;
-    }
-    let watch = privately(|| {
-        let mut uses = operands::of(context, address);
-        uses.retain(|(range, _)| is_shared(range.start.0 as usize));
-        // The rank's other threads can use all of a page while it is present, so none of it may be held back then.
-        if census::are_several() {
-            let pages = Vec::from_iter(uses.iter().map(|(range, _)| range.start.page()));
-            uses.extend(pages.into_iter().map(|page| (page.start()..page.next().start(), Access::Read)));
+    let mut uses = privately(|| operands::of(context, address));
+    uses.retain(|(range, _)| is_shared(range.start.0 as usize));
+    let ranges = privately(|| Vec::from_iter(uses.iter().map(|(range, _)| range.clone())));
+    let waits = WAITS.get();
+    let is_held_back =
+        with_driver(|driver| ranges.iter().any(|it| driver.worker().has_held_back_bytes(it.start.page())));
+    if is_held_back && BEFORE.get().is_none() {
+        let would_wait = || {
+            let borrow = Call::Borrow { ranges: ranges.clone(), waits };
+            calls::make_from(None, borrow, Some(Deadline::after(Duration::ZERO))).is_err()
+        };
+        if waits
+            && lookahead::may_load_too_much(context)
+            && would_wait()
+            && lookahead::finish_function(context)
+        {
+            return;
         }
-        if WAITS.get() { Call::Watch(uses) } else { Call::Glance(uses) }
-    });
+        let has_bystanders = runtime().welcome.job.mode != Mode::Threads && census::may_be_several();
+        if has_bystanders && borrowing::run(context, &ranges, waits) {
+            return;
+        }
+    }
+    // The rank's other threads can use all of a page while it is present, so none of it may be held back then.
+    if census::are_several() {
+        let pages = ranges.iter().map(|range| range.start.page());
+        uses.extend(pages.map(|page| (page.start()..page.next().start(), Access::Read)));
+    }
+    let watch = if waits { Call::Watch(uses) } else { Call::Glance(uses) };
     calls::make_from(None, watch, None).expect("a watch without a deadline is never refused");
     if BEFORE.get().is_some() {
         return;

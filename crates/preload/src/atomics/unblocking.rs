@@ -109,3 +109,42 @@ unsafe extern "C" fn pthread_attr_setsigmask_np(
         next!(fn pthread_attr_setsigmask_np(*mut pthread_attr_t, *const sigset_t) -> c_int)(attributes, set)
     }
 }
+
+/// Defines a function that enters a context, whose mask libc sets by a system call of its own. It must leave no frame, since a
+/// context that it saves may be entered twice.
+macro_rules! enters_context {
+    ($($name:ident($($parameter:ty),+), $register:literal;)*) => {$(
+        #[unsafe(naked)]
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($(_: $parameter),+) -> c_int {
+            unsafe extern "C" fn prepare(context: *mut ucontext_t) -> usize {
+                // SAFETY: the caller owes libc a good context.
+                unsafe { allow_faults_in(context) };
+                next!(fn $name($($parameter),+) -> c_int) as usize
+            }
+            std::arch::naked_asm!(
+                "push rdi", "push rsi", "push rax",
+                concat!("mov rdi, ", $register), "call {prepare}",
+                "pop rsi", "pop rsi", "pop rdi", "jmp rax",
+                prepare = sym prepare,
+            )
+        }
+    )*};
+}
+
+enters_context! {
+    setcontext(*mut ucontext_t), "rdi";
+    swapcontext(*mut ucontext_t, *mut ucontext_t), "rsi";
+}
+
+/// # Safety
+/// `context` must be one that could be entered.
+unsafe fn allow_faults_in(context: *mut ucontext_t) {
+    // SAFETY: the caller's promise. The kernel's mask is the first word of libc's.
+    unsafe {
+        let mask = (&raw mut (*context).uc_sigmask).cast::<u64>();
+        if runtime::keeps_faults() && !ACTIVE.get() && *mask & FAULTS != 0 {
+            *mask &= !FAULTS;
+        }
+    }
+}

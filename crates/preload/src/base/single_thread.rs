@@ -58,7 +58,7 @@ pub fn in_company(region: impl FnOnce()) {
 /// Whether this worker holds the lock, in earnest or not.
 pub fn holds(lock: LockId) -> bool {
     let is_elided = in_program() && ELIDED.with(|elided| elided.contains(&lock));
-    is_elided || runtime::inspect(move |worker| worker.holds(lock) && !runtime::is_another_threads_turn())
+    is_elided || runtime::inspect(move |worker| worker.holds(lock)) && runtime::is_own(lock)
 }
 
 /// To be called before any call that is not elided. Each lock is taken as the program's call would have taken it.

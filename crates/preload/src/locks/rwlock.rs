@@ -39,8 +39,8 @@ const PREFERS_WRITERS: u32 = 2;
 const READERS_PASSING: Duration = Duration::from_millis(50);
 
 struct Reading {
-    /// The seat and the depth for each lock that this worker is reading under.
-    held: BTreeMap<Address, (u32, usize)>,
+    /// The seat and the depth for each lock that this worker is reading under, and each of a rank's threads that does.
+    held: BTreeMap<(Address, u32), (u32, usize)>,
     /// The seat that it last had, whose token its node may still have.
     last_seat: Option<u32>,
 }
@@ -102,13 +102,17 @@ fn is_writing(lock: Address) -> bool {
     single_thread::holds(LockId(lock))
 }
 
+fn own(lock: Address) -> (Address, u32) {
+    (lock, runtime::thread_number())
+}
+
 fn is_reading(lock: Address) -> bool {
-    READING.with(|reading| reading.held.contains_key(&lock)) && !runtime::is_another_threads_turn()
+    READING.with(|reading| reading.held.contains_key(&own(lock)))
 }
 
 fn read(lock: Address, patience: Patience) -> Result<(), c_int> {
     if is_reading(lock) {
-        READING.with(|reading| reading.held.get_mut(&lock).map(|(_, depth)| *depth += 1));
+        READING.with(|reading| reading.held.get_mut(&own(lock)).map(|(_, depth)| *depth += 1));
         return Ok(());
     } else if is_writing(lock) {
         return Err(own_way(patience));
@@ -121,7 +125,7 @@ fn read(lock: Address, patience: Patience) -> Result<(), c_int> {
     leave(LockId(lock));
     let number = number.ok_or(libc::EAGAIN)?;
     READING.with(|reading| {
-        reading.held.insert(lock, (number, 1));
+        reading.held.insert(own(lock), (number, 1));
         reading.last_seat = Some(number);
     });
     Ok(())
@@ -199,10 +203,15 @@ fn first_occupied(lock: Address, patience: Patience, turn: Duration) -> Option<L
 }
 
 fn unlock(lock: Address) -> c_int {
-    let given_up = READING.with(|reading| match reading.held.remove(&lock) {
-        None => Some(LockId(lock)),
-        Some((number, 1)) => Some(seat(lock, number)),
-        Some((number, depth)) => reading.held.insert(lock, (number, depth - 1)).and(None),
+    let given_up = READING.with(|reading| {
+        // One thread of a rank may unlock for another.
+        let any = reading.held.range((lock, 0)..=(lock, u32::MAX)).next().map(|(&key, _)| key);
+        let key = any.filter(|_| !reading.held.contains_key(&own(lock))).unwrap_or(own(lock));
+        match reading.held.remove(&key) {
+            None => Some(LockId(lock)),
+            Some((number, 1)) => Some(seat(lock, number)),
+            Some((number, depth)) => reading.held.insert(key, (number, depth - 1)).and(None),
+        }
     });
     any_lock::note_unlock(LockId(lock));
     // Once the gate is given up, its next holder may free the lock's memory.

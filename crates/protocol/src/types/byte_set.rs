@@ -1,4 +1,4 @@
-//! Some of the bytes of a page, without their values.
+//! Some of the bytes of a page, with or without their values.
 
 use lockclock_memory::{PAGE_SIZE, PageDiff};
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,13 @@ impl ByteSet {
         offsets.any(|at| self.0.as_flattened()[at / WORD_BITS] >> (at % WORD_BITS) & 1 == 1)
     }
 
+    /// How many of its bytes lie before an offset.
+    fn count_before(&self, at: usize) -> usize {
+        let words = self.0.as_flattened();
+        let part = words[at / WORD_BITS] & ((1 << (at % WORD_BITS)) - 1);
+        words[..at / WORD_BITS].iter().chain([&part]).map(|word| word.count_ones() as usize).sum()
+    }
+
     /// The bytes that both have.
     #[must_use]
     pub fn among(mut self, other: &Self) -> Self {
@@ -52,5 +59,61 @@ impl ByteSet {
 impl std::fmt::Debug for ByteSet {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{} bytes", self.0.as_flattened().iter().map(|word| word.count_ones()).sum::<u32>())
+    }
+}
+
+/// What a worker holds back of a page.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldBytes {
+    /// Which bytes.
+    pub set: ByteSet,
+    /// What it has handed over in them, in their order. Empty if that is not told.
+    values: Vec<u8>,
+}
+
+impl HeldBytes {
+    /// These bytes, with their values if `written` has them all.
+    pub fn new(set: ByteSet, written: Option<&PageDiff>) -> Self {
+        let runs = written.into_iter().flat_map(PageDiff::runs);
+        let bytes = runs.flat_map(|(start, run)| (start..).zip(run));
+        let mut values =
+            Vec::from_iter(bytes.filter(|&(at, _)| set.meets(at..at + 1)).map(|(_, &value)| value));
+        if written.is_some_and(|diff| ByteSet::of(diff).among(&set) != set) {
+            values.clear();
+        }
+        Self { set, values }
+    }
+
+    /// The value of one of its bytes, if that is told.
+    pub fn value(&self, at: usize) -> Option<u8> {
+        self.values.get(self.set.count_before(at)).copied()
+    }
+}
+
+impl std::fmt::Debug for HeldBytes {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.set.fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockclock_memory::Stamp;
+
+    #[test]
+    fn held_bytes_have_the_values_of_their_set_or_none() {
+        let diff = |runs: &[(usize, &[u8])]| {
+            let mut all = PageDiff::default();
+            for (&(at, bytes), stamp) in runs.iter().zip(1..) {
+                all.merge(&PageDiff::written(at, bytes, Stamp(stamp)));
+            }
+            all
+        };
+        let written = diff(&[(4095, &[9]), (62, &[1, 2, 3, 4]), (7, &[5])]);
+        let held = HeldBytes::new(ByteSet::of(&diff(&[(63, &[0, 0]), (4095, &[0])])), Some(&written));
+        assert_eq!([63, 64, 4095].map(|at| held.value(at)), [Some(2), Some(3), Some(9)]);
+        let more = ByteSet::of(&diff(&[(6, &[0, 0])]));
+        assert_eq!(HeldBytes::new(more, Some(&written)).value(6), None);
     }
 }

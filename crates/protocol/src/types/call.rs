@@ -21,6 +21,16 @@ pub enum Call {
     Watch(Vec<(Range<Address>, Access)>),
     /// The same for the runtime, which is handed nothing: it sees the bytes from before their sections, and never waits.
     Glance(Vec<(Range<Address>, Access)>),
+    /// In place of either, where other threads must not find the pages present. They stay absent, and the runtime does
+    /// the instruction's work with [`Worker::peek`](crate::worker::Worker::peek) and its like.
+    Borrow {
+        /// The bytes, each range within a page.
+        ranges: Vec<Range<Address>>,
+        /// False as in [`Call::Glance`].
+        waits: bool,
+    },
+    /// Asks what other workers have [`Handed`] over in an aligned word. The program must never be given that.
+    Handed(Address),
     /// That instruction is over.
     Watched,
     /// Takes a mutex. Gives up with [`Refusal::TimedOut`] once the worker is told of a deadline.
@@ -212,6 +222,32 @@ pub enum Answer {
     Node(NodeId),
     /// The page that was touched is still absent, since each use of it needs a [`Call::Watch`].
     Watched,
+    /// What [`Call::Handed`] has asked.
+    Handed(Handed),
+}
+
+/// The bytes of a word that other workers have handed over, and hold back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Handed {
+    /// These, which may be none.
+    Known {
+        /// A bit for each.
+        which: u8,
+        /// What they will hold if their section is saved as it was handed over.
+        values: [u8; Self::BYTES],
+    },
+    /// Some, whose values the node has not been told.
+    Untold,
+}
+
+impl Handed {
+    /// The size of such a word.
+    pub const BYTES: usize = 8;
+
+    pub(crate) fn of(bytes: [Option<u8>; Self::BYTES]) -> Self {
+        let which = bytes.iter().rev().fold(0, |higher, byte| higher << 1 | u8::from(byte.is_some()));
+        Self::Known { which, values: bytes.map(Option::unwrap_or_default) }
+    }
 }
 
 /// Why a call did not succeed. Each has a POSIX error.

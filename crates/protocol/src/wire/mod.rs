@@ -30,7 +30,7 @@ pub use page::{
 pub use purpose::Purpose;
 
 use crate::registry::{Ask, Fact};
-use crate::types::byte_set::ByteSet;
+use crate::types::byte_set::HeldBytes;
 use crate::types::call::{Barrier, Outcome};
 use crate::{CondId, Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Clock, Page, Stamp};
@@ -117,9 +117,9 @@ pub enum Message {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum HoldingBack {
     /// From the worker's node: on these pages it is now these bytes.
-    Changed(Vec<(Page, ByteSet)>),
+    Changed(Vec<(Page, HeldBytes)>),
     /// The same, and on other pages it is none.
-    All(Vec<(Page, ByteSet)>),
+    All(Vec<(Page, HeldBytes)>),
     /// The answer to either.
     Noted,
 }

@@ -5,8 +5,8 @@
 //! travels this way only as a [`Bypass`].
 
 use crate::types::bias::Bias;
-use crate::types::byte_set::ByteSet;
-use crate::types::call::{Access, Answer, Barrier, Outcome, Question};
+use crate::types::byte_set::HeldBytes;
+use crate::types::call::{Access, Answer, Barrier, Handed, Outcome, Question};
 use crate::types::ids::Seat;
 use crate::wire::{Interruption, Mail, Peer};
 use crate::{CondId, LockId, WorkerId};
@@ -102,7 +102,7 @@ pub enum Request {
     /// Not answered: refuse my `Acquire`, `Sleep`, `AwaitBytes` or join, if it is still waiting.
     Cancel,
     /// Tell every node that these are now the bytes of these pages which I hold back.
-    HoldBack(Vec<(Page, ByteSet)>),
+    HoldBack(Vec<(Page, HeldBytes)>),
     /// Answer when no other worker holds any of these bytes back.
     AwaitBytes {
         /// Each lies within a page.
@@ -110,6 +110,8 @@ pub enum Request {
         /// False to be told at once whether their pages are free.
         waits: bool,
     },
+    /// Tell me at once what others have handed over in this aligned word, and hold back.
+    Handed(Address),
 }
 
 /// A section that is to be saved.
@@ -179,6 +181,7 @@ impl Request {
             Self::AwaitBytes { ranges, .. } => ranges.iter().all(|Range { start, end }| {
                 start.page() < Page::END && start < end && *end <= start.page().next().start()
             }),
+            Self::Handed(word) => word.page() < Page::END && word.offset().is_multiple_of(Handed::BYTES),
             Self::Store(pages) => super::WellFormed::is_well_formed(pages),
             Self::Acquire { written, .. } => written.iter().all(|&(block, _)| block < Page::END.block()),
             Self::Release(Release { changes, opened, stack, time, .. }) => {

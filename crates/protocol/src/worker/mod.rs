@@ -289,6 +289,7 @@ impl Worker {
             Step::Rest => self.rest(memory),
             Step::HandOver(inner) => self.hand_over_sections(inner),
             Step::Pass(ref uses) => self.pass(uses),
+            Step::Borrow(address) => return self.borrow(address),
             Step::ForgetRepeated => self.writes.forget_repeated(),
             Step::PassOnTeam if self.meetings.must_publish => {
                 return self.publish(WriteBack::Nothing, memory);

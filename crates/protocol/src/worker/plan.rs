@@ -42,6 +42,8 @@ pub(super) enum Step {
     HandOver(Option<LockId>),
     /// Lets one instruction use [watched](super::watch) pages.
     Pass(Vec<(Range<Address>, Access)>),
+    /// Has the node grant a page for reading, and leaves it absent.
+    Borrow(Address),
     /// Follows the publication that spares other sections the bytes of a large release.
     ForgetRepeated,
     /// Publishes what barriers on seats have shown only to this node.
@@ -94,6 +96,11 @@ impl Worker {
             }
             Call::Watch(uses) => self.plan_watch(uses, true),
             Call::Glance(uses) => self.plan_watch(uses, false),
+            Call::Borrow { ranges, waits } => {
+                self.plan_awaiting(ranges.iter(), waits);
+                self.steps.extend(ranges.iter().map(|range| Step::Borrow(range.start)));
+            }
+            Call::Handed(word) => self.then(Step::Send(Request::Handed(word).into())),
             Call::Watched => {}
             Call::Rewrite { range, after } => {
                 self.has_written = true;

@@ -14,7 +14,7 @@ use super::Worker;
 use super::plan::Step;
 use crate::types::call::{Access, Memory};
 use crate::wire::request::{Done, Request};
-use lockclock_memory::{Address, Block, Page, PageSet};
+use lockclock_memory::{Address, Block, Page, PageBytes, PageDiff, PageSet};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -51,13 +51,60 @@ impl Worker {
     }
 
     pub(super) fn plan_watch(&mut self, uses: Vec<(Range<Address>, Access)>, waits: bool) {
-        let ranges = uses.iter().map(|(range, _)| range.clone());
+        self.plan_awaiting(uses.iter().map(|(range, _)| range), waits);
+        self.steps.push_back(Step::Pass(uses));
+    }
+
+    pub(super) fn plan_awaiting<'a>(
+        &mut self,
+        ranges: impl Iterator<Item = &'a Range<Address>>,
+        waits: bool,
+    ) {
         let awaited =
-            Vec::from_iter(ranges.filter(|range| self.watch.held_back.contains(&range.start.page())));
+            Vec::from_iter(ranges.filter(|range| self.has_held_back_bytes(range.start.page())).cloned());
         if !awaited.is_empty() {
             self.steps.push_back(Step::Send(Request::AwaitBytes { ranges: awaited, waits }.into()));
         }
-        self.steps.push_back(Step::Pass(uses));
+    }
+
+    /// Asks for what a [`Self::peek`] at this address needs, if it lacks anything.
+    pub(super) fn borrow(&mut self, address: Address) -> Option<Request> {
+        let request = self.needed_for_peek(address)?;
+        self.steps.push_front(Step::Borrow(address));
+        Some(request)
+    }
+
+    fn needed_for_peek(&self, address: Address) -> Option<Request> {
+        let page = address.page();
+        match self.unsifted(page) {
+            _ if self.copies.has(page) => None,
+            Some(oldest) => Some(Request::Sift(page, oldest)),
+            None if self.mappings.allows(page, Access::Read) => None,
+            None => Some(Request::Fetch { address, access: Access::Read }),
+        }
+    }
+
+    /// What the program would find in a page, unless that must first be [borrowed](crate::types::call::Call::Borrow).
+    pub fn peek(&self, page: Page, memory: &mut impl Memory) -> Option<PageBytes> {
+        if self.needed_for_peek(page.start()).is_some() {
+            return None;
+        } else if self.copies.has(page) {
+            return Some(*memory.bytes(page));
+        }
+        let mut bytes = memory.image().busy_page(page);
+        self.writes.overlay(page, &mut bytes);
+        Some(bytes)
+    }
+
+    /// Stores for the program, between two calls, within a page that it could peek at. The page is absent afterwards.
+    pub fn poke(&mut self, address: Address, bytes: &[u8], memory: &mut impl Memory) {
+        assert!(
+            self.outcome.is_none(),
+            "in a call, the bytes could be bound to other locks than those now held"
+        );
+        self.hide(address.page(), memory);
+        self.time = self.time.next(self.id.0);
+        self.writes.bind(address.page(), PageDiff::written(address.offset(), bytes, self.time));
     }
 
     /// Lets an instruction use its pages.
@@ -92,16 +139,18 @@ impl Worker {
     /// Makes those of these pages absent that are watched.
     pub(super) fn hide_watched(&mut self, mut pages: Vec<Page>, memory: &mut impl Memory) {
         pages.retain(|&page| self.is_watched(page));
-        for page in pages {
-            self.shed_if_crowded(memory);
-            if self.copies.has(page) {
-                self.compare([page], memory);
-                self.drop_copies(vec![page], memory);
-            }
-            if self.mappings.open_in(page.block()).contains(page) {
-                *self.written.entry(page.block()).or_default() |= PageSet::of(page);
-            }
-            self.mappings.unmap(page.block(), PageSet::of(page), memory);
+        pages.into_iter().for_each(|page| self.hide(page, memory));
+    }
+
+    fn hide(&mut self, page: Page, memory: &mut impl Memory) {
+        self.shed_if_crowded(memory);
+        if self.copies.has(page) {
+            self.compare([page], memory);
+            self.drop_copies(vec![page], memory);
         }
+        if self.mappings.open_in(page.block()).contains(page) {
+            *self.written.entry(page.block()).or_default() |= PageSet::of(page);
+        }
+        self.mappings.unmap(page.block(), PageSet::of(page), memory);
     }
 }

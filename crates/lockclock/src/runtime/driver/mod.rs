@@ -125,6 +125,11 @@ impl Driver {
         &mut self.memory
     }
 
+    /// The page logic with its memory, unless a call is in progress.
+    pub fn between_calls(&mut self) -> Option<(&mut Worker, &mut SharedMemory)> {
+        self.current.is_none().then_some((&mut self.worker, &mut self.memory))
+    }
+
     pub fn keep_stores_private(&mut self) {
         self.worker.keep_stores_private(&mut self.memory);
     }

@@ -6,14 +6,15 @@
 //! publishes whatever it had saved.
 
 use crate::context::Context;
-use crate::types::byte_set::ByteSet;
+use crate::types::byte_set::HeldBytes;
+use crate::types::call::Handed;
 use crate::wire::{HoldingBack, Message};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::{Address, Page};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-type Bytes = BTreeMap<Page, ByteSet>;
+type Bytes = BTreeMap<Page, HeldBytes>;
 
 /// What one of this node's workers holds back.
 #[derive(Default)]
@@ -31,7 +32,7 @@ pub(super) struct HeldBack {
 
 impl HeldBack {
     /// Tells every node of a change by one of this node's workers.
-    pub fn announce(&mut self, worker: WorkerId, pages: Vec<(Page, ByteSet)>, cx: &mut Context) {
+    pub fn announce(&mut self, worker: WorkerId, pages: Vec<(Page, HeldBytes)>, cx: &mut Context) {
         let own = self.own.entry(worker).or_default();
         apply(&mut own.bytes, pages.clone());
         own.unheard = cx.view.nodes().collect();
@@ -74,7 +75,7 @@ impl HeldBack {
         if has_retired {
             return Vec::new();
         }
-        let news = pages.iter().filter(|(_, bytes)| !bytes.is_empty()).map(|&(page, _)| page).collect();
+        let news = pages.iter().filter(|(_, held)| !held.set.is_empty()).map(|&(page, _)| page).collect();
         apply(self.known.entry(worker).or_default(), pages);
         self.known.retain(|_, bytes| !bytes.is_empty());
         news
@@ -91,24 +92,40 @@ impl HeldBack {
     }
 
     /// What others than `worker` hold back of a page.
-    pub fn from(&self, worker: WorkerId, page: Page) -> impl Iterator<Item = &ByteSet> {
+    pub fn from(&self, worker: WorkerId, page: Page) -> impl Iterator<Item = &HeldBytes> {
         self.known
             .iter()
             .filter(move |&(&holder, _)| holder != worker)
             .filter_map(move |(_, it)| it.get(&page))
     }
 
+    /// What others than `worker` hold back of an aligned word.
+    pub fn handed(&self, worker: WorkerId, word: Address) -> Handed {
+        let mut bytes = [None; Handed::BYTES];
+        for held in self.from(worker, word.page()) {
+            for (byte, at) in
+                bytes.iter_mut().zip(word.offset()..).filter(|&(_, at)| held.set.meets(at..at + 1))
+            {
+                match (*byte, held.value(at)) {
+                    (None, Some(value)) => *byte = Some(value),
+                    _ => return Handed::Untold,
+                }
+            }
+        }
+        Handed::of(bytes)
+    }
+
     /// Whether `worker` may use these bytes, which lie within a page.
     pub fn allows(&self, worker: WorkerId, range: &Range<Address>) -> bool {
         planted::bug!(HeldBackBytesRead => return true);
         let offsets = range.start.offset()..range.start.offset() + (range.end.0 - range.start.0) as usize;
-        !self.from(worker, range.start.page()).any(|bytes| bytes.meets(offsets.clone()))
+        !self.from(worker, range.start.page()).any(|held| held.set.meets(offsets.clone()))
     }
 }
 
-fn apply(all: &mut Bytes, changes: Vec<(Page, ByteSet)>) {
+fn apply(all: &mut Bytes, changes: Vec<(Page, HeldBytes)>) {
     for (page, bytes) in changes {
-        if bytes.is_empty() {
+        if bytes.set.is_empty() {
             all.remove(&page)
         } else {
             all.insert(page, bytes)

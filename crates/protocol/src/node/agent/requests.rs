@@ -131,6 +131,10 @@ impl Agent {
                 client.task = Task::HoldingBack;
                 self.held_back.announce(worker, pages, cx);
             }
+            Request::Handed(word) => {
+                let pages = self.pages.take_back(worker, false, cx);
+                self.reply(worker, Ok(Answer::Handed(self.held_back.handed(worker, word))), pages, cx);
+            }
             Request::AwaitBytes { ranges, waits } => {
                 client.held_back.extend(ranges.iter().map(|range| range.start.page()));
                 client.task = Task::AwaitBytes(if waits { ranges } else { Vec::new() });

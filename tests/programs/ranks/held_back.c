@@ -1,0 +1,93 @@
+/* Rank 0 hands a write over from within its section, and waits there for rank 1, which uses the rest of that page. */
+#include "check.h"
+#include <immintrin.h>
+#include <semaphore.h>
+
+struct scrap {
+    struct scrap *self;
+    long (*function)(long);
+    long numbers[16];
+    double real;
+    long double wide;
+    unsigned char bytes[128];
+};
+
+static struct {
+    pthread_mutex_t mutex;
+    pthread_rwlock_t lock;
+    sem_t asked, answered;
+    char name[16];
+    volatile long items;
+    long calls;
+    struct scrap scrap;
+} *shared;
+
+static void *use_region(void *unused) {
+    OK(pthread_mutex_lock(&shared->mutex));
+    OK(pthread_mutex_unlock(&shared->mutex));
+    return unused;
+}
+
+static long twice(long number) { return 2 * number; }
+
+__attribute__((target("avx512bw,avx512vl"))) static void store_under_mask(unsigned char *bytes) {
+    _mm256_mask_storeu_epi8(bytes, 0x0F0F00F1, _mm256_maskz_loadu_epi8(0xFFFF00FF, bytes + 64));
+}
+
+/* Instructions of many forms, whose results are the same wherever `it` lies. */
+__attribute__((noinline)) static long exercise(struct scrap *it) {
+    long result = 0, count = 24;
+    void *from = it->numbers, *to = it->bytes;
+    for (int i = 0; i < 16; i++) ((volatile long *)it->numbers)[i] = 0x0101010101010101 * i + 7;
+    it->function = twice;
+    __asm__ volatile("mov %1, (%1); cmp %1, (%1); sete %b0; movq $0, (%1)" : "+a"(result) : "r"(it) : "memory", "cc");
+    __asm__ volatile("add 8(%1), %%ah; adcq $5, 16(%1); push 24(%1); pop %%rdx; xor %%rdx, %0; mulq 32(%1); rolw $3, 40(%1)"
+                     : "+a"(result) : "D"(it->numbers) : "rdx", "memory", "cc");
+    __asm__ volatile("rep movsb" : "+S"(from), "+D"(to), "+c"(count)::"memory");
+    __asm__ volatile("mov $5, %%ecx; rep stosq" : "+D"(to) : "a"(result) : "rcx", "memory");
+    _mm_storeu_si128((void *)(it->bytes + 64), _mm_add_epi8(_mm_loadu_si128((void *)it->bytes), _mm_set1_epi8(3)));
+    *(volatile double *)&it->real = 1.5, *(volatile long double *)&it->wide = *(volatile double *)&it->real / 7;
+    __asm__ volatile("" ::: "memory");
+    if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl")) store_under_mask(it->bytes);
+    return it->function(result) + (long)(it->wide * 1e9L);
+}
+
+static void use_neighbours(void) {
+    static struct scrap private;
+    char *volatile name = shared->name;
+    EQUAL(__atomic_fetch_add(&shared->calls, 1, __ATOMIC_SEQ_CST), 1);
+    OK(pthread_rwlock_wrlock(&shared->lock));
+    OK(pthread_rwlock_unlock(&shared->lock));
+    EQUAL(strstr(name, "ha") - name, 3);
+    EQUAL(exercise(&shared->scrap), exercise(&private));
+}
+
+static void threads_wait_only_for_the_bytes_that_they_use(void) {
+    static struct scrap private;
+    pthread_t second;
+    shared = region("shared", sizeof *shared);
+    if (rank == 0) strcpy(shared->name, "alpha");
+    OK(pthread_create(&second, NULL, use_region, NULL));
+    OK(pthread_join(second, NULL));
+    BARRIER();
+    if (rank == 0) {
+        OK(pthread_mutex_lock(&shared->mutex));
+        shared->items++;
+        __atomic_fetch_add(&shared->calls, 1, __ATOMIC_SEQ_CST);
+        OK(sem_post(&shared->asked));
+        OK(sem_wait(&shared->answered));
+        OK(pthread_mutex_unlock(&shared->mutex));
+    } else {
+        OK(sem_wait(&shared->asked));
+        use_neighbours();
+        OK(sem_post(&shared->answered));
+        EQUAL(shared->items, 1);
+    }
+    BARRIER();
+    exercise(&private);
+    OK(memcmp(shared->scrap.numbers, private.numbers, sizeof private.numbers));
+    OK(memcmp(shared->scrap.bytes, private.bytes, sizeof private.bytes));
+    EQUAL(shared->calls, 2);
+}
+
+MAIN(CASE(threads_wait_only_for_the_bytes_that_they_use))
