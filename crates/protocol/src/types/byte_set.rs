@@ -74,13 +74,9 @@ pub struct HeldBytes {
 impl HeldBytes {
     /// These bytes, with their values if `written` has them all.
     pub fn new(set: ByteSet, written: Option<&PageDiff>) -> Self {
-        let runs = written.into_iter().flat_map(PageDiff::runs);
-        let bytes = runs.flat_map(|(start, run)| (start..).zip(run));
-        let mut values =
-            Vec::from_iter(bytes.filter(|&(at, _)| set.meets(at..at + 1)).map(|(_, &value)| value));
-        if written.is_some_and(|diff| ByteSet::of(diff).among(&set) != set) {
-            values.clear();
-        }
+        let page = written.filter(|diff| ByteSet::of(diff).among(&set) == set).map(PageDiff::page);
+        let bytes = page.iter().flatten().enumerate();
+        let values = bytes.filter(|&(at, _)| set.meets(at..at + 1)).map(|(_, &value)| value).collect();
         Self { set, values }
     }
 
