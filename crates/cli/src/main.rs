@@ -81,6 +81,10 @@ enum Command {
     Relay,
     #[command(name = launch::restart::head::COMMAND, hide = true)]
     Warden,
+    #[command(name = launch::nodes::leftovers::SEND_COMMAND, hide = true)]
+    SendRest,
+    #[command(name = launch::nodes::leftovers::SHOW_COMMAND, hide = true)]
+    ShowRest,
     /// Measure a workload on a cluster, checking every answer
     Bench {
         #[command(flatten)]
@@ -112,6 +116,8 @@ impl Command {
             Self::Node(options) => options.serve(),
             Self::Relay => launch::nodes::relay::serve(),
             Self::Warden => launch::restart::head::serve(),
+            Self::SendRest => launch::nodes::leftovers::send(),
+            Self::ShowRest => launch::nodes::leftovers::show(),
             Self::Bench { bench, options } => bench::launch(&bench, options),
             Self::BenchRank { settings, json } => bench::run_rank(&settings, json),
             Self::Chaos(command) => command.execute(),

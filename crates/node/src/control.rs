@@ -114,13 +114,16 @@ pub fn send(mut stream: impl Write, message: &impl Serialize) -> io::Result<()> 
 /// The messages on a stream, until it ends or holds something else.
 pub fn messages<M: DeserializeOwned>(stream: impl Read) -> impl Iterator<Item = M> {
     let mut stream = BufReader::new(stream);
-    std::iter::from_fn(move || {
-        let mut length = [0; 4];
-        stream.read_exact(&mut length).ok()?;
-        let mut bytes = vec![0; Some(u32::from_le_bytes(length) as usize).filter(|&n| n <= MAX_MESSAGE)?];
-        stream.read_exact(&mut bytes).ok()?;
-        postcard::from_bytes(&bytes).ok()
-    })
+    std::iter::from_fn(move || receive(&mut stream))
+}
+
+/// The next of those. It reads no byte beyond it.
+pub fn receive<M: DeserializeOwned>(mut stream: impl Read) -> Option<M> {
+    let mut length = [0; 4];
+    stream.read_exact(&mut length).ok()?;
+    let mut bytes = vec![0; Some(u32::from_le_bytes(length) as usize).filter(|&n| n <= MAX_MESSAGE)?];
+    stream.read_exact(&mut bytes).ok()?;
+    postcard::from_bytes(&bytes).ok()
 }
 
 /// Encodes a path by its bytes. Serde's own way refuses one that is not UTF-8.

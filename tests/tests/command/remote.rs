@@ -145,3 +145,52 @@ fn a_login_that_hangs_is_named_under_restart() {
     assert!(remote_shell(&sandbox, &script).finish().failure().contains("host 127.0.0.3 does not answer"));
     assert_nothing_left(&sandbox);
 }
+
+/// The ways in which a job's streams reach the command by other processes of lockclock's.
+fn indirect_jobs() -> [String; 3] {
+    ["--on-failure restart".into(), REMOTE.into(), format!("{REMOTE} --on-failure restart")]
+}
+
+#[test]
+fn the_command_returns_while_a_child_lives_and_its_output_still_comes() {
+    for options in indirect_jobs() {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/leaver.c", &[]);
+        let script =
+            format!("(./lockclock run --quiet {options} -- ./leaver loud; echo returned; touch go) | cat");
+        let finished = remote_shell(&sandbox, &script).finish();
+        assert!(finished.stderr.contains("its errors too"), "{options}: {finished:?}");
+        assert_eq!(finished.success(), "leaving\nreturned\nlater\n", "{options}");
+        assert_nothing_left(&sandbox);
+    }
+}
+
+#[test]
+fn a_child_that_has_closed_the_output_runs_on_too() {
+    for options in indirect_jobs() {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/leaver.c", &[]);
+        let script = format!("./lockclock run {options} -- ./leaver quiet; kill -0 $(cat child); touch go");
+        remote_shell(&sandbox, &script).finish().success();
+        eventually("the child's work", || sandbox.path("done").exists().then_some(()));
+    }
+}
+
+#[test]
+fn input_that_the_program_has_not_read_is_left_for_the_shell() {
+    for options in indirect_jobs() {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/leaver.c", &[]);
+        let run = format!("./lockclock run {options} -- ./leaver take");
+        let turns = format!("{{ {run} 2; {run} 0; read line; echo shell $line; {run} 2; cat; }}");
+        let script = format!(
+            "seq 4 > lines; {turns} < lines; cat lines | {turns}; seq 200000 | {run} 9999999 | tail -1"
+        );
+        let each = "1\nshell 2\n3\n4\n";
+        assert_eq!(
+            remote_shell(&sandbox, &script).finish().success(),
+            format!("{each}{each}200000\n"),
+            "{options}"
+        );
+    }
+}

@@ -102,10 +102,22 @@ fn metrics_are_served_over_http() {
     let _job = counting(&sandbox);
     await_workers(&sandbox, 8);
     let name = sandbox.job_name();
-    let _server = sandbox.start(&format!("metrics --name {name} --listen 127.0.0.1:{port}"));
-    let mut stream = eventually("the server", || TcpStream::connect(("127.0.0.1", port)).ok());
-    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-    let page = io::read_to_string(stream).unwrap();
+    let listen = |port| format!("metrics --name {name} --listen 127.0.0.1:{port}");
+    assert!(sandbox.run(&listen(port)).failure().contains("needs --token-file, or --open"));
+    sandbox.write_key("token", "sixteen-characters\n");
+    let _servers = [(port, "--token-file token"), (port + 1, "--open")]
+        .map(|(port, option)| sandbox.start(&format!("{} {option}", listen(port))));
+    let get = |port: u16, header: &str| {
+        let mut stream = eventually("the server", || TcpStream::connect(("127.0.0.1", port)).ok());
+        stream.write_all(format!("GET /metrics HTTP/1.0\r\n{header}\r\n").as_bytes()).unwrap();
+        io::read_to_string(stream).unwrap()
+    };
+    for header in ["", "Authorization: Bearer sixteen-character\r\n"] {
+        let page = get(port, header);
+        assert!(page.starts_with("HTTP/1.0 401") && !page.contains("lockclock_"), "{page}");
+    }
+    assert!(get(port + 1, "").contains("lockclock_sections_total"));
+    let page = get(port, "Authorization: Bearer sixteen-characters\r\n");
     for line in [
         "# TYPE lockclock_sections_total counter\n".into(),
         format!("lockclock_node_workers{{name=\"{name}\",node=\"3\",host=\"127.0.0.4\"}} 2\n"),

@@ -82,6 +82,8 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     } else {
         supervise(&setting, &report, options.quiet)
     }?;
+    stdin::leave_rest()
+        .unwrap_or_else(|error| say(format_args!("cannot move on in standard input: {error}")));
     let status = outcome.ending.status;
     report.deliver(outcome)?;
     Ok(status as u8)

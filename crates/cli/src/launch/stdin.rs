@@ -1,9 +1,15 @@
 //! The command's standard input, where it is read on the program's behalf and passed on.
+//!
+//! What the program does not read belongs to whoever reads next, such as a shell's loop. So a file is read without moving
+//! its offset, and the first piece of a pipe or socket is only looked at, until the program has taken all of that.
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
+use rustix::fs::{FileType, OFlags, SeekFrom, fcntl_getfl, fstat, seek, tell};
 use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
+use rustix::pipe::{SpliceFlags, tee};
 use std::io::{self, IsTerminal};
+use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 /// How often a command in the background looks whether it has been brought back.
@@ -20,17 +26,126 @@ pub fn is_readable() -> bool {
         && fstat(io::stdin()).is_ok_and(|status| !FileType::from_raw_mode(status.st_mode).is_dir())
 }
 
-/// Waits for some input, and gives 0 only at its end.
+/// Whether reads may take more than the program has asked for, as they must where this command may be lost first.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Appetite {
+    Sparing,
+    Eager,
+}
+
+/// How the input is being read.
+#[derive(Clone, Copy)]
+enum Place {
+    Untouched,
+    /// A file, from this offset on. So many bytes have been given out.
+    File {
+        start: u64,
+        given: u64,
+    },
+    /// So many bytes have been given out, and are still in the pipe or socket.
+    Peeked(u64),
+    /// What is given out is gone.
+    Taken,
+}
+
+struct Progress {
+    place: Place,
+    /// How much the program has read.
+    used: u64,
+}
+
+static PROGRESS: Mutex<Progress> = Mutex::new(Progress { place: Place::Untouched, used: 0 });
+static USED_MORE: Condvar = Condvar::new();
+
+fn progress() -> MutexGuard<'static, Progress> {
+    PROGRESS.lock().expect("a panic aborts")
+}
+
+/// Notes how many bytes the program has read in all.
+pub fn note_used(bytes: u64) {
+    progress().used = bytes;
+    USED_MORE.notify_all();
+}
+
+/// At the job's end: leaves the input where the program has left off, as far as that can be done.
+pub fn leave_rest() -> io::Result<()> {
+    let progress = progress();
+    let outcome = match progress.place {
+        Place::File { start, .. } => seek(io::stdin(), SeekFrom::Start(start + progress.used)).map(drop),
+        Place::Peeked(given) => discard(given.min(progress.used)),
+        Place::Untouched | Place::Taken => Ok(()),
+    };
+    // The thread that reads must take no more.
+    std::mem::forget(progress);
+    Ok(outcome?)
+}
+
+/// Takes away bytes that have been looked at, unless another process has taken them.
+fn discard(bytes: u64) -> rustix::io::Result<()> {
+    let mut buffer = vec![0; bytes.min(rustix::io::ioctl_fionread(io::stdin())?) as usize];
+    let mut rest = &mut buffer[..];
+    while !rest.is_empty()
+        && let count @ 1.. = rustix::io::retry_on_intr(|| rustix::io::read(io::stdin(), &mut *rest))?
+    {
+        rest = &mut rest[count..];
+    }
+    Ok(())
+}
+
+/// Waits for some input, and gives 0 only at its end. Only one thread may call it.
+pub fn read(buffer: &mut [u8], appetite: Appetite) -> io::Result<usize> {
+    let kind = FileType::from_raw_mode(fstat(io::stdin())?.st_mode);
+    let mut place = progress().place;
+    if let (Place::Untouched, FileType::RegularFile, Ok(start)) = (place, kind, tell(io::stdin())) {
+        place = Place::File { start, given: 0 };
+        progress().place = place;
+    }
+    let (count, place) = match place {
+        Place::File { start, given } => {
+            let count = patiently(|| rustix::io::pread(io::stdin(), &mut *buffer, start + given))?;
+            (count, Place::File { start, given: given + count as u64 })
+        }
+        Place::Untouched if appetite == Appetite::Sparing && (kind.is_fifo() || kind.is_socket()) => {
+            let count = if kind.is_fifo() {
+                peek_at_pipe(buffer)?
+            } else {
+                patiently(|| Ok(recv(io::stdin(), &mut *buffer, RecvFlags::PEEK)?.0))?
+            };
+            (count, Place::Peeked(count as u64))
+        }
+        Place::Peeked(given) => {
+            let mut progress =
+                USED_MORE.wait_while(progress(), |it| it.used < given).expect("a panic aborts");
+            progress.place = Place::Taken;
+            discard(given)?;
+            drop(progress);
+            return read(buffer, appetite);
+        }
+        Place::Untouched | Place::Taken => {
+            (patiently(|| rustix::io::read(io::stdin(), &mut *buffer))?, Place::Taken)
+        }
+    };
+    progress().place = place;
+    Ok(count)
+}
+
+fn peek_at_pipe(buffer: &mut [u8]) -> io::Result<usize> {
+    let (mut reader, writer) = io::pipe()?;
+    let count = patiently(|| tee(io::stdin(), &writer, buffer.len(), SpliceFlags::empty()))?;
+    io::Read::read_exact(&mut reader, &mut buffer[..count]).map(|()| count)
+}
+
+/// Makes a read until it gives something.
 ///
 /// The program may never want what is read here. So a command in the background must not be stopped for reading its
 /// terminal: it waits until it is in the foreground again.
-pub fn read(buffer: &mut [u8]) -> io::Result<usize> {
+fn patiently(mut read: impl FnMut() -> rustix::io::Result<usize>) -> io::Result<usize> {
     let is_terminal = io::stdin().is_terminal();
     if is_terminal {
         refuse_to_stop();
     }
     loop {
-        match rustix::io::read(io::stdin(), &mut *buffer) {
+        match read() {
             Err(Errno::INTR) => {}
             Err(Errno::AGAIN) => match poll(&mut [PollFd::new(&io::stdin(), PollFlags::IN)], None) {
                 Ok(_) | Err(Errno::INTR) => {}

@@ -2,15 +2,18 @@
 
 use super::Choice;
 use super::picture::{NodePicture, Picture, WaitPicture};
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
+use lockclock_node::seal::fingerprint;
 use prometheus_client::encoding::prometheus_text::{CONTENT_TYPE, encode};
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::{MetricType, TypedMetric, counter::ConstCounter, gauge::ConstGauge};
 use prometheus_client::registry::Registry;
 use std::collections::BTreeMap;
-use std::fmt;
 use std::net::SocketAddr;
-use tiny_http::{Header, Response, Server};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::{fmt, fs};
+use tiny_http::{Header, Request, Response, Server};
 
 /// The upper bounds of the histograms' buckets, in microseconds.
 const BOUNDS: [u64; 8] = [10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000];
@@ -20,21 +23,67 @@ const BOUNDS: [u64; 8] = [10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000
 pub struct MetricsOptions {
     #[command(flatten)]
     choice: Choice,
-    /// Serve over HTTP, as in 127.0.0.1:9464, to anyone who can connect [default: print once]
+    /// Serve over HTTP, as in 127.0.0.1:9464 [default: print once]
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<SocketAddr>,
+    /// Serve only requests that have this file's text as their bearer token
+    #[arg(long, value_name = "FILE", requires = "listen")]
+    token_file: Option<PathBuf>,
+    /// Serve anyone who can connect
+    #[arg(long, requires = "listen", conflicts_with = "token_file")]
+    open: bool,
+}
+
+/// The hash of a token. Comparing those tells an asker nothing by the time that it takes.
+fn read_token(path: &Path) -> anyhow::Result<[u8; 32]> {
+    const MIN_BYTES: usize = 16;
+    let name = path.display();
+    let remedy = format!("make one with: (umask 077; head -c 24 /dev/urandom | base64 > {name})");
+    let (text, status) = fs::read_to_string(path)
+        .and_then(|text| Ok((text, fs::metadata(path)?)))
+        .map_err(|error| anyhow!("cannot read the token file {name}: {error}; {remedy}"))?;
+    let token = text.trim().as_bytes();
+    ensure!(
+        token.len() >= MIN_BYTES && token.iter().all(u8::is_ascii_graphic),
+        "the token file {name} needs one word of at least {MIN_BYTES} characters; {remedy}"
+    );
+    // Its group may be that of Prometheus.
+    ensure!(
+        status.mode() & 0o007 == 0,
+        "the token file {name} is open to every user; remove it, and {remedy}"
+    );
+    Ok(fingerprint(token))
+}
+
+fn has_token(request: &Request, token: &[u8; 32]) -> bool {
+    let credentials = request.headers().iter().filter(|it| it.field.equiv("Authorization"));
+    let mut credentials = credentials.filter_map(|it| it.value.as_str().split_once(' '));
+    credentials.any(|(scheme, its)| {
+        scheme.eq_ignore_ascii_case("Bearer") && fingerprint(its.trim().as_bytes()) == *token
+    })
 }
 
 impl MetricsOptions {
     pub fn serve(&self) -> anyhow::Result<u8> {
         let Some(address) = self.listen else { return Ok(super::print(&render(&self.choice.picture()?))) };
+        ensure!(
+            self.open || self.token_file.is_some(),
+            "--listen needs --token-file, or --open to show the job's figures and hosts to anyone who can connect"
+        );
+        let token = self.token_file.as_deref().map(read_token).transpose()?;
+        let challenge = Header::from_bytes("WWW-Authenticate", "Bearer").expect("it is ASCII");
         let server = Server::http(address).map_err(|error| anyhow!("cannot listen at {address}: {error}"))?;
         crate::terminal::say(format_args!("serving http://{}/metrics", server.server_addr()));
         let format = Header::from_bytes("Content-Type", CONTENT_TYPE).expect("it is ASCII");
         for request in server.incoming_requests() {
-            let _ = request.respond(match self.choice.picture() {
-                Ok(picture) => Response::from_string(render(&picture)).with_header(format.clone()),
-                Err(error) => Response::from_string(format!("{error}\n")).with_status_code(503),
+            let is_admitted = token.as_ref().is_none_or(|token| has_token(&request, token));
+            // An asker that has gone needs no answer.
+            let _ = request.respond(match is_admitted.then(|| self.choice.picture()) {
+                None => Response::from_string("a token is needed\n")
+                    .with_status_code(401)
+                    .with_header(challenge.clone()),
+                Some(Ok(picture)) => Response::from_string(render(&picture)).with_header(format.clone()),
+                Some(Err(error)) => Response::from_string(format!("{error}\n")).with_status_code(503),
             });
         }
         Ok(0)

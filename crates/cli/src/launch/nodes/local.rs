@@ -1,10 +1,10 @@
 //! Node processes on this machine.
 
 use super::Nodes;
+use super::leftovers::Leftovers;
 use super::output::{self, Gatherer, Stream, Style, Tags};
 use crate::launch::event::News;
 use crate::shortage;
-use crate::terminal::say;
 use anyhow::Context;
 use lockclock_node::control::{self, Notice, Order};
 use lockclock_node::program::own_path;
@@ -30,13 +30,9 @@ use tracing::debug;
 
 /// How long a node may keep a long order waiting.
 const ORDER_PATIENCE: Duration = Duration::from_secs(10);
-/// How long the program's children may outlast it before the user is told why the command has not returned.
-const CHILDREN_PATIENCE: Duration = Duration::from_secs(5);
-/// How long they are waited for if another process can show the rest of their output.
+/// How long the output of the program's children is waited for, before other processes are left to show the rest.
 const HANDING_OVER: Duration = Duration::from_secs(1);
 const CHILDREN_POLL: Duration = Duration::from_millis(50);
-const WAITING_FOR_CHILDREN: &str =
-    "lockclock: the program has ended; waiting for a child of its that still has the job's output open\n";
 
 /// The arguments of the hidden subcommand that is one node.
 #[derive(clap::Args)]
@@ -79,10 +75,8 @@ pub trait Sink: Send + Sync + 'static {
     fn show(&self, stream: Stream, bytes: &[u8]);
     /// All that was written before [`Local::flush_output`] has been shown.
     fn note_flushed(&self) {}
-    /// Whether output is shown at once on this process's own streams, so that another process could do that too.
-    fn is_own_streams(&self) -> bool {
-        false
-    }
+    /// The program has ended by itself, and all that its workers wrote has been shown.
+    fn take_over(&self, leftovers: Leftovers);
 }
 
 /// Some nodes that are children of this process, and all that descends from them.
@@ -179,21 +173,19 @@ impl Local {
         self.output.iter().for_each(|socket| _ = rustix::io::write(socket, b"\n"));
     }
 
-    /// Waits for as long as a child of the program's has the job's output open, unless that can be handed over.
-    fn await_children(&mut self) {
-        let (since, mut has_explained) = (Instant::now(), false);
-        while self.gatherers.iter().any(|gatherer| !gatherer.thread.is_finished()) {
-            thread::sleep(since.elapsed().min(CHILDREN_POLL));
+    /// Waits for the workers' last output, and gives the sockets if a child of the program's keeps one open.
+    fn await_output(&mut self) -> Vec<UnixStream> {
+        let since = Instant::now();
+        loop {
             reap_orphans(|child| self.pids.contains(&child));
-            if since.elapsed() > CHILDREN_POLL && children().iter().any(|it| !self.strangers.contains(it)) {
-                if self.audience.is_own_streams() && since.elapsed() > HANDING_OVER {
-                    return self.hand_over();
-                }
-                let explains =
-                    since.elapsed() > CHILDREN_PATIENCE && !std::mem::replace(&mut has_explained, true);
-                // Even no bytes tell a head that more may come.
-                self.audience.show(Stream::Err, if explains { WAITING_FOR_CHILDREN.as_bytes() } else { b"" });
+            if self.gatherers.iter().all(|gatherer| gatherer.thread.is_finished()) {
+                return Vec::new();
+            } else if since.elapsed() > HANDING_OVER
+                && children().iter().any(|it| !self.strangers.contains(it))
+            {
+                return self.gatherers.drain(..).map(Gatherer::relieve).collect();
             }
+            thread::sleep(since.elapsed().min(CHILDREN_POLL));
         }
     }
 
@@ -210,21 +202,6 @@ impl Local {
             .map(|pid| pid.as_raw_pid() as u32)
             .filter(is_running)
             .collect()
-    }
-
-    /// Leaves a process behind for each stream, which shows what the program's children still write.
-    fn hand_over(&mut self) {
-        let places = [Stdio::from(std::io::stdout()), Stdio::from(std::io::stderr())];
-        for (gatherer, place) in self.gatherers.drain(..).zip(places) {
-            let copy = |socket| {
-                Command::new("cat").stdin(OwnedFd::from(socket)).stdout(place).stderr(Stdio::null()).spawn()
-            };
-            if let Err(error) = gatherer.relieve().and_then(copy) {
-                say(format_args!(
-                    "the output of the program's children will be lost: cannot start `cat` ({error})"
-                ));
-            }
-        }
     }
 
     /// Sends an order that must not be missed. A node that takes none for a long time has failed anyway.
@@ -315,7 +292,8 @@ impl Drop for Local {
             for node in children().into_iter().filter(|child| self.pids.contains(child)) {
                 _ = process::kill_process(node, Signal::KILL);
             }
-            self.await_children();
+            let sockets = self.await_output();
+            self.audience.take_over(Leftovers { sockets, strangers: self.strangers.clone() });
         } else if self.restarts {
             end_descendants(&self.strangers);
         } else if !end_all_that_can_die(&self.strangers) {

@@ -1,6 +1,7 @@
 //! The processes of a job's nodes, here (`local`) or far away (`ssh` and `relay`), and their workers' output.
 
 pub mod console;
+pub mod leftovers;
 pub mod local;
 pub mod output;
 pub mod relay;
@@ -47,7 +48,7 @@ pub trait Nodes {
     fn close(&mut self, _lost: &BTreeSet<Slot>) -> Option<Slot> {
         None
     }
-    /// The program has ended by itself. So what it has started is to run on, and its output is to be waited for.
+    /// The program has ended by itself. So what it has started is to run on, and its output is still to be shown.
     fn spare_children(&mut self);
 }
 
@@ -135,8 +136,8 @@ impl Sink for Here {
         }
     }
 
-    fn is_own_streams(&self) -> bool {
-        true
+    fn take_over(&self, leftovers: leftovers::Leftovers) {
+        leftovers.show_here();
     }
 
     fn show(&self, stream: Stream, bytes: &[u8]) {

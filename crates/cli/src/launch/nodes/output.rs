@@ -74,11 +74,12 @@ pub struct Gatherer {
 }
 
 impl Gatherer {
-    /// Has it show what it has read, and gives the socket for someone else to read on.
-    pub fn relieve(self) -> io::Result<UnixStream> {
+    /// Has it show all that has been written so far, and gives the socket for someone else to read on.
+    pub fn relieve(self) -> UnixStream {
         self.is_relieved.store(true, Relaxed);
         let socket = self.thread.join().expect("a panic aborts");
-        socket.set_read_timeout(None).map(|()| socket)
+        socket.set_read_timeout(None).expect("it is a socket, and was given one before");
+        socket
     }
 }
 
@@ -99,7 +100,8 @@ pub fn gather(
     let thread = thread::Builder::new().name("output".into()).spawn(move || {
         let mut lines = Lines { style, tags, unfinished: BTreeMap::new() };
         let mut buffer = vec![0; CHUNK_BYTES];
-        while let Some((pid, count)) = receive(&reader, &mut buffer, &leaves) {
+        let mut left = None;
+        while let Some((pid, count)) = receive(&reader, &mut buffer, &leaves, &mut left) {
             if pid == std::process::id() {
                 sink(&lines.finish());
                 flushed();
@@ -113,12 +115,18 @@ pub fn gather(
     Ok((writer, Gatherer { thread, is_relieved }))
 }
 
-/// The next bytes that one process wrote: who, and how many.
-fn receive(reader: &UnixStream, buffer: &mut [u8], is_relieved: &AtomicBool) -> Option<(u32, usize)> {
+/// The next bytes that one process wrote: who, and how many. Once it is relieved, it counts down what was `left` then.
+fn receive(
+    reader: &UnixStream,
+    buffer: &mut [u8],
+    is_relieved: &AtomicBool,
+    left: &mut Option<u64>,
+) -> Option<(u32, usize)> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let count = loop {
-        if is_relieved.load(Relaxed) {
+        let waiting = || rustix::io::ioctl_fionread(reader).expect("it is a socket");
+        if is_relieved.load(Relaxed) && *left.get_or_insert_with(waiting) == 0 {
             return None;
         }
         match recvmsg(reader, &mut [IoSliceMut::new(buffer)], &mut control, RecvFlags::empty()) {
@@ -126,6 +134,7 @@ fn receive(reader: &UnixStream, buffer: &mut [u8], is_relieved: &AtomicBool) -> 
             outcome => break outcome.ok().filter(|message| message.bytes > 0)?.bytes,
         }
     };
+    *left = left.map(|it| it.saturating_sub(count as u64));
     let pid = control.drain().find_map(|message| match message {
         RecvAncillaryMessage::ScmCredentials(writer) => Some(writer.pid.as_raw_pid() as u32),
         _ => None,

@@ -4,6 +4,7 @@
 //! last word says that all output has been sent, so a connection that ends without it may have lost some.
 
 use super::Nodes;
+use super::leftovers::{Farewell, Leftovers};
 use super::local::{Local, Sink};
 use super::output::{Stream, Style};
 use super::tether::Tether;
@@ -13,21 +14,23 @@ use crate::status::socket;
 use anyhow::bail;
 use lockclock_node::control::{self, Order};
 use lockclock_protocol::Slot;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::{Errno, retry_on_intr};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, PipeWriter, Write};
+use std::io::{self, PipeReader, PipeWriter, Write};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
 /// The relay's first line. What comes before it is the chatter of a shell's start-up files.
 pub const GREETING: &str = "lockclock relay\n";
 /// How often it looks whether the program has read all the input that there is.
-const DRAIN_GAP: Duration = Duration::from_millis(50);
+const DRAIN_GAP: Duration = Duration::from_millis(20);
 
 /// What a relay is to run. It is not on ssh's command line, which the user's login shell would interpret.
 #[derive(Serialize, Deserialize)]
@@ -72,16 +75,23 @@ pub enum Up {
     News(Slot, News),
     Output(Stream, ByteBuf),
     InputTaken,
+    /// The program has read so many bytes of its input.
+    InputUsed(u64),
     /// The job must stop, for this reason.
     Stop(String),
     /// Someone on the relay's machine wants a picture of the job.
     Query,
     Beat,
-    /// The last message: nothing of the job is left here, and all its output has been sent.
+    /// None of the job's nodes and workers is left here, and all their output has been sent.
     Closed,
+    /// It may follow that, if the program has left children.
+    Left(Farewell),
 }
 
-struct Head;
+#[derive(Default)]
+struct Head {
+    leftovers: Mutex<Option<Leftovers>>,
+}
 
 impl Head {
     fn tell(message: &Up) {
@@ -97,6 +107,10 @@ impl Sink for Head {
 
     fn show(&self, stream: Stream, bytes: &[u8]) {
         Self::tell(&Up::Output(stream, ByteBuf::from(bytes)));
+    }
+
+    fn take_over(&self, leftovers: Leftovers) {
+        *self.leftovers.lock().expect("a panic aborts") = Some(leftovers);
     }
 }
 
@@ -115,10 +129,13 @@ pub fn serve() -> anyhow::Result<u8> {
         socket::listen(&name, move |asker| asked.send(asker).map_or((), |()| Head::tell(&Up::Query)))?;
     environment.push((socket::VARIABLE.into(), status.into()));
     let (pipe, writer) = io::pipe()?;
+    rustix::io::ioctl_fionbio(&writer, true)?;
+    let gauge = Arc::new(Gauge { pipe: pipe.try_clone()?, written: Mutex::new(0) });
     let input = if has_readable_input { pipe.into() } else { File::create("/dev/null")?.into() };
-    let mut nodes = Local::start(slots, &program, environment, style, input, Arc::new(Head))?;
-    let (inputs, to_feed) = mpsc::channel();
-    thread::spawn(move || feed(writer, &to_feed));
+    let (head, has_input) = (Arc::new(Head::default()), slots.start == 0);
+    let mut nodes = Local::start(slots, &program, environment, style, input, head.clone())?;
+    let ((inputs, to_feed), fed) = (mpsc::channel(), gauge.clone());
+    thread::spawn(move || feed(writer, &fed, &to_feed));
     for message in messages {
         tether.note_heard();
         match message {
@@ -132,21 +149,71 @@ pub fn serve() -> anyhow::Result<u8> {
         nodes.tidy();
     }
     drop(nodes);
+    if has_input {
+        Head::tell(&Up::InputUsed(gauge.used()));
+    }
     Head::tell(&Up::Closed);
+    let leftovers = head.leftovers.lock().expect("a panic aborts").take();
+    leftovers.map_or(Ok(()), |it| it.send_on(Up::Left))?;
     Ok(0)
 }
 
+/// Tells how much the program has taken from its pipe.
+struct Gauge {
+    pipe: PipeReader,
+    /// It is locked during each write.
+    written: Mutex<u64>,
+}
+
+impl Gauge {
+    fn unread(&self) -> u64 {
+        rustix::io::ioctl_fionread(&self.pipe).expect("it is a pipe")
+    }
+
+    fn used(&self) -> u64 {
+        let written = self.written.lock().expect("a panic aborts");
+        written.saturating_sub(self.unread())
+    }
+
+    fn await_use(&self) {
+        while self.unread() > 0 {
+            thread::sleep(DRAIN_GAP);
+        }
+    }
+
+    fn write(&self, pipe: &PipeWriter, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            retry_on_intr(|| poll(&mut [PollFd::new(pipe, PollFlags::OUT)], None))?;
+            let mut written = self.written.lock().expect("a panic aborts");
+            match rustix::io::write(pipe, bytes) {
+                Ok(count) => (bytes, *written) = (&bytes[count..], *written + count as u64),
+                Err(Errno::AGAIN) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+}
+
 /// Fills the program's pipe. Closing that says that the input is complete, so only [`Input::End`] does.
-fn feed(pipe: PipeWriter, inputs: &Receiver<Input>) {
-    for input in inputs {
+fn feed(pipe: PipeWriter, gauge: &Gauge, inputs: &Receiver<Input>) {
+    for (index, input) in inputs.iter().enumerate() {
         match input {
-            Input::Piece(piece) if (&pipe).write_all(&piece).is_ok() => Head::tell(&Up::InputTaken),
-            Input::Piece(_) | Input::End => return,
+            Input::Piece(piece) => match gauge.write(&pipe, &piece) {
+                Err(error) => Head::tell(&Up::Stop(format!("cannot pass on standard input: {error}"))),
+                Ok(()) => {
+                    // The head may only have looked at the first piece.
+                    if index == 0 {
+                        gauge.await_use();
+                        Head::tell(&Up::InputUsed(gauge.used()));
+                    }
+                    Head::tell(&Up::InputTaken);
+                }
+            },
+            Input::End => return,
             Input::Failure(reason) => {
                 // A program that ends before it has read so far would not have met the error.
-                while rustix::io::ioctl_fionread(&pipe).is_ok_and(|unread| unread > 0) {
-                    thread::sleep(DRAIN_GAP);
-                }
+                gauge.await_use();
                 Head::tell(&Up::Stop(reason));
             }
         }

@@ -6,7 +6,7 @@ use super::relay::{Down, GREETING, Input, Start, Up};
 use super::{Here, Nodes};
 use crate::launch::event::{Event, News};
 use crate::launch::setting::Setting;
-use crate::launch::stdin;
+use crate::launch::stdin::{self, Appetite};
 use crate::launch::stopwatch::Stopwatch;
 use crate::launch::surroundings::Surroundings;
 use anyhow::Context;
@@ -84,13 +84,14 @@ fn start_with(
         .args([host, "exec"])
         .args([env::current_exe()?.as_os_str(), &version].map(quoted))
         .arg(subcommand);
-    // In a group of its own, Ctrl-C does not cut it before the far end has been told. It dies with us.
+    // In a group of its own, Ctrl-C does not cut it before the far end has been told. It may outlive
+    // this process, to bring the output of children. Otherwise the far end leaves when its input ends, and ssh with it.
     command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     // SAFETY: between fork and exec it only makes system calls, and installs no handler.
     unsafe {
         command.pre_exec(move || {
             libc::signal(libc::SIGTERM, on_sigterm);
-            Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
+            Ok(set_parent_process_death_signal(Some(Signal::CONT))?)
         })
     };
     debug!(?command, "connecting");
@@ -107,14 +108,13 @@ pub fn check_version(launcher: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// What the far end says, from its greeting on.
-pub fn messages<M: DeserializeOwned>(stdout: ChildStdout) -> impl Iterator<Item = M> {
-    let mut stdout = BufReader::new(stdout);
-    (&mut stdout)
+/// What the far end says, from its greeting on. Nothing is read ahead, so another process can read on after any message.
+pub fn messages<M: DeserializeOwned>(mut stdout: impl Read) -> impl Iterator<Item = M> {
+    BufReader::with_capacity(1, &mut stdout)
         .split(b'\n')
         .map_while(Result::ok)
         .find(|line| line.ends_with(GREETING.trim_end().as_bytes()));
-    control::messages(stdout)
+    std::iter::from_fn(move || control::receive(&mut stdout))
 }
 
 /// A word as any login shell must be given it. Within quotes, fish gives a meaning to `\`, and tcsh to `!`.
@@ -149,7 +149,7 @@ struct Connection {
     ssh: Child,
     /// `None` closes the connection.
     outbox: SyncSender<Option<Down>>,
-    reader: JoinHandle<()>,
+    reader: JoinHandle<Option<ChildStdout>>,
     /// Whether the relay has said that all its output has been sent.
     is_closed: Arc<AtomicBool>,
 }
@@ -233,7 +233,7 @@ impl Remote {
 fn forward_input(to: &SyncSender<Option<Down>>, taken: &Receiver<()>) {
     let mut buffer = vec![0; INPUT_BYTES];
     loop {
-        let input = match stdin::read(&mut buffer) {
+        let input = match stdin::read(&mut buffer, Appetite::Sparing) {
             Ok(0) => Input::End,
             Ok(count) => Input::Piece(ByteBuf::from(&buffer[..count])),
             Err(error) => Input::Failure(format!("cannot read standard input: {error}")),
@@ -255,16 +255,22 @@ struct Listener {
 }
 
 impl Listener {
-    fn listen(self, stdout: ChildStdout, stderr: ChildStderr) {
+    /// Gives the connection, if the output of children follows on it.
+    fn listen(self, mut stdout: ChildStdout, stderr: ChildStderr) -> Option<ChildStdout> {
         let complaints = thread::spawn(|| io::read_to_string(stderr).unwrap_or_default());
-        let mut heard = false;
-        for message in messages(stdout) {
+        let (mut heard, mut left) = (false, None);
+        for message in messages(&mut stdout) {
             heard = true;
             match message {
                 Up::News(slot, news) if self.slots.contains(&slot.0) => self.audience.hear(slot, news),
                 Up::News(..) => break,
                 Up::Output(stream, bytes) => self.audience.show(stream, &bytes),
                 Up::InputTaken => drop(self.input_taken.send(())),
+                Up::InputUsed(bytes) => stdin::note_used(bytes),
+                Up::Left(farewell) => {
+                    left = Some(farewell);
+                    break;
+                }
                 Up::Stop(reason) => self.audience.tell(Event::Stop(reason)),
                 Up::Query => self.ask(),
                 Up::Beat => {}
@@ -282,6 +288,7 @@ impl Listener {
             self.audience.tell(Event::Disconnected(slot));
             self.audience.hear(slot, News::Gone(how.clone()));
         }
+        left.filter(|farewell| farewell.has_output).map(|_| stdout)
     }
 
     /// Asks the supervisor for a picture, as `status` would, and sends that to the relay.
@@ -336,8 +343,12 @@ impl Nodes for Remote {
 impl Drop for Remote {
     fn drop(&mut self) {
         self.hang_up(|_| true, CLOSING_PATIENCE);
-        for connection in &mut self.connections {
-            let _ = connection.ssh.kill().and_then(|()| connection.ssh.wait());
+        for Connection { mut ssh, reader, .. } in self.connections.drain(..) {
+            match reader.is_finished().then(|| reader.join().expect("a panic aborts")).flatten() {
+                Some(rest) => super::leftovers::leave_to_show(rest),
+                // It may have been reaped already.
+                None => drop(ssh.kill().and_then(|()| ssh.wait())),
+            }
         }
     }
 }

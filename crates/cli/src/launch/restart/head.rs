@@ -8,6 +8,7 @@ use super::warden;
 use crate::launch::cluster::Role;
 use crate::launch::event::Interrupted;
 use crate::launch::nodes::console::{sync_output, write_output};
+use crate::launch::nodes::leftovers::{self, Farewell};
 use crate::launch::nodes::local::end_all_that_can_die;
 use crate::launch::nodes::relay::GREETING;
 use crate::launch::nodes::tether::BEAT_GAP;
@@ -15,6 +16,7 @@ use crate::launch::nodes::{self, ssh};
 use crate::launch::report::{Outcome, Report};
 use crate::launch::setting::Setting;
 use crate::launch::signals;
+use crate::launch::stdin::{self, Appetite};
 use crate::launch::stopwatch::Stopwatch;
 use crate::launch::surroundings::Surroundings;
 use crate::status::picture::Picture;
@@ -26,13 +28,14 @@ use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::unshown;
 use lockclock_sys::descendants::{adopt_orphans, children};
 use lockclock_sys::warden::receive;
+use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGPIPE, SIGTERM};
 use signal_hook::iterator::Signals;
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
-use std::process::{Child, ChildStderr, Command, Stdio};
+use std::process::{Child, ChildStderr, ChildStdout, Command, Stdio};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -62,8 +65,18 @@ enum Event {
     Gone(u16),
     /// So have its errors, and they have all been shown.
     Closed(u16),
+    /// Or else they have ended with this.
+    Left(u16, Sequel),
     Query(UnixStream),
     Signal(i32),
+}
+
+/// What stays of a machine whose warden has left the program's children running.
+struct Sequel {
+    /// Those of this command's children that are to be spared.
+    processes: Vec<Pid>,
+    /// The connection, if their output follows on it.
+    output: Option<ChildStdout>,
 }
 
 /// The head's loop.
@@ -77,6 +90,9 @@ struct Head<'a> {
     open: BTreeSet<u16>,
     /// The machines that ran the job at its end.
     members: Vec<u16>,
+    /// Those that have children of the program's and have yet to leave them, and what the others have left.
+    parents: BTreeSet<u16>,
+    sequels: Vec<Sequel>,
     /// Bytes of output.
     shown: u64,
     is_adjourning: bool,
@@ -91,8 +107,15 @@ pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<Outcome> {
     let (strangers, (sender, events)) = (children(), mpsc::channel());
     let (mut signals, signalled) = (Signals::new(signals::ending())?, sender.clone());
     thread::spawn(move || signals.forever().try_for_each(|signal| signalled.send(Event::Signal(signal))));
-    let outcome = Head::start(setting, report, &sender).and_then(|head| head.follow(&events));
-    end_all_that_can_die(&strangers);
+    let mut sequels = Vec::new();
+    let outcome = Head::start(setting, report, &sender).and_then(|mut head| {
+        let outcome = head.follow(&events);
+        sequels = head.sequels;
+        outcome
+    });
+    let spared = sequels.iter().flat_map(|it| it.processes.iter().copied());
+    end_all_that_can_die(&Vec::from_iter(strangers.into_iter().chain(spared)));
+    sequels.into_iter().filter_map(|it| it.output).for_each(leftovers::leave_to_show);
     outcome
 }
 
@@ -120,7 +143,9 @@ impl<'a> Head<'a> {
         let wardens = machines.iter().map(|&machine| start(setting, &surroundings, machine, events.clone()));
         let wardens = wardens.collect::<anyhow::Result<Vec<_>>>()?;
         let readers = wardens.clone();
-        input::read(move |offset, bytes, rest| {
+        // A job that resumes must compare its input with the checkpoint's before the program can ask for any.
+        let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
+        input::read(if resumes { Appetite::Eager } else { Appetite::Sparing }, move |offset, bytes, rest| {
             tell_all(&readers, &Down::Input(offset, bytes.to_vec().into(), rest))
         });
         Ok(Self {
@@ -131,6 +156,8 @@ impl<'a> Head<'a> {
             living: machines.clone(),
             open: machines,
             members: Vec::new(),
+            parents: BTreeSet::new(),
+            sequels: Vec::new(),
             shown: 0,
             is_adjourning: false,
             query: None,
@@ -142,7 +169,7 @@ impl<'a> Head<'a> {
         &self.setting.cluster.hosts[usize::from(machine)].name
     }
 
-    fn follow(mut self, events: &Receiver<Event>) -> anyhow::Result<Outcome> {
+    fn follow(&mut self, events: &Receiver<Event>) -> anyhow::Result<Outcome> {
         let mut quiet = Stopwatch::start();
         while !self.open.is_empty() && !self.is_out_of_patience(quiet.elapsed())? {
             let event = events.recv_timeout(TICK).ok();
@@ -170,7 +197,7 @@ impl<'a> Head<'a> {
             None => "its checkpoint is lost",
         };
         let ending = Ending::failed(format!("every machine is gone from the job; {remedy}"));
-        Ok(self.end.unwrap_or(Outcome { ending, picture: None, has_left: false }))
+        Ok(self.end.take().unwrap_or(Outcome { ending, picture: None, has_left: false }))
     }
 
     /// Whether to wait no longer for wardens to leave, when nothing has moved for so long.
@@ -186,7 +213,8 @@ impl<'a> Head<'a> {
             return Ok(false);
         }
         // Emulated machines write their errors themselves, before the job can end.
-        let Some(&awaited) = self.members.iter().find(|it| is_remote && self.open.contains(it)) else {
+        let is_awaited = |it: &&u16| (is_remote || self.parents.contains(it)) && self.open.contains(it);
+        let Some(&awaited) = self.members.iter().find(is_awaited) else {
             return Ok(quiet > CLOSING_PATIENCE);
         };
         let is_late = quiet > ssh::patience(self.setting.job.failure_timeout);
@@ -213,6 +241,15 @@ impl<'a> Head<'a> {
             Event::Up(_, Up::Unheld(bytes)) => return Ok((!write_output(&bytes)).then_some(SIGPIPE)),
             Event::Up(_, Up::Progress(progress)) => self.report.hear(progress),
             Event::Up(_, Up::Beat) => {}
+            Event::Up(_, Up::InputUsed(bytes)) => stdin::note_used(bytes),
+            Event::Up(machine, Up::HasChildren) => _ = self.parents.insert(machine),
+            Event::Up(_, Up::Left(_)) => unreachable!("it comes as an event of its own"),
+            Event::Left(machine, sequel) => {
+                self.living.remove(&machine);
+                self.parents.remove(&machine);
+                self.members.retain(|&it| it != machine);
+                self.sequels.push(sequel);
+            }
             Event::Up(machine, Up::Picture(json)) => self.handle_picture(machine, json.into_vec()),
             Event::Up(_, Up::Members(machines)) => self.members = machines,
             Event::Up(_, Up::Ended(ending, json)) => self.handle_end(ending, json),
@@ -282,7 +319,8 @@ fn start(
     events: Sender<Event>,
 ) -> anyhow::Result<Sender<Down>> {
     let mut child = spawn(setting, machine)?;
-    let (mut stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are pipes");
+    let pid = Pid::from_child(&child);
+    let (mut stdin, mut stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are pipes");
     let errors = child.stderr.take().map(|stderr| thread::spawn(move || show_errors(stderr)));
     let mut own = setting.clone();
     own.cluster.role = Role::Member(machine);
@@ -299,8 +337,18 @@ fn start(
         }
     });
     thread::spawn(move || {
-        ssh::messages(stdout).try_for_each(|up| events.send(Event::Up(machine, up)))?;
-        events.send(Event::Gone(machine))?;
+        let mut farewell = None;
+        for up in ssh::messages(&mut stdout) {
+            if let Up::Left(last) = up {
+                farewell = Some(last);
+                break;
+            }
+            events.send(Event::Up(machine, up))?;
+        }
+        events.send(farewell.map_or(Event::Gone(machine), |Farewell { processes, has_output }| {
+            let processes = processes.into_iter().filter_map(Pid::from_raw).chain([pid]).collect();
+            Event::Left(machine, Sequel { processes, output: has_output.then_some(stdout) })
+        }))?;
         errors.into_iter().for_each(|errors| errors.join().expect("a panic aborts"));
         events.send(Event::Closed(machine))
     });
@@ -336,8 +384,9 @@ pub fn serve() -> anyhow::Result<u8> {
     let environment = surroundings.enter()?;
     crate::logging::start(format!("warden {}", setting.cluster.own_machine().unwrap_or(0)))?;
     let report = Box::new(|progress| tell(&Up::Progress(progress)));
-    let Outcome { ending, picture, .. } =
+    let (Outcome { ending, picture, .. }, leftovers) =
         warden::run(setting.with_environment(environment), Streams::Heads, report)?;
     tell(&Up::Ended(ending, picture.map(|picture| serde_json::to_string(&picture)).transpose()?));
+    leftovers.map_or(Ok(()), |it| it.send_on(Up::Left))?;
     Ok(0)
 }

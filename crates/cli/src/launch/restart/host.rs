@@ -208,6 +208,7 @@ impl Host for Machine<'_> {
         if heritage.manifest.ending.is_some() {
             return Ok(());
         }
+        term.warden.end_leftovers();
         if let Some(what) = heritage.undo.irreversible() {
             return Err(Failure::Obstacle(format!("the program {what} since then, which cannot be undone")));
         }

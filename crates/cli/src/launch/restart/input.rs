@@ -2,9 +2,9 @@
 
 use super::run::Feed;
 use super::state::{State, Term, Warden};
-use super::streams::{PIECE_BYTES, Streams};
+use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::ends::InputFile;
-use crate::launch::stdin;
+use crate::launch::stdin::{self, Appetite};
 use lockclock_protocol::restart::{Driver, Note, Over, Rest, Source};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -19,17 +19,19 @@ use std::time::Duration;
 const MAX_BYTES: usize = 256 << 20;
 /// How long input that is lost is waited for, in case another member had more of it.
 const LOSS_PATIENCE: Duration = Duration::from_secs(2);
+/// How often a warden looks whether the program has taken the first piece, after which its head reads on.
+const USE_POLL: Duration = Duration::from_millis(20);
 const IS_LOST: &str = "the rest of standard input was lost with the first machine";
 
 /// Hands this process's standard input to `take`, piece by piece, from a thread of its own.
-pub fn read(take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
+pub fn read(appetite: Appetite, take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
     if stdin::is_write_only() {
         return take(0, &[], Rest::Nothing);
     }
     thread::spawn(move || {
         let (mut buffer, mut offset) = (vec![0; PIECE_BYTES], 0);
         let rest = loop {
-            match stdin::read(&mut buffer) {
+            match stdin::read(&mut buffer, appetite) {
                 Ok(0) => break Rest::Nothing,
                 Ok(_) if offset >= MAX_BYTES => {
                     break Rest::Unreadable(format!(
@@ -61,7 +63,9 @@ pub fn note_source(warden: &Warden) {
 pub fn keep_own(warden: &Arc<Warden>) {
     note_source(warden);
     let warden = warden.clone();
-    read(move |offset, bytes, rest| warden.with(|state| state.logic.input.add(offset, bytes, rest)));
+    read(Appetite::Eager, move |offset, bytes, rest| {
+        warden.with(|state| state.logic.input.add(offset, bytes, rest))
+    });
 }
 
 /// Sends all that this member has, or comes to have, to every other.
@@ -97,7 +101,21 @@ pub fn open(term: &Term, position: usize) -> io::Result<OwnedFd> {
     let Some(input) = file_of_job(term) else { return Ok(pipe(term, position)?.into()) };
     let mut file = input.open().map_or_else(|| copy(term), Ok)?;
     file.seek(SeekFrom::Start(position as u64))?;
+    let shared = file.try_clone()?;
+    // If the incarnation is over, nobody will ask.
+    let _ = term.with(|state| state.run.workers.feed.file = Some(shared));
     Ok(file.into())
+}
+
+/// Tells the command whose input it is how much of that `main` has read.
+pub fn report_use(term: &Term) -> Result<(), Over> {
+    let used = term.with(|state| state.run.workers.feed.used())?;
+    match term.warden.streams {
+        Streams::Heads => tell(&Up::InputUsed(used)),
+        Streams::Own if term.incarnation.founder == term.warden.me => stdin::note_used(used),
+        Streams::Own => {}
+    }
+    Ok(())
 }
 
 /// The file from which the job's input was redirected. Without a head that is the first machine's, whatever this one's is.
@@ -132,7 +150,7 @@ fn is_cut_off(term: &Term) -> bool {
 fn pipe(term: &Term, position: usize) -> io::Result<PipeReader> {
     let (reader, writer) = io::pipe()?;
     rustix::io::ioctl_fionbio(&writer, true)?;
-    let feed = Feed { position, is_starving: false, pipe: Some(reader.try_clone()?) };
+    let feed = Feed { position, is_starving: false, pipe: Some(reader.try_clone()?), file: None };
     let _ = term.with(|state| state.run.workers.feed = feed);
     let term = term.clone();
     thread::spawn(move || {
@@ -146,6 +164,7 @@ fn pipe(term: &Term, position: usize) -> io::Result<PipeReader> {
 }
 
 fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
+    let mut head_waits = term.warden.streams == Streams::Heads;
     loop {
         let has_more = |state: &mut State| {
             let input = &state.logic.input;
@@ -158,8 +177,13 @@ fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
             state.run.workers.feed.read() == state.logic.input.bytes().len()
                 && state.run.workers.feed.position > 0
         })?;
-        if term.wait_for(LOSS_PATIENCE, has_more)?.is_none() {
+        if has_taken_all && std::mem::take(&mut head_waits) {
+            report_use(term)?;
+        }
+        let is_first_unread = head_waits && term.with(|state| state.run.workers.feed.position > 0)?;
+        if term.wait_for(if is_first_unread { USE_POLL } else { LOSS_PATIENCE }, has_more)?.is_none() {
             match term.with(|state| state.logic.input.rest().clone())? {
+                _ if is_first_unread => continue,
                 Rest::Unreadable(reason) if was_starving || has_taken_all => return Err(term.stop(reason)),
                 _ if was_starving && is_cut_off(term) => return Err(term.stop(IS_LOST.into())),
                 _ => continue,

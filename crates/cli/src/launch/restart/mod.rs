@@ -34,6 +34,7 @@ mod writes;
 use super::cluster::Role;
 use super::ends::Ends;
 use super::event::Interrupted;
+use super::nodes::leftovers::Leftovers;
 use super::report::{Outcome, Report};
 use super::setting::Setting;
 use super::signals;
@@ -53,7 +54,10 @@ pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome
         Role::Member(_) | Role::Task(_) => {
             die_if_interrupted(report.clone(), &setting)?;
             let report = report.clone();
-            warden::run(setting, streams::Streams::Own, Box::new(move |progress| report.hear(progress)))?
+            let hear = Box::new(move |progress| report.hear(progress));
+            let (outcome, leftovers) = warden::run(setting, streams::Streams::Own, hear)?;
+            leftovers.into_iter().for_each(Leftovers::show_here);
+            outcome
         }
     };
     outcome.ending.reason.iter().for_each(say);

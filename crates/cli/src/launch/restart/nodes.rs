@@ -10,6 +10,7 @@ use super::streams::{Streams, Up, tell};
 use super::workers::Door;
 use crate::launch::event::{Event, News};
 use crate::launch::nodes::console::write_output;
+use crate::launch::nodes::leftovers::Leftovers;
 use crate::launch::nodes::local::{Local, Sink};
 use crate::launch::nodes::output::Stream;
 use crate::launch::nodes::{self, Nodes};
@@ -87,9 +88,13 @@ impl Running {
             };
             let Outcome { ending, picture, .. } =
                 supervisor.restarting(&|| restarts(&watched), &watch, &|it| heed(&watched, it)).run(&events);
-            let _ = watched.with(|state| {
-                state.logic.run.ending.get_or_insert(ending);
-                state.run.nodes.is_gone = true;
+            let reported = if watched.place() == 0 { input::report_use(&watched) } else { Ok(()) };
+            // If the incarnation is over, the next has its own end.
+            let _ = reported.and_then(|()| {
+                watched.with(|state| {
+                    state.logic.run.ending.get_or_insert(ending);
+                    state.run.nodes.is_gone = true;
+                })
             });
             picture
         }));
@@ -301,6 +306,15 @@ impl Sink for Tap {
             },
             Stream::Out => _ = self.hold(bytes),
             Stream::Err => drop(io::stderr().write_all(bytes)),
+        }
+    }
+
+    fn take_over(&self, leftovers: Leftovers) {
+        if !leftovers.is_empty() {
+            if self.term.warden.streams == Streams::Heads {
+                tell(&Up::HasChildren);
+            }
+            self.term.warden.with(|state| state.leftovers = Some(leftovers));
         }
     }
 

@@ -7,6 +7,7 @@ use lockclock_protocol::restart::{Census, Findings, Note, Peer, Share};
 use lockclock_protocol::{Slot, WorkerId};
 use lockclock_sys::warden::{self, Preparation, Standing, ToWorker, encode};
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io::PipeReader;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
@@ -87,9 +88,16 @@ pub struct Feed {
     /// `main` has been found waiting since then.
     pub is_starving: bool,
     pub pipe: Option<PipeReader>,
+    /// What it has instead of a pipe, with the same offset.
+    pub file: Option<File>,
 }
 
 impl Feed {
+    /// How far `main` has come in its input, of either kind.
+    pub fn used(&self) -> u64 {
+        self.file.as_ref().and_then(|file| rustix::fs::tell(file).ok()).unwrap_or(self.read() as u64)
+    }
+
     /// How much `main` has read. It must be standing still.
     pub fn read(&self) -> usize {
         self.position

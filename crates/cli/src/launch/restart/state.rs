@@ -9,6 +9,7 @@ use super::run::Run;
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::event::Interrupted;
 use crate::launch::nodes::console::{sync_output, write_output_in_steps};
+use crate::launch::nodes::leftovers::Leftovers;
 use crate::launch::report::Progress;
 use crate::launch::setting::Setting;
 use crate::terminal::say;
@@ -48,6 +49,8 @@ pub struct State {
     pub run: Run,
     /// The machines that the head can no longer reach, which count as cut off.
     pub shunned: BTreeSet<u16>,
+    /// What the program has left running here. It is spared only if that end of the program's stands.
+    pub leftovers: Option<Leftovers>,
 }
 
 /// Runs the initiator or the member to its end. Each of its waits blocks, so it need be polled only once.
@@ -69,7 +72,8 @@ impl Warden {
     ) -> Self {
         let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
         let logic = restart::State::new(me, &setting.job, resumes.then(Saved::default));
-        let state = Mutex::new(State { logic, run: Run::default(), shunned: BTreeSet::new() });
+        let state =
+            Mutex::new(State { logic, run: Run::default(), shunned: BTreeSet::new(), leftovers: None });
         let changed = Condvar::new();
         Self {
             setting,
@@ -96,6 +100,11 @@ impl Warden {
             let saved = folder.saved(self.setting.job.machines);
             self.with(|state| state.logic.handle_saved(saved));
         }
+    }
+
+    /// Kills what the program had left running at an end that no longer stands.
+    pub fn end_leftovers(&self) {
+        self.with(|state| state.leftovers.take()).into_iter().for_each(Leftovers::end);
     }
 
     pub fn now(&self) -> Duration {

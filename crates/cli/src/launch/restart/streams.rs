@@ -1,6 +1,7 @@
 //! The job's standard input and output. If a head started the wardens, they are the head's, and travel in messages
 //! over each warden's own.
 
+use crate::launch::nodes::leftovers::Farewell;
 use crate::launch::report::Progress;
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
@@ -44,6 +45,10 @@ pub enum Up {
     /// Output for a terminal, which has waited for no checkpoint.
     Unheld(ByteBuf),
     Progress(Progress),
+    /// The program has read so many bytes of its input.
+    InputUsed(u64),
+    /// The program has ended, and has left children on this machine. [`Up::Left`] is to be waited for.
+    HasChildren,
     /// The answer to [`Down::Query`], as JSON. It is empty if this warden has none.
     Picture(ByteBuf),
     Beat,
@@ -51,6 +56,8 @@ pub enum Up {
     Members(Vec<u16>),
     /// With the job's last picture, as JSON.
     Ended(Ending, Option<String>),
+    /// The last message of a warden that leaves the program's children running.
+    Left(Farewell),
 }
 
 /// Tells the head something.

@@ -8,6 +8,7 @@ use super::network::{Message, Network};
 use super::state::{Reporter, State, Term, Warden};
 use super::streams::{Down, Streams, Up, tell};
 use super::{budget, host, input, nodes};
+use crate::launch::nodes::leftovers::Leftovers;
 use crate::launch::nodes::ssh;
 use crate::launch::nodes::tether::Tether;
 use crate::launch::report::Outcome;
@@ -49,8 +50,12 @@ const MIN_DISK_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a port is tried that a warden which was killed may still hold.
 const PORT_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Serves until the job has ended. Gives how, and the last picture of it that was taken here.
-pub fn run(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result<Outcome> {
+/// Serves until the job has ended. Gives how, with the last picture of it that was taken here, and what it has left running.
+pub fn run(
+    setting: Setting,
+    streams: Streams,
+    report: Reporter,
+) -> anyhow::Result<(Outcome, Option<Leftovers>)> {
     let warden = start(setting, streams, report)?;
     let (mut served, mut picture) = (None, None);
     let status = nodes::listen_for_status(&warden)?;
@@ -72,10 +77,16 @@ pub fn run(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Resu
             picture = host::serve(term.clone(), &status).or(picture);
             let room = budget::room();
             warden.with(|state| state.logic.vote(&term.incarnation, room, warden.now()));
-        } else if streams == Streams::Own {
-            say("the job is running without this machine, and will take it in at its next restart");
+        } else {
+            warden.end_leftovers();
+            if streams == Streams::Own {
+                say("the job is running without this machine, and will take it in at its next restart");
+            }
         }
     };
+    if ending.reason.is_some() {
+        warden.end_leftovers();
+    }
     let has_left = warden.with(|state| state.logic.agreement.has_given_up());
     // A head tells the others itself. They may be going on without a warden that has given up, so that is no end to tell.
     if streams == Streams::Own {
@@ -87,7 +98,7 @@ pub fn run(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Resu
     } else if let Some(term) = warden.term() {
         tell(&Up::Members(term.incarnation.members.iter().map(|member| member.machine).collect()));
     }
-    Ok(Outcome { ending, picture, has_left })
+    Ok((Outcome { ending, picture, has_left }, warden.with(|state| state.leftovers.take())))
 }
 
 fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result<Arc<Warden>> {

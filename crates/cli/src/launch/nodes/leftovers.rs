@@ -1,0 +1,127 @@
+//! The children that a program has left running. The command returns without them, as the program would have.
+//!
+//! They still write to the job's sockets, so processes are left behind that show that. Where the output travels over a
+//! connection, the far end becomes a [`send`]er, and the head leaves a process that will [`show`] what comes.
+
+use super::output::Stream;
+use crate::terminal::say;
+use lockclock_node::control;
+use lockclock_sys::descendants::{children, end_descendants};
+use rustix::process::Pid;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{ChildStdout, Command, Stdio};
+use std::thread;
+
+/// The hidden subcommands.
+pub const SEND_COMMAND: &str = "send-rest";
+pub const SHOW_COMMAND: &str = "show-rest";
+const PIECE_BYTES: usize = 64 << 10;
+
+/// Those of one machine.
+pub struct Leftovers {
+    /// Where their output and their errors come, unless both streams are one or none of them has those open.
+    pub sockets: Vec<UnixStream>,
+    /// This process's children from before the job.
+    pub strangers: Vec<Pid>,
+}
+
+/// The last message of a far end that leaves some.
+#[derive(Serialize, Deserialize)]
+pub struct Farewell {
+    /// Their ids. On the head's own machine it is about to adopt them.
+    pub processes: Vec<i32>,
+    /// Whether a [`send`]er follows on the connection.
+    pub has_output: bool,
+}
+
+impl Leftovers {
+    fn processes(&self) -> Vec<i32> {
+        children().into_iter().filter(|it| !self.strangers.contains(it)).map(Pid::as_raw_pid).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sockets.is_empty() && self.processes().is_empty()
+    }
+
+    /// Kills them, since the job has not ended well after all.
+    pub fn end(self) {
+        end_descendants(&self.strangers);
+    }
+
+    /// Has their output shown on this process's own streams.
+    pub fn show_here(self) {
+        for (socket, place) in self.sockets.into_iter().zip([Stdio::from(io::stdout()), io::stderr().into()])
+        {
+            leave(Command::new("cat").stdin(OwnedFd::from(socket)).stdout(place).stderr(Stdio::null()));
+        }
+    }
+
+    /// Tells the head of them, in a `message`. If they may yet write, this process then becomes their sender, which
+    /// frees all that it holds, such as its ports.
+    pub fn send_on<M: Serialize>(self, message: fn(Farewell) -> M) -> io::Result<()> {
+        if self.is_empty() {
+            return Ok(());
+        }
+        // No other thread may speak after that.
+        let mut connection = std::mem::ManuallyDrop::new(io::stdout().lock());
+        let has_output = !self.sockets.is_empty();
+        control::send(&mut *connection, &message(Farewell { processes: self.processes(), has_output }))?;
+        let mut sockets = self.sockets.into_iter().map(OwnedFd::from);
+        let Some(output) = sockets.next() else { return Ok(()) };
+        let errors = sockets.next().map_or_else(|| File::open("/dev/null").map(OwnedFd::from), Ok)?;
+        Err(own_command(SEND_COMMAND).stdin(output).stderr(errors).exec())
+    }
+}
+
+fn own_command(subcommand: &str) -> Command {
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("lockclock").arg(subcommand);
+    command
+}
+
+fn leave(command: &mut Command) {
+    if let Err(error) = command.spawn() {
+        say(format_args!(
+            "the output of the program's children will be lost: cannot start {command:?} ({error})"
+        ));
+    }
+}
+
+/// At the head: has the rest of a connection shown, which a [`Farewell`] has announced.
+pub fn leave_to_show(connection: ChildStdout) {
+    leave(own_command(SHOW_COMMAND).stdin(connection));
+}
+
+/// Sends the head the output that it reads on descriptor 0, and the errors that it reads on descriptor 2.
+pub fn send() -> anyhow::Result<u8> {
+    fn copy(socket: impl AsFd, stream: Stream) -> io::Result<()> {
+        let mut buffer = vec![0; PIECE_BYTES];
+        while let count @ 1.. = rustix::io::retry_on_intr(|| rustix::io::read(&socket, &mut buffer[..]))? {
+            control::send(io::stdout().lock(), &(stream, ByteBuf::from(&buffer[..count])))?;
+        }
+        Ok(())
+    }
+    let errors = thread::spawn(|| copy(io::stderr(), Stream::Err));
+    let outcome = copy(io::stdin(), Stream::Out).and_then(|()| errors.join().expect("a panic aborts"));
+    // There is nowhere to tell of a failure. The children find their output closed.
+    Ok(u8::from(outcome.is_err()))
+}
+
+/// Shows what a [`send`]er says on standard input.
+pub fn show() -> anyhow::Result<u8> {
+    for (stream, bytes) in control::messages::<(Stream, ByteBuf)>(io::stdin()) {
+        match stream {
+            Stream::Out if !super::console::write_output(&bytes) => return Ok(1),
+            Stream::Out => {}
+            // There is nowhere to tell of a failure to write errors.
+            Stream::Err => drop(io::stderr().write_all(&bytes)),
+        }
+    }
+    Ok(0)
+}
