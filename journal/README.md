@@ -284,3 +284,5 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A try out of turn](821-a-try-out-of-turn.md)
 - [A child's files, or another job's](850-whose-files.md)
 - [What a job leaves behind: children, and unread input](851-what-a-job-leaves-behind.md)
+- [What others change while a job runs](852-what-others-change.md)
+- [Numbers that cannot be kept](853-numbers-that-cannot-be-kept.md)

@@ -38,6 +38,17 @@ static void background(void) {
     while (access("archive", F_OK) != 0) usleep(10000);
 }
 
+static void dawdle(int signal) { CHECK(write(2, "busy\n", 5) == 5), usleep(1000000); }
+
+// The timer runs out while the child is being announced, most of the time.
+static void late_fork(void) {
+    signal(SIGALRM, dawdle);
+    gate("one");
+    CHECK(setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 4000}, NULL) == 0);
+    if (fork() == 0) execl("/bin/sh", "sh", "-c", "echo at two >&2; until [ -e two ]; do sleep 0.1; done", NULL), _exit(1);
+    gate("two");
+}
+
 static void listener(void) {
     struct sockaddr_un address = {AF_UNIX, "steering"};
     int file = socket(AF_UNIX, SOCK_STREAM, 0);
@@ -287,7 +298,7 @@ int main(int argc, char **argv) {
         SCENE(asynchronous), SCENE(unheard_of),     SCENE(semaphore),    SCENE(long_calls),    SCENE(locales),
         SCENE(signal_thread), SCENE(pending_signal), SCENE(sealed_mapping), SCENE(vast_mappings),
         SCENE(raised_stack), SCENE(reader), SCENE(locked_folder), SCENE(descriptors), SCENE(processor_time),
-        SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood), SCENE(errands),
+        SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood), SCENE(errands), SCENE(late_fork),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

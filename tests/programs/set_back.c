@@ -362,6 +362,48 @@ static void deepest_first(void) {
     be_killed();
 }
 
+// `claimed` is another program's, and `own` exists.
+static void refused_claims(void) {
+    CHECK(!fopen("claimed", "wx") && errno == EEXIST);
+    CHECK(renameat2(AT_FDCWD, "own", AT_FDCWD, "claimed", RENAME_NOREPLACE) < 0 && errno == EEXIST);
+    be_killed();
+}
+
+// Another program delivers `batch` again and again.
+static void removed_batch(void) { CHECK(unlink("batch") == 0), be_killed(); }
+
+static void renamed_batch(void) { CHECK(rename("batch", "first") == 0), be_killed(); }
+
+static void two_batches(void) {
+    CHECK(rename("batch", "first") == 0 && fputs("awaiting ../killed\n", stderr) >= 0);
+    while (access("../killed", F_OK)) rename("batch", "second"), usleep(10000);
+}
+
+// The record of the reading is in the log at the latest with that of the change.
+static void parameters(void) {
+    FILE *file = fopen("parameters", "r");
+    CHECK(file && printf("it is for %c\n", getc(file)) > 0 && fclose(file) == 0);
+    add("log", "begun\n");
+    be_killed();
+}
+
+static void open_model(void) {
+    char byte;
+    int file = open("model", O_RDONLY);
+    be_saved(), be_killed();
+    CHECK(read(file, &byte, 1) == 1 && printf("it has %c\n", byte) > 0);
+}
+
+static void read_only_mapping(void) {
+    int file = open("data", O_RDONLY);
+    volatile char *shown = mmap(NULL, 3, PROT_READ, MAP_SHARED, file, 0);
+    CHECK(shown != MAP_FAILED && close(file) == 0);
+    be_saved();
+    CHECK((file = open("data", O_WRONLY)) >= 0 && write(file, "new", 3) == 3 && close(file) == 0);
+    CHECK(printf("it shows %c\n", shown[0]) > 0 && unlink("data") == 0);
+    be_killed();
+}
+
 // It finds the folder in a way that is not hidden from it.
 static void listed_folder(void) {
     if (!opendir("results")) CHECK(mkdir("results", 0777) == 0);
@@ -508,6 +550,13 @@ int main(int count, char **arguments) {
     SCENE(common_folder_and_child);
     SCENE(common_folder_and_running_child);
     SCENE(deepest_first);
+    SCENE(refused_claims);
+    SCENE(removed_batch);
+    SCENE(renamed_batch);
+    SCENE(two_batches);
+    SCENE(parameters);
+    SCENE(open_model);
+    SCENE(read_only_mapping);
     SCENE(listed_folder);
     SCENE(lease);
     SCENE(late_open);

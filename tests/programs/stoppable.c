@@ -13,6 +13,7 @@
 
 #define CHECK(condition) ((condition) ? (void)0 : (perror(#condition), exit(1)))
 
+#define SLOW "until [ -e ../go ]; do touch ../waiting; sleep 0.1; done"
 // A command that turns SIGTERM into an ordinary failure, and notes the id of the process that does so.
 #define TIDY "trap 'exit 1' TERM; sh -c 'echo $PPID' > ../tidy; until [ -e ../go ]; do sleep 0.05; done"
 
@@ -32,10 +33,18 @@ static void add(const char *name, const char *text) {
     CHECK(file && fputs(text, file) >= 0 && fclose(file) == 0);
 }
 
+static void *run_slow_child(void *unused) {
+    printf("the child gave %d\n", system(SLOW));
+    return unused;
+}
+
 static void rest(void) {
+    pthread_t thread;
     if (has("question")) CHECK(system("exit 1") != 0);
     fputs("resting\n", stderr);
-    if (has("slow_child")) printf("the child gave %d\n", system("until [ -e ../go ]; do touch ../waiting; sleep 0.1; done"));
+    if (has("slow_child")) run_slow_child(NULL);
+    if (has("threads_child")) CHECK(pthread_create(&thread, NULL, run_slow_child, NULL) == 0 && pthread_join(thread, NULL) == 0);
+    if (has("orphan")) CHECK(system("(" SLOW ") &") == 0);
     if (has("tidy_child") || has("tidy_grandchild")) {
         int status = system(has("tidy_child") ? TIDY : "(" TIDY ") || exit 1");
         printf("the child gave %d\n", status);

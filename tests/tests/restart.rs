@@ -637,6 +637,46 @@ fn nothing_can_be_made_in_a_hidden_folder() {
 }
 
 #[test]
+fn nor_is_its_file_that_the_job_had_failed_to_claim() {
+    let (sandbox, meddling) = (Sandbox::new(), "echo result | tee {cluster,native}/claimed");
+    let job = set_back_after(&sandbox, NO_CHECKPOINTS, "touch claimed own", "refused_claims", meddling);
+    assert_as_native(&sandbox, job, 0);
+}
+
+#[test]
+fn nor_is_its_file_under_a_name_that_the_job_had_freed() {
+    for (scene, place) in [("removed_batch", "batch"), ("renamed_batch", "batch"), ("two_batches", "second")]
+    {
+        let sandbox = Sandbox::new();
+        let meddling =
+            format!("cd cluster; echo 2 > draft; mv draft batch; until [ -e {place} ]; do sleep 0.05; done");
+        let job = set_back_after(&sandbox, NO_CHECKPOINTS, "echo 1 > batch", scene, &meddling);
+        assert!(job.finish().failure().contains("another program has made a new"), "{scene}");
+        assert_eq!(fs::read_to_string(sandbox.path("cluster").join(place)).unwrap(), "2\n");
+    }
+}
+
+#[test]
+fn an_input_that_has_changed_is_not_read_again() {
+    for (checkpoints, scene, name) in
+        [(NO_CHECKPOINTS, "parameters", "parameters"), (CHECKPOINTS, "open_model", "model")]
+    {
+        let (setup, replace) =
+            (format!("echo 1 > {name}"), |text| format!("echo {text} > new; mv new cluster/{name}"));
+        let sandbox = Sandbox::new();
+        let said = set_back_after(&sandbox, checkpoints, &setup, scene, &replace(2)).finish().failure();
+        assert!(said.contains(name) && said.contains("changed"), "{said}");
+        let sandbox = Sandbox::new();
+        assert_as_native(&sandbox, set_back_after(&sandbox, checkpoints, &setup, scene, &replace(1)), 0);
+    }
+}
+
+#[test]
+fn a_read_only_mapping_follows_a_file_that_has_come_back_as_a_copy() {
+    ends_as_natively(CHECKPOINTS, "echo old > data", "read_only_mapping");
+}
+
+#[test]
 fn nor_is_an_input_that_the_job_had_polled_for() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/set_back.c", &[]);

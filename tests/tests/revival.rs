@@ -327,3 +327,28 @@ fn a_reader_that_waits_holds_the_program_back() {
 fn checkpoints_go_on_after_a_thread_has_used_mains_files() {
     Play::start(OFTEN, "errands").go_back_to_a_checkpoint().assert_right();
 }
+
+#[test]
+fn a_handler_that_runs_just_before_fork_does_not_hide_the_child() {
+    let play = Play::start(&format!("{OFTEN} --link 2ms"), "late_fork");
+    await_checkpoint(&play.sandbox);
+    play.open("one");
+    eventually("the child too", || (play.job.stderr().matches("at two").count() == 2).then_some(()));
+    play.assert_cannot_go_back("ran another program");
+}
+
+/// The test keeps the file open, so that its copy cannot be given the same inode.
+#[test]
+fn fortran_finds_the_unit_of_a_file_that_has_come_back_as_a_copy() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/inquiry.f90", &[]);
+    let job = sandbox.start(&format!("run --name {} {RESTART} {OFTEN} -- ./inquiry", sandbox.job_name()));
+    await_words(&job, "at one");
+    let (_held, play) = (fs::File::open(sandbox.path("work")).unwrap(), Play { job, sandbox });
+    await_checkpoint(&play.sandbox);
+    play.open("one");
+    await_words(&play.job, "at two");
+    play.go_back();
+    play.open("two");
+    assert_eq!(play.job.finish().success(), "17\n");
+}

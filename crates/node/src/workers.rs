@@ -440,17 +440,22 @@ impl Workers {
         self.switchboard.woke();
     }
 
-    /// Now and then, looks at every line and buries orphans.
-    pub fn sweep_if_due(&mut self, now: Time) {
-        if now >= self.next_sweep {
+    /// Now and then, looks at every line. Tells whether it has, and orphans are to be buried too.
+    pub fn sweep_if_due(&mut self, now: Time) -> bool {
+        let is_due = now >= self.next_sweep;
+        if is_due {
             self.next_sweep = now + SWEEP_GAP;
             self.switchboard.sweep();
             self.look_at_wrapped_programs(now);
-            // A worker that is being started could be any child.
-            let may_be =
-                |pid, worker: &Worker| worker.process.as_ref().is_none_or(|process| process.pid == pid);
-            reap_orphans(|child| self.workers.values().any(|worker| may_be(child, worker)));
         }
+        is_due
+    }
+
+    /// Gives the statuses of those that had failed.
+    pub fn bury_orphans(&self) -> Vec<i32> {
+        // A worker that is being started could be any child.
+        let may_be = |pid, worker: &Worker| worker.process.as_ref().is_none_or(|process| process.pid == pid);
+        reap_orphans(|child| self.workers.values().any(|worker| may_be(child, worker)))
     }
 
     /// Ends every worker, also those that are still being started.

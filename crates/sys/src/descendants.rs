@@ -10,14 +10,19 @@ pub fn adopt_orphans() {
     let _ = rustix::process::set_child_subreaper(Some(getpid()));
 }
 
-/// Reaps the children that have ended, but for those whose end somebody waits for.
-pub fn reap_orphans(is_awaited: impl Fn(Pid) -> bool) {
+/// Reaps the children that have ended, but for those whose end somebody waits for. Gives the statuses of those that have
+/// failed, as `wait4` does.
+pub fn reap_orphans(is_awaited: impl Fn(Pid) -> bool) -> Vec<i32> {
     let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    if let Ok(Some(_)) = waitid(WaitId::All, peek) {
-        for orphan in children().into_iter().filter(|&child| !is_awaited(child)) {
-            let _ = waitpid(Some(orphan), WaitOptions::NOHANG);
-        }
-    }
+    let Ok(Some(_)) = waitid(WaitId::All, peek) else { return Vec::new() };
+    // Another thread may have reaped it meanwhile.
+    let reap = |orphan| Some(waitpid(Some(orphan), WaitOptions::NOHANG).ok()??.1.as_raw());
+    children()
+        .into_iter()
+        .filter(|&child| !is_awaited(child))
+        .filter_map(reap)
+        .filter(|&it| it != 0)
+        .collect()
 }
 
 /// Kills and reaps every descendant of this process, however deep, but the `spared` children and theirs.

@@ -12,6 +12,7 @@ use std::ffi::{OsString, c_int};
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, RawFd};
+use std::path::Path;
 use std::time::Duration;
 
 /// Names the warden's socket, in the abstract namespace.
@@ -39,6 +40,13 @@ pub fn since_boot() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().expect("it is never negative")
 }
 
+/// Whether a file is the system's, which may change under any program, and is no input of the job's.
+pub fn is_systems(path: &Path) -> bool {
+    const FOLDERS: [&str; 10] =
+        ["/proc", "/sys", "/dev", "/etc", "/run", "/usr", "/lib", "/lib64", "/var/lib", "/var/cache"];
+    !path.starts_with("/dev/shm") && FOLDERS.iter().any(|folder| path.starts_with(folder))
+}
+
 /// A barrier's address, and the number of workers that fill it.
 pub type BarrierName = (u64, u32);
 
@@ -54,8 +62,12 @@ pub enum FromWorker {
     Change(Change),
     /// Its lease has run out before it could make its change. Answered by another.
     Renew,
-    /// Answered by [`ToWorker::CanGoBack`].
-    CanGoBack,
+    /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
+    Signalled(Duration),
+    /// A child has failed, and the program is about to see that. Answered by a lease.
+    ChildFailed(Suspicion),
+    /// Answered by [`ToWorker::Copies`].
+    AskCopies,
     /// Not answered: it is about to wait for standard input.
     Starving,
     /// It stands still, and takes orders until it is told to go.
@@ -82,14 +94,31 @@ pub enum ToWorker {
     Made,
     /// The name is such a directory, which the program has yet to make again, or is in one. Tell it that nothing is there.
     Hidden,
-    /// Whether all that the job has done since its last checkpoint can be undone.
-    CanGoBack(bool),
+    /// The files that going back has made anew, each with its old inode and its new.
+    Copies(Vec<(OsString, [u64; 2])>),
     /// Take whatever answer has come for your call, and say again where you stand.
     LookAgain,
     /// Put into your memory all that the kernel knows of you, and start a new [`Tally`].
     Prepare,
     /// Become the process of a checkpoint. The bytes of its mappings' runs follow, in order.
     Become(Blueprint),
+}
+
+/// How likely it is that a child's failure is due to a SIGTERM that comes at about that time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Suspicion {
+    /// Its status may as well be its answer. The checkpoint before is the safer one, if the job can go back to that.
+    Slight,
+    /// No checkpoint may keep it.
+    Strong,
+}
+
+impl Suspicion {
+    /// Of a status other than 0, as `wait4` or `waitid` gives it. A shell passes on its own child's death as a status.
+    pub fn of_status(status: c_int) -> Self {
+        let deaths = [libc::SIGTERM, 128 + libc::SIGTERM, (128 + libc::SIGTERM) << 8];
+        if deaths.contains(&status) { Self::Strong } else { Self::Slight }
+    }
 }
 
 /// Where a worker stands.
@@ -123,6 +152,8 @@ pub enum Change {
     Directory(Name),
     /// None, but it looks at this name. It may be answered by [`ToWorker::Hidden`].
     Look(Name),
+    /// None, but it opens this file to read it, and would do so again after going back.
+    Read(Name),
     /// The mode or the times of what lies under a name.
     Mode(Name),
     /// All that lies under a name.

@@ -6,12 +6,17 @@ use crate::stoppable::{
 use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, is_alive, signal};
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
+use std::io::{PipeWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 fn is_worker(pid: &u32) -> bool {
     fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it == "stoppable\n")
+}
+
+fn is_warden(pid: &u32) -> bool {
+    fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.ends_with(b"warden\0"))
 }
 
 fn stops_and_resumes(habit: &str, stop: fn(&Running)) {
@@ -70,8 +75,6 @@ fn sigterm_may_come_again_and_again() {
 fn stop_with_child(job: &Stoppable, options: &str) -> Running {
     let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} {options}"));
     eventually("the child to run", || job.sandbox.path("waiting").exists().then_some(()));
-    let is_warden =
-        |pid: &u32| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.ends_with(b"warden\0"));
     let wardens = Vec::from_iter(family(running.pid()).into_iter().filter(is_warden));
     wardens.iter().for_each(|&pid| signal(pid, Signal::STOP));
     signal_all(&running, Signal::TERM);
@@ -86,6 +89,80 @@ fn the_death_of_a_child_by_the_schedulers_sigterm_is_not_saved() {
     let job = Stoppable::new("20 slow_child");
     assert_stopped_at(stop_with_child(&job, "--rerun-children").finish(), 0);
     job.assert_resumes("--rerun-children");
+}
+
+#[test]
+fn nor_is_that_of_an_orphan_or_of_a_thread_that_has_ended_since() {
+    for habit in ["orphan", "threads_child"] {
+        let job = Stoppable::new(&format!("20 {habit}"));
+        let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} --rerun-children"));
+        eventually("the child to run", || job.sandbox.path("waiting").exists().then_some(()));
+        // The workers come first, so that the signal has come before the child fails.
+        let (workers, others): (Vec<_>, _) = family(running.pid()).into_iter().partition(is_worker);
+        workers.into_iter().chain(others).for_each(|it| signal(it, Signal::TERM));
+        assert_stopped_at(running.finish(), 0);
+        job.assert_resumes("--rerun-children");
+    }
+}
+
+#[test]
+fn no_worker_is_saved_while_it_passes_the_signal_on() {
+    stops_and_resumes("polite_handler", |job| {
+        let workers = Vec::from_iter(family(job.pid()).into_iter().filter(is_worker));
+        while is_alive(job.pid()) && workers.iter().all(|&it| is_alive(it)) {
+            workers.iter().for_each(|&it| signal(it, Signal::TERM));
+            sleep(Duration::from_micros(300));
+        }
+    });
+}
+
+const STACKER: &str = "run --on-failure restart --failure-timeout 30s --data data";
+
+/// Has `stop` end a job that has read a part of its input, and resumes it with all.
+fn stops_while_it_reads(stop: fn(&Running, &mut Option<PipeWriter>)) {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/stacker.c", &[]);
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let job = Running::start(sandbox.lockclock(&format!("{STACKER} -- ./stacker")).stdin(reader));
+    writer.write_all(b"1\n").unwrap();
+    eventually("it to read", || job.stderr().contains("1 so far").then_some(()));
+    let mut writer = Some(writer);
+    stop(&job, &mut writer);
+    assert_eq!(job.finish().status.code(), Some(143));
+    let resumed = sandbox.shell(&format!("seq 3 | ./lockclock {STACKER} --resume -- ./stacker"));
+    assert_eq!(resumed.finish().success(), "6\n");
+}
+
+#[test]
+fn the_end_of_input_whose_producer_sigterm_has_killed_is_not_saved() {
+    stops_while_it_reads(|job, producer| {
+        // The wardens are held back until the command has had time to pass that end on.
+        let wardens = Vec::from_iter(family(job.pid()).into_iter().filter(is_warden));
+        sleep(Duration::from_millis(100));
+        signal(job.pid(), Signal::STOP);
+        wardens.iter().for_each(|&it| signal(it, Signal::STOP));
+        *producer = None;
+        [Signal::TERM, Signal::CONT].into_iter().for_each(|it| signal(job.pid(), it));
+        sleep(Duration::from_millis(100));
+        wardens.iter().for_each(|&it| signal(it, Signal::CONT));
+    });
+}
+
+#[test]
+fn a_sigterm_that_is_kept_from_the_program_interrupts_no_read() {
+    stops_while_it_reads(|job, _| {
+        sleep(Duration::from_millis(100));
+        let is_stacker =
+            |pid: &u32| fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it == "stacker\n");
+        family(job.pid()).into_iter().filter(is_stacker).for_each(|it| signal(it, Signal::TERM));
+    });
+}
+
+#[test]
+fn but_its_own_sigterm_does() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/stacker.c", &[]);
+    sandbox.run(&format!("{STACKER} -- ./stacker own")).success();
 }
 
 /// A try counts only if it is over within the time for which a child's failure is put down to the signal.

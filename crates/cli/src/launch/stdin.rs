@@ -26,6 +26,13 @@ pub fn is_readable() -> bool {
         && fstat(io::stdin()).is_ok_and(|status| !FileType::from_raw_mode(status.st_mode).is_dir())
 }
 
+/// Whether it is a pipe or a socket, which ends when another process does.
+pub fn has_producer() -> bool {
+    fstat(io::stdin())
+        .map(|it| FileType::from_raw_mode(it.st_mode))
+        .is_ok_and(|it| it.is_fifo() || it.is_socket())
+}
+
 /// Whether reads may take more than the program has asked for, as they must where this command may be lost first.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Appetite {
@@ -105,7 +112,7 @@ pub fn read(buffer: &mut [u8], appetite: Appetite) -> io::Result<usize> {
             let count = patiently(|| rustix::io::pread(io::stdin(), &mut *buffer, start + given))?;
             (count, Place::File { start, given: given + count as u64 })
         }
-        Place::Untouched if appetite == Appetite::Sparing && (kind.is_fifo() || kind.is_socket()) => {
+        Place::Untouched if appetite == Appetite::Sparing && has_producer() => {
             let count = if kind.is_fifo() {
                 peek_at_pipe(buffer)?
             } else {

@@ -12,10 +12,13 @@ use super::state::{is_child_of_vfork, joined, on_private_stack, runtime};
 use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::stack::{self, Stack};
+use lockclock_sys::warden::PAUSE_SIGNAL;
 use std::cell::Cell;
 use std::io;
 use std::mem::{transmute, zeroed};
 use std::ptr::null;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, OnceLock};
 
 type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
@@ -32,6 +35,8 @@ static ACTIONS: ForkSafe<[sigaction; SIGNALS]> = ForkSafe::new([DEFAULT; SIGNALS
 static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 /// Sees each SIGTERM that the program would handle, and tells whether it has taken it instead.
 static DIVERSION: OnceLock<fn(&siginfo_t) -> bool> = OnceLock::new();
+/// Whether the program handles that without `SA_RESTART`.
+static INTERRUPTS_CALLS: AtomicBool = AtomicBool::new(false);
 /// A signal that the runtime sends too, and what takes it first.
 static RESERVED: OnceLock<(c_int, Taker)> = OnceLock::new();
 static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
@@ -164,6 +169,9 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
                     .map(|_| *action);
             }
             kernel_action(signal, new.map(|new| interposed(signal, new)).as_ref())?;
+            if let (libc::SIGTERM, Some(new)) = (signal, &new) {
+                INTERRUPTS_CALLS.store(has_handler(new) && new.sa_flags & libc::SA_RESTART == 0, Relaxed);
+            }
             Some(std::mem::replace(action, new.unwrap_or(*action)))
         })
     })
@@ -171,6 +179,36 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
 
 /// What the kernel is told when the program asks for `action`.
 fn interposed(signal: c_int, action: sigaction) -> sigaction {
+    let mut action = relayed(signal, action);
+    // A signal that is diverted must end no call, and no checkpoint may have it half way through the relay.
+    if is_diverted(signal) && has_handler(&action) {
+        action.sa_flags |= libc::SA_RESTART;
+        // SAFETY: the set is whole.
+        unsafe { libc::sigaddset(&mut action.sa_mask, PAUSE_SIGNAL) };
+    }
+    action
+}
+
+fn is_diverted(signal: c_int) -> bool {
+    signal == libc::SIGTERM && DIVERSION.get().is_some()
+}
+
+/// For a signal that is the program's after all: takes back what [`interposed`] has added to its action.
+fn undivert(context: &mut libc::ucontext_t) {
+    const SYSCALL_BYTES: i64 = 2;
+    let [place, left, result] = [libc::REG_RIP, libc::REG_RCX, libc::REG_RAX].map(|it| it as usize);
+    let registers = &mut context.uc_mcontext.gregs;
+    // To make a call again the kernel steps back over the instruction, which has left the address after it in a register.
+    if registers[left] == registers[place] + SYSCALL_BYTES && INTERRUPTS_CALLS.load(Relaxed) {
+        (registers[place], registers[result]) = (registers[left], -i64::from(libc::EINTR));
+    }
+    // SAFETY: the set is whole.
+    if unsafe { libc::sigismember(&context.uc_sigmask, PAUSE_SIGNAL) } == 0 {
+        change_mask(libc::SIG_UNBLOCK, [PAUSE_SIGNAL]);
+    }
+}
+
+fn relayed(signal: c_int, action: sigaction) -> sigaction {
     let flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
     if let Some(&on_fault) = ON_FAULT.get()
         && FAULTS.contains(&signal)
@@ -223,6 +261,7 @@ pub fn signals_relayed() -> u64 {
 /// Has `divert` see each SIGTERM before the program's handler, which is not called if that gives true.
 pub fn divert_termination(divert: fn(&siginfo_t) -> bool) {
     DIVERSION.get_or_init(|| divert);
+    replace_action(libc::SIGTERM, Some(action_of(libc::SIGTERM)));
 }
 
 extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
@@ -230,6 +269,9 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     if signal == libc::SIGTERM && joined() && DIVERSION.get().is_some_and(|divert| divert(unsafe { &*info }))
     {
         return;
+    } else if is_diverted(signal) {
+        // SAFETY: likewise.
+        undivert(unsafe { &mut *context.cast() });
     }
     RELAYED.set(RELAYED.get() + 1);
     if holds_handlers() {

@@ -164,7 +164,9 @@ impl<'a> Daemon<'a> {
             self.receive_packets();
             self.receive_requests();
             turned = now();
-            self.workers.sweep_if_due(turned);
+            if self.workers.sweep_if_due(turned) {
+                self.bury_orphans();
+            }
             self.disk.iter_mut().for_each(|disk| disk.report(&mut self.node, turned));
             self.gauge.poll(turned).inspect(|&shortage| self.node.handle_shortage(shortage, turned));
             if self.node.poll_timeout().is_some_and(|due| due <= turned) {
@@ -331,8 +333,16 @@ impl<'a> Daemon<'a> {
         self.node.take_last_event()
     }
 
+    fn bury_orphans(&mut self) {
+        for status in self.workers.bury_orphans() {
+            self.launcher.tell(Notice::OrphanFailed(status));
+        }
+    }
+
     fn report_chore(&mut self, findings: Option<Findings>) {
         if let Some(findings) = findings {
+            // The warden must know of those before it completes a checkpoint.
+            self.bury_orphans();
             self.launcher.tell(Notice::ChoreDone(findings, self.image_path.clone()));
         }
     }

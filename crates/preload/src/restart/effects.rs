@@ -56,6 +56,7 @@ static SPAWNERS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     static IS_SPAWNING: Cell<bool> = const { Cell::new(false) };
+    static SPAWNS_IN_HANDLER: Cell<bool> = const { Cell::new(false) };
 }
 
 enum Kind {
@@ -278,14 +279,16 @@ pub fn is_cut_short_by_signals(call: SystemCall) -> bool {
 /// To be called when the thread has announced a child. A checkpoint now would drop that record, and not see the child.
 pub fn note_spawning() {
     if !IS_SPAWNING.replace(true) {
+        SPAWNS_IN_HANDLER.set(runtime::in_handler());
         SPAWNERS.fetch_add(1, SeqCst);
     }
 }
 
 /// To be called at each of a thread's system calls. Any after the one that starts a child shows that to be over, except
-/// those of a pause that comes between.
+/// those of a pause or a handler that comes between, or that let a handler in.
 pub fn note_call(number: i64) {
-    if IS_SPAWNING.get() && number != SYS_rt_sigreturn && !runtime::inside() {
+    let is_between = || runtime::inside() || runtime::in_handler() && !SPAWNS_IN_HANDLER.get();
+    if IS_SPAWNING.get() && ![SYS_rt_sigreturn, SYS_rt_sigprocmask].contains(&number) && !is_between() {
         IS_SPAWNING.set(false);
         SPAWNERS.fetch_sub(1, SeqCst);
     }

@@ -14,7 +14,7 @@ use lockclock_sys::clock;
 use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL, ToWorker, encode};
 use rustix::fs::{AtFlags, FileType, OFlags, fcntl_getfl, fstat, statat, tell};
 use rustix::io::Errno;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::os::fd::{FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
@@ -90,7 +90,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
     if call.sleeps() {
         return outlast_pauses(call, |call| Some(termination::sleep(call))).expect("it is made here");
     } else if reaping::concerns(call) {
-        return reaping::wait(call, tell_of_reaping);
+        return reaping::wait(call, tell_warden);
     } else if !effects::may_matter(call)
         && !effects::is_cut_short_by_signals(call)
         && runtime::privately(|| use_of_extras(call).next().is_none())
@@ -99,8 +99,13 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
     }
     // A pause would begin a new interval of the log, which knows nothing of this change. Even a request for one would
     // cut a write to a pipe short.
+    let is_programs = !runtime::inside() || is_deputy();
     let make = || {
-        let changes = || use_of_extras(call).chain(change_of(call));
+        if is_refused_rename(call) {
+            return Err(Errno::EXIST);
+        }
+        let read = || is_programs.then(|| reading(call)).flatten();
+        let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
         match runtime::privately(|| changes().map(announce).last()) {
             None => return call.make_raw(),
             Some(Verdict::IsMade) => return Ok(0),
@@ -174,10 +179,23 @@ pub fn before(change: Change) {
     }
 }
 
-/// Tells the warden that the process has no child left. A handler that changed a file meanwhile would find the socket taken.
-fn tell_of_reaping() {
-    let tell = || pause::forbidden(|| runtime::privately(|| _ = announce(Change::Reaped)));
+/// Tells the warden something, with no pause or handler meanwhile.
+fn tell_warden(message: &FromWorker) {
+    let tell = || pause::forbidden(|| runtime::privately(|| _ = ask_for_lease(message)));
     Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, tell);
+}
+
+/// The files that going back has made anew, each with its old inode and its new.
+pub fn copies() -> Vec<(OsString, [u64; 2])> {
+    let fetch = || {
+        let mut copies = Vec::new();
+        with_socket(|socket| match ask(socket, &encode(&FromWorker::AskCopies)) {
+            ToWorker::Copies(all) => copies = all,
+            _ => unreachable!("there is no other answer"),
+        });
+        copies
+    };
+    pause::forbidden(|| runtime::on_private_stack(|| runtime::privately(fetch)))
 }
 
 /// Returns only while the warden's lease lasts. It is the last step before a change that has been announced, since the
@@ -318,22 +336,58 @@ fn bytes(Span { descriptor: file, offset, length }: Span) -> Option<Change> {
     Some(Change::Bytes(file, start..start.saturating_add(length)))
 }
 
+/// The name that a call has at this index.
+fn name_in(call: SystemCall, directory: usize, path: usize, follows: bool) -> Option<Name> {
+    let mut path = PathBuf::from(OsStr::from_bytes(call.text(path)?.to_bytes()));
+    // A deputy may be in its caller's directory, and the warden looks in the process's. One that is gone has no file to change.
+    if is_deputy() && directory as RawFd == AT_FDCWD && path.is_relative() {
+        path = std::env::current_dir().ok()?.join(path);
+    }
+    Some(Name { directory: directory as RawFd, path: path.into(), follows })
+}
+
+/// Whether it is a rename that must not replace what is there. To record that would have another program's file put back.
+fn is_refused_rename(call: SystemCall) -> bool {
+    let is_there = |index: usize| {
+        let directory = call.arguments[index - 1] as RawFd;
+        let directory = if directory < 0 { rustix::fs::CWD } else { borrow(directory) };
+        call.text(index).is_some_and(|path| statat(directory, path, AtFlags::SYMLINK_NOFOLLOW).is_ok())
+    };
+    call.number == SYS_renameat2
+        && call.arguments[4] as c_uint == RENAME_NOREPLACE
+        && is_there(1)
+        && is_there(3)
+}
+
+/// The file that a call opens in order to read it, unless that is the system's.
+fn reading(call: SystemCall) -> Option<Change> {
+    let [a, b, c, ..] = call.arguments;
+    let (directory, path, flags) = match call.number {
+        SYS_open => (AT_FDCWD as usize, 0, b as c_int),
+        SYS_openat => (a, 1, c as c_int),
+        SYS_openat2 => (a, 1, call.words::<1>(2)?[0] as c_int),
+        _ => return None,
+    };
+    if flags & O_ACCMODE == O_WRONLY || flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY) != 0 {
+        return None;
+    }
+    let name = name_in(call, directory, path, true)?;
+    (!warden::is_systems(name.path.as_ref()) && exists(&name)).then_some(Change::Read(name))
+}
+
 fn change_of(call: SystemCall) -> Option<Change> {
     if let Some(span) = call.target() {
         return bytes(span);
     }
     let [a, b, c, d, e, _] = call.arguments;
-    let name = |directory: usize, path: usize, follows| {
-        let mut path = PathBuf::from(OsStr::from_bytes(call.text(path)?.to_bytes()));
-        // A deputy may be in its caller's directory, and the warden looks in the process's. One that is gone has no file to change.
-        if is_deputy() && directory as RawFd == AT_FDCWD && path.is_relative() {
-            path = std::env::current_dir().ok()?.join(path);
-        }
-        Some(Name { directory: directory as RawFd, path: path.into(), follows })
-    };
+    let name = |directory, path, follows| name_in(call, directory, path, follows);
     let open = |name: Option<Name>, flags: usize| {
         let (name, flags) = (name?, flags as c_int);
         effects::opening(&name, flags).or(match flags {
+            // This never touches what is there, whatever else it asks for.
+            _ if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => {
+                Some(Change::Creation(Name { follows: false, ..name }))
+            }
             _ if flags & O_TRUNC != 0 => {
                 (flags & O_CREAT != 0 || exists(&name)).then_some(Change::Removal(name))
             }

@@ -1,6 +1,7 @@
 //! The connection to the warden of a job that restarts, which must hear of each change to [`files`] before it is made.
 //! [`checkpoint`](crate::process::checkpoint) has the rest of a worker's part in `--on-failure restart`.
 
+pub mod aliases;
 pub mod effects;
 pub mod files;
 pub mod inherited;
@@ -24,6 +25,8 @@ pub static IS_ACTIVE: Flag = Flag::new();
 /// The name of the warden's socket, and the connection on which the program's thread speaks to it.
 pub static DOOR: Mutex<String> = Mutex::new(String::new());
 pub static CONTROL: AtomicI32 = AtomicI32::new(-1);
+/// Whether this worker has asked which files have come back as copies, since it was last brought back.
+pub static KNOWS_COPIES: Flag = Flag::new();
 /// How often a thread has been asked to pause, or interrupted.
 pub static REQUESTS: AtomicU64 = AtomicU64::new(0);
 

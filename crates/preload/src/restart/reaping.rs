@@ -1,8 +1,9 @@
 //! Waits for children, whose ends matter to the warden and to [`termination`].
 
-use super::termination::{self, Exposure};
+use super::termination;
 use crate::base::system_call::SystemCall;
 use libc::{c_int, pid_t, siginfo_t};
+use lockclock_sys::warden::{Change, FromWorker, Suspicion};
 use rustix::io::Errno;
 
 /// Room for what either call tells, and which numbers of a `siginfo_t` are the child's id and status.
@@ -15,8 +16,8 @@ pub fn concerns(call: SystemCall) -> bool {
     [libc::SYS_wait4, libc::SYS_waitid].contains(&call.number)
 }
 
-/// Makes a wait for a child, whose pointers must be private. `after_last` is called if that leaves the process none.
-pub fn wait(mut call: SystemCall, after_last: fn()) -> Result<usize, Errno> {
+/// Makes a wait for a child, whose pointers must be private. It has the warden told of the child's failure, and if it was the last.
+pub fn wait(mut call: SystemCall, tell: fn(&FromWorker)) -> Result<usize, Errno> {
     let is_wait4 = call.number == libc::SYS_wait4;
     let exposure =
         if termination::watches_children() { peek(call)?.map(termination::note_ending) } else { None };
@@ -32,9 +33,12 @@ pub fn wait(mut call: SystemCall, after_last: fn()) -> Result<usize, Errno> {
     let told = |place| unsafe { (call.arguments[index] as *const c_int).add(place).read_unaligned() };
     if if is_wait4 { result > 0 } else { told(CHILD) > 0 } {
         let is_last = !termination::has_children();
-        termination::note_end(told(status), exposure.unwrap_or(Exposure::Unknown), is_last);
+        let exposure = exposure.unwrap_or(Some(Suspicion::Slight));
+        if let Some(suspicion) = termination::note_end(told(status), exposure, is_last) {
+            tell(&FromWorker::ChildFailed(suspicion));
+        }
         if is_last {
-            after_last();
+            tell(&FromWorker::Change(Change::Reaped));
         }
     }
     Ok(result)

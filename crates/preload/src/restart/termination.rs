@@ -2,9 +2,7 @@
 //!
 //! A scheduler sends it to every process. A program that has seen it, in a handler, in `sigwait` or as the failure of a child, has left
 //! the course that a resumed job must follow. So a worker passes the signal to its warden and not to the program, and
-//! refuses to be saved if a child has failed as it came.
-//!
-//! The signal may reach a child first, so a failure just before it counts too, by the child's [`Exposure`].
+//! tells it of each child's failure that the signal may have caused. The warden then refuses the checkpoint.
 
 use super::{CONTROL, REQUESTS, ask_control, close_untrapped};
 use crate::base::context::Flag;
@@ -13,8 +11,7 @@ use crate::base::system_call::{SystemCall, borrow};
 use crate::base::{actions, signals};
 use libc::{SIGTERM, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime;
-use lockclock_protocol::restart::HAS_SEEN_SIGTERM;
-use lockclock_sys::warden::{self, FromWorker, PAUSE_SIGNAL, ToWorker};
+use lockclock_sys::warden::{self, FromWorker, PAUSE_SIGNAL, Suspicion};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{WaitId, WaitIdOptions};
@@ -22,16 +19,11 @@ use rustix::{net, process};
 use std::io::Write;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize};
-
-/// For how many nanoseconds a child may have been dead of the signal before that reaches its parent.
-const SIGNALLING_TIME: u64 = 2_000_000_000;
+use std::time::Duration;
 
 static ADJOURNS: Flag = Flag::new();
-/// When the signal first came, and when a child was last found to have failed, in nanoseconds since boot. Or 0.
+/// When the signal first came, in nanoseconds since boot. Or 0.
 static CAME_AT: AtomicU64 = AtomicU64::new(0);
-static CHILD_FAILED_AT: AtomicU64 = AtomicU64::new(0);
-/// Likewise, for a status that may as well be the child's answer.
-static CHILD_MAY_HAVE_FAILED_AT: AtomicU64 = AtomicU64::new(0);
 /// A child that was there when the signal came may have ended by it in any way.
 static HAS_SIGNALLED_CHILD: Flag = Flag::new();
 /// The last children to have been reaped. A signal of theirs may be handled when `/proc` no longer knows them.
@@ -43,17 +35,6 @@ const PARENT_FIELD: usize = 4;
 const CHILDRENS_FAULTS_FIELD: usize = 11;
 const BLOCKED_FIELD: usize = 32;
 const CAUGHT_FIELD: usize = 34;
-
-/// How a child could have turned the signal into an ordinary status.
-#[derive(Clone, Copy)]
-pub(super) enum Exposure {
-    /// In no way, so its status is its answer.
-    None,
-    /// By a handler of its own. No checkpoint may keep such a failure.
-    Handles,
-    /// Perhaps by `sigwait`, or by a child of its own. The checkpoint before is the safer one, if the job can go back to that.
-    Unknown,
-}
 
 /// To be called before the environment is hidden.
 pub fn read_environment() {
@@ -73,9 +54,7 @@ pub fn start() {
 
 /// To be called in a copy, whose job has had no such signal.
 pub fn forget() {
-    [&CAME_AT, &CHILD_FAILED_AT, &CHILD_MAY_HAVE_FAILED_AT]
-        .into_iter()
-        .for_each(|time| time.store(0, Relaxed));
+    CAME_AT.store(0, Relaxed);
     REAPED.iter().for_each(|child| child.store(0, SeqCst));
     HAS_SIGNALLED_CHILD.set(false);
 }
@@ -152,11 +131,10 @@ fn pass_on() {
 }
 
 /// For a worker that is about to be saved, with all signals blocked. Passes on a SIGTERM that is waiting, whatever the
-/// program's mask. An error says why the worker must not be saved. Otherwise it tells whether one that comes from now on
-/// can be left out of the checkpoint.
-pub fn before_saving() -> Result<bool, String> {
+/// program's mask. Tells whether one that comes from now on can be left out of the checkpoint.
+pub fn before_saving() -> bool {
     if !ADJOURNS.get() {
-        return Ok(false);
+        return false;
     }
     // SAFETY: all zeroes is a valid one.
     let (mut info, set, at_once): (siginfo_t, _, _) =
@@ -173,18 +151,17 @@ pub fn before_saving() -> Result<bool, String> {
                 process::kill_process(process::getpid(), process::Signal::TERM).expect("it may signal itself")
             }
         }
-        return Ok(false);
+        return false;
     }
-    let came = CAME_AT.load(Relaxed);
-    let is_near = |failed: u64| came > 0 && failed > 0 && failed + SIGNALLING_TIME > came;
-    let can_go_back = || matches!(ask_control(&FromWorker::CanGoBack), ToWorker::CanGoBack(true));
-    if is_near(CHILD_FAILED_AT.load(Relaxed))
-        || is_near(CHILD_MAY_HAVE_FAILED_AT.load(Relaxed)) && can_go_back()
-    {
-        Err(HAS_SEEN_SIGTERM.into())
-    } else {
-        Ok(true)
+    // A program that ignores `SIGCHLD` never learns how they have ended.
+    if HAS_SIGNALLED_CHILD.get() && !has_children() {
+        ask_control(&FromWorker::ChildFailed(Suspicion::Strong));
     }
+    // The signal that was passed on may not have been taken yet.
+    if let came @ 1.. = CAME_AT.load(Relaxed) {
+        ask_control(&FromWorker::Signalled(Duration::from_nanos(came)));
+    }
+    true
 }
 
 /// Makes a sleep, whose pointers must be private. A `sigwait` that has taken the signal from outside ends as if a request
@@ -210,29 +187,23 @@ pub(super) fn watches_children() -> bool {
     ADJOURNS.get()
 }
 
-/// To be called for a child that has ended, before it is reaped. Until then `/proc` knows its handlers.
-pub(super) fn note_ending(child: c_int) -> Exposure {
+/// To be called for a child that has ended, before it is reaped, since `/proc` knows its handlers until then. Tells whether
+/// it could have turned the signal into an ordinary status: by a handler, or else by `sigwait` or by a child of its own.
+pub(super) fn note_ending(child: c_int) -> Option<Suspicion> {
     REAPED[REAPED_COUNT.fetch_add(1, SeqCst) % REAPED.len()].store(child, SeqCst);
     let has_signal = |mask: u64| mask >> (SIGTERM - 1) & 1 == 1;
     match status_of(child, [BLOCKED_FIELD, CAUGHT_FIELD, CHILDRENS_FAULTS_FIELD]) {
-        Some([_, caught, _]) if has_signal(caught) => Exposure::Handles,
-        Some([blocked, _, 0]) if !has_signal(blocked) => Exposure::None,
-        _ => Exposure::Unknown,
+        Some([_, caught, _]) if has_signal(caught) => Some(Suspicion::Strong),
+        Some([blocked, _, 0]) if !has_signal(blocked) => None,
+        _ => Some(Suspicion::Slight),
     }
 }
 
-/// Notes a child's status, as `wait4` or `waitid` gives it.
-pub(super) fn note_end(status: c_int, exposure: Exposure, is_last: bool) {
-    // A shell passes on its own child's death as a status. `waitid` gives either as a plain number.
-    let is_of_signal = [SIGTERM, 128 + SIGTERM, (128 + SIGTERM) << 8].contains(&status);
-    match exposure {
-        _ if status == 0 => {}
-        _ if is_of_signal || HAS_SIGNALLED_CHILD.get() => CHILD_FAILED_AT.store(now(), Relaxed),
-        Exposure::Handles => CHILD_FAILED_AT.store(now(), Relaxed),
-        Exposure::Unknown => CHILD_MAY_HAVE_FAILED_AT.store(now(), Relaxed),
-        Exposure::None => {}
-    }
+/// Takes a child's status, as `wait4` or `waitid` gives it, and what [`note_ending`] has told. Gives what the warden must hear.
+pub(super) fn note_end(status: c_int, exposure: Option<Suspicion>, is_last: bool) -> Option<Suspicion> {
+    let is_of_signal = HAS_SIGNALLED_CHILD.get() || Suspicion::of_status(status) == Suspicion::Strong;
     if is_last {
         HAS_SIGNALLED_CHILD.set(false);
     }
+    if is_of_signal { Some(Suspicion::Strong) } else { exposure }.filter(|_| status != 0 && ADJOURNS.get())
 }

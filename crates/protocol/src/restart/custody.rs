@@ -48,7 +48,7 @@ pub(super) fn deputies(members: &[Peer], runner: Peer, share: usize) -> impl Ite
 pub(super) fn deal(
     machines: &[(Peer, Holding)],
     checkpoint: CheckpointId,
-    savers: &[u16],
+    savers: &[Peer],
     copies: usize,
 ) -> Option<Vec<Keeping>> {
     let peers = Vec::from_iter(machines.iter().map(|(peer, _)| *peer));
@@ -81,8 +81,8 @@ pub(super) fn deal(
 
 /// A share stays with the machine that saved it. Each of the rest goes to a machine that has least to run, and if it can to
 /// one of its holders.
-fn choose_runners(peers: &[Peer], savers: &[u16], found: &[(Size, Vec<Peer>)]) -> Vec<Peer> {
-    let staying = savers.iter().map(|&saver| peers.iter().position(|peer| peer.machine == saver));
+fn choose_runners(peers: &[Peer], savers: &[Peer], found: &[(Size, Vec<Peer>)]) -> Vec<Peer> {
+    let staying = savers.iter().map(|&saver| place_of_saver(peers, savers, saver));
     let mut places: Vec<Option<usize>> = staying.collect();
     let (mut workers, mut shares) = (vec![0; peers.len()], vec![0; peers.len()]);
     let mut order = Vec::from_iter(0..savers.len());
@@ -99,6 +99,22 @@ fn choose_runners(peers: &[Peer], savers: &[u16], found: &[(Size, Vec<Peer>)]) -
         shares[place] += 1;
     }
     places.into_iter().flatten().map(|place| peers[place]).collect()
+}
+
+/// A job may resume with its machines in another order, and its workers may have files on their own disks. So a machine is
+/// known by its disks where those tell it from all others, and otherwise by its place in the host list.
+fn place_of_saver(peers: &[Peer], savers: &[Peer], saver: Peer) -> Option<usize> {
+    let is_distinct = |disks: u64| {
+        let is_ones = |all: &[Peer]| {
+            let mut machines = all.iter().filter(|it| it.disks == disks).map(|it| it.machine);
+            machines.next().is_some_and(|first| machines.all(|other| other == first))
+        };
+        is_ones(peers) && is_ones(savers)
+    };
+    if is_distinct(saver.disks) {
+        return peers.iter().position(|peer| peer.disks == saver.disks);
+    }
+    peers.iter().position(|peer| peer.machine == saver.machine).filter(|&it| !is_distinct(peers[it].disks))
 }
 
 impl Keeping {
@@ -151,7 +167,7 @@ mod tests {
         if has_spare {
             machines.push((Peer { machine: 5, ..Peer::default() }, Holding::default()));
         }
-        deal(&machines, id, &Vec::from_iter(layout.iter().map(|holders| holders[0].machine)), 2).unwrap()
+        deal(&machines, id, &Vec::from_iter(layout.iter().map(|holders| holders[0])), 2).unwrap()
     }
 
     #[test]
@@ -159,6 +175,21 @@ mod tests {
         let shares = shares_after_a_loss(100, false);
         assert_eq!(Vec::from_iter(shares[8..12].iter().map(|it| it.runner.machine)), [3, 4, 0, 1]);
         assert!(shares.iter().all(|it| it.holders.len() == 2 && !it.lacking.contains(&it.runner)));
+    }
+
+    #[test]
+    fn a_share_stays_with_its_savers_disks_when_the_machines_come_in_another_order() {
+        let peers = |disks: [u64; 3]| {
+            Vec::from_iter((0..).zip(disks).map(|(machine, disks)| Peer { machine, boot: 0, disks }))
+        };
+        let runners = |then, now| {
+            let runners = choose_runners(&peers(now), &peers(then), &vec![Default::default(); 3]);
+            Vec::from_iter(runners.iter().map(|it| it.machine))
+        };
+        assert_eq!(runners([7, 8, 9], [8, 9, 7]), [2, 0, 1]);
+        assert_eq!(runners([7, 8, 9], [8, 5, 7]), [2, 0, 1]);
+        assert_eq!(runners([7, 7, 7], [7, 7, 7]), [0, 1, 2]);
+        assert_eq!(runners([7, 8, 9], [4, 5, 6]), [0, 1, 2]);
     }
 
     #[test]

@@ -9,7 +9,7 @@
 
 use super::cut::{deal_pages, is_consistent};
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
-use super::{Failure, HAS_ENDED, HAS_SEEN_SIGTERM, IS_TOO_LARGE, Lengths, Record, Was};
+use super::{Failure, HAS_ENDED, HAS_SEEN_SIGTERM, IS_TOO_LARGE, Lengths, Place, Record, Was};
 use crate::job::Ending;
 use lockclock_memory::PAGE_SIZE;
 use std::collections::{BTreeMap, BTreeSet};
@@ -118,13 +118,16 @@ impl<D: Driver> Initiator<'_, D> {
             return Err(stop("--data holds a job that had another standard input".into()));
         }
         self.ask(Order::Verify).await?.map_err(stop)?;
-        let spared = self.ask(Order::Recover).await?.map_err(stop)?.into_iter().flat_map(|it| it.spared);
+        let reports = self.ask(Order::Recover).await?.map_err(stop)?;
         if incarnation.number > 0 {
             if self.manifest.ending.is_none() {
-                let spared =
-                    spared.flat_map(|it| [Record::Spared(it.clone()), Record::Name(it, Was::Nothing)]);
-                term.log(incarnation.attempt(0), [Record::PutBack].into_iter().chain(spared).collect())
-                    .await?;
+                let mut records = vec![Record::PutBack];
+                for Report { spared, copies, .. } in reports {
+                    let hide = |it: Place| [Record::Spared(it.clone()), Record::Name(it, Was::Nothing)];
+                    records.extend(spared.into_iter().flat_map(hide));
+                    records.extend(copies.into_iter().map(|(place, inode)| Record::Copied(place, inode)));
+                }
+                term.log(incarnation.attempt(0), records).await?;
             }
             self.announce(&cause)?;
         }
@@ -417,7 +420,7 @@ impl<D: Driver> Initiator<'_, D> {
             let known = files.entry(place).or_insert(length);
             (known.bytes, known.is_own) = (known.bytes.max(length.bytes), known.is_own || length.is_own);
         }
-        let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0].machine).collect();
+        let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0]).collect();
         let manifest = Manifest { id, savers, roster, input_read, files, cost, ..Manifest::default() };
         self.ask(Order::Save(dealt)).await?.map(|_| (manifest, output)).map_err(Failure::Obstacle)
     }

@@ -95,6 +95,8 @@ pub struct Report {
     pub files: Lengths,
     /// The directories that it could not remove in going back.
     pub spared: Vec<Place>,
+    /// The files that came back as copies, each with its old inode and its new.
+    pub copies: Vec<(Place, [u64; 2])>,
     /// How much of standard input has been read, if `main` is there.
     pub input_read: usize,
     /// What it is to send of each of its shares to each other holder.
@@ -111,7 +113,7 @@ pub struct Manifest {
     /// Which checkpoint.
     pub id: CheckpointId,
     /// For each of its shares, the machine that saved it.
-    pub savers: Vec<u16>,
+    pub savers: Vec<Peer>,
     /// The share that has each worker's process.
     pub workers: BTreeMap<WorkerId, usize>,
     /// Its workers.

@@ -110,7 +110,7 @@ impl World {
             members.into_iter().filter(|it| !have.contains(&it.me)).nth(self.dice.usize(..2))
         {
             member.holding.checkpoint = Some(*id);
-            member.holding.savers = latest.layout(COPIES).iter().map(|holders| holders[0].machine).collect();
+            member.holding.savers = latest.layout(COPIES).iter().map(|holders| holders[0]).collect();
             member.holding.shares.retain(|share, _| share.0 == *id);
             have.push(member.me);
         }

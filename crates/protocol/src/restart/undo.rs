@@ -61,6 +61,26 @@ pub enum Was {
     File(u64, Traits),
 }
 
+/// Tells a file from another that is given its inode later, where the file system knows when each was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Birth {
+    /// As in `stat`.
+    pub inode: u64,
+    /// When it was made.
+    pub time: Option<SystemTime>,
+}
+
+/// Tells what a file holds from what it held before.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    /// Of the file.
+    pub length: u64,
+    /// When it was last modified.
+    pub modified: SystemTime,
+    /// Of its bytes, if they are few.
+    pub hash: Option<[u8; 32]>,
+}
+
 /// One entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
@@ -83,6 +103,19 @@ pub enum Record {
     },
     /// What has this inode is about to get that other name.
     Moved(Place, u64, OsString),
+    /// The job is about to take this name away.
+    Vacated {
+        /// The name.
+        place: Place,
+        /// What has it now.
+        birth: Birth,
+        /// Whether that is a file, and not empty.
+        has_bytes: bool,
+    },
+    /// It is about to put something under this name.
+    Filled(Place),
+    /// It has opened this file to read it.
+    Read(Place, Version),
     /// The program has started a child that may be run again, and that may write to its files unseen. Its parent is
     /// given by its machine's disks and its process id.
     Spawned((u64, u32), SystemTime),
@@ -101,6 +134,8 @@ pub enum Record {
     Spared(Place),
     /// A worker of this machine is about to be told so, if this is the first such record.
     Remade(Place, u16),
+    /// Going back has made this file anew. Its inode was the first of these, and is the second.
+    Copied(Place, [u64; 2]),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -121,9 +156,11 @@ impl Record {
             Self::Name(place, _)
             | Self::Bytes(place, ..)
             | Self::Grown(place)
+            | Self::Vacated { place, .. }
+            | Self::Filled(place)
             | Self::Appended { place, .. }
             | Self::Moved(place, ..) => Some(place),
-            Self::Spawned(..) | Self::Reaped(..) => None,
+            Self::Spawned(..) | Self::Reaped(..) | Self::Read(..) | Self::Copied(..) => None,
             Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
             Self::PutBack | Self::Spared(_) | Self::Remade(..) => None,
         }
@@ -138,15 +175,26 @@ impl UndoLog {
 
     pub(super) fn forget_before(&mut self, checkpoint: CheckpointId) {
         planted::bug!(CommitForgetsLaterChanges => return self.0.clear());
-        let mut spared = BTreeMap::new();
+        let (mut spared, mut copies) = (BTreeMap::new(), BTreeMap::new());
         for (interval, record) in self.0.extract_if(.., |(interval, _)| *interval < checkpoint) {
             match record {
                 Record::Spared(place) => _ = spared.insert(place, interval),
                 Record::Remade(place, _) => _ = spared.remove(&place),
+                Record::Copied(place, inode) => _ = copies.insert((place, inode), interval),
                 _ => {}
             }
         }
         self.0.splice(..0, spared.into_iter().map(|(place, interval)| (interval, Record::Spared(place))));
+        // A worker looks for these only when it next uses a mapped file.
+        let copies =
+            copies.into_iter().map(|((place, inode), interval)| (interval, Record::Copied(place, inode)));
+        self.0.splice(..0, copies);
+    }
+
+    /// The files that have been [made anew](Record::Copied), each with its old inode and its new.
+    pub fn copies(&self) -> impl Iterator<Item = (&Place, [u64; 2])> {
+        self.records()
+            .filter_map(|it| if let Record::Copied(place, inode) = it { Some((place, *inode)) } else { None })
     }
 
     /// The directories that have been spared, and that the program has yet to make again.

@@ -145,9 +145,11 @@ impl<'a> Head<'a> {
         let readers = wardens.clone();
         // A job that resumes must compare its input with the checkpoint's before the program can ask for any.
         let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
-        input::read(if resumes { Appetite::Eager } else { Appetite::Sparing }, move |offset, bytes, rest| {
-            tell_all(&readers, &Down::Input(offset, bytes.to_vec().into(), rest))
-        });
+        input::read(
+            if resumes { Appetite::Eager } else { Appetite::Sparing },
+            setting.data.is_some(),
+            move |offset, bytes, rest| tell_all(&readers, &Down::Input(offset, bytes.to_vec().into(), rest)),
+        );
         Ok(Self {
             setting,
             report,

@@ -165,7 +165,7 @@ impl Machine<'_> {
         let unsynced = places.iter().filter(|place| durable || place.disks.is_none());
         files::sync(unsynced.map(Place::path), durable).map_err(Failure::Obstacle)?;
         if durable && may_lack_names {
-            files::sync_working_disk().map_err(Failure::Obstacle)?;
+            files::sync_all_disks().map_err(Failure::Obstacle)?;
         }
         Ok(places)
     }
@@ -225,6 +225,9 @@ impl Host for Machine<'_> {
             if heritage.manifest.id.founder != incarnation.founder.boot && !is_trusted {
                 files::check_written(&duty)?;
             }
+            if !is_trusted {
+                files::check_inputs(&heritage.undo, self.term.me(), &incarnation.members)?;
+            }
             files::check_code(&heritage.undo, self.term.me(), &incarnation.members).map(|()| duty)
         };
         self.duty = verify().map_err(Failure::Obstacle)?;
@@ -250,6 +253,7 @@ impl Host for Machine<'_> {
         let aside = Aside::new(term.incarnation.origin, term.me().disks);
         let was_there = aside.path().exists();
         report.spared = files::undo(&duty, &heritage.undo, &aside, await_lease)?;
+        report.copies = files::copies(&duty);
         if !was_there && aside.path().exists() {
             say(format_args!(
                 "what children may have written in the program's new directories is kept in {} until the job ends",
@@ -389,6 +393,10 @@ impl Host for Machine<'_> {
 
     fn read_workers(&mut self, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
         let job = &self.term.warden.setting.job;
+        // Every node has done a chore since the workers stopped, so it has told of its orphans.
+        if self.term.with(|state| state.has_seen_sigterm())? {
+            return Err(Failure::Obstacle(format!("the program {}", restart::HAS_SEEN_SIGTERM)));
+        }
         self.budget = Budget::new(job.copies);
         read_in_parts(&self.prepared()?, |(worker, pid, shared), part| {
             process::read(*worker, *pid, shared.as_deref().unwrap_or_default(), part, earlier, &self.budget)

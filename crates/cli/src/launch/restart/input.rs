@@ -1,6 +1,6 @@
 //! `main`'s standard input: the job's own file if it was given one, and otherwise a pipe that its warden fills.
 
-use super::run::Feed;
+use super::run::{Feed, SIGNALLING_TIME};
 use super::state::{State, Term, Warden};
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::ends::InputFile;
@@ -8,10 +8,13 @@ use crate::launch::stdin::{self, Appetite};
 use lockclock_protocol::restart::{Driver, Note, Over, Rest, Source};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
+use signal_hook::consts::SIGTERM;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Seek, SeekFrom, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
@@ -24,9 +27,16 @@ const USE_POLL: Duration = Duration::from_millis(20);
 const IS_LOST: &str = "the rest of standard input was lost with the first machine";
 
 /// Hands this process's standard input to `take`, piece by piece, from a thread of its own.
-pub fn read(appetite: Appetite, take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
+///
+/// If the job `adjourns` at SIGTERM, that may have ended the input's producer too. So the end of a pipe or socket is held
+/// back until the signal would have come here, and if it does come, the program never sees that end.
+pub fn read(appetite: Appetite, adjourns: bool, take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
     if stdin::is_write_only() {
         return take(0, &[], Rest::Nothing);
+    }
+    let (doubts_end, is_signalled) = (adjourns && stdin::has_producer(), Arc::<AtomicBool>::default());
+    if doubts_end {
+        signal_hook::flag::register(SIGTERM, is_signalled.clone()).expect("it can be handled");
     }
     thread::spawn(move || {
         let (mut buffer, mut offset) = (vec![0; PIECE_BYTES], 0);
@@ -47,7 +57,12 @@ pub fn read(appetite: Appetite, take: impl Fn(usize, &[u8], Rest) + Send + 'stat
                 Err(error) => break Rest::Unreadable(format!("cannot read standard input: {error}")),
             }
         };
-        take(offset, &[], rest);
+        if doubts_end && rest == Rest::Nothing {
+            thread::sleep(SIGNALLING_TIME);
+        }
+        if !is_signalled.load(Relaxed) {
+            take(offset, &[], rest);
+        }
     });
 }
 
@@ -63,7 +78,7 @@ pub fn note_source(warden: &Warden) {
 pub fn keep_own(warden: &Arc<Warden>) {
     note_source(warden);
     let warden = warden.clone();
-    read(Appetite::Eager, move |offset, bytes, rest| {
+    read(Appetite::Eager, warden.folder.is_some(), move |offset, bytes, rest| {
         warden.with(|state| state.logic.input.add(offset, bytes, rest))
     });
 }

@@ -285,6 +285,9 @@ impl Sink for Tap {
                 News::Notice(Notice::Ended(ending)) => {
                     _ = state.logic.run.ending.get_or_insert(ending.clone())
                 }
+                News::Notice(Notice::OrphanFailed(status)) => {
+                    state.run.failures.note(warden::Suspicion::of_status(*status))
+                }
                 News::Notice(Notice::Finished) => _ = nodes.finished.insert(slot),
                 _ => {}
             }

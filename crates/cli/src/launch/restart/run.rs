@@ -5,7 +5,7 @@ use crate::launch::event::Event;
 use lockclock_memory::PageMap;
 use lockclock_protocol::restart::{Census, Findings, Note, Peer, Share};
 use lockclock_protocol::{Slot, WorkerId};
-use lockclock_sys::warden::{self, Preparation, Standing, ToWorker, encode};
+use lockclock_sys::warden::{self, Preparation, Standing, Suspicion, ToWorker, encode};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::PipeReader;
@@ -13,15 +13,40 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// The state of one incarnation on this machine.
 #[derive(Default)]
 pub struct Run {
     pub nodes: NodeState,
     pub workers: WorkerState,
+    pub failures: ChildFailures,
     pub links: BTreeMap<u16, Sender<Note>>,
     /// To the thread that writes the undo log to `--data`, with the member from which each note has come.
     pub scribe: Option<Sender<(Peer, Note)>>,
+}
+
+/// How much sooner than a warden another process may get a SIGTERM that is for them all.
+pub const SIGNALLING_TIME: Duration = Duration::from_secs(2);
+
+/// When the program's children have last failed, since boot.
+#[derive(Default)]
+pub struct ChildFailures {
+    slight: Option<Duration>,
+    strong: Option<Duration>,
+}
+
+impl ChildFailures {
+    pub fn note(&mut self, suspicion: Suspicion) {
+        let last = if suspicion == Suspicion::Strong { &mut self.strong } else { &mut self.slight };
+        *last = Some(warden::since_boot());
+    }
+
+    /// Whether no checkpoint may be taken any more, since a SIGTERM that came at this time may have caused one.
+    pub fn spoil_checkpoints(&self, signalled: Duration, can_go_back: bool) -> bool {
+        let is_near = |last: Option<Duration>| last.is_some_and(|it| it + SIGNALLING_TIME > signalled);
+        is_near(self.strong) || is_near(self.slight) && can_go_back
+    }
 }
 
 /// What has been heard from the nodes.

@@ -51,6 +51,20 @@ pub struct State {
     pub shunned: BTreeSet<u16>,
     /// What the program has left running here. It is spared only if that end of the program's stands.
     pub leftovers: Option<Leftovers>,
+    /// When a SIGTERM first reached this warden or a worker of its, since boot.
+    signalled: Option<Duration>,
+}
+
+impl State {
+    pub fn note_sigterm(&mut self, time: Duration) {
+        self.signalled = Some(self.signalled.map_or(time, |earlier| earlier.min(time)));
+    }
+
+    /// Whether the program may have seen a child fail by that signal.
+    pub fn has_seen_sigterm(&self) -> bool {
+        let can_go_back = || self.logic.heritage.iter().all(|it| it.undo.irreversible().is_none());
+        self.signalled.is_some_and(|time| self.run.failures.spoil_checkpoints(time, can_go_back()))
+    }
 }
 
 /// Runs the initiator or the member to its end. Each of its waits blocks, so it need be polled only once.
@@ -72,8 +86,13 @@ impl Warden {
     ) -> Self {
         let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
         let logic = restart::State::new(me, &setting.job, resumes.then(Saved::default));
-        let state =
-            Mutex::new(State { logic, run: Run::default(), shunned: BTreeSet::new(), leftovers: None });
+        let state = Mutex::new(State {
+            logic,
+            run: Run::default(),
+            shunned: BTreeSet::new(),
+            leftovers: None,
+            signalled: None,
+        });
         let changed = Condvar::new();
         Self {
             setting,

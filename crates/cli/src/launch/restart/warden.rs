@@ -139,7 +139,12 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     }
     if let Some(mut signals) = terminations {
         let warden = warden.clone();
-        thread::spawn(move || signals.forever().for_each(|_| adjourn(&warden)));
+        thread::spawn(move || {
+            for _ in signals.forever() {
+                warden.with(|state| state.note_sigterm(lockclock_sys::warden::since_boot()));
+                adjourn(&warden);
+            }
+        });
     }
     let beater = warden.clone();
     thread::spawn(move || beat(&beater));

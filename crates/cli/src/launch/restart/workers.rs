@@ -4,7 +4,7 @@ use super::files::{Recorder, resolve};
 use super::network::ACCEPT_GAP;
 use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
-use super::state::{State, Term, complete};
+use super::state::{Term, complete};
 use super::vdso;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
@@ -86,11 +86,16 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                     record(term, Recorder::settle)?;
                 }
             }
-            FromWorker::CanGoBack => {
-                let can = |state: &mut State| {
-                    state.logic.heritage.iter().all(|it| it.undo.irreversible().is_none())
-                };
-                warden::send(socket, &encode(&ToWorker::CanGoBack(term.with(can)?))).map_err(|_| Over)?
+            FromWorker::Signalled(time) => term.with(|state| state.note_sigterm(time)).and_then(|()| go())?,
+            FromWorker::ChildFailed(suspicion) => {
+                term.with(|state| state.run.failures.note(suspicion)).and_then(|()| grant())?
+            }
+            FromWorker::AskCopies => {
+                let copies = term.with(|state| {
+                    let copies = state.logic.heritage.iter().flat_map(|it| it.undo.copies());
+                    copies.map(|(place, inode)| (place.path.clone(), inode)).collect()
+                })?;
+                warden::send(socket, &encode(&ToWorker::Copies(copies))).map_err(|_| Over)?
             }
             FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,

@@ -6,18 +6,20 @@ use crate::base::signals;
 use crate::base::system_call::{SystemCall, borrow};
 use crate::remote::descriptors;
 use crate::remote::identity::Identity;
+use crate::restart::aliases::{self, Numbers};
 use crate::restart::inherited::{self, identity, open_files};
 use lockclock_sys::descriptor::FIRST_PRIVATE;
-use lockclock_sys::warden::NODES_FILES;
+use lockclock_sys::warden::{NODES_FILES, is_systems};
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{Dir, FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
 use rustix::io::{DupFlags, Errno, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
 use rustix::process::{Pid, getpid, getppid};
 use std::collections::BTreeMap;
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, OsStr};
 use std::hash::BuildHasher;
 use std::mem::ManuallyDrop;
-use std::os::fd::{AsFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
 use std::{fs, io};
 
 /// Devices that are the same whenever they are opened.
@@ -35,6 +37,8 @@ enum Source {
         flags: OFlags,
         offset: u64,
         proof: Proof,
+        /// What the program takes for its device and inode, if it is a regular file.
+        numbers: Option<Numbers>,
         /// The number under which the job's command was given it. Then it has one offset with the shell and other ranks.
         given: Option<RawFd>,
     },
@@ -45,6 +49,12 @@ enum Source {
 enum Proof {
     Nothing,
     Length(i64),
+    /// Of a file that is open only for reading: its length, and either its time or a [`sample`]. A copy may have any time.
+    Input {
+        length: i64,
+        modified: (i64, u64),
+        sample: u64,
+    },
     /// A mapping knows its file by this, and keeps a descriptor of it.
     Identity(Identity),
     /// A hash of the names that a directory has yet to give. Those that were put back may have other places.
@@ -135,6 +145,7 @@ impl Descriptors {
                 }
                 _ => twin.map(Source::SameAs).unwrap_or(Source::Path {
                     proof: Proof::of(number, &status, &path),
+                    numbers: kind.is_file().then(|| aliases::shown((status.st_dev, status.st_ino))),
                     given: given_as(number, &status),
                     path: in_own_terms(path),
                     flags: fcntl_getfl(borrow(number)).unwrap_or(OFlags::RDONLY),
@@ -162,6 +173,7 @@ impl Descriptors {
         let extras: BTreeMap<_, _> = extras.collect::<io::Result<_>>()?;
         // The program's standard error may not be open yet.
         let complain = |why: String| (rustix::stdio::dup2_stderr(&streams[2]), io::Error::other(why)).1;
+        let mut renumbered = Vec::new();
         for (number, flags, source) in &self.0 {
             let file = match source {
                 Source::Inherited(original, flags) => {
@@ -178,10 +190,13 @@ impl Descriptors {
                     fcntl_dupfd_cloexec(&streams[0], above)?
                 }
                 Source::SameAs(other) => fcntl_dupfd_cloexec(borrow(*other), above)?,
-                Source::Path { path, flags, offset, proof, given } => {
+                Source::Path { path, flags, offset, proof, numbers, given } => {
                     let explain = |error| complain(format!("{}: {error}", path.to_string_lossy()));
                     let given = given.and_then(|number| extras.get(&number));
-                    fcntl_dupfd_cloexec(reopen(path, *flags, *offset, proof, given).map_err(explain)?, above)?
+                    let file = reopen(path, *flags, *offset, proof, given).map_err(explain)?;
+                    let now = fstat(&file)?;
+                    renumbered.extend(numbers.map(|then| ((now.st_dev, now.st_ino), then)));
+                    fcntl_dupfd_cloexec(file, above)?
                 }
                 Source::Removed(removed) => {
                     let explain = |error| complain(format!("a temporary file cannot be made again: {error}"));
@@ -192,6 +207,7 @@ impl Descriptors {
             // SAFETY: the number is the program's, and it is not closed here.
             dup3(file, &mut ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(*number) }), flags)?;
         }
+        aliases::replace(&renumbered);
         Ok(())
     }
 }
@@ -222,6 +238,11 @@ impl Proof {
             (FileType::RegularFile, _) if is_mappings(number) => {
                 Identity::of(borrow(number)).map_or(Self::Length(status.st_size), Self::Identity)
             }
+            (FileType::RegularFile, _) if is_input(number, path) => Self::Input {
+                length: status.st_size,
+                modified: (status.st_mtime, status.st_mtime_nsec),
+                sample: sample(borrow(number), status.st_size as u64),
+            },
             (FileType::RegularFile, _) => Self::Length(status.st_size),
             (FileType::Directory, Ok(offset @ 1..)) => {
                 entries_from(path, offset).map_or(Self::Nothing, Self::Entries)
@@ -229,6 +250,23 @@ impl Proof {
             _ => Self::Nothing,
         }
     }
+}
+
+fn is_input(number: RawFd, path: &CStr) -> bool {
+    fcntl_getfl(borrow(number)).is_ok_and(|flags| flags & OFlags::RWMODE == OFlags::RDONLY)
+        && !is_systems(OsStr::from_bytes(path.to_bytes()).as_ref())
+}
+
+/// A hash of a small file, or of pieces from all over a large one. What cannot be read is left out.
+fn sample(file: BorrowedFd, length: u64) -> u64 {
+    const PIECES: u64 = 64;
+    const PIECE_BYTES: u64 = 4096;
+    let (mut piece, last) = (vec![0; PIECE_BYTES as usize], length.saturating_sub(PIECE_BYTES));
+    let offsets = (0..last).step_by((last / PIECES).max(PIECE_BYTES) as usize).chain([last]);
+    offsets.fold(0, |hash, offset| {
+        let count = rustix::io::pread(file, &mut piece[..], offset).unwrap_or(0);
+        FxBuildHasher.hash_one((hash, &piece[..count]))
+    })
 }
 
 fn entries_from(path: &CStr, offset: u64) -> rustix::io::Result<u64> {
@@ -275,12 +313,18 @@ fn reopen(
         || Ok(open_despite_mode(path, flags)?),
         |it| Ok::<_, io::Error>(fcntl_dupfd_cloexec(it, 0)?),
     )?;
-    let refusal = |why| Err(io::Error::other(why));
+    let (refusal, now) = (|why| Err(io::Error::other(why)), fstat(&file)?);
     match *proof {
         // Other programs may append to a log too.
-        Proof::Length(length) if flags.contains(OFlags::APPEND) && fstat(&file)?.st_size >= length => {}
-        Proof::Length(length) if fstat(&file)?.st_size != length => {
+        Proof::Length(length) if flags.contains(OFlags::APPEND) && now.st_size >= length => {}
+        Proof::Length(length) | Proof::Input { length, .. } if now.st_size != length => {
             return refusal("it is not as long as it was; every machine needs the same file");
+        }
+        Proof::Input { length, modified, sample: then }
+            if (now.st_mtime, now.st_mtime_nsec) != modified
+                && sample(file.as_fd(), length as u64) != then =>
+        {
+            return refusal("it was being read, and has been changed or replaced since");
         }
         Proof::Identity(identity) if Identity::of(file.as_fd())? != identity => {
             return refusal(

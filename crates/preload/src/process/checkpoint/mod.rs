@@ -107,7 +107,7 @@ fn stand_still() {
 fn capture(bell: RawFd) -> Result<(Surroundings, Descriptors), String> {
     let capture = || {
         let own = [CONTROL.load(Relaxed), files::socket(), bell];
-        Ok((Surroundings::capture(termination::before_saving()?)?, Descriptors::capture(&own)?))
+        Ok((Surroundings::capture(termination::before_saving())?, Descriptors::capture(&own)?))
     };
     // A rank's threads change all that until they are halted. The runtime's do not, but may be halted while they allocate.
     if is_rank() {
@@ -168,6 +168,7 @@ fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
     *DOOR.lock().expect("never poisoned") = door;
     CONTROL.store(numbers.pop().expect("it was added"), Relaxed);
     files::forget_socket();
+    crate::restart::KNOWS_COPIES.set(false);
     termination::forget();
     dispatch::start().expect("it could be started before");
     numbers.iter().map(RawFd::to_string).collect::<Vec<_>>().join(",")

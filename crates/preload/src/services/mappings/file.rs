@@ -89,7 +89,7 @@ impl SharedFile {
         Ok(())
     }
 
-    fn trail(&self) -> Trail {
+    pub(super) fn trail(&self) -> Trail {
         postcard::from_bytes(&self.trail).expect("the same library wrote it")
     }
 }

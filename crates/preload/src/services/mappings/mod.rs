@@ -11,6 +11,7 @@
 
 mod access;
 mod advice;
+mod copies;
 pub mod deferred;
 mod file;
 mod header;

@@ -4,7 +4,7 @@
 use super::access::File;
 use super::file::Occasion;
 use super::header::Header;
-use super::{Source, writers};
+use super::{Source, copies, writers};
 use crate::base::context::{Flag, Solo, is_alone};
 use crate::base::spans::{Span, TO_END};
 use crate::base::system_call::{SystemCall, borrow};
@@ -15,6 +15,7 @@ use crate::remote::identity::Identity;
 use crate::remote::mapped::{MAPPED, Mapped, are_any, foreign, seems_mapped, with_list_locked};
 use crate::remote::opened::{Opened, Reopened};
 use crate::remote::{self, parked};
+use crate::restart;
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
@@ -128,6 +129,7 @@ fn show_to_rivals(file: Identity, offsets: &Range<u64>, writer: usize) {
 
 /// Has all mappings show what other programs have written to their files.
 pub fn catch_up_with_outside() {
+    copies::adopt();
     if are_any() && !runtime::in_handler() {
         for_each(|_| true, Header::catch_up_with_outside);
         publish_quietly();
@@ -310,6 +312,10 @@ pub struct Target {
 /// Writes back what a call is about to read, or to overwrite: another thread could write those stores back just after it.
 /// Gives its target, if that is a file that is mapped, or may be by then.
 pub fn before(call: SystemCall) -> Option<Target> {
+    // By a rename or a removal, the name may come to mean another file.
+    if restart::effects::may_matter(call) {
+        copies::adopt();
+    }
     if let Some((folder, path, length)) = call.named_truncation() {
         writers::enrol();
         let mapped = (!runtime::in_handler() && are_any()).then(|| MappedFile::named(folder, path))??;

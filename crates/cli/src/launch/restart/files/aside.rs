@@ -25,7 +25,7 @@ const ORIGIN: &str = "from";
 pub struct ChildTimes(Vec<(SystemTime, Option<SystemTime>)>);
 
 impl ChildTimes {
-    pub fn of(records: &[Record]) -> Self {
+    pub fn of<'a>(records: impl IntoIterator<Item = &'a Record>) -> Self {
         let (mut times, mut open) = (Vec::new(), BTreeMap::new());
         for record in records {
             match *record {
@@ -37,13 +37,17 @@ impl ChildTimes {
         Self(times.into_iter().chain(open.into_values().map(|start| (start, None))).collect())
     }
 
-    fn may_have_made(&self, status: &Metadata) -> bool {
+    pub fn may_have_made(&self, status: &Metadata) -> bool {
         let changed =
             SystemTime::UNIX_EPOCH + Duration::new(status.ctime() as u64, status.ctime_nsec() as u32);
         // Not every file system knows when a file was made.
-        let made = status.created().unwrap_or(changed);
+        self.has(status.created().unwrap_or(changed))
+    }
+
+    /// Whether a child may have been running at this time of a file's.
+    pub fn has(&self, time: SystemTime) -> bool {
         let has = |&(start, end): &(SystemTime, Option<SystemTime>)| {
-            start <= made + CLOCK_MARGIN && end.is_none_or(|end| made <= end + CLOCK_MARGIN)
+            start <= time + CLOCK_MARGIN && end.is_none_or(|end| time <= end + CLOCK_MARGIN)
         };
         self.0.iter().any(has)
     }

@@ -1,11 +1,14 @@
 //! What must be true before any file is put back. If it is not, the job stops, and has changed nothing.
 
-use super::look;
+use super::aside::ChildTimes;
+use super::recorder::PIECE_BYTES;
 use super::survey::Duty;
+use super::{birth_of, look};
 use crate::launch::restart::process::hash_of;
 use lockclock_protocol::restart::{Peer, Record, UndoLog, Was};
-use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::path::Path;
 
@@ -42,6 +45,7 @@ fn describe_lack(path: &Path, now: Option<u64>, then: u64) -> String {
 /// Fails unless going back can give each file all its old bytes, and takes away none but the job's.
 pub fn verify(duty: &Duty) -> Result<(), String> {
     check_nothing_lacks(duty)?;
+    check_nothing_is_delivered(duty)?;
     if duty.has_spawned() { Ok(()) } else { check_nothing_is_added(duty) }
 }
 
@@ -68,6 +72,62 @@ fn check_nothing_lacks(duty: &Duty) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// Fails if another program has put a file under a name that the job had freed, whether or not the job has taken that one too.
+fn check_nothing_is_delivered(duty: &Duty) -> Result<(), String> {
+    let refusal = |path: &Path| {
+        Err(format!(
+            "another program has made a new {} since then, and going back would erase that; the files are left as they are",
+            path.display()
+        ))
+    };
+    let (mut free, mut known, mut pieces) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+    for record in &duty.records {
+        match record {
+            Record::Vacated { place, birth, has_bytes } => {
+                let (was_free, is_new) = (!free.insert(place.path()), known.insert(birth));
+                if was_free && is_new && *has_bytes && !duty.has_spawned() {
+                    return refusal(place.path());
+                }
+            }
+            Record::Filled(place) => _ = free.remove(place.path()),
+            Record::Bytes(place, offset, bytes) => {
+                pieces.entry(place.path()).or_default().push((*offset, &bytes[..]))
+            }
+            _ => {}
+        }
+    }
+    let children = ChildTimes::of(&duty.records);
+    for path in free {
+        // `check_nothing_lacks` has dealt with what cannot be looked at.
+        let Ok(Some(now)) = look(path) else { continue };
+        let is_foreign = now.is_file() && !known.contains(&birth_of(&now)) && !children.may_have_made(&now);
+        if is_foreign
+            && !is_partly_put_back(path, pieces.get(path).map_or(&[], Vec::as_slice)).unwrap_or(false)
+        {
+            return refusal(path);
+        }
+    }
+    Ok(())
+}
+
+/// Whether a file has nothing but holes and these pieces, as when an earlier attempt to go back has been cut short.
+fn is_partly_put_back(path: &Path, pieces: &[(u64, &[u8])]) -> io::Result<bool> {
+    let (file, mut now) = (File::open(path)?, Vec::new());
+    for offset in (0..file.metadata()?.len()).step_by(PIECE_BYTES as usize) {
+        now.clear();
+        (&file).take(PIECE_BYTES).read_to_end(&mut now)?;
+        let olds = Vec::from_iter(pieces.iter().filter(|it| it.0 == offset).map(|it| it.1));
+        if !now
+            .iter()
+            .enumerate()
+            .all(|(at, byte)| *byte == 0 || olds.iter().any(|old| old.get(at) == Some(byte)))
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// A file's length can be no more than it was and the job has claimed to append, at any point of the log and now.

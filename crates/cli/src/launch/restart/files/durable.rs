@@ -40,8 +40,10 @@ fn sync_file_system(directory: &Path) -> io::Result<()> {
     Ok(rustix::fs::syncfs(open.ok_or(io::ErrorKind::PermissionDenied)?)?)
 }
 
-/// For what has been written unseen, as by a child: syncs all of the file system of the job's working directory.
-pub fn sync_working_disk() -> Result<(), String> {
+/// For what has been written unseen, as by a child: syncs every file system. Only the working directory's is asked for
+/// errors, since those of others may be none of the job's.
+pub fn sync_all_disks() -> Result<(), String> {
+    rustix::fs::sync();
     std::env::current_dir()
         .and_then(|directory| sync_file_system(&directory))
         .map_err(|error| format!("the disk of the working directory cannot be synced: {error}"))

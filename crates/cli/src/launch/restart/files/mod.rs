@@ -7,6 +7,7 @@ mod appends;
 mod aside;
 mod checks;
 mod durable;
+mod inputs;
 mod recorder;
 mod sight;
 mod survey;
@@ -15,13 +16,16 @@ mod undoing;
 
 pub use aside::Aside;
 pub use checks::{TRUST_VARIABLE, check_code, check_written, verify};
-pub use durable::{lengths, sync, sync_working_disk};
+pub use durable::{lengths, sync, sync_all_disks};
+pub use inputs::check_inputs;
 pub use recorder::{Recorder, resolve};
 pub use survey::{Duty, Survey};
-pub use undoing::undo;
+pub use undoing::{copies, undo};
 
+use lockclock_protocol::restart::Birth;
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 /// What lies under a name, if anything does. If a symbolic link has taken the place of a directory on the way, the name
@@ -32,4 +36,8 @@ fn look(path: &Path) -> io::Result<Option<fs::Metadata>> {
         Err(error) if [ErrorKind::NotFound, ErrorKind::NotADirectory].contains(&error.kind()) => Ok(None),
         found => found.map(Some),
     }
+}
+
+fn birth_of(status: &fs::Metadata) -> Birth {
+    Birth { inode: status.ino(), time: status.created().ok() }
 }

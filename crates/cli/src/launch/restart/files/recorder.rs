@@ -1,10 +1,10 @@
 //! Finding what the undo log must have before each change on one machine.
 
 use super::appends::{Account, FLOOD_GAP};
-use super::{sight, traits};
-use lockclock_protocol::restart::{CheckpointId, Place, Record, Was};
+use super::{inputs, sight, traits};
+use lockclock_protocol::restart::{CheckpointId, Place, Record, Version, Was};
 use lockclock_sys::descriptor::passed_on;
-use lockclock_sys::warden::{Change, Name};
+use lockclock_sys::warden::{Change, Name, is_systems};
 use rustix::fs::{Mode, OFlags, fstat, tell};
 use rustix::io::Errno;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,9 +19,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 /// Files are recorded in pieces of this size.
-const PIECE_BYTES: u64 = 64 << 10;
+pub(super) const PIECE_BYTES: u64 = 64 << 10;
 /// The most that one machine records between two checkpoints. Beyond that, the job cannot go back until the next.
 const MAX_BYTES: u64 = 1 << 30;
+/// The most files whose reading it records in that time, and the most such records that wait to be sent.
+const MAX_READ: usize = 100_000;
+const MAX_UNSENT: usize = 64;
 /// The kinds of file system that every machine sees alike: NFS, Lustre, GPFS, Ceph, BeeGFS, PanFS, WekaFS and SMB.
 const SHARED_KINDS: [i64; 9] = [
     0x6969,
@@ -54,6 +57,9 @@ pub struct Recorder {
     unsettled: BTreeSet<PathBuf>,
     /// The one whose claim is on its way to the log.
     claiming: Option<PathBuf>,
+    /// The files that have been read, as they last were then, and the records of that which the log lacks.
+    read: BTreeMap<PathBuf, Version>,
+    unsent: Vec<Record>,
     bytes: u64,
     has_spawned: bool,
     /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
@@ -97,6 +103,9 @@ impl Recorder {
             self.give_up(obstacle.into());
         }
         self.record(pid, change);
+        if !self.records.is_empty() || self.unsent.len() >= MAX_UNSENT {
+            self.records.append(&mut self.unsent);
+        }
         std::mem::take(&mut self.records)
     }
 
@@ -118,17 +127,21 @@ impl Recorder {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.unsettled.is_empty()
+        self.unsettled.is_empty() && self.unsent.is_empty()
     }
 
-    /// The records that give back what has been claimed ahead.
+    /// The records that give back what has been claimed ahead, and those of reads.
     pub fn settle(&mut self) -> Vec<Record> {
         let give_back = |path: PathBuf| {
             let known = self.known.get_mut(&path)?;
             let unused = Some(known.appends.settle()).filter(|&unused| unused > 0)?;
             Some(Record::Appended { place: known.place.clone(), unused, length: 0, claimed: 0 })
         };
-        std::mem::take(&mut self.unsettled).into_iter().filter_map(give_back).collect()
+        std::mem::take(&mut self.unsettled)
+            .into_iter()
+            .filter_map(give_back)
+            .chain(self.unsent.drain(..))
+            .collect()
     }
 
     fn give_up(&mut self, what: String) {
@@ -148,6 +161,7 @@ impl Recorder {
         let link = |file: RawFd| format!("/proc/{pid}/fd/{file}");
         match change {
             Change::Look(_) => {}
+            Change::Read(name) => any(&name).iter().for_each(|path| self.note_read(path)),
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
             Change::Spawn => {
@@ -170,15 +184,21 @@ impl Recorder {
             Change::Append(file, bytes) => {
                 fs::read_link(link(file)).iter().for_each(|path| self.claim(path, bytes.clone()))
             }
-            Change::Creation(name) | Change::Directory(name) => any(&name)
-                .iter()
-                .filter(|it| fs::symlink_metadata(it).is_err())
-                .for_each(|it| self.save(it, 0..0)),
+            Change::Creation(name) | Change::Directory(name) => {
+                any(&name).iter().filter(|it| fs::symlink_metadata(it).is_err()).for_each(|it| {
+                    self.save(it, 0..0);
+                    self.note_filled(it);
+                })
+            }
             Change::Mode(name) => existing(&name).iter().for_each(|path| self.save(path, 0..0)),
             // A call that follows links empties or makes the file, and leaves it its name.
             Change::Removal(name) if name.follows => any(&name).iter().for_each(|path| {
+                let is_new = is_free(path) || !self.known.contains_key(path);
                 self.save(path, 0..u64::MAX);
                 self.let_grow(path);
+                if is_new {
+                    self.note_filled(path);
+                }
             }),
             Change::Removal(name) => existing(&name).iter().for_each(|path| self.save_name(path)),
             Change::Move(from, to) => {
@@ -234,6 +254,31 @@ impl Recorder {
             .iter()
             .for_each(|it| self.give_up(format!("removed or renamed {}, which {it},", path.display())));
         self.save(path, 0..u64::MAX);
+        if let (Some(known), Ok(it), false) =
+            (self.known.get(path), fs::symlink_metadata(path), self.has_given_up)
+        {
+            let (place, birth) = (known.place.clone(), super::birth_of(&it));
+            self.records.push(Record::Vacated { place, birth, has_bytes: it.is_file() && it.len() > 0 });
+        }
+    }
+
+    fn note_filled(&mut self, path: &Path) {
+        if let Some(known) = self.known.get(path).filter(|_| !self.has_given_up) {
+            self.records.push(Record::Filled(known.place.clone()));
+        }
+    }
+
+    /// The program need not wait for such a record. It goes with the next others, or when the worker falls quiet.
+    fn note_read(&mut self, path: &Path) {
+        let is_jobs = self.known.contains_key(path) || self.outputs.iter().any(|output| output == path);
+        if is_jobs || is_systems(path) || self.has_given_up || self.read.len() >= MAX_READ {
+            return;
+        }
+        if let Some(version) = inputs::version_of(path, self.read.get(path))
+            && self.read.insert(path.into(), version) != Some(version)
+        {
+            self.unsent.push(Record::Read(self.place_of(path), version));
+        }
     }
 
     fn save_move(&mut self, from: &Path, to: &Path) {
@@ -250,6 +295,7 @@ impl Recorder {
     fn save_both(&mut self, from: &Path, to: &Path) {
         self.save_name(from);
         self.save_name(to);
+        self.note_filled(to);
         // Even an empty file may be written under its new name, and then come back with those bytes.
         self.let_grow(from);
         self.let_grow(to);

@@ -54,7 +54,10 @@ impl Duty {
 
     /// The files whose contents the job may have changed. It has changed only the mode or the time of the others.
     pub(super) fn rewritten(&self) -> BTreeSet<&Path> {
-        let of_contents = self.records.iter().filter(|it| !matches!(it, Record::Name(..)));
+        let of_contents = self
+            .records
+            .iter()
+            .filter(|it| !matches!(it, Record::Name(..) | Record::Vacated { .. } | Record::Filled(_)));
         of_contents.filter_map(Record::place).map(Place::path).collect()
     }
 

@@ -2,7 +2,7 @@
 
 use super::aside::{Aside, ChildTimes};
 use super::survey::Duty;
-use super::{look, traits};
+use super::{birth_of, look, traits};
 use lockclock_protocol::restart::{Failure, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{Access, SeekFrom, seek};
@@ -82,6 +82,21 @@ pub fn undo(
         }
     }
     Ok(spared.into_values().collect())
+}
+
+/// After [`undo`]: the files that have come back as copies, each with its old inode and its new.
+pub fn copies(duty: &Duty) -> Vec<(Place, [u64; 2])> {
+    let earliest = duty.earliest();
+    let copy = |record: &Record| match (record, earliest.get(record.place()?.path())?) {
+        (Record::Vacated { place, birth, .. }, Was::File(_, traits)) if birth.inode == traits.inode => {
+            // One that cannot be looked at cannot be opened again either.
+            let now = look(place.path()).ok()??;
+            (birth.time.is_none() || birth_of(&now) != *birth)
+                .then(|| (place.clone(), [birth.inode, now.ino()]))
+        }
+        _ => None,
+    };
+    duty.records.iter().filter_map(copy).collect()
 }
 
 /// Gives the owner these rights, if the program has taken them away. [`seal`] puts the mode back.

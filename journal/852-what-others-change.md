@@ -1,0 +1,15 @@
+# What others change while a job runs
+
+Going back took the world outside the undo log to be as it had been. But users edit a parameter file for the next job, install a new model, and deliver the next batch under the name that the job has just freed.
+All of that is safe natively. None of it can be undone, so the job now notices, and stops before it changes anything.
+
+| What | Is known by |
+|---|---|
+| a file that was read since the checkpoint | its length and time when it was last opened, or its hash if it has up to 256 KB |
+| one that was open at the checkpoint | its length, and its time or else 64 samples. Copies on other machines have other times, and hashing all of a model at each checkpoint would take too long |
+| a name that the job has freed | records of each freeing and filling. A file there is the job's if the job has filled the name since, or has moved that very inode |
+
+Undoing may be interrupted and begun again, and then a freed name has a half-made copy. So a file that holds nothing but holes and logged pieces does not count as another's.
+
+**Cost.** Opening a file to read it asks the warden, which answers without waiting for the other machines. Removing or making a name that is in the log already now takes a round.
+A job that polls a file which others rewrite stops, if it fails between a rewrite and its next look. `LOCKCLOCK_TRUST_FILES=1` turns that check off.
