@@ -98,6 +98,12 @@ fn frames_outside_any_section_do_not_show_in_a_later_local_array() {
 }
 
 #[test]
+fn what_another_thread_left_unread_in_a_frame_does_not_show_in_the_next() {
+    let jobs = ["--count-main", &format!("--count-main {CONTINUE}"), &format!("--count-main {ENTRY}")];
+    is_right("unread_figures.c", &jobs, "");
+}
+
+#[test]
 fn an_earlier_local_array_does_not_show_in_one_that_is_filled_under_another_mutex() {
     is_right(
         "two_desks.c",

@@ -2,6 +2,7 @@
 //!
 //! Linux puts an executable near 0 or 85 TB, and libraries near 128 TB, or near 21 or 43 TB if the stack has no limit.
 
+use lockclock_protocol::STACK_AREAS;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use std::ops::Range;
 
@@ -23,13 +24,13 @@ pub const HANDLES: Range<usize> = 19 * TB..19 * TB + GB;
 /// Where a process that overwrites itself with a checkpoint keeps its instructions for that.
 pub const SCRIPT: Range<usize> = TB..TB + 4 * GB;
 /// The stacks of threads that are too large for an arena.
-pub const LARGE_STACKS: Range<usize> = 24 * TB..40 * TB;
+pub const LARGE_STACKS: Range<usize> = stack_area(0);
 /// Heap blocks too large for any class.
 pub const VAST: Range<usize> = 2 * TB..18 * TB;
 
 /// Each worker has an *arena*, for its stack and for libc's allocations. No other living worker maps anything there,
 /// so a pointer that should not have left the worker faults, and can be explained.
-const ARENAS: Range<usize> = 50 * TB..84 * TB;
+const ARENAS: Range<usize> = stack_area(1);
 const ARENA_BYTES: usize = GB;
 /// `main`'s arena is the first, and larger.
 const MAIN_ARENAS: usize = 16;
@@ -37,6 +38,11 @@ const MAIN_ARENAS: usize = 16;
 pub const THREAD_ARENAS: usize = (ARENAS.end - ARENAS.start) / ARENA_BYTES - MAIN_ARENAS;
 /// The part at the top of an arena that is libc's.
 pub const LIBC_BYTES: usize = 256 << 20;
+
+/// The nodes know these too.
+const fn stack_area(index: usize) -> Range<usize> {
+    STACK_AREAS[index].start.0 as usize..STACK_AREAS[index].end.0 as usize
+}
 
 /// What an arena holds at some address.
 pub enum Arena {

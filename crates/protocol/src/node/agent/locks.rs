@@ -113,10 +113,7 @@ impl Agent {
         }
         if let Unlocked::PassedOn(within) = &release.unlocked {
             self.pages.pass_on(worker, within, cx);
-            if !release.stack.is_empty() {
-                self.pages.note_stack(worker, &release.stack);
-                self.locks.write_back_among(worker, self.pages.locks_on_stacks(), cx);
-            }
+            self.locks.write_back_among(worker, self.pages.locks_on_stacks(), cx);
         }
         self.pages.note_section(worker, changes.pages());
         self.locks.note_release(lock, changes, std::mem::take(&mut self.clients.of(worker).stored), cx);

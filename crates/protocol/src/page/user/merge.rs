@@ -83,7 +83,7 @@ impl CachedBlock {
 impl PageUser {
     /// Merges bytes of a lock.
     pub fn merge(&mut self, changes: &Changes, lock: LockId, cx: &mut Context) {
-        self.stacks.note(lock, changes.pages());
+        self.stacks.note(lock, changes.pages(), cx);
         for (page, diff) in changes.iter() {
             let living = cx.dead_bytes.living(page, diff);
             planted::bug!(DeadLockBytesMerged => let living = Some(std::borrow::Cow::Borrowed(diff)));
@@ -125,7 +125,7 @@ impl PageUser {
     /// Notes pages whose changes under a lock, after `since`, this node has not been sent.
     pub fn add_gaps(&mut self, lock: LockId, since: Clock, extent: &Extent, cx: &mut Context) {
         let Extent { block, pages, through } = *extent;
-        self.stacks.note(lock, block.pages(pages));
+        self.stacks.note(lock, block.pages(pages), cx);
         self.make_homed(block, pages, cx);
         let cached = self.blocks.entry(block).or_default();
         cached.widen_gap(lock, pages, since, through);
