@@ -53,6 +53,7 @@ cases! {
     }
     threads_and_atomics {
         atomics_lose_no_update on 3, 4;
+        nor_do_those_that_are_too_large_for_an_instruction on 3, 3;
         an_atomic_flag_shows_what_came_before_it on 3, 3;
         two_threads_take_turns on 3, 3;
         a_thread_that_only_reads_changes_nothing on 2, 2;

@@ -28,6 +28,17 @@ static void atomics_lose_no_update(void) {
     EQUAL(private, TIMES);
 }
 
+static void nor_do_those_that_are_too_large_for_an_instruction(void) {
+    struct totals { long count, sum, squares; } old = {}, new, *totals = region("totals", sizeof old);
+    for (int i = 0; i < TIMES; i++) {
+        do new = (struct totals){old.count + 1, old.sum + i, old.squares + i * i};
+        while (!__atomic_compare_exchange(totals, &old, &new, 0, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST));
+    }
+    BARRIER();
+    __atomic_load(totals, &old, __ATOMIC_SEQ_CST);
+    EQUAL(old.count, TIMES * ranks);
+}
+
 static void an_atomic_flag_shows_what_came_before_it(void) {
     shared = region("shared", sizeof *shared);
     EQUAL(*(volatile long *)&shared->data, 0);
@@ -367,4 +378,5 @@ MAIN(CASE(private_atomics_work_in_contexts_and_handlers_with_full_masks), CASE(c
      CASE(a_thread_that_reads_beside_held_back_bytes_uncovers_none), CASE(private_atomics_work_where_signals_are_blocked),
      CASE(c11_mutexes_keep_ranks_out), CASE(advice_and_closing_harm_nothing), CASE(the_last_is_killed_in_the_job),
      CASE(atomics_lose_no_update), CASE(an_atomic_flag_shows_what_came_before_it), CASE(two_threads_take_turns),
+     CASE(nor_do_those_that_are_too_large_for_an_instruction),
      CASE(once_runs_once), CASE(a_timed_lock_takes_a_free_mutex_after_many_writes), CASE(the_last_is_killed_unnoticed))

@@ -3,10 +3,12 @@
 //! Each worker has its own copy of such a table, which would keep nobody out. These interposers take a lock of the job's
 //! instead. They cannot hand private objects on, since a library that came with `dlopen` cannot be found from here.
 
-use super::{is_jobs, is_worker, lock_of, publish, with_word};
+use super::{is_jobs, is_worker, lock_of, publish, ranks, with_word};
+use crate::base::context::ACTIVE;
 use crate::base::interposers::interposers;
 use crate::base::layout;
 use crate::synchronisation::insist;
+use lockclock::runtime;
 use lockclock_protocol::call::Call;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
 use std::sync::atomic::AtomicBool;
@@ -32,6 +34,8 @@ fn atomically<T>(object: *mut u8, work: impl FnOnce() -> T) -> T {
     if is_jobs(object.addr()) {
         result = with_word(object.addr(), |_| work());
         publish();
+    } else if !ACTIVE.get() && runtime::is_shared(object.addr()) {
+        result = ranks::atomically(object.addr(), work);
     } else {
         lock_locally();
         result = work();

@@ -49,6 +49,17 @@ fn pass_on() {
     SENDING.with(|()| runtime::interrupts::send());
 }
 
+/// Does something to an object in a region as one step, in order with all the rank's other accesses.
+pub(super) fn atomically<T>(object: usize, work: impl FnOnce() -> T) -> T {
+    runtime::holding_handlers(|| {
+        pass_on();
+        let result = locked(lock_of(object), work);
+        pass_on();
+        refresh();
+        result
+    })
+}
+
 fn serve(context: &mut ucontext_t) -> bool {
     let address = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
     let Some((instruction, _)) = sites::instruction_at(address) else { return false };
@@ -57,12 +68,7 @@ fn serve(context: &mut ucontext_t) -> bool {
     // SAFETY: the program was about to do just this.
     let mut execute = || _ = unsafe { registers.execute(&instruction, word) };
     if runtime::is_shared(word) {
-        runtime::holding_handlers(|| {
-            pass_on();
-            locked(lock_of(word), execute);
-            pass_on();
-            refresh();
-        });
+        atomically(word, execute);
     } else {
         execute();
     }
