@@ -9,7 +9,7 @@ Those that could be restored were, and all of them pass.
 |---|---|---|
 | `sequential_store_orders_earlier_writes` | Its reader was given a fence ([130](130-the-second-independent-check.md)) | The fence is gone. It passed under each consistency and in each layout |
 | `plain-unlock`, `bulky` | 400 rounds became 50, and 100 messages 20 | The old sizes. A job takes 5 to 11 s on two cores |
-| GNU `sort --parallel=4` | The test was removed | `sort_if_stores_are_ordered` passed, as did 14 runs by hand, half of them under `auto`. **By default `sort` still crashes now and then,** which is [a known bug](../tests/known_bugs/memory/2_sort_parallel_crashes/README.md) |
+| GNU `sort --parallel=4` | The test was removed | `sort_if_stores_are_ordered` passed, as did 14 runs by hand, half of them under `auto`. By default `sort` still crashed now and then, until [810](810-one-writer-at-a-time.md) |
 | Halos' audit | It skipped a team that lay within one node and died whole | It audits every slab, since such a team's writes now have [a second copy](711-every-barrier-shows-every-save.md) |
 | Halos' teams | They were owed only what a member had been shown | Unless unlocks run ahead, they are owed every saved write again |
 

@@ -200,6 +200,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Reductions without a lock](217-reductions-without-a-lock.md) (undone in [740](740-openmp-without-guesses.md))
 - [OpenMP without guesses](740-openmp-without-guesses.md)
 - [Ordered stores](742-ordered-stores.md)
+- [One writer at a time](810-one-writer-at-a-time.md)
 - [Regions and rounds on a mesh](170-regions-and-rounds-on-a-mesh.md)
 - [The barriers of a fine-grained program](171-barriers-of-a-fine-grained-program.md)
 

@@ -22,8 +22,8 @@ fn lbzip2() {
 
 /// It counts lines under one mutex and reads the count under another, which only the order of its stores makes safe.
 #[test]
-fn sort_if_stores_are_ordered() {
-    let job = "LOCKCLOCK_STORES=ordered ./lockclock run --nodes 4 -- sort --parallel=4 text > job";
+fn sort() {
+    let job = "./lockclock run --nodes 4 --consistency release -- sort --parallel=4 text > job";
     let script = format!("seq 270000 | rev > text; export LC_ALL=C; {job} && sort text | cmp - job");
     Sandbox::new().shell(&script).finish().success();
 }

@@ -942,7 +942,11 @@ fn openmp_in_fortran_weathers_them_too() {
     if installed(&["gfortran"]) {
         let sandbox = Sandbox::new();
         sandbox.compile("examples/openmp/quake.f90", &["-fopenmp"]);
-        weathers(&sandbox, "--seed 2 --faults 2 ./quake 1536");
+        // With a thread for each core, ordered stores would make it several times as long.
+        let chaos =
+            "./lockclock chaos restart --failure-timeout 2s --machines 5 --seed 2 --faults 2 ./quake 1536";
+        let report = sandbox.shell(&format!("LOCKCLOCK_STORES=unordered {chaos}")).finish().success();
+        assert!(report.contains("PASSED"), "{report}");
     }
 }
 

@@ -635,7 +635,15 @@ fn many_locks_freed_scratch_and_large_blocks_send_about_what_is_kept() {
         [("lock_all", 60), ("freed_scratch", 20), ("large_blocks", 20), ("vast_blocks", 1)]
     {
         for on_failure in ["stop", "continue"] {
-            program.compare(&format!("--on-failure {on_failure} --report report.json"), pattern).success();
+            // Where stores are ordered, a long section is passed on in parts, with what it will yet free.
+            let job = format!(
+                "LOCKCLOCK_STORES=unordered ./lockclock run --nodes 4 --count-main --on-failure {on_failure} \
+                 --report report.json -- ./cliffs {pattern}"
+            );
+            assert_eq!(
+                program.sandbox.shell(&job).finish().success(),
+                program.run_natively(pattern).success()
+            );
             let sent = wire_bytes(&program);
             assert!(sent < most_megabytes << 20, "{pattern} with {on_failure} sent {sent} bytes");
         }

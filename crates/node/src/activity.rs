@@ -91,6 +91,7 @@ impl Activity {
             | Request::Sift(..)
             | Request::Rewrite { .. }
             | Request::Discard(_)
+            | Request::Exclusive(_)
             | Request::Refresh => Wait::Page,
             Request::Publish { .. }
             | Request::Store(_)

@@ -3,6 +3,7 @@
 use crate::activity::{Activity, Tally};
 use crate::clock;
 use crate::figures::Figures;
+use crate::holds::Holds;
 use crate::program::{NICENESS, Program};
 use crate::room::{Computing, CoreShare};
 use crate::snapshot::{LockUse, WorkerState};
@@ -105,8 +106,7 @@ pub struct Workers {
     /// The workers that wait for an answer, and when the last request came.
     waiting: FxHashSet<WorkerId>,
     last_heard: Time,
-    /// The workers, here or elsewhere, for which all others stand still.
-    holders: FxHashSet<WorkerId>,
+    holds: Holds,
     computing: Computing,
     /// The team that was last ranked, and how many turns come before its own.
     last_ranked: Option<(Seat, usize)>,
@@ -158,7 +158,7 @@ impl Workers {
             started,
             room,
             awaited: Vec::new(),
-            holders: FxHashSet::default(),
+            holds: Holds::default(),
             waiting: FxHashSet::default(),
             last_heard: Time(0),
             computing: Computing::default(),
@@ -200,7 +200,7 @@ impl Workers {
     /// Begins to start a worker. [`Self::poll_started`] tells the outcome.
     pub fn start(&mut self, welcome: &Welcome) -> io::Result<()> {
         let (line, plug) = self.switchboard.connect(welcome)?;
-        if !self.holders.is_empty() && self.stopping.is_none() {
+        if self.holds.note(welcome.worker, &Done::default()) && self.stopping.is_none() {
             self.switchboard.interrupt(line, true);
         }
         self.lines.insert(line, welcome.worker);
@@ -285,6 +285,7 @@ impl Workers {
     fn remove(&mut self, id: WorkerId) -> (Worker, Vec<Request>) {
         let worker = self.workers.remove(&id).expect("a worker is removed once");
         self.lines.remove(&worker.line);
+        self.holds.forget(id);
         self.waiting.remove(&id);
         self.switchboard.set_manner(self.room.manner(self.workers.len()));
         self.tally.handle_exit(&worker.activity, clock::now());
@@ -326,17 +327,25 @@ impl Workers {
         self.workers.get(&id).inspect(|worker| self.switchboard.look_at(worker.line));
     }
 
-    /// Has every worker but one ask for its stale pages before its program goes on.
+    /// Has the other workers whom it concerns ask for their stale pages before their programs go on.
     pub fn interrupt_all_but(&mut self, sender: WorkerId, kind: Interruption) {
-        match kind {
-            Interruption::Refresh => {}
-            Interruption::Hold => _ = self.holders.insert(sender),
-            Interruption::Resume => _ = self.holders.remove(&sender),
-        }
-        for (&id, worker) in self.workers.iter().filter(|&(&id, _)| id != sender) {
-            let is_held = self.stopping.is_none() && self.holders.iter().any(|&holder| holder != id);
-            self.switchboard.interrupt(worker.line, is_held);
-        }
+        let concerned = match kind {
+            Interruption::Refresh => self.workers.keys().copied().collect(),
+            Interruption::Hold(pages) => self.holds.begin(sender, pages),
+            // The answer to one that waits may have a page that was asked for before the publication.
+            Interruption::Resume => &self.holds.end(sender) | &self.waiting,
+        };
+        concerned.into_iter().filter(|&id| id != sender).for_each(|id| self.interrupt(id));
+    }
+
+    fn interrupt(&self, id: WorkerId) {
+        let is_held = self.stopping.is_none() && self.holds.is_held(id);
+        self.workers.get(&id).inspect(|worker| self.switchboard.interrupt(worker.line, is_held));
+    }
+
+    /// Tells a worker that another waits for one of its pages.
+    pub fn remind(&self, id: WorkerId) {
+        self.workers.get(&id).inspect(|worker| self.switchboard.remind(worker.line));
     }
 
     /// Queues a reply until [`Self::flush`].
@@ -346,6 +355,12 @@ impl Workers {
             && let Some(&(_, seat)) = seats.first()
         {
             self.rank_team(id, seat);
+        }
+        if let Reply::Done(done) = reply
+            && self.workers.contains_key(&id)
+            && self.holds.note(id, done)
+        {
+            self.interrupt(id);
         }
         let Some(worker) = self.workers.get_mut(&id) else { return };
         if matches!(reply, Reply::Next) && !self.room.fits(2) {
@@ -462,7 +477,7 @@ impl Workers {
     pub fn stop(&mut self, how: Stop) {
         self.stopping = Some(how);
         // A holder may have died, and those that stand still for it have yet to flush.
-        for holder in self.holders.clone() {
+        for holder in self.holds.holders() {
             self.interrupt_all_but(holder, Interruption::Resume);
         }
         self.workers.values().for_each(|worker| worker.stop(how));

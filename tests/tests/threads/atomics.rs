@@ -223,3 +223,43 @@ fn all_readers_see_sequentially_consistent_stores_in_one_order() {
     let Program { sandbox, .. } = Program::new("atomics/two_readers.c");
     sandbox.shell("LOCKCLOCK_STORES=unordered ./lockclock run --nodes 4 -- ./two_readers").finish().success();
 }
+
+/// Runs a story of a program that gives no sign of needing its stores ordered.
+fn run_unpolled(options: &str, story: &str) {
+    let Program { sandbox, .. } = Program::new("atomics/unpolled.c");
+    sandbox.run(&format!("run --consistency release {options} -- ./unpolled {story}")).success();
+}
+
+#[test]
+fn a_release_store_is_seen_after_its_data_by_a_load_that_looks_once() {
+    run_unpolled("--nodes 3 --count-main", "look");
+}
+
+#[test]
+fn racing_atomic_stores_leave_one_of_their_values_and_the_bytes_beside_them() {
+    for options in ["--nodes 3", "--workers-per-node 2", "--on-failure restart --checkpoint-every 100ms"] {
+        run_unpolled(options, "words");
+    }
+}
+
+#[test]
+fn an_atomic_store_and_an_add_come_in_some_order() {
+    run_unpolled("--nodes 3 --count-main", "add");
+}
+
+#[test]
+fn a_count_that_is_read_under_another_mutex_is_seen_after_its_items() {
+    run_unpolled("--nodes 3 --workers-per-node 2", "count");
+}
+
+#[test]
+fn atomics_in_generated_code_lose_no_update() {
+    run_unpolled("--nodes 3", "generated");
+}
+
+#[test]
+fn a_page_comes_from_its_last_writer_whatever_that_is_doing() {
+    for story in ["waits", "straddle"] {
+        run_unpolled("--nodes 3 --count-main", story);
+    }
+}

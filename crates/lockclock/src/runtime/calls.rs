@@ -49,8 +49,7 @@ pub(super) fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
 /// `origin` is for a profile.
 pub(super) fn make_from(origin: Option<Origin>, call: Call, deadline: Option<Deadline>) -> Outcome {
     signals::refuse_unsafe_handler();
-    on_private_stack(move || {
-        ordering::before(&call);
+    let make = move |call| {
         if let Some(origin) = origin {
             with_driver(|driver| driver.marks().map(|(marks, _)| marks.expect(origin)));
         }
@@ -59,7 +58,8 @@ pub(super) fn make_from(origin: Option<Origin>, call: Call, deadline: Option<Dea
             (Call::Lock(lock), Some(deadline)) => lock_by(lock, Call::Lock(lock), deadline),
             (call, _) => see_through(Turn::Waiting(call, deadline)),
         }
-    })
+    };
+    on_private_stack(move || ordering::around(call, make))
 }
 
 /// Whether a shared address belongs to anything. It may lie in a region that only other workers have named.

@@ -5,7 +5,7 @@ use super::hints::is_profiled;
 use super::marks::Origin;
 use super::space::is_shared;
 use super::state::may_fault;
-use super::{calls, signals, site, step, turns};
+use super::{calls, exempt, ordering, signals, site, step, turns};
 use libc::{SIGSEGV, c_int, c_void, siginfo_t, ucontext_t};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Access, Answer, Call};
@@ -83,9 +83,16 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
         let code = || site::locate(instruction(unsafe { &*context.cast() }));
         let origin = is_profiled().then(|| Origin { code: code() });
         let touch = Call::Touch { address, access };
-        if calls::make_from(origin, touch, None).expect("a touch is never refused") == Answer::Watched {
+        // SAFETY: as above.
+        let (registers, stack) = registers(unsafe { &*context.cast() });
+        exempt::note_fault(signals::is_on_handlers_stack(stack));
+        ordering::before_fault(registers);
+        match calls::make_from(origin, touch, None) {
             // SAFETY: as above.
-            step::begin(address, unsafe { &mut *context.cast() });
+            Ok(Answer::Watched) => step::begin(address, unsafe { &mut *context.cast() }),
+            Ok(_) => ordering::after_fault(),
+            // Another worker has the page. This one may wait for it at the next fault, since it will then have none.
+            Err(_) => ordering::show(),
         }
         FAULTING_NANOSECONDS.fetch_add(Mark::clock().saturating_sub(began), Relaxed);
         return;
@@ -104,6 +111,21 @@ fn instruction(context: &ucontext_t) -> usize {
     return context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize;
     #[cfg(target_arch = "aarch64")]
     return context.uc_mcontext.pc as usize;
+}
+
+/// The faulting thread's registers, and its stack pointer.
+fn registers(context: &ucontext_t) -> (ordering::Registers, usize) {
+    let context = &context.uc_mcontext;
+    #[cfg(target_arch = "x86_64")]
+    return (
+        std::array::from_fn(|index| context.gregs[index]),
+        context.gregs[libc::REG_RSP as usize] as usize,
+    );
+    #[cfg(target_arch = "aarch64")]
+    return (
+        std::array::from_fn(|index| context.regs[index] as i64 ^ context.pc as i64),
+        context.sp as usize,
+    );
 }
 
 /// What the faulting instruction needed. `None` if it was itself fetched from there, which is never allowed.

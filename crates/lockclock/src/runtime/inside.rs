@@ -5,7 +5,19 @@ use libc::{c_int, c_void, siginfo_t};
 use std::cell::Cell;
 use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
 
+/// Whether a thread's stores are [exempt](super::exempt).
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Exemption {
+    None,
+    Runtime,
+    /// It runs a handler, or has jumped out of one.
+    Handler,
+}
+
 thread_local! {
+    pub(super) static EXEMPTION: Cell<Exemption> = const { Cell::new(Exemption::None) };
+    /// Whether this thread takes the worker's interrupts. No other could be reminded to cede a page.
+    pub(super) static IS_INTERRUPTIBLE: Cell<bool> = const { Cell::new(false) };
     static INSIDE: Cell<bool> = const { Cell::new(false) };
     static HOLDS_HANDLERS: Cell<bool> = const { Cell::new(false) };
     /// A bit for each signal that came while either was so, and is blocked until neither is.
@@ -57,6 +69,10 @@ pub(super) fn serve_interrupts() {
     if let Some(serve) = INTERRUPT.get() {
         serve();
     }
+}
+
+pub(super) fn is_exempt() -> bool {
+    EXEMPTION.get() != Exemption::None || !IS_INTERRUPTIBLE.get()
 }
 
 pub(super) fn holds_handlers() -> bool {

@@ -3,9 +3,10 @@
 //! A worker otherwise hears of stale pages only when it synchronises, and a plain load does not. An interrupt that
 //! comes while the thread is in the runtime is served as it leaves, so the program takes no step in between.
 
-use super::inside::INTERRUPT;
+use super::inside::{INTERRUPT, IS_INTERRUPTIBLE};
 use super::state::{on_private_stack, with_driver};
-use super::{holding_handlers, mail, pause, privately};
+use super::{exempt, holding_handlers, mail, pause, privately};
+use lockclock_memory::PageMap;
 use lockclock_protocol::request::Request;
 use lockclock_protocol::wire::Interruption;
 use rustix::process::getpid;
@@ -15,6 +16,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
 
 static SERVE: OnceLock<fn()> = OnceLock::new();
+static ON_REMINDER: OnceLock<fn()> = OnceLock::new();
 
 thread_local! {
     static IS_HOLDING: Cell<bool> = const { Cell::new(false) };
@@ -26,6 +28,7 @@ thread_local! {
 /// Has the calling thread run `serve` for each interrupt. Its handler of the signal must be in place, and call [`handle`].
 pub fn accept(serve: fn()) {
     SERVE.get_or_init(|| serve);
+    IS_INTERRUPTIBLE.set(true);
     on_private_stack(|| with_driver(|driver| driver.interrupt().accept()));
     handle();
 }
@@ -34,6 +37,12 @@ pub fn accept(serve: fn()) {
 pub fn handle() {
     INTERRUPT.set(Some(take_chance));
     take_chance();
+    ON_REMINDER.get().inspect(|give_way| give_way());
+}
+
+/// Has `give_way` run after each of those signals, since a reminder that a page is wanted comes in the same way.
+pub(super) fn on_reminder(give_way: fn()) {
+    ON_REMINDER.get_or_init(|| give_way);
 }
 
 /// Serves an interrupt that nobody has sent, now or as the thread leaves the runtime.
@@ -51,11 +60,16 @@ pub fn send() {
 /// Runs `publish` while no other worker's program can take a step, so that each sees all of it or none. It must not wait for
 /// anything that one of those programs holds, and the job must end if the caller dies.
 pub fn holding_others(publish: impl FnOnce()) {
+    holding_readers(|| None, publish);
+}
+
+/// The same, but if `pages` can tell which it will change, only the workers that may read those stand still.
+pub(super) fn holding_readers(pages: impl FnOnce() -> Option<PageMap>, publish: impl FnOnce()) {
     pause::forbidden(|| {
         undisturbed(|| {
-            exchange(Interruption::Hold);
+            exchange(Interruption::Hold(pages()));
             IS_HOLDING.set(true);
-            publish();
+            exempt::during(publish);
             IS_HOLDING.set(false);
             exchange(Interruption::Resume);
         })

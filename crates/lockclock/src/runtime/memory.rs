@@ -31,6 +31,7 @@ pub(super) struct SharedMemory {
     tally: Option<Written>,
     /// The copies that have been compared in this call, and that the rank's other threads must not store to until it ends.
     sealed: RefCell<BTreeSet<Page>>,
+    guarded: BTreeSet<Page>,
 }
 
 impl SharedMemory {
@@ -61,6 +62,7 @@ impl SharedMemory {
             may_keep: job.cache.is_none(),
             tally,
             sealed: RefCell::default(),
+            guarded: BTreeSet::new(),
         })
     }
 
@@ -99,18 +101,19 @@ impl SharedMemory {
             may_keep: self.may_keep,
             tally: Some(Written::default()),
             sealed: RefCell::default(),
+            guarded: BTreeSet::new(),
         })
     }
 
     /// A call has ended.
     pub fn unseal_all(&mut self) {
         std::mem::take(self.sealed.get_mut())
-            .into_iter()
-            .for_each(|page| protect_copy(page, MprotectFlags::WRITE));
+            .difference(&self.guarded)
+            .for_each(|&page| protect_copy(page, MprotectFlags::WRITE));
     }
 
     fn unseal(&mut self, page: Page) {
-        if self.sealed.get_mut().remove(&page) {
+        if self.sealed.get_mut().remove(&page) | self.guarded.contains(&page) {
             protect_copy(page, MprotectFlags::WRITE);
         }
     }
@@ -195,6 +198,17 @@ impl Memory for SharedMemory {
     fn patch(&mut self, page: Page, diff: &PageDiff) {
         self.unseal(page);
         diff.write_to(unsafe { &mut *(page.start().0 as *mut PageBytes) });
+        if self.guarded.contains(&page) {
+            protect_copy(page, MprotectFlags::empty());
+        }
+    }
+
+    fn guard(&mut self, page: Page, is_guarded: bool) {
+        if is_guarded && self.guarded.insert(page) {
+            protect_copy(page, MprotectFlags::empty());
+        } else if !is_guarded && self.guarded.remove(&page) && !self.sealed.get_mut().contains(&page) {
+            protect_copy(page, MprotectFlags::WRITE);
+        }
     }
 
     fn store_changes(&mut self, page: Page, twin: &PageBytes) {
@@ -205,6 +219,9 @@ impl Memory for SharedMemory {
     fn discard(&mut self, pages: Range<Page>, around: Range<Page>) {
         let around = if self.covers(&around) { around } else { pages.clone() };
         self.note(&pages, false);
+        self.guarded
+            .extract_if(pages.clone(), |_| true)
+            .for_each(|page| protect_copy(page, MprotectFlags::WRITE));
         unsafe {
             self.holes.save(pages.clone());
             if !(self.may_keep && self.pages.keep(pages.clone())) {

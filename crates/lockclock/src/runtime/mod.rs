@@ -14,6 +14,7 @@ mod calls;
 mod census;
 mod driver;
 mod emulator;
+mod exempt;
 mod exit;
 mod fatal;
 mod fault;

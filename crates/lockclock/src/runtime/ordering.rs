@@ -1,28 +1,50 @@
-//! Ordered stores: no other worker sees a store of this one's before those that came ahead of it.
+//! Ordered stores: no other worker sees a store of this one's before those that came ahead of it, and none is torn.
 //!
 //! A release store is a plain move, and cannot be found. So once this has [begun](begin), every store goes to a private copy
-//! of its page, and the copies are [shown](show) before each call, while all other workers stand still.
+//! of its page, and the copies are [shown](show) before each call, while all that may read those pages stand still. A worker has each
+//! page that it stores to exclusively until then, and shows its stores early if another waits for one.
 //!
 //! Why it is safe. No store reaches the node's image, and so no neighbour or borrower, but in such a publication. Each has all
 //! the stores since the last. When the others go on it is complete, and they first give up their stale pages. So what any worker
 //! sees of this one's stores is all of them up to some point, and every worker sees the same.
+//!
+//! Nobody waits for ever for a page. Its holder runs the program, where a reminder reaches it, or else has [stood aside](aside).
 
-use super::interrupts;
-use super::state::{on_private_stack, with_driver};
+use super::inside::{EXEMPTION, Exemption, is_exempt};
+use super::state::{joined, may_fault, on_private_stack, runtime, with_driver};
+use super::{exempt, interrupts, mail, pause};
 use lockclock_protocol::call::Call;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use lockclock_sys::channel::Mark;
+use lockclock_sys::warden::Standing;
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// A worker with so many copies shows them at its next fault. Each takes two pages of memory.
-const MOST_COPIES: usize = 8192;
+const MOST_COPIES: usize = 1024;
+/// A worker may keep a page that another wants for so many times as long as it last took to show its stores. Otherwise
+/// two that store to one page would do little but pass it back and forth.
+const TURN_PER_SHOWING: u64 = 2;
+const LONGEST_TURN_NANOSECONDS: u64 = 200_000_000;
 
 static IS_ON: AtomicBool = AtomicBool::new(false);
 /// Whether the image may have stores from before that.
 static HAS_EARLIER: AtomicBool = AtomicBool::new(false);
+/// How long the worker may keep its pages, and when that ends. Zero if it has none.
+static TURN_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
+static TURN_ENDS: AtomicU64 = AtomicU64::new(0);
+
+/// A thread's general registers, with its place in the code.
+pub(super) type Registers = [i64; 17];
+
+thread_local! {
+    static AT_LAST_FAULT: Cell<Registers> = const { Cell::new([0; _]) };
+}
 
 /// Orders this worker's stores from now on. The job must end if the worker dies, since sections are saved in parts.
 pub fn begin() {
     if !IS_ON.swap(true, Relaxed) {
         HAS_EARLIER.store(true, Relaxed);
+        interrupts::on_reminder(give_way);
         on_private_stack(|| with_driver(|driver| driver.keep_stores_private()));
     }
 }
@@ -37,25 +59,122 @@ pub fn has_private_stores() -> bool {
     on_private_stack(|| with_driver(|driver| driver.has_private_stores()))
 }
 
-/// Shows all workers this one's stores, if those are ordered. A signal's handler cannot while its thread is in a call.
+/// Shows all workers this one's stores, if those are ordered, and cedes their pages. A signal's handler cannot while its thread
+/// waits in a call, but then that has no page.
 pub fn show() {
+    if !is_on() || interrupts::is_interrupting() {
+        return;
+    }
     let is_due = || {
         with_driver(|driver| {
-            !driver.is_in_call() && (HAS_EARLIER.swap(false, Relaxed) || driver.has_private_stores())
+            !driver.is_in_call() && (HAS_EARLIER.load(Relaxed) || driver.has_private_stores())
         })
     };
-    if is_on() && !interrupts::is_interrupting() && on_private_stack(is_due) {
-        let publish = || _ = super::call(Call::Publish).expect("a publication is never refused");
-        interrupts::holding_others(publish);
+    let pages = || (!HAS_EARLIER.swap(false, Relaxed)).then(|| with_driver(|it| it.privately_stored()));
+    let publish = || _ = super::call(Call::Publish).expect("a publication is never refused");
+    on_private_stack(|| {
+        exempt::during(|| {
+            finish_fault();
+            if is_due() {
+                let began = Mark::clock();
+                interrupts::holding_readers(pages, publish);
+                let turn = TURN_PER_SHOWING * Mark::clock().saturating_sub(began);
+                TURN_NANOSECONDS.store(turn.min(LONGEST_TURN_NANOSECONDS), Relaxed);
+            }
+            cede();
+        })
+    });
+}
+
+/// Shows this worker's stores, and then runs `work`, which may sleep until another worker has done something.
+pub fn aside<T>(work: impl FnOnce() -> T) -> T {
+    if !is_on() || !joined() || !may_fault() {
+        return work();
+    }
+    exempt::during(|| {
+        show();
+        work()
+    })
+}
+
+/// For a thread that will run no more of the program: it cedes its pages, whatever becomes of its stores, and takes no more.
+pub fn retire() {
+    if is_on() && !interrupts::is_interrupting() {
+        EXEMPTION.set(Exemption::Runtime);
+        on_private_stack(|| {
+            finish_fault();
+            cede();
+        });
     }
 }
 
-/// To be called before each call. Those that pass no store on need nothing.
-pub(super) fn before(call: &Call) {
+/// As [`pause::settle`], and leaves the worker no page for which another could wait.
+pub fn settle() -> Standing {
+    let standing = pause::settle();
+    if !with_driver(|driver| driver.worker().has_exclusive_pages()) {
+        return standing;
+    }
+    show();
+    pause::settle()
+}
+
+/// A handler may have interrupted a call for which the worker keeps its pages, or that is to bring one.
+fn finish_fault() {
+    if with_driver(|driver| driver.is_in_passing_call()) {
+        super::call(Call::Alive(runtime().welcome.worker)).expect("it is never refused");
+    }
+}
+
+fn cede() {
+    TURN_ENDS.store(0, Relaxed);
+    pause::forbidden(|| with_driver(|driver| driver.cede()).into_iter().for_each(mail::post));
+}
+
+/// Shows this worker's stores if another waits for one of their pages, and its turn is over. A signal's handler may call it.
+pub fn give_way() {
+    let is_over = || (1..=Mark::clock()).contains(&TURN_ENDS.load(Relaxed));
+    let is_wanted = || on_private_stack(|| with_driver(|driver| driver.interrupt().is_reminded()));
+    if is_in_program() && is_over() && is_wanted() {
+        show();
+    }
+}
+
+/// For a timer's handler: shows them, unless it has interrupted the runtime or another handler.
+pub fn show_in_passing() {
+    if is_in_program() {
+        show();
+    }
+}
+
+fn is_in_program() -> bool {
+    is_on() && !is_exempt() && !pause::is_busy()
+}
+
+/// To be called before a fault is served. A thread whose registers have not changed has yet to use the page that it last got.
+pub(super) fn before_fault(registers: Registers) {
+    if is_on() && !is_exempt() && AT_LAST_FAULT.replace(registers) != registers {
+        give_way();
+    }
+}
+
+/// To be called afterwards.
+pub(super) fn after_fault() {
+    if is_on() && TURN_ENDS.load(Relaxed) == 0 && with_driver(|it| it.worker().has_exclusive_pages()) {
+        TURN_ENDS.store(Mark::clock() + TURN_NANOSECONDS.load(Relaxed), Relaxed);
+    }
+}
+
+/// Has `make` make a call, after showing the worker's stores. Those that pass no store on, and wait for nobody, need nothing.
+pub(super) fn around<T>(call: Call, make: impl FnOnce(Call) -> T) -> T {
     match call {
-        _ if !is_on() => {}
-        Call::Alive(_) | Call::Stay => {}
-        Call::Touch { .. } if with_driver(|driver| driver.worker().copies() < MOST_COPIES) => {}
-        _ => show(),
+        _ if !is_on() => make(call),
+        Call::Alive(_) | Call::Stay => make(call),
+        Call::Touch { .. } => {
+            if with_driver(|driver| driver.worker().copies() >= MOST_COPIES) {
+                show();
+            }
+            make(call)
+        }
+        _ => aside(|| make(call)),
     }
 }

@@ -3,6 +3,7 @@
 //! A pause begins between calls, or where the program's one call is about to look for its answer. No ticket for a sleep
 //! is held there, so nothing refers to the line or to the image, and both can be replaced.
 
+use super::exempt;
 use super::inside::{inside, serve_interrupts};
 use super::notes::note;
 use super::state::{on_private_stack, runtime, with_driver};
@@ -72,7 +73,7 @@ pub(super) fn within<T>(depth: u32, work: impl FnOnce() -> T) -> T {
 pub(super) fn take_chance() {
     if IS_WANTED.get() && DEPTH.get() == 1 {
         note(Note::Paused(true));
-        ON_PAUSE.get().inspect(|stand_still| forbidden(stand_still));
+        ON_PAUSE.get().inspect(|stand_still| forbidden(|| exempt::during(stand_still)));
         note(Note::Paused(false));
         IS_WANTED.set(false);
     }

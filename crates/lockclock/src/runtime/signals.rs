@@ -4,6 +4,7 @@
 //! never blocked. The program's other handlers are called through a relay, on the runtime's alternate stack,
 //! and never while the thread is inside the runtime. The program sees the dispositions that it set.
 
+use super::exempt;
 use super::fatal::{FATAL_STATUS, at_once, fatal};
 use super::fork_safe::ForkSafe;
 use super::inside::{defer, holds_handlers, inside, privately};
@@ -309,7 +310,7 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
 
 fn as_handler<R>(work: impl FnOnce() -> R) -> R {
     let was = IN_HANDLER.replace(true);
-    let result = work();
+    let result = exempt::in_handler(work);
     IN_HANDLER.set(was);
     result
 }
@@ -355,7 +356,11 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
 
 /// Whether the caller is one of the program's signal handlers, which may have interrupted libc anywhere.
 pub fn in_handler() -> bool {
-    IN_HANDLER.get() && stack::pointer().wrapping_sub(OWN_STACK.get()) < Stack::BYTES
+    IN_HANDLER.get() && is_on_handlers_stack(stack::pointer())
+}
+
+pub(super) fn is_on_handlers_stack(pointer: usize) -> bool {
+    pointer.wrapping_sub(OWN_STACK.get()) < Stack::BYTES
 }
 
 /// The runtime allocates, and a handler may have interrupted any allocator but [`Heap`] halfway.

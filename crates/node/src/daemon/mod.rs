@@ -366,6 +366,7 @@ impl<'a> Daemon<'a> {
                 self.workers.send(worker, &reply, time);
             }
             Event::Collect(worker) => self.workers.collect(worker),
+            Event::Remind(worker) => self.workers.remind(worker),
             Event::Interrupt(sender, kind) => {
                 self.workers.interrupt_all_but(sender.worker, kind);
                 self.node.handle_interrupted(sender, now());

@@ -1,14 +1,16 @@
 //! Decides whether the program's stores are [ordered](runtime::ordering), as release stores and spin locks need.
 //!
-//! That is slow, and neither a release store nor an acquire load can be told from a plain one. But whoever hands data over in that
-//! way nearly always waits for the flag in a loop. If the executable has such a [loop](super::polls), stores are ordered from its
-//! first thread on. Otherwise they are once a thread is found polling, which may be too late for what it is then waiting for.
+//! Neither a release store nor an acquire load can be told from a plain one, so under `--consistency release` they always are. Whoever
+//! has chosen less for the sake of speed gets it only for a sign: data that is handed over by a flag is nearly always waited for in a
+//! loop. If the executable has such a [loop](super::polls), stores are ordered from its first thread on. Otherwise they are once a
+//! thread is found polling, which may be too late for what it is then waiting for.
 
 use crate::base::commons::{Place, Record};
 use crate::base::context::{Flag, is_alone};
 use crate::base::{single_thread, stop};
 use lockclock::runtime::{self, ordering};
 use lockclock_protocol::call::Call;
+use lockclock_protocol::job::Consistency;
 use serde::{Deserialize, Serialize};
 
 /// The user's own choice: `ordered` or `unordered`.
@@ -35,7 +37,7 @@ pub fn choose(may_poll: bool) -> Stores {
             _ if runtime::welcome().job.outlives_workers() => Stores::Unordered,
             "unordered" => Stores::Unordered,
             "ordered" => Stores::Ordered,
-            "" if may_poll => Stores::Ordered,
+            "" if may_poll || runtime::welcome().job.consistency == Consistency::Release => Stores::Ordered,
             "" => Stores::UnorderedSoFar,
             other => stop(format_args!("has {VARIABLE}={other}; set it to ordered or unordered")),
         });

@@ -192,6 +192,9 @@ extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
     if info.si_code != libc::SI_TIMER {
         return runtime::interrupts::handle();
     }
+    if in_program() {
+        runtime::ordering::give_way();
+    }
     if !in_program() || runtime::in_handler() || runtime::deferred().next().is_some() {
         return;
     }
@@ -199,14 +202,14 @@ extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
     let quiet_ticks = QUIET_TICKS.fetch_add(1, Relaxed).wrapping_add(1);
     if quiet_ticks.is_multiple_of(TICKS_PER_REFRESH) && is_worker() && !single_thread::is_single() {
         runtime::interrupts::serve_soon();
+        // A store that is ordered is not even seen on its own node until then.
+        runtime::ordering::show_in_passing();
     }
     if !sites::is_programs_code(site) {
         return;
     }
     kept::tick();
-    // A store that is ordered is not even seen on its own node until then.
-    let longest = if runtime::ordering::is_on() { TICKS_PER_REFRESH } else { TICKS_PER_PUBLICATION };
-    if quiet_ticks >= longest && is_worker() && !single_thread::is_single() {
+    if quiet_ticks >= TICKS_PER_PUBLICATION && is_worker() && !single_thread::is_single() {
         QUIET_TICKS.store(0, Relaxed);
         pass_on_stores();
     }

@@ -77,10 +77,14 @@ fn consider(call: SystemCall) -> Emulated {
     }
     refuse_impossible(call);
     pointers::refuse_others(call);
-    if !only_allocates(call) && call.number != libc::SYS_rt_sigreturn {
-        // The call may wait for a thread that is polling for such a store.
-        runtime::ordering::show();
+    if only_allocates(call) || is_quick(call) {
+        return see_to(call);
     }
+    // The call may wait for a thread that is polling for one of this one's stores, or that needs its page.
+    runtime::ordering::aside(|| see_to(call))
+}
+
+fn see_to(call: SystemCall) -> Emulated {
     settings::refuse_if_astray(call);
     let make_now = |call| make_for_program(call).unwrap_or_else(|| call.make_staged());
     call.with_timers_span(|| timers::kernels_clock_for(call), make_now)
@@ -108,6 +112,25 @@ fn needs_making(call: SystemCall) -> bool {
 /// libc makes these in the middle of other work, and none of them waits.
 fn only_allocates(call: SystemCall) -> bool {
     [libc::SYS_brk, libc::SYS_mmap, libc::SYS_munmap, libc::SYS_mprotect].contains(&call.number)
+}
+
+/// None of these waits. Timers' handlers make them, and to show the thread's stores first could take longer than a period. So does
+/// the handler of faults, where clocks take a system call, and it would cede the page that it has just got.
+fn is_quick(call: SystemCall) -> bool {
+    use libc::*;
+    matches!(call.number, SYS_rt_sigreturn | SYS_rt_sigpending | SYS_clock_getres | SYS_time | SYS_getcpu)
+        || matches!(
+            call.number,
+            SYS_getpid | SYS_gettid | SYS_getppid | SYS_rt_sigaction | SYS_rt_sigprocmask
+        )
+        || matches!(
+            call.number,
+            SYS_alarm | SYS_setitimer | SYS_getitimer | SYS_timer_settime | SYS_timer_gettime
+        )
+        || matches!(
+            call.number,
+            SYS_timer_getoverrun | SYS_clock_gettime | SYS_gettimeofday | SYS_times | SYS_getrusage
+        )
 }
 
 /// Makes the program's call, unless a stub will do.

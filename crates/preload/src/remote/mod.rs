@@ -123,7 +123,7 @@ fn exchange<R: Carried>(
         Some((result, bulk))
     };
     // A checkpoint has no mail in it.
-    runtime::pause::forbidden(|| runtime::privately(exchange))
+    runtime::ordering::aside(|| runtime::pause::forbidden(|| runtime::privately(exchange)))
 }
 
 /// Its handler does nothing unless the kernel has trapped a call, and the program can neither take nor block it.

@@ -22,6 +22,8 @@ pub enum Event {
     Collect(WorkerId),
     /// Interrupt every worker but the sender, and then call [`Node::handle_interrupted`](crate::node::Node::handle_interrupted).
     Interrupt(Peer, crate::wire::Interruption),
+    /// Tell a worker, though its program is running, that another waits for a page which it has exclusively.
+    Remind(WorkerId),
     /// Start a worker.
     Start {
         /// Its name.

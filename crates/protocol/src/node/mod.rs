@@ -394,9 +394,11 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
     /// Queues one of the engine's events. Those for workers wait for the lease.
     fn pass_on(&mut self, event: Event) {
         match event {
-            Event::Reply { .. } | Event::Collect(_) | Event::Interrupt(..) | Event::Start { .. } => {
-                self.to_workers.push_back(event)
-            }
+            Event::Reply { .. }
+            | Event::Collect(_)
+            | Event::Interrupt(..)
+            | Event::Remind(_)
+            | Event::Start { .. } => self.to_workers.push_back(event),
             Event::Ended(ending) => self.end(ending),
             Event::Finished => self.dismiss(),
             Event::Refused(_) | Event::GaveUp(_) => self.stop(event),

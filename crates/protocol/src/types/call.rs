@@ -320,6 +320,9 @@ pub trait Memory {
     /// Makes consecutive absent pages copies. Where the worker has bytes of its own, they replace those in `pages`.
     fn install(&mut self, first: Page, pages: &mut [PageBytes]);
 
+    /// Has a store to a copy fault, or no longer. A new copy is not guarded.
+    fn guard(&mut self, page: Page, is_guarded: bool);
+
     /// The contents of a copy.
     fn bytes(&self, page: Page) -> &PageBytes;
 

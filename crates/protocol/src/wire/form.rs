@@ -2,7 +2,8 @@
 
 use super::{
     Discarding, Fetched, FromCoordinator, HoldingBack, LockUpdate, Message, Op, Piece, ReleaseBatch, Seq,
-    ToCoordinator, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer,
+    ToArbiter, ToCoordinator, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer, ToWriter,
+    Wish,
 };
 use crate::registry::Ask;
 use crate::types::call::Question;
@@ -32,6 +33,9 @@ impl WellFormed for Message {
             Self::HeldBack(_, HoldingBack::Changed(pages) | HoldingBack::All(pages)) => {
                 pages.iter().all(|(page, _)| page.is_well_formed())
             }
+            Self::Arbiter(_, ToArbiter::Want(wish)) => wish.is_well_formed(),
+            Self::Arbiter(_, ToArbiter::Holding(runs)) => runs.iter().all(is_one_grant),
+            Self::Writer(_, ToWriter::Granted(pages)) => is_one_grant(pages),
             Self::Time(time) => time.is_well_formed(),
             Self::Witness { release, .. } => release.is_well_formed(),
             Self::Copy(_, message) => message.is_well_formed(),
@@ -42,6 +46,18 @@ impl WellFormed for Message {
             _ => true,
         }
     }
+}
+
+impl WellFormed for Wish {
+    fn is_well_formed(&self) -> bool {
+        let Range { start, end } = self.needed;
+        end <= Page::END && matches!(end.0.checked_sub(start.0), Some(1 | 2))
+    }
+}
+
+/// Whether one [`Wish`] could have brought these.
+fn is_one_grant(pages: &Range<Page>) -> bool {
+    pages.start < Page::END && pages.end.0.checked_sub(pages.start.0).is_some_and(|count| count <= 2 + 255)
 }
 
 impl WellFormed for ToLockHome {

@@ -1,6 +1,7 @@
 //! What one worker says to another. Nodes only carry it.
 
 use crate::{NodeId, WorkerId};
+use lockclock_memory::PageMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -25,12 +26,13 @@ pub enum Mail {
 }
 
 /// What an interrupt has the other workers do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Interruption {
     /// Give up their stale pages, and go on.
     Refresh,
     /// Stand still, so that they see no part of what the sender is about to publish. Only for jobs that end if it dies.
-    Hold,
+    /// If it names the pages, only those stand still that may read one.
+    Hold(Option<PageMap>),
     /// End that, and give up their stale pages.
     Resume,
 }

@@ -111,6 +111,39 @@ pub enum Message {
     Time(Stamp),
     /// About the bytes that this worker holds back.
     HeldBack(WorkerId, HoldingBack),
+    /// To the registry's primary, about the pages that this worker has exclusively.
+    Arbiter(WorkerId, ToArbiter),
+    /// From there to that worker's node.
+    Writer(WorkerId, ToWriter),
+}
+
+/// The pages that a worker wants to have exclusively.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Wish {
+    /// One or two, which it gets together or not at all.
+    pub needed: Range<Page>,
+    /// So many more may follow those, as far as they are free.
+    pub ahead: u8,
+}
+
+/// What a node tells the arbiter of one of its workers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToArbiter {
+    /// Answered by [`ToWriter::Granted`].
+    Want(Wish),
+    /// It has these from an earlier epoch.
+    Holding(Vec<Range<Page>>),
+    /// It gives up all that it has, and wants nothing.
+    Cede,
+}
+
+/// What the arbiter tells a worker's node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToWriter {
+    /// It now has these too. None, if it must cede the others before it may wait.
+    Granted(Range<Page>),
+    /// Another waits for one of its pages.
+    Wanted,
 }
 
 /// How every node learns which bytes a worker has handed over while they are still in its open sections.
@@ -263,6 +296,7 @@ impl Message {
                 !matches!(message, ToLockHome::Submit(_) | ToLockHome::Holding { .. })
             }
             Self::PageHome(..) => !self.is_timeless(),
+            Self::Arbiter(_, message) => !matches!(message, ToArbiter::Holding(_)),
             Self::WriteBack(..)
             | Self::Discard(_, Discarding::Freeze(_))
             | Self::Coordinator(_)

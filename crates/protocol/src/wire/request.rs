@@ -8,7 +8,7 @@ use crate::types::bias::Bias;
 use crate::types::byte_set::HeldBytes;
 use crate::types::call::{Access, Answer, Barrier, Handed, Outcome, Question};
 use crate::types::ids::Seat;
-use crate::wire::{Interruption, Mail, Peer};
+use crate::wire::{Interruption, Mail, Peer, Wish};
 use crate::{CondId, LockId, WorkerId};
 use lockclock_memory::{Address, Block, Changes, Page, PageDiff, PageMap, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
@@ -112,6 +112,10 @@ pub enum Request {
     },
     /// Tell me at once what others have handed over in this aligned word, and hold back.
     Handed(Address),
+    /// Let no other worker whose stores are ordered write these pages. If I have some already, refuse me rather than wait.
+    Exclusive(Wish),
+    /// Not answered: I give up all those.
+    Cede,
 }
 
 /// A section that is to be saved.
@@ -143,7 +147,7 @@ pub struct Release {
 impl Request {
     /// Whether a [`Reply::Done`] answers it. If so, the worker has acted on the one before.
     pub fn is_answered(&self) -> bool {
-        !(self.is_posted() || matches!(self, Self::Cancel | Self::Mail(..) | Self::Interrupt(_)))
+        !(self.is_posted() || matches!(self, Self::Cancel | Self::Cede | Self::Mail(..) | Self::Interrupt(_)))
     }
 
     /// Whether it can lie on the line until another request follows, or the node comes to collect it.
@@ -182,6 +186,7 @@ impl Request {
                 start.page() < Page::END && start < end && *end <= start.page().next().start()
             }),
             Self::Handed(word) => word.page() < Page::END && word.offset().is_multiple_of(Handed::BYTES),
+            Self::Exclusive(wish) => super::WellFormed::is_well_formed(wish),
             Self::Store(pages) => super::WellFormed::is_well_formed(pages),
             Self::Acquire { written, .. } => written.iter().all(|&(block, _)| block < Page::END.block()),
             Self::Release(Release { changes, opened, stack, time, .. }) => {
@@ -314,6 +319,8 @@ pub struct Done {
     pub held_back: Vec<Page>,
     /// Pages of the image that it may use from now on.
     pub granted: Vec<Grant>,
+    /// The answer to [`Request::Exclusive`].
+    pub exclusive: PageMap,
     /// The answer to [`Request::Sift`], unless it must be asked again. Only the stamps count.
     pub later: Option<Box<(Page, PageDiff)>>,
     /// Blocks that were costly to compare. The worker should close them when it publishes, and so learn if it writes there.

@@ -12,7 +12,7 @@ impl Message {
             Self::WriteBack(_, locks) => locks.first().map(|&(lock, _)| view.shard_of_lock(lock)),
             Self::PageHome(block, _) => Some(view.shard_of_block(*block)),
             Self::Cond(_, cond, _) => Some(view.shard_of_cond(*cond)),
-            Self::Coordinator(_) => Some(ShardId::REGISTRY),
+            Self::Coordinator(_) | Self::Arbiter(..) => Some(ShardId::REGISTRY),
             _ => None,
         }
     }
@@ -25,7 +25,7 @@ impl Message {
             Self::WriteBack(_, locks) => locks.iter().all(|(lock, _)| is_home(lock)),
             Self::PageUser(_, ToPageUser::Relay { .. } | ToPageUser::Lent(_)) => true,
             Self::PageUser(block, _) => view.primary(view.shard_of_block(*block)) == from,
-            Self::FromCoordinator(_) => view.primary(ShardId::REGISTRY) == from,
+            Self::FromCoordinator(_) | Self::Writer(..) => view.primary(ShardId::REGISTRY) == from,
             Self::Copy(shard, message) => {
                 message.may_pass(*shard, from, to, view) && message.is_of(*shard, view)
             }

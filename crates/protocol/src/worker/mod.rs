@@ -12,6 +12,7 @@
 
 mod bias;
 mod copies;
+mod exclusive;
 mod held_back;
 mod large;
 mod mappings;
@@ -60,6 +61,7 @@ pub struct Worker {
     /// Whether it stores only to private copies, outside sections too.
     #[getset(get_copy = "pub")]
     keeps_stores_private: bool,
+    exclusive: exclusive::Exclusive,
     /// Whether the job [outlives](Job::outlives) this very worker.
     is_outlived: bool,
     held_back: held_back::HeldBack,
@@ -72,7 +74,7 @@ pub struct Worker {
     /// A time later than every write that the worker had seen or made at its last lock call or publication.
     #[getset(get_copy = "pub")]
     time: Stamp,
-    /// Changes whenever a release takes bytes from the worker, or its node takes pages back.
+    /// Changes whenever a release takes bytes from the worker, it shows its ordered stores, or its node takes pages back.
     #[getset(get_copy = "pub")]
     generation: u64,
     mappings: Mappings,
@@ -208,11 +210,18 @@ impl Worker {
     pub fn keep_stores_private(&mut self, memory: &mut impl Memory) {
         self.keeps_stores_private = true;
         self.close(memory);
+        self.guard_copies(memory);
     }
 
     /// Whether it has stores in private copies that no call has passed on.
     pub fn has_private_stores(&self, memory: &impl Memory) -> bool {
         self.writes.are_any() || self.copies.changes(memory).any(|(_, diff)| !diff.is_empty())
+    }
+
+    /// The pages of those stores.
+    pub fn privately_stored(&self, memory: &impl Memory) -> PageMap {
+        let changed = self.copies.changes(memory).filter(|(_, diff)| !diff.is_empty());
+        changed.map(|(page, _)| page).chain(self.writes.pages()).collect()
     }
 
     /// How many private copies it has.
@@ -267,6 +276,7 @@ impl Worker {
     fn start(&mut self, step: &Step, memory: &mut impl Memory) -> Option<Request> {
         match *step {
             Step::Touch { address, access } => return self.touch(address, access, memory),
+            Step::Exclusive(address) => return Some(self.ask_exclusively(address)),
             Step::Compare => self.compare(self.copies.pages(), memory),
             Step::StoreSection => return self.ask_to_store(memory),
             Step::Close => self.close(memory),
@@ -356,6 +366,9 @@ impl Worker {
             self.store_section(&std::mem::take(&mut done.predicted), memory);
         }
         self.take_grants(&done, memory);
+        if let Step::Exclusive(_) = step {
+            self.take_exclusive(&done, memory);
+        }
         self.follow_held_back(step, &done, memory);
         if matches!(step, Step::Acquire { .. }) && self.writes.wants_stores() {
             self.hide_watched(self.copies.pages(), memory);
@@ -367,7 +380,7 @@ impl Worker {
             self.drop_unsifted(memory);
             self.refresh_copies(memory);
         }
-        if !memory.crowded() {
+        if !memory.crowded() && !self.keeps_stores_private {
             done.bypasses.iter().for_each(|bypass| self.take_bypass(bypass, memory));
             done.predicted.blocks().for_each(|(block, pages)| self.copy(block, pages, Access::Write, memory));
         }
@@ -476,6 +489,8 @@ impl Worker {
     fn note_publication(&mut self, left: Used, memory: &mut impl Memory) -> Within {
         let own = self.mappings.take_unpublished(memory);
         let within = if self.meetings.must_publish { Within::Anywhere } else { own };
+        // The heap is not told of each time that ordered stores are shown, and they may hand a block over.
+        self.generation += u64::from(self.keeps_stores_private);
         self.written.clear();
         self.renewed.clear();
         self.copies.note_publication();

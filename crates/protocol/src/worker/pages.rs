@@ -34,7 +34,14 @@ impl Worker {
     /// Makes a page fit for an access, or asks the node for it.
     pub(super) fn touch(&mut self, at: Address, access: Access, memory: &mut impl Memory) -> Option<Request> {
         let page = at.page();
+        let access = if self.keeps_stores_private && self.copies.has(page) { Access::Write } else { access };
+        if access == Access::Write && !self.may_store_to(page) {
+            self.steps.push_front(Step::Touch { address: at, access });
+            self.steps.push_front(Step::Exclusive(at));
+            return None;
+        }
         if self.copies.has(page) {
+            memory.guard(page, false);
             return None;
         }
         if self.is_watched(page) {
@@ -60,6 +67,8 @@ impl Worker {
             self.copies.note_fault(self.writes.in_section());
             let is_sweep = is_section_store || access == Access::Write && self.keeps_stores_private;
             let count = if is_sweep { self.copies.write_ahead(page) } else { 1 };
+            let count =
+                (1..count).find(|&it| !self.may_store_to(Page(page.0 + u64::from(it)))).unwrap_or(count);
             self.copy(page.block(), PageSet::run(page, count), access, memory);
             if access == Access::Write {
                 self.copies.note_store(page, is_section_store);
@@ -87,8 +96,11 @@ impl Worker {
 
     /// A section usually goes on to write what it reads, and a copy is quicker to make of a page that is not mapped.
     fn needs_copy(&self, page: Page, access: Access, memory: &impl Memory) -> bool {
-        let may_write =
-            || !self.mappings.is_only_read(page) && self.copies.len() < self.limits.copies_for_loads;
+        let may_write = || {
+            self.may_store_to(page)
+                && !self.mappings.is_only_read(page)
+                && self.copies.len() < self.limits.copies_for_loads
+        };
         // A section could store to any copy. In a job that outlives its workers, its node must then send that page home.
         let is_between_sections =
             || !self.sections_stay_whole && self.copies.suit_unlocked_store(&self.limits);
@@ -139,6 +151,8 @@ impl Worker {
         }
         self.copies.add(first, pages, access == Access::Read);
         memory.install(first, pages);
+        let pages = (first.0..).map(Page).take(pages.len());
+        pages.filter(|&page| !self.may_store_to(page)).for_each(|page| memory.guard(page, true));
     }
 
     /// The copies that were made from bypasses. The node would not say when they are stale.
@@ -230,11 +244,13 @@ impl Worker {
             self.compare(bypassed.iter().copied(), memory);
             self.drop_copies(bypassed, memory);
         }
-        for page in self.copies.pages() {
-            let mut fresh = memory.image().busy_page(page);
-            self.writes.overlay(page, &mut fresh);
-            self.copies.refresh(page, &fresh, memory);
-        }
+        self.copies.pages().into_iter().for_each(|page| self.refresh_copy(page, memory));
+    }
+
+    pub(super) fn refresh_copy(&mut self, page: Page, memory: &mut impl Memory) {
+        let mut fresh = memory.image().busy_page(page);
+        self.writes.overlay(page, &mut fresh);
+        self.copies.refresh(page, &fresh, memory);
     }
 
     /// Reads what the next section will compare, so that the lock is not held while a cold cache is filled.

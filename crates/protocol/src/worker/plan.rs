@@ -15,6 +15,8 @@ pub(super) enum Step {
         address: Address,
         access: Access,
     },
+    /// Asks to be the only writer of this byte's page.
+    Exclusive(Address),
     /// Binds what has been written in private copies to the locks now held, or to none.
     Compare,
     /// Begins an unlock. A large section goes straight to the image.

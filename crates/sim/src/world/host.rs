@@ -153,6 +153,7 @@ impl World {
             node::Event::Interrupt(sender, _) => {
                 self.input(slot, |node, now| node.handle_interrupted(sender, now))
             }
+            node::Event::Remind(_) => unreachable!("no simulated worker has its stores ordered"),
             node::Event::Start { worker, .. } => self.spawn(worker, slot),
             node::Event::Died(death) => {
                 assert!(self.oracle().may_be_dead(death.worker), "the user was wrongly told of {death:?}")

@@ -170,6 +170,10 @@ impl Memory for Pages {
         Page(0)..Page(0)
     }
 
+    fn guard(&mut self, _: Page, is_guarded: bool) {
+        assert!(!is_guarded, "no simulated worker has its stores ordered");
+    }
+
     fn map(&mut self, pages: Range<Page>, access: Access) {
         self.written.note(&pages, access == Access::Write);
         for page in each(pages) {

@@ -19,6 +19,7 @@ pub struct Interrupt {
     thread: AtomicI32,
     is_pending: AtomicU32,
     is_held: AtomicU32,
+    is_reminded: AtomicU32,
 }
 
 impl Interrupt {
@@ -38,6 +39,21 @@ impl Interrupt {
         while self.is_held.load(SeqCst) != 0 {
             Ticket::on(&self.is_held, 1).wait(None);
         }
+    }
+
+    /// For the worker: whether another waits for a page that it has exclusively.
+    pub fn is_reminded(&self) -> bool {
+        self.is_reminded.load(SeqCst) != 0
+    }
+
+    /// For the worker, which has ceded those pages.
+    pub fn forget_reminder(&self) {
+        self.is_reminded.store(0, SeqCst);
+    }
+
+    pub(super) fn remind(&self) {
+        self.is_reminded.store(1, SeqCst);
+        self.signal();
     }
 
     /// For the node.

@@ -213,6 +213,11 @@ impl Switchboard {
         self.lines[line.0].iter().for_each(|end| end.wires.interrupt.send(is_held));
     }
 
+    /// Interrupts it to say that another worker waits for one of its pages.
+    pub fn remind(&self, line: LineId) {
+        self.lines[line.0].iter().for_each(|end| end.wires.interrupt.remind());
+    }
+
     /// Hands over what was sent, and wakes each receiver once. What does not fit follows in later flushes.
     /// The wake thread does the waking if there is a `spare_core` for it.
     pub fn flush(&mut self, spare_core: bool) {

@@ -13,7 +13,8 @@ use super::fatal::warn;
 use super::marks::Marks;
 use super::memory::SharedMemory;
 use super::{hints, inside};
-use lockclock_protocol::call::{Call, Outcome, Question};
+use lockclock_memory::PageMap;
+use lockclock_protocol::call::{Answer, Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
 use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::restart;
@@ -66,6 +67,7 @@ pub(super) struct Driver {
 struct Current {
     deadline: Option<Deadline>,
     is_barrier: bool,
+    is_passing: bool,
     barrier: Option<BarrierName>,
     /// The earliest moment at which it may be given up for a signal's handler, if it may be at all.
     yields_from: Option<Deadline>,
@@ -134,8 +136,29 @@ impl Driver {
         self.worker.keep_stores_private(&mut self.memory);
     }
 
+    pub fn guard_copies(&mut self) {
+        if self.worker.keeps_stores_private() {
+            self.worker.guard_copies(&mut self.memory);
+        }
+    }
+
+    /// Gives up the worker's exclusive pages, if it has any and is in no call. The request must be posted.
+    pub fn cede(&mut self) -> Option<Request> {
+        self.line.interrupt().forget_reminder();
+        (self.worker.has_exclusive_pages() && !self.is_in_call()).then(|| self.worker.cede(&mut self.memory))
+    }
+
+    /// Whether the call in progress is one before which no store is shown.
+    pub fn is_in_passing_call(&self) -> bool {
+        self.current.as_ref().is_some_and(|call| call.is_passing)
+    }
+
     pub fn has_private_stores(&self) -> bool {
         self.worker.has_private_stores(&self.memory)
+    }
+
+    pub fn privately_stored(&self) -> PageMap {
+        self.worker.privately_stored(&self.memory)
     }
 
     pub fn show_parting(&self) {
@@ -173,6 +196,11 @@ impl Driver {
                 Turn::Waiting(..) if self.current.is_none() => {
                     self.begin(turn);
                     continue;
+                }
+                Turn::Waiting(Call::Touch { address, access }, _)
+                    if self.worker.touch_while_blocked(address.page(), access, &mut self.memory) =>
+                {
+                    return Progress::Done(Ok(Answer::Done));
                 }
                 Turn::Waiting(..) => self.wait_behind(),
                 // A call is not over while the node lacks part of it: nobody would send the rest.
@@ -263,11 +291,13 @@ impl Driver {
         self.current = Some(Current {
             deadline,
             is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),
+            is_passing: matches!(call, Call::Touch { .. } | Call::Alive(_)),
             barrier: if self.memory.is_tallied() { restart::barrier_of(&call) } else { None },
             yields_from: self.least_wait(&call).map(Deadline::after),
             complaint: None,
             impatience: None,
         });
+        self.worker.set_exempt(inside::is_exempt() && matches!(call, Call::Touch { .. }));
         self.worker.begin(call, &mut self.memory);
     }
 

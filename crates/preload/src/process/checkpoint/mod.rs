@@ -94,7 +94,7 @@ fn stand_still() {
         let blocked = Signals::ALL_BUT_TRAPS.block_exactly();
         let mut order = ToWorker::LookAgain;
         while let ToWorker::LookAgain = order {
-            order = ask_control(&FromWorker::Paused(pause::settle()));
+            order = ask_control(&FromWorker::Paused(runtime::ordering::settle()));
         }
         if let ToWorker::Prepare = order {
             prepare();

@@ -158,6 +158,7 @@ pub fn obey() -> ! {
     if !runtime::is_in_call() {
         atomics::kept::give_up_quietly();
     }
+    runtime::ordering::retire();
     let (order, flushes_files) = loop {
         match STATE.with(|state| state.order) {
             Some(order @ Order { flushes_files: Some(flushes_files), .. }) => {

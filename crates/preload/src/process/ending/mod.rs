@@ -94,6 +94,7 @@ pub fn finish(manner: Manner) {
     // No handler may run, and none could tell: in one process the program would be gone by now.
     Signals::ALL_BUT_TRAPS.block_exactly();
     runtime::pause::forbidden(|| {
+        runtime::ordering::retire();
         output::flush_own();
         let may_go_on = runtime::welcome().job.on_failure() == OnFailure::Continue && me() != MAIN;
         if manner.status.is_none() && may_go_on {

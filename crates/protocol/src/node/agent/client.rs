@@ -35,6 +35,8 @@ pub(crate) enum Task {
     /// For no other worker to hold any of these bytes back.
     AwaitBytes(Vec<Range<Address>>),
     Acquire(LockId),
+    /// For the arbiter's answer.
+    Exclusive,
     /// For those of the pages that a large section will store to that are still being claimed or fetched.
     Store(PageMap),
     /// For all that it depends on to be saved, and for the node's requests about pages through this one.

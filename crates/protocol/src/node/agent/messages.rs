@@ -5,7 +5,8 @@ use super::client::Task;
 use crate::context::Context;
 use crate::node::home::Home;
 use crate::registry::Fact;
-use crate::wire::{FromCoordinator, HoldingBack, Message, RequestId, ToCondHome};
+use crate::types::call::{Answer, Refusal};
+use crate::wire::{FromCoordinator, HoldingBack, Message, Peer, RequestId, ToCondHome};
 use crate::{NodeId, WorkerId};
 
 impl Agent {
@@ -48,6 +49,17 @@ impl Agent {
                 }
             }
             Message::HeldBack(worker, message) => self.handle_held_back(from, worker, message, cx),
+            Message::Arbiter(worker, message) => {
+                self.arbiter.handle(Peer { worker, node: from }, message, cx)
+            }
+            Message::Writer(worker, message) => {
+                if let Some(pages) = self.writers.handle(worker, message, cx) {
+                    let outcome = if pages.is_empty() { Err(Refusal::Busy) } else { Ok(Answer::Done) };
+                    let mut done = self.pages.take_back(worker, true, cx);
+                    done.exclusive.add_run(pages);
+                    self.reply(worker, outcome, done, cx);
+                }
+            }
             Message::Wake(worker) => {
                 self.clients.of(worker).waiter.handle_wake();
                 self.advance(worker, cx);

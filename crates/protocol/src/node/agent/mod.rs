@@ -11,6 +11,7 @@
 mod client;
 mod clients;
 mod discards;
+mod exclusive;
 mod held_back;
 mod locks;
 mod messages;
@@ -43,6 +44,8 @@ pub(crate) struct Agent {
     pub pages: PageUser,
     discards: discards::Discards,
     held_back: held_back::HeldBack,
+    writers: exclusive::Writers,
+    arbiter: exclusive::Arbiter,
     arrivals: Arrivals,
     seating: Seating,
     pub meshes: Meshes,
@@ -90,13 +93,22 @@ impl Agent {
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.locks.wants_tick() || self.meshes.wants_tick() || self.clients.has_new_sleepers()
+        self.locks.wants_tick()
+            || self.meshes.wants_tick()
+            || self.arbiter.wants_tick()
+            || self.clients.has_new_sleepers()
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.locks.submit_held_back(cx);
         self.meshes.handle_tick(cx);
         self.clients.count_sleep(cx);
+        self.arbiter.handle_tick(cx);
+    }
+
+    /// A worker gives up the pages that it has exclusively.
+    pub fn cede(&mut self, worker: WorkerId, cx: &mut Context) {
+        self.writers.cede(worker, cx);
     }
 
     /// Does what an input has left to be done, before anything that follows from it leaves the node.
@@ -139,6 +151,7 @@ impl Agent {
         self.clients.of(worker).waiter.dequeue(worker, cx);
         self.seating.handle_exit(worker, &*cx.image);
         self.arrivals.forget(worker);
+        self.writers.cede(worker, cx);
         self.meshes.release(worker);
         // If the job ends with this worker, it must not wait for a page that may never come.
         if exit != Exit::Status(0) && cx.job.death_ends_job(worker) {
@@ -161,6 +174,8 @@ impl Agent {
         }
         self.discards.enter(cx);
         self.held_back.enter(cx);
+        self.arbiter = exclusive::Arbiter::default();
+        self.writers.enter(cx);
         cx.resend_requests();
         self.meshes.enter(cx);
         self.clients.ask_again(|worker| !self.arrivals.is_unsent(worker), cx);

@@ -126,6 +126,11 @@ impl Agent {
                 self.reply(worker, Ok(Answer::Done), pages, cx);
             }
             Request::Mail(..) | Request::Interrupt(_) => unreachable!("the engine gives it to the post"),
+            Request::Cede => unreachable!("the engine takes it out of turn"),
+            Request::Exclusive(wish) => {
+                client.task = Task::Exclusive;
+                self.writers.ask(worker, wish, cx);
+            }
             Request::Cancel => self.cancel(worker, cx),
             Request::HoldBack(pages) => {
                 client.task = Task::HoldingBack;

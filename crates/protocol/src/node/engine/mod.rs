@@ -90,6 +90,7 @@ impl Engine {
             match request {
                 Request::Mail(to, mail) => self.post.send(worker, to, mail, &mut self.cx),
                 Request::Interrupt(kind) => self.post.interrupt(worker, kind, &mut self.cx),
+                Request::Cede => self.agent.cede(worker, &mut self.cx),
                 request => self.agent.handle_request(worker, request, &mut self.cx),
             }
             self.run();

@@ -1,0 +1,96 @@
+//! Where stores are ordered, a page has one writer at a time.
+//!
+//! Two atomic stores to one word may race. Each is a plain move, and a diff has only the bytes that it changed, so merging two
+//! would give a value that nobody stored. Nor can a word be taken whole, since its bytes may have different writers.
+//!
+//! Why it is safe. A copy is *guarded* against stores unless the worker has its page exclusively. A worker cedes its pages only once it
+//! has shown its stores to all, and the answer that grants a page brings it up to date. So each store is made on top of all earlier
+//! ones to its page, and no two diffs of a page are ever concurrent. The exception is a store that the runtime calls *exempt*.
+
+use super::Worker;
+use super::pause::Stance;
+use crate::types::call::{Access, Memory, Refusal};
+use crate::wire::Wish;
+use crate::wire::request::{Done, Request};
+use lockclock_memory::{Address, PAGE_SIZE, Page, PageMap, PageSet};
+
+/// The most pages that are asked for beyond those that are needed.
+const MOST_AHEAD: u64 = 255;
+/// The widest store.
+const WIDEST: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Exclusive {
+    pages: PageMap,
+    /// The page of the last store for which it asked.
+    latest: Option<Page>,
+    is_exempt: bool,
+}
+
+impl Worker {
+    /// Whether it has any page exclusively.
+    pub fn has_exclusive_pages(&self) -> bool {
+        !self.exclusive.pages.is_empty()
+    }
+
+    /// Says whether the next call may make copies writable without having their pages. They stay so until [`Self::guard_copies`].
+    pub fn set_exempt(&mut self, is_exempt: bool) {
+        self.exclusive.is_exempt = is_exempt;
+    }
+
+    /// Guards the copies of all pages that it does not have exclusively.
+    pub fn guard_copies(&self, memory: &mut impl Memory) {
+        let others = self.copies.iter().filter(|&page| !self.exclusive.pages.contains(page));
+        others.for_each(|page| memory.guard(page, true));
+    }
+
+    /// Gives up its exclusive pages, between calls. The request is for the node.
+    pub fn cede(&mut self, memory: &mut impl Memory) -> Request {
+        self.exclusive.pages = PageMap::default();
+        self.guard_copies(memory);
+        Request::Cede
+    }
+
+    /// Serves the fault of a signal's handler whose thread waits for another worker, if that takes nothing of the node. A
+    /// store is then exempt, since no other request can be made.
+    pub fn touch_while_blocked(&mut self, page: Page, access: Access, memory: &mut impl Memory) -> bool {
+        if !self.keeps_stores_private || !matches!(self.stance(), Stance::Blocked { .. }) {
+            return false;
+        }
+        self.copy(page.block(), PageSet::of(page), access, memory);
+        if self.copies.has(page) {
+            memory.guard(page, false);
+        }
+        self.copies.has(page)
+    }
+
+    pub(super) fn may_store_to(&self, page: Page) -> bool {
+        !self.keeps_stores_private || self.exclusive.is_exempt || self.exclusive.pages.contains(page)
+    }
+
+    /// Asks for the page of a store, and for twice as many beyond it as the worker has just below it.
+    pub(super) fn ask_exclusively(&mut self, at: Address) -> Request {
+        let page = at.page();
+        // One store may reach into two pages. Two workers that each got one of those at a time could swap them for ever.
+        let needed = match self.exclusive.latest.replace(page) {
+            Some(below) if below.next() == page && at.offset() < WIDEST => below..page.next(),
+            Some(above) if above == page.next() && at.offset() > PAGE_SIZE - WIDEST => page..above.next(),
+            _ => page..page.next(),
+        };
+        let below = (0..page.0).rev().take_while(|&other| self.exclusive.pages.contains(Page(other)));
+        let ahead = (2 * below.take(MOST_AHEAD as usize).count() as u64).min(MOST_AHEAD);
+        Request::Exclusive(Wish { needed, ahead: ahead as u8 })
+    }
+
+    /// Takes the answer to that. After a refusal the worker must cede what it has, and touch the page again.
+    pub(super) fn take_exclusive(&mut self, done: &Done, memory: &mut impl Memory) {
+        if done.outcome == Err(Refusal::Busy) {
+            self.steps.clear();
+        }
+        self.exclusive.pages.add(done.exclusive.blocks());
+        for page in Vec::from_iter(done.exclusive.pages().filter(|&page| self.copies.has(page))) {
+            memory.guard(page, false);
+            self.refresh_copy(page, memory);
+        }
+    }
+}

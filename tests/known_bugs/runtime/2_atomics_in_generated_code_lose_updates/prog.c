@@ -1,1 +1,0 @@
-../../../harness/unscanned_atomics.c
