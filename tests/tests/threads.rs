@@ -14,6 +14,8 @@ mod libcs_state;
 mod memory;
 #[path = "threads/one_process.rs"]
 mod one_process;
+#[path = "threads/signals.rs"]
+mod signals;
 
 use lockclock_tests::{Finished, Running, Sandbox, eventually, installed};
 use std::fs;

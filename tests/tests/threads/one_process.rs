@@ -55,6 +55,19 @@ fn a_program_that_has_changed_its_root_starts_no_thread_outside() {
 }
 
 #[test]
+fn a_thread_is_confined_as_its_creator_is() {
+    let program = Program::new("confined.c");
+    for story in ["filters", "all_at_first", "rules"] {
+        program.compare("", story).success();
+    }
+}
+
+#[test]
+fn a_filter_for_all_threads_binds_those_that_run_already() {
+    Program::new("confined.c").compare("", "all_at_last").success();
+}
+
+#[test]
 fn a_program_that_is_built_for_gprof_runs() {
     Program::with_flags("one_process.c", &["-pg"]).compare("", "processor_time").success();
 }

@@ -25,12 +25,13 @@ impl Signals {
         set.into()
     }
 
-    /// Those that have come, and are blocked.
+    /// Those that have come to this thread or its process, and are blocked. The trap would answer for the whole program.
     pub fn pending() -> Self {
-        let mut set = Self(0).into();
+        let mut set = Self(0);
+        let arguments = [(&raw mut set.0).expose_provenance(), size_of::<u64>()];
         // SAFETY: it is a whole set.
-        unsafe { libc::sigpending(&mut set) };
-        set.into()
+        unsafe { SystemCall::new(libc::SYS_rt_sigpending, arguments) }.make_raw().expect("it is private");
+        set
     }
 
     /// Has this thread block these, and no others.

@@ -14,7 +14,7 @@ use crate::remote::descriptors;
 use crate::services::{mappings, output, settings};
 use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
 use crate::synchronisation;
-use crate::trap::forward;
+use crate::trap::{confinement, forward};
 use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
 use lockclock::interpose::fail;
 use lockclock::next;
@@ -62,6 +62,7 @@ pub fn start() {
 
 /// `frames` is where those of the caller of `vfork` begin, if it is that.
 fn fork_for_program(frames: Option<usize>) -> pid_t {
+    confinement::catch_up();
     settings::stop_if_astray();
     mappings::transfers::before_spawn();
     output::flush_streams();
@@ -217,7 +218,7 @@ fn wait_for_any(call: SystemCall, options: usize) -> Result<usize, Errno> {
                 .filter(|_| call.number == libc::SYS_waitid)
                 .is_none_or(|[first]| first as c_int == 0)
     };
-    loop {
+    let go_round = || {
         let mut parents =
             PARENTS.glance_at(|children| BTreeSet::from_iter(children.iter().map(|&(_, parent)| parent)));
         parents.insert(me());
@@ -228,20 +229,25 @@ fn wait_for_any(call: SystemCall, options: usize) -> Result<usize, Errno> {
             match result {
                 None | Some(Err(Errno::CHILD)) => {}
                 Some(result) if is_none(result) => outcome = result,
-                Some(result) => return result,
+                Some(result) => return Some(result),
             }
         }
-        if outcome.is_err() || look.arguments == call.arguments {
-            return outcome;
-        }
-        let interrupted = runtime::holding_handlers(|| {
-            Deadline::after(BETWEEN_LOOKS).sleep();
-            !signals::is_restarted()
-        });
-        if interrupted {
-            return Err(Errno::INTR);
+        (outcome.is_err() || look.arguments == call.arguments).then_some(outcome)
+    };
+    // A signal counts in any part of a round, but only after one more: it may tell of the very end that is awaited.
+    let until_signalled = || loop {
+        let is_signalled = signals::is_signalled();
+        match go_round() {
+            None if is_signalled => return (!signals::is_restarted()).then_some(Err(Errno::INTR)),
+            None => Deadline::after(BETWEEN_LOOKS).sleep(),
+            outcome => return outcome,
         }
         synchronisation::refresh();
+    };
+    loop {
+        if let Some(outcome) = runtime::holding_handlers(until_signalled) {
+            return outcome;
+        }
     }
 }
 

@@ -21,7 +21,9 @@ use crate::stdlib::clocks;
 use crate::synchronisation;
 use crate::trap::dispatch::is_watched;
 use crate::trap::sequel::Sequel;
-use crate::trap::{attachments, channels, delivery, forward, numbers, pointers, record_locks, strays};
+use crate::trap::{
+    attachments, channels, confinement, delivery, forward, numbers, pointers, record_locks, strays,
+};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, ucontext_t};
 use lockclock::runtime;
 use lockclock_sys::clock;
@@ -75,6 +77,7 @@ fn consider(call: SystemCall) -> Emulated {
     if call.number != libc::SYS_rt_sigreturn {
         atomics::kept::give_up_quietly();
     }
+    confinement::catch_up();
     refuse_impossible(call);
     pointers::refuse_others(call);
     if only_allocates(call) || is_quick(call) {
@@ -97,6 +100,7 @@ fn make_for_program(call: SystemCall) -> Emulated {
         .or_else(|| timers::emulate(call))
         .or_else(|| usage::emulate(call))
         .or_else(|| rights::make(call))
+        .or_else(|| confinement::make(call))
         .or_else(|| record_locks::emulate(call))
         .or_else(|| forward::if_foreign(call))
         .or_else(|| numbers::guard(call))
@@ -208,6 +212,7 @@ fn emulate(call: SystemCall) -> Emulated {
             strays::note_reader(Signals(call.words::<1>(1)?[0]));
             None
         }
+        SYS_rt_sigpending => delivery::report_pending(call),
         SYS_rt_sigtimedwait => delivery::wait_in_main(call),
         SYS_wait4 | SYS_waitid => children::wait(call).inspect(|&result| {
             // The child may have written to a mapped file. A `wait4` that finds none ended gives 0.

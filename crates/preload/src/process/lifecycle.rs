@@ -101,6 +101,7 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
     launch.blocked.block();
     strays::greet();
     checkpoint::start();
+    launch.confinement.adopt();
     entry.write(Entry {
         routine: launch.routine,
         argument: launch.argument,

@@ -9,6 +9,7 @@ use crate::libraries;
 use crate::synchronisation::synchronise;
 use crate::threads::surroundings::Surroundings;
 use crate::threads::{handles, join};
+use crate::trap::confinement::Confinement;
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock_protocol::call::{Call, Question, Refusal, Start};
 use lockclock_protocol::job::Place;
@@ -33,6 +34,7 @@ pub struct Launch {
     pub handle: pthread_t,
     stack_bytes: usize,
     pub blocked: Signals,
+    pub confinement: Confinement,
     /// `main` has its own.
     pub surroundings: Option<Surroundings>,
     pub files: Vec<Identity>,
@@ -52,6 +54,7 @@ impl Launch {
             handle,
             stack_bytes,
             blocked,
+            confinement: Confinement::capture(),
             surroundings: None,
             files,
             lenders: Vec::new(),
@@ -146,5 +149,6 @@ fn create(
     THREADED.set(true);
     synchronise(Call::Ask(Question::Spawn { start }))?;
     handles::add_child();
+    launch.confinement.refuse_if_outdated();
     Ok(())
 }

@@ -189,6 +189,19 @@ pub fn take_pending(wanted: Signals) -> Signals {
     taken
 }
 
+/// A thread's `sigpending`, which includes those that are pending for the whole program.
+pub fn report_pending(call: SystemCall) -> Emulated {
+    if me() == MAIN || call.arguments[1] != size_of::<u64>() {
+        return None;
+    }
+    let place = call.places(0).next()?;
+    // A deputy has every signal blocked, and none is sent to it alone but the one that interrupts it.
+    let programs = remote::try_ask(MAIN, |()| Signals::pending(), ())?;
+    let pending = Signals::pending().0 | programs.0 & Signals::blocked().0;
+    place.copy_from_slice(&pending.to_ne_bytes());
+    Some(Ok(0))
+}
+
 /// Does a thread's `sigwait` in `main`'s process, until a signal comes for that thread alone.
 pub fn wait_in_main(call: SystemCall) -> Emulated {
     let [wanted] = call.words(0)?;

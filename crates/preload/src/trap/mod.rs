@@ -3,6 +3,7 @@
 
 pub mod attachments;
 pub mod channels;
+pub mod confinement;
 pub mod delivery;
 pub mod dispatch;
 pub mod forward;

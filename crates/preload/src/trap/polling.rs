@@ -1,12 +1,13 @@
 //! `poll` and `select` on descriptors of other threads. No one process can sleep on them all, so each owner is asked
-//! in turn, with a short sleep on the caller's own between the rounds.
+//! in turn, with a short sleep on the caller's own between the rounds. A handler ends the wait, in whichever part of a round it runs.
 
 use super::forwarded::Forwarded;
+use crate::base::signal_set::Signals;
 use crate::base::system_call::SystemCall;
 use crate::remote::descriptors;
 use crate::synchronisation;
 use libc::*;
-use lockclock::runtime::Deadline;
+use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
 use rustix::io::Errno;
 use std::collections::BTreeMap;
@@ -22,6 +23,8 @@ const SETS: [(c_short, c_short); 3] =
 /// A wait for any of some descriptors.
 pub struct Wait {
     call: SystemCall,
+    /// How many signals the thread had been sent as it began.
+    signals: u64,
     entries: Vec<pollfd>,
     /// The indices of each owner's entries. This worker's come last.
     groups: Vec<(Option<WorkerId>, Vec<usize>)>,
@@ -35,6 +38,7 @@ fn bit(call: SystemCall, set: usize, number: c_int) -> Option<(&'static mut u8, 
 impl Wait {
     /// `None` unless the call waits for another thread's descriptor.
     pub fn if_foreign(call: SystemCall) -> Option<Self> {
+        let signals = runtime::signals_relayed();
         let entries: Vec<_> = match call.number {
             SYS_poll | SYS_ppoll => {
                 Self::list(call).iter().map(|&entry| pollfd { revents: 0, ..entry }).collect()
@@ -53,7 +57,12 @@ impl Wait {
         for (index, entry) in entries.iter().enumerate() {
             groups.entry(descriptors::owner_of(entry.fd)).or_default().push(index);
         }
-        (groups.len() > 1).then(|| Self { call, entries, groups: groups.into_iter().rev().collect() })
+        (groups.len() > 1).then(|| Self {
+            call,
+            signals,
+            entries,
+            groups: groups.into_iter().rev().collect(),
+        })
     }
 
     fn list(call: SystemCall) -> &'static mut [pollfd] {
@@ -80,6 +89,20 @@ impl Wait {
     /// `None` if an owner has changed.
     pub fn run(mut self) -> Option<Result<usize, Errno>> {
         let (timeout, mask) = self.terms();
+        // SAFETY: the program owes the kernel a whole set, or null.
+        let Some(&during) = (unsafe { (mask as *const u64).as_ref() }) else {
+            return self.go_round(timeout, mask);
+        };
+        // What the call's mask blocks must wait between the sleeps too, and does not count if it has come already.
+        let before = Signals::ALL_BUT_TRAPS.change_mask(SIG_BLOCK);
+        self.signals = runtime::signals_relayed();
+        Signals(before.0 | during & Signals::ALL_BUT_TRAPS.0).block_exactly();
+        let result = self.go_round(timeout, mask);
+        before.block_exactly();
+        result
+    }
+
+    fn go_round(&mut self, timeout: Option<Duration>, mask: usize) -> Option<Result<usize, Errno>> {
         let (deadline, mut sleep) = (timeout.map(Deadline::after), SHORTEST_SLEEP);
         let own = self.groups.len() - 1;
         loop {
@@ -87,8 +110,11 @@ impl Wait {
                 _ = self.look(group, Duration::ZERO, 0)?;
             }
             let left = deadline.map_or(sleep, Deadline::left);
-            let slept =
-                self.look(own, if self.ready() > 0 { Duration::ZERO } else { left.min(sleep) }, mask)?;
+            let is_over = self.ready() > 0 || self.is_interrupted();
+            let slept = match self.look(own, if is_over { Duration::ZERO } else { left.min(sleep) }, mask)? {
+                Ok(_) if self.is_interrupted() => Err(Errno::INTR),
+                slept => slept,
+            };
             if self.ready() > 0 || slept.is_err() || left.is_zero() {
                 synchronisation::refresh();
                 self.report_time(deadline.map_or(Duration::ZERO, Deadline::left));
@@ -96,6 +122,10 @@ impl Wait {
             }
             sleep = LONGEST_SLEEP.min(2 * sleep);
         }
+    }
+
+    fn is_interrupted(&self) -> bool {
+        runtime::signals_relayed() != self.signals
     }
 
     /// Says how much of its timeout is left, as the kernel does for all but `poll`.
