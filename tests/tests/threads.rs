@@ -571,7 +571,7 @@ fn what_cannot_work_stops_the_job_with_its_reason() {
     let program = Program::new("impossible.c");
     program.is_stopped("memory-stream", "work only in the thread that made them");
     program.is_stopped("wide-stream", "wide characters");
-    program.is_stopped("redirect", "descriptor 1, which belongs to");
+    program.compare("", "redirect").success();
     program.is_stopped("mapped-stream", "FILE of a file that is also mapped");
     program.is_stopped("mapped-handler", "mapped file in a signal handler");
     assert!(

@@ -1,7 +1,14 @@
 //! The runtime's own file descriptors, in a process that belongs to someone else.
 
-use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_getfd, fcntl_setfd};
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_getfd, fcntl_setfd, retry_on_intr};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags, recvmsg, sendmsg,
+};
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Where the runtime keeps its descriptors: above those of most programs, below the usual limit of 1,024.
@@ -40,4 +47,30 @@ fn bit_of(file: RawFd) -> u64 {
         .ok()
         .and_then(|place| 1_u64.checked_shl(place))
         .unwrap_or(0)
+}
+
+/// Sends one byte, and a descriptor with it.
+pub fn send_file(socket: BorrowedFd, file: BorrowedFd) -> io::Result<()> {
+    let (mut space, files) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [file]);
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(&files));
+    retry_on_intr(|| sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL))?;
+    Ok(())
+}
+
+/// Asks the reader of a job's output for the file to which it writes that. The question is a socket for the answer.
+pub fn ask_for_output(output: BorrowedFd) -> io::Result<OwnedFd> {
+    let (ours, theirs) = UnixStream::pair()?;
+    send_file(output, theirs.as_fd())?;
+    drop(theirs);
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    retry_on_intr(|| {
+        recvmsg(&ours, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)
+    })?;
+    let file = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut files) => files.next(),
+        _ => None,
+    });
+    file.ok_or(io::ErrorKind::Unsupported.into())
 }

@@ -21,6 +21,8 @@ pub const GUARD_BYTES: usize = 8;
 pub const MACHINES_VARIABLE: &str = "LOCKCLOCK_MACHINES";
 /// The digits of those of the job's standard input and output that are files, although a worker may have a pipe instead.
 pub const FILES_VARIABLE: &str = "LOCKCLOCK_STANDARD_FILES";
+/// Set if the job's command was started with its standard input closed.
+pub const NO_INPUT_VARIABLE: &str = "LOCKCLOCK_NO_INPUT";
 /// The signal that has a threads program's worker flush its output and exit: the last of the real-time ones. A worker
 /// sends it to its own thread too, to have that halt.
 pub const JOB_ENDED: c_int = 64;

@@ -132,6 +132,65 @@ fn a_childs_stores_before_exec_reach_the_memory_that_it_shares() {
 }
 
 #[test]
+fn a_threads_child_inherits_mains_descriptors() {
+    let program = Program::new("heirs.c");
+    for options in ["", "--on-failure continue", "--on-failure restart"] {
+        program.agrees(options, &["input", "redirected", "files", "unused-pipe"]);
+    }
+}
+
+#[test]
+fn a_descriptor_that_cannot_get_to_where_it_is_used_stops_the_job() {
+    for (story, reason) in
+        [("pipe", "could not inherit"), ("missed", "meant to replace"), ("sent", "sent descriptor 3")]
+    {
+        Program::new("heirs.c").is_stopped(story, reason);
+    }
+}
+
+#[test]
+fn a_thread_may_close_and_redirect_the_standard_streams() {
+    let program = Program::new("heirs.c");
+    ["", "--on-failure restart"].iter().for_each(|options| program.agrees(options, &["redirect", "closed"]));
+}
+
+#[test]
+fn a_descriptor_that_a_thread_receives_is_none_of_mains() {
+    Program::new("heirs.c").agrees("", &["received"]);
+}
+
+#[test]
+fn no_call_overtakes_an_unfinished_line() {
+    let program = Program::new("heirs.c");
+    ["", "--on-failure restart", "--ranks 1 --on-failure restart"]
+        .iter()
+        .for_each(|options| program.agrees(options, &["overtaking"]));
+}
+
+#[test]
+fn the_standard_streams_are_what_the_command_was_given() {
+    let sandbox = Program::new("heirs.c").sandbox;
+    let run = |launcher: &str, words: &str| {
+        let script =
+            format!("rm -rf out; (echo before; {launcher} ./heirs {words}; echo after) >file; cat file");
+        sandbox.shell(&script).finish().success()
+    };
+    for (options, words) in [
+        ("", "offsets 2>&1"),
+        ("", "offsets 2>/dev/null"),
+        ("", "no-input <&-"),
+        ("--on-failure restart", "no-input <&-"),
+    ] {
+        assert_eq!(run(&format!("./lockclock run {options} --"), words), run("", words), "{options} {words}");
+    }
+}
+
+#[test]
+fn another_threads_atomic_cuts_no_transfer_short() {
+    Program::new("heirs.c").agrees("", &["long-sendfile", "long-write"]);
+}
+
+#[test]
 fn a_signalfd_for_every_signal_shows_none_of_the_runtimes() {
     let program = Program::new("last_words.c");
     for options in ["", "--on-failure restart --checkpoint-every 20ms"] {

@@ -9,11 +9,31 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, tee};
 use std::io::{self, IsTerminal};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 /// How often a command in the background looks whether it has been brought back.
 const BACKGROUND_GAP: Duration = Duration::from_millis(200);
+
+static WAS_CLOSED: AtomicBool = AtomicBool::new(false);
+
+/// Rust opens `/dev/null` in the place of a closed stream before it calls `main`, so this looks sooner.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static LOOK: extern "C" fn() = {
+    extern "C" fn look() {
+        // SAFETY: it takes no pointer.
+        WAS_CLOSED.store(unsafe { libc::fcntl(libc::STDIN_FILENO, libc::F_GETFD) } < 0, Relaxed);
+    }
+    look
+};
+
+/// Whether the command was started without one.
+pub fn was_closed() -> bool {
+    WAS_CLOSED.load(Relaxed)
+}
 
 /// Whether the descriptor is open only for writing, as `nohup` leaves it.
 pub fn is_write_only() -> bool {

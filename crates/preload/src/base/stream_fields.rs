@@ -36,13 +36,17 @@ pub struct Fields {
     _old_position: [usize; 2],
     /// Its first word is zero while the stream is free.
     lock: *const c_int,
-    _positions: [usize; 2],
+    /// Where libc takes the descriptor to be in its file.
+    pub offset: i64,
+    _conversion: usize,
     pub wide_data: usize,
     _links: [usize; 3],
     /// Negative for bytes, positive for wide characters, and 0 until the first use.
     pub orientation: c_int,
     _unused: [u8; 20],
 }
+
+pub const UNKNOWN_OFFSET: i64 = -1;
 
 const _: () = assert!(size_of::<Fields>() == 216);
 

@@ -5,6 +5,7 @@
 //!
 //! The child sends back the pages that it has changed, since some of its stores are its parent's too.
 
+use super::inheritance::Inheritance;
 use crate::base::actions::change_action;
 use crate::base::context::IS_CHILD;
 use crate::base::program::strings;
@@ -22,6 +23,7 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use rustix::net::{SendFlags, send};
 use serde::{Deserialize, Serialize};
+use std::mem::{ManuallyDrop, MaybeUninit};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::OnceLock;
@@ -51,6 +53,8 @@ enum Request {
 struct Child {
     parent: OwnedFd,
     shared: Vec<Range<usize>>,
+    /// The inode of what it has for the descriptors of `main`'s that it may not use.
+    stand_in: Option<u64>,
     latest: AtomicPtr<Twin>,
 }
 
@@ -79,11 +83,15 @@ pub struct Birth {
     pub shared: Vec<Range<usize>>,
     /// Private pages whose changes are to be sent back too.
     pub frames: Range<usize>,
+    pub inheritance: Option<Inheritance>,
 }
 
 /// Makes this process a worker's child.
-pub fn begin(Birth { parent, shared, frames }: Birth) {
-    let child = CHILD.get_or_init(|| Child { parent, shared, latest: AtomicPtr::default() });
+pub fn begin(Birth { parent, shared, frames, inheritance }: Birth) {
+    // Another thread may have had the allocator at the `fork`.
+    let inheritance = ManuallyDrop::new(inheritance);
+    let stand_in = inheritance.as_ref().inspect(|it| it.take_up()).and_then(|it| inode_of(it.unusable()?));
+    let child = CHILD.get_or_init(|| Child { parent, shared, stand_in, latest: AtomicPtr::default() });
     IS_CHILD.set(true);
     change_action(libc::SIGSEGV, |action| action.handler = (on_fault as *const ()).addr());
     for range in &child.shared {
@@ -98,6 +106,16 @@ pub fn begin(Birth { parent, shared, frames }: Birth) {
         runtime::at_once(libc::EXIT_FAILURE);
     }
     dispatch::start().expect("it worked in the parent");
+}
+
+fn inode_of(descriptor: c_int) -> Option<u64> {
+    // It is made in a handler, on the program's stack. No page is ever taken from a child, so touching that is enough.
+    let mut status = std::hint::black_box(MaybeUninit::<libc::stat>::zeroed());
+    // SAFETY: there is room for the answer, and zeroes are a status.
+    unsafe {
+        let arguments = [descriptor as usize, std::hint::black_box(status.as_mut_ptr()).expose_provenance()];
+        SystemCall::new(libc::SYS_fstat, arguments).make_raw().ok().map(|_| status.assume_init().st_ino)
+    }
 }
 
 /// Keeps what the child has done so far from its parent. A real `vfork` would not have run the handlers of `pthread_atfork`.
@@ -162,6 +180,10 @@ extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: &mut libc
 impl Child {
     fn is_shared(&self, address: usize) -> bool {
         self.shared.iter().any(|range| range.contains(&address))
+    }
+
+    fn is_stand_in(&self, descriptor: c_int) -> bool {
+        self.stand_in.is_some() && inode_of(descriptor) == self.stand_in
     }
 
     fn tell(&self, request: Request) {
@@ -265,7 +287,9 @@ pub fn watch(call: SystemCall) -> Emulated {
         SYS_close if first == child.parent.as_raw_fd() => return Some(Ok(0)),
         SYS_rt_sigaction if first == SIGSEGV => return Some(Ok(0)),
         SYS_close_range => return Some(child.close_around(call)),
-        SYS_dup2 | SYS_dup3 if !descriptors::is_open(first) => child.tell(Request::Descriptor(first)),
+        SYS_dup2 | SYS_dup3 if !descriptors::is_open(first) || child.is_stand_in(first) => {
+            child.tell(Request::Descriptor(first))
+        }
         SYS_execve | SYS_execveat => {
             let lists = if call.number == SYS_execve { 1..3 } else { 2..4 };
             // SAFETY: the call's pointers are null or good. Measuring a string makes it present.

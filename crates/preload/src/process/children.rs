@@ -5,12 +5,14 @@
 
 use super::child::{self, Birth, Change};
 use super::fork_handlers;
+use super::inheritance::Inheritance;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{layout, signals, stack};
 use crate::remote::descriptors;
+use crate::remote::handover::lift;
 use crate::services::{mappings, output, settings};
 use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
 use crate::synchronisation;
@@ -103,8 +105,10 @@ fn fork_and_serve(frames: Range<usize>) -> Result<(pid_t, Vec<Change>), c_int> {
     let (to_child, to_parent) =
         socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
             .map_err(|_| libc::EAGAIN)?;
-    let shared = runtime::shared_ranges().collect();
-    FOR_CHILD.set(Some(Birth { parent: out_of_the_way(to_parent), shared, frames }));
+    // The child closes it, by when it may have inherited another file under a low number.
+    let to_child = lift(&to_child).unwrap_or(to_child);
+    let (shared, inheritance) = (runtime::shared_ranges().collect(), Inheritance::prepare());
+    FOR_CHILD.set(Some(Birth { parent: out_of_the_way(to_parent), shared, frames, inheritance }));
     // SAFETY: the child has only this thread, as it would have had anyway.
     let child = unsafe { next!(fn fork() -> pid_t)() };
     let error = std::io::Error::last_os_error();
@@ -201,6 +205,7 @@ pub fn wait(call: SystemCall) -> Emulated {
     {
         tried.push(parent);
         result = forward::make_in(parent, call).unwrap_or(result);
+        output::stand_ins::attend_to(parent);
     }
     Some(result)
 }
@@ -229,7 +234,7 @@ fn wait_for_any(call: SystemCall, options: usize) -> Result<usize, Errno> {
             match result {
                 None | Some(Err(Errno::CHILD)) => {}
                 Some(result) if is_none(result) => outcome = result,
-                Some(result) => return Some(result),
+                Some(result) => return (output::stand_ins::attend_to(parent), Some(result)).1,
             }
         }
         (outcome.is_err() || look.arguments == call.arguments).then_some(outcome)

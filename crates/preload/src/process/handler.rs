@@ -7,13 +7,14 @@
 //! which makes the call and jumps back. The stub keeps no state, so this holds for calls that return twice, or never.
 
 use super::checkpoint::rank;
-use super::{child, children, masks, stubs, timers, usage};
+use super::{child, children, inheritance, masks, stubs, timers, usage};
 use crate::atomics::{self, spinning};
-use crate::base::context::{is_alone, is_child, is_rank, me};
+use crate::base::context::{MAIN, in_program, is_alone, is_child, is_rank, me};
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{rights, stop};
 use crate::libraries::loader;
+use crate::remote::vacancies;
 use crate::restart::{effects, files};
 use crate::services::output::{self, write_output};
 use crate::services::{mappings, settings, streams};
@@ -59,7 +60,10 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     match emulated {
         Some(Ok(value)) => registers[REG_RAX as usize] = value as i64,
         Some(Err(error)) => registers[REG_RAX as usize] = -i64::from(error.raw_os_error()),
-        None => registers[REG_RIP as usize] = stubs::find(site as u64) as i64,
+        None => {
+            let spawning = in_program().then(|| inheritance::stub_for(call, site as u64)).flatten();
+            registers[REG_RIP as usize] = spawning.unwrap_or_else(|| stubs::find(site as u64)) as i64;
+        }
     }
 }
 
@@ -182,6 +186,9 @@ fn emulate(call: SystemCall) -> Emulated {
         // Whoever is to answer may be waiting for the unfinished line.
         output::flush_own();
     }
+    if !is_alone() {
+        output::before_other_write(call);
+    }
     match call.number {
         SYS_exit_group => {
             runtime::part(first as c_int);
@@ -192,9 +199,13 @@ fn emulate(call: SystemCall) -> Emulated {
         SYS_read if first == 0 => {
             // The unfinished line may be a prompt.
             output::flush_own();
+            if me() == MAIN && !is_alone() {
+                vacancies::refuse_missed_input();
+            }
             streams::read_input(second)
         }
         SYS_lseek => {
+            output::real_file::before_seek(first as c_int);
             streams::before_seek(first as c_int, second as i64, third as c_int);
             None
         }
@@ -215,6 +226,7 @@ fn emulate(call: SystemCall) -> Emulated {
         SYS_rt_sigpending => delivery::report_pending(call),
         SYS_rt_sigtimedwait => delivery::wait_in_main(call),
         SYS_wait4 | SYS_waitid => children::wait(call).inspect(|&result| {
+            output::stand_ins::attend_to(me());
             // The child may have written to a mapped file. A `wait4` that finds none ended gives 0.
             if result.is_ok_and(|child| child > 0 || call.number == SYS_waitid) {
                 mappings::transfers::catch_up_with_outside();

@@ -8,6 +8,7 @@ use crate::base::signal_set::Signals;
 use crate::base::{arenas, guards, signals, stack, stop};
 use crate::locks::stalled;
 use crate::remote::descriptors;
+use crate::services::output::stand_ins;
 use crate::services::{mappings, streams};
 use crate::threads::creation::{self, Launch};
 use crate::threads::{handles, join};
@@ -134,6 +135,7 @@ fn leave(value: u64) -> ! {
     adopt_thread();
     duties::before(&Call::Ask(Question::Leave { value }));
     streams::retire();
+    stand_ins::before_leaving();
     timers::before_leaving();
     usage::before_leaving();
     disown_thread();
@@ -154,7 +156,11 @@ fn leave(value: u64) -> ! {
     strays::note_ended();
     descriptors::await_all_closed();
     // A deputy that has just waited for the last child has yet to say how it ended.
-    while has_children && children::are_left() || mappings::are_any_lent() || deputy::is_any_busy() {
+    while has_children && children::are_left()
+        || mappings::are_any_lent()
+        || stand_ins::are_any_used()
+        || deputy::is_any_busy()
+    {
         runtime::Deadline::after(children::POLL).sleep();
     }
     runtime::at_once(0)

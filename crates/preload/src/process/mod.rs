@@ -9,6 +9,7 @@ pub mod ending;
 pub mod exit;
 mod fork_handlers;
 pub mod handler;
+mod inheritance;
 pub mod lifecycle;
 pub mod masks;
 pub mod start;

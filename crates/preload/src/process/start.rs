@@ -14,7 +14,7 @@ use crate::trap::dispatch;
 use crate::{atomics, duties, heap, libraries, remote, synchronisation};
 use libc::{c_char, c_int, c_void};
 use lockclock::runtime;
-use lockclock_sys::process::THREADS_VARIABLE;
+use lockclock_sys::process::{NO_INPUT_VARIABLE, THREADS_VARIABLE};
 use std::{env, ptr};
 
 interposers! {
@@ -109,6 +109,9 @@ fn share_memory() {
 unsafe extern "C" fn run_main(arguments: *mut c_void) -> *mut c_void {
     // SAFETY: both are lists of strings, and these are the functions that the program would start with.
     unsafe {
+        if is_set(NO_INPUT_VARIABLE) {
+            libc::close(libc::STDIN_FILENO);
+        }
         let (count, arguments) = share_strings(arguments.cast());
         environ = share_strings(environ).1;
         for (index, construct) in program().constructors.iter().enumerate() {

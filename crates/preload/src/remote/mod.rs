@@ -8,6 +8,7 @@
 
 mod caller;
 pub mod descriptors;
+pub mod handover;
 pub mod identity;
 pub mod mapped;
 pub mod opened;

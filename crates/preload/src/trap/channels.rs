@@ -15,15 +15,31 @@ const READS: [i64; 7] =
 const MEETINGS: [i64; 7] =
     [SYS_flock, SYS_semop, SYS_semtimedop, SYS_msgrcv, SYS_msgsnd, SYS_mq_timedreceive, SYS_mq_timedsend];
 const WAITS: [i64; 3] = [SYS_sched_yield, SYS_wait4, SYS_waitid];
+/// A signal cuts these short or fails them, whatever they are made on.
+const LONG: [i64; 10] = [
+    SYS_sendfile,
+    SYS_splice,
+    SYS_vmsplice,
+    SYS_tee,
+    SYS_copy_file_range,
+    SYS_fallocate,
+    SYS_getrandom,
+    SYS_io_getevents,
+    SYS_IO_PGETEVENTS,
+    SYS_io_uring_enter,
+];
+const SYS_IO_PGETEVENTS: i64 = 333;
+/// And these, unless it is on a regular file.
+const AT_OFFSETS: [i64; 6] = [SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2];
 
 /// Whether a call could last for as long as another thread, or the user, does nothing.
 pub fn may_wait(call: SystemCall) -> bool {
     let (descriptor, command) = (call.arguments[0] as c_int, call.arguments[1] as c_int);
     let is = |kinds: &[i64]| kinds.contains(&call.number);
     let is_no_file = || descriptor >= 0 && regular(descriptor).is_none();
-    let is_transfer = is(&READS) || is(&TELLS) && descriptor > STDERR_FILENO;
+    let is_transfer = is(&READS) || is(&TELLS) || is(&AT_OFFSETS);
     let locks_file = call.number == SYS_fcntl && [F_SETLKW, F_OFD_SETLKW].contains(&command);
-    call.sleeps() || is(&WAITS) || is(&MEETINGS) || locks_file || is_transfer && is_no_file()
+    call.sleeps() || is(&WAITS) || is(&MEETINGS) || is(&LONG) || locks_file || is_transfer && is_no_file()
 }
 
 /// To be told of a call that is made here. True if it must be followed by a [refresh](crate::synchronisation::refresh).

@@ -4,8 +4,8 @@
 
 use super::forwarded::Forwarded;
 use super::sequel::Sequel;
-use super::{channels, place, polling};
-use crate::base::context::{MAIN, is_alone};
+use super::{channels, messages, place, polling};
+use crate::base::context::{MAIN, is_alone, me};
 use crate::base::signals;
 use crate::base::signature::Argument;
 use crate::base::stop;
@@ -22,15 +22,52 @@ use std::ffi::CStr;
 
 /// Makes the call elsewhere, if it is on another thread's descriptor.
 pub fn if_foreign(call: SystemCall) -> Emulated {
-    let copies_own = call.number == libc::SYS_dup && descriptors::is_own(call.arguments[0] as c_int);
-    if copies_own && vacancies::first().is_some_and(|number| number != libc::STDIN_FILENO) {
-        stop(format_args!("redirected its output by close and dup, which works only in main"));
+    if let Some(number) = redirect(call) {
+        return Some(Ok(number as usize));
+    }
+    if [libc::SYS_sendmsg, libc::SYS_sendmmsg].contains(&call.number) {
+        refuse_foreign_rights(call);
     }
     let attempt = || match owner_for(call).or_else(|| opener_for(call)) {
         Some(owner) => make_for_program(owner, call).map(Some),
         None => polling::Wait::if_foreign(call).map_or(Some(None), |wait| wait.run().map(Some)),
     };
     descriptors::with_owners(attempt).unwrap_or(Some(Err(Errno::BADF)))
+}
+
+/// Does a call that copies one of this thread's descriptors to a standard number, which is `main`'s, and gives that number.
+fn redirect(call: SystemCall) -> Option<c_int> {
+    let [own, second, third, ..] = call.arguments.map(|argument| argument as c_int);
+    let is_own = || me() != MAIN && descriptors::is_own(own) && descriptors::is_open(own);
+    let (number, flags) = match call.number {
+        libc::SYS_dup if is_own() => (vacancies::first()?, 0),
+        libc::SYS_dup2 if is_own() => (second, 0),
+        libc::SYS_dup3 if is_own() && third & !libc::O_CLOEXEC == 0 => (second, third),
+        _ => return None,
+    };
+    if !(0..=libc::STDERR_FILENO).contains(&number) {
+        return None;
+    }
+    output::before_use(number);
+    if vacancies::fill(number, own, flags) {
+        return Some(number);
+    } else if (call.number, number) == (libc::SYS_dup, libc::STDIN_FILENO) {
+        return None;
+    }
+    stop(format_args!(
+        "redirected a standard stream to a file of its own, which works only on main's machine; redirect it in main"
+    ))
+}
+
+/// Stops the job if a message would carry a descriptor that is in another process. Every worker has the job's output.
+fn refuse_foreign_rights(call: SystemCall) {
+    for place in messages::descriptors_in(call, usize::MAX) {
+        // SAFETY: it is within the program's message.
+        let number = unsafe { place.read_unaligned() };
+        if ![libc::STDOUT_FILENO, libc::STDERR_FILENO].contains(&number) {
+            descriptors::refuse_others(number, "sent");
+        }
+    }
 }
 
 /// The other worker that has all of the call's descriptors, if any has one.
@@ -75,6 +112,9 @@ fn make_for_program(owner: WorkerId, call: SystemCall) -> Option<Result<usize, E
     })?;
     if call.number == libc::SYS_close && (0..=libc::STDERR_FILENO as usize).contains(&call.arguments[0]) {
         vacancies::note_closed();
+    }
+    if result == Err(Errno::BADF) && call.source().is_some_and(|it| it.descriptor == libc::STDIN_FILENO) {
+        vacancies::refuse_missed_input();
     }
     if result == Err(Errno::PIPE) && raises_on_broken_pipe(call) {
         signals::raise(libc::SIGPIPE);

@@ -8,6 +8,7 @@ pub mod delivery;
 pub mod dispatch;
 pub mod forward;
 mod forwarded;
+mod messages;
 pub mod numbers;
 pub mod place;
 pub mod pointers;

@@ -1,8 +1,11 @@
 //! What must follow a system call, wherever it is made: a descriptor that it has opened gets a number of its worker's, and
 //! mappings show what it has written to their file.
 
+use super::messages;
+use crate::base::context::me;
 use crate::base::system_call::SystemCall;
 use crate::remote::renumbering::renumber;
+use crate::remote::vacancies;
 use crate::services::mappings::transfers::{self, Target};
 use libc::c_int;
 use lockclock_protocol::WorkerId;
@@ -29,10 +32,22 @@ impl Sequel {
         if let Some(target) = self.target {
             target.show(result);
         }
+        if owner == me() && matches!(self.opens, Some(Opens::Result(0) | Opens::Pair(_))) {
+            vacancies::note_opened_here();
+        }
         match self.opens {
             None => Ok(result),
             Some(Opens::Result(least)) => {
                 renumber(owner, result as c_int, least).map(|number| number as usize)
+            }
+            Some(Opens::Messages(call)) => {
+                for place in messages::descriptors_in(call, result) {
+                    // SAFETY: the kernel has just written it. One that can have no number has been closed.
+                    unsafe {
+                        place.write_unaligned(renumber(owner, place.read_unaligned(), 0).unwrap_or(-1))
+                    };
+                }
+                Ok(result)
             }
             Some(Opens::Pair(address)) => {
                 // SAFETY: the kernel has just written both.
@@ -55,6 +70,8 @@ enum Opens {
     Result(c_int),
     /// In two `int`s at this address.
     Pair(usize),
+    /// In the messages that this call receives.
+    Messages(SystemCall),
 }
 
 impl Opens {
@@ -66,6 +83,18 @@ impl Opens {
             | SYS_accept4 | SYS_eventfd | SYS_eventfd2 | SYS_epoll_create | SYS_epoll_create1
             | SYS_timerfd_create | SYS_inotify_init | SYS_inotify_init1 | SYS_memfd_create | SYS_mq_open
             | SYS_pidfd_open | SYS_perf_event_open | SYS_io_uring_setup => Some(Self::Result(0)),
+            SYS_pidfd_getfd
+            | SYS_open_by_handle_at
+            | SYS_fanotify_init
+            | SYS_userfaultfd
+            | SYS_memfd_secret
+            | SYS_open_tree
+            | SYS_fsopen
+            | SYS_fsmount
+            | SYS_fspick => Some(Self::Result(0)),
+            SYS_landlock_create_ruleset if third as c_int == 0 => Some(Self::Result(0)),
+            SYS_ioctl if second as c_uint as Ioctl == TIOCGPTPEER => Some(Self::Result(0)),
+            SYS_recvmsg | SYS_recvmmsg => Some(Self::Messages(call)),
             SYS_signalfd | SYS_signalfd4 if first as c_int == -1 => Some(Self::Result(0)),
             SYS_fcntl if [F_DUPFD, F_DUPFD_CLOEXEC].contains(&(second as c_int)) => {
                 Some(Self::Result(third as c_int))

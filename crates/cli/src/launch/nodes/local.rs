@@ -75,6 +75,10 @@ pub trait Sink: Send + Sync + 'static {
     fn show(&self, stream: Stream, bytes: &[u8]);
     /// All that was written before [`Local::flush_output`] has been shown.
     fn note_flushed(&self) {}
+    /// Whether output is shown at once on this process's own streams, so that a worker could write there itself.
+    fn is_own_streams(&self) -> bool {
+        false
+    }
     /// The program has ended by itself, and all that its workers wrote has been shown.
     fn take_over(&self, leftovers: Leftovers);
 }
@@ -142,7 +146,9 @@ impl Local {
             let (shown, flushed) = (audience.clone(), audience.clone());
             let show = move |bytes: &[u8]| shown.show(stream, bytes);
             let style = Style { redraws: style.redraws || stream == Stream::Err, ..style };
-            let (socket, thread) = output::gather(style, tags.clone(), show, move || flushed.note_flushed())?;
+            let gives_file = stream == Stream::Out && audience.is_own_streams() && !style.tagged;
+            let (socket, thread) =
+                output::gather(style, gives_file, tags.clone(), show, move || flushed.note_flushed())?;
             local.gatherers.push(thread);
             std::io::Result::Ok(OwnedFd::from(socket))
         };

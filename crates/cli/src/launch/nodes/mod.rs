@@ -18,7 +18,7 @@ use local::{Local, Sink};
 use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Mode;
-use lockclock_sys::process::{FILES_VARIABLE, MACHINES_VARIABLE};
+use lockclock_sys::process::{FILES_VARIABLE, MACHINES_VARIABLE, NO_INPUT_VARIABLE};
 use output::{Stream, Style};
 use rustix::fs::FileType;
 use std::collections::BTreeSet;
@@ -92,6 +92,7 @@ pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
     let machines = if setting.cluster.role == Role::Emulating { 1 } else { setting.job.machines };
     let terminal = io::stdout().is_terminal().then(|| (TERMINAL_VARIABLE.into(), "1".into()));
     let tagged = setting.tags_output.then(|| (TAGGED_VARIABLE.into(), "1".into()));
+    let no_input = super::stdin::was_closed().then(|| (NO_INPUT_VARIABLE.into(), "1".into()));
     let statuses = [rustix::fs::fstat(io::stdin()), rustix::fs::fstat(io::stdout())];
     let are_files =
         statuses.map(|status| status.is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file()));
@@ -99,12 +100,14 @@ pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
         ('0'..).zip(are_files).filter_map(|(digit, is_file)| is_file.then_some(digit)).collect();
     let own = || {
         env::vars_os()
+            .filter(|(name, _)| name != NO_INPUT_VARIABLE)
             .chain([
                 (MACHINES_VARIABLE.into(), machines.to_string().into()),
                 (FILES_VARIABLE.into(), files.into()),
             ])
             .chain(terminal)
             .chain(tagged)
+            .chain(no_input)
             .collect()
     };
     setting.environment.clone().unwrap_or_else(own)
@@ -134,6 +137,10 @@ impl Sink for Here {
             News::Notice(Notice::Profile(update)) => self.report.hear(Progress::Profile(update)),
             news => self.tell(Event::News(slot, news)),
         }
+    }
+
+    fn is_own_streams(&self) -> bool {
+        true
     }
 
     fn take_over(&self, leftovers: leftovers::Leftovers) {

@@ -114,6 +114,7 @@ pub fn create_thread(
 
 /// Sees a system call of any of the rank's threads.
 pub fn consider(call: SystemCall) -> Emulated {
+    output::before_other_write(call);
     let ([first, second, ..], output) = (call.arguments, STDOUT_FILENO as usize);
     match call.number {
         _ if runtime::inside() => {}

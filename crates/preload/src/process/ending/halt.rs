@@ -175,6 +175,7 @@ pub fn obey() -> ! {
         publish();
         mappings::note_names();
     }
+    output::stand_ins::before_leaving();
     output::flush_for_good();
     if flushes_files {
         if me() == MAIN {

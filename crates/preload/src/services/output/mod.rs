@@ -11,13 +11,18 @@
 //! A rank in a job that restarts holds back its unfinished line too, so that it is part of the checkpoint.
 
 mod held;
+pub mod real_file;
+pub mod stand_ins;
 
 use crate::base::context::{Flag, MAIN, ProcessWide, in_program, is_alone, is_deputy, is_rank, me};
 use crate::base::errors::last_error;
-use crate::base::stream_fields::{__fpending, buffered, note_failure, stderr, stdout};
-use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::stream_fields::{
+    __fpending, UNKNOWN_OFFSET, buffered, fields, note_failure, stderr, stdout,
+};
+use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::base::{iostreams, signals, stop};
 use crate::remote;
+use crate::remote::identity::status;
 use crate::restart::files;
 use held::Held;
 use libc::{FILE, c_int};
@@ -58,6 +63,8 @@ static OWED: [AtomicI32; 2] = [const { AtomicI32::new(0) }; 2];
 /// How many calls on each stream this thread is in, and how many of those are `flockfile`s.
 static CALLS: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
 static LOCKINGS: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
+/// For writing to each. The kernel splits a long write, and another could come between its parts.
+static TURNS: [Mutex<()>; 2] = [const { Mutex::new(()) }; 2];
 
 fn streams() -> &'static Streams {
     STREAMS.get().expect("they are found before the program runs")
@@ -74,7 +81,7 @@ fn inodes() -> [Option<u64>; 2] {
 }
 
 /// Those of the job's own streams. A process that is brought back from a checkpoint has been given others.
-fn jobs_inodes() -> [Option<u64>; 2] {
+pub fn jobs_inodes() -> [Option<u64>; 2] {
     if !crate::restart::is_active() {
         return streams().inodes;
     }
@@ -84,6 +91,7 @@ fn jobs_inodes() -> [Option<u64>; 2] {
 
 pub fn start() {
     iostreams::start();
+    real_file::start();
     let is_tagged = std::env::var_os("LOCKCLOCK_TAGGED").is_some();
     // SAFETY: the process has only this thread.
     let files = unsafe { [stdout.addr(), stderr.addr()] };
@@ -110,7 +118,11 @@ pub fn before(call: &Call) {
     }
     // A handler that posts a semaphore may have interrupted a function that is using those buffers.
     if !runtime::in_handler() {
+        stand_ins::attend_to(me());
         flush_streams();
+        // Other threads may move the offset that libc remembers after a seek.
+        // SAFETY: the standard streams last as long as the process.
+        streams().files.iter().for_each(|&stream| unsafe { fields(stream).offset = UNKNOWN_OFFSET });
     }
     let is_cut = |line: &mut Held| line.owed_before(call, true) > 0;
     let is_locked = is_locked();
@@ -282,16 +294,36 @@ pub fn before_use(descriptor: c_int) {
     }
 }
 
-/// Another program that a thread starts writes to that thread's own stream. Says so, if that is not where `main` writes.
+/// The same before any call of a printer's that is not [its own](write_output), and that may put bytes where those lines belong.
+pub fn before_other_write(call: SystemCall) {
+    use libc::*;
+    let descriptor = match call.number {
+        SYS_splice | SYS_copy_file_range => call.arguments[2],
+        SYS_tee => call.arguments[1],
+        SYS_write | SYS_writev if index_of(call.arguments[0] as c_int).is_some() => return,
+        SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendfile | SYS_vmsplice | SYS_sendto | SYS_sendmsg
+        | SYS_sendmmsg | SYS_shutdown | SYS_fsync | SYS_fdatasync | SYS_lseek | SYS_ftruncate => {
+            call.arguments[0]
+        }
+        _ => return,
+    };
+    if !is_printer()
+        || STREAMS.get().is_none()
+        || LINES.with(|lines| lines.iter().all(|line| line.len() == 0))
+    {
+        return;
+    }
+    // It may be a duplicate.
+    let inode = status(borrow(descriptor as c_int)).ok().map(|status| status.st_ino);
+    if inode.is_some() && runtime::on_private_stack(|| runtime::privately(inodes)).contains(&inode) {
+        flush_own();
+    }
+}
+
+/// To be called before another program is started.
 pub fn before_spawn() {
     files::before(lockclock_sys::warden::Change::Spawn);
-    static HAS_WARNED: Flag = Flag::new();
     flush_own();
-    if me() != MAIN && is_redirected() && !HAS_WARNED.replace(true) {
-        runtime::warn(format_args!(
-            "the program has redirected its output, but what a thread starts still writes to the job's; start it in main"
-        ));
-    }
 }
 
 fn index_of(descriptor: c_int) -> Option<usize> {
@@ -363,8 +395,6 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
 
 /// Writes to this process's standard output or error.
 fn print((index, text): (usize, ByteBuf)) -> Result<(), c_int> {
-    /// The kernel splits a long write, and another could come between its parts.
-    static TURNS: [Mutex<()>; 2] = [const { Mutex::new(()) }; 2];
     // Deputies could not finish their RPCs while a thread stood still with the turn.
     runtime::pause::forbidden(|| {
         let _turn = TURNS[index].lock().expect("never poisoned");

@@ -49,7 +49,7 @@ pub fn reopening(stream: *mut FILE, reopen: impl FnOnce() -> *mut FILE) -> *mut 
             "called freopen on another thread's FILE; that works only in the thread that opened it"
         ));
     }
-    reopen()
+    vacancies::ignoring(reopen)
 }
 
 /// The real lock is taken by the first RPC that follows.
@@ -82,8 +82,15 @@ pub fn lock_now(stream: *mut FILE, is_try: bool) -> bool {
 pub unsafe fn open_by_descriptors_name(path: Text, mode: Text) -> Option<*mut FILE> {
     // SAFETY: the caller's promise.
     unsafe {
-        let is_elsewhere =
-            || descriptors::owner_by_name(CStr::from_ptr(path)).is_some() || vacancies::first().is_some();
+        // A foreign stream cannot do all that one's own can, and only a plain one for reading is likely meant as the input.
+        let is_meant = |vacancy| {
+            let mode = CStr::from_ptr(mode).to_bytes();
+            vacancy != libc::STDIN_FILENO || mode.starts_with(b"r") && !mode.contains(&b',')
+        };
+        let is_elsewhere = || {
+            descriptors::owner_by_name(CStr::from_ptr(path)).is_some()
+                || vacancies::first().is_some_and(is_meant)
+        };
         (in_program() && !path.is_null() && is_elsewhere()).then_some(())?;
         let letters = CStr::from_ptr(mode).to_bytes().split(|&letter| letter == b',').next()?;
         let flags = match letters.first()? {

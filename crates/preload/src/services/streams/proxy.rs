@@ -215,6 +215,9 @@ impl Proxy {
                 .unwrap_or((Report { result: Err(libc::EIO), taken: 0, flags: FAILED }, Vec::new()));
         self.real.flags = self.real.flags & !STATUS | report.flags & STATUS;
         *self.flags() = *self.flags() & !STATUS | report.flags & STATUS;
+        if reads && report.result == Err(libc::EBADF) && self.real.descriptor == libc::STDIN_FILENO {
+            remote::vacancies::refuse_missed_input();
+        }
         if report.result == Err(libc::EPIPE) {
             signals::raise(libc::SIGPIPE);
         }

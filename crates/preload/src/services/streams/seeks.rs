@@ -1,6 +1,6 @@
 //! Seeking in another thread's stream, and in the standard ones.
 //!
-//! A seek is made in the real stream, as the program made it. But the job's output reaches its file through a socket, and its input may come
+//! A seek is made in the real stream, as the program made it. But the job's output may reach its file through a socket, and its input may come
 //! through a pipe. A seek in those fails, and since programs seldom check that, it stops the job.
 
 use super::functions::visit;

@@ -1,0 +1,192 @@
+//! A thread's child inherits `main`'s descriptors, which are in another process.
+//!
+//! On `main`'s machine it is [handed](crate::remote::handover) the files themselves. Elsewhere it has
+//! [stand-ins](crate::services::output::stand_ins), and so it has anywhere for pipes and sockets beyond the standard three:
+//! `main` may have those open only on its way to a child of its own, and would wait for ever for their end.
+//!
+//! The child puts all in place itself. A copy in its parent's process would drop that one's record locks as it was closed.
+
+use crate::base::context::{MAIN, me};
+use crate::base::system_call::{SystemCall, borrow};
+use crate::remote;
+use crate::remote::descriptors::{is_channel, own_numbers};
+use crate::remote::handover::{Inbox, Name, Parcel, lift};
+use crate::services::output;
+use crate::services::output::stand_ins::{self, Role};
+use libc::{STDERR_FILENO, STDIN_FILENO, c_int};
+use lockclock::runtime;
+use lockclock_sys::descriptor::FIRST_PRIVATE;
+use rustix::fs::{FileType, Mode, OFlags, fstat};
+use rustix::io::{Errno, FdFlags, fcntl_getfd};
+use serde::{Deserialize, Serialize};
+use std::arch::naked_asm;
+use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd};
+use std::ptr::null_mut;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicPtr, AtomicU64};
+
+const DEV_NULL: libc::dev_t = libc::makedev(1, 3);
+
+/// During a `clone`: what the child is to have, and where both are to go on.
+static BEQUEATHED: AtomicPtr<Inheritance> = AtomicPtr::new(null_mut());
+static SITE: AtomicU64 = AtomicU64::new(0);
+
+/// What a child is to have under one of `main`'s numbers.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Bequest {
+    Handed,
+    /// The job's output or error, of which every worker has its own descriptor.
+    Stream(c_int),
+    Null,
+    StandIn(Role),
+}
+
+/// What a child must do to have them.
+#[derive(Default)]
+pub struct Inheritance {
+    parcel: Option<Parcel>,
+    /// Descriptors of this process, and the numbers that each is to have.
+    copies: Vec<(Bequest, OwnedFd, Vec<c_int>)>,
+    closed: Vec<c_int>,
+}
+
+/// In `main`'s process: each descriptor that outlasts an `exec`, with its device and inode.
+fn bequeath(inbox: Name) -> Vec<(c_int, Bequest, (u64, u64))> {
+    let (parcel, streams) = (Parcel::to(inbox).ok(), output::jobs_inodes());
+    let describe = |number: c_int| {
+        let file = borrow(number);
+        let status = (fcntl_getfd(file) == Ok(FdFlags::empty())).then(|| fstat(file).ok()).flatten()?;
+        let is_stream = |&stream: &c_int| {
+            (1..=STDERR_FILENO).contains(&stream) && streams[stream as usize - 1] == Some(status.st_ino)
+        };
+        let kind = FileType::from_raw_mode(status.st_mode);
+        let bequest = match [number, 1, 2].into_iter().find(is_stream) {
+            Some(stream) if matches!(kind, FileType::Socket | FileType::Fifo) => Bequest::Stream(stream),
+            _ if is_channel(number) => Bequest::StandIn(Role::Others),
+            _ if parcel.as_ref().is_some_and(|parcel| parcel.add(file, number).is_ok()) => Bequest::Handed,
+            _ if kind == FileType::CharacterDevice && status.st_rdev == DEV_NULL => Bequest::Null,
+            _ if number == STDIN_FILENO => Bequest::StandIn(Role::Input),
+            _ if number > STDERR_FILENO => Bequest::StandIn(Role::Others),
+            // Both have one stand-in if they lead to one place, which keeps their order.
+            _ if fstat(borrow(1)).is_ok_and(|it| it.st_ino == status.st_ino) => {
+                Bequest::StandIn(Role::Output(0, status.st_ino))
+            }
+            _ => Bequest::StandIn(Role::Output(1, status.st_ino)),
+        };
+        Some((number, bequest, (status.st_dev, status.st_ino)))
+    };
+    own_numbers().filter(|&number| number < FIRST_PRIVATE).filter_map(describe).collect()
+}
+
+impl Inheritance {
+    /// For a child that this thread is about to start. `None` in `main`.
+    pub fn prepare() -> Option<Self> {
+        let gather = || {
+            Self::gather().inspect_err(|error| {
+                runtime::warn(format_args!("a thread's child lacks main's descriptors ({error})"))
+            })
+        };
+        (me() != MAIN).then(|| runtime::on_private_stack(move || runtime::privately(gather)).ok())?
+    }
+
+    fn gather() -> Result<Self, Errno> {
+        let ((inbox, name), mut all) = (Inbox::open()?, Self::default());
+        // If `main` has gone, so has the job.
+        let Some(bequests) = remote::try_ask(MAIN, bequeath, name) else { return Ok(all) };
+        all.parcel =
+            bequests.iter().any(|it| it.1 == Bequest::Handed).then(|| inbox.collect()).transpose()?;
+        all.closed = (0..=STDERR_FILENO).filter(|&number| bequests.iter().all(|it| it.0 != number)).collect();
+        for (number, bequest, identity) in bequests {
+            // Every worker has what the job's command was given on its machine.
+            let is_here = || fstat(borrow(number)).is_ok_and(|it| (it.st_dev, it.st_ino) == identity);
+            if let Some((.., numbers)) = all.copies.iter_mut().find(|it| it.0 == bequest && !is_here()) {
+                numbers.push(number);
+                continue;
+            }
+            let file = match bequest {
+                Bequest::Handed => continue,
+                Bequest::Stream(stream) if stream == number => continue,
+                Bequest::Stream(stream) => lift(borrow(stream))?,
+                _ if is_here() => continue,
+                Bequest::Null => {
+                    lift(rustix::fs::open(c"/dev/null", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?)?
+                }
+                Bequest::StandIn(role) => stand_ins::make(role)?,
+            };
+            all.copies.push((bequest, file, vec![number]));
+        }
+        Ok(all)
+    }
+
+    /// The stand-in that the child may not use, if it has one.
+    pub fn unusable(&self) -> Option<c_int> {
+        self.copies.iter().find(|it| it.0 == Bequest::StandIn(Role::Others)).map(|it| it.1.as_raw_fd())
+    }
+
+    /// For the child. It may be running in its parent's memory, so this allocates nothing, and calls nothing of libc's.
+    pub fn take_up(&self) {
+        let make = |number, arguments: [c_int; 3]| {
+            // SAFETY: none takes a pointer. Each is on open descriptors and numbers below theirs, so it cannot fail.
+            _ = unsafe { SystemCall::new(number, arguments.map(|it| it as usize)) }.make_raw();
+        };
+        for (_, file, numbers) in &self.copies {
+            numbers.iter().for_each(|&number| make(libc::SYS_dup2, [file.as_raw_fd(), number, 0]));
+        }
+        while let Some((file, number)) = self.parcel.as_ref().and_then(Parcel::take) {
+            let file = file.into_raw_fd();
+            if file == number {
+                make(libc::SYS_fcntl, [file, libc::F_SETFD, 0]);
+            } else {
+                make(libc::SYS_dup2, [file, number, 0]);
+                make(libc::SYS_close, [file, 0, 0]);
+            }
+        }
+        self.closed.iter().for_each(|&number| make(libc::SYS_close, [number, 0, 0]));
+    }
+}
+
+/// Where a `clone` for which its caller stands still is to be made, if a plain stub will not do. It goes back to `site`.
+pub fn stub_for(call: SystemCall, site: u64) -> Option<usize> {
+    call.clone_flags().filter(|flags| flags & libc::CLONE_VFORK != 0 && flags & libc::CLONE_FILES == 0)?;
+    let inheritance = Inheritance::prepare()?;
+    BEQUEATHED.store(runtime::privately(|| Box::into_raw(Box::new(inheritance))), Relaxed);
+    SITE.store(site, Relaxed);
+    Some((stub as *const ()).addr())
+}
+
+extern "C" fn after_clone(result: isize) {
+    let inheritance = BEQUEATHED.load(Relaxed);
+    // SAFETY: it was boxed for this call, and the parent goes on only when the child has done with it.
+    unsafe {
+        if result == 0 {
+            (*inheritance).take_up();
+        } else {
+            runtime::privately(|| drop(Box::from_raw(inheritance)));
+        }
+    }
+}
+
+/// Keeps the stack's red zone, and the general registers that a system call keeps.
+#[unsafe(naked)]
+unsafe extern "C" fn stub() {
+    naked_asm!(
+        "syscall",
+        "lea rsp, [rsp - 128]",
+        "push qword ptr [rip + {site}]",
+        ".irp register, rax, rdi, rsi, rdx, r8, r9, r10, rbp",
+        "push \\register",
+        ".endr",
+        "mov rbp, rsp",
+        "and rsp, -16",
+        "mov rdi, rax",
+        "call {after}",
+        "mov rsp, rbp",
+        ".irp register, rbp, r10, r9, r8, rdx, rsi, rdi, rax, rcx",
+        "pop \\register",
+        ".endr",
+        "lea rsp, [rsp + 128]",
+        "jmp rcx",
+        site = sym SITE,
+        after = sym after_clone,
+    )
+}

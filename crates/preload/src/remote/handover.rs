@@ -1,0 +1,92 @@
+//! Hands open files from one worker to another on the same machine, where both then have one offset and one set of locks.
+//!
+//! They go through a socket with a random name. Any user could connect to that, so each end checks whose the other is.
+
+use libc::c_int;
+use lockclock_sys::descriptor::FIRST_PRIVATE;
+use rustix::io::{Errno, Result, fcntl_dupfd_cloexec};
+use rustix::net::sockopt::socket_peercred;
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketAddrUnix, SocketFlags, SocketType, accept_with, bind, connect,
+    listen, recvmsg, sendmsg, socket_with,
+};
+use serde::{Deserialize, Serialize};
+use std::io::{IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+const FLAGS: SocketFlags = SocketFlags::CLOEXEC.union(SocketFlags::NONBLOCK);
+const BACKLOG: c_int = 16;
+
+/// The name of an [`Inbox`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Name([u8; 16]);
+
+/// Where one other worker may leave files.
+pub struct Inbox(OwnedFd);
+
+/// A connection to an inbox, at either end. Neither ever waits.
+pub struct Parcel(OwnedFd);
+
+/// A copy of a descriptor under a number that the program does not expect.
+pub fn lift(file: impl AsFd) -> Result<OwnedFd> {
+    fcntl_dupfd_cloexec(file, FIRST_PRIVATE)
+}
+
+fn socket() -> Result<OwnedFd> {
+    let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, FLAGS, None)?;
+    // The program may have lowered its limit.
+    Ok(lift(&socket).unwrap_or(socket))
+}
+
+fn is_own_users(connection: &OwnedFd) -> bool {
+    socket_peercred(connection).is_ok_and(|peer| peer.uid == rustix::process::geteuid())
+}
+
+impl Inbox {
+    pub fn open() -> Result<(Self, Name)> {
+        let (socket, mut name) = (socket()?, Name([0; _]));
+        rustix::rand::getrandom(&mut name.0, rustix::rand::GetRandomFlags::empty())?;
+        bind(&socket, &SocketAddrUnix::new_abstract_name(&name.0)?)?;
+        listen(&socket, BACKLOG)?;
+        Ok((Self(socket), name))
+    }
+
+    /// What has been left there by now.
+    pub fn collect(self) -> Result<Parcel> {
+        loop {
+            let connection = accept_with(&self.0, FLAGS)?;
+            if is_own_users(&connection) {
+                drop(self);
+                return lift(connection).map(Parcel);
+            }
+        }
+    }
+}
+
+impl Parcel {
+    /// It fails if the inbox is on another machine.
+    pub fn to(name: Name) -> Result<Self> {
+        let socket = socket()?;
+        connect(&socket, &SocketAddrUnix::new_abstract_name(&name.0)?)?;
+        if is_own_users(&socket) { Ok(Self(socket)) } else { Err(Errno::PERM) }
+    }
+
+    /// Adds a file, with the number that it is to have.
+    pub fn add(&self, file: BorrowedFd, number: c_int) -> Result<()> {
+        let (mut space, files) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [file]);
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&files));
+        sendmsg(&self.0, &[IoSlice::new(&number.to_ne_bytes())], &mut control, SendFlags::NOSIGNAL).map(drop)
+    }
+
+    /// Takes the next out, under the lowest free number. It allocates nothing, and calls nothing of libc's.
+    pub fn take(&self) -> Option<(OwnedFd, c_int)> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let (mut control, mut number) = (RecvAncillaryBuffer::new(&mut space), [0; size_of::<c_int>()]);
+        recvmsg(&self.0, &mut [IoSliceMut::new(&mut number)], &mut control, RecvFlags::CMSG_CLOEXEC).ok()?;
+        let Some(RecvAncillaryMessage::ScmRights(mut files)) = control.drain().next() else { return None };
+        Some((files.next()?, c_int::from_ne_bytes(number)))
+    }
+}

@@ -1,0 +1,183 @@
+//! What a thread's child has in the place of those of `main`'s files that cannot be handed to it.
+//!
+//! Each is an empty file in memory, which shows how it has been used. What is written in the place of the redirected output is
+//! carried to `main`, when the child is waited for and whenever its thread synchronises. Any other use stops the job then.
+
+use super::{inodes, print};
+use crate::base::context::{Flag, MAIN, ProcessWide, me};
+use crate::base::stop;
+use crate::base::system_call::SystemCall;
+use crate::remote;
+use crate::remote::handover::lift;
+use lockclock::runtime;
+use lockclock_protocol::WorkerId;
+use rustix::fs::{
+    FallocateFlags, MemfdFlags, Mode, OFlags, Timestamps, fallocate, fstat, futimens, memfd_create,
+};
+use rustix::io::{Errno, ioctl_fionread, pread};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+/// The most that is carried at once.
+const PIECE_BYTES: usize = 1 << 20;
+
+/// What a stand-in stands for.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Role {
+    Input,
+    /// Standard output (0) or error (1), and the inode of the file that `main` has put there.
+    Output(usize, u64),
+    Others,
+}
+
+struct StandIn {
+    role: Role,
+    file: OwnedFd,
+    carried: u64,
+}
+
+static STAND_INS: ProcessWide<Vec<StandIn>> = ProcessWide::new(Vec::new());
+static HAS_ANY: Flag = Flag::new();
+
+/// Makes one, and gives the child's descriptor of it. That has a lock, which tells for how long any process has it.
+pub fn make(role: Role) -> Result<OwnedFd, Errno> {
+    let file = lift(memfd_create(c"stand-in", MemfdFlags::CLOEXEC)?)?;
+    let flags = OFlags::RDWR | OFlags::APPEND | OFlags::CLOEXEC;
+    let childs =
+        lift(rustix::fs::open(format!("/proc/self/fd/{}", file.as_raw_fd()), flags, Mode::empty())?)?;
+    lock(&childs)?;
+    futimens(&file, &Timestamps { last_access: Default::default(), last_modification: Default::default() })?;
+    STAND_INS.with(|all| {
+        all.push(StandIn { role, file, carried: 0 });
+        HAS_ANY.set(true);
+    });
+    Ok(childs)
+}
+
+fn lock(file: &OwnedFd) -> Result<usize, Errno> {
+    let whole = libc::flock { l_type: libc::F_WRLCK as _, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+    let arguments =
+        [file.as_raw_fd() as usize, libc::F_OFD_SETLK as usize, (&raw const whole).expose_provenance()];
+    // SAFETY: it is a whole `flock`, on a private stack.
+    unsafe { SystemCall::new(libc::SYS_fcntl, arguments) }.make_raw()
+}
+
+impl StandIn {
+    /// What has been written since the last look, or no bytes if it has been used in a way that cannot be carried.
+    fn look(&mut self) -> Result<Option<Vec<u8>>, Errno> {
+        let status = fstat(&self.file)?;
+        let Role::Output(..) = self.role else {
+            return Ok((status.st_atime != 0 || status.st_size != 0).then(Vec::new));
+        };
+        // `>/dev/stdout` empties it.
+        self.carried = if (status.st_size as u64) < self.carried { 0 } else { self.carried };
+        let mut piece = vec![0; PIECE_BYTES.min((status.st_size as u64 - self.carried) as usize)];
+        let count = pread(&self.file, &mut piece[..], self.carried)?;
+        if count == 0 {
+            return Ok(None);
+        }
+        piece.truncate(count);
+        self.carried += count as u64;
+        fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, self.carried)?;
+        Ok(Some(piece))
+    }
+}
+
+/// The next use of any of this process's. It forgets those that no child has any more.
+fn next_use((): ()) -> Option<(Role, ByteBuf)> {
+    STAND_INS.with(|all| {
+        let mut found = None;
+        all.retain_mut(|stand_in| {
+            let is_held = lock(&stand_in.file).is_err();
+            if found.is_some() {
+                return true;
+            }
+            let look = stand_in.look().unwrap_or_else(|error| {
+                runtime::fatal(format_args!("cannot read what a child has written: {error}"))
+            });
+            found = look.map(|bytes| (stand_in.role, bytes.into()));
+            found.as_ref().is_none_or(|_| stand_in.role != Role::Input) && (is_held || found.is_some())
+        });
+        HAS_ANY.set(!all.is_empty());
+        found
+    })
+}
+
+/// Acts on what the children of a worker have done with their stand-ins.
+pub fn attend_to(parent: WorkerId) {
+    if parent == MAIN || parent == me() && !HAS_ANY.get() {
+        return;
+    }
+    let next = move || runtime::on_private_stack(move || remote::try_ask(parent, next_use, ()).flatten());
+    while let Some((role, bytes)) = next() {
+        match role {
+            Role::Output(index, inode) => carry(index, inode, bytes),
+            Role::Input => refuse_input(),
+            Role::Others => stop(format_args!(
+                "found that a thread's child has used a descriptor of main's that it could not inherit: a pipe, a socket, or \
+                 a file on another machine. Start that child in main, or give it the file's name"
+            )),
+        }
+    }
+}
+
+fn carry(index: usize, inode: u64, bytes: ByteBuf) {
+    let write = |(index, inode, bytes): (usize, u64, ByteBuf)| {
+        (inodes()[index] == Some(inode)).then(|| print((index, bytes)))
+    };
+    match remote::try_ask(MAIN, write, (index, inode, bytes.clone())) {
+        // The child would have died of that, and its reader does not want the rest.
+        None | Some(Some(Ok(()) | Err(libc::EPIPE))) => {}
+        Some(Some(Err(error))) => stop(format_args!(
+            "cannot write a child's output to where the program has redirected that ({})",
+            Errno::from_raw_os_error(error)
+        )),
+        Some(None) => {
+            runtime::warn(format_args!(
+                "main has redirected its output again while a child on another machine still wrote there, so the rest goes \
+                 to the job's output; start that child in main"
+            ));
+            // Nobody is left to be told.
+            _ = runtime::privately(|| print((index, bytes)));
+        }
+    }
+}
+
+/// A child that has found the input empty was right if it is.
+fn refuse_input() {
+    let has_bytes = |()| ioctl_fionread(rustix::stdio::stdin()).is_ok_and(|count| count > 0);
+    if remote::try_ask(MAIN, has_bytes, ()) == Some(true) {
+        stop(format_args!(
+            "found that a thread's child has read the standard input, which is on another machine. Start that child in \
+             main, or give it </dev/null"
+        ));
+    }
+    let may_get_more = |()| {
+        let input = rustix::stdio::stdin();
+        let mut ready = [rustix::event::PollFd::new(&input, rustix::event::PollFlags::IN)];
+        rustix::event::poll(&mut ready, Some(&Default::default())) == Ok(0)
+    };
+    if remote::try_ask(MAIN, may_get_more, ()) == Some(true) {
+        runtime::warn(format_args!(
+            "a thread's child has found the standard input empty, since that is on another machine; start it in main"
+        ));
+    }
+}
+
+/// To be called as this thread ends, or the program does.
+pub fn before_leaving() {
+    attend_to(me());
+    if HAS_ANY.get() && STAND_INS.with(|all| all.iter().any(|it| matches!(it.role, Role::Output(..)))) {
+        runtime::warn(format_args!(
+            "a child outlasts its thread, on another machine than the program's redirected output, so what it still writes \
+             there may be lost; start it in main"
+        ));
+    }
+}
+
+/// Whether another thread that waits for one of this process's children may yet ask.
+pub fn are_any_used() -> bool {
+    let is_used = |it: &StandIn| fstat(&it.file).is_ok_and(|status| status.st_size as u64 > it.carried);
+    STAND_INS.with(|all| all.iter().any(is_used))
+}
