@@ -109,6 +109,23 @@ static void *count_once(void *unused) {
     return unused;
 }
 
+static void *flush_and_look(void *unused) {
+    struct stat status;
+    CHECK(printf("unfinished") > 0 && fflush(stdout) == 0 && stat("report", &status) == 0);
+    printf(", at %ld\n", status.st_size), fflush(stdout);
+    return unused;
+}
+
+static void *count_under_a_files_lock(void *unused) {
+    int file = open("lock", O_RDWR | O_CREAT, 0644);
+    for (int i = 0; i < 50; i++) {
+        CHECK(fcntl(file, F_OFD_SETLKW, &(struct flock){.l_type = F_WRLCK}) == 0);
+        global++;
+        CHECK(fcntl(file, F_OFD_SETLK, &(struct flock){.l_type = F_UNLCK}) == 0);
+    }
+    return unused;
+}
+
 int main(int argc, char **argv) {
     begin(argc, argv);
     if (is("stores")) {
@@ -162,6 +179,25 @@ int main(int argc, char **argv) {
         long sent = is("long-write") ? write(1, bytes, sizeof bytes) : sendfile(1, file, NULL, sizeof bytes);
         CHECK(dup2(screen, 1) == 1 && close(ends[0]) == 0 && wait(NULL) > 0);
         finish(thread), printf("sent %ld\n", sent);
+    } else if (is("flushed")) {
+        CHECK(freopen("report", "w", stdout));
+        in_thread(flush_and_look);
+    } else if (is("counted")) {
+        team(count_under_a_files_lock);
+        printf("%d\n", global);
+    } else if (is("dated")) {
+        char *mapping = map_file("mapped", 1 << 16);
+        int file = open("mapped", O_RDWR);
+        struct timespec dates[] = {{1000}, {1000}};
+        struct stat status;
+        memset(mapping, 'x', 1 << 16);
+        printf("data at %ld\n", lseek(file, 0, SEEK_DATA));
+        for (int is_named = 0; is_named < 2; is_named++, mapping = map_file("mapped", 1 << 16)) {
+            mapping[is_named] = 'y';
+            CHECK((is_named ? utimensat(AT_FDCWD, "mapped", dates, 0) : futimens(file, dates)) == 0);
+            CHECK(munmap(mapping, 1 << 16) == 0 && fstat(file, &status) == 0);
+            printf("dated %ld\n", status.st_mtime);
+        }
     } else if (is("no-input")) {
         char byte;
         int count = read(0, &byte, 1), error = errno;

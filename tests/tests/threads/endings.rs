@@ -191,6 +191,23 @@ fn another_threads_atomic_cuts_no_transfer_short() {
 }
 
 #[test]
+fn what_a_thread_has_flushed_is_in_the_file_behind_its_output() {
+    let program = Program::new("heirs.c");
+    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["flushed"]));
+}
+
+#[test]
+fn the_lock_of_an_open_file_guards_memory() {
+    let program = Program::new("heirs.c");
+    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["counted"]));
+}
+
+#[test]
+fn a_file_has_its_mappings_stores_before_it_is_dated_or_searched_for_holes() {
+    Program::new("heirs.c").agrees("", &["dated"]);
+}
+
+#[test]
 fn a_signalfd_for_every_signal_shows_none_of_the_runtimes() {
     let program = Program::new("last_words.c");
     for options in ["", "--on-failure restart --checkpoint-every 20ms"] {

@@ -21,14 +21,16 @@ fn span(descriptor: usize, offset: Option<u64>, length: u64) -> Option<Span> {
 }
 
 impl SystemCall {
-    /// What it reads, or puts on the disk.
+    /// What it reads, looks at, dates or puts on the disk.
     pub fn source(self) -> Option<Span> {
-        let [a, b, _, d, e, _] = self.arguments;
+        let [a, b, c, d, e, _] = self.arguments;
         match self.number {
             SYS_read | SYS_readv | SYS_pread64 | SYS_preadv | SYS_preadv2 => self.transferred(),
             SYS_sendfile => span(b, self.offset_at(2), d as u64),
             SYS_copy_file_range | SYS_splice => span(a, self.offset_at(1), e as u64),
             SYS_fsync | SYS_fdatasync => span(a, Some(0), TO_END),
+            SYS_lseek if [SEEK_DATA, SEEK_HOLE].contains(&(c as c_int)) => span(a, Some(b as u64), TO_END),
+            SYS_utimensat | SYS_futimesat if b == 0 => span(a, Some(0), TO_END),
             _ => None,
         }
     }
@@ -61,6 +63,18 @@ impl SystemCall {
         };
         // SAFETY: the call's pointers are null or good.
         (path != 0).then(|| (folder, unsafe { CStr::from_ptr(path as _) }, length as u64))
+    }
+
+    /// The folder and the path of a file that it dates by name.
+    pub fn named_dating(self) -> Option<(c_int, &'static CStr)> {
+        let [a, b, ..] = self.arguments;
+        let (folder, path) = match self.number {
+            SYS_utime | SYS_utimes => (AT_FDCWD, a),
+            SYS_utimensat | SYS_futimesat => (a as c_int, b),
+            _ => return None,
+        };
+        // SAFETY: the call's pointers are null or good.
+        (path != 0).then(|| (folder, unsafe { CStr::from_ptr(path as _) }))
     }
 
     fn offset_at(self, index: usize) -> Option<u64> {

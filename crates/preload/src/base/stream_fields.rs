@@ -1,5 +1,6 @@
 //! The inside of a `FILE`.
 
+use super::context::Flag;
 use libc::{FILE, c_int};
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -45,6 +46,9 @@ pub struct Fields {
     pub orientation: c_int,
     _unused: [u8; 20],
 }
+
+/// Whether the program has put another file in the place of its standard output, and of its standard error.
+pub static ARE_REDIRECTED: [Flag; 2] = [const { Flag::new() }; 2];
 
 pub const UNKNOWN_OFFSET: i64 = -1;
 

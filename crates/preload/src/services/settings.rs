@@ -12,7 +12,7 @@ use crate::base::program::environ;
 use crate::base::rights::{self, Rights};
 use crate::base::signal_set::SIGNALS;
 use crate::base::stores::settle;
-use crate::base::stream_fields::{stderr, stdin, stdout};
+use crate::base::stream_fields::{ARE_REDIRECTED, stderr, stdin, stdout};
 use crate::base::system_call::SystemCall;
 use crate::base::{registrations, stop};
 use libc::{FILE, c_int, c_long};
@@ -56,6 +56,8 @@ enum Setting {
     Standard([usize; 3]),
     /// Whether `sync_with_stdio(false)` has been called.
     Unsynced(bool),
+    /// [`ARE_REDIRECTED`].
+    Redirected([bool; 2]),
     Iostream(usize, Option<Format>),
     Hook(usize, usize),
     /// What `std::locale::global` was given, or 0.
@@ -121,6 +123,7 @@ impl Setting {
             Self::Locale(CString::default()),
             Self::Standard([0; 3]),
             Self::Unsynced(false),
+            Self::Redirected([false; 2]),
             Self::GlobalLocale(0),
             Self::Registered(0),
             Self::Options([0; 3], 0),
@@ -156,6 +159,7 @@ impl Setting {
                 Self::Rights(_) => Self::Rights(Rights::current()),
                 Self::StackBytes(_) => Self::StackBytes(STACK_BYTES.load(Relaxed) as usize),
                 Self::Standard(_) => Self::Standard([stdin, stdout, stderr].map(<*mut FILE>::addr)),
+                Self::Redirected(_) => Self::Redirected(ARE_REDIRECTED.each_ref().map(Flag::get)),
                 Self::Unsynced(_) => Self::Unsynced(iostreams::are_unsynced()),
                 &Self::Iostream(index, _) => Self::Iostream(index, Format::of(index)),
                 &Self::Hook(index, _) => Self::Hook(index, iostreams::hook(index)),
@@ -200,6 +204,9 @@ impl Setting {
                     settle(&raw mut stdin, input as _);
                     settle(&raw mut stdout, output as _);
                     settle(&raw mut stderr, errors as _);
+                }
+                Self::Redirected(now) => {
+                    ARE_REDIRECTED.iter().zip(now).for_each(|(flag, &it)| flag.set(flag.get() || it))
                 }
                 Self::Unsynced(true) => iostreams::follow_unsynced(),
                 Self::Iostream(index, Some(format)) => format.apply_to(*index),

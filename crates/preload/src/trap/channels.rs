@@ -32,6 +32,12 @@ const SYS_IO_PGETEVENTS: i64 = 333;
 /// And these, unless it is on a regular file.
 const AT_OFFSETS: [i64; 6] = [SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2];
 
+/// Unlike other record locks, those of an open file keep one program's threads apart.
+fn is_meeting(call: SystemCall) -> bool {
+    let locks = || [F_OFD_SETLK, F_OFD_SETLKW].contains(&(call.arguments[1] as c_int));
+    MEETINGS.contains(&call.number) || call.number == SYS_fcntl && locks()
+}
+
 /// Whether a call could last for as long as another thread, or the user, does nothing.
 pub fn may_wait(call: SystemCall) -> bool {
     let (descriptor, command) = (call.arguments[0] as c_int, call.arguments[1] as c_int);
@@ -47,17 +53,15 @@ pub fn before(call: SystemCall) -> bool {
     let is = |kinds: &[i64]| kinds.contains(&call.number) && is_channel(call.arguments[0] as c_int);
     if is_alone() {
         return false;
-    } else if is(&TELLS) || MEETINGS.contains(&call.number) {
+    } else if is(&TELLS) || is_meeting(call) {
         publish_in_passing();
     }
-    call.awaits_event() || MEETINGS.contains(&call.number) || is(&READS)
+    call.awaits_event() || is_meeting(call) || is(&READS)
 }
 
 /// The same for a call on another thread's descriptor, of which it is not known whether it is a channel.
 pub fn before_foreign(call: SystemCall) {
-    if TELLS.contains(&call.number) && call.arguments[0] as c_int > STDERR_FILENO
-        || MEETINGS.contains(&call.number)
-    {
+    if TELLS.contains(&call.number) && call.arguments[0] as c_int > STDERR_FILENO || is_meeting(call) {
         publish_in_passing();
     }
 }

@@ -48,7 +48,7 @@ fn redirect(call: SystemCall) -> Option<c_int> {
     if !(0..=libc::STDERR_FILENO).contains(&number) {
         return None;
     }
-    output::before_use(number);
+    output::before_redirect(number);
     if vacancies::fill(number, own, flags) {
         return Some(number);
     } else if (call.number, number) == (libc::SYS_dup, libc::STDIN_FILENO) {
@@ -104,6 +104,11 @@ fn opener_for(call: SystemCall) -> Option<WorkerId> {
 fn make_for_program(owner: WorkerId, call: SystemCall) -> Option<Result<usize, Errno>> {
     runtime::pause::catch_up();
     call.descriptors().for_each(output::before_use);
+    match call.number {
+        libc::SYS_close => output::before_redirect(call.arguments[0] as c_int),
+        libc::SYS_dup2 | libc::SYS_dup3 => output::before_redirect(call.arguments[1] as c_int),
+        _ => {}
+    }
     channels::before_foreign(call);
     let sequel = Sequel::of(call);
     let result = runtime::pause::forbidden(|| {

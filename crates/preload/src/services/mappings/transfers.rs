@@ -324,6 +324,10 @@ pub fn before(call: SystemCall) -> Option<Target> {
             Span { descriptor: mapped.reopened.as_ref()?.number(), offset: Some(length), length: TO_END };
         return Some(Target { span, mapped: Some(mapped), truncates: true });
     }
+    if let Some((folder, path)) = call.named_dating().filter(|_| !runtime::in_handler() && are_any()) {
+        // A later write-back would give it another date.
+        MappedFile::named(folder, path)?.write_back(0..u64::MAX);
+    }
     let (source, target) = (call.source(), call.target());
     let syncs = [libc::SYS_fsync, libc::SYS_fdatasync].contains(&call.number);
     if syncs && MappedFile::of(call.arguments[0] as c_int).is_some() {

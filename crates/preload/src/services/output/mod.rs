@@ -17,7 +17,7 @@ pub mod stand_ins;
 use crate::base::context::{Flag, MAIN, ProcessWide, in_program, is_alone, is_deputy, is_rank, me};
 use crate::base::errors::last_error;
 use crate::base::stream_fields::{
-    __fpending, UNKNOWN_OFFSET, buffered, fields, note_failure, stderr, stdout,
+    __fpending, ARE_REDIRECTED, UNKNOWN_OFFSET, buffered, fields, note_failure, stderr, stdout,
 };
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::base::{iostreams, signals, stop};
@@ -277,12 +277,12 @@ pub fn flush_without_main() {
     flush_for_good();
 }
 
-/// Notes that `main` is about to close or replace a descriptor.
+/// Notes that this thread is about to close or replace a descriptor.
 pub fn before_redirect(descriptor: c_int) {
-    if let Some(index) = index_of(descriptor)
-        && is_printer()
-    {
-        flush_own();
+    let Some(index) = index_of(descriptor) else { return };
+    flush_own();
+    ARE_REDIRECTED[index].set(true);
+    if is_printer() {
         LINES.with(|lines| lines[index].note_redirected());
     }
 }
@@ -349,7 +349,10 @@ pub fn write_output(call: SystemCall) -> Emulated {
     let earlier = SENDING_FROM.swap(call.arguments[1], Relaxed);
     let sent = send(index, |line| {
         line.add(&bytes);
-        if index != 0 && !is_in_call || is_rank() {
+        if !is_in_call && !is_rank() && ARE_REDIRECTED[index].get() {
+            // The program may go on to read that file.
+            line.len()
+        } else if index != 0 && !is_in_call || is_rank() {
             line.whole_lines(bytes.len())
         } else if !is_in_call && line.is_due(&[]) {
             line.len()
