@@ -16,7 +16,7 @@ a Monte Carlo tutorial does not end in 45 s. Now one thread *borrows* the genera
 Threads that draw at once so take turns in bursts, as they do at glibc's lock.
 
 Four threads that draw ten million numbers, and then `main` as many, took 1.6 s where they had taken 1.7, and 2.9 s for 4.4 at 2 ms apart. Those are single runs on a loaded machine.
-Threads that compute much between draws lose by it: only the borrower goes on without a round trip. They should use `rand_r` or `erand48`.
+Threads that compute much between draws lose by it: only the borrower goes on without a round trip. With 12 µs of work between draws, four threads took 5 to 11 times as long as with batches. They should use `rand_r` or `erand48`, and the job says so.
 
 ## Locales
 
@@ -25,7 +25,7 @@ files, and `nl_langinfo_l`, `wctype_l` and `wctrans_l` give pointers into that. 
 files, at most a few megabytes. What plain `wctype` returns is still the calling thread's own.
 
 A `std::locale` is in the shared heap already, and its count is changed by trapped atomics. But a thread follows a setting within the runtime, where those are not atomic, so a locale that is put in force
-is given a count that never runs out, and its facets are never destroyed. A program with a global locale other than the classic pays two atomics for each stream that it makes.
+is given a count that never runs out, and its facets are never destroyed. Each stream that is made changes that count several times. As atomics of the job's those took over 5 ms a stream, so the trap now passes over them.
 
 ## Fork handlers
 

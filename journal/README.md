@@ -282,6 +282,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [What libc keeps for a process](830-libcs-state.md)
 - [What a child inherits](840-what-a-child-inherits.md)
 - [Overlapping mappings stay apart](841-overlapping-mappings-stay-apart.md)
+- [Signals, flags and futexes between threads](831-signals-flags-and-futexes.md)
 - [Strings beside held-back bytes](795-strings-beside-held-back-bytes.md)
 - [Instructions that the runtime runs itself](820-instructions-that-the-runtime-runs.md)
 - [A try out of turn](821-a-try-out-of-turn.md)

@@ -16,6 +16,7 @@ pub const ALL: Duties = Duties {
     told: streams::discard_all,
     in_passing: || hand_over(&Call::Publish),
     before_rpc: atomics::kept::give_up_quietly,
+    before_environment: settings::follow_after_interrupt,
 };
 
 pub fn before(call: &Call) {

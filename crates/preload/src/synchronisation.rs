@@ -22,6 +22,8 @@ pub struct Duties {
     pub in_passing: fn(),
     /// Before it sleeps until another process has done something for it.
     pub before_rpc: fn(),
+    /// Before it changes the environment.
+    pub before_environment: fn(),
 }
 
 static DUTIES: OnceLock<Duties> = OnceLock::new();
@@ -104,6 +106,13 @@ pub fn publish_in_passing() {
     }
 }
 
+/// Does so after a change of a setting, if stores are [ordered](runtime::ordering). Any plain store may then tell another thread to go on.
+pub fn pass_on_if_ordered() {
+    if runtime::ordering::is_on() && in_program() {
+        publish_in_passing();
+    }
+}
+
 /// Shows a thread that may have been told something what others have published.
 pub fn refresh() {
     if !is_alone() && !runtime::in_handler() {
@@ -118,5 +127,11 @@ pub fn refresh() {
 pub fn before_rpc() {
     if let Some(duties) = duties() {
         (duties.before_rpc)();
+    }
+}
+
+pub fn before_environment() {
+    if let Some(duties) = duties() {
+        (duties.before_environment)();
     }
 }

@@ -7,11 +7,15 @@
 #include <iconv.h>
 #include <langinfo.h>
 #include <libintl.h>
+#include <linux/futex.h>
 #include <locale.h>
 #include <omp.h>
 #include <printf.h>
 #include <setjmp.h>
+#include <signal.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <ucontext.h>
 #include <wctype.h>
@@ -227,6 +231,94 @@ static void fork_handlers(void) {
     printf("%d forks\n", forks);
 }
 
+static pthread_once_t once;
+static int initialisations;
+
+static void initialise(void) { initialisations++; }
+
+static void childs_state(void) {
+    pthread_key_t *key = malloc(sizeof *key);
+    char words[] = "one two", text[100];
+    apart(nothing, NULL), pthread_once(&once, initialise), strtok(words, " ");
+    CHECK(pthread_key_create(key, NULL) == 0 && pthread_setspecific(*key, "mine") == 0);
+    for (int i = 0; i < 10; i++) rand();
+    if (fork() == 0) {
+        const char *before = pthread_getspecific(*key);
+        pthread_setspecific(*key, "changed"), pthread_once(&once, initialise);
+        snprintf(text, sizeof text, "%s %s %d %s %d", before, (char *)pthread_getspecific(*key), rand(), strtok(NULL, " "), initialisations);
+        _exit(execlp("echo", "echo", text, NULL));
+    }
+    wait(NULL), printf("%s %d\n", (char *)pthread_getspecific(*key), rand());
+}
+
+static int words[2][16];
+
+static void *sleep_on_word(void *unused) {
+    for (;;) syscall(SYS_futex, words[0], FUTEX_WAIT_PRIVATE, 0, NULL);
+    return unused;
+}
+
+static void futex_wakes(void) {
+    CHECK(syscall(SYS_futex, words[0], FUTEX_WAKE_PRIVATE, 1) == 0);
+    start(sleep_on_word, NULL), start(sleep_on_word, NULL);
+    while (syscall(SYS_futex, words[0], FUTEX_WAKE_PRIVATE, 5) < 2) usleep(50000);
+    long woken;
+    while ((woken = syscall(SYS_futex, words[0], FUTEX_WAKE_PRIVATE, 1)) == 0) usleep(50000);
+    CHECK(woken == 1);
+    CHECK(syscall(SYS_futex, words[1], FUTEX_WAKE_PRIVATE, 1) == 0);
+}
+
+static void take_word(long index) {
+    while (__atomic_exchange_n(words[index], 1, __ATOMIC_ACQUIRE)) syscall(SYS_futex, words[index], FUTEX_WAIT_PRIVATE, 1, NULL);
+}
+
+static void *cross(void *first) { return take_word((long)first), pthread_barrier_wait(&barrier), take_word(!first), NULL; }
+
+static void futex_deadlock(void) { start(cross, NULL), cross((void *)1); }
+
+static void *use_memory(void *unused) { return memset(malloc(10 << 20), 1, 10 << 20); }
+
+static void memory_limit(void) {
+    CHECK(setrlimit(RLIMIT_AS, &(struct rlimit){2L << 30, 2L << 30}) == 0);
+    apart(use_memory, NULL);
+}
+
+static char *place;
+static volatile sig_atomic_t signals;
+
+static void count_signal(int signal) { signals++; }
+
+static void *be_asked_about(void *unused) {
+    char name[16];
+    place = name;
+    CHECK(gettid() != getpid() && tgkill(getpid(), getpid(), SIGUSR2) == 0);
+    pthread_barrier_wait(&barrier), pthread_barrier_wait(&barrier);
+    CHECK(pthread_getname_np(pthread_self(), name, sizeof name) == 0);
+    return puts(name), unused;
+}
+
+static void identities(void) {
+    pthread_attr_t attributes;
+    sigset_t other;
+    timer_t timer;
+    void *bottom;
+    size_t bytes;
+    int taken;
+    CHECK(gettid() == getpid() && syscall(SYS_gettid) == getpid() && signal(SIGUSR1, count_signal) != SIG_ERR);
+    CHECK(tgkill(getpid(), gettid(), SIGUSR1) == 0 && raise(SIGUSR1) == 0 && signals == 2);
+    CHECK(sigemptyset(&other) == 0 && sigaddset(&other, SIGUSR2) == 0 && pthread_sigmask(SIG_BLOCK, &other, NULL) == 0);
+    struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGUSR2, ._sigev_un._tid = gettid()};
+    CHECK(timer_create(CLOCK_MONOTONIC, &event, &timer) == 0);
+    CHECK(timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1}, NULL) == 0 && sigwait(&other, &taken) == 0);
+
+    pthread_t thread = start(be_asked_about, NULL);
+    CHECK(pthread_setname_np(thread, "reader") == 0 && pthread_setname_np(thread, "sixteen letters!") == ERANGE);
+    pthread_barrier_wait(&barrier);
+    CHECK(sigwait(&other, &taken) == 0 && pthread_getattr_np(thread, &attributes) == 0);
+    CHECK(pthread_attr_getstack(&attributes, &bottom, &bytes) == 0 && (size_t)(place - (char *)bottom) < bytes);
+    pthread_barrier_wait(&barrier), finish(thread);
+}
+
 static void affinity(void) {
     char texts[3][64];
 #pragma omp parallel num_threads(3)
@@ -238,5 +330,6 @@ int main(int count, char **arguments) {
 #define STORY(name) (!strcmp(arguments[1], #name) ? name() : (void)0)
     CHECK(count == 2 && pthread_barrier_init(&barrier, NULL, 2) == 0);
     STORY(ids), STORY(draws), STORY(coroutines), STORY(results), STORY(conversions), STORY(locales);
-    STORY(registrations), STORY(fork_handlers), STORY(affinity);
+    STORY(registrations), STORY(fork_handlers), STORY(affinity), STORY(childs_state), STORY(futex_wakes);
+    STORY(futex_deadlock), STORY(memory_limit), STORY(identities);
 }

@@ -38,7 +38,13 @@ static void use_named(const std::locale &named) {
     std::cout << word.size() << std::isalpha(L'\xe9', named) << int(std::toupper(L'\xe9', named)) << day.str() << std::endl;
 }
 
-int main() {
+int main(int count, char **arguments) {
+    if (count > 1) {
+        std::ios::sync_with_stdio(false);
+        std::wcout.imbue(std::locale("C.UTF-8"));
+        apart([] { std::wcout << L"h\xe9llo\n"; });
+        return 0;
+    }
     pthread_barrier_init(&barrier, nullptr, 2);
     std::locale::global(std::locale(std::locale(), new Mark(',')));
     std::thread follower([] {
@@ -60,9 +66,11 @@ int main() {
     std::vector<std::thread> team;
     for (int i = 0; i < TEAM; i++)
         team.emplace_back([] {
-            std::ostringstream text;
-            text << 2.5;
-            CHECK(text.str() == "2!5");
+            for (int line = 0; line < 20000; line++) {
+                std::ostringstream text;
+                text << 2.5;
+                CHECK(text.str() == "2!5");
+            }
         });
     for (auto &thread : team) thread.join();
 
@@ -73,5 +81,6 @@ int main() {
         delete made;
     }
     std::locale::global(std::locale::classic());
-    apart(show);
+    std::cout.tie(&std::clog);
+    apart([] { show(), std::cout << (std::cout.tie() == &std::clog) << std::endl; });
 }

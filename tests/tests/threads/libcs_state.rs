@@ -76,3 +76,83 @@ fn wrappers_find_the_functions_that_share() {
 fn new_gives_shared_memory_though_an_allocator_replaces_it() {
     with_library("allocator.cpp").compare("", "").success();
 }
+
+#[test]
+fn a_child_has_its_parents_keys_generators_and_initialisations() {
+    program().compare("", "childs_state").success();
+}
+
+#[test]
+fn a_futex_wake_counts_whom_it_has_woken() {
+    program().compare_under(&["auto", "release"], "futex_wakes");
+}
+
+#[test]
+fn a_deadlock_among_futexes_is_reported() {
+    program().is_stopped("futex_deadlock", "deadlock");
+}
+
+#[test]
+fn a_limit_on_address_space_is_named_when_it_strikes() {
+    program().is_stopped("memory_limit", "own limit on address space");
+}
+
+#[test]
+fn a_library_that_awaits_faults_stops_the_job() {
+    let program = with_library("tracker.c");
+    program.is_stopped("", "has a handler for SIGSEGV");
+    program.compare("", "guard").success();
+}
+
+#[test]
+fn threads_that_take_turns_by_a_release_store_print_in_turn() {
+    Program::new("hand_overs.c").compare("", "output").success();
+}
+
+#[test]
+fn an_atomic_flag_hands_over_the_directory_the_mask_and_the_environment() {
+    let program = Program::new("hand_overs.c");
+    for story in ["settings", "released_settings"] {
+        program.compare("", story).success();
+    }
+}
+
+#[test]
+fn the_signals_of_a_threads_timers_and_children_are_the_programs() {
+    Program::new("signal_sources.c").compare("", "of_threads").success();
+}
+
+#[test]
+fn a_signal_that_another_thread_takes_keeps_its_information() {
+    Program::new("signal_sources.c").compare("", "information").success();
+}
+
+#[test]
+fn a_handler_runs_in_any_wait_with_a_full_mask() {
+    Program::new("signal_sources.c").compare("", "full_masks").success();
+}
+
+#[test]
+fn a_timer_that_is_left_to_main_brings_its_handler() {
+    Program::new("signal_sources.c").compare("", "meter").success();
+}
+
+#[test]
+fn a_signal_reaches_an_idle_thread_while_main_waits_for_input() {
+    Program::new("signal_sources.c").compare("", "self_pipe").success();
+}
+
+#[test]
+fn threads_know_each_others_numbers_names_and_stacks() {
+    program().compare_under(&["auto", "release"], "identities");
+}
+
+#[test]
+fn a_file_works_from_all_threads_though_malloc_is_wrapped() {
+    Program::new("wrapped_malloc.c").compare("", "").success();
+}
+
+#[test]
+fn a_wide_stream_converts_by_its_locale_in_every_thread() {
+    Program::new("locales.cpp").compare("", "wide").success();
+}

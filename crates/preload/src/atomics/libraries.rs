@@ -32,7 +32,7 @@ fn unlock_locally() {
 fn atomically<T>(object: *mut u8, work: impl FnOnce() -> T) -> T {
     let result;
     if is_jobs(object.addr()) {
-        result = with_word(object.addr(), |_| work());
+        result = with_word(object.addr(), work);
         publish();
     } else if !ACTIVE.get() && runtime::is_shared(object.addr()) {
         result = ranks::atomically(object.addr(), work);

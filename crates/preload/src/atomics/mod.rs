@@ -32,7 +32,7 @@ pub use sites::Found;
 
 use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
-use crate::base::{commons, layout, single_thread};
+use crate::base::{commons, iostreams, layout, single_thread};
 use crate::heap;
 use crate::services::thread_locals;
 use crate::synchronisation::{self, insist, locked};
@@ -101,6 +101,12 @@ fn store(instruction: &Instruction, context: &mut ucontext_t) {
 
 fn perform(instruction: &Instruction, kind: Kind, registers: &mut Registers) {
     let word = registers.word_of(instruction);
+    if let Some(count) = is_worker().then(|| iostreams::stand_in_for_count(word)).flatten() {
+        let mut stand_in = [count; WIDEST / size_of::<i32>()];
+        // SAFETY: it is private, and as wide as any operand.
+        unsafe { registers.execute(instruction, stand_in.as_mut_ptr().expose_provenance()) };
+        return;
+    }
     if is_jobs(word) && !single_thread::is_single() {
         let perform = || runtime::holding_handlers(|| perform_on_shared(instruction, kind, registers, word));
         return crawling::time(instruction.ip() as usize, perform);
@@ -220,10 +226,10 @@ fn show_at_once(calls: &[Call]) -> bool {
 }
 
 /// Publishes, and runs `work` under the lock of a shared word. Handlers use atomics too, so none runs meanwhile.
-fn with_word<T>(word: usize, work: impl FnOnce(LockId) -> T) -> T {
+fn with_word<T>(word: usize, work: impl FnOnce() -> T) -> T {
     runtime::holding_handlers(|| {
         publish();
-        locked(lock_of(word), || work(lock_of(word)))
+        locked(lock_of(word), work)
     })
 }
 

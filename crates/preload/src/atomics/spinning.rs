@@ -14,6 +14,7 @@ use super::execute::Effect;
 use super::{is_worker, kept, ordering, refresh, runs, sites};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::{actions, commons, image, single_thread, stop};
+use crate::services::settings;
 use crate::{heap, restart};
 use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
@@ -80,6 +81,7 @@ pub fn start() {
         if is_worker() {
             refresh();
             ordering::follow();
+            settings::note_interrupt();
         }
     });
     let period = libc::timespec { tv_sec: 0, tv_nsec: TICK_NANOSECONDS };

@@ -3,7 +3,7 @@
 //! They are ordinary shared data, so the job's promises cover them: a worker that dies leaves no record half
 //! changed, and none locked.
 
-use super::context::is_alone;
+use super::context::{is_alone, is_child};
 use super::layout::COMMONS;
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -59,6 +59,8 @@ pub enum Place {
     Locales,
     Registrations,
     ForkHandlers,
+    ThreadNames,
+    FutexWaiters,
     /// Only a lock, like the next.
     StandardOutput,
     StandardError,
@@ -140,7 +142,8 @@ pub fn may_publish() -> bool {
 pub fn locked<R>(name: usize, work: impl FnOnce() -> R) -> R {
     let lock = LockId(Address(name as u64));
     runtime::privately(|| {
-        if is_alone() {
+        // A child has a copy of all memory to itself.
+        if is_alone() || is_child() {
             return work();
         }
         call(Call::Lock(lock));

@@ -1,6 +1,6 @@
 //! C++'s standard streams, and its [hooks](HOOKS). They are a private library's globals, so each process has its own.
 
-use super::context::Flag;
+use super::context::{Flag, ProcessWide};
 use super::image::{self, Object};
 use super::interposers::interposers;
 use super::layout;
@@ -8,6 +8,7 @@ use libc::c_void;
 use lockclock::interpose::Next;
 use lockclock::runtime;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::mem::transmute;
 use std::sync::OnceLock;
@@ -29,6 +30,7 @@ pub const COUNT: usize = NAMES.len();
 const CIN: usize = 6;
 /// The place of `sync` among a buffer's virtual methods.
 const SYNC_SLOT: usize = 6;
+const IMBUE_SLOT: usize = 2;
 /// A buffer that only calls stdio, as each stream has at first.
 type FirstBuffer = [usize; 10];
 
@@ -67,10 +69,23 @@ struct Ios {
     state: u32,
     _words: [u8; 172],
     locale: usize,
-    _tie: usize,
+    tie: usize,
     /// A character of the stream's width, and whether that has been set.
     fill: [u8; 8],
     buffer: usize,
+}
+
+/// A `std::streambuf`.
+#[repr(C)]
+struct Buffer {
+    methods: *const unsafe extern "C" fn(*mut Buffer, *const usize),
+    /// The start, the next place and the end for reading, and then for writing.
+    areas: [usize; 6],
+    locale: usize,
+}
+
+fn own_output(index: usize) -> Option<*mut Buffer> {
+    Some(*OWN_BUFFERS.get()?[..CIN].get(index)? as _)
 }
 
 struct Library {
@@ -79,6 +94,8 @@ struct Library {
     /// The address of each stream's [`Ios`], and that of the buffer which it had at first.
     streams: [(usize, usize); COUNT],
     hooks: [Option<(Get, Set)>; HOOKS.len()],
+    /// `std::wostream::flush`.
+    flush_wide: Option<Method>,
 }
 
 /// What it takes to follow another thread's locale.
@@ -140,8 +157,12 @@ pub struct Format {
     fill: u32,
     /// The character that `unget` would put back, if it reads through stdio.
     last_read: Option<u32>,
+    /// The stream that it flushes first.
+    tie: usize,
     /// Its locale, if others [can use that](is_lasting).
     locale: Option<usize>,
+    /// The same for its buffer from `sync_with_stdio(false)`, which converts wide characters by that.
+    buffers_locale: Option<usize>,
     /// `None` for one that has read ahead for this process alone, or that no other has.
     buffer: Option<usize>,
 }
@@ -174,8 +195,9 @@ pub fn start() -> bool {
                 let [get, set] = names.map(find);
                 transmute::<*mut c_void, Option<Get>>(get).zip(transmute::<*mut c_void, Option<Set>>(set))
             });
+            let flush_wide = method(c"_ZNSt13basic_ostreamIwSt11char_traitsIwEE5flushEv");
             let locales = Locales::find(|name| Some(find(name).expose_provenance()).filter(|&it| it != 0));
-            LIBRARY.get_or_init(|| Library { locales, streams, hooks });
+            LIBRARY.get_or_init(|| Library { locales, streams, hooks, flush_wide });
         }
     }
     is_there()
@@ -203,6 +225,9 @@ struct Facet {
 
 /// Added to a count of users, so that it never comes to 0 whatever the other processes count.
 const FOR_GOOD: i32 = 1 << 26;
+/// The locales of which this process knows that they have been given that.
+static KEPT: ProcessWide<BTreeSet<usize>> = ProcessWide::new(BTreeSet::new());
+static HAS_KEPT: Flag = Flag::new();
 /// What `std::locale::global` was last given here, or 0 for the classic locale.
 static GLOBAL_LOCALE: AtomicUsize = AtomicUsize::new(0);
 
@@ -242,6 +267,20 @@ pub fn keep_locale(locale: usize) {
         // SAFETY: it is in use, and begins with its count.
         unsafe { (library.add_atomically)(locale as _, FOR_GOOD) };
     }
+    note_kept(locale);
+}
+
+fn note_kept(locale: usize) {
+    if layout::is_heap(locale) && locales().is_some() {
+        KEPT.with(move |kept| kept.insert(locale));
+        HAS_KEPT.set(true);
+    }
+}
+
+/// If a word is the count of a locale that lasts for good, what an atomic instruction may be given in its place. Every stream that
+/// is made changes that count several times.
+pub fn stand_in_for_count(word: usize) -> Option<i32> {
+    (HAS_KEPT.get() && KEPT.with(move |kept| kept.contains(&word))).then_some(FOR_GOOD)
 }
 
 pub fn is_standard_stream(ios: usize) -> bool {
@@ -262,6 +301,7 @@ pub fn note_global_locale(locale: usize) {
 /// Another thread must have [kept](keep_locales) it, and given it as its [`global_locale`].
 pub unsafe fn set_global_locale(locale: usize) {
     let Some(library) = locales() else { return };
+    note_kept(locale);
     // SAFETY: the caller's promise. A `std::locale` is one pointer, and the former one need not be destroyed.
     unsafe {
         let name = CStr::from_ptr(libc::setlocale(libc::LC_ALL, std::ptr::null())).to_owned();
@@ -289,8 +329,20 @@ unsafe fn empty(buffer: usize) {
 
 /// Empties the buffers that only this process has.
 pub fn flush_own_buffers() {
-    // SAFETY: they are never destroyed.
-    OWN_BUFFERS.get().into_iter().flat_map(|all| &all[..CIN]).for_each(|&buffer| unsafe { empty(buffer) });
+    let Some((library, buffers)) = LIBRARY.get().zip(OWN_BUFFERS.get()) else { return };
+    for (index, &buffer) in buffers[..CIN].iter().enumerate() {
+        // A conversion that fails throws, which only the stream would catch.
+        let may_throw = character_bytes(index) > 1 && buffer_of(library, index) == buffer;
+        // SAFETY: they are never destroyed. An output stream's `Ios` follows its one word.
+        unsafe {
+            let [.., start, next, _] = (*(buffer as *const Buffer)).areas;
+            match library.flush_wide.filter(|_| may_throw) {
+                Some(flush) if next != start => flush((library.streams[index].0 - size_of::<usize>()) as _),
+                Some(_) => {}
+                None => empty(buffer),
+            }
+        }
+    }
 }
 
 /// Flushes the streams as the library does when the last `ios_base::Init` is destroyed. That count is each process's
@@ -360,7 +412,7 @@ impl Format {
     pub fn of(index: usize) -> Option<Self> {
         let streams = LIBRARY.get()?.streams;
         // SAFETY: the stream is set up.
-        let &Ios { precision, width, flags, exceptions, state, locale, fill, buffer, .. } =
+        let &Ios { precision, width, flags, exceptions, state, locale, tie, fill, buffer, .. } =
             unsafe { &*(streams[index].0 as *const Ios) };
         let is_first = streams.iter().any(|&(_, first)| first == buffer);
         let is_own_output = OWN_BUFFERS.get().is_some_and(|all| all[..CIN].contains(&buffer));
@@ -378,7 +430,22 @@ impl Format {
         character[..bytes].copy_from_slice(&fill[..bytes]);
         let fill = if fill[bytes] == 0 { b' '.into() } else { u32::from_le_bytes(character) };
         let locale = is_lasting(locale).then_some(locale);
-        Some(Self { precision, width, flags, exceptions, state, fill, last_read, locale, buffer })
+        // SAFETY: the buffer is whole.
+        let buffers_locale =
+            own_output(index).map(|own| unsafe { (*own).locale }).filter(|&it| is_lasting(it));
+        Some(Self {
+            precision,
+            width,
+            flags,
+            exceptions,
+            state,
+            fill,
+            last_read,
+            tie,
+            locale,
+            buffers_locale,
+            buffer,
+        })
     }
 
     pub fn apply_to(&self, index: usize) {
@@ -386,13 +453,23 @@ impl Format {
         // SAFETY: the stream is set up, and the program is not in the middle of using it.
         let ios = unsafe { &mut *(library.streams[index].0 as *mut Ios) };
         (ios.precision, ios.width, ios.flags) = (self.precision, self.width, self.flags);
-        (ios.exceptions, ios.state) = (self.exceptions, self.state);
+        (ios.exceptions, ios.state, ios.tie) = (self.exceptions, self.state, self.tie);
         let bytes = character_bytes(index);
         if let Some((library, locale)) = locales().zip(self.locale.filter(|&locale| locale != ios.locale)) {
+            note_kept(locale);
             // SAFETY: it lasts. The stream's buffer has been given it already, if that is the program's.
             unsafe {
                 (library.imbue)(&mut 0, ios, &locale);
                 library.note_facets[usize::from(bytes > 1)](ios, &locale);
+            }
+        }
+        if let Some((own, locale)) = own_output(index).zip(self.buffers_locale) {
+            // SAFETY: that is what `pubimbue` does, but for counting. The locale lasts.
+            unsafe {
+                if (*own).locale != locale {
+                    (*(*own).methods.add(IMBUE_SLOT))(own, &locale);
+                    (*own).locale = locale;
+                }
             }
         }
         ios.fill[..bytes].copy_from_slice(&self.fill.to_le_bytes()[..bytes]);

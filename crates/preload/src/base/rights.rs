@@ -33,6 +33,7 @@ struct Ids {
 }
 
 static CHANGED: ProcessWide<Rights> = ProcessWide::new(Rights { ids: None, limits: BTreeMap::new() });
+static HAS_LIMITED_MEMORY: Flag = Flag::new();
 static HAS_OWN_ROOT: Flag = Flag::new();
 
 /// Whether a call of this number may change them.
@@ -57,10 +58,19 @@ pub fn make(call: SystemCall) -> Emulated {
     };
     Some(call.make_staged().inspect(|_| {
         CHANGED.with(|changed| match resource.map(|resource| resource as c_int as usize) {
-            Some(resource) => _ = changed.limits.insert(resource, limit(resource)),
+            Some(resource) => {
+                note_limit(resource, limit(resource));
+                changed.limits.insert(resource, limit(resource));
+            }
             None => changed.ids = Some(Ids::own()),
         })
     }))
+}
+
+fn note_limit(resource: usize, [soft, _]: [u64; 2]) {
+    if [libc::RLIMIT_AS, libc::RLIMIT_DATA].contains(&(resource as _)) && soft != libc::RLIM_INFINITY {
+        HAS_LIMITED_MEMORY.set(true);
+    }
 }
 
 fn note_root() {
@@ -136,6 +146,7 @@ impl Rights {
         for (&resource, wanted) in &self.limits {
             let least =
                 if resource == libc::RLIMIT_NOFILE as usize && me() != MAIN { LEAST_DESCRIPTORS } else { 0 };
+            note_limit(resource, *wanted);
             let wanted = &wanted.map(|wanted| wanted.max(least));
             let allowed = wanted.map(|wanted| wanted.min(limit(resource)[1]));
             let set = |limit: &[u64; 2]| {
@@ -181,4 +192,14 @@ interposers! {
         let groups = copy.as_ref().map_or(groups, Vec::as_ptr);
         in_all_threads(move || real(count, groups))
     };
+}
+
+/// Ends the worker if the program has set a limit that counts the runtime's reserved addresses. For a call of the runtime's that has found no memory.
+pub fn blame_limit_on_memory() {
+    if HAS_LIMITED_MEMORY.get() {
+        runtime::fatal(format_args!(
+            "the program has run into its own limit on address space or data, which counts all that lockclock has reserved; \
+             leave that setrlimit out, and use --memory"
+        ));
+    }
 }

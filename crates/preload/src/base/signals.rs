@@ -17,6 +17,8 @@ static MAINS_PROCESS: AtomicI32 = AtomicI32::new(0);
 pub struct Sent {
     pub signal: c_int,
     pub value: Option<usize>,
+    /// The start of its `siginfo_t`, where all that the kernel knows is, if it has been pending in another process.
+    pub origin: Option<[usize; 6]>,
 }
 
 pub fn own_thread() -> pid_t {
@@ -62,7 +64,7 @@ extern "C" fn getpid() -> pid_t {
 
 /// Signals a thread of this process.
 pub fn send_here(thread: pid_t, signal: c_int) {
-    Sent { signal, value: None }.deliver(Some(thread));
+    Sent::plain(signal).deliver(Some(thread));
 }
 
 pub fn raise(signal: c_int) {
@@ -80,14 +82,25 @@ pub fn is_restarted() -> bool {
 }
 
 impl Sent {
+    pub fn plain(signal: c_int) -> Self {
+        Self { signal, value: None, origin: None }
+    }
+
     /// Sends it to a thread of this process, or to the whole of it.
     pub fn deliver(self, thread: Option<pid_t>) {
         let (process, signal) = (own_process() as usize, self.signal as usize);
         let sender = process | (rustix::process::getuid().as_raw() as usize) << 32;
         let mut info = [0; size_of::<libc::siginfo_t>() / size_of::<usize>()];
         info[..4].copy_from_slice(&[signal, libc::SI_QUEUE as u32 as usize, sender, self.value.unwrap_or(0)]);
-        let info = info.as_ptr().addr();
+        self.origin.inspect(|origin| info[..origin.len()].copy_from_slice(origin));
+        let (info, own) = (info.as_ptr().addr(), own_thread());
         let (number, arguments) = match (thread, self.value) {
+            // A thread may send the kernel's own codes only to itself, or to its process by its own number. Only the program's
+            // thread can take that.
+            (Some(thread), _) if self.origin.is_some() && thread == own => {
+                (libc::SYS_rt_tgsigqueueinfo, [process, own as usize, signal, info])
+            }
+            _ if self.origin.is_some() => (libc::SYS_rt_sigqueueinfo, [own as usize, signal, info, 0]),
             (None, None) => (libc::SYS_kill, [process, signal, 0, 0]),
             (None, Some(_)) => (libc::SYS_rt_sigqueueinfo, [process, signal, info, 0]),
             (Some(thread), None) => (libc::SYS_tgkill, [process, thread as usize, signal, 0]),

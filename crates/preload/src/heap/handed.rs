@@ -4,6 +4,7 @@
 use crate::base::commons::{Place, Record};
 use crate::base::context::{Flag, in_program};
 use crate::base::interposers::{interposers, variadic};
+use crate::synchronisation;
 use libc::{c_char, c_int, c_void};
 
 type Text = *const c_char;
@@ -23,6 +24,13 @@ unsafe extern "C" {
 
 fn handing<R>(work: impl FnOnce() -> R) -> R {
     if in_program() { IS_HANDING.during(work) } else { work() }
+}
+
+fn changing_environment(change: impl FnOnce() -> c_int) -> c_int {
+    synchronisation::before_environment();
+    let result = handing(change);
+    synchronisation::pass_on_if_ordered();
+    result
 }
 
 interposers! {
@@ -53,8 +61,8 @@ interposers! {
         entry
     };
     fn [hdestroy]() where in_program() => hdestroy_r(TABLE.pointer().cast());
-    fn [setenv](name: Text, value: Text, overwrite: c_int) -> c_int as real => handing(|| real(name, value, overwrite));
-    fn [putenv](entry: Text) -> c_int as real => handing(|| real(entry));
+    fn [setenv](name: Text, value: Text, overwrite: c_int) -> c_int as real => changing_environment(|| real(name, value, overwrite));
+    fn [putenv](entry: Text) -> c_int as real => changing_environment(|| real(entry));
 }
 
 variadic! {

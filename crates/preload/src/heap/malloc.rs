@@ -9,6 +9,7 @@ use libc::{c_int, c_void};
 use lockclock::interpose::{Next, fail, in_libc};
 use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::ops::Range;
 use std::ptr::null_mut;
@@ -57,6 +58,49 @@ pub fn start() {
     });
 }
 
+/// The executable's `malloc`, `calloc` and `realloc`, if it has any. They come before ours.
+static WRAPPERS: OnceLock<[Option<usize>; 3]> = OnceLock::new();
+
+thread_local! {
+    /// Whether libc has called one of those, and that has yet to call ours.
+    static IS_FOR_LIBC: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Has libc call those by way of [`for_libc`], or what it allocates would be taken for the program's. The process must have only this thread.
+pub fn mark_calls_of_wrappers() {
+    const NAMES: [&CStr; 3] = [c"malloc", c"calloc", c"realloc"];
+    let files = image::objects();
+    let wrappers = NAMES.map(|name| files[0].symbol(name));
+    if wrappers.iter().all(Option::is_none) {
+        return;
+    }
+    WRAPPERS.get_or_init(|| wrappers);
+    let stubs = [for_libc::<0> as *const (), for_libc::<1> as _, for_libc::<2> as _];
+    let find = |name| {
+        NAMES
+            .iter()
+            .position(|&it| it == name)
+            .filter(|&it| wrappers[it].is_some())
+            .map(|it| stubs[it].addr())
+    };
+    // SAFETY: each stub calls the function that libc would have called.
+    files
+        .iter()
+        .filter(|file| file.link_name() == b"libc.so.6")
+        .for_each(|libc| unsafe { libc.rebind(find) });
+}
+
+unsafe extern "C" fn for_libc<const INDEX: usize>(first: usize, second: usize) -> Block {
+    let wrapper = WRAPPERS.get().and_then(|all| all[INDEX]).expect("it is bound only then");
+    IS_FOR_LIBC.set(true);
+    // SAFETY: it takes one or both of these arguments, as libc has passed them.
+    let block = unsafe {
+        std::mem::transmute::<usize, unsafe extern "C" fn(usize, usize) -> Block>(wrapper)(first, second)
+    };
+    IS_FOR_LIBC.set(false);
+    block
+}
+
 /// Whether code is libc's or the loader's. Until the heap has started, all is.
 pub fn is_libcs_code(address: usize) -> bool {
     CALLERS.get().is_none_or(|callers| callers.libc.contains(&address) || callers.loader.contains(&address))
@@ -64,6 +108,14 @@ pub fn is_libcs_code(address: usize) -> bool {
 
 impl Heap {
     fn for_caller(caller: usize) -> Self {
+        let caller = match CALLERS.get() {
+            Some(callers)
+                if WRAPPERS.get().is_some() && !callers.loader.contains(&caller) && IS_FOR_LIBC.take() =>
+            {
+                callers.libc.start
+            }
+            _ => caller,
+        };
         if is_child() {
             HAS_CHILD_ALLOCATED.set(true);
         }

@@ -6,7 +6,7 @@
 
 use super::{name_of, private_guard};
 use crate::base::commons::{Place, Record};
-use crate::base::context::{ACTIVE, Solo, in_program, is_alone, me};
+use crate::base::context::{ACTIVE, Solo, in_program, is_alone, is_child, me};
 use crate::base::interposers::{interposers, routed};
 use crate::base::{single_thread, stop};
 use crate::synchronisation;
@@ -147,7 +147,10 @@ unsafe fn choose(once: *mut u32) -> Once {
     unsafe extern "C" fn done(_: *mut u32, _: extern "C" fn()) -> c_int {
         0
     }
-    if !is_ours(once) {
+    // SAFETY: the caller's pointer is good. libc would not know its parent's mark.
+    if is_child() && unsafe { *once } != 0 {
+        return done;
+    } else if !is_ours(once) {
         return next!(fn pthread_once(*mut u32, extern "C" fn()) -> c_int);
     }
     // SAFETY: the caller's pointer is good.
@@ -200,7 +203,11 @@ fn word_of(guard: *mut u64) -> *mut u32 {
 
 interposers! {
     fn [__cxa_guard_acquire](guard: *mut u64) -> c_int
-        => if is_ours(guard) { begin(word_of(guard)).into() } else { private_guard::acquire(&*guard.cast()).into() };
+        => match is_ours(guard) {
+        true => begin(word_of(guard)).into(),
+        false if is_child() && *word_of(guard) != 0 => 0,
+        false => private_guard::acquire(&*guard.cast()).into(),
+    };
     fn [__cxa_guard_release](guard: *mut u64) => {
         if !is_ours(guard) {
             return private_guard::leave(&*guard.cast(), true);

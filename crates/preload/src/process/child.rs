@@ -299,6 +299,7 @@ pub fn watch(call: SystemCall) -> Emulated {
             child.tell(Request::Exec);
         }
         SYS_exit | SYS_exit_group => child.send_changes(),
+        SYS_futex if call.arguments[1] as c_int & FUTEX_CMD_MASK == FUTEX_WAKE => {}
         SYS_read | SYS_clock_nanosleep | SYS_nanosleep | SYS_pause | SYS_rt_sigsuspend | SYS_wait4
         | SYS_poll | SYS_pselect6 | SYS_accept | SYS_recvfrom | SYS_futex | SYS_sched_yield | SYS_clone
         | SYS_clone3 | SYS_fork | SYS_vfork => {

@@ -13,10 +13,10 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{layout, signals, stack};
 use crate::remote::descriptors;
 use crate::remote::handover::lift;
-use crate::services::{mappings, output, settings};
+use crate::services::{mappings, output, random, settings};
 use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
 use crate::synchronisation;
-use crate::trap::{confinement, forward};
+use crate::trap::{confinement, forward, strays};
 use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
 use lockclock::interpose::fail;
 use lockclock::next;
@@ -67,6 +67,7 @@ fn fork_for_program(frames: Option<usize>) -> pid_t {
     confinement::catch_up();
     settings::stop_if_astray();
     mappings::transfers::before_spawn();
+    random::give_back();
     output::flush_streams();
     output::before_spawn();
     let (own, private_from) = stack::own();
@@ -263,6 +264,7 @@ fn latest(is_wanted: impl Fn(&(pid_t, WorkerId)) -> bool) -> Option<(pid_t, Work
 
 fn list(child: pid_t) {
     if child > 0 && in_program() {
+        strays::expect(libc::SIGCHLD);
         PARENTS.announce(|parents| _ = parents.try_push((child, me())));
     }
 }

@@ -62,7 +62,7 @@ fn deal_requests() {
             continue;
         };
         if Kind::of(&bytes) == Kind::Note {
-            strays::receive(caller, &bytes);
+            strays::receive(caller, &bytes, || spawn(|| strays::watch_own()));
             continue;
         }
         let deputy = deputies.entry(caller.worker).or_insert_with(|| Deputy::hire(caller));

@@ -23,7 +23,8 @@ use crate::synchronisation;
 use crate::trap::dispatch::is_watched;
 use crate::trap::sequel::Sequel;
 use crate::trap::{
-    attachments, channels, confinement, delivery, forward, numbers, pointers, record_locks, strays,
+    attachments, channels, confinement, delivery, first_thread, forward, numbers, pointers, record_locks,
+    strays,
 };
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, ucontext_t};
 use lockclock::runtime;
@@ -84,9 +85,10 @@ fn consider(call: SystemCall) -> Emulated {
     confinement::catch_up();
     refuse_impossible(call);
     pointers::refuse_others(call);
-    if only_allocates(call) || is_quick(call) {
+    if only_allocates(call) || is_quick(call) || output::IS_PRINTING_EARLY.get() {
         return see_to(call);
     }
+    settings::follow_after_interrupt();
     // The call may wait for a thread that is polling for one of this one's stores, or that needs its page.
     runtime::ordering::aside(|| see_to(call))
 }
@@ -94,13 +96,21 @@ fn consider(call: SystemCall) -> Emulated {
 fn see_to(call: SystemCall) -> Emulated {
     settings::refuse_if_astray(call);
     let make_now = |call| make_for_program(call).unwrap_or_else(|| call.make_staged());
+    if [libc::SYS_chdir, libc::SYS_fchdir, libc::SYS_umask].contains(&call.number) {
+        // A post that was made meanwhile has cleared the first note.
+        let result = make_now(call);
+        settings::note_system_call(call.number);
+        synchronisation::pass_on_if_ordered();
+        return Some(result);
+    }
     call.with_timers_span(|| timers::kernels_clock_for(call), make_now)
         .or_else(|| masks::with_open_set(call, make_now))
         .or_else(|| make_for_program(call))
 }
 
 fn make_for_program(call: SystemCall) -> Emulated {
-    emulate(call)
+    first_thread::emulate(call)
+        .or_else(|| emulate(call))
         .or_else(|| timers::emulate(call))
         .or_else(|| usage::emulate(call))
         .or_else(|| rights::make(call))

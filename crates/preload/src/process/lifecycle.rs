@@ -37,6 +37,7 @@ interposers! {
 /// and destroys its thread-local data.
 pub fn run(launch: Launch) -> ! {
     let stack = stack::make(launch.whole_stack_bytes());
+    handles::note_stack(stack.clone());
     let blocked = Signals(!0).without(JOB_ENDED);
     if restart::is_active() { blocked.without(PAUSE_SIGNAL) } else { blocked }.block();
     let create =
@@ -159,10 +160,12 @@ fn leave(value: u64) -> ! {
     while has_children && children::are_left()
         || mappings::are_any_lent()
         || stand_ins::are_any_used()
+        || timers::are_any_armed()
         || deputy::is_any_busy()
     {
         runtime::Deadline::after(children::POLL).sleep();
     }
+    strays::pass_on_all();
     runtime::at_once(0)
 }
 

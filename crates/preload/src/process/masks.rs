@@ -11,6 +11,8 @@ use lockclock_sys::process::JOB_ENDED;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
 
+const SYS_IO_PGETEVENTS: i64 = 333;
+
 fn opened(set: u64) -> u64 {
     let set = Signals(set).without(libc::SIGSYS).without(libc::SIGBUS).without(libc::SIGSEGV);
     let set = if is_rank() { set } else { set.without(JOB_ENDED) };
@@ -18,7 +20,7 @@ fn opened(set: u64) -> u64 {
 }
 
 pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
-    let [first, second, _, fourth, fifth, _] = call.arguments;
+    let [first, second, _, fourth, fifth, sixth] = call.arguments;
     let set = match call.number {
         libc::SYS_rt_sigaction if first == libc::SIGSYS as usize => return Some(Ok(0)),
         libc::SYS_rt_sigaction if first == PAUSE_SIGNAL as usize && restart::is_active() => {
@@ -40,7 +42,9 @@ pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
         // A wait for every signal would swallow those that ask for a pause and for a halt.
         libc::SYS_rt_sigtimedwait => first,
         libc::SYS_ppoll => fourth,
-        libc::SYS_epoll_pwait => fifth,
+        libc::SYS_epoll_pwait | libc::SYS_epoll_pwait2 => fifth,
+        // SAFETY: it is null, or points to the address of the set and its size.
+        libc::SYS_pselect6 | SYS_IO_PGETEVENTS => *unsafe { (sixth as *const usize).as_ref() }?,
         libc::SYS_rt_sigprocmask => return Some(change(call, context)),
         _ => return None,
     };

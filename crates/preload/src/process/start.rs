@@ -6,7 +6,7 @@ use crate::base::context::{ACTIVE, MAIN, THREADED, me};
 use crate::base::image::{self, Constructor, Identity, Object};
 use crate::base::interposers::interposers;
 use crate::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
-use crate::base::{arenas, clock, cores, layout, stack, stop};
+use crate::base::{arenas, clock, cores, layout, rights, stack, stop};
 use crate::remote::descriptors;
 use crate::services::{output, streams};
 use crate::threads::creation::Launch;
@@ -36,8 +36,14 @@ fn is_set(variable: &str) -> bool {
 
 unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> c_int {
     // The usual report reads the environment, which is about to be shared, and could fault.
-    std::panic::set_hook(Box::new(|report| runtime::warn(format_args!("{report}"))));
+    std::panic::set_hook(Box::new(|report| {
+        if report.payload_as_str().is_some_and(|text| text.contains("OutOfMemory")) {
+            rights::blame_limit_on_memory();
+        }
+        runtime::warn(format_args!("{report}"));
+    }));
     image::bypass_stubs();
+    heap::malloc::mark_calls_of_wrappers();
     checkpoint::greet();
     let welcome = runtime::welcome();
     let launch = if me() == MAIN {

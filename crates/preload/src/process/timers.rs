@@ -4,11 +4,12 @@
 //! real-time interval timer, so whoever sets that first takes it from the thread that had it.
 
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::{Flag, MAIN, is_alone, me};
+use crate::base::context::{Flag, MAIN, ProcessWide, is_alone, me};
+use crate::base::dispositions::Disposition;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::{self, descriptors};
-use crate::trap::forward;
+use crate::trap::{forward, strays};
 use libc::c_int;
 use lockclock_protocol::WorkerId;
 use lockclock_sys::clock;
@@ -27,6 +28,8 @@ type Times = [u64; 4];
 static KEEPER: Record<WorkerId> = unsafe { Record::at(Place::IntervalTimer) };
 // SAFETY: zeroes are an empty list.
 static MADE: Record<List<(WorkerId, c_int), MAX_TIMERS>> = unsafe { Record::at(Place::Timers) };
+/// This process's numbers for the timers that its thread has made, and that would go on without it.
+static LASTING: ProcessWide<Vec<c_int>> = ProcessWide::new(Vec::new());
 /// Whether this process has taken the interval timer, or had it taken. So a handler that winds it up again needs no lock.
 static HAS_TAKEN: Flag = Flag::new();
 static HAS_LOST: Flag = Flag::new();
@@ -76,6 +79,7 @@ fn receive(times: Times) {
 
 /// Moves the interval timer here, as it stands.
 fn take_over() {
+    strays::expect(libc::SIGALRM);
     KEEPER.with(|keeper| {
         // A thread that has died has taken its timer with it.
         let times = remote::try_ask(std::mem::replace(keeper, me()), give_up, ());
@@ -89,10 +93,26 @@ pub fn before_leaving() {
         KEEPER.with(|keeper| {
             if *keeper == me() {
                 *keeper = MAIN;
-                remote::try_ask(MAIN, receive, give_up(()));
+                // `main` may not have followed this thread's choice of a handler yet.
+                let inherit =
+                    |(times, disposition): (Times, Disposition)| (disposition.adopt(), receive(times)).1;
+                remote::try_ask(MAIN, inherit, (give_up(()), Disposition::of(libc::SIGALRM)));
             }
         });
     }
+}
+
+/// Whether this process must stay for a timer, though its thread has ended.
+pub fn are_any_armed() -> bool {
+    let is_armed = |&timer: &c_int| {
+        let mut times = Times::default();
+        // SAFETY: those are the words of an `itimerspec`. It fails for a timer that has been deleted.
+        let get = unsafe {
+            SystemCall::new(libc::SYS_timer_gettime, [timer as usize, times.as_mut_ptr().expose_provenance()])
+        };
+        get.make_raw().is_ok() && times[2..] != [0, 0]
+    };
+    LASTING.with(|lasting| lasting.iter().any(is_armed))
 }
 
 fn create(call: SystemCall) -> Result<usize, Errno> {
@@ -100,6 +120,18 @@ fn create(call: SystemCall) -> Result<usize, Errno> {
     let place = call.arguments[2] as *mut c_int;
     // SAFETY: the kernel has just written the timer's number there.
     let own = unsafe { *place };
+    // SAFETY: the kernel has just read it.
+    let event = unsafe { (call.arguments[1] as *const libc::sigevent).as_ref() };
+    let (manner, signal) =
+        event.map_or((libc::SIGEV_SIGNAL, libc::SIGALRM), |it| (it.sigev_notify, it.sigev_signo));
+    if manner == libc::SIGEV_SIGNAL {
+        strays::expect(signal);
+    }
+    let is_processors =
+        |clock| clock < 0 || [libc::CLOCK_PROCESS_CPUTIME_ID, libc::CLOCK_THREAD_CPUTIME_ID].contains(&clock);
+    if manner != libc::SIGEV_THREAD_ID && !is_processors(call.arguments[0] as c_int) {
+        LASTING.with(move |lasting| lasting.push(own));
+    }
     let index =
         MADE.announce(|made| made.try_push((me(), own)).map(|()| made.len() - 1)).or(Err(Errno::AGAIN))?;
     // SAFETY: as above.

@@ -8,17 +8,21 @@
 //! takes with it only draws since it last synchronised, of which nothing was saved.
 
 use crate::base::commons::{Place, Record};
-use crate::base::context::{ProcessWide, Solo, in_program, is_alone, me};
+use crate::base::context::{ProcessWide, Solo, in_program, is_alone, is_child, me};
 use crate::base::interposers::interposers;
 use crate::remote::{self, Carried};
 use libc::{c_char, c_double, c_int, c_long, c_uint, c_ushort};
+use lockclock::runtime;
 use lockclock_protocol::WorkerId;
+use lockclock_sys::clock;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 /// A thread borrows a generator once it has drawn so many numbers since it last synchronised.
 const SINGLE_DRAWS: usize = 2;
+const PATIENCE: Duration = Duration::from_secs(5);
 /// POSIX's linear congruential generator.
 const MULTIPLIER: u64 = 0x5_DEEC_E66D;
 const INCREMENT: u64 = 0xB;
@@ -218,15 +222,18 @@ impl<T: Generator> Sequence<T> {
             return self.record.with(|it| it.state.step());
         }
         self.with_loan(T::step_copy).unwrap_or_else(|| {
-            self.with_record(|Lendable { state, borrower }| {
+            let began = clock::now();
+            let number = self.with_record(|Lendable { state, borrower }| {
                 let number = state.step();
-                if self.draws.fetch_add(1, Relaxed) >= SINGLE_DRAWS {
+                if self.draws.fetch_add(1, Relaxed) >= SINGLE_DRAWS && !is_child() {
                     let state = state.copy();
                     self.loan.with(move |loan| *loan = Some(Loan { state, is_over: false }));
                     *borrower = me().0 + 1;
                 }
                 number
-            })
+            });
+            note_wait(clock::now().saturating_sub(began));
+            number
         })
     }
 
@@ -243,6 +250,8 @@ impl<T: Generator> Sequence<T> {
         self.record.with(|record| {
             let borrower = std::mem::take(&mut record.borrower).checked_sub(1).map(WorkerId);
             let address = std::ptr::from_ref(self).expose_provenance();
+            // A child's parent has given its own loan back, and no other can be recalled from there.
+            let borrower = borrower.filter(|_| !is_child());
             if let Some(state) = borrower.and_then(|it| remote::ask(it, Self::end_loan, address)?) {
                 record.state.restore(state);
             }
@@ -268,6 +277,19 @@ impl<T: Generator> Sequence<T> {
     }
 }
 
+/// Warns, once, when this thread has waited long for its numbers.
+fn note_wait(wait: Duration) {
+    static WAITED: Solo<Duration> = Solo::new();
+    let before = WAITED.with(|waited| std::mem::replace(waited, *waited + wait));
+    if before < PATIENCE && before + wait >= PATIENCE && !is_child() {
+        runtime::warn(format_args!(
+            "{} has waited {PATIENCE:?} for rand or its kin, which are one sequence, so that threads take turns; give each its own \
+             state, with rand_r or erand48",
+            runtime::welcome().job.name_of(me())
+        ));
+    }
+}
+
 /// Gives back the generators that this thread has borrowed.
 pub fn give_back() {
     ADDITIVE.give_back();
@@ -282,32 +304,36 @@ static ADDITIVE: Sequence<Additive> = unsafe { Sequence::at(Place::Random) };
 // SAFETY: it is plain numbers.
 static CONGRUENTIAL: Sequence<Congruential> = unsafe { Sequence::at(Place::Rand48) };
 
+fn is_programs() -> bool {
+    in_program() || is_child()
+}
+
 /// The number that has these parts, the lowest first.
 fn join(parts: &[c_ushort]) -> u64 {
     parts.iter().rev().fold(0, |high, &part| high << 16 | u64::from(part))
 }
 
 interposers! {
-    fn [rand, random]() -> c_long where in_program() => ADDITIVE.draw() as c_long;
-    fn [srand, srandom](seed: c_uint) where in_program() => ADDITIVE.seed(|state| _ = srandom_r(seed, state.ready()));
+    fn [rand, random]() -> c_long where is_programs() => ADDITIVE.draw() as c_long;
+    fn [srand, srandom](seed: c_uint) where is_programs() => ADDITIVE.seed(|state| _ = srandom_r(seed, state.ready()));
     /// The caller gives up that room to the generator.
-    fn [initstate](seed: c_uint, room: *mut c_char, size: usize) -> *mut c_char where in_program() => ADDITIVE.seed(|state| {
+    fn [initstate](seed: c_uint, room: *mut c_char, size: usize) -> *mut c_char where is_programs() => ADDITIVE.seed(|state| {
         let error = initstate_r(seed, room, size, state.ready());
         state.switch_to(room, error)
     });
-    fn [setstate](room: *mut c_char) -> *mut c_char where in_program() => ADDITIVE.seed(|state| {
+    fn [setstate](room: *mut c_char) -> *mut c_char where is_programs() => ADDITIVE.seed(|state| {
         let error = setstate_r(room, state.ready());
         state.switch_to(room, error)
     });
-    fn [lcong48](parts: &[c_ushort; 7]) where in_program() => {
+    fn [lcong48](parts: &[c_ushort; 7]) where is_programs() => {
         let step = [join(&parts[3..6]), parts[6].into()];
         CONGRUENTIAL.seed(|it| *it = Congruential { state: join(&parts[..3]), has_own_step: true, step })
     };
-    fn [drand48]() -> c_double where in_program() => CONGRUENTIAL.draw() as c_double / (1u64 << STATE_BITS) as c_double;
-    fn [lrand48]() -> c_long where in_program() => (CONGRUENTIAL.draw() >> 17) as c_long;
-    fn [mrand48]() -> c_long where in_program() => ((CONGRUENTIAL.draw() >> 16) as i32).into();
-    fn [srand48](seed: c_long) where in_program() => _ = CONGRUENTIAL.seed(|it| it.seed(u64::from(seed as u32) << 16 | SEED_SUFFIX));
-    fn [seed48](seed: &[c_ushort; 3]) -> *mut u64 where in_program() => {
+    fn [drand48]() -> c_double where is_programs() => CONGRUENTIAL.draw() as c_double / (1u64 << STATE_BITS) as c_double;
+    fn [lrand48]() -> c_long where is_programs() => (CONGRUENTIAL.draw() >> 17) as c_long;
+    fn [mrand48]() -> c_long where is_programs() => ((CONGRUENTIAL.draw() >> 16) as i32).into();
+    fn [srand48](seed: c_long) where is_programs() => _ = CONGRUENTIAL.seed(|it| it.seed(u64::from(seed as u32) << 16 | SEED_SUFFIX));
+    fn [seed48](seed: &[c_ushort; 3]) -> *mut u64 where is_programs() => {
         static PREVIOUS: Solo<u64> = Solo::new();
         let previous = CONGRUENTIAL.seed(|it| it.seed(join(seed)));
         PREVIOUS.with(|kept| {

@@ -15,7 +15,7 @@ use crate::base::stores::settle;
 use crate::base::stream_fields::{ARE_REDIRECTED, stderr, stdin, stdout};
 use crate::base::system_call::SystemCall;
 use crate::base::{registrations, stop};
-use libc::{FILE, c_int, c_long};
+use libc::{FILE, c_char, c_int, c_long};
 use lockclock::runtime;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::Mode;
@@ -74,6 +74,8 @@ enum Setting {
 pub struct Settings {
     all: Vec<Setting>,
     posts: u64,
+    /// The same for the [plain](Setting::is_plain) ones, if they take account of more.
+    plain_posts: u64,
 }
 
 #[repr(C)]
@@ -100,6 +102,7 @@ static PLACE_CHANGES: AtomicU64 = AtomicU64::new(0);
 /// A hash of `TZ`, as of the last `tzset`. Two zones may differ only in summer.
 static ZONE: AtomicU64 = AtomicU64::new(0);
 static STACK_BYTES: AtomicU64 = AtomicU64::new(0);
+static MAY_BE_BEHIND: Flag = Flag::new();
 static IS_SUSPENDED: Flag = Flag::new();
 static IS_PUT_OFF: Flag = Flag::new();
 
@@ -138,6 +141,11 @@ impl Setting {
         ]);
         blanks.extend(SIGNALS.map(|signal| Self::Disposition(Disposition::of(signal))));
         blanks.into_iter().map(|blank| blank.successor().unwrap_or(blank)).collect()
+    }
+
+    /// Whether it can be put in force without a word to libc.
+    fn is_plain(&self) -> bool {
+        matches!(self, Self::Environment(_) | Self::Folder(..) | Self::FileMask(_))
     }
 
     /// What has taken its place in this process, if anything has.
@@ -272,6 +280,10 @@ pub fn place() -> (Option<CString>, libc::mode_t) {
 }
 
 interposers! {
+    fn [getenv](name: *const c_char) -> *const c_char as real where MAY_BE_BEHIND.get() => {
+        follow_after_interrupt();
+        real(name)
+    };
     fn [tzset]() as real where IS_PROGRAMS.get() => {
         let name = libc::getenv(c"TZ".as_ptr()).as_ref().map(|name| CStr::from_ptr(name));
         ZONE.store(FxBuildHasher.hash_one(name), Relaxed);
@@ -293,8 +305,9 @@ impl Settings {
         iostreams::keep_locales();
         KNOWN.with(|known| {
             let all = Setting::all();
-            let posts = known.get_or_insert_with(|| Self { all: all.clone(), posts: 0 }).posts;
-            Self { all, posts }
+            let posts =
+                known.get_or_insert_with(|| Self { all: all.clone(), posts: 0, plain_posts: 0 }).posts;
+            Self { all, posts, plain_posts: 0 }
         })
     }
 
@@ -304,7 +317,7 @@ impl Settings {
         if self.all.iter().any(|setting| matches!(setting, Setting::Folder(Some(_), _))) {
             stop_if_astray();
         }
-        KNOWN.with(|known| *known = Some(Self { all, posts: self.posts }));
+        KNOWN.with(|known| *known = Some(Self { all, ..*self }));
     }
 
     fn post_changes(&mut self) {
@@ -323,12 +336,15 @@ impl Settings {
         }
     }
 
-    fn follow(&mut self) {
+    fn follow(&mut self, only_plain: bool) {
         let news: Vec<(usize, Setting)> = BOARD.with(|board| {
-            let seen = std::mem::replace(&mut self.posts, board.posts);
+            let plain_seen = std::mem::replace(&mut self.plain_posts, board.posts).max(self.posts);
+            let other_seen =
+                if only_plain { u64::MAX } else { std::mem::replace(&mut self.posts, board.posts) };
+            let seen = |kind: usize| if self.all[kind].is_plain() { plain_seen } else { other_seen };
             let decode = |kind: usize| postcard::from_bytes(&board.encoded[kind]).expect("it was posted");
-            (0..KINDS)
-                .filter(|&kind| board.last_posts[kind] > seen)
+            (0..self.all.len())
+                .filter(|&kind| board.last_posts[kind] > seen(kind))
                 .map(|kind| (kind, decode(kind)))
                 .collect()
         });
@@ -380,7 +396,24 @@ pub fn post_changes() {
 pub fn follow() {
     if is_time() && !IS_PUT_OFF.get() {
         let posts = BOARD.glance_at(|board| board.posts);
-        KNOWN.with(|known| known.as_mut().filter(|known| known.posts < posts).map(Settings::follow));
+        KNOWN.with(|known| {
+            known.as_mut().filter(|known| known.posts < posts).map(|known| known.follow(false))
+        });
+    }
+}
+
+/// To be told of each interrupt. A plain load may now show the thread that another has gone on from a change.
+pub fn note_interrupt() {
+    MAY_BE_BEHIND.set(true);
+}
+
+/// To be called before the program uses a [plain](Setting::is_plain) setting. It may be in the middle of any function of libc's.
+pub fn follow_after_interrupt() {
+    if MAY_BE_BEHIND.get() && is_time() && !IS_PUT_OFF.get() {
+        MAY_BE_BEHIND.set(false);
+        let posts = BOARD.glance_at(|board| board.posts);
+        let is_behind = |known: &&mut Settings| known.posts.max(known.plain_posts) < posts;
+        KNOWN.with(|known| known.as_mut().filter(is_behind).map(|known| known.follow(true)));
     }
 }
 

@@ -3,15 +3,20 @@
 //! A new thread may look for its own handle where `pthread_create` put it, so that must be stored before the
 //! thread has a number. A handle therefore says which child of which worker the thread is.
 
+use crate::base::commons::{Place, Record};
 use crate::base::context::{MAIN, in_program, me};
 use crate::base::interposers::interposers;
 use crate::base::signals::Sent;
+use crate::remote;
 use crate::trap::delivery;
-use libc::{c_int, clockid_t, pthread_attr_t, pthread_t};
+use libc::{c_char, c_int, clockid_t, pthread_attr_t, pthread_t};
 use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
+use std::ffi::CStr;
+use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -22,6 +27,37 @@ const INDEX_BITS: u32 = 32;
 static OWN: AtomicU64 = AtomicU64::new(MAINS);
 /// How many threads this one has created.
 static CHILDREN: AtomicU64 = AtomicU64::new(0);
+
+/// A name and its end, as the kernel has room for.
+type Name = [u8; 16];
+
+/// Later threads have names only in their own processes.
+const MAX_NAMED: usize = 1 << 24;
+
+/// What `pthread_setname_np` has given each thread. To tell a thread that has just been created would wait for its process to start.
+// SAFETY: zeroes mean that none has been named.
+static NAMES: Record<[(bool, Name); MAX_NAMED]> = unsafe { Record::at(Place::ThreadNames) };
+static STACK: OnceLock<Range<usize>> = OnceLock::new();
+
+fn with_name<R>(thread: pthread_t, work: impl FnOnce(&mut Option<Name>) -> R) -> Option<R> {
+    let index = worker(thread)?.0 as usize;
+    NAMES.with(|names| {
+        let (is_given, name) = names.get_mut(index)?;
+        let mut kept = is_given.then_some(*name);
+        let result = work(&mut kept);
+        kept.inspect(|&kept| (*is_given, *name) = (true, kept));
+        Some(result)
+    })
+}
+
+/// To be told before the program's thread starts.
+pub fn note_stack(stack: Range<usize>) {
+    STACK.get_or_init(|| stack);
+}
+
+fn own_stack((): ()) -> Range<usize> {
+    STACK.get().expect("deputies start after it").clone()
+}
 
 pub fn set_own(handle: pthread_t) {
     OWN.store(handle, Relaxed);
@@ -75,30 +111,53 @@ fn is_elsewhere(thread: pthread_t) -> bool {
     in_program() && thread != own()
 }
 
-/// Changes the name or the scheduling of a thread, if it is here. They change no result, and another's machine has other processors.
+/// Changes the kernel's name or the scheduling of a thread, if it is here. They change no result, and another's machine has other processors.
 fn if_here(thread: pthread_t, change: impl FnOnce(pthread_t) -> c_int) -> c_int {
     if is_elsewhere(thread) { 0 } else { change(shown(thread)) }
 }
 
 interposers! {
     fn [pthread_self]() -> pthread_t where in_program() => own();
-    fn [pthread_setname_np, pthread_setschedprio](thread: pthread_t, value: usize) -> c_int as real
+    fn [pthread_setname_np](thread: pthread_t, name: *const c_char) -> c_int as real => {
+        if !in_program() {
+            return real(shown(thread), name);
+        }
+        let (name, mut padded) = (CStr::from_ptr(name), Name::default());
+        let Some(room) = padded.get_mut(..name.count_bytes() + 1) else { return libc::ERANGE };
+        room.copy_from_slice(name.to_bytes_with_nul());
+        with_name(thread, |kept| *kept = Some(padded));
+        if_here(thread, |thread| real(thread, name.as_ptr()))
+    };
+    fn [pthread_getname_np](thread: pthread_t, name: *mut Name, room: usize) -> c_int as real => {
+        match (in_program() && room >= size_of::<Name>()).then(|| with_name(thread, |kept| *kept)).flatten().flatten() {
+            Some(kept) => (name.write(kept), 0).1,
+            None => real(shown(thread), name, room),
+        }
+    };
+    fn [pthread_setschedprio](thread: pthread_t, value: usize) -> c_int as real
         => if_here(thread, |thread| real(thread, value));
     fn [pthread_setaffinity_np, pthread_setschedparam](thread: pthread_t, second: usize, third: usize) -> c_int as real
         => if_here(thread, |thread| real(thread, second, third));
-    fn [pthread_getname_np, pthread_getaffinity_np, pthread_getschedparam](thread: pthread_t, second: usize, third: usize)
+    fn [pthread_getaffinity_np, pthread_getschedparam](thread: pthread_t, second: usize, third: usize)
         -> c_int as real => real(shown(thread), second, third);
     fn [pthread_getcpuclockid](thread: pthread_t, clock: *mut clockid_t) -> c_int as real
         => if is_elsewhere(thread) { libc::ENOENT } else { real(shown(thread), clock) };
     /// libc knows of no guard below a stack that it was given, but there is one, and Rust's threads insist on it.
     fn [pthread_getattr_np](thread: pthread_t, attributes: *mut pthread_attr_t) -> c_int as real where thread >= MAINS
         => match real(shown(thread), attributes) {
+            0 if is_elsewhere(thread) => match worker(thread).and_then(|it| remote::try_ask(it, own_stack, ())) {
+                Some(stack) => {
+                    libc::pthread_attr_setstack(attributes, stack.start as _, stack.len());
+                    libc::pthread_attr_setguardsize(attributes, PAGE_SIZE)
+                }
+                None => (libc::pthread_attr_destroy(attributes), libc::ESRCH).1,
+            },
             0 => libc::pthread_attr_setguardsize(attributes, PAGE_SIZE),
             error => error,
         };
-    fn [pthread_kill](thread: pthread_t, signal: c_int) -> c_int where in_program() => send(thread, Sent { signal, value: None });
+    fn [pthread_kill](thread: pthread_t, signal: c_int) -> c_int where in_program() => send(thread, Sent::plain(signal));
     fn [pthread_sigqueue](thread: pthread_t, signal: c_int, value: usize) -> c_int where in_program()
-        => send(thread, Sent { signal, value: Some(value) });
+        => send(thread, Sent { value: Some(value), ..Sent::plain(signal) });
 }
 
 fn send(thread: pthread_t, sent: Sent) -> c_int {

@@ -1,7 +1,7 @@
 //! Keys for thread-specific data. A key and its destructor are the job's; the values are each worker's own.
 
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::{Solo, in_program};
+use crate::base::context::{Solo, in_program, is_child};
 use crate::base::interposers::interposers;
 use libc::{c_int, c_void, pthread_key_t};
 use lockclock::{next, runtime};
@@ -20,7 +20,7 @@ static DESTRUCTORS: Record<List<Destructor, MAX_KEYS>> = unsafe { Record::at(Pla
 static VALUES: Solo<BTreeMap<pthread_key_t, *mut c_void>> = Solo::new();
 
 fn is_ours(key: pthread_key_t) -> bool {
-    key >= FIRST_KEY && in_program()
+    key >= FIRST_KEY && (in_program() || is_child())
 }
 
 fn with_destructor<R>(key: pthread_key_t, work: impl FnOnce(&mut Destructor) -> R) -> Option<R> {

@@ -26,9 +26,16 @@ pub struct Surroundings {
     stores: atomics::ordering::Stores,
 }
 
+/// Under `continue` stores are not ordered, so a plain store hands nothing over.
+fn note_polls(files: &[atomics::Found]) {
+    let may_poll = files.iter().any(|file| file.may_poll);
+    output::PRINTS_AT_ONCE.set(may_poll && !lockclock::runtime::welcome().job.outlives_workers());
+}
+
 impl Surroundings {
     pub fn capture() -> Self {
         let (mut vector, mut x87, files) = (0, 0, atomics::watch());
+        note_polls(&files);
         // SAFETY: each only reads the process's state.
         unsafe {
             asm!("stmxcsr [{}]", "fnstcw [{}]", in(reg) &raw mut vector, in(reg) &raw mut x87, options(nostack));
@@ -49,6 +56,7 @@ impl Surroundings {
     pub fn restore(&self) {
         atomics::adopt(&self.atomics, self.atomics_have_one_lock);
         atomics::ordering::adopt(self.stores);
+        note_polls(&self.atomics);
         self.settings.restore();
         if self.sends_lines {
             output::send_lines();

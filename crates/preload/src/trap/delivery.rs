@@ -68,7 +68,7 @@ pub(super) fn note_reader() {
 }
 
 /// Whether this process has one open for the signal.
-fn is_read_here(signal: c_int) -> bool {
+pub(super) fn is_read_here(signal: c_int) -> bool {
     let is_for_it = |entry: std::fs::DirEntry| {
         // A descriptor may have been closed meanwhile.
         let about = std::fs::read_to_string(entry.path()).unwrap_or_default();
@@ -114,8 +114,8 @@ pub(super) fn take_here(wanted: Signals) -> Option<Sent> {
     unsafe {
         let mut info: libc::siginfo_t = std::mem::zeroed();
         let signal = libc::sigtimedwait(&wanted.into(), &mut info, &std::mem::zeroed());
-        let value = (info.si_code == libc::SI_QUEUE).then(|| info.si_value().sival_ptr.addr());
-        if signal > 0 { Some(Sent { signal, value }) } else { None }
+        let origin = Some((&raw const info).cast::<[usize; 6]>().read());
+        (signal > 0).then_some(Sent { origin, ..Sent::plain(signal) })
     }
 }
 
@@ -127,7 +127,7 @@ pub fn send_to_program(call: SystemCall) -> Emulated {
     } else if !SIGNALS.contains(&signal) {
         return Some(if signal == 0 { Ok(0) } else { Err(Errno::INVAL) });
     }
-    let sent = Sent { signal, value: call.words(2).map(|[_, _, _, value]| value as usize) };
+    let sent = Sent { value: call.words(2).map(|[_, _, _, value]| value as usize), ..Sent::plain(signal) };
     if !Signals::blocked().has(signal) {
         sent.deliver(Some(own_thread()));
         return Some(Ok(0));

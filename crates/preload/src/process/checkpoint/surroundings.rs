@@ -127,7 +127,7 @@ impl Surroundings {
             .zip(&self.timers)
             .for_each(|(kind, timer)| call(SYS_setitimer, [kind, timer.as_ptr() as usize, 0, 0]));
         for &signal in &self.expired {
-            signals::Sent { signal, value: None }.deliver(None);
+            signals::Sent::plain(signal).deliver(None);
         }
         for (resource, limit) in self.limits.iter().enumerate() {
             call(SYS_setrlimit, [resource, limit.as_ptr() as usize, 0, 0]);

@@ -27,7 +27,7 @@ use crate::base::context::{in_program, is_alone, is_rank};
 use crate::base::interposers::interposers;
 use crate::base::program::program;
 use crate::base::system_call::{SystemCall, borrow};
-use crate::base::{commons, layout, stop};
+use crate::base::{commons, image, layout, stop};
 use crate::remote::descriptors;
 use crate::remote::identity::status;
 use crate::remote::opened::Opened;
@@ -285,7 +285,7 @@ fn map_for_program(
         }
     }
     if access == libc::PROT_NONE {
-        refuse_awaited_faults();
+        refuse_awaited_faults(access);
     }
     let is_fixed = flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0;
     if length == 0 || is_fixed && !place.addr().is_multiple_of(PAGE_SIZE) {
@@ -386,8 +386,15 @@ interposers! {
 }
 
 /// Protection is ignored. That matters only to a program that means to handle the faults, and go on.
-fn refuse_awaited_faults() {
-    if program().executable.extent().contains(&runtime::action_of(libc::SIGSEGV).sa_sigaction) {
+///
+/// A library's handler more often only reports a crash. One that goes on must lift the protection, and guard pages allow no `access` at all.
+fn refuse_awaited_faults(access: c_int) {
+    let handler = runtime::action_of(libc::SIGSEGV).sa_sigaction;
+    let can_lift =
+        |library: image::Object| library.names().any(|(name, _)| name == c"mprotect") && !library.is_python();
+    let is_tracking =
+        || access == libc::PROT_READ && runtime::privately(|| image::around(handler).is_some_and(can_lift));
+    if program().executable.extent().contains(&handler) || handler > libc::SIG_IGN && is_tracking() {
         stop(format_args!(
             "protected shared memory while it has a handler for SIGSEGV, which would never be called; do without the protection"
         ));
@@ -400,7 +407,7 @@ pub fn advise(call: SystemCall) {
     let (range, advice) = (pages(start as _, length), advice as c_int);
     let mapping = || Header::around(range.start);
     match call.number {
-        libc::SYS_mprotect if advice & libc::PROT_WRITE == 0 => refuse_awaited_faults(),
+        libc::SYS_mprotect if advice & libc::PROT_WRITE == 0 => refuse_awaited_faults(advice),
         libc::SYS_msync => {
             let occasion = if advice & libc::MS_SYNC == 0 { Occasion::Reading } else { Occasion::Syncing };
             if let Some(header) = mapping() {

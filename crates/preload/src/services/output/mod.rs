@@ -5,6 +5,8 @@
 //! An unfinished line is held back too, unless the program is about to let another thread go on from it. Threads that take
 //! turns may well be printing one line together.
 //!
+//! In a program that polls, any plain store may let another thread go on. So there nothing is kept beyond its call.
+//!
 //! What is held back is sent however the program ends. If it cannot be written, no call is there to fail, so the error
 //! is *owed*: it marks the stream, and the program's next `fflush` or `fclose` gives it.
 //!
@@ -57,6 +59,10 @@ static LINES: ProcessWide<[Held; 2]> = ProcessWide::new([Held::EMPTY; 2]);
 static SENDING_FROM: AtomicUsize = AtomicUsize::new(0);
 /// Whether this thread is printing, which takes as long as the reader of the job's output likes.
 pub static IS_AWAITING_READER: Flag = Flag::new();
+/// Whether the program has a loop that polls.
+pub static PRINTS_AT_ONCE: Flag = Flag::new();
+/// Whether it is emptying a buffer only for that. That write is not the program's, and waits for no thread.
+pub static IS_PRINTING_EARLY: Flag = Flag::new();
 static IS_PAST_MAIN: Flag = Flag::new();
 /// The error that is owed on each stream, or 0.
 static OWED: [AtomicI32; 2] = [const { AtomicI32::new(0) }; 2];
@@ -215,7 +221,10 @@ pub fn end_call(index: usize) {
     let buffered = unsafe { buffered(streams().files[index] as _) };
     let is_due = |line: &Held| line.len() > 0 && (index == 0 && sends_lines() || line.is_due(buffered));
     if CALLS[index].load(Relaxed) == 1 {
-        if LINES.with(|lines| is_due(&lines[index])) {
+        if PRINTS_AT_ONCE.get() {
+            IS_PRINTING_EARLY.during(|| flush_stream(index));
+            send_unasked(index, |line| line.len());
+        } else if LINES.with(|lines| is_due(&lines[index])) {
             flush_stream(index);
             send_unasked(index, |line| line.len());
         } else if index == 1 {
@@ -349,8 +358,8 @@ pub fn write_output(call: SystemCall) -> Emulated {
     let earlier = SENDING_FROM.swap(call.arguments[1], Relaxed);
     let sent = send(index, |line| {
         line.add(&bytes);
-        if !is_in_call && !is_rank() && ARE_REDIRECTED[index].get() {
-            // The program may go on to read that file.
+        if !is_in_call && !is_rank() && (ARE_REDIRECTED[index].get() || PRINTS_AT_ONCE.get()) {
+            // The program may go on to read that file, or to hand over by a store.
             line.len()
         } else if index != 0 && !is_in_call || is_rank() {
             line.whole_lines(bytes.len())

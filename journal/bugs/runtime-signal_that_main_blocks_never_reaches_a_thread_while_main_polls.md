@@ -1,0 +1,7 @@
+# A signal that `main` has blocked reaches no other thread while `main` waits in `poll` or `read`
+
+- **Found by** an independent test of threads programs.
+- **Showed as** the title says. `main` blocks a signal and waits on a pipe, to which the handler writes. Another thread has the signal unblocked, and is in `pause`. The handler never runs. In the control `main` does not block it.
+- **Cause.** `strays::watch` takes `main` for waiting only while it is in one of the runtime's calls, and `delivery::awaits` counts `sigsuspend` but not `pause`.
+- **Fix.** A `main` that has been in one call that waits for input for a second and a half counts as waiting.
+- **Test.** `a_signal_reaches_an_idle_thread_while_main_waits_for_input` in `tests/tests/threads/libcs_state.rs`.
