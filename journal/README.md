@@ -286,6 +286,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Strings beside held-back bytes](795-strings-beside-held-back-bytes.md)
 - [Instructions that the runtime runs itself](820-instructions-that-the-runtime-runs.md)
 - [A try out of turn](821-a-try-out-of-turn.md)
+- [Stores over held-back bytes](822-stores-over-held-back-bytes.md)
 - [A child's files, or another job's](850-whose-files.md)
 - [What a job leaves behind: children, and unread input](851-what-a-job-leaves-behind.md)
 - [What others change while a job runs](852-what-others-change.md)

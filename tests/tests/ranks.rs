@@ -80,6 +80,8 @@ cases! {
         barriers_serve_some_ranks on 3, 7;
     }
     files {
+        rarer_calls_reach_a_region on 2, 2;
+        a_futex_in_a_region_may_be_awaited on 3, 3;
         move_whole_buffers on 3, 3;
         take_paths_and_give_results on 3, 3;
     }
@@ -192,6 +194,14 @@ fn ranks_with_several_threads_wait_only_for_the_held_back_bytes_that_they_use() 
         let options = "--ranks 2 --on-failure continue --failure-timeout 1h";
         let job = run("held_back", "threads_wait_only_for_the_bytes_that_they_use", options, mechanism);
         assert_eq!(job.success(), "ok\nok\n", "under {mechanism}");
+    }
+}
+
+#[test]
+fn nothing_of_a_section_outlives_its_holder_by_a_stray_store_or_a_long_inner_section() {
+    let options = "--ranks 2 --workers-per-node 2 --on-failure continue --failure-timeout 1h";
+    for case in ["a_stray_store_goes_with_it", "a_long_inner_section_saves_no_neighbour"] {
+        assert_eq!(run("dying", case, options, MECHANISMS[0]).success(), "ok\n", "{case}");
     }
 }
 

@@ -97,7 +97,7 @@ impl Activity {
             | Request::Store(_)
             | Request::Ask { question: Question::Spawn { .. }, .. } => Wait::Publication,
             Request::AwaitBytes { ref ranges, .. } => {
-                ranges.first().map_or(Wait::Page, |it| Wait::HeldBack(it.start))
+                ranges.first().map_or(Wait::Page, |it| Wait::HeldBack(it.0.start))
             }
             Request::Arrive { .. } => Wait::Barrier,
             Request::Ask { question: Question::Join(thread), .. } => Wait::Join(thread),

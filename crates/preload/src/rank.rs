@@ -1,8 +1,9 @@
 //! What a rank that is written in C does before it is given a region.
 
 use crate::atomics;
-use crate::base::context::{ACTIVE, ProcessWide};
+use crate::base::context::{ACTIVE, ProcessWide, is_rank};
 use crate::base::{image, stop};
+use crate::trap::wrappers;
 use lockclock::interpose::rebind::{self, StandIn, StandIns};
 use lockclock::runtime;
 use lockclock_protocol::call::{Call, Question};
@@ -60,6 +61,7 @@ pub fn prepare() {
 }
 
 /// The functions for which the loader has preferred libc's to ours, as it does if this library was loaded for another's sake.
+/// With them come the [`wrappers`].
 ///
 /// Where it has preferred a third file's, that stays, unless it is a lock's. A rank's allocator and loader are libc's anyway.
 fn stand_ins() -> StandIns {
@@ -80,6 +82,8 @@ fn stand_ins() -> StandIns {
         .functions()
         .filter(|(name, _)| overruled.contains(name))
         .map(stand_in)
+        // In a job that restarts, all system calls are trapped.
+        .chain((!is_rank()).then(wrappers::all).into_iter().flatten())
         .filter(is_wanted)
         .collect()
 }

@@ -1,9 +1,15 @@
 /* System calls and streams whose buffers lie in shared memory, on pages that are absent or closed. */
 #include "check.h"
 #include <fcntl.h>
+#include <linux/futex.h>
+#include <poll.h>
+#include <sched.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysinfo.h>
 #include <sys/uio.h>
 
 enum { LARGE = MEGABYTE + 3 * PAGE + 17, SMALL = 5 * PAGE + 3, MARGIN = 100 };
@@ -107,4 +113,42 @@ static void take_paths_and_give_results(void) {
     CHECK(all->random[0] || all->random[3]);
 }
 
-MAIN(CASE(move_whole_buffers), CASE(take_paths_and_give_results))
+/* Each result goes to a page that the rank has not touched. */
+static void rarer_calls_reach_a_region(void) {
+    char(*pages)[MEGABYTE] = region("pages", 8 * MEGABYTE);
+    struct sysinfo *system = (void *)pages[0];
+    struct rlimit *limit = (void *)pages[1], own_limit;
+    struct pollfd *polled = (void *)pages[2];
+    cpu_set_t *cores = (void *)pages[3];
+    if (rank == 0) *polled = (struct pollfd){STDOUT_FILENO, POLLOUT}, memset(cores, 0xFF, sizeof *cores);
+    BARRIER();
+    if (rank == 1) {
+        OK(sysinfo(system));
+        OK(getrlimit(RLIMIT_CPU, limit));
+        EQUAL(poll(polled, 1, -1), 1);
+        OK(sched_getaffinity(0, sizeof *cores, cores));
+        CHECK(syscall(SYS_getdents64, open("/", O_RDONLY), pages[4], PAGE) > 0);
+        EQUAL(syscall(SYS_getdents64, -1, pages[5], PAGE), -1);
+        EQUAL(errno, EBADF);
+        EQUAL(syscall(SYS_getpid), getpid());
+    }
+    BARRIER();
+    OK(getrlimit(RLIMIT_CPU, &own_limit));
+    CHECK(system->totalram > 0 && limit->rlim_max == own_limit.rlim_max && polled->revents == POLLOUT);
+    CHECK(CPU_COUNT(cores) > 0 && CPU_COUNT(cores) < CPU_SETSIZE);
+    CHECK(memchr(pages[4], '.', PAGE));
+}
+
+/* As C++'s `wait` does. Its `notify_all` wakes nobody in another process. */
+static void a_futex_in_a_region_may_be_awaited(void) {
+    int *flag = region("flag", sizeof *flag);
+    EQUAL(syscall(SYS_futex, flag, FUTEX_WAIT_PRIVATE, 1, NULL), -1);
+    EQUAL(errno, EAGAIN);
+    EQUAL(syscall(SYS_futex, flag, FUTEX_WAIT_PRIVATE, 0, &(struct timespec){.tv_nsec = 5000000}), -1);
+    EQUAL(errno, ETIMEDOUT);
+    BARRIER();
+    if (rank == 0) usleep(100000), __atomic_exchange_n(flag, 1, __ATOMIC_SEQ_CST);
+    while (!__atomic_load_n(flag, __ATOMIC_ACQUIRE)) CHECK(!syscall(SYS_futex, flag, FUTEX_WAIT_PRIVATE, 0, NULL) || errno == EAGAIN);
+}
+
+MAIN(CASE(rarer_calls_reach_a_region), CASE(a_futex_in_a_region_may_be_awaited), CASE(move_whole_buffers), CASE(take_paths_and_give_results))

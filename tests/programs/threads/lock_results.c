@@ -143,6 +143,26 @@ static void same_address(void) {
     for (volatile int abandons = 1; abandons >= 0; abandons--) use_own_mutex(abandons);
 }
 
+static void *leave_locked(void *mutex) {
+    CHECK(pthread_mutex_lock(mutex) == 0);
+    return NULL;
+}
+
+/* The one mutex is set up by assignment, and the other by a call, on a block's old bytes. */
+static void new_after_stalled(void) {
+    static pthread_mutex_t global = PTHREAD_MUTEX_INITIALIZER;
+    pthread_mutex_t *volatile littered = memset(malloc(sizeof global), FILLING, sizeof global);
+    pthread_mutex_t *mutexes[] = {&global, littered};
+    pthread_mutex_init(littered, NULL);
+    for (int i = 0; i < 4; i++) {
+        pthread_mutex_t *mutex = mutexes[i % 2];
+        finish(start(leave_locked, mutex));
+        CHECK(pthread_mutex_trylock(mutex) == EBUSY);
+        *mutex = (pthread_mutex_t)PTHREAD_MUTEX_INITIALIZER;
+        CHECK(pthread_mutex_trylock(mutex) == 0 && pthread_mutex_unlock(mutex) == 0);
+    }
+}
+
 int main(int count, char **arguments) {
     CHECK(count == 2);
     if (!strcmp(arguments[1], "robust")) robust();
@@ -151,6 +171,7 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "preferred-writer")) preferred_writer();
     if (!strcmp(arguments[1], "same-address")) same_address();
     if (!strcmp(arguments[1], "plain-after-robust")) plain_after_robust();
+    if (!strcmp(arguments[1], "new-after-stalled")) new_after_stalled();
     if (!strcmp(arguments[1], "reused")) reused();
     return 0;
 }

@@ -51,6 +51,21 @@ fn no_string_function_waits_for_the_neighbours_of_its_string() {
 }
 
 #[test]
+fn a_reply_overwrites_the_dead_frames_that_its_client_holds_back() {
+    let program = Program::new("lent_buffer.c");
+    for story in ["", "unlocked"] {
+        program.compare("--on-failure continue --failure-timeout 1h", story).success();
+    }
+}
+
+#[test]
+fn a_try_takes_a_new_mutex_where_an_ended_thread_left_one_locked() {
+    for options in ["", "--consistency entry", "--on-failure continue --failure-timeout 1h"] {
+        gives_native_result(options, "new-after-stalled");
+    }
+}
+
+#[test]
 fn a_writer_that_is_preferred_gets_in_between_long_readers() {
     gives_native_result("", "preferred-writer");
 }

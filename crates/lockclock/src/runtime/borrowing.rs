@@ -1,7 +1,8 @@
-//! Runs one instruction for a rank's thread, on pages that stay absent.
+//! Runs one instruction for the program, on pages that stay absent.
 //!
 //! A page that is present for one thread's step is so for all, and another could then read bytes that are held back. Here
 //! the runtime does the instruction's work instead, so it waits for its own bytes and not for their neighbours.
+//! It also does that of a store over held-back bytes, which must count whatever its value.
 //!
 //! Why it is safe. The loads and stores are made in one turn with the driver, between two calls, and only while the page is
 //! still watched. So no other thread of the rank uses that page meanwhile, and each store is bound to the locks then held.
@@ -56,15 +57,23 @@ enum Attempt {
 }
 
 /// Runs the instruction that uses these bytes, or has the thread try it again. False if it is not one that can be run here.
-pub(super) fn run(context: &mut ucontext_t, ranges: &[Range<Address>], waits: bool) -> bool {
+pub(super) fn run(
+    context: &mut ucontext_t,
+    ranges: &[Range<Address>],
+    overwritten: Vec<Range<Address>>,
+    waits: bool,
+) -> bool {
     let pages = privately(|| BTreeSet::from_iter(ranges.iter().map(|range| range.start.page())));
     if !pages.iter().all(|page| calls::is_dealt(page.start())) {
         return false;
     }
-    let borrow = Call::Borrow { ranges: ranges.into(), waits };
-    calls::make_from(None, borrow, None).expect("without a deadline it is never refused");
+    let overwrites = !overwritten.is_empty();
+    // It is refused only for a page that is lost, and a step then stops the job with the reason.
+    if calls::make_from(None, Call::Borrow { ranges: ranges.into(), overwritten, waits }, None).is_err() {
+        return false;
+    }
     let attempt = with_driver(|driver| match driver.between_calls() {
-        Some((worker, memory)) => attempt(context, &pages, worker, memory),
+        Some((worker, memory)) => attempt(context, &pages, overwrites, worker, memory),
         None => Attempt::Overtaken,
     });
     match attempt {
@@ -83,6 +92,7 @@ pub(super) fn run(context: &mut ucontext_t, ranges: &[Range<Address>], waits: bo
 fn attempt(
     context: &mut ucontext_t,
     pages: &BTreeSet<Page>,
+    overwrites: bool,
     worker: &mut Worker,
     memory: &mut SharedMemory,
 ) -> Attempt {
@@ -99,7 +109,9 @@ fn attempt(
     if !shared.iter().all(|&(address, _)| pages.contains(&Address(address as u64).page())) {
         return Attempt::Refused;
     }
-    shared.iter().for_each(|(address, bytes)| worker.poke(Address(*address as u64), bytes, memory));
+    shared
+        .iter()
+        .for_each(|(address, bytes)| worker.poke(Address(*address as u64), bytes, overwrites, memory));
     registers.put_back(context);
     Attempt::Done(private)
 }

@@ -36,6 +36,8 @@ const SEARCHES: [Mnemonic; 9] = {
     use Mnemonic::*;
     [Pmovmskb, Vpmovmskb, Pcmpistri, Kmovd, Kmovq, Kortestd, Kortestq, Ktestd, Ktestq]
 };
+/// What code that searches a word at a time adds to it, or masks it with.
+const WORD_SEARCHES: [u64; 2] = [0xFEFE_FEFE_FEFE_FEFF, 0x8080_8080_8080_8080];
 
 static LIBCS_CODE: OnceLock<Range<usize>> = OnceLock::new();
 
@@ -58,11 +60,23 @@ pub(super) fn find_libc() {
     unsafe { libc::dl_iterate_phdr(Some(look), std::ptr::null_mut()) };
 }
 
-/// Whether the instruction that has faulted works on vectors. Any other uses all that it loads.
+/// Whether the instruction that has faulted loads a vector, or a word within libc. Any other uses all that it loads.
 pub(super) fn may_load_too_much(context: &ucontext_t) -> bool {
     let instruction = operands::decode(context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize);
     let is_vector = |index| instruction.op_register(index).is_vector_register();
-    instruction.op0_kind() != OpKind::Memory && (0..instruction.op_count()).any(is_vector)
+    let is_libcs_word = instruction.code() == Code::Mov_r64_rm64 && is_in_libc(&instruction);
+    is_libcs_word || instruction.op0_kind() != OpKind::Memory && (0..instruction.op_count()).any(is_vector)
+}
+
+fn is_in_libc(instruction: &Instruction) -> bool {
+    LIBCS_CODE.get().is_some_and(|code| code.contains(&(instruction.ip() as usize)))
+}
+
+/// Whether an instruction that has just run is part of a search through many bytes at once.
+fn searches(instruction: &Instruction, registers: &Registers) -> bool {
+    let operand = instruction.op1_register();
+    SEARCHES.contains(&instruction.mnemonic())
+        || operand.is_gpr64() && WORD_SEARCHES.contains(&registers.get(operand))
 }
 
 /// Takes the thread to the end of its function, if that does not depend on what is held back. Says whether it has.
@@ -116,7 +130,7 @@ struct Run<'a> {
 /// How a run has ended. What it stored in frames that are gone is left out.
 struct Ending {
     registers: Registers,
-    /// It was a function of libc's that searches vectors. Those are the string functions, whose only result is in `rax`.
+    /// It was a function of libc's that [`searches`]. Those are the string functions, whose only result is in `rax`.
     is_string_function: bool,
     stored: BTreeMap<usize, u8>,
     stores: Vec<(usize, Vec<u8>)>,
@@ -156,15 +170,14 @@ impl<'a> Run<'a> {
 
     fn until_return(mut self, mut registers: Registers) -> Option<Ending> {
         let (mut depth, mut lowest) = (0_u32, registers.get(Register::RSP));
-        let (mut has_searched, mut is_in_libc) = (false, true);
+        let (mut has_searched, mut stays_in_libc) = (false, true);
         for _ in 0..MOST_INSTRUCTIONS {
             let instruction = self.fetch(registers.next as usize)?;
             emulator::run(&instruction, &mut registers, &mut self)?;
             lowest = lowest.min(registers.get(Register::RSP));
             if depth == 0 {
-                has_searched |= SEARCHES.contains(&instruction.mnemonic());
-                is_in_libc &=
-                    LIBCS_CODE.get().is_some_and(|code| code.contains(&(instruction.ip() as usize)));
+                has_searched |= searches(&instruction, &registers);
+                stays_in_libc &= is_in_libc(&instruction);
             }
             match instruction.code() {
                 Code::Call_rel32_64 | Code::Call_rm64 => depth += 1,
@@ -177,7 +190,7 @@ impl<'a> Run<'a> {
                     stores.retain(|(address, _)| !gone.contains(address));
                     return Some(Ending {
                         registers,
-                        is_string_function: has_searched && is_in_libc,
+                        is_string_function: has_searched && stays_in_libc,
                         stored,
                         stores,
                     });

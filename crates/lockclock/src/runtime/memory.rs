@@ -36,7 +36,11 @@ pub(super) struct SharedMemory {
 
 impl SharedMemory {
     /// Reserves the job's address space.
-    pub fn new(job: &Job, image: ImageFile) -> io::Result<Self> {
+    pub fn new(job: &Job, mut image: ImageFile) -> io::Result<Self> {
+        // What a dying worker scribbled there would be served to the others.
+        if job.outlives_workers() {
+            image.keep_windows_read_only();
+        }
         // A rank's child would read zeroes for absent pages, so it had better fault.
         let with = |mechanism| Pages::new(mechanism, job.mode == Mode::Threads);
         let mut pages = match std::env::var(DETECTION_VARIABLE).as_deref() {

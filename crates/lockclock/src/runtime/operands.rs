@@ -36,6 +36,20 @@ pub(super) fn of(context: &ucontext_t, faulted: Address) -> Vec<(Range<Address>,
     uses
 }
 
+/// Those ranges that it stores to without loading them.
+pub(super) fn only_stored(context: &ucontext_t, faulted: Address) -> Vec<Range<Address>> {
+    let instruction = decode(context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize);
+    let is_update = |it: &UsedMemory| matches!(it.access(), OpAccess::ReadWrite | OpAccess::ReadCondWrite);
+    if InstructionInfoFactory::new().info(&instruction).used_memory().iter().any(is_update) {
+        return Vec::new();
+    }
+    of(context, faulted)
+        .into_iter()
+        .filter(|(_, access)| *access == Access::Write)
+        .map(|(range, _)| range)
+        .collect()
+}
+
 pub(super) fn decode(address: usize) -> Instruction {
     let decode = |length| {
         // SAFETY: the processor has just fetched an instruction from there. The next page is read only if that goes on in it.

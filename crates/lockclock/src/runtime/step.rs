@@ -15,6 +15,7 @@ use lockclock_protocol::call::{Access, Call};
 use lockclock_protocol::job::Mode;
 use lockclock_sys::futex::Deadline;
 use std::cell::Cell;
+use std::ops::Range;
 use std::ptr::{null, null_mut};
 use std::sync::Mutex;
 use std::time::Duration;
@@ -42,32 +43,17 @@ pub(super) fn begin(address: Address, context: &mut ucontext_t) {
     let mut uses = privately(|| operands::of(context, address));
     uses.retain(|(range, _)| is_shared(range.start.0 as usize));
     let ranges = privately(|| Vec::from_iter(uses.iter().map(|(range, _)| range.clone())));
-    let waits = WAITS.get();
     let is_held_back =
         with_driver(|driver| ranges.iter().any(|it| driver.worker().has_held_back_bytes(it.start.page())));
-    if is_held_back && BEFORE.get().is_none() {
-        let would_wait = || {
-            let borrow = Call::Borrow { ranges: ranges.clone(), waits };
-            calls::make_from(None, borrow, Some(Deadline::after(Duration::ZERO))).is_err()
-        };
-        if waits
-            && lookahead::may_load_too_much(context)
-            && would_wait()
-            && lookahead::finish_function(context)
-        {
-            return;
-        }
-        let has_bystanders = runtime().welcome.job.mode != Mode::Threads && census::may_be_several();
-        if has_bystanders && borrowing::run(context, &ranges, waits) {
-            return;
-        }
+    if is_held_back && BEFORE.get().is_none() && without_stepping(address, &ranges, context) {
+        return;
     }
     // The rank's other threads can use all of a page while it is present, so none of it may be held back then.
     if census::are_several() {
         let pages = ranges.iter().map(|range| range.start.page());
         uses.extend(pages.map(|page| (page.start()..page.next().start(), Access::Read)));
     }
-    let watch = if waits { Call::Watch(uses) } else { Call::Glance(uses) };
+    let watch = if WAITS.get() { Call::Watch(uses) } else { Call::Glance(uses) };
     calls::make_from(None, watch, None).expect("a watch without a deadline is never refused");
     if BEFORE.get().is_some() {
         return;
@@ -77,6 +63,27 @@ pub(super) fn begin(address: Address, context: &mut ucontext_t) {
     borrow_signal();
     BEFORE.set(Some(std::mem::replace(mask_of(context), BLOCKED)));
     context.uc_mcontext.gregs[REG_EFL as usize] |= TRAP_FLAG;
+}
+
+/// Does the work of an instruction beside held-back bytes, where a step would wait needlessly or show them. Says whether it has.
+fn without_stepping(address: Address, ranges: &[Range<Address>], context: &mut ucontext_t) -> bool {
+    let waits = WAITS.get();
+    let would_wait = || {
+        let borrow = Call::Borrow { ranges: ranges.into(), overwritten: Vec::new(), waits };
+        waits && calls::make_from(None, borrow, Some(Deadline::after(Duration::ZERO))).is_err()
+    };
+    if lookahead::may_load_too_much(context) && would_wait() && lookahead::finish_function(context) {
+        return true;
+    } else if runtime().welcome.job.mode != Mode::Threads {
+        return census::may_be_several() && borrowing::run(context, ranges, Vec::new(), waits);
+    }
+    // A page with holes is neither sifted nor lent as it is.
+    let has_holes = with_driver(|driver| {
+        driver.memory().holes.pages().any(|page| ranges.iter().any(|it| it.start.page() == page))
+    });
+    let mut stored = privately(|| operands::only_stored(context, address));
+    stored.retain(|range| ranges.contains(range));
+    !has_holes && !stored.is_empty() && would_wait() && borrowing::run(context, ranges, stored, waits)
 }
 
 /// Ends the step, if this thread is making one.

@@ -17,3 +17,4 @@ mod polling;
 pub mod record_locks;
 pub mod sequel;
 pub mod strays;
+pub mod wrappers;

@@ -1,6 +1,6 @@
 //! Some of the bytes of a page, with or without their values.
 
-use lockclock_memory::{PAGE_SIZE, PageDiff};
+use lockclock_memory::{PAGE_SIZE, PageBytes, PageDiff, Stamp};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -32,13 +32,6 @@ impl ByteSet {
         offsets.any(|at| self.0.as_flattened()[at / WORD_BITS] >> (at % WORD_BITS) & 1 == 1)
     }
 
-    /// How many of its bytes lie before an offset.
-    fn count_before(&self, at: usize) -> usize {
-        let words = self.0.as_flattened();
-        let part = words[at / WORD_BITS] & ((1 << (at % WORD_BITS)) - 1);
-        words[..at / WORD_BITS].iter().chain([&part]).map(|word| word.count_ones() as usize).sum()
-    }
-
     /// The bytes that both have.
     #[must_use]
     pub fn among(mut self, other: &Self) -> Self {
@@ -67,22 +60,22 @@ impl std::fmt::Debug for ByteSet {
 pub struct HeldBytes {
     /// Which bytes.
     pub set: ByteSet,
-    /// What it has handed over in them, in their order. Empty if that is not told.
-    values: Vec<u8>,
+    /// Its unsaved writes to the page, if those are told. They include all these bytes.
+    pub written: Option<PageDiff>,
 }
 
 impl HeldBytes {
-    /// These bytes, with their values if `written` has them all.
-    pub fn new(set: ByteSet, written: Option<&PageDiff>) -> Self {
-        let page = written.filter(|diff| ByteSet::of(diff).among(&set) == set).map(PageDiff::page);
-        let bytes = page.iter().flatten().enumerate();
-        let values = bytes.filter(|&(at, _)| set.meets(at..at + 1)).map(|(_, &value)| value).collect();
-        Self { set, values }
+    /// A page in which these bytes have the values that were handed over.
+    pub fn values(&self) -> Option<PageBytes> {
+        self.written.as_ref().map(PageDiff::page)
     }
 
-    /// The value of one of its bytes, if that is told.
-    pub fn value(&self, at: usize) -> Option<u8> {
-        self.values.get(self.set.count_before(at)).copied()
+    /// Whether any of these offsets is held back, and may have been written later than `since`.
+    pub fn meets(&self, offsets: Range<usize>, since: Stamp) -> bool {
+        let later = |written: &PageDiff| ByteSet::of(&written.stamped_after(since)).among(&self.set);
+        self.set.meets(offsets.clone())
+            && (since == Stamp::ZERO
+                || self.written.as_ref().is_none_or(|written| later(written).meets(offsets)))
     }
 }
 
@@ -95,21 +88,15 @@ impl std::fmt::Debug for HeldBytes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lockclock_memory::Stamp;
 
     #[test]
-    fn held_bytes_have_the_values_of_their_set_or_none() {
-        let diff = |runs: &[(usize, &[u8])]| {
-            let mut all = PageDiff::default();
-            for (&(at, bytes), stamp) in runs.iter().zip(1..) {
-                all.merge(&PageDiff::written(at, bytes, Stamp(stamp)));
-            }
-            all
-        };
-        let written = diff(&[(4095, &[9]), (62, &[1, 2, 3, 4]), (7, &[5])]);
-        let held = HeldBytes::new(ByteSet::of(&diff(&[(63, &[0, 0]), (4095, &[0])])), Some(&written));
-        assert_eq!([63, 64, 4095].map(|at| held.value(at)), [Some(2), Some(3), Some(9)]);
-        let more = ByteSet::of(&diff(&[(6, &[0, 0])]));
-        assert_eq!(HeldBytes::new(more, Some(&written)).value(6), None);
+    fn a_byte_that_has_been_overwritten_is_held_back_again_only_if_it_is_written_again() {
+        let mut written = PageDiff::written(10, &[1, 2], Stamp(5));
+        written.merge(&PageDiff::written(11, &[3], Stamp(9)));
+        let mut held = HeldBytes { set: ByteSet::of(&written), written: Some(written) };
+        assert_eq!([10, 11, 12].map(|at| held.meets(at..at + 1, Stamp::ZERO)), [true, true, false]);
+        assert_eq!([10, 11, 12].map(|at| held.meets(at..at + 1, Stamp(7))), [false, true, false]);
+        held.written = None;
+        assert!(held.meets(10..11, Stamp(7)));
     }
 }

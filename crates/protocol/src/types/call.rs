@@ -26,6 +26,8 @@ pub enum Call {
     Borrow {
         /// The bytes, each range within a page.
         ranges: Vec<Range<Address>>,
+        /// Those of them that are only stored to, and are to [overwrite](crate::worker::Worker::poke) what others hold back.
+        overwritten: Vec<Range<Address>>,
         /// False as in [`Call::Glance`].
         waits: bool,
     },

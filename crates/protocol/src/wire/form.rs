@@ -31,7 +31,10 @@ impl WellFormed for Message {
                 tombstones.iter().all(|(pages, time)| pages.is_well_formed() && time.is_well_formed())
             }
             Self::HeldBack(_, HoldingBack::Changed(pages) | HoldingBack::All(pages)) => {
-                pages.iter().all(|(page, _)| page.is_well_formed())
+                pages.iter().all(|(page, held)| {
+                    page.is_well_formed()
+                        && held.written.as_ref().is_none_or(|it| it.latest().is_well_formed())
+                })
             }
             Self::Arbiter(_, ToArbiter::Want(wish)) => wish.is_well_formed(),
             Self::Arbiter(_, ToArbiter::Holding(runs)) => runs.iter().all(is_one_grant),

@@ -105,8 +105,8 @@ pub enum Request {
     HoldBack(Vec<(Page, HeldBytes)>),
     /// Answer when no other worker holds any of these bytes back.
     AwaitBytes {
-        /// Each lies within a page.
-        ranges: Vec<Range<Address>>,
+        /// Each lies within a page. What was written there no later than its stamp is overwritten, and does not count.
+        ranges: Vec<(Range<Address>, Stamp)>,
         /// False to be told at once whether their pages are free.
         waits: bool,
     },
@@ -181,8 +181,10 @@ impl Request {
             Self::Sift(page, _) => *page < Page::END,
             Self::Rewrite { range, after } => range.end.page() < Page::END && *after <= LAST_STAMP,
             Self::Discard(pages) => pages.iter().all(super::WellFormed::is_well_formed),
-            Self::HoldBack(pages) => pages.iter().all(|&(page, _)| page < Page::END),
-            Self::AwaitBytes { ranges, .. } => ranges.iter().all(|Range { start, end }| {
+            Self::HoldBack(pages) => pages.iter().all(|(page, held)| {
+                *page < Page::END && held.written.as_ref().is_none_or(|it| it.latest() <= LAST_STAMP)
+            }),
+            Self::AwaitBytes { ranges, .. } => ranges.iter().all(|(Range { start, end }, _)| {
                 start.page() < Page::END && start < end && *end <= start.page().next().start()
             }),
             Self::Handed(word) => word.page() < Page::END && word.offset().is_multiple_of(Handed::BYTES),

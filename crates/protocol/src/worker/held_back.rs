@@ -5,6 +5,7 @@
 //! are, and whoever uses one [waits](super::watch) until it is saved, or is discarded with its worker.
 //!
 //! The nodes are told the values too, so that a load which takes in more than its function needs can find out that it need not wait.
+//! And they are told the stamps, so that a store over such bytes need not.
 
 use super::Worker;
 use super::plan::{Ending, Step};
@@ -43,8 +44,9 @@ impl Worker {
     }
 
     fn hold_back(&mut self, inner: Option<LockId>) {
+        // Those of the known bytes that others have overwritten, or freed, are no longer among the unreleased ones.
         let with_known = |(page, diff): (Page, PageDiff)| match self.held_back.bytes.get(&page) {
-            Some(known) => (page, ByteSet::of(&diff).with(&known.set)),
+            Some(known) => (page, ByteSet::of(&diff).with(&self.left_of(page, known))),
             None => (page, ByteSet::of(&diff)),
         };
         let changed = self.note_held_back(self.writes.unreleased_outside(inner).map(with_known).collect());
@@ -56,6 +58,10 @@ impl Worker {
         }
     }
 
+    fn left_of(&self, page: Page, known: &HeldBytes) -> ByteSet {
+        self.writes.unreleased(page).map(ByteSet::of).unwrap_or_default().among(&known.set)
+    }
+
     /// Notes that these are now the bytes of these pages, and gives what the nodes have yet to be told.
     fn note_held_back(&mut self, sets: BTreeMap<Page, ByteSet>) -> Vec<(Page, HeldBytes)> {
         let known = &mut self.held_back.bytes;
@@ -65,7 +71,7 @@ impl Worker {
             let neighbours = [Page(page.0.wrapping_sub(1)), page.next()];
             let is_told =
                 known.len() <= MOST_PAGES_TOLD || !neighbours.iter().all(|it| known.contains_key(it));
-            let held = HeldBytes::new(set, self.writes.unreleased(page).filter(|_| is_told));
+            let held = HeldBytes { set, written: self.writes.unreleased(page).filter(|_| is_told).cloned() };
             if known[&page] != held {
                 known.insert(page, held.clone());
                 changed.push((page, held));
@@ -78,7 +84,7 @@ impl Worker {
     /// Has the release that is being made followed by a publication, and then by the word that its bytes are free.
     pub(super) fn let_go_of_released(&mut self) {
         let shrunk = self.held_back.bytes.iter().filter_map(|(&page, known)| {
-            let left = self.writes.unreleased(page).map(ByteSet::of).unwrap_or_default().among(&known.set);
+            let left = self.left_of(page, known);
             (left != known.set).then_some((page, left))
         });
         let changed = self.note_held_back(shrunk.collect());

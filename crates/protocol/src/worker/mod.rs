@@ -298,7 +298,7 @@ impl Worker {
             Step::Release { lock, ending } => return self.release(lock, ending, memory),
             Step::Rest => self.rest(memory),
             Step::HandOver(inner) => self.hand_over_sections(inner),
-            Step::Pass(ref uses) => self.pass(uses),
+            Step::Pass(ref uses) => self.pass(uses, memory),
             Step::Borrow(address) => return self.borrow(address),
             Step::ForgetRepeated => self.writes.forget_repeated(),
             Step::PassOnTeam if self.meetings.must_publish => {

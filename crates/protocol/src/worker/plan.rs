@@ -98,10 +98,7 @@ impl Worker {
             }
             Call::Watch(uses) => self.plan_watch(uses, true),
             Call::Glance(uses) => self.plan_watch(uses, false),
-            Call::Borrow { ranges, waits } => {
-                self.plan_awaiting(ranges.iter(), waits);
-                self.steps.extend(ranges.iter().map(|range| Step::Borrow(range.start)));
-            }
+            Call::Borrow { ranges, overwritten, waits } => self.plan_borrowing(&ranges, &overwritten, waits),
             Call::Handed(word) => self.then(Step::Send(Request::Handed(word).into())),
             Call::Watched => {}
             Call::Rewrite { range, after } => {

@@ -9,13 +9,16 @@
 //! - This worker is in an inner section, and has unsaved bytes there from before it took that lock. The inner unlock must
 //!   save all that the inner section stores and no more. Comparing cannot tell a store that leaves some of a counter's
 //!   bytes as they were from one to the counter's neighbour.
+//!
+//! A store over held-back bytes need not wait either. They may be what returned calls have left in a buffer that is now lent. It is
+//! stamped later than they are, whatever its value, so they lose at their release, and their worker [sifts](super::renewal) them out.
 
 use super::Worker;
 use super::plan::Step;
 use crate::types::call::{Access, Memory};
 use crate::wire::request::{Done, Request};
-use lockclock_memory::{Address, Block, Page, PageBytes, PageDiff, PageSet};
-use std::collections::BTreeSet;
+use lockclock_memory::{Address, Block, Page, PageBytes, PageDiff, PageSet, Stamp};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 #[derive(Default)]
@@ -24,6 +27,8 @@ pub(super) struct Watch {
     held_back: BTreeSet<Page>,
     /// Those of the instruction that is being run.
     passing: Vec<Page>,
+    /// When this worker has stored to each byte of those pages, if it has done so without waiting.
+    overwritten: BTreeMap<Address, Stamp>,
 }
 
 impl Worker {
@@ -51,19 +56,52 @@ impl Worker {
     }
 
     pub(super) fn plan_watch(&mut self, uses: Vec<(Range<Address>, Access)>, waits: bool) {
-        self.plan_awaiting(uses.iter().map(|(range, _)| range), waits);
+        self.plan_awaiting(uses.iter().flat_map(|(range, _)| self.by_overwriting(range)).collect(), waits);
         self.steps.push_back(Step::Pass(uses));
     }
 
-    pub(super) fn plan_awaiting<'a>(
+    pub(super) fn plan_borrowing(
         &mut self,
-        ranges: impl Iterator<Item = &'a Range<Address>>,
+        ranges: &[Range<Address>],
+        overwritten: &[Range<Address>],
         waits: bool,
     ) {
-        let awaited =
-            Vec::from_iter(ranges.filter(|range| self.has_held_back_bytes(range.start.page())).cloned());
-        if !awaited.is_empty() {
-            self.steps.push_back(Step::Send(Request::AwaitBytes { ranges: awaited, waits }.into()));
+        // Overwritten bytes are still waited for if their stamps have not been told.
+        let (mut stored, mut awaited) = (overwritten.to_vec(), Vec::new());
+        for range in ranges {
+            match stored.iter().position(|it| it == range) {
+                Some(index) => awaited.push((stored.swap_remove(index), Stamp(u64::MAX))),
+                None => awaited.extend(self.by_overwriting(range)),
+            }
+        }
+        self.plan_awaiting(awaited, waits);
+        self.steps.extend(ranges.iter().map(|range| Step::Borrow(range.start)));
+        // In a section the store is bound as it is. Outside, the node would not find one of the value that is there.
+        for range in overwritten.iter().filter(|_| !self.writes.in_section()) {
+            self.has_written = true;
+            self.mappings.note_written(range.start.page().block());
+            self.steps
+                .push_back(Step::Send(Request::Rewrite { range: range.clone(), after: self.time }.into()));
+        }
+    }
+
+    /// A range in parts, each with the time at which this worker has overwritten it, or zero.
+    fn by_overwriting(&self, range: &Range<Address>) -> Vec<(Range<Address>, Stamp)> {
+        let (mut parts, mut next) = (Vec::new(), range.start);
+        for (&byte, &stamp) in self.watch.overwritten.range(range.clone()) {
+            parts.push((next..byte, Stamp::ZERO));
+            next = Address(byte.0 + 1);
+            parts.push((byte..next, stamp));
+        }
+        parts.push((next..range.end, Stamp::ZERO));
+        parts.retain(|(part, _)| !part.is_empty());
+        parts
+    }
+
+    fn plan_awaiting(&mut self, mut ranges: Vec<(Range<Address>, Stamp)>, waits: bool) {
+        ranges.retain(|(range, _)| self.has_held_back_bytes(range.start.page()));
+        if !ranges.is_empty() {
+            self.steps.push_back(Step::Send(Request::AwaitBytes { ranges, waits }.into()));
         }
     }
 
@@ -97,7 +135,8 @@ impl Worker {
     }
 
     /// Stores for the program, between two calls, within a page that it could peek at. The page is absent afterwards.
-    pub fn poke(&mut self, address: Address, bytes: &[u8], memory: &mut impl Memory) {
+    /// If it `overwrites` what others hold back, this worker no longer waits for that.
+    pub fn poke(&mut self, address: Address, bytes: &[u8], overwrites: bool, memory: &mut impl Memory) {
         assert!(
             self.outcome.is_none(),
             "in a call, the bytes could be bound to other locks than those now held"
@@ -105,13 +144,20 @@ impl Worker {
         self.hide(address.page(), memory);
         self.time = self.time.next(self.id.0);
         self.writes.bind(address.page(), PageDiff::written(address.offset(), bytes, self.time));
+        if overwrites && self.has_held_back_bytes(address.page()) {
+            self.watch.overwritten.extend((address.0..).take(bytes.len()).map(|at| (Address(at), self.time)));
+        }
     }
 
     /// Lets an instruction use its pages.
-    pub(super) fn pass(&mut self, uses: &[(Range<Address>, Access)]) {
+    pub(super) fn pass(&mut self, uses: &[(Range<Address>, Access)], memory: &impl Memory) {
         self.time = self.time.next(self.id.0);
         for (range, _) in uses.iter().filter(|(_, access)| *access == Access::Write) {
             self.writes.note_store(range, self.time);
+            // Dead frames lie beside almost every local variable.
+            if !memory.stack().contains(&range.start.page()) {
+                self.writes.watch_on_beside(range);
+            }
         }
         self.watch.passing = uses.iter().map(|(range, _)| range.start.page()).collect();
         self.writes.count_watched();
@@ -124,13 +170,18 @@ impl Worker {
 
     /// Takes what the answer to a step says of others' bytes.
     pub(super) fn follow_held_back(&mut self, step: &Step, done: &Done, memory: &mut impl Memory) {
+        let mut asked = Vec::new();
         if let Step::Send(request) = step
             && let Request::AwaitBytes { ranges, .. } = &**request
         {
             match done.outcome {
-                Ok(_) => ranges.iter().for_each(|range| _ = self.watch.held_back.remove(&range.start.page())),
+                Ok(_) => asked.extend(ranges.iter().map(|(range, _)| range.start.page())),
                 Err(_) => self.steps.clear(),
             }
+        }
+        for page in asked.into_iter().filter(|page| !done.held_back.contains(page)) {
+            self.watch.held_back.remove(&page);
+            self.watch.overwritten.extract_if(page.start()..page.next().start(), |_, _| true).for_each(drop);
         }
         self.watch.held_back.extend(&done.held_back);
         self.hide_watched(done.held_back.clone(), memory);

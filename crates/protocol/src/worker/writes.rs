@@ -7,13 +7,14 @@
 
 use crate::LockId;
 use crate::types::shared::{Shared, are_same, change_all};
-use lockclock_memory::{Address, Changes, Page, PageBytes, PageDiff, Stamp};
+use lockclock_memory::{Address, Changes, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 /// The most instructions that are [watched](super::watch) in one inner section, so that a loop there loses a few tens of
-/// milliseconds and no more. After that its release takes whole words.
+/// milliseconds and no more. After that its release takes whole words. They are counted afresh from each store to a word in
+/// which that would save an outer section's byte.
 const MOST_WATCHED: u32 = 2048;
 
 /// A lock that is held.
@@ -97,6 +98,22 @@ impl Writes {
         for (at, run) in outer.runs().filter(|&(at, run)| at < end && start < at + run.len()) {
             let bytes = &run[start.saturating_sub(at)..run.len().min(end - at)];
             self.bind(page, PageDiff::written(at.max(start), bytes, stamp));
+        }
+    }
+
+    /// Keeps the innermost section watched, if these bytes, which it stores to, share a word with an outer one's.
+    pub fn watch_on_beside(&mut self, range: &Range<Address>) {
+        let stored = PageDiff::written(
+            range.start.offset(),
+            &[0; PAGE_SIZE][..(range.end.0 - range.start.0) as usize],
+            Stamp::ZERO,
+        );
+        let outer = self.outside(self.sections.last(), range.start.page());
+        if self.wants_stores()
+            && outer.is_some_and(|outer| !outer.in_words_of(&stored).is_empty())
+            && let Some(innermost) = self.sections.last_mut()
+        {
+            innermost.watches_left = MOST_WATCHED;
         }
     }
 

@@ -10,7 +10,9 @@ mod windows;
 
 use crate::descriptor::out_of_the_way;
 use holes::{Puncher, punch};
-use lockclock_memory::{Address, HUGE_PAGES, Image, PAGE_SIZE, Page, PageBytes, PageDiff, WORDS, Word};
+use lockclock_memory::{
+    Address, HUGE_PAGES, Image, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp, WORDS, Word,
+};
 use prefault::Prefaulter;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 use rustix::io::{pread, pwrite, retry_on_intr};
@@ -58,10 +60,15 @@ impl ImageFile {
     }
 
     fn with(file: OwnedFd) -> io::Result<Self> {
-        let window = std::mem::ManuallyDrop::new(Window::map(&file, Page::END.start().0, WORDS_BYTES)?);
+        let window = std::mem::ManuallyDrop::new(Window::map(&file, Page::END.start().0, WORDS_BYTES, true)?);
         // SAFETY: the window is that long, aligned and never unmapped, and any bits are a valid atomic.
         let words = unsafe { std::slice::from_raw_parts(window.start.as_ptr().cast(), WORDS as usize) };
         Ok(Self { file, words, windows: Windows::default(), prefaulter: None, puncher: None })
+    }
+
+    /// From now on stores only by system calls. So no stray pointer of this process can reach a page that it has not been given.
+    pub fn keep_windows_read_only(&mut self) {
+        self.windows = Windows::read_only();
     }
 
     /// The same as [`Image::word`], for sleeping on.
@@ -71,6 +78,9 @@ impl ImageFile {
 
     /// Stores in a page the bytes in which `now` differs from `twin`, and touches no others.
     pub fn store_changes(&mut self, page: Page, twin: &PageBytes, now: &PageBytes) {
+        if !self.windows.are_writable {
+            return self.store(page, &PageDiff::diff(twin, now, Stamp::ZERO));
+        }
         self.prepare(page..page.next());
         // SAFETY: the window holds the page.
         unsafe { PageDiff::store_changes(twin, now, self.windows.on(&self.file, page.start())) }
@@ -98,6 +108,7 @@ impl Image for ImageFile {
         self.prepare(Address(at).page()..Page((at + bytes.len() as u64).div_ceil(PAGE_SIZE as u64)));
         if Address(at).offset() + bytes.len() <= PAGE_SIZE
             && bytes.len() < PAGE_SIZE
+            && self.windows.are_writable
             && let Some(start) = self.windows.if_frequent(&self.file, Address(at))
         {
             // SAFETY: the bytes lie within one page, which the window holds.
@@ -127,6 +138,9 @@ impl Image for ImageFile {
     }
 
     fn store(&mut self, page: Page, diff: &PageDiff) {
+        if !self.windows.are_writable {
+            return diff.runs().for_each(|(at, run)| self.write(Address(page.start().0 + at as u64), run));
+        }
         self.prepare(page..page.next());
         // SAFETY: the window holds the page.
         unsafe { diff.store_to(self.windows.on(&self.file, page.start())) }

@@ -27,8 +27,8 @@ pub(super) struct Window {
 unsafe impl Send for Window {}
 
 impl Window {
-    pub fn map(file: impl AsFd, offset: u64, length: usize) -> io::Result<Self> {
-        let access = ProtFlags::READ | ProtFlags::WRITE;
+    pub fn map(file: impl AsFd, offset: u64, length: usize, is_writable: bool) -> io::Result<Self> {
+        let access = if is_writable { ProtFlags::READ | ProtFlags::WRITE } else { ProtFlags::READ };
         // SAFETY: the kernel picks a free address, so nothing is replaced.
         let start = unsafe { mmap(null_mut(), length, access, MapFlags::SHARED, file, offset) }?;
         Ok(Self { start: NonNull::new(start.cast()).expect("nothing is mapped at zero"), length })
@@ -51,23 +51,30 @@ pub(super) struct Windows {
     open: FxHashMap<u64, Window>,
     /// Parts by their numbers, each with its uses. One displaces another that has the same place here.
     candidates: [(u64, u8); CANDIDATES],
+    pub are_writable: bool,
 }
 
 impl Default for Windows {
     fn default() -> Self {
-        Self { open: FxHashMap::default(), candidates: [(0, 0); CANDIDATES] }
+        Self { open: FxHashMap::default(), candidates: [(0, 0); CANDIDATES], are_writable: true }
     }
 }
 
 impl Windows {
+    pub fn read_only() -> Self {
+        Self { are_writable: false, ..Self::default() }
+    }
+
     /// Where a byte of the file is mapped.
     pub fn on(&mut self, file: impl AsFd, address: Address) -> *mut u8 {
         let number = address.0 / WINDOW_BYTES;
         if self.open.len() >= MAX_WINDOWS && !self.open.contains_key(&number) {
             self.open.clear();
         }
-        let map =
-            || Window::map(file, number * WINDOW_BYTES, WINDOW_BYTES as usize).expect("cannot map the image");
+        let map = || {
+            Window::map(file, number * WINDOW_BYTES, WINDOW_BYTES as usize, self.are_writable)
+                .expect("cannot map the image")
+        };
         self.open.entry(number).or_insert_with(map).at(address)
     }
 

@@ -8,7 +8,7 @@ int main(int argc, char **argv) {
     if (lockclock_rank() == 1) {
         LOCK(&r->outer);
         *from -= 5, *to += 5;    /* Under the outer lock alone. */
-        LOCK(&r->inner); for (int i = 0; i < 5000; i++) ++*(volatile int *)logged; UNLOCK(&r->inner);
+        LOCK(&r->inner); for (int i = 0; i < 5000; i++) ++*(volatile int *)&r->word[5]; ++*(volatile int *)logged; UNLOCK(&r->inner);
         die();
     }
     while (lockclock_alive(1)) usleep(10000);

@@ -33,7 +33,7 @@ pub(crate) enum Task {
     /// For every node to have noted what it holds back.
     HoldingBack,
     /// For no other worker to hold any of these bytes back.
-    AwaitBytes(Vec<Range<Address>>),
+    AwaitBytes(Vec<(Range<Address>, Stamp)>),
     Acquire(LockId),
     /// For the arbiter's answer.
     Exclusive,

@@ -10,7 +10,7 @@ use crate::types::byte_set::HeldBytes;
 use crate::types::call::Handed;
 use crate::wire::{HoldingBack, Message};
 use crate::{NodeId, WorkerId};
-use lockclock_memory::{Address, Page};
+use lockclock_memory::{Address, Page, Stamp};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -20,8 +20,21 @@ type Bytes = BTreeMap<Page, HeldBytes>;
 #[derive(Default)]
 struct Own {
     bytes: Bytes,
-    /// The nodes that have yet to note the last change.
+    /// Each node, once for every message that it has yet to note. A new epoch's may still be on its way at the next change.
     unheard: Vec<NodeId>,
+}
+
+impl Own {
+    fn await_notes(&mut self, from: impl IntoIterator<Item = NodeId>) {
+        self.unheard.extend(from);
+    }
+
+    fn hear(&mut self, from: NodeId) {
+        self.unheard
+            .iter()
+            .position(|&node| node == from)
+            .inspect(|&index| _ = self.unheard.swap_remove(index));
+    }
 }
 
 #[derive(Default)]
@@ -35,7 +48,10 @@ impl HeldBack {
     pub fn announce(&mut self, worker: WorkerId, pages: Vec<(Page, HeldBytes)>, cx: &mut Context) {
         let own = self.own.entry(worker).or_default();
         apply(&mut own.bytes, pages.clone());
-        own.unheard = cx.view.nodes().collect();
+        own.await_notes(cx.view.nodes());
+        // Whoever hears of these bytes and stores over them must stamp that later.
+        cx.time =
+            pages.iter().flat_map(|(_, held)| &held.written).fold(cx.time, |time, it| time.max(it.latest()));
         cx.broadcast(&Message::HeldBack(worker, HoldingBack::Changed(pages)));
     }
 
@@ -66,7 +82,7 @@ impl HeldBack {
                 pages
             }
             HoldingBack::Noted => {
-                self.own.entry(worker).and_modify(|own| own.unheard.retain(|&node| node != from));
+                self.own.entry(worker).and_modify(|own| own.hear(from));
                 self.own.retain(|_, own| !(own.bytes.is_empty() && own.unheard.is_empty()));
                 return Vec::new();
             }
@@ -103,10 +119,11 @@ impl HeldBack {
     pub fn handed(&self, worker: WorkerId, word: Address) -> Handed {
         let mut bytes = [None; Handed::BYTES];
         for held in self.from(worker, word.page()) {
+            let values = held.values();
             for (byte, at) in
                 bytes.iter_mut().zip(word.offset()..).filter(|&(_, at)| held.set.meets(at..at + 1))
             {
-                match (*byte, held.value(at)) {
+                match (*byte, values.as_ref().map(|values| values[at])) {
                     (None, Some(value)) => *byte = Some(value),
                     _ => return Handed::Untold,
                 }
@@ -115,11 +132,11 @@ impl HeldBack {
         Handed::of(bytes)
     }
 
-    /// Whether `worker` may use these bytes, which lie within a page.
-    pub fn allows(&self, worker: WorkerId, range: &Range<Address>) -> bool {
+    /// Whether `worker` may use these bytes, which lie within a page, and have been overwritten at the time `since`.
+    pub fn allows(&self, worker: WorkerId, range: &Range<Address>, since: Stamp) -> bool {
         planted::bug!(HeldBackBytesRead => return true);
         let offsets = range.start.offset()..range.start.offset() + (range.end.0 - range.start.0) as usize;
-        !self.from(worker, range.start.page()).any(|held| held.set.meets(offsets.clone()))
+        !self.from(worker, range.start.page()).any(|held| held.meets(offsets.clone(), since))
     }
 }
 
@@ -130,5 +147,20 @@ fn apply(all: &mut Bytes, changes: Vec<(Page, HeldBytes)>) {
         } else {
             all.insert(page, bytes)
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_message_needs_an_answer_of_its_own() {
+        let mut own = Own::default();
+        own.await_notes([NodeId(0), NodeId(1)]);
+        own.hear(NodeId(0));
+        own.await_notes([NodeId(0), NodeId(1)]);
+        [0, 1].into_iter().for_each(|node| own.hear(NodeId(node)));
+        assert_eq!(own.unheard, [NodeId(1)]);
     }
 }

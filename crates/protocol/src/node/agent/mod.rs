@@ -249,7 +249,9 @@ impl Agent {
             Task::HoldingBack if self.held_back.is_announced(worker) => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
-            Task::AwaitBytes(ranges) if ranges.iter().all(|range| self.held_back.allows(worker, range)) => {
+            Task::AwaitBytes(ranges)
+                if ranges.iter().all(|(range, since)| self.held_back.allows(worker, range, *since)) =>
+            {
                 (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
             }
             Task::Rewrite { range, .. } if range.is_empty() => {

@@ -141,7 +141,7 @@ impl Agent {
                 self.reply(worker, Ok(Answer::Handed(self.held_back.handed(worker, word))), pages, cx);
             }
             Request::AwaitBytes { ranges, waits } => {
-                client.held_back.extend(ranges.iter().map(|range| range.start.page()));
+                client.held_back.extend(ranges.iter().map(|(range, _)| range.start.page()));
                 client.task = Task::AwaitBytes(if waits { ranges } else { Vec::new() });
             }
         }

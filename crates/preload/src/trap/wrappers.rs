@@ -1,0 +1,228 @@
+//! A rank's system calls on a region. They are not trapped, so the rank is [rebound](lockclock::interpose::rebind) to stand-ins
+//! for `syscall`, and for the functions of libc that make one system call with their own arguments.
+//!
+//! Why it is safe. Unless the kernel would be given shared memory, a stand-in jumps to libc's function and leaves no frame.
+
+use super::pointers::may_be_shared;
+use crate::base::patience::deadline;
+use crate::base::stop;
+use crate::base::system_call::SystemCall;
+use libc::*;
+use lockclock::interpose::rebind::StandIn;
+use lockclock::interpose::{fail, in_libc};
+use lockclock::runtime::{self, Deadline};
+use lockclock_protocol::call::Call;
+use rustix::io::Errno;
+use std::ffi::CStr;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+/// How long a wait on a futex in a region lasts. It then returns as if woken, which every caller must expect.
+const FUTEX_POLL: Duration = Duration::from_millis(1);
+
+/// The six arguments in registers, the return address, and the seventh argument.
+type Frame = [usize; 8];
+
+/// Where a stand-in is to jump, or else zero and what it is to return.
+#[repr(C)]
+struct Verdict(usize, isize);
+
+/// Gives a name, and its stand-in, which makes the call that `$call` finds in its frame.
+macro_rules! stand_in {
+    ($name:ident, $call:expr) => {{
+        static REAL: AtomicUsize = AtomicUsize::new(0);
+        extern "C" fn judge(frame: &Frame) -> Verdict {
+            let call: fn(&Frame) -> Option<Result<usize, Errno>> = $call;
+            match call(frame) {
+                None => Verdict(REAL.load(SeqCst), 0),
+                Some(Ok(result)) => Verdict(0, result as isize),
+                Some(Err(error)) => Verdict(0, fail(error.raw_os_error()) as isize),
+            }
+        }
+        #[unsafe(naked)]
+        unsafe extern "C" fn entry() {
+            std::arch::naked_asm!("lea r11, [rip + {}]", "jmp {}", sym judge, sym follow_verdict)
+        }
+        let name = CStr::from_bytes_with_nul(concat!(stringify!($name), "\0").as_bytes()).expect("it ends so");
+        REAL.store(in_libc(name).addr(), SeqCst);
+        (name, StandIn { real: REAL.load(SeqCst), ours: (entry as *const ()).addr() })
+    }};
+}
+
+/// The same for functions, each with its system call and the number of its arguments.
+macro_rules! stand_ins {
+    ($($($name:ident),+: $number:ident, $count:literal;)*) => {
+        [$($(stand_in!($name, |frame| make($number, &frame[..$count]))),+),*]
+    };
+}
+
+/// Shows its caller's [`Frame`] to the function in `r11`.
+#[unsafe(naked)]
+unsafe extern "C" fn follow_verdict() {
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        ".irp register, r9, r8, rcx, rdx, rsi, rdi, rax",
+        "push \\register",
+        ".cfi_adjust_cfa_offset 8",
+        ".endr",
+        "lea rdi, [rsp + 8]",
+        "call r11",
+        "mov r11, rax",
+        "mov r10, rdx",
+        ".irp register, rax, rdi, rsi, rdx, rcx, r8, r9",
+        "pop \\register",
+        ".cfi_adjust_cfa_offset -8",
+        ".endr",
+        "test r11, r11",
+        "jz 2f",
+        "jmp r11",
+        "2:",
+        "mov rax, r10",
+        "ret",
+        ".cfi_endproc",
+    )
+}
+
+/// Those that this library does not define for all programs. A name that libc lacks has no real address.
+pub fn all() -> impl Iterator<Item = (&'static CStr, StandIn)> {
+    let plain = stand_ins! {
+        getdents64: SYS_getdents64, 3;
+        fstatfs, fstatfs64: SYS_fstatfs, 2;
+        statfs, statfs64: SYS_statfs, 2;
+        statx: SYS_statx, 5;
+        sendfile, sendfile64: SYS_sendfile, 4;
+        splice: SYS_splice, 6;
+        copy_file_range: SYS_copy_file_range, 6;
+        pipe2: SYS_pipe2, 2;
+        ioctl: SYS_ioctl, 3;
+        fcntl, fcntl64: SYS_fcntl, 3;
+        getxattr: SYS_getxattr, 4;
+        lgetxattr: SYS_lgetxattr, 4;
+        fgetxattr: SYS_fgetxattr, 4;
+        setxattr: SYS_setxattr, 5;
+        lsetxattr: SYS_lsetxattr, 5;
+        fsetxattr: SYS_fsetxattr, 5;
+        listxattr: SYS_listxattr, 3;
+        llistxattr: SYS_llistxattr, 3;
+        flistxattr: SYS_flistxattr, 3;
+        removexattr: SYS_removexattr, 2;
+        lremovexattr: SYS_lremovexattr, 2;
+        fremovexattr: SYS_fremovexattr, 2;
+        inotify_add_watch: SYS_inotify_add_watch, 3;
+        memfd_create: SYS_memfd_create, 2;
+        chown: SYS_chown, 3;
+        lchown: SYS_lchown, 3;
+        fchownat: SYS_fchownat, 5;
+        mkdirat: SYS_mkdirat, 3;
+        renameat: SYS_renameat, 4;
+        renameat2: SYS_renameat2, 5;
+        linkat: SYS_linkat, 5;
+        symlinkat: SYS_symlinkat, 3;
+        readlinkat: SYS_readlinkat, 4;
+        utimensat: SYS_utimensat, 4;
+        socketpair: SYS_socketpair, 4;
+        bind: SYS_bind, 3;
+        connect: SYS_connect, 3;
+        accept: SYS_accept, 3;
+        accept4: SYS_accept4, 4;
+        getsockname: SYS_getsockname, 3;
+        getpeername: SYS_getpeername, 3;
+        getsockopt: SYS_getsockopt, 5;
+        setsockopt: SYS_setsockopt, 5;
+        sendmmsg: SYS_sendmmsg, 4;
+        recvmmsg: SYS_recvmmsg, 5;
+        poll, __poll_chk: SYS_poll, 3;
+        select: SYS_select, 5;
+        epoll_ctl: SYS_epoll_ctl, 4;
+        epoll_wait: SYS_epoll_wait, 4;
+        waitpid: SYS_wait4, 3;
+        wait4: SYS_wait4, 4;
+        waitid: SYS_waitid, 4;
+        semop: SYS_semop, 3;
+        semtimedop: SYS_semtimedop, 4;
+        msgsnd: SYS_msgsnd, 4;
+        msgrcv: SYS_msgrcv, 5;
+        mq_send: SYS_mq_timedsend, 4;
+        mq_timedsend: SYS_mq_timedsend, 5;
+        mq_receive: SYS_mq_timedreceive, 4;
+        mq_timedreceive: SYS_mq_timedreceive, 5;
+        timerfd_settime: SYS_timerfd_settime, 4;
+        timerfd_gettime: SYS_timerfd_gettime, 2;
+        getitimer: SYS_getitimer, 2;
+        setitimer: SYS_setitimer, 3;
+        getgroups: SYS_getgroups, 2;
+        sysinfo: SYS_sysinfo, 1;
+        times: SYS_times, 1;
+        prlimit, prlimit64: SYS_prlimit64, 4;
+        sched_setaffinity: SYS_sched_setaffinity, 3;
+    };
+    let others = [
+        stand_in!(syscall, |&[number, a, b, c, d, e, _, f]| make(number as i64, &[a, b, c, d, e, f])),
+        stand_in!(wait, |frame| make(SYS_wait4, &[usize::MAX, frame[0]])),
+        stand_in!(getrlimit, |frame| make(SYS_prlimit64, &[0, frame[0], 0, frame[1]])),
+        stand_in!(getrlimit64, |frame| make(SYS_prlimit64, &[0, frame[0], 0, frame[1]])),
+        stand_in!(setrlimit, |frame| make(SYS_prlimit64, &[0, frame[0], frame[1]])),
+        stand_in!(setrlimit64, |frame| make(SYS_prlimit64, &[0, frame[0], frame[1]])),
+        stand_in!(sched_getaffinity, |&[process, size, set, ..]| {
+            // SAFETY: the caller owes libc a set of that size, and the kernel has filled no more.
+            let clear_rest = |filled| unsafe { (set as *mut u8).add(filled).write_bytes(0, size - filled) };
+            Some(make(SYS_sched_getaffinity, &[process, size, set])?.map(clear_rest).map(|()| 0))
+        }),
+    ];
+    plain.into_iter().chain(others)
+}
+
+/// Makes a system call, if it is given shared memory. The arguments that are left out are zero.
+fn make(number: i64, given: &[usize]) -> Option<Result<usize, Errno>> {
+    let has_list =
+        [SYS_readv, SYS_writev, SYS_sendmsg, SYS_recvmsg, SYS_sendmmsg, SYS_recvmmsg].contains(&number);
+    if runtime::inside() || !(has_list && runtime::joined() || given.iter().any(|&it| runtime::is_shared(it)))
+    {
+        return None;
+    }
+    let arguments: [_; 6] = std::array::from_fn(|index| given.get(index).copied().unwrap_or(0));
+    // SAFETY: the program has asked for it.
+    let call = unsafe { SystemCall::new(number, arguments) };
+    if number == SYS_futex && runtime::is_shared(arguments[0]) {
+        return Some(futex(call));
+    }
+    (number != SYS_futex && may_be_shared(call)).then(|| call.make_staged())
+}
+
+/// A futex in a region is polled, since a C++ library skips the wake unless its own process has a waiter.
+fn futex(call: SystemCall) -> Result<usize, Errno> {
+    let [word, operation, expected, ..] = call.arguments;
+    let operation = operation as c_int;
+    match operation & FUTEX_CMD_MASK {
+        FUTEX_WAKE | FUTEX_WAKE_BITSET | FUTEX_REQUEUE | FUTEX_CMP_REQUEUE => return Ok(0),
+        FUTEX_WAIT | FUTEX_WAIT_BITSET => {}
+        other => stop(format_args!(
+            "asked for futex operation {other} on a region; use a mutex or a condition variable"
+        )),
+    }
+    let time = call.words(3).map(|[seconds, part]| timespec { tv_sec: seconds as _, tv_nsec: part as _ });
+    // A plain wait's time is a span, and the other's is a moment.
+    let is_span = operation & FUTEX_CMD_MASK == FUTEX_WAIT;
+    let clock =
+        if is_span || operation & FUTEX_CLOCK_REALTIME != 0 { CLOCK_REALTIME } else { CLOCK_MONOTONIC };
+    let end = match time.map(|time| deadline(clock, time).ok_or(Errno::INVAL)).transpose()? {
+        Some(Deadline::Realtime(span)) if is_span => Some(Deadline::after(span)),
+        end => end,
+    };
+    let has_changed = || {
+        runtime::call(Call::Alive(runtime::welcome().worker)).expect("it is never refused");
+        // SAFETY: the word is the caller's.
+        unsafe { (word as *const u32).read_volatile() != expected as u32 }
+    };
+    if has_changed() {
+        return Err(Errno::AGAIN);
+    }
+    // One with a span would begin that again after each return, and never end.
+    while !end.is_some_and(Deadline::has_passed) {
+        Deadline::after(FUTEX_POLL).sleep();
+        if end.is_none() || has_changed() {
+            return Ok(0);
+        }
+    }
+    Err(Errno::TIMEDOUT)
+}

@@ -1,0 +1,60 @@
+/* Rank 1 is killed in a section, of which rank 0 must then find nothing. */
+#include "check.h"
+#include <signal.h>
+
+static struct {
+    pthread_mutex_t outer, inner;
+    char apart[PAGE - 2 * sizeof(pthread_mutex_t)];
+    volatile long word, visits;
+    volatile int from, logged, to;
+} *shared;
+
+static void await_death(void) {
+    while (lockclock_alive(1)) usleep(10000);
+    OK(pthread_mutex_lock(&shared->outer));
+}
+
+/* It scribbles wherever the runtime has the node's memory mapped for its own use. */
+static void a_stray_store_goes_with_it(void) {
+    const long saved = 0x5A7ED5A7;
+    shared = region("shared", sizeof *shared);
+    for (int i = 0; i < 100 && rank == 1; i++) {
+        OK(pthread_mutex_lock(&shared->outer));
+        shared->word = saved, shared->visits++;
+        OK(pthread_mutex_unlock(&shared->outer));
+    }
+    if (rank == 1) {
+        OK(pthread_mutex_lock(&shared->outer));
+        shared->word = 1;
+        char line[300];
+        long *start, *end;
+        for (FILE *maps = fopen("/proc/self/maps", "r"); fgets(line, sizeof line, maps);) {
+            if (!strstr(line, "rw-s") || !strstr(line, "lockclock-image") || sscanf(line, "%p-%p", &start, &end) != 2) continue;
+            for (long *it = start; it < end && (uintptr_t)it >> 40 != (uintptr_t)shared >> 40; it += PAGE / sizeof *it)
+                if (*it == saved) *it = 666;
+        }
+        raise(SIGKILL);
+    }
+    await_death();
+    EQUAL(shared->word, saved);
+    OK(pthread_mutex_unlock(&shared->outer));
+}
+
+static void a_long_inner_section_saves_no_neighbour(void) {
+    shared = region("shared", sizeof *shared);
+    if (rank == 1) {
+        OK(pthread_mutex_lock(&shared->outer));
+        shared->from -= 5, shared->to += 5;
+        OK(pthread_mutex_lock(&shared->inner));
+        for (int i = 0; i < 5000; i++) shared->logged++;
+        OK(pthread_mutex_unlock(&shared->inner));
+        raise(SIGKILL);
+    }
+    await_death();
+    OK(pthread_mutex_lock(&shared->inner));
+    CHECK(shared->from == 0 && shared->to == 0 && shared->logged == 5000);
+    OK(pthread_mutex_unlock(&shared->inner));
+    OK(pthread_mutex_unlock(&shared->outer));
+}
+
+MAIN(CASE(a_stray_store_goes_with_it), CASE(a_long_inner_section_saves_no_neighbour))
