@@ -34,7 +34,7 @@ A vector load that would wait first emulates up to 50,000 instructions twice. Ne
 
 ## What is left
 
-- Nothing says which registers hold a function's result. libc's string functions have only `rax`, and are known by searching vectors or words within libc. Any other function must also end alike in `rdx`, `rcx`
-  and the first four vector registers. Vector code of the program's own seldom does, and then waits as before.
+- Nothing says which registers hold a function's result. libc's string functions have only `rax`, and are known by searching vectors or words within libc. Any other function must end alike in
+  every register. Vector code of the program's own seldom does, and then waits as before.
 - So does a function that makes a system call or an atomic instruction before it returns, or goes on for longer.
 - In a rank with several threads, an instruction that the emulator refuses, such as a division by a word in memory or a gather, still waits for its whole page.

@@ -51,6 +51,11 @@ fn no_string_function_waits_for_the_neighbours_of_its_string() {
 }
 
 #[test]
+fn a_vector_that_is_returned_has_what_was_handed_over_in_every_lane() {
+    Program::new("wide_result.c").compare("--on-failure continue --failure-timeout 1h", "").success();
+}
+
+#[test]
 fn a_reply_overwrites_the_dead_frames_that_its_client_holds_back() {
     let program = Program::new("lent_buffer.c");
     for story in ["", "unlocked"] {

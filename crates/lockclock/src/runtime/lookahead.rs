@@ -219,13 +219,14 @@ impl Ending {
     fn is_like(&self, other: &Self) -> bool {
         let (ours, theirs) = (&self.registers, &other.registers);
         let agree = |registers: &[Register]| registers.iter().all(|&it| ours.get(it) == theirs.get(it));
-        let agree_in_any_result =
-            || agree(&[Register::RDX, Register::RCX]) && ours.floating_results() == theirs.floating_results();
-        ours.next == theirs.next
-            && self.stored == other.stored
-            && agree(&PRESERVED)
-            && agree(&[Register::RAX])
-            && (self.is_string_function && other.is_string_function || agree_in_any_result())
+        let is_string_function = self.is_string_function && other.is_string_function;
+        // Any other function may have its result in any register.
+        self.stored == other.stored
+            && (ours == theirs
+                || is_string_function
+                    && ours.next == theirs.next
+                    && agree(&PRESERVED)
+                    && agree(&[Register::RAX]))
     }
 
     fn commit(self, context: &mut ucontext_t) {

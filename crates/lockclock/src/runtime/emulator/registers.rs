@@ -16,11 +16,8 @@ pub const GENERAL: [c_int; 16] = [
 const FLAGS: u64 = 0xCD5;
 const RETURN: u8 = 0xC3;
 
-/// In what `xsave` stores: the x87 registers' tags and values, the masks of floating-point exceptions, and `xmm0`.
-const X87_TAGS: usize = 4;
-const X87_VALUES: usize = 32;
+/// In what `xsave` stores: the masks of floating-point exceptions. Those of x87 are in the first word.
 const MXCSR: usize = 24;
-const XMM: usize = 160;
 /// Where the kernel says that it has used `xsave`, for which parts, and how long those are.
 const MARK: (usize, u32) = (464, 0x4650_5853);
 const PARTS: usize = 472;
@@ -32,11 +29,11 @@ const VECTOR_PARTS: u32 = 0xE7;
 static CODE: Mutex<usize> = Mutex::new(0);
 
 /// Aligned for any instruction.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 #[repr(C, align(64))]
 pub struct Line(pub [u8; 64]);
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 #[repr(C)]
 pub struct Registers {
     general: [u64; 16],
@@ -94,14 +91,7 @@ impl Registers {
         self.general[register.full_register().number()] = value;
     }
 
-    /// The vector and x87 registers in which a function can give its result.
-    pub fn floating_results(&self) -> (&[u8], u8, &[u8]) {
-        let bytes = self.vector_bytes();
-        (&bytes[XMM..][..4 * 16], bytes[X87_TAGS], &bytes[X87_VALUES..][..2 * 16])
-    }
-
-    /// All the vector registers.
-    pub fn vector_bytes(&self) -> &[u8] {
+    fn vector_bytes(&self) -> &[u8] {
         // SAFETY: lines are bytes, with nothing between them.
         unsafe { std::slice::from_raw_parts(self.vectors.as_ptr().cast(), size_of_val(&*self.vectors)) }
     }
