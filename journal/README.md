@@ -291,3 +291,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [What a job leaves behind: children, and unread input](851-what-a-job-leaves-behind.md)
 - [What others change while a job runs](852-what-others-change.md)
 - [Numbers that cannot be kept](853-numbers-that-cannot-be-kept.md)
+- [No random layout for each job](854-no-random-layout.md)

@@ -12,5 +12,6 @@ int main(int count, char **words) {
     if (count > 1) return getc(popen("while kill $PPID; do sleep 0.05; done 2> /dev/null", "r")) != EOF || errno != EINTR;
     long sum = 0;
     for (long value; scanf("%ld", &value) == 1;) fprintf(stderr, "%ld so far\n", sum += value);
+    if (ferror(stdin)) perror("the input is cut short");
     printf("%ld\n", sum);
 }

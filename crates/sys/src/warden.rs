@@ -64,8 +64,8 @@ pub enum FromWorker {
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
     Signalled(Duration),
-    /// A child has failed, and the program is about to see that. Answered by a lease.
-    ChildFailed(Suspicion),
+    /// A child has failed or sent SIGTERM at this time, and the program sees that. Answered by a lease.
+    ChildFailed(Suspicion, Duration),
     /// Answered by [`ToWorker::Copies`].
     AskCopies,
     /// Not answered: it is about to wait for standard input.

@@ -109,9 +109,10 @@ fn nor_is_that_of_an_orphan_or_of_a_thread_that_has_ended_since() {
 fn no_worker_is_saved_while_it_passes_the_signal_on() {
     stops_and_resumes("polite_handler", |job| {
         let workers = Vec::from_iter(family(job.pid()).into_iter().filter(is_worker));
-        while is_alive(job.pid()) && workers.iter().all(|&it| is_alive(it)) {
-            workers.iter().for_each(|&it| signal(it, Signal::TERM));
-            sleep(Duration::from_micros(300));
+        // A flood keeps them at that for as long as it lasts.
+        let start = Instant::now();
+        while start.elapsed() < Duration::from_millis(500) && workers.iter().all(|&it| is_alive(it)) {
+            (0..50).for_each(|_| workers.iter().for_each(|&it| signal(it, Signal::TERM)));
         }
     });
 }
@@ -128,7 +129,8 @@ fn stops_while_it_reads(stop: fn(&Running, &mut Option<PipeWriter>)) {
     eventually("it to read", || job.stderr().contains("1 so far").then_some(()));
     let mut writer = Some(writer);
     stop(&job, &mut writer);
-    assert_eq!(job.finish().status.code(), Some(143));
+    let stopped = job.finish();
+    assert!(stopped.status.code() == Some(143) && !stopped.stderr.contains("cut short"), "{stopped:?}");
     let resumed = sandbox.shell(&format!("seq 3 | ./lockclock {STACKER} --resume -- ./stacker"));
     assert_eq!(resumed.finish().success(), "6\n");
 }

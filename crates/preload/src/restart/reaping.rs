@@ -3,7 +3,7 @@
 use super::termination;
 use crate::base::system_call::SystemCall;
 use libc::{c_int, pid_t, siginfo_t};
-use lockclock_sys::warden::{Change, FromWorker, Suspicion};
+use lockclock_sys::warden::{Change, FromWorker, Suspicion, since_boot};
 use rustix::io::Errno;
 
 /// Room for what either call tells, and which numbers of a `siginfo_t` are the child's id and status.
@@ -35,7 +35,7 @@ pub fn wait(mut call: SystemCall, tell: fn(&FromWorker)) -> Result<usize, Errno>
         let is_last = !termination::has_children();
         let exposure = exposure.unwrap_or(Some(Suspicion::Slight));
         if let Some(suspicion) = termination::note_end(told(status), exposure, is_last) {
-            tell(&FromWorker::ChildFailed(suspicion));
+            tell(&FromWorker::ChildFailed(suspicion, since_boot()));
         }
         if is_last {
             tell(&FromWorker::Change(Change::Reaped));

@@ -26,9 +26,15 @@ static ADJOURNS: Flag = Flag::new();
 static CAME_AT: AtomicU64 = AtomicU64::new(0);
 /// A child that was there when the signal came may have ended by it in any way.
 static HAS_SIGNALLED_CHILD: Flag = Flag::new();
-/// The last children to have been reaped. A signal of theirs may be handled when `/proc` no longer knows them.
-static REAPED: [AtomicI32; 16] = [const { AtomicI32::new(0) }; _];
+/// When the program was last given a signal whose sender may have been an outsider, likewise.
+static DOUBTED_AT: AtomicU64 = AtomicU64::new(0);
+/// The last children to have been reaped, each with the last id that had been dealt by then, and the second since boot. A signal of theirs, or of their
+/// own children, may be handled when `/proc` no longer knows the sender.
+static REAPED: [[AtomicI32; 3]; 16] = [const { [const { AtomicI32::new(0) }; 3] }; _];
 static REAPED_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// For so many seconds they are remembered. Later their ids may be dealt again.
+const REAPED_SECONDS: c_int = 5;
 
 /// Fields of `/proc/PID/stat`, as proc(5) numbers them.
 const PARENT_FIELD: usize = 4;
@@ -55,12 +61,17 @@ pub fn start() {
 /// To be called in a copy, whose job has had no such signal.
 pub fn forget() {
     CAME_AT.store(0, Relaxed);
-    REAPED.iter().for_each(|child| child.store(0, SeqCst));
+    DOUBTED_AT.store(0, Relaxed);
+    REAPED.as_flattened().iter().for_each(|id| id.store(0, SeqCst));
     HAS_SIGNALLED_CHILD.set(false);
 }
 
 fn now() -> u64 {
     warden::since_boot().as_nanos() as u64
+}
+
+fn second() -> c_int {
+    warden::since_boot().as_secs() as c_int
 }
 
 fn sender(info: &siginfo_t) -> c_int {
@@ -79,16 +90,55 @@ extern "C" fn handle(signal: c_int, info: &siginfo_t, _: &mut ucontext_t) {
 
 /// Takes the signal from the program's handler, unless the program or a child of its has sent it.
 fn divert(info: &siginfo_t) -> bool {
-    let node = process::getppid().map(|it| it.as_raw_pid());
-    let mut ancestors = std::iter::successors(Some(sender(info)), |&pid| parent_of(pid));
-    // A sender in another namespace has no id here.
-    let was_child = || sender(info) != 0 && REAPED.iter().any(|child| child.load(SeqCst) == sender(info));
-    let is_from_outside =
-        info.si_code == libc::SI_USER && !ancestors.any(|it| Some(it) == node) && !was_child();
+    let is_from_outside = info.si_code == libc::SI_USER && !is_descendant(info);
     if is_from_outside {
         pass_on();
     }
     is_from_outside
+}
+
+/// Whether the sender descends from this worker's node.
+///
+/// One that is gone is taken to, if a child may have started it. That may be wrong, so the warden is told, and refuses a
+/// checkpoint if it has had the signal too.
+fn is_descendant(info: &siginfo_t) -> bool {
+    let (node, sender) = (process::getppid().map(|it| it.as_raw_pid()), sender(info));
+    let ancestors = std::iter::successors(Some(sender), |&pid| parent_of(pid));
+    let Some(last) = ancestors.map(|it| Some(it).filter(|&it| Some(it) != node)).try_fold(0, |_, it| it)
+    else {
+        return true;
+    };
+    // The ancestors of a living process end with 0, which is also the id of a sender in another namespace.
+    // SAFETY: this signal always has a sender.
+    if last == 0 || unsafe { info.si_uid() } != process::getuid().as_raw() {
+        return false;
+    }
+    // Ids are dealt in rising order, and then begin again.
+    let is_within = |reaped: &[AtomicI32; 3]| {
+        let [child, latest, when] = reaped.each_ref().map(|it| it.load(SeqCst));
+        child != 0
+            && second() - when <= REAPED_SECONDS
+            && last.wrapping_sub(child) as u32 <= latest.wrapping_sub(child) as u32
+    };
+    let may_be = has_children() || REAPED.iter().any(is_within);
+    if may_be {
+        DOUBTED_AT.store(now(), Relaxed);
+    }
+    may_be
+}
+
+/// The id that the kernel has last dealt.
+fn latest_id() -> Option<c_int> {
+    let mut text = [0; 128];
+    let length = read_small(c"/proc/loadavg", &mut text)?;
+    str::from_utf8(&text[..length]).ok()?.split_whitespace().last()?.parse().ok()
+}
+
+fn read_small(path: &std::ffi::CStr, text: &mut [u8]) -> Option<usize> {
+    let file = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let length = rustix::io::read(&file, text);
+    close_untrapped(file);
+    length.ok()
 }
 
 fn parent_of(pid: c_int) -> Option<c_int> {
@@ -101,11 +151,7 @@ fn status_of<const N: usize>(pid: c_int, fields: [usize; N]) -> Option<[u64; N]>
     const STATE_FIELD: usize = 3;
     let (mut path, mut text) = ([0; 32], [0; 768]);
     write!(&mut path[..], "/proc/{pid}/stat").ok()?;
-    let path = std::ffi::CStr::from_bytes_until_nul(&path).ok()?;
-    let file = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()).ok()?;
-    let length = rustix::io::read(&file, &mut text);
-    close_untrapped(file);
-    let length = length.ok()?;
+    let length = read_small(std::ffi::CStr::from_bytes_until_nul(&path).ok()?, &mut text)?;
     let after_name = text[..length].rsplit(|&byte| byte == b')').next()?;
     let (words, mut values) = (str::from_utf8(after_name).ok()?.split_whitespace(), [0; N]);
     for (value, field) in values.iter_mut().zip(fields) {
@@ -155,7 +201,9 @@ pub fn before_saving() -> bool {
     }
     // A program that ignores `SIGCHLD` never learns how they have ended.
     if HAS_SIGNALLED_CHILD.get() && !has_children() {
-        ask_control(&FromWorker::ChildFailed(Suspicion::Strong));
+        ask_control(&FromWorker::ChildFailed(Suspicion::Strong, warden::since_boot()));
+    } else if let doubted @ 1.. = DOUBTED_AT.swap(0, Relaxed) {
+        ask_control(&FromWorker::ChildFailed(Suspicion::Strong, Duration::from_nanos(doubted)));
     }
     // The signal that was passed on may not have been taken yet.
     if let came @ 1.. = CAME_AT.load(Relaxed) {
@@ -190,7 +238,11 @@ pub(super) fn watches_children() -> bool {
 /// To be called for a child that has ended, before it is reaped, since `/proc` knows its handlers until then. Tells whether
 /// it could have turned the signal into an ordinary status: by a handler, or else by `sigwait` or by a child of its own.
 pub(super) fn note_ending(child: c_int) -> Option<Suspicion> {
-    REAPED[REAPED_COUNT.fetch_add(1, SeqCst) % REAPED.len()].store(child, SeqCst);
+    let [id, latest, when] = &REAPED[REAPED_COUNT.fetch_add(1, SeqCst) % REAPED.len()];
+    id.store(0, SeqCst);
+    latest.store(latest_id().filter(|&it| it > 0).unwrap_or(child), SeqCst);
+    when.store(second(), SeqCst);
+    id.store(child, SeqCst);
     let has_signal = |mask: u64| mask >> (SIGTERM - 1) & 1 == 1;
     match status_of(child, [BLOCKED_FIELD, CAUGHT_FIELD, CHILDRENS_FAULTS_FIELD]) {
         Some([_, caught, _]) if has_signal(caught) => Some(Suspicion::Strong),

@@ -286,7 +286,7 @@ impl Sink for Tap {
                     _ = state.logic.run.ending.get_or_insert(ending.clone())
                 }
                 News::Notice(Notice::OrphanFailed(status)) => {
-                    state.run.failures.note(warden::Suspicion::of_status(*status))
+                    state.run.failures.note(warden::Suspicion::of_status(*status), warden::since_boot())
                 }
                 News::Notice(Notice::Finished) => _ = nodes.finished.insert(slot),
                 _ => {}

@@ -37,9 +37,9 @@ pub struct ChildFailures {
 }
 
 impl ChildFailures {
-    pub fn note(&mut self, suspicion: Suspicion) {
+    pub fn note(&mut self, suspicion: Suspicion, time: Duration) {
         let last = if suspicion == Suspicion::Strong { &mut self.strong } else { &mut self.slight };
-        *last = Some(warden::since_boot());
+        *last = Some(time).max(*last);
     }
 
     /// Whether no checkpoint may be taken any more, since a SIGTERM that came at this time may have caused one.

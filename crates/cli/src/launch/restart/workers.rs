@@ -87,8 +87,8 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 }
             }
             FromWorker::Signalled(time) => term.with(|state| state.note_sigterm(time)).and_then(|()| go())?,
-            FromWorker::ChildFailed(suspicion) => {
-                term.with(|state| state.run.failures.note(suspicion)).and_then(|()| grant())?
+            FromWorker::ChildFailed(suspicion, time) => {
+                term.with(|state| state.run.failures.note(suspicion, time)).and_then(|()| grant())?
             }
             FromWorker::AskCopies => {
                 let copies = term.with(|state| {
