@@ -404,6 +404,51 @@ static void read_only_mapping(void) {
     be_killed();
 }
 
+static void childs_drafts(void) {
+    CHECK(mkdir("results", 0777) == 0);
+    CHECK(system("cd results; touch lock; echo half > part; echo awaiting ../killed >&2; until [ -e ../../killed ]; do sleep 0.1; done;"
+                 "echo whole >> part; mv part result; rm lock") == 0);
+}
+
+// `mesh` exists. The draft is older than the child.
+static void childs_names(void) {
+    CHECK(mkdir("work", 0777) == 0);
+    add("work/draft", "result\n"), usleep(300000);
+    CHECK(system("ln mesh work/mesh && test ! -e work/1 && mv work/draft work/1") == 0);
+    be_killed();
+}
+
+// `result` exists.
+static void childs_move(void) {
+    CHECK(unlink("result") == 0);
+    add("part", "new\n"), usleep(300000);
+    CHECK(system("mv part result") == 0);
+    be_killed();
+}
+
+static void *take_turns(void *unused) {
+    for (int turn = 0, lock; turn < 40; turn++) {
+        while ((lock = open("lock", O_WRONLY | O_CREAT | O_EXCL, 0666)) < 0) {}
+        CHECK(write(lock, "held\n", 5) == 5 && close(lock) == 0 && unlink("lock") == 0);
+    }
+    return unused;
+}
+
+static void lock_file(void) {
+    pthread_t threads[3];
+    for (int index = 0; index < 3; index++) CHECK(pthread_create(&threads[index], NULL, take_turns, NULL) == 0);
+    for (int index = 0; index < 3; index++) CHECK(pthread_join(threads[index], NULL) == 0);
+    be_killed();
+}
+
+// It is never quiet. The last opening comes after the time for which a record may wait.
+static void polled_parameters(void) {
+    for (int turn = 0; access("../killed", F_OK) || turn == 0; turn++) {
+        CHECK(close(open(turn ? "control" : "parameters", O_RDONLY)) == 0 && usleep(5000) == 0);
+        if (turn == 40) fputs("awaiting ../killed\n", stderr);
+    }
+}
+
 // It finds the folder in a way that is not hidden from it.
 static void listed_folder(void) {
     if (!opendir("results")) CHECK(mkdir("results", 0777) == 0);
@@ -557,6 +602,11 @@ int main(int count, char **arguments) {
     SCENE(parameters);
     SCENE(open_model);
     SCENE(read_only_mapping);
+    SCENE(childs_drafts);
+    SCENE(childs_names);
+    SCENE(childs_move);
+    SCENE(lock_file);
+    SCENE(polled_parameters);
     SCENE(listed_folder);
     SCENE(lease);
     SCENE(late_open);

@@ -672,6 +672,36 @@ fn an_input_that_has_changed_is_not_read_again() {
 }
 
 #[test]
+fn nor_is_one_that_a_link_now_leads_to_or_that_a_busy_program_has_read() {
+    let setup = "echo 1 > one; echo 2 > two; ln -s one parameters; touch control";
+    for (scene, meddling) in
+        [("parameters", "ln -sf two cluster/parameters"), ("polled_parameters", "echo 3 > cluster/one")]
+    {
+        let said = set_back_after(&Sandbox::new(), NO_CHECKPOINTS, setup, scene, meddling).finish().failure();
+        assert!(said.contains("parameters has changed"), "{said}");
+    }
+}
+
+#[test]
+fn a_large_input_may_be_copied_again() {
+    let (sandbox, meddling) = (Sandbox::new(), "cp cluster/parameters copy; mv copy cluster/parameters");
+    let job = set_back_after(&sandbox, NO_CHECKPOINTS, "seq 200000 > parameters", "parameters", meddling);
+    assert_as_native(&sandbox, job, 0);
+}
+
+#[test]
+fn the_threads_own_lock_file_is_not_taken_for_another_programs() {
+    ends_as_natively(&format!("{NO_CHECKPOINTS} --count-main"), ":", "lock_file");
+}
+
+#[test]
+fn nor_is_what_a_child_has_drafted_linked_or_moved() {
+    for scene in ["childs_drafts", "childs_names", "childs_move"] {
+        ends_as_natively(&format!("{NO_CHECKPOINTS} --rerun-children"), "echo old | tee mesh result", scene);
+    }
+}
+
+#[test]
 fn a_read_only_mapping_follows_a_file_that_has_come_back_as_a_copy() {
     ends_as_natively(CHECKPOINTS, "echo old > data", "read_only_mapping");
 }

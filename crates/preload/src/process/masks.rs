@@ -7,6 +7,7 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::restart;
 use crate::trap::delivery;
 use libc::{REG_RSP, c_int, ucontext_t};
+use lockclock::runtime;
 use lockclock_sys::process::JOB_ENDED;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
@@ -25,6 +26,12 @@ pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
         libc::SYS_rt_sigaction if first == libc::SIGSYS as usize => return Some(Ok(0)),
         libc::SYS_rt_sigaction if first == PAUSE_SIGNAL as usize && restart::is_active() => {
             return Some(Ok(0));
+        }
+        // The runtime's own action for it holds a pause off.
+        libc::SYS_rt_sigaction
+            if first == libc::SIGTERM as usize && restart::is_active() && runtime::inside() =>
+        {
+            return None;
         }
         libc::SYS_rt_sigaction if second != 0 => second + std::mem::offset_of!(Action, blocked),
         libc::SYS_rt_sigsuspend if first != 0 => {

@@ -77,8 +77,8 @@ pub struct Version {
     pub length: u64,
     /// When it was last modified.
     pub modified: SystemTime,
-    /// Of its bytes, if they are few.
-    pub hash: Option<[u8; 32]>,
+    /// Of its bytes, or of samples of them if they are many.
+    pub hash: [u8; 32],
 }
 
 /// One entry of the log.
@@ -112,10 +112,10 @@ pub enum Record {
         /// Whether that is a file, and not empty.
         has_bytes: bool,
     },
-    /// It is about to put something under this name.
-    Filled(Place),
-    /// It has opened this file to read it.
-    Read(Place, Version),
+    /// It may put something under this name, whenever that is free.
+    Filled(OsString),
+    /// It has opened a file by this name to read it, and links have led it to that one.
+    Read(Place, OsString, Version),
     /// The program has started a child that may be run again, and that may write to its files unseen. Its parent is
     /// given by its machine's disks and its process id.
     Spawned((u64, u32), SystemTime),
@@ -157,10 +157,11 @@ impl Record {
             | Self::Bytes(place, ..)
             | Self::Grown(place)
             | Self::Vacated { place, .. }
-            | Self::Filled(place)
             | Self::Appended { place, .. }
             | Self::Moved(place, ..) => Some(place),
-            Self::Spawned(..) | Self::Reaped(..) | Self::Read(..) | Self::Copied(..) => None,
+            Self::Spawned(..) | Self::Reaped(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => {
+                None
+            }
             Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
             Self::PutBack | Self::Spared(_) | Self::Remade(..) => None,
         }

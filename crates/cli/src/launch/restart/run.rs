@@ -1,6 +1,6 @@
 //! What a warden knows of its machine's processes and connections in one incarnation. The next begins with none of it.
 
-use super::files::Recorder;
+use super::files::{Recorder, Watch};
 use crate::launch::event::Event;
 use lockclock_memory::PageMap;
 use lockclock_protocol::restart::{Census, Findings, Note, Peer, Share};
@@ -96,6 +96,7 @@ pub struct WorkerState {
     pub written: PageMap,
     pub feed: Feed,
     pub recorder: Arc<Mutex<Recorder>>,
+    pub watch: Arc<Mutex<Watch>>,
 }
 
 impl Worker {

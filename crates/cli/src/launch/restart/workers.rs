@@ -80,6 +80,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             }
             FromWorker::Change(Change::Reaped) if has_orphans(term)? => grant()?,
             FromWorker::Change(change) => {
+                if matches!(change, Change::Spawn | Change::Reaped) && term.incarnation.number > 0 {
+                    let watch = term.with(|state| state.run.workers.watch.clone())?;
+                    watch.lock().expect("a panic aborts").renew(term.incarnation.origin);
+                }
                 let is_settled = record(term, |recorder| recorder.prepare(pid, change))?;
                 grant()?;
                 if !is_settled && !has_more_to_say(socket) {

@@ -4,13 +4,19 @@
 //! job's, and must not be lost. Nothing on a file says which, but one that was made while no child ran is no child's.
 //!
 //! Why it is safe. The others are moved to a folder in the working directory. They are removed from there only if the
-//! job has made the same bytes again, or has itself removed their names. At the job's end the rest go back where they can.
+//! job has made the same bytes again, or has itself removed their names. At the job's end the rest go back where they can,
+//! but for those whose names a child seems to have used again for a while.
 
 use super::look;
 use lockclock_protocol::restart::Record;
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Metadata};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -20,6 +26,8 @@ const CLOCK_MARGIN: Duration = Duration::from_millis(50);
 /// Each thing that is set aside has a numbered folder, with the thing itself and a link to where it was.
 const THING: &str = "saved";
 const ORIGIN: &str = "from";
+/// It has this too, once that name has been made again while a child ran.
+const REMADE: &str = "remade";
 
 /// When children have run: each time's start, and its end if that is known.
 pub struct ChildTimes(Vec<(SystemTime, Option<SystemTime>)>);
@@ -40,8 +48,9 @@ impl ChildTimes {
     pub fn may_have_made(&self, status: &Metadata) -> bool {
         let changed =
             SystemTime::UNIX_EPOCH + Duration::new(status.ctime() as u64, status.ctime_nsec() as u32);
-        // Not every file system knows when a file was made.
-        self.has(status.created().unwrap_or(changed))
+        // A rename or a link makes a new name, and sets only that time. Not every file system knows when a file was made.
+        let is_renamed = status.modified().is_ok_and(|modified| modified != changed);
+        self.has(status.created().unwrap_or(changed)) || is_renamed && self.has(changed)
     }
 
     /// Whether a child may have been running at this time of a file's.
@@ -57,7 +66,8 @@ impl ChildTimes {
         let (mut found, mut is_all) = (Vec::new(), true);
         for path in entries(directory)? {
             let Some(status) = look(&path)? else { continue };
-            let is_childs = self.may_have_made(&status);
+            // A later change to another of its names would hide when a link was made.
+            let is_childs = self.may_have_made(&status) || !status.is_dir() && status.nlink() > 1;
             let (parts, is_whole) = match status.is_dir().then(|| self.find(&path)) {
                 None => (Vec::new(), true),
                 Some(Err(error)) if error.kind() == ErrorKind::PermissionDenied => (Vec::new(), false),
@@ -82,14 +92,15 @@ impl Aside {
         format!(".lockclock-aside-{job:x}-")
     }
 
-    /// The folders that machines with other disks than these have left. A directory that cannot be listed shows none.
-    pub fn of_lost(job: u64, living: &[u64]) -> Vec<Self> {
+    /// Those of all the job's machines that can be seen here. A directory that cannot be listed shows none.
+    fn all(job: u64) -> impl Iterator<Item = Self> {
         let names = fs::read_dir(".").into_iter().flatten().flatten().map(|it| PathBuf::from(it.file_name()));
-        let is_lost = |name: &PathBuf| {
-            name.to_string_lossy().starts_with(&Self::prefix(job))
-                && living.iter().all(|&disks| Self::new(job, disks).0 != *name)
-        };
-        names.filter(is_lost).map(Self).collect()
+        names.filter(move |name| name.to_string_lossy().starts_with(&Self::prefix(job))).map(Self)
+    }
+
+    /// The folders that machines with other disks than these have left.
+    pub fn of_lost(job: u64, living: &[u64]) -> Vec<Self> {
+        Self::all(job).filter(|it| living.iter().all(|&disks| Self::new(job, disks).0 != it.0)).collect()
     }
 
     pub fn path(&self) -> &Path {
@@ -118,7 +129,8 @@ impl Aside {
     pub fn settle(&self, removed: &dyn Fn(&Path) -> bool, is_end: bool) -> bool {
         let settle_slot = |slot: &Path| {
             if look(&slot.join(THING))?.is_some() {
-                settle(&slot.join(THING), &fs::read_link(slot.join(ORIGIN))?, removed, is_end)?;
+                let rules = Rules { removed, is_end, is_remade: slot.join(REMADE).exists() };
+                settle(&slot.join(THING), &fs::read_link(slot.join(ORIGIN))?, &rules)?;
             }
             if look(&slot.join(THING))?.is_none() { fs::remove_dir_all(slot) } else { Ok(()) }
         };
@@ -134,11 +146,70 @@ fn entries(directory: &Path) -> io::Result<Vec<PathBuf>> {
     fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
 }
 
-fn settle(thing: &Path, origin: &Path, removed: &dyn Fn(&Path) -> bool, is_end: bool) -> io::Result<()> {
+/// Sees which of the names that have been set aside are made again while children run on this machine.
+///
+/// What it misses, as for want of watches, only goes back at the end although it was a child's.
+#[derive(Default)]
+pub struct Watch {
+    events: Option<OwnedFd>,
+    /// The numbered folders, by the watch on the directory that each thing came from, and its name there.
+    slots: BTreeMap<(i32, OsString), Vec<PathBuf>>,
+}
+
+impl Watch {
+    /// To be called before each child starts, when the directories have been made again, and when it has ended.
+    pub fn renew(&mut self, job: u64) {
+        self.note();
+        self.slots.clear();
+        for slot in Aside::all(job).flat_map(|it| entries(&it.0)).flatten() {
+            let flags = CreateFlags::CLOEXEC | CreateFlags::NONBLOCK;
+            self.events = self.events.take().or_else(|| inotify::init(flags).ok());
+            if let (Some(events), Ok(origin)) = (&self.events, fs::read_link(slot.join(ORIGIN)))
+                && let Some((directory, name)) = origin.parent().zip(origin.file_name())
+                && let Ok(watch) =
+                    inotify::add_watch(events, directory, WatchFlags::CREATE | WatchFlags::MOVED_TO)
+            {
+                self.slots.entry((watch, name.into())).or_default().push(slot);
+            }
+        }
+    }
+
+    /// Marks what has been made again so far.
+    fn note(&self) {
+        let Some(events) = &self.events else { return };
+        let mut buffer = vec![MaybeUninit::uninit(); 64 << 10];
+        let mut reader = inotify::Reader::new(events, &mut buffer);
+        while let Ok(event) = reader.next() {
+            let name = OsStr::from_bytes(event.file_name().unwrap_or_default().to_bytes());
+            for slot in self.slots.get(&(event.wd(), name.into())).into_iter().flatten() {
+                // The thing may have been settled meanwhile.
+                let _ = File::create(slot.join(REMADE));
+            }
+        }
+    }
+}
+
+/// What decides the fate of one thing.
+struct Rules<'a> {
+    removed: &'a dyn Fn(&Path) -> bool,
+    is_end: bool,
+    is_remade: bool,
+}
+
+/// Whether a file has nothing that is not also at the start of one beside its origin, such as the result that it was a draft of.
+fn is_draft(thing: &Path, origin: &Path) -> io::Result<bool> {
+    let others = origin.parent().and_then(|it| entries(it).ok()).unwrap_or_default();
+    // One that cannot be read is no proof.
+    let is_whole = |other: &PathBuf| other.is_file() && begins(thing, other).unwrap_or(false);
+    Ok(fs::metadata(thing)?.len() == 0 || others.iter().any(is_whole))
+}
+
+fn settle(thing: &Path, origin: &Path, rules: &Rules) -> io::Result<()> {
     let (old, now) = (fs::symlink_metadata(thing)?, look(origin)?);
     let is_spent = match &now {
-        None if removed(origin) => true,
-        None if is_end && origin.parent().is_some_and(Path::is_dir) => return relocate(thing, origin),
+        None if (rules.removed)(origin) => true,
+        None if rules.is_remade => !old.is_file() || is_draft(thing, origin)?,
+        None if rules.is_end && origin.parent().is_some_and(Path::is_dir) => return relocate(thing, origin),
         None => false,
         Some(now) if now.file_type() != old.file_type() => false,
         Some(now) if now.is_file() => old.len() <= now.len() && begins(thing, origin)?,
@@ -149,7 +220,7 @@ fn settle(thing: &Path, origin: &Path, removed: &dyn Fn(&Path) -> bool, is_end: 
         return if is_spent { fs::remove_file(thing) } else { Ok(()) };
     }
     for part in entries(thing)? {
-        settle(&part, &origin.join(part.file_name().expect("it was listed")), removed, is_end)?;
+        settle(&part, &origin.join(part.file_name().expect("it was listed")), rules)?;
     }
     if is_spent && entries(thing)?.is_empty() { fs::remove_dir(thing) } else { Ok(()) }
 }

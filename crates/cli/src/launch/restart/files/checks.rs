@@ -74,7 +74,7 @@ fn check_nothing_lacks(duty: &Duty) -> Result<(), String> {
     Ok(())
 }
 
-/// Fails if another program has put a file under a name that the job had freed, whether or not the job has taken that one too.
+/// Fails if another program has put a file under a name that the job frees and never fills, whether or not the job has taken that one too.
 fn check_nothing_is_delivered(duty: &Duty) -> Result<(), String> {
     let refusal = |path: &Path| {
         Err(format!(
@@ -82,16 +82,20 @@ fn check_nothing_is_delivered(duty: &Duty) -> Result<(), String> {
             path.display()
         ))
     };
+    // One thread's announcement may come before another's removal, and its call after that. So their order tells nothing.
+    let filled = BTreeSet::from_iter(
+        duty.records.iter().filter_map(|it| if let Record::Filled(path) = it { Some(path) } else { None }),
+    );
     let (mut free, mut known, mut pieces) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
     for record in &duty.records {
         match record {
+            Record::Vacated { place, birth, .. } if filled.contains(&place.path) => _ = known.insert(birth),
             Record::Vacated { place, birth, has_bytes } => {
                 let (was_free, is_new) = (!free.insert(place.path()), known.insert(birth));
                 if was_free && is_new && *has_bytes && !duty.has_spawned() {
                     return refusal(place.path());
                 }
             }
-            Record::Filled(place) => _ = free.remove(place.path()),
             Record::Bytes(place, offset, bytes) => {
                 pieces.entry(place.path()).or_default().push((*offset, &bytes[..]))
             }

@@ -1,16 +1,17 @@
 //! Files that the job has only read. Going back would read them again, so another program must not have changed them.
 
 use super::aside::ChildTimes;
-use super::look;
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::restart::{Peer, Record, UndoLog, Version, Was};
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-/// A file of up to so many bytes is known by its hash, so it may be touched, or written again alike.
-const MAX_HASHED_BYTES: u64 = 256 << 10;
+/// A file is known by a hash of so many pieces, so that it may be touched, or copied again.
+const PIECES: u64 = 64;
+const PIECE_BYTES: u64 = 4096;
 
 /// Nothing, unless it is a file. It is not read if it seems to be the `known` one.
 pub fn version_of(path: &Path, known: Option<&Version>) -> Option<Version> {
@@ -19,20 +20,31 @@ pub fn version_of(path: &Path, known: Option<&Version>) -> Option<Version> {
     let (length, modified) = (status.len(), status.modified().ok()?);
     let hash = match known {
         Some(known) if (known.length, known.modified) == (length, modified) => known.hash,
-        _ if length <= MAX_HASHED_BYTES => Some(fingerprint(&fs::read(path).ok()?)),
-        _ => None,
+        _ => fingerprint(&samples(path, length).ok()?),
     };
     Some(Version { length, modified, hash })
+}
+
+/// All of a small file, or pieces from all over a large one.
+fn samples(path: &Path, length: u64) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes, last) = (File::open(path)?, Vec::new(), length.saturating_sub(PIECE_BYTES));
+    for offset in (0..last).step_by((last / PIECES).max(PIECE_BYTES) as usize).chain([last]) {
+        file.seek(SeekFrom::Start(offset))?;
+        (&file).take(PIECE_BYTES).read_to_end(&mut bytes)?;
+    }
+    Ok(bytes)
 }
 
 /// Fails if a file on this member's disks is not as the job last read it, unless the job or a child may have changed it.
 pub fn check_inputs(log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), String> {
     let (mut read, mut names, mut inodes) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+    let mut has_links = false;
     for record in log.records() {
         match record {
-            Record::Read(place, version) => _ = read.insert(place, version),
+            Record::Read(place, target, version) => _ = read.insert(place, (Path::new(target), version)),
             Record::Name(place, was) => {
                 names.insert(place.path());
+                has_links |= matches!(was, Was::Link(_)) || place.path().is_symlink();
                 inodes.extend(if let Was::File(_, traits) = was { Some(traits.inode) } else { None });
             }
             _ => {}
@@ -40,22 +52,25 @@ pub fn check_inputs(log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), Str
     }
     let children = ChildTimes::of(log.records());
     let has_children = log.records().any(|it| matches!(it, Record::Spawned(..)));
-    for (place, then) in read.into_iter().filter(|(place, _)| !names.contains(place.path())) {
+    for (place, (target, then)) in read {
         let is_here = place.disks.is_none_or(|disks| disks == me.disks);
         let is_lost = members.iter().all(|it| place.disks.is_some_and(|disks| disks != it.disks));
-        // A lost machine's file is compared with those that others have under its name, whose times may be any.
-        if !(is_here || is_lost && then.hash.is_some()) {
+        if !(is_here || is_lost) || names.contains(target) || names.contains(place.path()) {
             continue;
         }
-        let is_as_read = match (look(place.path()), version_of(place.path(), Some(then))) {
-            (Ok(None), _) => has_children || !is_here,
-            (Ok(Some(status)), Some(now)) => {
-                now == *then
-                    || now.hash.is_some() && now.hash == then.hash
+        let leads_elsewhere = place.path().canonicalize().ok().as_deref() != Some(target);
+        let is_as_read = match (fs::metadata(place.path()), version_of(place.path(), Some(then))) {
+            _ if leads_elsewhere && (has_links || has_children) => true,
+            (Err(error), _) if error.kind() == ErrorKind::NotFound => {
+                !is_here || place.path().ancestors().any(|it| names.contains(it))
+            }
+            (Ok(status), Some(now)) => {
+                (now.length, now.hash) == (then.length, then.hash)
                     || inodes.contains(&status.ino())
                     || children.has(now.modified)
                     || children.may_have_made(&status)
-                    || !is_here && now.modified <= then.modified
+                    // A lost machine's own file need not be like an older one that another has under its name.
+                    || !is_here && !leads_elsewhere && now.modified <= then.modified
             }
             // The program has closed a directory on the way, or will itself fail to read it.
             _ => true,

@@ -14,7 +14,7 @@ mod survey;
 mod traits;
 mod undoing;
 
-pub use aside::Aside;
+pub use aside::{Aside, Watch};
 pub use checks::{TRUST_VARIABLE, check_code, check_written, verify};
 pub use durable::{lengths, sync, sync_all_disks};
 pub use inputs::check_inputs;

@@ -22,9 +22,8 @@ use std::time::{Duration, Instant, SystemTime};
 pub(super) const PIECE_BYTES: u64 = 64 << 10;
 /// The most that one machine records between two checkpoints. Beyond that, the job cannot go back until the next.
 const MAX_BYTES: u64 = 1 << 30;
-/// The most files whose reading it records in that time, and the most such records that wait to be sent.
+/// The most files whose reading it records in that time.
 const MAX_READ: usize = 100_000;
-const MAX_UNSENT: usize = 64;
 /// The kinds of file system that every machine sees alike: NFS, Lustre, GPFS, Ceph, BeeGFS, PanFS, WekaFS and SMB.
 const SHARED_KINDS: [i64; 9] = [
     0x6969,
@@ -60,6 +59,9 @@ pub struct Recorder {
     /// The files that have been read, as they last were then, and the records of that which the log lacks.
     read: BTreeMap<PathBuf, Version>,
     unsent: Vec<Record>,
+    unsent_since: Option<Instant>,
+    /// The names under which the log says that the job may put something.
+    filled: BTreeSet<PathBuf>,
     bytes: u64,
     has_spawned: bool,
     /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
@@ -103,7 +105,9 @@ impl Recorder {
             self.give_up(obstacle.into());
         }
         self.record(pid, change);
-        if !self.records.is_empty() || self.unsent.len() >= MAX_UNSENT {
+        if !self.records.is_empty() || self.unsent_since.is_some_and(|it| it.elapsed() > Self::SETTLING_TIME)
+        {
+            self.unsent_since = None;
             self.records.append(&mut self.unsent);
         }
         std::mem::take(&mut self.records)
@@ -132,6 +136,7 @@ impl Recorder {
 
     /// The records that give back what has been claimed ahead, and those of reads.
     pub fn settle(&mut self) -> Vec<Record> {
+        self.unsent_since = None;
         let give_back = |path: PathBuf| {
             let known = self.known.get_mut(&path)?;
             let unused = Some(known.appends.settle()).filter(|&unused| unused > 0)?;
@@ -161,7 +166,7 @@ impl Recorder {
         let link = |file: RawFd| format!("/proc/{pid}/fd/{file}");
         match change {
             Change::Look(_) => {}
-            Change::Read(name) => any(&name).iter().for_each(|path| self.note_read(path)),
+            Change::Read(name) => any(&name).iter().for_each(|path| self.note_read(pid, &name, path)),
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
             Change::Spawn => {
@@ -184,21 +189,18 @@ impl Recorder {
             Change::Append(file, bytes) => {
                 fs::read_link(link(file)).iter().for_each(|path| self.claim(path, bytes.clone()))
             }
-            Change::Creation(name) | Change::Directory(name) => {
-                any(&name).iter().filter(|it| fs::symlink_metadata(it).is_err()).for_each(|it| {
-                    self.save(it, 0..0);
-                    self.note_filled(it);
-                })
-            }
+            Change::Creation(name) | Change::Directory(name) => any(&name).iter().for_each(|path| {
+                if fs::symlink_metadata(path).is_err() {
+                    self.save(path, 0..0);
+                }
+                self.note_filled(path);
+            }),
             Change::Mode(name) => existing(&name).iter().for_each(|path| self.save(path, 0..0)),
             // A call that follows links empties or makes the file, and leaves it its name.
             Change::Removal(name) if name.follows => any(&name).iter().for_each(|path| {
-                let is_new = is_free(path) || !self.known.contains_key(path);
                 self.save(path, 0..u64::MAX);
                 self.let_grow(path);
-                if is_new {
-                    self.note_filled(path);
-                }
+                self.note_filled(path);
             }),
             Change::Removal(name) => existing(&name).iter().for_each(|path| self.save_name(path)),
             Change::Move(from, to) => {
@@ -263,21 +265,28 @@ impl Recorder {
     }
 
     fn note_filled(&mut self, path: &Path) {
-        if let Some(known) = self.known.get(path).filter(|_| !self.has_given_up) {
-            self.records.push(Record::Filled(known.place.clone()));
+        if !self.has_given_up && self.filled.insert(path.into()) {
+            self.records.push(Record::Filled(path.into()));
         }
     }
 
-    /// The program need not wait for such a record. It goes with the next others, or when the worker falls quiet.
-    fn note_read(&mut self, path: &Path) {
-        let is_jobs = self.known.contains_key(path) || self.outputs.iter().any(|output| output == path);
-        if is_jobs || is_systems(path) || self.has_given_up || self.read.len() >= MAX_READ {
+    /// The program need not wait for such a record. It goes with the next others, or when it has waited for a while.
+    fn note_read(&mut self, pid: u32, name: &Name, target: &Path) {
+        let is_jobs = self.known.contains_key(target) || self.outputs.iter().any(|output| output == target);
+        if is_jobs || is_systems(target) || self.has_given_up || self.read.len() >= MAX_READ {
             return;
         }
-        if let Some(version) = inputs::version_of(path, self.read.get(path))
-            && self.read.insert(path.into(), version) != Some(version)
+        // A directory that has been removed leads to no file by a name that could be used again.
+        let start = sight::as_seen_by(pid, &Name { path: ".".into(), ..*name });
+        let path = start.canonicalize().map_or(target.into(), |it| it.join(&name.path));
+        let path = if is_systems(&path) { target.into() } else { PathBuf::from_iter(path.components()) };
+        if let Some(version) = inputs::version_of(target, self.read.get(&path))
+            && self.read.insert(path.clone(), version) != Some(version)
         {
-            self.unsent.push(Record::Read(self.place_of(path), version));
+            // A link may lie on this machine's own disk, wherever it leads.
+            let disks = if path == target { self.place_of(target).disks } else { Some(self.disks) };
+            self.unsent.push(Record::Read(Place { disks, path: path.into() }, target.into(), version));
+            self.unsent_since.get_or_insert_with(Instant::now);
         }
     }
 

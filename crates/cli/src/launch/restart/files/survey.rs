@@ -54,10 +54,8 @@ impl Duty {
 
     /// The files whose contents the job may have changed. It has changed only the mode or the time of the others.
     pub(super) fn rewritten(&self) -> BTreeSet<&Path> {
-        let of_contents = self
-            .records
-            .iter()
-            .filter(|it| !matches!(it, Record::Name(..) | Record::Vacated { .. } | Record::Filled(_)));
+        let of_contents =
+            self.records.iter().filter(|it| !matches!(it, Record::Name(..) | Record::Vacated { .. }));
         of_contents.filter_map(Record::place).map(Place::path).collect()
     }
 
@@ -146,9 +144,10 @@ impl Survey {
             }
         }
         let is_own = |record: &&Record| {
-            record
-                .place()
-                .map_or(matches!(record, Record::Spawned(..) | Record::Reaped(..)), |it| own.contains(it))
+            record.place().map_or(
+                matches!(record, Record::Spawned(..) | Record::Reaped(..) | Record::Filled(_)),
+                |it| own.contains(it),
+            )
         };
         duty.records = undo.outstanding().filter(is_own).cloned().collect();
         Ok(duty)
