@@ -39,6 +39,7 @@ const REAPED_SECONDS: c_int = 5;
 /// Fields of `/proc/PID/stat`, as proc(5) numbers them.
 const PARENT_FIELD: usize = 4;
 const CHILDRENS_FAULTS_FIELD: usize = 11;
+const THREADS_FIELD: usize = 20;
 const BLOCKED_FIELD: usize = 32;
 const CAUGHT_FIELD: usize = 34;
 
@@ -142,7 +143,8 @@ fn read_small(path: &std::ffi::CStr, text: &mut [u8]) -> Option<usize> {
 }
 
 fn parent_of(pid: c_int) -> Option<c_int> {
-    status_of(pid, [PARENT_FIELD]).map(|[parent]| parent as c_int)
+    // One that is just being reaped shows no threads, and 0 as its parent.
+    status_of(pid, [PARENT_FIELD, THREADS_FIELD]).filter(|it| it[1] > 0).map(|[parent, _]| parent as c_int)
 }
 
 /// Some fields of a process's `stat`. It allocates nothing.

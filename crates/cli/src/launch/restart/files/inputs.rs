@@ -59,7 +59,10 @@ pub fn check_inputs(log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), Str
             continue;
         }
         let leads_elsewhere = place.path().canonicalize().ok().as_deref() != Some(target);
-        let is_as_read = match (fs::metadata(place.path()), version_of(place.path(), Some(then))) {
+        let is_as_read = match (
+            fs::metadata(place.path()),
+            version_of(place.path(), (!leads_elsewhere).then_some(then)),
+        ) {
             _ if leads_elsewhere && (has_links || has_children) => true,
             (Err(error), _) if error.kind() == ErrorKind::NotFound => {
                 !is_here || place.path().ancestors().any(|it| names.contains(it))
