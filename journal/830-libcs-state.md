@@ -13,6 +13,7 @@ Each thread is a process, so whatever libc or C++'s library keeps in its globals
 
 Batches ([422](422-preloads-shortcuts-again.md)) cannot give the native numbers: one thread may end while another holds earlier ones. A round trip for each draw does, but then
 a Monte Carlo tutorial does not end in 45 s. Now one thread *borrows* the generator and steps it in its own process, and the next that wants a number recalls it by an RPC.
+No design can do much better: a thread that draws without asking must have the very next number, and only one can.
 Threads that draw at once so take turns in bursts, as they do at glibc's lock.
 
 Four threads that draw ten million numbers, and then `main` as many, took 1.6 s where they had taken 1.7, and 2.9 s for 4.4 at 2 ms apart. Those are single runs on a loaded machine.
