@@ -423,6 +423,15 @@ fn a_handler_can_end_the_wait_that_it_interrupts() {
 }
 
 #[test]
+fn a_handler_gets_its_pages_while_its_thread_waits_and_the_wait_goes_on() {
+    for story in ["signal", "timed", "lock"] {
+        for options in ["", "--consistency auto", "--run-ahead", "--on-failure continue"] {
+            Program::new("handler_in_wait.c").run(options, story).success();
+        }
+    }
+}
+
+#[test]
 fn a_signal_that_is_left_for_another_thread_is_taken_by_it() {
     Program::new("signals.c").compare("", "sigwait").success();
 }

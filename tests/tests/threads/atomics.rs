@@ -263,3 +263,16 @@ fn a_page_comes_from_its_last_writer_whatever_that_is_doing() {
         run_unpolled("--nodes 3 --count-main", story);
     }
 }
+
+#[test]
+fn threads_that_take_turns_by_release_stores_print_in_turn_though_no_loop_is_known_to_poll() {
+    let program = Program::new("atomics/handed_over.c");
+    for story in ["lines", "words", "ticket"] {
+        program.compare("--consistency release", story).success();
+    }
+}
+
+#[test]
+fn a_flag_hands_over_a_stream_that_has_been_rewound() {
+    Program::new("atomics/handed_over.c").compare("--consistency release", "stream").success();
+}

@@ -10,13 +10,14 @@
 //!
 //! Nobody waits for ever for a page. Its holder runs the program, where a reminder reaches it, or else has [stood aside](aside).
 
-use super::inside::{EXEMPTION, Exemption, is_exempt};
+use super::inside::{EXEMPTION, Exemption, IS_INTERRUPTIBLE, holding_handlers, is_exempt};
 use super::state::{joined, may_fault, on_private_stack, runtime, with_driver};
 use super::{exempt, interrupts, mail, pause};
 use lockclock_protocol::call::Call;
 use lockclock_sys::channel::Mark;
 use lockclock_sys::warden::Standing;
 use std::cell::Cell;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// A worker with so many copies shows them at its next fault. Each takes two pages of memory.
@@ -26,6 +27,7 @@ const MOST_COPIES: usize = 1024;
 const TURN_PER_SHOWING: u64 = 2;
 const LONGEST_TURN_NANOSECONDS: u64 = 200_000_000;
 
+static BEFORE_SHOWING: OnceLock<fn(bool)> = OnceLock::new();
 static IS_ON: AtomicBool = AtomicBool::new(false);
 /// Whether the image may have stores from before that.
 static HAS_EARLIER: AtomicBool = AtomicBool::new(false);
@@ -38,6 +40,7 @@ pub(super) type Registers = [i64; 17];
 
 thread_local! {
     static AT_LAST_FAULT: Cell<Registers> = const { Cell::new([0; _]) };
+    static IS_WITHHOLDING: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Orders this worker's stores from now on. The job must end if the worker dies, since sections are saved in parts.
@@ -62,9 +65,10 @@ pub fn has_private_stores() -> bool {
 /// Shows all workers this one's stores, if those are ordered, and cedes their pages. A signal's handler cannot while its thread
 /// waits in a call, but then that has no page.
 pub fn show() {
-    if !is_on() || interrupts::is_interrupting() {
+    if !is_on() || interrupts::is_interrupting() || IS_WITHHOLDING.get() {
         return;
     }
+    let may_be_anywhere = EXEMPTION.get() != Exemption::Runtime;
     let is_due = || {
         with_driver(|driver| {
             !driver.is_in_call() && (HAS_EARLIER.load(Relaxed) || driver.has_private_stores())
@@ -76,6 +80,9 @@ pub fn show() {
         exempt::during(|| {
             finish_fault();
             if is_due() {
+                BEFORE_SHOWING.get().inspect(|send| withholding(|| send(may_be_anywhere)));
+            }
+            if is_due() {
                 let began = Mark::clock();
                 interrupts::holding_readers(pages, publish);
                 let turn = TURN_PER_SHOWING * Mark::clock().saturating_sub(began);
@@ -84,6 +91,33 @@ pub fn show() {
             cede();
         })
     });
+}
+
+/// Has `send` pass on what must be out before any store is seen, since each could be a flag. It is told whether the thread may be
+/// anywhere in the program, and not at a call or a system call.
+pub fn before_showing(send: fn(bool)) {
+    BEFORE_SHOWING.get_or_init(|| send);
+}
+
+/// Runs `send`, which passes on such a thing, with no store shown meanwhile. The worker keeps its pages, so `send` must not wait
+/// for another's program until it has [stopped](stop_withholding) that.
+pub fn withholding<T>(send: impl FnOnce() -> T) -> T {
+    if !is_on() || !IS_INTERRUPTIBLE.get() {
+        return send();
+    }
+    holding_handlers(|| {
+        let was = IS_WITHHOLDING.replace(true);
+        let result = exempt::during(send);
+        IS_WITHHOLDING.set(was && IS_WITHHOLDING.get());
+        result
+    })
+}
+
+/// Shows the stores after all.
+pub fn stop_withholding() {
+    if IS_WITHHOLDING.replace(false) {
+        show();
+    }
 }
 
 /// Shows this worker's stores, and then runs `work`, which may sleep until another worker has done something.
@@ -111,6 +145,7 @@ pub fn retire() {
 /// As [`pause::settle`], and leaves the worker no page for which another could wait.
 pub fn settle() -> Standing {
     let standing = pause::settle();
+    IS_WITHHOLDING.set(false);
     if !with_driver(|driver| driver.worker().has_exclusive_pages()) {
         return standing;
     }

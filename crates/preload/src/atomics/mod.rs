@@ -34,7 +34,7 @@ use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
 use crate::base::{commons, iostreams, layout, single_thread};
 use crate::heap;
-use crate::services::thread_locals;
+use crate::services::{output, thread_locals};
 use crate::synchronisation::{self, insist, locked};
 use execute::{Effect, Registers};
 use iced_x86::{Instruction, Mnemonic};
@@ -55,12 +55,14 @@ pub fn watch() -> Vec<Found> {
     if !sites::are_any() {
         spinning::start();
     }
+    output::note_libraries();
     sites::watch()
 }
 
 /// Follows this thread's creator in that, and in its choice of locks.
 pub fn adopt(files: &[Found], has_one_lock: bool) {
     spinning::start();
+    output::note_libraries();
     sites::adopt(files);
     runs::HAS_ONE_LOCK.set(has_one_lock);
 }

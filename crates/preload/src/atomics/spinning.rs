@@ -14,7 +14,7 @@ use super::execute::Effect;
 use super::{is_worker, kept, ordering, refresh, runs, sites};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::{actions, commons, image, single_thread, stop};
-use crate::services::settings;
+use crate::services::{output, settings, streams};
 use crate::{heap, restart};
 use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
@@ -77,8 +77,10 @@ pub fn start() {
     actions::keep_signal(TICK, tick, libc::SA_RESTART);
     // It would cut system calls short, and close the pages that they use.
     actions::hold_off(TICK, libc::SIGSYS);
+    runtime::ordering::before_showing(output::before_showing);
     runtime::interrupts::accept(|| {
         if is_worker() {
+            streams::note_news();
             refresh();
             ordering::follow();
             settings::note_interrupt();
@@ -165,6 +167,7 @@ pub fn rest() {
         pass_on_stores();
     }
     refresh();
+    streams::discard_all();
 }
 
 /// To be told of each `sched_yield` before that. libc's function has no frame, so its caller is on top of the stack.

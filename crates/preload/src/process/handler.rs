@@ -88,6 +88,9 @@ fn consider(call: SystemCall) -> Emulated {
     if only_allocates(call) || is_quick(call) || output::IS_PRINTING_EARLY.get() {
         return see_to(call);
     }
+    if output::comes_before_stores(call) {
+        return runtime::ordering::withholding(|| see_to(call));
+    }
     settings::follow_after_interrupt();
     // The call may wait for a thread that is polling for one of this one's stores, or that needs its page.
     runtime::ordering::aside(|| see_to(call))

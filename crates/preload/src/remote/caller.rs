@@ -16,6 +16,8 @@ use std::time::Duration;
 const INTERRUPT_POLL: Duration = Duration::from_millis(10);
 /// How long a fatal signal waits for an RPC that cannot be interrupted. Then the process dies without its last words.
 const DYING_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a thread keeps its pages while its output is being written. Whoever reads that may need one of them.
+const WITHHOLDING_PATIENCE: Duration = Duration::from_secs(2);
 
 static NODES: Solo<BTreeMap<WorkerId, NodeId>> = Solo::new();
 
@@ -68,8 +70,11 @@ impl Line for Caller<'_> {
     }
 
     fn receive(&mut self) -> Option<ByteBuf> {
-        let mut end = None;
+        let (mut end, withholds_until) = (None, Deadline::after(WITHHOLDING_PATIENCE));
         loop {
+            if withholds_until.has_passed() {
+                runtime::ordering::stop_withholding();
+            }
             if let Some(signal) = runtime::deferred_fatal()
                 && end.get_or_insert_with(|| Deadline::after(DYING_PATIENCE)).has_passed()
             {

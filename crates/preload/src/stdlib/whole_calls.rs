@@ -24,6 +24,7 @@ fn while_locked<R>(stream: *mut FILE, work: impl FnOnce() -> R) -> R {
     if !is_foreign(stream) {
         return on_own(stream, work);
     }
+    streams::discard_if_told();
     streams::lock(stream);
     let result = work();
     streams::unlock(stream);

@@ -101,6 +101,9 @@ pub enum Request {
     Interrupt(Interruption),
     /// Not answered: refuse my `Acquire`, `Sleep`, `AwaitBytes` or join, if it is still waiting.
     Cancel,
+    /// Not answered: refuse my `Acquire` or `Sleep` as busy, if it is waiting. I will repeat it, and so stay in the condition
+    /// variable's queue.
+    Adjourn,
     /// Tell every node that these are now the bytes of these pages which I hold back.
     HoldBack(Vec<(Page, HeldBytes)>),
     /// Answer when no other worker holds any of these bytes back.
@@ -147,7 +150,11 @@ pub struct Release {
 impl Request {
     /// Whether a [`Reply::Done`] answers it. If so, the worker has acted on the one before.
     pub fn is_answered(&self) -> bool {
-        !(self.is_posted() || matches!(self, Self::Cancel | Self::Cede | Self::Mail(..) | Self::Interrupt(_)))
+        !(self.is_posted()
+            || matches!(
+                self,
+                Self::Cancel | Self::Adjourn | Self::Cede | Self::Mail(..) | Self::Interrupt(_)
+            ))
     }
 
     /// Whether it can lie on the line until another request follows, or the node comes to collect it.

@@ -8,11 +8,10 @@
 //! ones to its page, and no two diffs of a page are ever concurrent. The exception is a store that the runtime calls *exempt*.
 
 use super::Worker;
-use super::pause::Stance;
-use crate::types::call::{Access, Memory, Refusal};
+use crate::types::call::{Memory, Refusal};
 use crate::wire::Wish;
 use crate::wire::request::{Done, Request};
-use lockclock_memory::{Address, PAGE_SIZE, Page, PageMap, PageSet};
+use lockclock_memory::{Address, PAGE_SIZE, Page, PageMap};
 
 /// The most pages that are asked for beyond those that are needed.
 const MOST_AHEAD: u64 = 255;
@@ -49,19 +48,6 @@ impl Worker {
         self.exclusive.pages = PageMap::default();
         self.guard_copies(memory);
         Request::Cede
-    }
-
-    /// Serves the fault of a signal's handler whose thread waits for another worker, if that takes nothing of the node. A
-    /// store is then exempt, since no other request can be made.
-    pub fn touch_while_blocked(&mut self, page: Page, access: Access, memory: &mut impl Memory) -> bool {
-        if !self.keeps_stores_private || !matches!(self.stance(), Stance::Blocked { .. }) {
-            return false;
-        }
-        self.copy(page.block(), PageSet::of(page), access, memory);
-        if self.copies.has(page) {
-            memory.guard(page, false);
-        }
-        self.copies.has(page)
     }
 
     pub(super) fn may_store_to(&self, page: Page) -> bool {

@@ -13,6 +13,7 @@
 mod bias;
 mod copies;
 mod exclusive;
+mod handlers;
 mod held_back;
 mod large;
 mod mappings;
@@ -32,7 +33,7 @@ use crate::types::job::{Consistency, Job};
 use crate::wire::request::{Done, Promise, Release, Reply, Request, Unlocked, Within, WriteBack};
 use crate::{Limits, LockId, WorkerId};
 use copies::Copies;
-use lockclock_memory::{Block, Changes, Page, PageDiff, PageMap, PageSet, Stamp};
+use lockclock_memory::{Address, Block, Changes, Page, PageDiff, PageMap, PageSet, Stamp};
 use mappings::Mappings;
 use meetings::Meetings;
 use plan::{Ending, Step};
@@ -101,6 +102,8 @@ pub struct Worker {
     /// The step whose request is outstanding.
     awaited: Option<Step>,
     deadline_passed: bool,
+    /// The byte that a [handler](handlers) needs, while the node is being asked to adjourn that step.
+    adjourns_for: Option<Address>,
     /// Whether the worker's turn is near, at a lock that is on its node.
     #[getset(get_copy = "pub")]
     is_next: bool,
@@ -148,7 +151,7 @@ impl Worker {
             Reply::Done(done) => {
                 self.is_next = false;
                 let step = self.awaited.take().expect("the node answers only what was asked");
-                self.finish(&step, done, memory);
+                self.finish_or_adjourn(step, done, memory);
                 self.advance(memory);
             }
         }
@@ -193,6 +196,11 @@ impl Worker {
             self.advance(memory);
         }
         self.requests.pop_front()
+    }
+
+    /// Whether that has one ready.
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
     }
 
     /// How the call ended, once it has.

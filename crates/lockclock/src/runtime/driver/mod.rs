@@ -2,7 +2,7 @@
 //!
 //! A signal handler can interrupt a sleeping call and make one of its own, if only by faulting. It then
 //! finishes the first call on its owner's behalf, and leaves the outcome to be picked up. A join is given up
-//! for that, and made again by its owner; any other wait must end by itself.
+//! for that, and made again by its owner. A fault is served beside a wait for a lock or a signal. Any other wait must end by itself.
 
 mod mailbox;
 mod rejoin;
@@ -12,7 +12,7 @@ pub use rejoin::take_line;
 use super::fatal::warn;
 use super::marks::Marks;
 use super::memory::SharedMemory;
-use super::{hints, inside};
+use super::{census, hints, inside};
 use lockclock_memory::PageMap;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
@@ -198,10 +198,13 @@ impl Driver {
                     continue;
                 }
                 Turn::Waiting(Call::Touch { address, access }, _)
-                    if self.worker.touch_while_blocked(address.page(), access, &mut self.memory) =>
+                    if !census::are_several()
+                        && self.worker.touch_while_blocked(address, access, &mut self.memory) =>
                 {
                     return Progress::Done(Ok(Answer::Done));
                 }
+                // That may have asked for the call to be adjourned.
+                Turn::Waiting(..) if self.worker.has_requests() => continue,
                 Turn::Waiting(..) => self.wait_behind(),
                 // A call is not over while the node lacks part of it: nobody would send the rest.
                 Turn::Begun(number) if flushed => {

@@ -85,6 +85,12 @@ impl Object {
         slots.find(|(_, place)| place.start == slot).map(|(name, _)| name)
     }
 
+    /// Whether it uses something of this name that it does not define.
+    pub fn imports(&self, name: &CStr) -> bool {
+        let mut slots = self.named_places(R_X86_64_JUMP_SLOT).chain(self.named_places(R_X86_64_GLOB_DAT));
+        slots.any(|(used, _)| used == name) && self.symbol(name).is_none()
+    }
+
     fn named_places(&self, kind: u32) -> impl Iterator<Item = (&'static CStr, Range<usize>)> {
         let symbols = self.address(DT_SYMTAB).unwrap_or(0) as *const Elf64_Sym;
         self.relocations().filter(move |it| it.r_info as u32 == kind).map(move |relocation| {

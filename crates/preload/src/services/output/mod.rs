@@ -22,10 +22,10 @@ use crate::base::stream_fields::{
     __fpending, ARE_REDIRECTED, UNKNOWN_OFFSET, buffered, fields, note_failure, stderr, stdout,
 };
 use crate::base::system_call::{Emulated, SystemCall, borrow};
-use crate::base::{iostreams, signals, stop};
-use crate::remote;
+use crate::base::{image, iostreams, signals, stop, stream_fields};
 use crate::remote::identity::status;
 use crate::restart::files;
+use crate::{remote, synchronisation};
 use held::Held;
 use libc::{FILE, c_int};
 use lockclock::interpose::fail;
@@ -33,6 +33,7 @@ use lockclock::{next, runtime};
 use lockclock_protocol::call::Call;
 use rustix::io::Errno;
 use serde_bytes::ByteBuf;
+use std::ffi::CStr;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI32, AtomicUsize};
@@ -63,6 +64,7 @@ pub static IS_AWAITING_READER: Flag = Flag::new();
 pub static PRINTS_AT_ONCE: Flag = Flag::new();
 /// Whether it is emptying a buffer only for that. That write is not the program's, and waits for no thread.
 pub static IS_PRINTING_EARLY: Flag = Flag::new();
+static PRINTS_UNLOCKED: Flag = Flag::new();
 static IS_PAST_MAIN: Flag = Flag::new();
 /// The error that is owed on each stream, or 0.
 static OWED: [AtomicI32; 2] = [const { AtomicI32::new(0) }; 2];
@@ -141,6 +143,54 @@ pub fn before(call: &Call) {
     for index in 0..2 {
         send_unasked(index, |line| line.owed_before(call, is_locked && index == 0));
     }
+}
+
+/// Notes whether any loaded file puts bytes into a stream's buffer without its lock.
+pub fn note_libraries() {
+    const UNLOCKED: [&CStr; 7] = [
+        c"__overflow",
+        c"putc_unlocked",
+        c"fputc_unlocked",
+        c"putchar_unlocked",
+        c"fputwc_unlocked",
+        c"fputws_unlocked",
+        c"__fsetlocking",
+    ];
+    let is_such =
+        |file: &image::Object| !file.is_this_library() && UNLOCKED.iter().any(|name| file.imports(name));
+    PRINTS_UNLOCKED.set(runtime::privately(|| image::objects().iter().any(is_such)));
+}
+
+/// Sends on what this thread has printed, before its [ordered stores](runtime::ordering) are shown. One of them may pass the turn
+/// to print. A buffer that could be in use is left alone, and before a lock an unfinished line still waits.
+pub fn before_showing(may_be_anywhere: bool) {
+    let is_in_use = || is_sending() || CALLS.iter().any(|calls| calls.load(Relaxed) > 0);
+    if !in_program() || runtime::in_handler() || is_in_use() || may_wait_for_a_thread() {
+        return;
+    }
+    // SAFETY: the standard streams last as long as the process.
+    let are_free = streams().files.iter().all(|&file| !unsafe { stream_fields::is_locked(file as _) });
+    if are_free && !may_be_anywhere {
+        flush_streams();
+    } else if are_free && !PRINTS_UNLOCKED.get() {
+        (0..2).for_each(flush_stream);
+    }
+    let is_synchronising = synchronisation::PRESENT_CALL.load(Relaxed) != 0;
+    for index in 0..2 {
+        send_unasked(index, |line| if is_synchronising { line.whole_lines(line.len()) } else { line.len() });
+    }
+}
+
+/// Whether the program has put something in the place of the job's streams that another thread could be reading.
+fn may_wait_for_a_thread() -> bool {
+    ARE_REDIRECTED.iter().any(Flag::get)
+}
+
+/// Whether this is a write to the job's output. That must be out before the thread's later stores are seen.
+pub fn comes_before_stores(call: SystemCall) -> bool {
+    matches!(call.number, libc::SYS_write | libc::SYS_writev)
+        && index_of(call.arguments[0] as c_int).is_some()
+        && !may_wait_for_a_thread()
 }
 
 /// Empties libc's and C++'s buffers for the two descriptors.
@@ -375,7 +425,8 @@ pub fn write_output(call: SystemCall) -> Emulated {
 
 /// A [`send`] that is no part of a write of the program's.
 fn send_unasked(index: usize, choose: impl FnOnce(&mut Held) -> usize) {
-    if let Err(error) = send(index, choose) {
+    let send = || send(index, choose);
+    if let Err(error) = if may_wait_for_a_thread() { send() } else { runtime::ordering::withholding(send) } {
         owe(index, error.raw_os_error());
     }
 }

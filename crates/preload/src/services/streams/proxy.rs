@@ -47,6 +47,7 @@ unsafe extern "C" {
 static PROXIES: Solo<BTreeMap<usize, Proxy>> = Solo::new();
 /// False only if there is none. Every synchronisation asks.
 static MAY_HAVE_ANY: Flag = Flag::new();
+static HAS_NEWS: Flag = Flag::new();
 /// Whether pushed-back bytes are being taken out of a proxy, which must then read no others.
 static IS_DRAINING: Flag = Flag::new();
 
@@ -137,6 +138,18 @@ pub fn discard_all() {
     if MAY_HAVE_ANY.get() && !runtime::in_handler() {
         streams().into_iter().filter(|&stream| with(stream, |proxy| proxy.depth == 0)).for_each(discard);
         MAY_HAVE_ANY.set(!streams().is_empty());
+    }
+}
+
+/// To be told of each interrupt. A plain load of a flag may now hand the thread a stream that another has changed.
+pub fn note_news() {
+    HAS_NEWS.set(true);
+}
+
+/// Ends the proxies if there has been one. To be called as a function on a stream begins.
+pub fn discard_if_told() {
+    if in_program() && !runtime::in_handler() && HAS_NEWS.replace(false) {
+        discard_all();
     }
 }
 

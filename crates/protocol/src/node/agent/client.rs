@@ -5,7 +5,7 @@ use crate::context::{Context, TICK};
 use crate::lock::Waiter;
 use crate::page::{Fault, Occasion};
 use crate::registry::Ask;
-use crate::types::call::{Barrier, Outcome, Question};
+use crate::types::call::{Barrier, Outcome, Question, Refusal};
 use crate::types::job::Exit;
 use crate::wire::RequestId;
 use crate::wire::request::{Release, Request, Within, WriteBack};
@@ -84,8 +84,8 @@ pub(crate) enum Sequel {
         lock: LockId,
         wait: bool,
     },
-    /// That acquire has been given up.
-    TimeOut,
+    /// That acquire has been given up, or adjourned.
+    Refuse(Refusal),
     Arrive(Barrier, Wishes),
     Ask(Question),
     /// The worker has ended, and the registry is to be told.

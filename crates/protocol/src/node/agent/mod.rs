@@ -25,7 +25,7 @@ use crate::context::{Context, Event};
 use crate::lock::{LockUser, Waiter};
 use crate::page::{Occasion, PageUser};
 use crate::registry::Ask;
-use crate::types::call::{Answer, Outcome, Question, Refusal};
+use crate::types::call::{Answer, Outcome, Question};
 use crate::types::job::{Exit, Mode};
 use crate::wire::ToCoordinator;
 use crate::wire::request::{Done, Release, Reply, Request, WriteBack};
@@ -350,7 +350,7 @@ impl Agent {
             Sequel::Arrive(barrier, wishes) => self.arrive(worker, barrier, wishes, cx),
             Sequel::Ask(question) => return Continue(Task::Question(question)),
             Sequel::Acquire { lock, wait } => self.acquire(worker, lock, wait, cx),
-            Sequel::TimeOut => self.reply(worker, Err(Refusal::TimedOut), Done::default(), cx),
+            Sequel::Refuse(refusal) => self.reply(worker, Err(refusal), Done::default(), cx),
             Sequel::Burial => self.bury(worker, cx),
         }
         Break(None)

@@ -27,8 +27,8 @@ impl Agent {
             return self.take_request(worker, request, cx);
         }
         client.backlog.push_back(request);
-        // After the posted releases can come one request and its cancelling.
-        if client.backlog.len() > cx.job.limits.posted_releases as usize + 2 {
+        // After the posted releases can come one request, its adjourning and its cancelling.
+        if client.backlog.len() > cx.job.limits.posted_releases as usize + 3 {
             self.expel(worker, cx);
         }
     }
@@ -132,6 +132,7 @@ impl Agent {
                 self.writers.ask(worker, wish, cx);
             }
             Request::Cancel => self.cancel(worker, cx),
+            Request::Adjourn => self.adjourn(worker, cx),
             Request::HoldBack(pages) => {
                 client.task = Task::HoldingBack;
                 self.held_back.announce(worker, pages, cx);
@@ -159,7 +160,9 @@ impl Agent {
                 self.reply(worker, Err(Refusal::TimedOut), Done::default(), cx);
             }
             Task::Publish(Publication { sequel: ref mut sequel @ Sequel::Acquire { .. }, .. })
-            | Task::Publishing(ref mut sequel @ Sequel::Acquire { .. }) => *sequel = Sequel::TimeOut,
+            | Task::Publishing(ref mut sequel @ Sequel::Acquire { .. }) => {
+                *sequel = Sequel::Refuse(Refusal::TimedOut)
+            }
             Task::AwaitBytes(_) => self.reply(worker, Err(Refusal::TimedOut), Done::default(), cx),
             Task::Sleep => {
                 self.clients.of(worker).waiter.dequeue(worker, cx);
@@ -172,13 +175,26 @@ impl Agent {
         }
     }
 
+    fn adjourn(&mut self, worker: WorkerId, cx: &mut Context) {
+        match self.clients.of(worker).task {
+            Task::Acquire(lock) => self.locks.withdraw(worker, lock),
+            Task::Sleep => {}
+            Task::Publish(Publication { sequel: ref mut sequel @ Sequel::Acquire { .. }, .. })
+            | Task::Publishing(ref mut sequel @ Sequel::Acquire { .. }) => {
+                return *sequel = Sequel::Refuse(Refusal::Busy);
+            }
+            _ => return,
+        }
+        self.reply(worker, Err(Refusal::Busy), Done::default(), cx);
+    }
+
     /// Whether a sound worker could send this now. A program can scribble on its worker's memory.
     fn may_send(&self, worker: WorkerId, request: &Request, cx: &Context) -> bool {
         let Some(client) = self.clients.get(worker) else { return false };
         let holds = |lock| self.locks.held_by(worker).any(|held| held == lock);
         match request {
             _ if !request.is_in_range() => false,
-            Request::Cancel => true,
+            Request::Cancel | Request::Adjourn => true,
             _ if !matches!(client.task, Task::Idle) => false,
             // A job that resumes this one would have no tombstones.
             Request::Discard(_) => cx.log_writer.is_none(),

@@ -1,0 +1,46 @@
+//! The faults of a signal's handler whose thread waits for another worker, who may in turn be waiting for the handler.
+//!
+//! Why it is safe. The handler is given a private copy, as the thread could have had before it began to wait. If the page must be
+//! fetched, the wait is *adjourned* for that and then taken up again. A waiter keeps its place in a condition variable's queue, and its node notes a
+//! wake-up meanwhile, so none is lost or made up. One that waits for a lock only loses its place. A barrier cannot be adjourned.
+
+use super::Worker;
+use super::pause::Stance;
+use super::plan::Step;
+use crate::types::call::{Access, Memory, Refusal};
+use crate::wire::request::{Done, Request};
+use lockclock_memory::{Address, PageSet};
+
+impl Worker {
+    /// Serves such a fault if it can be yet, and says whether it has. Ask again after each reply. A store is then
+    /// [exempt](super::exclusive).
+    pub fn touch_while_blocked(&mut self, at: Address, access: Access, memory: &mut impl Memory) -> bool {
+        let page = at.page();
+        let can_adjourn = matches!(self.awaited, Some(Step::Sleep | Step::Acquire { .. }));
+        // A rank that exits at a barrier could not publish a copy.
+        if !matches!(self.stance(), Stance::Blocked { .. }) || !(can_adjourn || self.keeps_stores_private) {
+            return false;
+        }
+        self.copy(page.block(), PageSet::of(page), access, memory);
+        if self.copies.has(page) {
+            memory.guard(page, false);
+            return true;
+        }
+        if can_adjourn && !self.mappings.allows(page, Access::Read) && self.adjourns_for.replace(at).is_none()
+        {
+            self.requests.push_back(Request::Adjourn);
+        }
+        false
+    }
+
+    /// Takes the answer to a step, which may only say that it has been adjourned.
+    pub(super) fn finish_or_adjourn(&mut self, step: Step, done: Done, memory: &mut impl Memory) {
+        let (outcome, is_refused) = (self.outcome, done.outcome == Err(Refusal::Busy));
+        self.finish(&step, done, memory);
+        if let Some(address) = self.adjourns_for.take().filter(|_| is_refused) {
+            self.outcome = outcome;
+            self.steps.push_front(step);
+            self.steps.push_front(Step::Send(Request::Fetch { address, access: Access::Read }.into()));
+        }
+    }
+}
