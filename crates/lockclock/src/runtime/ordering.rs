@@ -69,9 +69,11 @@ pub fn show() {
         return;
     }
     let may_be_anywhere = EXEMPTION.get() != Exemption::Runtime;
+    // Only a publication drops copies, and stores that change nothing make them too.
     let is_due = || {
         with_driver(|driver| {
-            !driver.is_in_call() && (HAS_EARLIER.load(Relaxed) || driver.has_private_stores())
+            let has_too_many = driver.worker().copies() >= MOST_COPIES;
+            !driver.is_in_call() && (has_too_many || HAS_EARLIER.load(Relaxed) || driver.has_private_stores())
         })
     };
     let pages = || (!HAS_EARLIER.swap(false, Relaxed)).then(|| with_driver(|it| it.privately_stored()));
