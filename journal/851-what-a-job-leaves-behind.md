@@ -5,6 +5,8 @@ Over ssh and under `restart` the job's streams travel in messages, so the comman
 **Children.** A second after the program's end, the far end says farewell and replaces itself by a small sender, which frees its ports and its folder. The head hands the connection to a process that shows what comes.
 Nothing is read ahead of a message there, so no byte is lost in that. Dropping the children's output would have been simpler, but a `sort` behind `popen` would have lost its result.
 
+A child that has the input's pipe open is waited for until the input is complete, since it would take the command's going for the end.
+
 ssh must outlive the command for this, so it no longer dies with its parent. A command that is killed still ends the job, since the far end sees its input close.
 
 Under `restart` the program's end may yet be undone. A warden therefore keeps the children until the end is agreed, and kills them if the job goes back or is stopped.

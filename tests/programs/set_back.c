@@ -387,6 +387,15 @@ static void parameters(void) {
     be_killed();
 }
 
+// It reads them again when another program has replaced them.
+static void new_parameters(void) {
+    CHECK(close(open("parameters", O_RDONLY)) == 0 && fputs("awaiting ../killed\n", stderr) >= 0);
+    while (access("../killed", F_OK) && access("replaced", F_OK)) usleep(10000);
+    CHECK(close(open("parameters", O_RDONLY)) == 0);
+    add("log", "read\n");
+    be_killed();
+}
+
 static void open_model(void) {
     char byte;
     int file = open("model", O_RDONLY);
@@ -600,6 +609,7 @@ int main(int count, char **arguments) {
     SCENE(renamed_batch);
     SCENE(two_batches);
     SCENE(parameters);
+    SCENE(new_parameters);
     SCENE(open_model);
     SCENE(read_only_mapping);
     SCENE(childs_drafts);

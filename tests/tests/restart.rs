@@ -683,6 +683,19 @@ fn nor_is_one_that_a_link_now_leads_to_or_that_a_busy_program_has_read() {
 }
 
 #[test]
+fn nor_is_the_last_of_several_versions_unless_it_has_only_grown() {
+    let start = |sandbox, change| {
+        let meddling = format!("cd cluster; {change}; touch replaced; until [ -e log ]; do sleep 0.05; done");
+        set_back_after(sandbox, NO_CHECKPOINTS, "echo 1 > parameters", "new_parameters", &meddling)
+    };
+    let sandboxes = [Sandbox::new(), Sandbox::new()];
+    assert!(
+        start(&sandboxes[0], "echo 22 > parameters").finish().failure().contains("parameters has changed")
+    );
+    start(&sandboxes[1], "echo 2 >> parameters").finish().success();
+}
+
+#[test]
 fn a_large_input_may_be_copied_again() {
     let (sandbox, meddling) = (Sandbox::new(), "cp cluster/parameters copy; mv copy cluster/parameters");
     let job = set_back_after(&sandbox, NO_CHECKPOINTS, "seq 200000 > parameters", "parameters", meddling);

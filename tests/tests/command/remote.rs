@@ -194,3 +194,13 @@ fn input_that_the_program_has_not_read_is_left_for_the_shell() {
         );
     }
 }
+
+#[test]
+fn a_child_that_outlives_the_program_gets_all_of_the_input() {
+    for options in indirect_jobs() {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/leaver.c", &[]);
+        let script = format!("seq 400000 | ./lockclock run {options} -- ./leaver filter | cat");
+        assert_eq!(remote_shell(&sandbox, &script).finish().success(), "400000\n", "{options}");
+    }
+}

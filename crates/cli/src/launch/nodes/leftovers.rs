@@ -6,15 +6,17 @@
 use super::output::Stream;
 use crate::terminal::say;
 use lockclock_node::control;
-use lockclock_sys::descendants::{children, end_descendants};
+use lockclock_sys::descendants::{children, children_of, end_descendants};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use std::fs::File;
-use std::io::{self, Write};
+use std::fs::{self, File};
+use std::io::{self, PipeReader, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
 use std::process::{ChildStdout, Command, Stdio};
 use std::thread;
 
@@ -77,6 +79,21 @@ impl Leftovers {
         let errors = sockets.next().map_or_else(|| File::open("/dev/null").map(OwnedFd::from), Ok)?;
         Err(own_command(SEND_COMMAND).stdin(output).stderr(errors).exec())
     }
+}
+
+/// Whether more may yet be written to a pipe, and a descendant of this process has it open.
+pub fn is_awaiting_input(pipe: &PipeReader, strangers: &[Pid]) -> bool {
+    fn holds(process: Pid, name: &Path) -> bool {
+        // A process that cannot be looked into has ended, or has become another user's.
+        let mut files = fs::read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
+        files.any(|file| fs::read_link(file.path()).is_ok_and(|it| it == name))
+            || children_of(process).into_iter().any(|child| holds(child, name))
+    }
+    let mut state = [PollFd::new(pipe, PollFlags::IN)];
+    let is_complete =
+        poll(&mut state, Some(&Timespec::default())).is_ok() && state[0].revents().contains(PollFlags::HUP);
+    let name = PathBuf::from(format!("pipe:[{}]", rustix::fs::fstat(pipe).expect("it is open").st_ino));
+    !is_complete && children().into_iter().any(|child| !strangers.contains(&child) && holds(child, &name))
 }
 
 fn own_command(subcommand: &str) -> Command {

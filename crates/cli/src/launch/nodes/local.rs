@@ -1,7 +1,7 @@
 //! Node processes on this machine.
 
 use super::Nodes;
-use super::leftovers::Leftovers;
+use super::leftovers::{self, Leftovers};
 use super::output::{self, Gatherer, Stream, Style, Tags};
 use crate::launch::event::News;
 use crate::shortage;
@@ -18,6 +18,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use signal_hook::consts::{SIGKILL, SIGTERM};
 use std::ffi::OsString;
+use std::io::PipeReader;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
@@ -33,6 +34,10 @@ const ORDER_PATIENCE: Duration = Duration::from_secs(10);
 /// How long the output of the program's children is waited for, before other processes are left to show the rest.
 const HANDING_OVER: Duration = Duration::from_secs(1);
 const CHILDREN_POLL: Duration = Duration::from_millis(50);
+/// How long children may keep the input open before the user is told why the command has not returned.
+const READERS_PATIENCE: Duration = Duration::from_secs(5);
+const WAITING_FOR_READERS: &str =
+    "lockclock: the program has ended; waiting for a child of its that still has the job's input open\n";
 
 /// The arguments of the hidden subcommand that is one node.
 #[derive(clap::Args)]
@@ -81,6 +86,10 @@ pub trait Sink: Send + Sync + 'static {
     }
     /// The program has ended by itself, and all that its workers wrote has been shown.
     fn take_over(&self, leftovers: Leftovers);
+    /// The pipe through which this process gives the program its input, if it does.
+    fn input_pipe(&self) -> Option<PipeReader> {
+        None
+    }
 }
 
 /// Some nodes that are children of this process, and all that descends from them.
@@ -177,6 +186,20 @@ impl Local {
     /// Has all that the workers have written to standard output shown, even unfinished lines.
     pub fn flush_output(&self) {
         self.output.iter().for_each(|socket| _ = rustix::io::write(socket, b"\n"));
+    }
+
+    /// Waits while a child of the program's has an input open that is not complete. It would take our going for its end.
+    fn await_readers(&self) {
+        let Some(pipe) = self.audience.input_pipe() else { return };
+        let (since, mut has_explained) = (Instant::now(), false);
+        // One look can miss a process whose parent is just ending.
+        while (0..2).any(|_| leftovers::is_awaiting_input(&pipe, &self.strangers)) {
+            thread::sleep(since.elapsed().min(CHILDREN_POLL));
+            reap_orphans(|child| self.pids.contains(&child));
+            let explains = since.elapsed() > READERS_PATIENCE && !std::mem::replace(&mut has_explained, true);
+            // Even no bytes tell a head that more may come.
+            self.audience.show(Stream::Err, if explains { WAITING_FOR_READERS.as_bytes() } else { b"" });
+        }
     }
 
     /// Waits for the workers' last output, and gives the sockets if a child of the program's keeps one open.
@@ -298,6 +321,7 @@ impl Drop for Local {
             for node in children().into_iter().filter(|child| self.pids.contains(child)) {
                 _ = process::kill_process(node, Signal::KILL);
             }
+            self.await_readers();
             let sockets = self.await_output();
             self.audience.take_over(Leftovers { sockets, strangers: self.strangers.clone() });
         } else if self.restarts {

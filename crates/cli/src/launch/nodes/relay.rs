@@ -14,6 +14,7 @@ use crate::status::socket;
 use anyhow::bail;
 use lockclock_node::control::{self, Order};
 use lockclock_protocol::Slot;
+use lockclock_sys::descendants::end_descendants;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
 use serde::{Deserialize, Serialize};
@@ -22,7 +23,9 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Write};
 use std::ops::Range;
-use std::sync::mpsc::{self, Receiver};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
@@ -88,8 +91,8 @@ pub enum Up {
     Left(Farewell),
 }
 
-#[derive(Default)]
 struct Head {
+    input: Arc<Gauge>,
     leftovers: Mutex<Option<Leftovers>>,
 }
 
@@ -107,6 +110,10 @@ impl Sink for Head {
 
     fn show(&self, stream: Stream, bytes: &[u8]) {
         Self::tell(&Up::Output(stream, ByteBuf::from(bytes)));
+    }
+
+    fn input_pipe(&self) -> Option<PipeReader> {
+        self.input.pipe.try_clone().ok()
     }
 
     fn take_over(&self, leftovers: Leftovers) {
@@ -132,30 +139,59 @@ pub fn serve() -> anyhow::Result<u8> {
     rustix::io::ioctl_fionbio(&writer, true)?;
     let gauge = Arc::new(Gauge { pipe: pipe.try_clone()?, written: Mutex::new(0) });
     let input = if has_readable_input { pipe.into() } else { File::create("/dev/null")?.into() };
-    let (head, has_input) = (Arc::new(Head::default()), slots.start == 0);
+    let (head, has_input) =
+        (Arc::new(Head { input: gauge.clone(), leftovers: Mutex::default() }), slots.start == 0);
     let mut nodes = Local::start(slots, &program, environment, style, input, head.clone())?;
     let ((inputs, to_feed), fed) = (mpsc::channel(), gauge.clone());
     thread::spawn(move || feed(writer, &fed, &to_feed));
-    for message in messages {
+    let is_busy = Arc::new(AtomicBool::new(true));
+    let busy = is_busy.clone();
+    let close = move |nodes: Local| {
+        drop(nodes);
+        busy.store(false, SeqCst);
+        if has_input {
+            Head::tell(&Up::InputUsed(gauge.used()));
+        }
+        Head::tell(&Up::Closed);
+        let leftovers = head.leftovers.lock().expect("a panic aborts").take();
+        leftovers.map_or(Ok(()), |it| it.send_on(Up::Left))
+    };
+    while let Some(message) = messages.next() {
         tether.note_heard();
         match message {
             Down::Order(slot, order) => nodes.order(slot, &order),
-            Down::SpareChildren => nodes.spare_children(),
-            // The feeder leaves when nobody can read any more.
+            Down::SpareChildren => {
+                nodes.spare_children();
+                // A child may read on, so the head does not hang up until the relay has closed.
+                if has_input {
+                    thread::spawn(move || pass_input_on(messages, &inputs, &is_busy));
+                    return Ok(close(nodes).map(|()| 0)?);
+                }
+            }
+            // The feeder leaves at the input's end.
             Down::Input(input) => drop(inputs.send(input)),
             Down::Picture(json) => socket::send(askers.try_recv().into_iter().collect(), json.into_vec()),
             Down::Start(_) => bail!("the head said start twice"),
         }
         nodes.tidy();
     }
-    drop(nodes);
-    if has_input {
-        Head::tell(&Up::InputUsed(gauge.used()));
-    }
-    Head::tell(&Up::Closed);
-    let leftovers = head.leftovers.lock().expect("a panic aborts").take();
-    leftovers.map_or(Ok(()), |it| it.send_on(Up::Left))?;
+    close(nodes)?;
     Ok(0)
+}
+
+/// After the program's end: takes the head's messages for the sake of the input alone. If the head hangs up while the
+/// relay is `busy`, all ends, since a child must not take that for the end of its input.
+fn pass_input_on(messages: impl Iterator<Item = Down>, inputs: &Sender<Input>, busy: &AtomicBool) {
+    for message in messages {
+        if let Down::Input(input) = message {
+            // The feeder leaves at the input's end.
+            drop(inputs.send(input));
+        }
+    }
+    if busy.load(SeqCst) {
+        end_descendants(&[]);
+        std::process::exit(1);
+    }
 }
 
 /// Tells how much the program has taken from its pipe.

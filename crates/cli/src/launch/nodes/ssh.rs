@@ -160,6 +160,8 @@ pub struct Remote {
     nodes_per_host: u16,
     patience: Duration,
     audience: Arc<Here>,
+    /// Then the first machine closes by itself, since a child may need more of the input.
+    spares_children: bool,
 }
 
 impl Remote {
@@ -172,7 +174,8 @@ impl Remote {
     ) -> anyhow::Result<Self> {
         raise_descriptor_limit();
         let (nodes_per_host, patience) = (setting.job.nodes_per_host, patience(setting.job.failure_timeout));
-        let mut remote = Self { connections: Vec::new(), nodes_per_host, patience, audience };
+        let mut remote =
+            Self { connections: Vec::new(), nodes_per_host, patience, audience, spares_children: false };
         let (surroundings, has_readable_input) = (Surroundings::own(environment)?, stdin::is_readable());
         let (input_taken, may_send_input) = mpsc::channel();
         for (machine, host) in (0..).zip(&setting.cluster.hosts) {
@@ -216,7 +219,8 @@ impl Remote {
     /// Hangs up, which makes each relay kill what it started. Then waits for the streams of the `awaited` to end, for
     /// as long as output moves and `patience` more.
     fn hang_up(&self, awaited: impl Fn(u16) -> bool, patience: Duration) {
-        let (mut waited, mut untold) = (Stopwatch::start(), Vec::from_iter(&self.connections));
+        let (mut waited, mut untold) =
+            (Stopwatch::start(), Vec::from_iter(&self.connections[usize::from(self.spares_children)..]));
         loop {
             untold.retain(|it| matches!(it.outbox.try_send(None), Err(mpsc::TrySendError::Full(_))));
             let mut open = (0..).zip(&self.connections).filter(|(_, it)| !it.reader.is_finished());
@@ -314,6 +318,7 @@ impl Nodes for Remote {
     }
 
     fn spare_children(&mut self) {
+        self.spares_children = true;
         // A relay with so full a queue is not listening, and its end is a failure anyway.
         self.connections
             .iter()

@@ -321,6 +321,11 @@ impl Sink for Tap {
         }
     }
 
+    fn input_pipe(&self) -> Option<io::PipeReader> {
+        // If the incarnation is over, its children are about to be killed.
+        self.term.with(|state| state.run.workers.feed.pipe.as_ref()?.try_clone().ok()).ok()?
+    }
+
     fn note_flushed(&self) {
         let _ = self.term.with(|state| state.run.nodes.is_flushed = true);
     }

@@ -30,18 +30,22 @@ fn samples(path: &Path, length: u64) -> io::Result<Vec<u8>> {
     let (mut file, mut bytes, last) = (File::open(path)?, Vec::new(), length.saturating_sub(PIECE_BYTES));
     for offset in (0..last).step_by((last / PIECES).max(PIECE_BYTES) as usize).chain([last]) {
         file.seek(SeekFrom::Start(offset))?;
-        (&file).take(PIECE_BYTES).read_to_end(&mut bytes)?;
+        (&file).take(PIECE_BYTES.min(length - offset)).read_to_end(&mut bytes)?;
     }
     Ok(bytes)
 }
 
-/// Fails if a file on this member's disks is not as the job last read it, unless the job or a child may have changed it.
+fn is_start_of(version: &Version, path: &Path) -> bool {
+    samples(path, version.length).is_ok_and(|bytes| fingerprint(&bytes) == version.hash)
+}
+
+/// Fails if a file on this member's disks is not as the job has read it, unless the job or a child may have changed it.
 pub fn check_inputs(log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), String> {
-    let (mut read, mut names, mut inodes) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+    let (mut read, mut names, mut inodes) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
     let mut has_links = false;
     for record in log.records() {
         match record {
-            Record::Read(place, target, version) => _ = read.insert(place, (Path::new(target), version)),
+            Record::Read(place, target, version) => read.push((place, Path::new(target), version)),
             Record::Name(place, was) => {
                 names.insert(place.path());
                 has_links |= matches!(was, Was::Link(_)) || place.path().is_symlink();
@@ -52,7 +56,8 @@ pub fn check_inputs(log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), Str
     }
     let children = ChildTimes::of(log.records());
     let has_children = log.records().any(|it| matches!(it, Record::Spawned(..)));
-    for (place, (target, then)) in read {
+    let last = BTreeMap::from_iter(read.iter().map(|&(place, _, version)| (place, version)));
+    for (place, target, then) in read {
         let is_here = place.disks.is_none_or(|disks| disks == me.disks);
         let is_lost = members.iter().all(|it| place.disks.is_some_and(|disks| disks != it.disks));
         if !(is_here || is_lost) || names.contains(target) || names.contains(place.path()) {
@@ -69,6 +74,8 @@ pub fn check_inputs(log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), Str
             }
             (Ok(status), Some(now)) => {
                 (now.length, now.hash) == (then.length, then.hash)
+                    // It has waited for the file to be complete, or has followed a log.
+                    || last[place] != then && then.length < now.length && is_start_of(then, place.path())
                     || inodes.contains(&status.ino())
                     || children.has(now.modified)
                     || children.may_have_made(&status)
