@@ -372,7 +372,55 @@ static void threads_that_try_count_exactly(void) {
     for (int i = 0; i < 3; i++) EQUAL(locks->counts[i], (i == 2 ? 6 : 3) * TIMES * ranks);
 }
 
-MAIN(CASE(private_atomics_work_in_contexts_and_handlers_with_full_masks), CASE(children_reset_signals_while_a_thread_sets_one),
+static void *serve_by_tries(void *mutex) {
+    while (!current) {
+        if (!pthread_mutex_trylock(mutex)) usleep(2000), OK(pthread_mutex_unlock(mutex));
+        usleep(100);
+    }
+    return NULL;
+}
+
+static void threads_that_try_keep_nobody_from_a_barrier(void) {
+    enum { THREADS = 6 };
+    pthread_t threads[THREADS];
+    pthread_mutex_t *mutexes = region("mutexes", THREADS * ranks * sizeof *mutexes);
+    for (int i = 0; i < THREADS; i++) OK(pthread_create(&threads[i], NULL, serve_by_tries, &mutexes[rank * THREADS + i]));
+    for (int i = 0; i < 20; i++) usleep(10000), BARRIER();
+    current = 1;
+    for (int i = 0; i < THREADS; i++) OK(pthread_join(threads[i], NULL));
+}
+
+static void *hold_for_a_while(void *unused) {
+    OK(pthread_mutex_trylock(&locks->mutexes[1]));
+    current = 1;
+    usleep(300000);
+    OK(pthread_mutex_unlock(&locks->mutexes[1]));
+    return unused;
+}
+
+/* Rank 0 gets the mutex only once rank 1 has given it up by waiting. */
+static void another_threads_try_wakes_no_waiter(void) {
+    pthread_t thread;
+    locks = region("locks", sizeof *locks);
+    if (rank == 1) OK(pthread_mutex_lock(&locks->mutexes[0]));
+    BARRIER();
+    if (rank == 0) {
+        usleep(600000);
+        OK(pthread_mutex_lock(&locks->mutexes[0]));
+        locks->stage = 1;
+        OK(pthread_cond_signal(&locks->changed));
+    } else {
+        OK(pthread_create(&thread, NULL, hold_for_a_while, NULL));
+        while (!current) usleep(1000);
+        OK(pthread_cond_wait(&locks->changed, &locks->mutexes[0]));
+        EQUAL(locks->stage, 1);
+        OK(pthread_join(thread, NULL));
+    }
+    OK(pthread_mutex_unlock(&locks->mutexes[0]));
+}
+
+MAIN(CASE(threads_that_try_keep_nobody_from_a_barrier), CASE(another_threads_try_wakes_no_waiter),
+     CASE(private_atomics_work_in_contexts_and_handlers_with_full_masks), CASE(children_reset_signals_while_a_thread_sets_one),
      CASE(a_try_takes_a_free_mutex_while_another_thread_holds_one), CASE(threads_that_try_count_exactly),
      CASE(a_thread_that_only_reads_changes_nothing), CASE(a_thread_reads_beside_nested_sections),
      CASE(a_thread_that_reads_beside_held_back_bytes_uncovers_none), CASE(private_atomics_work_where_signals_are_blocked),

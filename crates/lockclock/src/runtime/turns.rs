@@ -7,7 +7,7 @@
 //!
 //! A try must not wait for the turn. If the job ends with any of its workers, no section need stay whole, and the thread takes
 //! its lock as a *guest*. A call that waits would keep the other thread from unlocking, since a worker makes one call at a time.
-//! So while two threads hold locks, each only tries, again and again. In a job that outlives its workers there are no guests.
+//! So it is put off until its thread is alone in holding any, and meanwhile no new guest is let in. In a job that outlives its workers there are no guests.
 
 use super::census;
 use super::fatal::warn;
@@ -26,22 +26,46 @@ use std::time::Duration;
 
 /// How long a thread waits for its turn before the user is told.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// The time between two tries.
+/// The time between two looks at the other threads.
 const POLL: Duration = Duration::from_millis(1);
+/// How long a thread stays in a lock's queue while another holds a lock, and so cannot unlock.
+const SLICE: Duration = Duration::from_millis(50);
+/// How long two holders keep each other from waiting, before that is taken for a deadlock.
+const STALEMATE: Duration = Duration::from_secs(1);
 
 /// The number of the thread whose turn it is, or zero.
 static TURN: AtomicU32 = AtomicU32::new(0);
 static HAS_WARNED: AtomicBool = AtomicBool::new(false);
 /// The number of the one that is ending the rank in the middle of a call, or zero.
 static ENDER: AtomicU32 = AtomicU32::new(0);
-static HOLDERS: Mutex<Holders> = Mutex::new(Holders { locks: Vec::new(), entering: 0, waiting: 0 });
+static HOLDERS: Mutex<Holders> =
+    Mutex::new(Holders { locks: Vec::new(), entering: Vec::new(), waiting: Vec::new(), put_off: Vec::new() });
 
 struct Holders {
     /// Each lock, with its thread.
     locks: Vec<(LockId, u32)>,
-    /// The tries that guests are making, and the calls in progress that may wait. One of the two is zero.
-    entering: u32,
-    waiting: u32,
+    /// The threads that are trying a lock, and those in calls that may wait. None does the one while another does the other.
+    entering: Vec<u32>,
+    waiting: Vec<u32>,
+    put_off: Vec<PutOff>,
+}
+
+/// A call that would wait, and cannot be made yet.
+#[derive(Clone, Copy)]
+struct PutOff {
+    thread: u32,
+    wanted: Option<LockId>,
+    stalemate: Deadline,
+}
+
+impl Holders {
+    fn has(&self, thread: u32) -> bool {
+        self.locks.iter().any(|&(_, holder)| holder == thread)
+    }
+}
+
+fn remove<T>(list: &mut Vec<T>, is_it: impl FnMut(&T) -> bool) {
+    list.iter().rposition(is_it).inspect(|&index| _ = list.remove(index));
 }
 
 fn holders<T>(work: impl FnOnce(&mut Holders) -> T) -> T {
@@ -106,30 +130,22 @@ pub(super) fn in_turn(call: Call, deadline: Option<Deadline>, make: Maker) -> Ou
         Call::TryLock(lock) if !runtime().welcome.job.outlives_workers() => {
             try_at_once(me, lock, deadline, make)
         }
-        Call::Lock(lock) if is_guest() => keep_trying(lock, deadline, || try_at_once(me, lock, None, make)),
-        Call::Lock(lock) => with_turn(me, deadline, || {
-            let attempt = || {
-                alone(me, || make(call.clone(), deadline)).unwrap_or_else(|| make(Call::TryLock(lock), None))
-            };
-            keep_trying(lock, deadline, attempt).inspect(|_| note_lock(me, lock))
-        }),
         Call::TryLock(lock) => {
             with_turn(me, deadline, || make(call, deadline).inspect(|_| note_lock(me, lock)))
         }
+        Call::Lock(lock) if is_guest() => await_lock(me, lock, deadline, make),
+        Call::Lock(lock) => with_turn(me, deadline, || await_lock(me, lock, deadline, make)),
         Call::Publish if is_guest() => make(call, deadline),
         Call::Publish => with_turn(me, deadline, || make(call, deadline)),
-        Call::Ask(Question::Barrier(_)) => with_turn(me, deadline, || {
-            let mut complaint = Complaint::default();
-            loop {
-                match alone(me, || make(call.clone(), deadline)) {
-                    Some(outcome) => return outcome,
-                    None => _ = complaint.due(),
-                }
-                Deadline::after(POLL).sleep();
-            }
-        }),
+        Call::Ask(Question::Barrier(_)) => {
+            with_turn(me, deadline, || once_alone(me, None, || make(call.clone(), deadline), || None))
+        }
         Call::Wait { lock, publishes, .. } if is_own(lock) => {
-            let waited = if is_guest() { None } else { alone(me, || make(call, deadline)) };
+            // The runtime's own waits look again anyway, and their locks must not be kept.
+            let is_hopeless =
+                || !publishes || deadline.is_some_and(Deadline::has_passed) || is_in_the_way(me, lock);
+            let waited =
+                once_alone(me, None, || Some(make(call.clone(), deadline)), || is_hopeless().then_some(None));
             waited.unwrap_or_else(|| wake_spuriously(lock, publishes, deadline, make))
         }
         Call::Unlock(lock) | Call::UnlockOwn(lock) => {
@@ -138,9 +154,7 @@ pub(super) fn in_turn(call: Call, deadline: Option<Deadline>, make: Maker) -> Ou
             let outcome = make(call, deadline);
             // It may have been another thread's, and may be a third's by now.
             if let Some((_, thread)) = holder.filter(|_| outcome.is_ok()) {
-                holders(|it| {
-                    it.locks.iter().position(|&it| it == (lock, thread)).map(|at| it.locks.remove(at))
-                });
+                holders(|it| remove(&mut it.locks, |&it| it == (lock, thread)));
                 give_up_if_idle(thread);
             }
             outcome
@@ -150,7 +164,7 @@ pub(super) fn in_turn(call: Call, deadline: Option<Deadline>, make: Maker) -> Ou
 }
 
 fn holds_any(thread: u32) -> bool {
-    holders(|it| it.locks.iter().any(|&(_, holder)| holder == thread))
+    holders(|it| it.has(thread))
 }
 
 fn note_lock(me: u32, lock: LockId) {
@@ -165,50 +179,92 @@ fn with_turn(me: u32, deadline: Option<Deadline>, work: impl FnOnce() -> Outcome
     outcome
 }
 
-/// Makes a call that may wait, unless there is a guest.
-fn alone(me: u32, make: impl FnOnce() -> Outcome) -> Option<Outcome> {
-    let is_alone = holders(|it| {
-        let is_alone = it.entering == 0 && it.locks.iter().all(|&(_, holder)| holder == me);
-        it.waiting += u32::from(is_alone);
-        is_alone
-    });
-    is_alone.then(make).inspect(|_| holders(|it| it.waiting -= 1))
+/// Makes a call that may wait, once no other thread holds a lock. Until then `meanwhile` is asked for another outcome.
+fn once_alone<T>(
+    me: u32,
+    wanted: Option<LockId>,
+    make: impl Fn() -> T,
+    meanwhile: impl Fn() -> Option<T>,
+) -> T {
+    let if_alone = || {
+        let is_alone =
+            |it: &Holders| it.locks.iter().map(|(_, holder)| holder).chain(&it.entering).all(|&it| it == me);
+        holders(|it| is_alone(it).then(|| it.waiting.push(me)))?;
+        let outcome = make();
+        holders(|it| remove(&mut it.waiting, |&it| it == me));
+        Some(outcome)
+    };
+    if let Some(outcome) = if_alone() {
+        return outcome;
+    }
+    holders(|it| it.put_off.push(PutOff { thread: me, wanted, stalemate: Deadline::after(STALEMATE) }));
+    let mut complaint = Complaint::default();
+    let outcome = loop {
+        if let Some(outcome) = if_alone().or_else(&meanwhile) {
+            break outcome;
+        }
+        complaint.due();
+        Deadline::after(POLL).sleep();
+    };
+    holders(|it| remove(&mut it.put_off, |it| it.thread == me));
+    outcome
 }
 
-/// Tries a lock in this thread's turn, or else as a guest. It waits only for a call that the other thread is making.
+/// Makes a call that takes a lock or soon gives up, unless another thread is in one that may wait. If one has been put off,
+/// a thread that holds nothing must have the turn.
+fn enter(me: u32, lock: LockId, make: impl FnOnce() -> Outcome) -> Option<Outcome> {
+    let may_enter = |it: &Holders| {
+        it.waiting.iter().all(|&it| it == me)
+            && (it.put_off.is_empty() || it.has(me) || TURN.load(SeqCst) == me)
+    };
+    holders(|it| may_enter(it).then(|| it.entering.push(me)))?;
+    let outcome = make().inspect(|_| note_lock(me, lock));
+    holders(|it| remove(&mut it.entering, |&it| it == me));
+    Some(outcome)
+}
+
+/// Tries a lock in this thread's turn, or else as a guest. It waits only for a call that another thread has to make.
 fn try_at_once(me: u32, lock: LockId, deadline: Option<Deadline>, make: Maker) -> Outcome {
-    let attempt = || make(Call::TryLock(lock), deadline).inspect(|_| note_lock(me, lock));
+    let attempt = || enter(me, lock, || make(Call::TryLock(lock), deadline));
     loop {
-        match with_turn(me, Some(Deadline::Monotonic(Duration::ZERO)), attempt) {
-            Err(Refusal::TimedOut) if !deadline.is_some_and(Deadline::has_passed) => {}
-            outcome => return outcome,
-        }
-        if holders(|it| (it.waiting == 0).then(|| it.entering += 1)).is_some() {
-            let outcome = attempt();
-            holders(|it| it.entering -= 1);
+        let now = Some(Deadline::Monotonic(Duration::ZERO));
+        let outcome = match with_turn(me, now, || attempt().unwrap_or(Err(Refusal::TimedOut))) {
+            Err(Refusal::TimedOut) => attempt(),
+            outcome => Some(outcome),
+        };
+        if let Some(outcome) = outcome {
             return outcome;
         }
         Deadline::after(POLL).sleep();
     }
 }
 
-fn keep_trying(lock: LockId, deadline: Option<Deadline>, attempt: impl Fn() -> Outcome) -> Outcome {
-    loop {
-        match attempt() {
-            Err(Refusal::Busy) if is_own(lock) => return Err(Refusal::Deadlock),
-            Err(Refusal::Busy) if deadline.is_some_and(Deadline::has_passed) => {
-                return Err(Refusal::TimedOut);
+/// While another thread holds a lock, this one waits for its own in slices.
+fn await_lock(me: u32, lock: LockId, deadline: Option<Deadline>, make: Maker) -> Outcome {
+    let slice = || {
+        let end = deadline.filter(|it| it.left() < SLICE).unwrap_or(Deadline::after(SLICE));
+        match enter(me, lock, || make(Call::Lock(lock), Some(end))) {
+            Some(Err(Refusal::Deadlock)) if is_own(lock) => Some(Err(Refusal::Deadlock)),
+            // It is another thread's of this rank, if the worker would wait for itself.
+            None | Some(Err(Refusal::Deadlock | Refusal::TimedOut)) => {
+                deadline.is_some_and(Deadline::has_passed).then_some(Err(Refusal::TimedOut))
             }
-            Err(Refusal::Busy) => Deadline::after(POLL).sleep(),
-            outcome => return outcome,
+            outcome => outcome,
         }
-    }
+    };
+    once_alone(me, Some(lock), || make(Call::Lock(lock), deadline).inspect(|_| note_lock(me, lock)), slice)
 }
 
-/// Stands in for a wait on a condition variable, while two threads hold locks.
+/// Whether another holder will never unlock while this thread keeps this mutex.
+fn is_in_the_way(me: u32, mutex: LockId) -> bool {
+    let is_stuck = |other: &PutOff| other.wanted == Some(mutex) || other.stalemate.has_passed();
+    holders(|it| it.put_off.iter().any(|other| other.thread != me && it.has(other.thread) && is_stuck(other)))
+}
+
+/// Stands in for a wait on a condition variable that can never be made, since another holder needs its mutex.
 fn wake_spuriously(lock: LockId, is_programs: bool, deadline: Option<Deadline>, make: Maker) -> Outcome {
     in_turn(if is_programs { Call::Unlock(lock) } else { Call::UnlockOwn(lock) }, None, make)?;
-    Deadline::after(POLL).sleep();
+    Deadline::after(2 * POLL).sleep();
     in_turn(Call::Lock(lock), None, make)?;
     if deadline.is_some_and(Deadline::has_passed) { Err(Refusal::TimedOut) } else { Ok(Answer::Done) }
 }
