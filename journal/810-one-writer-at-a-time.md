@@ -46,6 +46,7 @@ These are single runs on posed nodes, at a load of 60 to 120 on 32 cores.
 | The same, with only readers standing still | 7.3 s | 27 s |
 | Rust's `Mutex` in `standard_threads.rs` | 5.7 s | 6.8 s |
 | Its channels | 28 s | 36 s |
+| `sort --parallel=4` of 270,000 lines | 9 s | 69 to 77 s |
 | A spin lock that a plain store gives back, in `c11.c` | 26 s | 53 s |
 
 A long section is now passed on in parts, so scratch memory that it fills and frees is sent: `cliffs freed_scratch` sent 680 MB where it sent under 20. Threads that write to one page all the time run one after another.
