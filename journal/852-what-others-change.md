@@ -13,3 +13,6 @@ Undoing may be interrupted and begun again, and then a freed name has a half-mad
 
 **Cost.** Opening a file to read it asks the warden, which answers without waiting for the other machines. Removing a name that is in the log already now takes a round.
 A job that polls a file which others rewrite stops, if it fails between a rewrite and its next checkpoint, since it could not read the earlier version again. One that has only grown, and has been read since, may be. `LOCKCLOCK_TRUST_FILES=1` turns that check off.
+
+**What is left.** A folder that is listed again may have new entries, and a file that was looked for in vain may exist. Both could be recorded like a read, but that was not built.
+Python lists its script's folder at each start, and many programs poll for a file that tells them to stop. Stopping those whenever anything has appeared would fail far more jobs than it saves, and no rule was found that tells them apart.

@@ -76,7 +76,8 @@ pub fn check_inputs(log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), Str
                 (now.length, now.hash) == (then.length, then.hash)
                     // It has waited for the file to be complete, or has followed a log.
                     || last[place] != then && then.length < now.length && is_start_of(then, place.path())
-                    || inodes.contains(&status.ino())
+                    // The job may have changed it by another name. A file with one name has only been given that inode again.
+                    || status.nlink() > 1 && inodes.contains(&status.ino())
                     || children.has(now.modified)
                     || children.may_have_made(&status)
                     // A lost machine's own file need not be like an older one that another has under its name.
@@ -93,4 +94,23 @@ pub fn check_inputs(log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), Str
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockclock_protocol::restart::{CheckpointId, Place, Traits};
+
+    #[test]
+    fn a_changed_input_is_not_excused_by_the_inode_of_a_removed_file() {
+        // Any file will do that has one name.
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("Cargo.toml").canonicalize().unwrap();
+        let (status, now) = (fs::metadata(&path).unwrap(), version_of(&path, None).unwrap());
+        let place = |path: &Path| Place { disks: None, path: path.into() };
+        let removed = Was::File(1, Traits { inode: status.ino(), ..Traits::default() });
+        let read = Record::Read(place(&path), path.clone().into(), Version { length: now.length + 1, ..now });
+        let mut log = UndoLog::default();
+        log.add(CheckpointId::default(), vec![read, Record::Name(place("/removed".as_ref()), removed)]);
+        assert_eq!(check_inputs(&log, Peer::default(), &[Peer::default()]).is_err(), status.nlink() == 1);
+    }
 }
