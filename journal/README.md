@@ -293,3 +293,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [What others change while a job runs](852-what-others-change.md)
 - [Numbers that cannot be kept](853-numbers-that-cannot-be-kept.md)
 - [No random layout for each job](854-no-random-layout.md)
+- [Who may take a signal that its thread has blocked](870-who-may-take-a-signal.md)

@@ -189,15 +189,17 @@ pub fn signal(call: SystemCall) -> Emulated {
 
 /// Does a `wait4` or `waitid`. If this process has no such child, the other threads' are tried in turn.
 pub fn wait(call: SystemCall) -> Emulated {
-    if runtime::in_handler() {
-        return None;
-    }
     let (options, is_for_one) = match call.number {
         libc::SYS_wait4 => (2, call.arguments[0] as pid_t > 0),
         _ => (3, [libc::P_PID, libc::P_PIDFD].contains(&(call.arguments[0] as libc::idtype_t))),
     };
-    if !is_for_one && latest(|&(_, parent)| parent != me()).is_some() {
-        return Some(wait_for_any(call, options));
+    if runtime::in_handler() {
+        // It may be unable to read the list of children.
+        let others = if is_alone() { Vec::new() } else { strays::parents() };
+        return (!others.is_empty()).then(|| wait_among(call, options, || others.iter().copied().collect()));
+    } else if !is_for_one && latest(|&(_, parent)| parent != me()).is_some() {
+        let parents = || PARENTS.glance_at(|children| children.iter().map(|&(_, parent)| parent).collect());
+        return Some(wait_among(call, options, parents));
     }
     let mut tried = vec![me()];
     let mut result = call.make_staged();
@@ -213,7 +215,11 @@ pub fn wait(call: SystemCall) -> Emulated {
 
 /// No one process can sleep on all the program's children, so their parents are asked round after round. The call's
 /// options are at that index.
-fn wait_for_any(call: SystemCall, options: usize) -> Result<usize, Errno> {
+fn wait_among(
+    call: SystemCall,
+    options: usize,
+    parents: impl Fn() -> BTreeSet<WorkerId>,
+) -> Result<usize, Errno> {
     // SAFETY: it is the same call, but does not sleep.
     let look = unsafe { call.with(options, call.arguments[options] | libc::WNOHANG as usize) };
     // `waitid` tells of a child only by the signal that it puts first in its information.
@@ -225,8 +231,7 @@ fn wait_for_any(call: SystemCall, options: usize) -> Result<usize, Errno> {
                 .is_none_or(|[first]| first as c_int == 0)
     };
     let go_round = || {
-        let mut parents =
-            PARENTS.glance_at(|children| BTreeSet::from_iter(children.iter().map(|&(_, parent)| parent)));
+        let mut parents = parents();
         parents.insert(me());
         let mut outcome = Err(Errno::CHILD);
         for parent in parents {

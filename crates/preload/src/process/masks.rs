@@ -55,6 +55,11 @@ pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
         libc::SYS_rt_sigprocmask => return Some(change(call, context)),
         _ => return None,
     };
+    if set != 0 && polls(call) {
+        // SAFETY: the call's pointers are null or good.
+        let during = unsafe { *(set as *const u64) };
+        delivery::poll_for(delivery::wanted_of(Signals(*mask_of(context) & !during)));
+    }
     // SAFETY: the call's pointers are null or good.
     if let Some(set) = unsafe { (set as *mut u64).as_mut() }
         && *set != opened(*set)
@@ -62,6 +67,11 @@ pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
         *set = opened(*set);
     }
     None
+}
+
+fn polls(call: SystemCall) -> bool {
+    [libc::SYS_ppoll, libc::SYS_pselect6, libc::SYS_epoll_pwait, libc::SYS_epoll_pwait2]
+        .contains(&call.number)
 }
 
 /// If the call makes a `signalfd` that would swallow the runtime's signals, has `make` make it without those.
@@ -88,6 +98,7 @@ fn change(call: SystemCall, context: &mut ucontext_t) -> Result<usize, Errno> {
     // The signal for a halt is blocked only while the runtime has put it off.
     let after = opened(asked) | asked & before & Signals(0).with(JOB_ENDED).0;
     *mask_of(context) = after;
+    delivery::note_mask(Signals(after));
     if after != before {
         delivery::await_only(Signals(0));
     }
@@ -108,6 +119,7 @@ fn end_handler(context: &mut ucontext_t) {
     delivery::await_only(Signals(0));
     // SAFETY: the kernel put the frame there, and is about to read it.
     let after = *mask_of(unsafe { &mut *(context.uc_mcontext.gregs[REG_RSP as usize] as *mut ucontext_t) });
+    delivery::note_mask(Signals(after));
     let wanted = delivery::wanted_of(Signals(*mask_of(context) & !after));
     *mask_of(context) &= !unblock_early(wanted).0;
 }

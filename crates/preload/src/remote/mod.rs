@@ -102,7 +102,10 @@ pub fn exists(worker: WorkerId) -> bool {
 
 /// If a worker's end is the job's, the program must not see an error and report it as the cause.
 fn await_end<R>(worker: WorkerId) -> Option<R> {
-    let _ = runtime::call(Call::Ask(Question::Join(worker)));
+    // A handler would wait for the call that it has interrupted.
+    if !runtime::in_handler() || !runtime::is_in_call() {
+        let _ = runtime::call(Call::Ask(Question::Join(worker)));
+    }
     None
 }
 

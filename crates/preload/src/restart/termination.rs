@@ -142,6 +142,12 @@ fn read_small(path: &std::ffi::CStr, text: &mut [u8]) -> Option<usize> {
     length.ok()
 }
 
+/// For a signal that is to go to another process, which could not tell who its sender is. `None` unless that matters, and
+/// otherwise whether it has been taken from the program.
+pub fn divert_early(info: &siginfo_t) -> Option<bool> {
+    (ADJOURNS.get() && info.si_signo == SIGTERM && info.si_code == libc::SI_USER).then(|| divert(info))
+}
+
 fn parent_of(pid: c_int) -> Option<c_int> {
     // One that is just being reaped shows no threads, and 0 as its parent.
     status_of(pid, [PARENT_FIELD, THREADS_FIELD]).filter(|it| it[1] > 0).map(|[parent, _]| parent as c_int)

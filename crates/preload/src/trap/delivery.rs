@@ -28,11 +28,36 @@ static MAY_BE_PENDING: AtomicU64 = AtomicU64::new(0);
 
 /// Those that this thread is about to wait for in `sigsuspend`. It accepts them already, since it has looked for the last time.
 static AWAITED: AtomicU64 = AtomicU64::new(0);
+/// Those that its latest `ppoll`, `pselect` or `epoll_pwait` has unblocked. It asks for them only while that lasts.
+static POLLED_FOR: AtomicU64 = AtomicU64::new(0);
+/// What it has blocked, apart from the masks of its waits.
+static USUAL_MASK: AtomicU64 = AtomicU64::new(0);
 static MAY_READ: Flag = Flag::new();
 
 /// Says which those are, until the thread next changes its mask or returns from a handler.
 pub fn await_only(signals: Signals) {
     AWAITED.store(signals.0, SeqCst);
+    POLLED_FOR.store(0, SeqCst);
+}
+
+pub fn note_mask(blocked: Signals) {
+    USUAL_MASK.store(blocked.0, Relaxed);
+}
+
+pub(super) fn usual_mask() -> Signals {
+    Signals(USUAL_MASK.load(Relaxed))
+}
+
+/// To be called before a wait for descriptors that unblocks these. It looks only for those that have been offered, since an
+/// event loop could not afford an RPC for each turn. A later offer finds it in the wait.
+pub fn poll_for(signals: Signals) {
+    POLLED_FOR.store(signals.0, SeqCst);
+    take_pending(signals);
+}
+
+/// Says that such a wait has begun or ended, if the thread spends part of it with its usual mask.
+pub fn note_long_poll(has_begun: bool) {
+    AWAITED.store(if has_begun { POLLED_FOR.load(SeqCst) } else { 0 }, SeqCst);
 }
 
 /// Makes a call that names the program by `getpid` on this process. Here that number may well be a stranger's.
@@ -91,17 +116,20 @@ fn make_pending((sent, disposition): (Sent, Disposition)) -> bool {
 /// Whether the program's thread in this process would take a signal now. If it has ended, it would not.
 pub(super) fn accepts(signal: c_int) -> bool {
     look_again_for(Signals(0).with(signal));
-    if awaits(signal) {
-        return true;
-    }
+    awaits(signal) || is_unblocked(signal)
+}
+
+fn is_unblocked(signal: c_int) -> bool {
     let status =
         std::fs::read_to_string(format!("/proc/self/task/{}/status", programs_thread())).unwrap_or_default();
     mask_in(&status, "SigBlk:").is_some_and(|blocked| !blocked.has(signal))
 }
 
-/// Whether it has asked for the signal, by `sigsuspend` or a `signalfd`.
+/// Whether it has asked for the signal: by `sigsuspend`, by the mask of a wait for descriptors, or by a `signalfd`.
 pub(super) fn awaits(signal: c_int) -> bool {
-    Signals(AWAITED.load(SeqCst)).has(signal) || is_read_here(signal)
+    Signals(AWAITED.load(SeqCst)).has(signal)
+        || Signals(POLLED_FOR.load(SeqCst)).has(signal) && is_unblocked(signal)
+        || is_read_here(signal)
 }
 
 /// Takes one of these from those that are pending for the whole program.
@@ -115,7 +143,12 @@ pub(super) fn take_here(wanted: Signals) -> Option<Sent> {
         let mut info: libc::siginfo_t = std::mem::zeroed();
         let signal = libc::sigtimedwait(&wanted.into(), &mut info, &std::mem::zeroed());
         let origin = Some((&raw const info).cast::<[usize; 6]>().read());
-        (signal > 0).then_some(Sent { origin, ..Sent::plain(signal) })
+        match restart::termination::divert_early(&info) {
+            _ if signal <= 0 => None,
+            None => Some(Sent { origin, ..Sent::plain(signal) }),
+            Some(false) => Some(Sent::plain(signal)),
+            Some(true) => take_here(wanted),
+        }
     }
 }
 

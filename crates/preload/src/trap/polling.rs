@@ -1,6 +1,7 @@
 //! `poll` and `select` on descriptors of other threads. No one process can sleep on them all, so each owner is asked
 //! in turn, with a short sleep on the caller's own between the rounds. A handler ends the wait, in whichever part of a round it runs.
 
+use super::delivery;
 use super::forwarded::Forwarded;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::SystemCall;
@@ -97,7 +98,9 @@ impl Wait {
         let before = Signals::ALL_BUT_TRAPS.change_mask(SIG_BLOCK);
         self.signals = runtime::signals_relayed();
         Signals(before.0 | during & Signals::ALL_BUT_TRAPS.0).block_exactly();
+        delivery::note_long_poll(true);
         let result = self.go_round(timeout, mask);
+        delivery::note_long_poll(false);
         before.block_exactly();
         result
     }

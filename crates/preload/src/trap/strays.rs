@@ -3,10 +3,12 @@
 //! It is pending in `main`'s process, and no thread of the program knows of it. So a thread of the runtime's looks there now and
 //! then. That can make no call, and so no RPC: it offers the signal by notes, which nobody waits for.
 //!
-//! While `main` runs or sleeps it may only be putting the signal off, and would never see what a handler stored in a thread that is
-//! idle. So the signal then goes only to a thread that asks for it. Any other gets it only while `main` waits for other threads, or for long for input, or has ended.
+//! A thread that has blocked a signal may only be putting it off, and would never see what a handler stored in a thread that stays in
+//! its wait. So the signal goes only to a thread that asks for it, or is [at ease](is_at_ease). Any other gets it only while `main`
+//! waits for other threads, or has ended.
 //!
-//! The signal of a thread's timer or child is pending in that thread's process. One that stays there, blocked, is passed on to `main`'s.
+//! The signal of a thread's timer or child is pending in that thread's process. One that stays there, blocked, is offered to `main`'s
+//! by the same rule. If `main` has blocked it too, it waits there for whoever comes first.
 //!
 //! Why it is safe. The signal stays pending until a thread has said that it accepts it, and only one can take it from there.
 
@@ -15,6 +17,7 @@ use crate::base::context::{Flag, MAIN, ProcessWide, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::signals::{Sent, programs_thread};
+use crate::base::system_call::SystemCall;
 use crate::remote;
 use crate::remote::pieces::Kind;
 use crate::synchronisation::{A_WAIT, PRESENT_CALL};
@@ -24,15 +27,16 @@ use lockclock_protocol::WorkerId;
 use lockclock_protocol::wire::{Mail, Peer};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+/// A thread's process looks this often for a while after it has passed a signal on, since a timer may be ticking.
+const BETWEEN_KEEN_LOOKS: Duration = Duration::from_millis(1);
+const KEEN_LOOKS: u32 = 500;
 /// At how many looks in a row `main` must be found in a wait, or in the same call, to count as waiting.
 const LOOKS_AWAY: u32 = 3;
-/// And at how many it must first be found in one system call that waits for input. A shorter one may be a step of its work.
-const LOOKS_AT_INPUT: u32 = 12;
 
 #[derive(Serialize, Deserialize)]
 enum Note {
@@ -40,14 +44,17 @@ enum Note {
     Here,
     /// To `main`: it has a `signalfd` for these.
     Reads(Signals),
-    /// From `main`, with whether that is waiting or has ended.
-    Pending(Signals, bool),
+    /// From `main`, with those of them that any thread may take.
+    Pending(Signals, Signals),
     Accepted(Signals),
     Taken(Sent, Disposition),
     /// To `main` and back: the sender's process needs a thread that [looks](watch_own) too.
     HasSources,
-    /// To `main`: it is now pending for the program.
-    Stray(Sent, Disposition),
+    /// To `main`: the sender has blocked these. And back: it is to pass these on.
+    Unclaimed(Signals),
+    Wanted(Signals),
+    /// To `main`: it is now pending for the program. With whether the thread that has blocked it lives.
+    Stray(Sent, Disposition, bool),
 }
 
 /// In `main`'s process: the other threads.
@@ -56,9 +63,17 @@ static THREADS: ProcessWide<BTreeMap<WorkerId, Peer>> = ProcessWide::new(BTreeMa
 /// And what any of them has had a `signalfd` for, with those of which that is news.
 static READ: ProcessWide<(Signals, Signals)> = ProcessWide::new((Signals(0), Signals(0)));
 
+/// And those that have passed a `SIGCHLD` on.
+static PARENTS: ProcessWide<BTreeMap<WorkerId, Peer>> = ProcessWide::new(BTreeMap::new());
+
+/// And the pending signals that a living thread has passed on, and may come back for.
+static PUT_OFF: AtomicU64 = AtomicU64::new(0);
+
 /// In any other: the signals that its timers and children send.
 static EXPECTED: AtomicU64 = AtomicU64::new(0);
 
+/// For how many more looks it is keen.
+static KEENNESS: AtomicU32 = AtomicU32::new(0);
 static IS_WATCHED: Flag = Flag::new();
 static HAS_THREAD_ENDED: Flag = Flag::new();
 
@@ -118,7 +133,8 @@ fn pass_on(signals: Signals) {
     {
         // The thread may unblock it later, and must then ask for it.
         delivery::look_again_for(signals);
-        send_to_main(&Note::Stray(sent, Disposition::of(sent.signal)));
+        KEENNESS.store(KEEN_LOOKS, Relaxed);
+        send_to_main(&Note::Stray(sent, Disposition::of(sent.signal), !HAS_THREAD_ENDED.get()));
     }
 }
 
@@ -129,17 +145,59 @@ pub fn pass_on_all() {
 
 /// The life of the thread that looks in another process than `main`'s. At first sight a signal may only be blocked for a moment.
 pub fn watch_own() -> ! {
-    let mut earlier = Signals(0);
+    let (mut earlier, mut age) = (Signals(0), 0_u32);
     loop {
-        Deadline::after(BETWEEN_LOOKS).sleep();
+        let is_keen = KEENNESS.fetch_update(Relaxed, Relaxed, |looks| looks.checked_sub(1)).is_ok();
+        Deadline::after(if is_keen { BETWEEN_KEEN_LOOKS } else { BETWEEN_LOOKS }).sleep();
         let now = unclaimed();
-        pass_on(Signals(now.0 & earlier.0));
-        earlier = Signals(now.0 & !earlier.0);
+        // One that nobody wants is offered less and less often.
+        let is_ticking = is_keen && now.0 != 0;
+        age = if now.0 == earlier.0 { age.wrapping_add(1) } else { 0 };
+        if HAS_THREAD_ENDED.get() {
+            pass_on(now);
+        } else if now.0 != 0 && (is_ticking || age.is_power_of_two()) {
+            // Without a handler it ends the program, unless all threads have blocked it.
+            let is_fatal = |it| it != libc::SIGCHLD && runtime::action_of(it).sa_sigaction == libc::SIG_DFL;
+            pass_on(SIGNALS.filter(|&it| now.has(it) && is_fatal(it)).fold(Signals(0), Signals::with));
+            send_to_main(&Note::Unclaimed(now));
+        }
+        earlier = now;
     }
+}
+
+/// In `main`'s process: whether a signal that another thread has blocked can be made pending here.
+fn is_wanted(signal: c_int) -> bool {
+    HAS_THREAD_ENDED.get() || delivery::usual_mask().has(signal) || is_at_ease()
+}
+
+/// Whether the program's thread is in a sleep that a handler would end, and would then show what that has stored.
+fn is_at_ease() -> bool {
+    // A process that has changed its user may not look, and then its thread has to ask.
+    let call =
+        std::fs::read_to_string(format!("/proc/self/task/{}/syscall", programs_thread())).unwrap_or_default();
+    let is_such_sleep = |number| {
+        // SAFETY: it is never made.
+        let call = unsafe { SystemCall::new(number, []) };
+        call.sleeps() && number != libc::SYS_futex
+    };
+    runtime::ordering::is_on()
+        && PRESENT_CALL.load(Relaxed) == 0
+        && call.split(' ').next().and_then(|number| number.parse().ok()).is_some_and(is_such_sleep)
 }
 
 pub fn forget(thread: WorkerId) {
     THREADS.with(|threads| threads.remove(&thread));
+    PARENTS.with(|parents| parents.remove(&thread));
+}
+
+/// The other workers of whose children a handler here may have been told. Neither finding nor asking them takes a call.
+pub fn parents() -> Vec<WorkerId> {
+    let known = |()| PARENTS.with(|parents| Vec::from_iter(parents.values().copied()));
+    let mut parents = remote::try_ask(MAIN, known, ()).unwrap_or_default();
+    parents.iter().for_each(|parent| remote::suppose_at(parent.worker, parent.node));
+    parents.retain(|parent| parent.worker != me());
+    // `main`'s own may have been given to this thread.
+    parents.into_iter().map(|parent| parent.worker).chain((me() != MAIN).then_some(MAIN)).collect()
 }
 
 /// For the thread that deals requests out.
@@ -149,10 +207,12 @@ pub fn receive(from: Peer, mail: &[u8], start_watching: impl FnOnce()) {
         Note::Reads(Signals(more)) => {
             READ.with(|(all, news)| (all.0, news.0) = (all.0 | more, news.0 | more))
         }
-        Note::Pending(pending, is_main_away) => {
+        Note::Pending(pending, for_any) => {
             let accepted = SIGNALS
                 .filter(|&it| {
-                    pending.has(it) && delivery::accepts(it) && (is_main_away || delivery::awaits(it))
+                    pending.has(it)
+                        && delivery::accepts(it)
+                        && (for_any.has(it) || delivery::awaits(it) || is_at_ease())
                 })
                 .fold(Signals(0), Signals::with);
             if accepted.0 != 0 {
@@ -167,53 +227,50 @@ pub fn receive(from: Peer, mail: &[u8], start_watching: impl FnOnce()) {
         Note::HasSources if me() == MAIN => send(from, &Note::HasSources),
         Note::HasSources if !IS_WATCHED.replace(true) => start_watching(),
         Note::HasSources => {}
-        Note::Stray(sent, disposition) => {
+        Note::Unclaimed(offered) => {
+            let wanted =
+                SIGNALS.filter(|&it| offered.has(it) && is_wanted(it)).fold(Signals(0), Signals::with);
+            if wanted.0 != 0 {
+                send(from, &Note::Wanted(wanted));
+            }
+        }
+        // The thread may have woken to take one meanwhile.
+        Note::Wanted(wanted) => pass_on(
+            SIGNALS.filter(|&it| wanted.has(it) && !delivery::accepts(it)).fold(Signals(0), Signals::with),
+        ),
+        Note::Stray(sent, disposition, is_put_off) => {
+            if sent.signal == libc::SIGCHLD {
+                PARENTS.with(|parents| parents.insert(from.worker, from));
+            }
             disposition.adopt();
+            let mark = if is_put_off { Signals(0).with(sent.signal).0 } else { 0 };
+            // The thread that looks must not find it unmarked, and wipes the mark if it does not find it.
+            PUT_OFF.fetch_or(mark, Relaxed);
             sent.deliver(None);
+            PUT_OFF.fetch_or(mark, Relaxed);
         }
         Note::Taken(sent, disposition) => delivery::deliver_here((sent, disposition)),
     }
 }
 
-/// If the program's thread is waiting for input, a number that changes whenever it has run.
-fn wait_for_input() -> Option<u64> {
-    use libc::*;
-    let read = |name| std::fs::read_to_string(format!("/proc/self/task/{}/{name}", programs_thread())).ok();
-    let number: i64 = read("syscall")?.split(' ').next()?.parse().ok()?;
-    let polls = matches!(
-        number,
-        SYS_poll
-            | SYS_ppoll
-            | SYS_select
-            | SYS_pselect6
-            | SYS_epoll_wait
-            | SYS_epoll_pwait
-            | SYS_epoll_pwait2
-    );
-    (polls || matches!(number, SYS_read | SYS_readv | SYS_recvfrom | SYS_recvmsg | SYS_accept | SYS_accept4))
-        .then_some(())?;
-    read("status")?
-        .lines()
-        .find_map(|line| line.strip_prefix("voluntary_ctxt_switches:")?.trim().parse().ok())
-}
-
 /// The life of the thread that looks, which has every signal blocked. One that nobody takes is offered less and less often.
 pub fn watch() -> ! {
     let mut ages = [0_u32; u64::BITS as usize];
-    let (mut looks_away, mut last_call, mut last_wait) = (0_u32, 0, (0, 0));
+    let (mut looks_away, mut last_call) = (0_u32, 0);
     loop {
         Deadline::after(BETWEEN_LOOKS).sleep();
         let call = PRESENT_CALL.load(Relaxed);
-        let wait = if Signals::pending().0 != 0 { wait_for_input() } else { None };
-        last_wait = wait.map_or((0, 0), |wait| (wait, if wait == last_wait.0 { last_wait.1 + 1 } else { 0 }));
-        let is_waiting = call == A_WAIT || call != 0 && call == last_call || last_wait.1 >= LOOKS_AT_INPUT;
+        let is_waiting = call == A_WAIT || call != 0 && call == last_call;
         last_call = call;
         looks_away = if is_waiting || HAS_THREAD_ENDED.get() { looks_away.saturating_add(1) } else { 0 };
         if looks_away == LOOKS_AWAY {
             // More threads may take them now.
             ages.iter_mut().for_each(|age| *age = 1.min(*age));
         }
+        let put_off = PUT_OFF.load(Relaxed);
         let (pending, mut due) = (Signals::pending(), Signals(0));
+        PUT_OFF.fetch_and(pending.0 | !put_off, Relaxed);
+        let for_any = Signals(if looks_away >= LOOKS_AWAY { !put_off } else { 0 });
         let (read, news) = READ.with(|(all, news)| (*all, std::mem::replace(news, Signals(0))));
         for (signal, age) in SIGNALS.zip(&mut ages) {
             let is_handled = || runtime::action_of(signal).sa_sigaction > libc::SIG_IGN;
@@ -231,7 +288,7 @@ pub fn watch() -> ! {
             THREADS
                 .with(|threads| Vec::from_iter(threads.values().copied()))
                 .into_iter()
-                .for_each(|to| send(to, &Note::Pending(due, looks_away >= LOOKS_AWAY)));
+                .for_each(|to| send(to, &Note::Pending(due, for_any)));
         }
     }
 }
