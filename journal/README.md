@@ -294,3 +294,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Numbers that cannot be kept](853-numbers-that-cannot-be-kept.md)
 - [No random layout for each job](854-no-random-layout.md)
 - [Who may take a signal that its thread has blocked](870-who-may-take-a-signal.md)
+- [What SIGTERM has caused](860-what-sigterm-has-caused.md)

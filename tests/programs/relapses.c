@@ -9,6 +9,7 @@
 #include <mqueue.h>
 #include <pthread.h>
 #include <semaphore.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -20,6 +21,7 @@
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/un.h>
+#include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -47,6 +49,18 @@ static void late_fork(void) {
     CHECK(setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 4000}, NULL) == 0);
     if (fork() == 0) execl("/bin/sh", "sh", "-c", "echo at two >&2; until [ -e two ]; do sleep 0.1; done", NULL), _exit(1);
     gate("two");
+}
+
+static sigjmp_buf way_out;
+
+static void jump(int signal) { siglongjmp(way_out, 1); }
+
+static void fork_after_jump(void) {
+    signal(SIGUSR1, jump);
+    if (!sigsetjmp(way_out, 1)) raise(SIGUSR1);
+    if (fork() == 0) execlp("true", "true", NULL), _exit(1);
+    CHECK(wait(NULL) > 0);
+    gate("one");
 }
 
 static void listener(void) {
@@ -299,6 +313,7 @@ int main(int argc, char **argv) {
         SCENE(signal_thread), SCENE(pending_signal), SCENE(sealed_mapping), SCENE(vast_mappings),
         SCENE(raised_stack), SCENE(reader), SCENE(locked_folder), SCENE(descriptors), SCENE(processor_time),
         SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood), SCENE(errands), SCENE(late_fork),
+        SCENE(fork_after_jump),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

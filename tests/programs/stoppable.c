@@ -44,6 +44,16 @@ static void rest(void) {
     fputs("resting\n", stderr);
     if (has("slow_child")) run_slow_child(NULL);
     if (has("threads_child")) CHECK(pthread_create(&thread, NULL, run_slow_child, NULL) == 0 && pthread_join(thread, NULL) == 0);
+    if (has("tidy_orphan")) CHECK(system("(" TIDY "; touch archive) &") == 0);
+    if (has("unwatched_child")) {
+        signal(SIGCHLD, SIG_IGN);
+        if (!fork()) execlp("sh", "sh", "-c", TIDY "; touch archive", NULL), _exit(1);
+    }
+    if (has("named_pipe") && access("../go", F_OK)) {
+        FILE *model = fopen("../pipe", "r");
+        CHECK(model && getc(model) == EOF && fclose(model) == 0);
+        fputs("it has ended\n", stderr);
+    }
     if (has("orphan")) CHECK(system("(" SLOW ") &") == 0);
     if (has("tidy_child") || has("tidy_grandchild")) {
         int status = system(has("tidy_child") ? TIDY : "(" TIDY ") || exit 1");
@@ -56,6 +66,7 @@ static void rest(void) {
         pthread_mutex_lock(&news), pthread_mutex_unlock(&news);
     }
     if (is_told_to_leave) exit(0);
+    while ((has("tidy_orphan") || has("unwatched_child")) && access("archive", F_OK)) usleep(10000);
     if (access("../quit", F_OK) == 0) puts("quitting"), fflush(stdout), raise(SIGTERM);
     if (access("../fail", F_OK) == 0) exit(5);
 }
@@ -106,6 +117,11 @@ int main(int count, char **arguments) {
     if (count > 2) habit = arguments[2];
     if (has("exiting_handler")) signal(SIGTERM, leave_at_once);
     if (has("polite_handler")) signal(SIGTERM, leave_soon);
+    if (has("spent_handler")) {
+        CHECK(sigaction(SIGTERM, &(struct sigaction){.sa_handler = leave_soon, .sa_flags = SA_RESETHAND}, NULL) == 0);
+        CHECK(raise(SIGTERM) == 0 && is_told_to_leave);
+        is_told_to_leave = 0;
+    }
     if (has("sigwait")) {
         static sigset_t term;
         CHECK(sigaddset(&term, SIGTERM) == 0 && pthread_sigmask(SIG_BLOCK, &term, NULL) == 0);

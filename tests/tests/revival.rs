@@ -337,6 +337,11 @@ fn a_handler_that_runs_just_before_fork_does_not_hide_the_child() {
     play.assert_cannot_go_back("ran another program");
 }
 
+#[test]
+fn checkpoints_go_on_after_a_fork_though_a_handler_has_been_left_by_a_jump() {
+    Play::start(OFTEN, "fork_after_jump").go_back_to_a_checkpoint().assert_right();
+}
+
 /// The test keeps the file open, so that its copy cannot be given the same inode.
 #[test]
 fn fortran_finds_the_unit_of_a_file_that_has_come_back_as_a_copy() {

@@ -93,8 +93,8 @@ pub enum Notice {
     Trouble(String),
     /// A [`Chore`] is done. The node's image can be opened at this path.
     ChoreDone(Findings, PathBuf),
-    /// A process whose parent had ended has failed, with this status as `wait4` gives it.
-    OrphanFailed(i32),
+    /// A process whose parent had ended has failed.
+    OrphanFailed,
     /// The job is over.
     Ended(Ending),
     /// The node has passed the job's end on, and given its workers time to exit. Now it exits itself.

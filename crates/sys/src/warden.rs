@@ -64,8 +64,11 @@ pub enum FromWorker {
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
     Signalled(Duration),
-    /// A child has failed or sent SIGTERM at this time, and the program sees that. Answered by a lease.
+    /// At this time a child has failed or sent SIGTERM, or another program's pipe has ended, and the program sees that.
+    /// Answered by a lease.
     ChildFailed(Suspicion, Duration),
+    /// With `--data`: it is about to start a child whose status the kernel will drop. Answered by a lease.
+    UnwatchedChild,
     /// Answered by [`ToWorker::Copies`].
     AskCopies,
     /// Not answered: it is about to wait for standard input.

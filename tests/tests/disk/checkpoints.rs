@@ -117,6 +117,73 @@ fn no_worker_is_saved_while_it_passes_the_signal_on() {
     });
 }
 
+/// A copy that went on passing it to the warden would stop the resumed job. The sender has so many ancestors that the
+/// request for a pause comes while the workers look at those.
+#[test]
+fn no_worker_is_saved_with_sigterm_in_its_hands() {
+    for habit in ["polite_handler", "sigwait", "sigwait", "sigwait"] {
+        let job = Stoppable::new(&format!("20 {habit}"));
+        let running = job.start_and_rest(NO_CHECKPOINTS);
+        let workers = family(running.pid()).into_iter().filter(is_worker);
+        let targets: String = workers.chain([running.pid()]).map(|pid| format!(" {pid}")).collect();
+        let descend =
+            format!("descend() {{ if [ $1 = 0 ]; then kill{targets}; else (descend $(($1 - 1))); fi; :; }}");
+        job.shell(&format!("sh -c '{descend}; descend 200'"));
+        assert_stopped_at(running.finish(), 1);
+        job.assert_resumes("");
+    }
+}
+
+#[test]
+fn sigterm_is_kept_from_a_program_whose_handler_has_been_reset() {
+    for options in ["", "--ranks 1"] {
+        let job = Stoppable::new("20 spent_handler");
+        let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} {options}"));
+        family(running.pid()).into_iter().filter(is_worker).for_each(|it| signal(it, Signal::TERM));
+        assert_stopped_at(running.finish(), 1);
+        job.assert_resumes(options);
+    }
+}
+
+/// The job cannot go back, so it must say so. A try counts only if it is over within the time for which a child's end is put
+/// down to the signal.
+#[test]
+fn a_child_that_nobody_waits_for_is_not_forgotten_if_it_has_handled_the_signal_first() {
+    for habit in ["tidy_orphan", "unwatched_child"] {
+        let finished = eventually("a try that is quick enough", || {
+            let job = Stoppable::new(&format!("20 {habit}"));
+            job.shell("rm tidy");
+            let running = job.start_and_rest(NO_CHECKPOINTS);
+            let named = || fs::read_to_string(job.sandbox.path("tidy")).ok()?.trim().parse().ok();
+            let (command, start) = (eventually("the command to run", named), Instant::now());
+            signal(command, Signal::TERM);
+            eventually("its end", || (!is_alive(command)).then_some(()));
+            signal_all(&running, Signal::TERM);
+            let finished = running.finish();
+            Some(finished)
+                .filter(|it| start.elapsed() < Duration::from_secs(2) || it.status.code() == Some(70))
+        });
+        assert!(finished.stderr.contains("cannot be resumed: the program ran another"), "{finished:?}");
+    }
+}
+
+/// Likewise.
+#[test]
+fn nor_is_the_end_of_a_named_pipe_saved() {
+    let finished = eventually("a try that is quick enough", || {
+        let job = Stoppable::new("20 named_pipe");
+        job.shell("mkfifo pipe");
+        let running = job.start_and_rest(NO_CHECKPOINTS);
+        let (writer, start) = (fs::File::create(job.sandbox.path("pipe")).unwrap(), Instant::now());
+        drop(writer);
+        eventually("its end", || running.stderr().contains("it has ended").then_some(()));
+        signal_all(&running, Signal::TERM);
+        let finished = running.finish();
+        Some(finished).filter(|it| start.elapsed() < Duration::from_secs(2) || it.status.code() == Some(70))
+    });
+    assert!(finished.stderr.contains("cannot be resumed: the program opened the pipe"), "{finished:?}");
+}
+
 const STACKER: &str = "run --on-failure restart --failure-timeout 30s --data data";
 
 /// Has `stop` end a job that has read a part of its input, and resumes it with all.
@@ -144,6 +211,21 @@ fn the_end_of_input_whose_producer_sigterm_has_killed_is_not_saved() {
         signal(job.pid(), Signal::STOP);
         wardens.iter().for_each(|&it| signal(it, Signal::STOP));
         *producer = None;
+        [Signal::TERM, Signal::CONT].into_iter().for_each(|it| signal(job.pid(), it));
+        sleep(Duration::from_millis(100));
+        wardens.iter().for_each(|&it| signal(it, Signal::CONT));
+    });
+}
+
+/// The command is stopped, so that the signal is sure to come in time.
+#[test]
+fn nor_is_what_it_wrote_as_it_died() {
+    stops_while_it_reads(|job, producer| {
+        let wardens = Vec::from_iter(family(job.pid()).into_iter().filter(is_warden));
+        sleep(Duration::from_millis(100));
+        wardens.iter().for_each(|&it| signal(it, Signal::STOP));
+        signal(job.pid(), Signal::STOP);
+        producer.take().unwrap().write_all(b"9\n").unwrap();
         [Signal::TERM, Signal::CONT].into_iter().for_each(|it| signal(job.pid(), it));
         sleep(Duration::from_millis(100));
         wardens.iter().for_each(|&it| signal(it, Signal::CONT));
@@ -419,6 +501,14 @@ fn a_missing_file_is_not_made_again_out_of_zeroes() {
     job.assert_refused("--resume", "log is missing, and had 4 bytes");
 }
 
+/// A file system may have stored a file's new length, and not yet its bytes, when the power fails.
+#[test]
+fn zeroes_at_the_end_of_every_undo_log_are_an_entry_that_was_never_written() {
+    let job = Stoppable::stopped("20");
+    job.shell("for log in data/*/heritage; do truncate -s +300 $log; done");
+    job.assert_resumes("");
+}
+
 #[test]
 fn a_standard_input_that_is_too_long_to_keep_must_be_the_same_file() {
     let sandbox = Sandbox::new();
@@ -455,6 +545,20 @@ fn a_file_that_cannot_be_synced_stops_the_job_and_leaves_the_checkpoint_before()
         let said = job.sandbox.shell(&script).finish().failure();
         assert!(said.contains("traces cannot be synced"), "{said}");
         job.assert_resumes("");
+    }
+}
+
+/// The job has a mount namespace of its own, with a file system that it is not seen to use.
+#[test]
+fn after_a_child_every_disk_is_synced() {
+    if installed(&["strace"]) {
+        let job = Stoppable::new("20 first_child");
+        let strace = "strace -f --seccomp-bpf -o /dev/null -e trace=syncfs -e inject=syncfs:error=EIO -P \"$PWD/other disk\"";
+        let script = format!("mount -t tmpfs none other*; {strace} {}", job.command(CHECKPOINTS));
+        let script =
+            format!("touch go; cd cluster; mkdir 'other disk'; unshare -cm --keep-caps sh -c '{script}'");
+        let said = job.sandbox.shell(&script).finish().failure();
+        assert!(said.contains("other disk cannot be synced"), "{said}");
     }
 }
 

@@ -196,16 +196,37 @@ fn is_diverted(signal: c_int) -> bool {
 
 /// For a signal that is the program's after all: takes back what [`interposed`] has added to its action.
 fn undivert(context: &mut libc::ucontext_t) {
-    const SYSCALL_BYTES: i64 = 2;
-    let [place, left, result] = [libc::REG_RIP, libc::REG_RCX, libc::REG_RAX].map(|it| it as usize);
-    let registers = &mut context.uc_mcontext.gregs;
-    // To make a call again the kernel steps back over the instruction, which has left the address after it in a register.
-    if registers[left] == registers[place] + SYSCALL_BYTES && INTERRUPTS_CALLS.load(Relaxed) {
-        (registers[place], registers[result]) = (registers[left], -i64::from(libc::EINTR));
+    if INTERRUPTS_CALLS.load(Relaxed) {
+        interrupt_call(context);
     }
     // SAFETY: the set is whole.
     if unsafe { libc::sigismember(&context.uc_sigmask, PAUSE_SIGNAL) } == 0 {
         change_mask(libc::SIG_UNBLOCK, [PAUSE_SIGNAL]);
+    }
+}
+
+/// If the kernel has stepped back to make a call again that was waiting, has that fail with `EINTR` instead.
+fn interrupt_call(context: &mut libc::ucontext_t) {
+    use libc::*;
+    const SYSCALL: [u8; 2] = [0x0f, 0x05];
+    #[rustfmt::skip]
+    const WAITS: &[i64] = &[
+        SYS_read, SYS_readv, SYS_write, SYS_writev, SYS_splice, SYS_tee, SYS_sendfile, SYS_ioctl, SYS_open, SYS_openat,
+        SYS_flock, SYS_wait4, SYS_waitid, SYS_mq_timedsend, SYS_mq_timedreceive, SYS_accept, SYS_accept4, SYS_connect,
+        SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg, SYS_sendto, SYS_sendmsg, SYS_sendmmsg,
+    ];
+    let registers = &mut context.uc_mcontext.gregs;
+    let [place, sequel, number, second] =
+        [REG_RIP, REG_RCX, REG_RAX, REG_RSI].map(|it| registers[it as usize]);
+    let waits = match number {
+        libc::SYS_futex => [FUTEX_WAIT, FUTEX_WAIT_BITSET].contains(&(second as c_int & FUTEX_CMD_MASK)),
+        libc::SYS_fcntl => [F_SETLKW, F_OFD_SETLKW].contains(&(second as c_int)),
+        _ => WAITS.contains(&number),
+    };
+    // The instruction has left the address of the next in that register.
+    // SAFETY: the thread is to go on with the code there.
+    if waits && sequel == place + SYSCALL.len() as i64 && unsafe { *(place as *const [u8; 2]) } == SYSCALL {
+        (registers[REG_RIP as usize], registers[REG_RAX as usize]) = (sequel, -i64::from(EINTR));
     }
 }
 
@@ -215,7 +236,9 @@ fn relayed(signal: c_int, action: sigaction) -> sigaction {
         && FAULTS.contains(&signal)
     {
         sigaction { sa_sigaction: on_fault as usize, sa_flags: flags | libc::SA_NODEFER, ..DEFAULT }
-    } else if reserved_handler(signal).is_some() || action.sa_sigaction == SIG_DFL && has_last_words(signal) {
+    } else if reserved_handler(signal).is_some()
+        || action.sa_sigaction == SIG_DFL && (has_last_words(signal) || is_diverted(signal))
+    {
         sigaction { sa_sigaction: relay as Handler as usize, sa_flags: flags | libc::SA_RESTART, ..DEFAULT }
     } else if has_handler(&action) {
         let sa_flags = action.sa_flags & !libc::SA_RESETHAND | flags;
@@ -297,7 +320,7 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     change_mask(libc::SIG_UNBLOCK, FAULTS);
     // SAFETY: the kernel passes it.
     let is_taken = reserved_handler(signal).is_some_and(|handler| as_handler(|| handler(unsafe { &*info })));
-    let is_fatal = || has_last_words(signal) || reserved_handler(signal).is_some();
+    let is_fatal = || has_last_words(signal) || reserved_handler(signal).is_some() || is_diverted(signal);
     if !is_taken
         && !run_handler(signal, info, context)
         && is_fatal()
@@ -356,7 +379,12 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
 
 /// Whether the caller is one of the program's signal handlers, which may have interrupted libc anywhere.
 pub fn in_handler() -> bool {
-    IN_HANDLER.get() && is_on_handlers_stack(stack::pointer())
+    is_in_handler(stack::pointer())
+}
+
+/// The same, for code of this thread's that had this stack pointer when it was trapped.
+pub fn is_in_handler(stack_pointer: usize) -> bool {
+    IN_HANDLER.get() && is_on_handlers_stack(stack_pointer)
 }
 
 pub(super) fn is_on_handlers_stack(pointer: usize) -> bool {

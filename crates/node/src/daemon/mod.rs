@@ -334,8 +334,8 @@ impl<'a> Daemon<'a> {
     }
 
     fn bury_orphans(&mut self) {
-        for status in self.workers.bury_orphans() {
-            self.launcher.tell(Notice::OrphanFailed(status));
+        if !self.workers.bury_orphans().is_empty() {
+            self.launcher.tell(Notice::OrphanFailed);
         }
     }
 

@@ -42,7 +42,7 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     let (number, site) = (registers[REG_RAX as usize], registers[REG_RIP as usize]);
     // SAFETY: the program was about to make it.
     let call = unsafe { SystemCall::new(number, arguments) };
-    effects::note_call(number);
+    effects::note_call(number, registers[libc::REG_RSP as usize] as usize);
     if number == libc::SYS_sched_yield && !is_watched() && atomics::is_worker() {
         spinning::note_yield(context);
     }

@@ -4,7 +4,7 @@
 //! keeps them, or a checkpoint is put off while they last. [`files`](super::files) undoes the calls that change files.
 //! Every other call is irreversible, so that a failure stops the job where it would have done something twice.
 
-use super::inherited;
+use super::{inherited, producers};
 use crate::base::context::{Flag, is_deputy};
 use crate::base::signals;
 use crate::base::system_call::{SystemCall, borrow};
@@ -240,7 +240,11 @@ pub fn opening(name: &Name, flags: c_int) -> Option<Change> {
         (major(status.st_rdev), minor(status.st_rdev)) == OWN_TERMINAL && flags & O_ACCMODE == O_WRONLY;
     let what = match FileType::from_raw_mode(status.st_mode) {
         _ if flags & O_PATH != 0 || is_stateless(&status) || is_remark => return None,
-        FileType::Fifo => "pipe",
+        FileType::Fifo if inherited::is_standard(&status) => return None,
+        FileType::Fifo => {
+            producers::note_opening(&status);
+            "pipe"
+        }
         FileType::CharacterDevice | FileType::BlockDevice => "device",
         _ => return None,
     };
@@ -286,8 +290,9 @@ pub fn note_spawning() {
 
 /// To be called at each of a thread's system calls. Any after the one that starts a child shows that to be over, except
 /// those of a pause or a handler that comes between, or that let a handler in.
-pub fn note_call(number: i64) {
-    let is_between = || runtime::inside() || runtime::in_handler() && !SPAWNS_IN_HANDLER.get();
+pub fn note_call(number: i64, stack_pointer: usize) {
+    let is_between =
+        || runtime::inside() || runtime::is_in_handler(stack_pointer) && !SPAWNS_IN_HANDLER.get();
     if IS_SPAWNING.get() && ![SYS_rt_sigreturn, SYS_rt_sigprocmask].contains(&number) && !is_between() {
         IS_SPAWNING.set(false);
         SPAWNERS.fetch_sub(1, SeqCst);

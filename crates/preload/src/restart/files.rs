@@ -3,7 +3,7 @@
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
 use super::{REQUESTS, ask, close_untrapped, connect, effects, inherited, is_active, or_wait};
-use super::{reaping, termination};
+use super::{producers, reaping, termination};
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::spans::{Span, TO_END};
@@ -60,6 +60,7 @@ pub fn concerns(call: SystemCall) -> bool {
             || call.sleeps() && is_timed()
             || is_input(call)
             || may_be_extra()
+            || producers::concerns(call)
             || reaping::concerns(call)
             || effects::is_cut_short_by_signals(call))
         && !is_child()
@@ -95,7 +96,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         && !effects::is_cut_short_by_signals(call)
         && runtime::privately(|| use_of_extras(call).next().is_none())
     {
-        return if is_input(call) { read_input(call) } else { call.make_raw() };
+        return if is_input(call) { read_input(call) } else { make_plainly(call) };
     }
     // A pause would begin a new interval of the log, which knows nothing of this change. Even a request for one would
     // cut a write to a pipe short.
@@ -112,9 +113,18 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             Some(Verdict::IsHidden) => return Err(Errno::NOENT),
             Some(Verdict::MayBeMade) => hold_lease(),
         }
-        make_in_two_steps(call).unwrap_or_else(|| call.make_raw())
+        make_in_two_steps(call).unwrap_or_else(|| make_plainly(call))
     };
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
+}
+
+/// Makes a call, and tells the warden if it finds the end of another program's pipe.
+fn make_plainly(call: SystemCall) -> Result<usize, Errno> {
+    let result = call.make_raw();
+    if result == Ok(0) && producers::has_found_end(call) {
+        tell_warden(&FromWorker::ChildFailed(warden::Suspicion::Strong, warden::since_boot()));
+    }
+    result
 }
 
 /// Makes a call that cuts a file which it finds by name. Finding it can wait for long, as for a file server, and the
@@ -173,6 +183,9 @@ pub fn before(change: Change) {
     if is_active() {
         if matches!(change, Change::Spawn) {
             effects::note_spawning();
+            if termination::misses_ends() {
+                tell_warden(&FromWorker::UnwatchedChild);
+            }
         }
         runtime::privately(|| announce(change));
         hold_lease();

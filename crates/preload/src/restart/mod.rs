@@ -6,6 +6,7 @@ pub mod effects;
 pub mod files;
 pub mod inherited;
 pub mod owners;
+mod producers;
 mod reaping;
 pub mod termination;
 

@@ -19,8 +19,7 @@ pub fn concerns(call: SystemCall) -> bool {
 /// Makes a wait for a child, whose pointers must be private. It has the warden told of the child's failure, and if it was the last.
 pub fn wait(mut call: SystemCall, tell: fn(&FromWorker)) -> Result<usize, Errno> {
     let is_wait4 = call.number == libc::SYS_wait4;
-    let exposure =
-        if termination::watches_children() { peek(call)?.map(termination::note_ending) } else { None };
+    let exposure = if termination::adjourns() { peek(call)?.map(termination::note_ending) } else { None };
     // Where the call's pointer to the outcome is, and which number of that is the status.
     let (index, status) = if is_wait4 { (1, 0) } else { (2, STATUS) };
     let mut own: Outcome = [0; _];

@@ -222,24 +222,42 @@ pub fn before_saving() -> bool {
 
 /// Makes a sleep, whose pointers must be private. A `sigwait` that has taken the signal from outside ends as if a request
 /// for a pause had come, and so is made again.
-pub fn sleep(mut call: SystemCall) -> Result<usize, Errno> {
-    if !ADJOURNS.get() || call.number != libc::SYS_rt_sigtimedwait {
-        return call.sleep();
+pub fn sleep(call: SystemCall) -> Result<usize, Errno> {
+    let is_sigwait = ADJOURNS.get() && call.number == libc::SYS_rt_sigtimedwait;
+    match if is_sigwait { call.words(0) } else { None } {
+        Some([wanted]) if Signals(wanted).has(SIGTERM) => {
+            Signals(0).with(PAUSE_SIGNAL).during(libc::SIG_BLOCK, || wait_for(Signals(wanted), call))
+        }
+        _ => call.sleep(),
     }
-    // SAFETY: all zeroes is a valid one.
-    let mut own: siginfo_t = unsafe { std::mem::zeroed() };
-    if call.arguments[1] == 0 {
-        // SAFETY: it outlives the call.
-        call = unsafe { call.with(1, &raw mut own as usize) };
-    }
-    let signal = call.make_raw()?;
-    // SAFETY: the kernel has just written there.
-    let info = unsafe { (call.arguments[1] as *const siginfo_t).read_unaligned() };
-    if signal == SIGTERM as usize && divert(&info) { Err(Errno::INTR) } else { Ok(signal) }
 }
 
-/// Whether the ends of children must be told to [`note_ending`] and [`note_end`].
-pub(super) fn watches_children() -> bool {
+/// A copy must not find the signal in its hands. So a request for a pause is waited for too, and raised again.
+fn wait_for(wanted: Signals, call: SystemCall) -> Result<usize, Errno> {
+    // SAFETY: all zeroes is a valid one.
+    let (mut own, set): (siginfo_t, _) = (unsafe { std::mem::zeroed() }, wanted.with(PAUSE_SIGNAL).0);
+    let info = if call.arguments[1] == 0 { &raw mut own as usize } else { call.arguments[1] };
+    // SAFETY: both outlive the call.
+    let signal = unsafe { call.with(0, &raw const set as usize).with(1, info) }.make_raw()?;
+    // SAFETY: the kernel has just written there.
+    let info = unsafe { (info as *const siginfo_t).read_unaligned() };
+    match signal as c_int {
+        PAUSE_SIGNAL => signals::raise(PAUSE_SIGNAL),
+        SIGTERM if divert(&info) => {}
+        _ => return Ok(signal),
+    }
+    Err(Errno::INTR)
+}
+
+/// Whether the warden must know how children end, and the kernel would tell nobody.
+pub(super) fn misses_ends() -> bool {
+    let is_dropped =
+        |it: libc::sigaction| it.sa_sigaction == libc::SIG_IGN || it.sa_flags & libc::SA_NOCLDWAIT != 0;
+    ADJOURNS.get() && is_dropped(runtime::action_of(libc::SIGCHLD))
+}
+
+/// Whether SIGTERM asks for a last checkpoint.
+pub(super) fn adjourns() -> bool {
     ADJOURNS.get()
 }
 

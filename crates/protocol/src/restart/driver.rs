@@ -25,7 +25,7 @@ pub enum Failure {
 /// What is in the way of any wait for nodes or workers, once the program has ended.
 pub const HAS_ENDED: &str = "the job has ended";
 /// How the obstacle ends that no waiting removes: the signal that stops the job has changed the program's course.
-pub const HAS_SEEN_SIGTERM: &str = "has seen a child fail as SIGTERM came";
+pub const HAS_SEEN_SIGTERM: &str = "has seen a child fail, or a pipe end, as SIGTERM came";
 /// What is in the way of a checkpoint that does not fit.
 pub const IS_TOO_LARGE: &str = "a machine has too little memory free for what has changed";
 

@@ -2,7 +2,7 @@
 //!
 //! Why it is safe. Shares are on disk before their checkpoint is committed, and the commit before its output is shown.
 //! A record of the undo log is on disk before its change is made. Each entry has a hash, and a file that fails it counts as
-//! missing, so that another machine's copy is used. Only the log's last entry may be cut short: its change was never made.
+//! missing, so that another machine's copy is used. Only the log's last entry may be cut short, or end in zeroes: its change was never made.
 //! Each file begins with its job's [`Label`] and origin, so no job goes on from another's, or overwrites it.
 
 use super::label::Label;
@@ -17,7 +17,7 @@ use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock};
 
@@ -60,6 +60,16 @@ fn next<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
         Ok(value) if fingerprint(&bytes) == hash => Ok(value),
         _ => Err(io::Error::other("it is damaged")),
     }
+}
+
+/// Whether the entry at `start` is the last, and a power cut has left zeroes for all of it or for its last sectors.
+fn is_unwritten(file: &mut (impl Read + Seek), start: u64) -> io::Result<bool> {
+    const SECTOR: u64 = 512;
+    let mut rest = Vec::new();
+    file.seek(SeekFrom::Start(start)).and_then(|_| file.read_to_end(&mut rest))?;
+    let Some(last) = rest.iter().rposition(|&byte| byte != 0) else { return Ok(true) };
+    rest.truncate(((start + last as u64 + 1).next_multiple_of(SECTOR) - start) as usize);
+    Ok(next::<()>(&mut &rest[..]).is_err_and(|error| error.kind() == ErrorKind::UnexpectedEof))
 }
 
 impl Folder {
@@ -200,9 +210,10 @@ impl Folder {
         self.read(claim, HERITAGE, |file| {
             let (incarnation, mut heritage): (_, Heritage) = next(file)?;
             loop {
+                let start = file.stream_position()?;
                 match next(file) {
                     Ok((interval, records)) => heritage.undo.add(interval, records),
-                    Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                    Err(error) if error.kind() == ErrorKind::UnexpectedEof || is_unwritten(file, start)? => {
                         return Ok((incarnation, heritage));
                     }
                     Err(error) => return Err(error),

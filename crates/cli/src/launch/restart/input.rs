@@ -12,11 +12,11 @@ use signal_hook::consts::SIGTERM;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Seek, SeekFrom, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The most that is kept. A program that wants more is stopped.
 const MAX_BYTES: usize = 256 << 20;
@@ -28,16 +28,37 @@ const IS_LOST: &str = "the rest of standard input was lost with the first machin
 
 /// Hands this process's standard input to `take`, piece by piece, from a thread of its own.
 ///
-/// If the job `adjourns` at SIGTERM, that may have ended the input's producer too. So the end of a pipe or socket is held
-/// back until the signal would have come here, and if it does come, the program never sees that end.
+/// If the job `adjourns` at SIGTERM, that may have reached the input's producers first. What they then write, as a `sort`
+/// does whose own input has ended, is as false as their end. So all that comes from a pipe or socket is [`delayed`].
 pub fn read(appetite: Appetite, adjourns: bool, take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
     if stdin::is_write_only() {
-        return take(0, &[], Rest::Nothing);
+        take(0, &[], Rest::Nothing)
+    } else if adjourns && stdin::has_producer() {
+        read_on(appetite, delayed(take))
+    } else {
+        read_on(appetite, take)
     }
-    let (doubts_end, is_signalled) = (adjourns && stdin::has_producer(), Arc::<AtomicBool>::default());
-    if doubts_end {
-        signal_hook::flag::register(SIGTERM, is_signalled.clone()).expect("it can be handled");
+}
+
+/// Holds each piece back until a SIGTERM that has caused it would have come here. If one does come, no more is passed on.
+fn delayed(take: impl Fn(usize, &[u8], Rest) + Send + 'static) -> impl Fn(usize, &[u8], Rest) + Send {
+    let (is_signalled, (sender, pieces)) =
+        (Arc::<AtomicBool>::default(), mpsc::channel::<(Instant, _, Vec<u8>, _)>());
+    signal_hook::flag::register(SIGTERM, is_signalled.clone()).expect("it can be handled");
+    thread::spawn(move || {
+        for (came, offset, bytes, rest) in pieces {
+            thread::sleep(SIGNALLING_TIME.saturating_sub(came.elapsed()));
+            if !is_signalled.load(Relaxed) {
+                take(offset, &bytes, rest);
+            }
+        }
+    });
+    move |offset, bytes, rest| {
+        sender.send((Instant::now(), offset, bytes.to_vec(), rest)).expect("the thread takes all")
     }
+}
+
+fn read_on(appetite: Appetite, take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
     thread::spawn(move || {
         let (mut buffer, mut offset) = (vec![0; PIECE_BYTES], 0);
         let rest = loop {
@@ -57,12 +78,7 @@ pub fn read(appetite: Appetite, adjourns: bool, take: impl Fn(usize, &[u8], Rest
                 Err(error) => break Rest::Unreadable(format!("cannot read standard input: {error}")),
             }
         };
-        if doubts_end && rest == Rest::Nothing {
-            thread::sleep(SIGNALLING_TIME);
-        }
-        if !is_signalled.load(Relaxed) {
-            take(offset, &[], rest);
-        }
+        take(offset, &[], rest);
     });
 }
 

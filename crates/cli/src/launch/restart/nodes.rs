@@ -285,8 +285,9 @@ impl Sink for Tap {
                 News::Notice(Notice::Ended(ending)) => {
                     _ = state.logic.run.ending.get_or_insert(ending.clone())
                 }
-                News::Notice(Notice::OrphanFailed(status)) => {
-                    state.run.failures.note(warden::Suspicion::of_status(*status), warden::since_boot())
+                // Its status is no answer to the program, and a handler may have made any out of SIGTERM.
+                News::Notice(Notice::OrphanFailed) => {
+                    state.run.failures.note(warden::Suspicion::Strong, warden::since_boot())
                 }
                 News::Notice(Notice::Finished) => _ = nodes.finished.insert(slot),
                 _ => {}

@@ -34,6 +34,8 @@ pub const SIGNALLING_TIME: Duration = Duration::from_secs(2);
 pub struct ChildFailures {
     slight: Option<Duration>,
     strong: Option<Duration>,
+    /// The workers that ignore their children's ends, and had some at the last look.
+    heedless: BTreeSet<u32>,
 }
 
 impl ChildFailures {
@@ -42,10 +44,19 @@ impl ChildFailures {
         *last = Some(time).max(*last);
     }
 
+    /// Notes whether a worker that ignores its children's ends has any. Each such end counts as a failure.
+    pub fn note_look(&mut self, worker: u32, has_children: bool) {
+        if has_children {
+            self.heedless.insert(worker);
+        } else if self.heedless.remove(&worker) {
+            self.note(Suspicion::Strong, warden::since_boot());
+        }
+    }
+
     /// Whether no checkpoint may be taken any more, since a SIGTERM that came at this time may have caused one.
     pub fn spoil_checkpoints(&self, signalled: Duration, can_go_back: bool) -> bool {
         let is_near = |last: Option<Duration>| last.is_some_and(|it| it + SIGNALLING_TIME > signalled);
-        is_near(self.strong) || is_near(self.slight) && can_go_back
+        !self.heedless.is_empty() || is_near(self.strong) || is_near(self.slight) && can_go_back
     }
 }
 

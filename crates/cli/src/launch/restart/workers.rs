@@ -13,6 +13,7 @@ use lockclock_sys::descendants::{children, children_of};
 use lockclock_sys::warden::{self, Backing, Change, FromWorker, Name, ToWorker, encode};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::socket_peercred;
+use rustix::process::Pid;
 use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
@@ -20,6 +21,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
+
+/// How often the children of a worker that ignores their ends are looked for.
+const CHILDREN_POLL: Duration = Duration::from_millis(100);
 
 /// Where one incarnation's workers find their warden. Dropping this closes it.
 pub struct Door {
@@ -69,6 +73,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
     let enter =
         |phase| term.with(|state| state.run.workers.all.get_mut(&id).map(|it| it.phase = phase)).map(drop);
     let hides = term.with(|state| state.logic.heritage.iter().any(|it| it.undo.any_spared().is_some()))?;
+    let mut is_watching = false;
     loop {
         match warden::receive(socket).map_err(|_| Over)? {
             FromWorker::Hello => greet(term, id, pid, socket)?,
@@ -93,6 +98,13 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             FromWorker::Signalled(time) => term.with(|state| state.note_sigterm(time)).and_then(|()| go())?,
             FromWorker::ChildFailed(suspicion, time) => {
                 term.with(|state| state.run.failures.note(suspicion, time)).and_then(|()| grant())?
+            }
+            FromWorker::UnwatchedChild => {
+                if !std::mem::replace(&mut is_watching, true) {
+                    let (term, socket) = (term.clone(), Arc::downgrade(socket));
+                    thread::spawn(move || watch_children(&term, peer.pid, || socket.strong_count() > 0));
+                }
+                term.with(|state| state.run.failures.note_look(pid, true)).and_then(|()| grant())?
             }
             FromWorker::AskCopies => {
                 let copies = term.with(|state| {
@@ -199,6 +211,18 @@ fn is_hidden(term: &Term, pid: u32, change: &Change) -> Result<bool, Over> {
     let hidden = term
         .with(|state| Vec::from_iter(state.logic.heritage.iter().flat_map(|it| it.undo.hidden()).cloned()))?;
     Ok(hidden.iter().any(|place| needs(place.path())))
+}
+
+/// Nobody can learn how the children of this worker end, so the warden looks when they do.
+fn watch_children(term: &Term, worker: Pid, lives: impl Fn() -> bool) -> Result<(), Over> {
+    let note = |has_children| {
+        term.with(|state| state.run.failures.note_look(worker.as_raw_pid() as u32, has_children))
+    };
+    while lives() {
+        note(!children_of(worker).is_empty())?;
+        thread::sleep(CHILDREN_POLL);
+    }
+    note(false)
 }
 
 /// Whether a node has adopted a process whose parent has ended.

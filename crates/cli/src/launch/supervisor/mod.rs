@@ -334,7 +334,7 @@ impl<'a> Supervisor<'a> {
             }
             Notice::Left(how) => self.handle_loss(slot, how),
             Notice::Bound | Notice::Unbound { .. } | Notice::Finished => {}
-            Notice::Sample(_) | Notice::Profile(_) | Notice::ChoreDone(..) | Notice::OrphanFailed(_) => {}
+            Notice::Sample(_) | Notice::Profile(_) | Notice::ChoreDone(..) | Notice::OrphanFailed => {}
         }
     }
 

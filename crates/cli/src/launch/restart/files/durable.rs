@@ -5,12 +5,18 @@
 use super::look;
 use lockclock_node::claim;
 use lockclock_protocol::restart::{Length, Lengths, Place};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Access, Mode, OFlags};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+
+/// Kinds of file system whose servers have all of a file once it is closed, and the one that only mounts others. Looking
+/// at one that the job never uses could take for ever.
+const LEFT_ALONE: [&str; 6] = ["nfs", "nfs4", "cifs", "smb3", "fuse", "autofs"];
 
 /// Flushes what is under these names. If it must be `durable`, their directories are synced too.
 pub fn sync<'a>(paths: impl Iterator<Item = &'a Path>, durable: bool) -> Result<(), String> {
@@ -40,13 +46,52 @@ fn sync_file_system(directory: &Path) -> io::Result<()> {
     Ok(rustix::fs::syncfs(open.ok_or(io::ErrorKind::PermissionDenied)?)?)
 }
 
-/// For what has been written unseen, as by a child: syncs every file system. Only the working directory's is asked for
-/// errors, since those of others may be none of the job's.
+/// For what has been written unseen, as by a child: syncs every file system that may have it.
 pub fn sync_all_disks() -> Result<(), String> {
-    rustix::fs::sync();
     std::env::current_dir()
         .and_then(|directory| sync_file_system(&directory))
-        .map_err(|error| format!("the disk of the working directory cannot be synced: {error}"))
+        .map_err(|error| format!("the disk of the working directory cannot be synced: {error}"))?;
+    let mounts = std::fs::read("/proc/self/mountinfo")
+        .map_err(|error| format!("the disks cannot be listed: {error}"))?;
+    let (mut synced, mut has_missed) = (BTreeSet::new(), false);
+    for (device, path) in mounts.split(|&byte| byte == b'\n').filter_map(writable_mount) {
+        if synced.contains(device) {
+            continue;
+        }
+        match rustix::fs::open(&path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()) {
+            Ok(top) => {
+                rustix::fs::syncfs(top)
+                    .map_err(|error| format!("the disk of {} cannot be synced: {error}", path.display()))?;
+                synced.insert(device);
+            }
+            // What cannot even be entered has nothing of the job's.
+            Err(_) => has_missed |= path.is_dir() && rustix::fs::access(&path, Access::EXEC_OK).is_ok(),
+        }
+    }
+    if has_missed {
+        rustix::fs::sync();
+    }
+    Ok(())
+}
+
+/// The device and the mount point in a line of `mountinfo`, unless nothing there can need a sync.
+fn writable_mount(line: &[u8]) -> Option<(&[u8], PathBuf)> {
+    let fields = Vec::from_iter(line.split(|&byte| byte == b' '));
+    let [_, _, device, _, point, options, rest @ ..] = &fields[..] else { return None };
+    let kind = rest.iter().skip_while(|&&field| field != b"-").nth(1)?.split(|&byte| byte == b'.').next()?;
+    let needs_sync = options.starts_with(b"rw") && !LEFT_ALONE.iter().any(|it| it.as_bytes() == kind);
+    needs_sync.then(|| (*device, unescape(point)))
+}
+
+/// In `mountinfo`, each backslash begins a byte's three octal digits.
+fn unescape(text: &[u8]) -> PathBuf {
+    let mut parts = text.split(|&byte| byte == b'\\');
+    let mut bytes = parts.next().unwrap_or_default().to_vec();
+    for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
+        bytes.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        bytes.extend(rest);
+    }
+    OsString::from_vec(bytes).into()
 }
 
 /// Those of these names that exist, with their lengths. Each comes with whether it is the job's own.
