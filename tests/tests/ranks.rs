@@ -63,6 +63,7 @@ cases! {
         a_try_takes_a_free_mutex_while_another_thread_holds_one on 2, 1;
         threads_that_try_keep_nobody_from_a_barrier on 3, 3;
         another_threads_try_wakes_no_waiter on 2, 2;
+        a_flag_is_seen_after_the_thread_that_got_its_region_has_ended on 3, 3;
         threads_that_try_count_exactly on 3, 3;
         once_runs_once on 3, 6;
         c11_mutexes_keep_ranks_out on 3, 3;

@@ -419,7 +419,23 @@ static void another_threads_try_wakes_no_waiter(void) {
     OK(pthread_mutex_unlock(&locks->mutexes[0]));
 }
 
-MAIN(CASE(threads_that_try_keep_nobody_from_a_barrier), CASE(another_threads_try_wakes_no_waiter),
+static void *set_up(void *unused) {
+    shared = region("shared", sizeof *shared);
+    return unused;
+}
+
+static void a_flag_is_seen_after_the_thread_that_got_its_region_has_ended(void) {
+    pthread_t thread;
+    OK(pthread_create(&thread, NULL, set_up, NULL));
+    OK(pthread_join(thread, NULL));
+    EQUAL(__atomic_load_n(&shared->flag, __ATOMIC_ACQUIRE), 0);
+    BARRIER();
+    if (rank == 0) usleep(100000), __atomic_exchange_n(&shared->flag, 1, __ATOMIC_SEQ_CST);
+    while (!__atomic_load_n(&shared->flag, __ATOMIC_ACQUIRE)) usleep(1000);
+}
+
+MAIN(CASE(a_flag_is_seen_after_the_thread_that_got_its_region_has_ended),
+     CASE(threads_that_try_keep_nobody_from_a_barrier), CASE(another_threads_try_wakes_no_waiter),
      CASE(private_atomics_work_in_contexts_and_handlers_with_full_masks), CASE(children_reset_signals_while_a_thread_sets_one),
      CASE(a_try_takes_a_free_mutex_while_another_thread_holds_one), CASE(threads_that_try_count_exactly),
      CASE(a_thread_that_only_reads_changes_nothing), CASE(a_thread_reads_beside_nested_sections),

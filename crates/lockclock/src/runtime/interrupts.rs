@@ -33,6 +33,12 @@ pub fn accept(serve: fn()) {
     handle();
 }
 
+/// For a rank's thread that has accepted them, and is ending.
+pub fn leave_to_first_thread() {
+    with_driver(|driver| driver.interrupt().leave_to_first_thread());
+    handle();
+}
+
 /// For the signal's handler.
 pub fn handle() {
     INTERRUPT.set(Some(take_chance));

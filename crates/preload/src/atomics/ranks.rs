@@ -5,8 +5,8 @@
 
 use super::execute::Registers;
 use super::{lock_of, sites};
-use crate::base::actions;
 use crate::base::context::{Flag, ProcessWide};
+use crate::base::{actions, stop};
 use crate::synchronisation::{insist, locked};
 use libc::{REG_RIP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime;
@@ -20,6 +20,27 @@ pub fn watch() {
     runtime::on_trap(serve);
     if sites::watch_in_rank() && !IS_LISTENING.replace(true) {
         listen();
+        if rustix::thread::gettid() != rustix::process::getpid() {
+            hand_on_at_end();
+        }
+    }
+}
+
+/// The thread that listens may have been made only to set the rank up.
+fn hand_on_at_end() {
+    unsafe extern "C" fn at_end(_: *mut libc::c_void) {
+        if runtime::joined() {
+            runtime::interrupts::leave_to_first_thread();
+        }
+    }
+    let mut key = 0;
+    // SAFETY: the value is never followed. It only has to be other than null, for the destructor to run.
+    let is_set = unsafe {
+        libc::pthread_key_create(&mut key, Some(at_end)) == 0
+            && libc::pthread_setspecific(key, std::ptr::dangling()) == 0
+    };
+    if !is_set {
+        stop(format_args!("has no thread-specific key left; call lockclock_region in its first thread"));
     }
 }
 

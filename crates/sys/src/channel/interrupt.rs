@@ -29,6 +29,11 @@ impl Interrupt {
         self.thread.store(rustix::thread::gettid().as_raw_pid(), SeqCst);
     }
 
+    /// For the worker: has it sent to the process's first thread instead. The caller must then act as if one had come.
+    pub fn leave_to_first_thread(&self) {
+        self.thread.store(rustix::process::getpid().as_raw_pid(), SeqCst);
+    }
+
     /// For the worker: whether there has been an interrupt since it last asked.
     pub fn take(&self) -> bool {
         self.is_pending.swap(0, SeqCst) != 0
