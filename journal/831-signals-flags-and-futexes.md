@@ -4,9 +4,9 @@
 
 A thread gives up what it holds back, such as its output and its settings, when it synchronises. A release store and an acquire load are no calls, so neither side did.
 
-To do so whenever [ordered stores](742-ordered-stores.md) are shown would not be safe, since that happens at any system call or fault, in the middle of libc. So a program that polls holds nothing back instead.
-Each call that prints is sent at its end, which costs a thread a round trip and `main` a system call. The parts of one line that two threads print at once can now mix, as they can on one machine.
-To do so in every program whose stores are ordered was tried: `sort` then did not end in 300 s.
+To do so whenever [ordered stores](742-ordered-stores.md) are shown would not be safe, since that happens at any system call or fault, in the middle of libc. So in a program that polls, each call that prints ends by taking
+its text out of libc's buffer, and that is sent before the stores are shown. The parts of one line that two threads print at once can now mix, as they can on one machine.
+To send at the end of each call was tried first, and costs a round trip for each line: `sort` then did not end in 300 s.
 Output that passes through no call of stdio, such as that of `putc_unlocked` or of an unsynchronised `std::cout`, still waits for the next.
 
 The reader follows only what needs no word to libc: the directory, the mask and the environment. The rest, such as the locale, still needs a call by which it synchronises.

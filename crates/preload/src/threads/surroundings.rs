@@ -29,7 +29,7 @@ pub struct Surroundings {
 /// Under `continue` stores are not ordered, so a plain store hands nothing over.
 fn note_polls(files: &[atomics::Found]) {
     let may_poll = files.iter().any(|file| file.may_poll);
-    output::PRINTS_AT_ONCE.set(may_poll && !lockclock::runtime::welcome().job.outlives_workers());
+    output::POLLS.set(may_poll && !lockclock::runtime::welcome().job.outlives_workers());
 }
 
 impl Surroundings {

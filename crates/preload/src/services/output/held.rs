@@ -7,6 +7,8 @@ const MAX_BYTES: usize = 1 << 20;
 
 pub struct Held {
     text: Vec<u8>,
+    /// How much of it has been taken from libc at the ends of calls, and can be sent in the middle of another.
+    pub finished: usize,
     /// Whether some of it was written since the last lock was taken.
     is_recent: bool,
     /// Whether it has a zero byte, and so is no text whose lines could be kept whole.
@@ -17,7 +19,7 @@ pub struct Held {
 
 impl Held {
     pub const EMPTY: Self =
-        Self { text: Vec::new(), is_recent: false, is_binary: false, is_redirected: false };
+        Self { text: Vec::new(), finished: 0, is_recent: false, is_binary: false, is_redirected: false };
 
     pub fn len(&self) -> usize {
         self.text.len()
@@ -30,6 +32,7 @@ impl Held {
     }
 
     pub fn take(&mut self, length: usize) -> Vec<u8> {
+        self.finished = self.finished.saturating_sub(length);
         self.text.drain(..length).collect()
     }
 

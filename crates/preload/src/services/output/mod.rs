@@ -5,7 +5,7 @@
 //! An unfinished line is held back too, unless the program is about to let another thread go on from it. Threads that take
 //! turns may well be printing one line together.
 //!
-//! In a program that polls, any plain store may let another thread go on. So there nothing is kept beyond its call.
+//! In a program that polls, any plain store may let another thread go on. So there nothing stays in libc's buffer beyond its call.
 //!
 //! What is held back is sent however the program ends. If it cannot be written, no call is there to fail, so the error
 //! is *owed*: it marks the stream, and the program's next `fflush` or `fclose` gives it.
@@ -61,7 +61,7 @@ static SENDING_FROM: AtomicUsize = AtomicUsize::new(0);
 /// Whether this thread is printing, which takes as long as the reader of the job's output likes.
 pub static IS_AWAITING_READER: Flag = Flag::new();
 /// Whether the program has a loop that polls.
-pub static PRINTS_AT_ONCE: Flag = Flag::new();
+pub static POLLS: Flag = Flag::new();
 /// Whether it is emptying a buffer only for that. That write is not the program's, and waits for no thread.
 pub static IS_PRINTING_EARLY: Flag = Flag::new();
 static PRINTS_UNLOCKED: Flag = Flag::new();
@@ -164,6 +164,9 @@ pub fn note_libraries() {
 /// Sends on what this thread has printed, before its [ordered stores](runtime::ordering) are shown. One of them may pass the turn
 /// to print. A buffer that could be in use is left alone, and before a lock an unfinished line still waits.
 pub fn before_showing(may_be_anywhere: bool) {
+    if !is_sending() && !may_wait_for_a_thread() {
+        send_finished();
+    }
     let is_in_use = || is_sending() || CALLS.iter().any(|calls| calls.load(Relaxed) > 0);
     if !in_program() || runtime::in_handler() || is_in_use() || may_wait_for_a_thread() {
         return;
@@ -227,6 +230,9 @@ fn mark_failed(index: usize) {
 /// The result of the program's `fflush` or `fclose`, given that of libc's. Null stands for all streams.
 pub fn with_owed(stream: *mut FILE, result: c_int) -> c_int {
     let Some(streams) = STREAMS.get().filter(|_| in_program()) else { return result };
+    if [0, streams.files[0]].contains(&stream.addr()) {
+        send_finished();
+    }
     let meant = (0..2).filter(|&index| [0, streams.files[index]].contains(&stream.addr()));
     meant.map(|index| OWED[index].swap(0, Relaxed)).max().filter(|&error| error != 0).map_or(result, fail)
 }
@@ -271,7 +277,9 @@ pub fn end_call(index: usize) {
     let buffered = unsafe { buffered(streams().files[index] as _) };
     let is_due = |line: &Held| line.len() > 0 && (index == 0 && sends_lines() || line.is_due(buffered));
     if CALLS[index].load(Relaxed) == 1 {
-        if PRINTS_AT_ONCE.get() {
+        if POLLS.get() && index == 0 && !sends_lines() && !may_wait_for_a_thread() {
+            take_finished(buffered);
+        } else if POLLS.get() {
             IS_PRINTING_EARLY.during(|| flush_stream(index));
             send_unasked(index, |line| line.len());
         } else if LINES.with(|lines| is_due(&lines[index])) {
@@ -283,6 +291,26 @@ pub fn end_call(index: usize) {
         }
     }
     CALLS[index].fetch_sub(1, Relaxed);
+}
+
+/// Takes what standard output has `buffered` from libc, so that it can be sent at any moment.
+fn take_finished(buffered: &[u8]) {
+    let is_full = LINES.with(|[line, _]| {
+        line.add(buffered);
+        line.finished = line.len();
+        // SAFETY: the standard streams last as long as the process, and libc is not using this one.
+        unsafe { __fpurge(streams().files[0] as _) };
+        line.len() >= libc::BUFSIZ as usize && line.is_due(&[])
+    });
+    if is_full {
+        send_finished();
+    }
+}
+
+fn send_finished() {
+    if POLLS.get() && LINES.with(|[line, _]| line.finished > 0) {
+        send_unasked(0, |line| line.finished);
+    }
 }
 
 /// Sends on the unfinished lines.
@@ -408,7 +436,7 @@ pub fn write_output(call: SystemCall) -> Emulated {
     let earlier = SENDING_FROM.swap(call.arguments[1], Relaxed);
     let sent = send(index, |line| {
         line.add(&bytes);
-        if !is_in_call && !is_rank() && (ARE_REDIRECTED[index].get() || PRINTS_AT_ONCE.get()) {
+        if !is_in_call && !is_rank() && (ARE_REDIRECTED[index].get() || POLLS.get()) {
             // The program may go on to read that file, or to hand over by a store.
             line.len()
         } else if index != 0 && !is_in_call || is_rank() {
