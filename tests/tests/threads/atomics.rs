@@ -276,3 +276,36 @@ fn threads_that_take_turns_by_release_stores_print_in_turn_though_no_loop_is_kno
 fn a_flag_hands_over_a_stream_that_has_been_rewound() {
     Program::new("atomics/handed_over.c").compare("--consistency release", "stream").success();
 }
+
+fn compare_handlers_stores(story: &str) {
+    Program::new("atomics/handlers_stores.c").compare("--consistency release", story).success();
+}
+
+#[test]
+fn a_flag_that_a_handler_sets_during_a_join_is_seen() {
+    compare_handlers_stores("flag");
+}
+
+#[test]
+fn a_handlers_store_during_a_join_is_seen_before_its_write_to_a_pipe() {
+    compare_handlers_stores("pipe");
+}
+
+#[test]
+fn a_thread_that_has_jumped_out_of_a_handler_shows_its_stores_and_cedes_its_pages() {
+    compare_handlers_stores("jump");
+}
+
+#[test]
+fn stores_that_are_scattered_over_many_pages_come_to_an_end() {
+    compare_handlers_stores("scatter");
+}
+
+#[test]
+fn a_handler_sees_new_values_during_a_join() {
+    let program = Program::new("atomics/handlers_stores.c");
+    program
+        .sandbox
+        .run("run --consistency release --nodes 3 --count-main -- ./handlers_stores watch")
+        .success();
+}

@@ -43,6 +43,13 @@ pub(super) fn note_fault(was_on_handlers_stack: bool) {
     }
 }
 
+/// The thread has been found to have left its handler by a jump.
+pub(super) fn leave_handler() {
+    if EXEMPTION.get() == Exemption::Handler {
+        restore(Exemption::None);
+    }
+}
+
 fn restore(exemption: Exemption) {
     EXEMPTION.set(exemption);
     compiler_fence(SeqCst);

@@ -90,7 +90,7 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
         match calls::make_from(origin, touch, None) {
             // SAFETY: as above.
             Ok(Answer::Watched) => step::begin(address, unsafe { &mut *context.cast() }),
-            Ok(_) => ordering::after_fault(),
+            Ok(_) => ordering::after_fault(began),
             // Another worker has the page. This one may wait for it at the next fault, since it will then have none.
             Err(_) => ordering::show(),
         }

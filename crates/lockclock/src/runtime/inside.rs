@@ -18,6 +18,10 @@ thread_local! {
     pub(super) static EXEMPTION: Cell<Exemption> = const { Cell::new(Exemption::None) };
     /// Whether this thread takes the worker's interrupts. No other could be reminded to cede a page.
     pub(super) static IS_INTERRUPTIBLE: Cell<bool> = const { Cell::new(false) };
+    /// Whether the thread's call is a join that it will make again if that is given up.
+    pub(super) static IS_JOINING: Cell<bool> = const { Cell::new(false) };
+    /// Whether a handler has returned, where stores are ordered, since a join last looked for its stores.
+    pub(super) static HAS_RUN_HANDLER: Cell<bool> = const { Cell::new(false) };
     static INSIDE: Cell<bool> = const { Cell::new(false) };
     static HOLDS_HANDLERS: Cell<bool> = const { Cell::new(false) };
     /// A bit for each signal that came while either was so, and is blocked until neither is.

@@ -55,8 +55,8 @@ pub use lockclock_sys::channel::Note;
 pub use lockclock_sys::futex::Deadline;
 pub use notes::note;
 pub use signals::{
-    action_of, adopt_thread, deferred_fatal, die, divert_termination, in_handler, is_in_handler, on_crash,
-    on_own_crash, reserve_signal, signals_relayed,
+    action_of, adopt_thread, deferred_fatal, die, divert_termination, in_handler, is_in_handler,
+    may_be_in_handler, note_programs_stack, on_crash, on_own_crash, reserve_signal, signals_relayed,
 };
 pub use site::{note_allocation, note_region};
 pub use space::{is_shared, overlaps_shared, shared_ranges};

@@ -9,19 +9,30 @@
 //! sees of this one's stores is all of them up to some point, and every worker sees the same.
 //!
 //! Nobody waits for ever for a page. Its holder runs the program, where a reminder reaches it, or else has [stood aside](aside).
+//!
+//! A program that scatters its stores comes back to the pages that it has ceded, and would fault at nearly every store. So each page that
+//! is *regained* earns room for more copies, and a *grace* in which neither the timer nor a reminder has the stores shown. That ends, since a
+//! page is regained only once between two showings.
 
-use super::inside::{EXEMPTION, Exemption, IS_INTERRUPTIBLE, holding_handlers, is_exempt};
+use super::inside::{
+    EXEMPTION, Exemption, HAS_RUN_HANDLER, IS_INTERRUPTIBLE, IS_JOINING, holding_handlers, is_exempt,
+};
 use super::state::{joined, may_fault, on_private_stack, runtime, with_driver};
-use super::{exempt, interrupts, mail, pause};
+use super::{exempt, interrupts, mail, pause, signals};
 use lockclock_protocol::call::Call;
 use lockclock_sys::channel::Mark;
 use lockclock_sys::warden::Standing;
 use std::cell::Cell;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 /// A worker with so many copies shows them at its next fault. Each takes two pages of memory.
 const MOST_COPIES: usize = 1024;
+/// It may have so many more for each page that it has regained, up to the second number. `--cache` allows none.
+const COPIES_PER_REGAINED: usize = 4;
+const MOST_SCATTERED_COPIES: usize = 65_536;
+/// The grace for such a page, as a multiple of the time that its fault took.
+const GRACE_PER_FAULT: u64 = 4;
 /// A worker may keep a page that another wants for so many times as long as it last took to show its stores. Otherwise
 /// two that store to one page would do little but pass it back and forth.
 const TURN_PER_SHOWING: u64 = 2;
@@ -34,6 +45,9 @@ static HAS_EARLIER: AtomicBool = AtomicBool::new(false);
 /// How long the worker may keep its pages, and when that ends. Zero if it has none.
 static TURN_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 static TURN_ENDS: AtomicU64 = AtomicU64::new(0);
+static GRACE_ENDS: AtomicU64 = AtomicU64::new(0);
+/// How many pages it had regained at its last fault.
+static REGAINED: AtomicUsize = AtomicUsize::new(0);
 
 /// A thread's general registers, with its place in the code.
 pub(super) type Registers = [i64; 17];
@@ -63,11 +77,12 @@ pub fn has_private_stores() -> bool {
 }
 
 /// Shows all workers this one's stores, if those are ordered, and cedes their pages. A signal's handler cannot while its thread
-/// waits in a call, but then that has no page.
+/// waits in a call other than a [join](joining), but then that has no page.
 pub fn show() {
     if !is_on() || interrupts::is_interrupting() || IS_WITHHOLDING.get() {
         return;
     }
+    let in_handler = signals::in_handler();
     let may_be_anywhere = EXEMPTION.get() != Exemption::Runtime;
     // Only a publication drops copies, and stores that change nothing make them too.
     let is_due = || {
@@ -81,6 +96,9 @@ pub fn show() {
     on_private_stack(|| {
         exempt::during(|| {
             finish_fault();
+            if in_handler && with_driver(|driver| driver.is_in_join() && driver.has_private_stores()) {
+                end_interrupted_call();
+            }
             if is_due() {
                 BEFORE_SHOWING.get().inspect(|send| withholding(|| send(may_be_anywhere)));
             }
@@ -90,7 +108,7 @@ pub fn show() {
                 let turn = TURN_PER_SHOWING * Mark::clock().saturating_sub(began);
                 TURN_NANOSECONDS.store(turn.min(LONGEST_TURN_NANOSECONDS), Relaxed);
             }
-            cede();
+            cede(false);
         })
     });
 }
@@ -139,7 +157,7 @@ pub fn retire() {
         EXEMPTION.set(Exemption::Runtime);
         on_private_stack(|| {
             finish_fault();
-            cede();
+            cede(true);
         });
     }
 }
@@ -158,28 +176,65 @@ pub fn settle() -> Standing {
 /// A handler may have interrupted a call for which the worker keeps its pages, or that is to bring one.
 fn finish_fault() {
     if with_driver(|driver| driver.is_in_passing_call()) {
-        super::call(Call::Alive(runtime().welcome.worker)).expect("it is never refused");
+        end_interrupted_call();
     }
 }
 
-fn cede() {
+fn end_interrupted_call() {
+    super::call(Call::Alive(runtime().welcome.worker)).expect("it is never refused");
+}
+
+/// Runs `join`, whose call is refused as busy if a handler has stores to show meanwhile. The caller must then make it again.
+pub fn joining<T>(join: impl FnOnce() -> T) -> T {
+    IS_JOINING.set(is_on());
+    let result = join();
+    IS_JOINING.set(false);
+    result
+}
+
+fn cede(is_retiring: bool) {
     TURN_ENDS.store(0, Relaxed);
-    pause::forbidden(|| with_driver(|driver| driver.cede()).into_iter().for_each(mail::post));
+    GRACE_ENDS.store(0, Relaxed);
+    REGAINED.store(0, Relaxed);
+    pause::forbidden(|| with_driver(|driver| driver.cede(is_retiring)).into_iter().for_each(mail::post));
 }
 
 /// Shows this worker's stores if another waits for one of their pages, and its turn is over. A signal's handler may call it.
 pub fn give_way() {
     let is_over = || (1..=Mark::clock()).contains(&TURN_ENDS.load(Relaxed));
     let is_wanted = || on_private_stack(|| with_driver(|driver| driver.interrupt().is_reminded()));
-    if is_in_program() && is_over() && is_wanted() {
+    if is_in_program() && is_over() && !has_grace() && is_wanted() {
         show();
     }
 }
 
 /// For a timer's handler: shows them, unless it has interrupted the runtime or another handler.
 pub fn show_in_passing() {
-    if is_in_program() {
+    if is_in_program() && !has_grace() {
         show();
+    }
+}
+
+/// Whether the worker has yet to make use of the pages that it has regained.
+pub fn has_grace() -> bool {
+    GRACE_ENDS.load(Relaxed) != 0 && Mark::clock() < GRACE_ENDS.load(Relaxed)
+}
+
+/// To be called before one of the program's handlers. A worker hears of no stale page during a join, so that is given up.
+pub(super) fn before_handler() {
+    let is_in_join = || on_private_stack(|| with_driver(|driver| driver.is_in_join()));
+    if is_on() && joined() && IS_INTERRUPTIBLE.get() && pause::is_only_in_call() && is_in_join() {
+        end_interrupted_call();
+    }
+}
+
+/// To be called when one of those has returned. A join that it has interrupted is given up if it has stored.
+pub(super) fn after_handler() {
+    if is_on() && joined() && IS_INTERRUPTIBLE.get() {
+        HAS_RUN_HANDLER.set(true);
+        if pause::is_busy() {
+            runtime().news().wake();
+        }
     }
 }
 
@@ -194,10 +249,25 @@ pub(super) fn before_fault(registers: Registers) {
     }
 }
 
-/// To be called afterwards.
-pub(super) fn after_fault() {
-    if is_on() && TURN_ENDS.load(Relaxed) == 0 && with_driver(|it| it.worker().has_exclusive_pages()) {
+/// To be called afterwards, with the time when it began. The first page earns no grace, since the worker may have queued for it.
+pub(super) fn after_fault(began: u64) {
+    if !is_on() {
+        return;
+    }
+    let (has_pages, regained) = with_driver(|it| (it.worker().has_exclusive_pages(), it.worker().regained()));
+    let has_regained = REGAINED.swap(regained, Relaxed) < regained;
+    if has_pages && TURN_ENDS.load(Relaxed) == 0 {
         TURN_ENDS.store(Mark::clock() + TURN_NANOSECONDS.load(Relaxed), Relaxed);
+    } else if has_regained {
+        let earned = GRACE_PER_FAULT * Mark::clock().saturating_sub(began);
+        GRACE_ENDS.store(GRACE_ENDS.load(Relaxed).max(began) + earned, Relaxed);
+    }
+}
+
+fn most_copies() -> usize {
+    match runtime().welcome.job.cache {
+        Some(_) => MOST_COPIES,
+        None => (MOST_COPIES + COPIES_PER_REGAINED * REGAINED.load(Relaxed)).min(MOST_SCATTERED_COPIES),
     }
 }
 
@@ -207,7 +277,7 @@ pub(super) fn around<T>(call: Call, make: impl FnOnce(Call) -> T) -> T {
         _ if !is_on() => make(call),
         Call::Alive(_) | Call::Stay => make(call),
         Call::Touch { .. } => {
-            if with_driver(|driver| driver.worker().copies() >= MOST_COPIES) {
+            if with_driver(|driver| driver.worker().copies()) >= most_copies() {
                 show();
             }
             make(call)

@@ -55,6 +55,11 @@ pub fn is_busy() -> bool {
     DEPTH.get() > 0 || inside()
 }
 
+/// Whether it has been interrupted in one call, and in nothing else of the runtime's.
+pub(super) fn is_only_in_call() -> bool {
+    DEPTH.get() == 1 && !inside()
+}
+
 /// Runs `work` with no pause in it.
 pub fn forbidden<T>(work: impl FnOnce() -> T) -> T {
     within(2, work)

@@ -4,12 +4,12 @@
 //! never blocked. The program's other handlers are called through a relay, on the runtime's alternate stack,
 //! and never while the thread is inside the runtime. The program sees the dispositions that it set.
 
-use super::exempt;
 use super::fatal::{FATAL_STATUS, at_once, fatal};
 use super::fork_safe::ForkSafe;
 use super::inside::{defer, holds_handlers, inside, privately};
 use super::mask::{FAULTS, SIGNALS, change_mask};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime};
+use super::{exempt, ordering};
 use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::stack::{self, Stack};
@@ -371,10 +371,25 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     if action.sa_flags & libc::SA_RESETHAND != 0 {
         replace_action(signal, Some(DEFAULT));
     }
+    as_handler(ordering::before_handler);
     // SAFETY: the program installed it as a handler. One that takes only the signal ignores the rest, as
     // it does when the kernel calls it.
     as_handler(|| unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) });
+    ordering::after_handler();
     true
+}
+
+/// Whether the thread has begun a handler that has not returned. It may have jumped out of that.
+pub fn may_be_in_handler() -> bool {
+    IN_HANDLER.get()
+}
+
+/// For a timer's handler that has interrupted the program's own code, with this stack pointer. If that is not on the handlers'
+/// stack, the thread has left any handler by a jump.
+pub fn note_programs_stack(stack_pointer: usize) {
+    if !is_on_handlers_stack(stack_pointer) && IN_HANDLER.replace(false) {
+        exempt::leave_handler();
+    }
 }
 
 /// Whether the caller is one of the program's signal handlers, which may have interrupted libc anywhere.

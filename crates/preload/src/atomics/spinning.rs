@@ -197,13 +197,16 @@ extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
     if info.si_code != libc::SI_TIMER {
         return runtime::interrupts::handle();
     }
+    let site = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
     if in_program() {
+        if runtime::may_be_in_handler() && sites::is_programs_code(site) {
+            runtime::note_programs_stack(context.uc_mcontext.gregs[REG_RSP as usize] as usize);
+        }
         runtime::ordering::give_way();
     }
     if !in_program() || runtime::in_handler() || runtime::deferred().next().is_some() {
         return;
     }
-    let site = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
     let quiet_ticks = QUIET_TICKS.fetch_add(1, Relaxed).wrapping_add(1);
     if quiet_ticks.is_multiple_of(TICKS_PER_REFRESH) && is_worker() && !single_thread::is_single() {
         runtime::interrupts::serve_soon();
@@ -214,7 +217,11 @@ extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
         return;
     }
     kept::tick();
-    if quiet_ticks >= TICKS_PER_PUBLICATION && is_worker() && !single_thread::is_single() {
+    if quiet_ticks >= TICKS_PER_PUBLICATION
+        && !runtime::ordering::has_grace()
+        && is_worker()
+        && !single_thread::is_single()
+    {
         QUIET_TICKS.store(0, Relaxed);
         pass_on_stores();
     }

@@ -8,7 +8,7 @@
 //! ones to its page, and no two diffs of a page are ever concurrent. The exception is a store that the runtime calls *exempt*.
 
 use super::Worker;
-use crate::types::call::{Memory, Refusal};
+use crate::types::call::{Call, Memory, Refusal};
 use crate::wire::Wish;
 use crate::wire::request::{Done, Request};
 use lockclock_memory::{Address, PAGE_SIZE, Page, PageMap};
@@ -24,12 +24,27 @@ pub(super) struct Exclusive {
     /// The page of the last store for which it asked.
     latest: Option<Page>,
     is_exempt: bool,
+    /// The pages that it has ceded since the program last synchronised.
+    ceded: PageMap,
+    regained: usize,
 }
 
 impl Worker {
     /// Whether it has any page exclusively.
     pub fn has_exclusive_pages(&self) -> bool {
         !self.exclusive.pages.is_empty()
+    }
+
+    /// How often since it last ceded it has had to ask for a page again, though the program has not synchronised since it had that.
+    pub fn regained(&self) -> usize {
+        self.exclusive.regained
+    }
+
+    pub(super) fn note_call(&mut self, call: &Call) {
+        if !matches!(call, Call::Touch { .. } | Call::Alive(_) | Call::Publish | Call::PublishAroundSections)
+        {
+            self.exclusive.ceded = PageMap::default();
+        }
     }
 
     /// Says whether the next call may make copies writable without having their pages. They stay so until [`Self::guard_copies`].
@@ -43,10 +58,13 @@ impl Worker {
         others.for_each(|page| memory.guard(page, true));
     }
 
-    /// Gives up its exclusive pages, between calls. The request is for the node.
-    pub fn cede(&mut self, memory: &mut impl Memory) -> Request {
-        self.exclusive.pages = PageMap::default();
-        self.guard_copies(memory);
+    /// Gives up its exclusive pages, between calls. The request is for the node. If it `is_retiring`, all its later stores are exempt.
+    pub fn cede(&mut self, is_retiring: bool, memory: &mut impl Memory) -> Request {
+        self.exclusive.ceded.add(std::mem::take(&mut self.exclusive.pages).blocks());
+        self.exclusive.regained = 0;
+        if !is_retiring {
+            self.guard_copies(memory);
+        }
         Request::Cede
     }
 
@@ -72,6 +90,8 @@ impl Worker {
     pub(super) fn take_exclusive(&mut self, done: &Done, memory: &mut impl Memory) {
         if done.outcome == Err(Refusal::Busy) {
             self.steps.clear();
+        } else if self.exclusive.latest.is_some_and(|page| self.exclusive.ceded.contains(page)) {
+            self.exclusive.regained += 1;
         }
         self.exclusive.pages.add(done.exclusive.blocks());
         for page in Vec::from_iter(done.exclusive.pages().filter(|&page| self.copies.has(page))) {

@@ -133,6 +133,7 @@ impl Worker {
     pub fn begin(&mut self, call: Call, memory: &mut impl Memory) {
         assert!(self.outcome.is_none(), "a worker makes one call at a time");
         self.deadline_passed = false;
+        self.note_call(&call);
         if !matches!(call, Call::Touch { .. }) {
             self.end_pass(memory);
         }

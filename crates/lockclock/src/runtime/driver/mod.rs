@@ -67,6 +67,8 @@ pub(super) struct Driver {
 struct Current {
     deadline: Option<Deadline>,
     is_barrier: bool,
+    /// It is a join that its owner will make again.
+    is_join: bool,
     is_passing: bool,
     barrier: Option<BarrierName>,
     /// The earliest moment at which it may be given up for a signal's handler, if it may be at all.
@@ -143,14 +145,20 @@ impl Driver {
     }
 
     /// Gives up the worker's exclusive pages, if it has any and is in no call. The request must be posted.
-    pub fn cede(&mut self) -> Option<Request> {
+    pub fn cede(&mut self, is_retiring: bool) -> Option<Request> {
         self.line.interrupt().forget_reminder();
-        (self.worker.has_exclusive_pages() && !self.is_in_call()).then(|| self.worker.cede(&mut self.memory))
+        (self.worker.has_exclusive_pages() && !self.is_in_call())
+            .then(|| self.worker.cede(is_retiring, &mut self.memory))
     }
 
     /// Whether the call in progress is one before which no store is shown.
     pub fn is_in_passing_call(&self) -> bool {
         self.current.as_ref().is_some_and(|call| call.is_passing)
+    }
+
+    /// Whether it is a join that its owner will make again.
+    pub fn is_in_join(&self) -> bool {
+        self.current.as_ref().is_some_and(|call| call.is_join)
     }
 
     pub fn has_private_stores(&self) -> bool {
@@ -294,6 +302,7 @@ impl Driver {
         self.current = Some(Current {
             deadline,
             is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),
+            is_join: matches!(call, Call::Ask(Question::Join(_))) && inside::IS_JOINING.take(),
             is_passing: matches!(call, Call::Touch { .. } | Call::Alive(_)),
             barrier: if self.memory.is_tallied() { restart::barrier_of(&call) } else { None },
             yields_from: self.least_wait(&call).map(Deadline::after),
@@ -364,6 +373,10 @@ impl Driver {
             self.collect()?;
         }
         if inside::holds_handlers() && inside::deferred().next().is_some() {
+            self.current.iter_mut().for_each(Current::hasten);
+        }
+        // The thread that is being joined may be polling for a handler's store. That is shown before the join is made again.
+        if self.is_in_join() && inside::HAS_RUN_HANDLER.take() && self.has_private_stores() {
             self.current.iter_mut().for_each(Current::hasten);
         }
         if let Some(current) = &mut self.current
