@@ -379,6 +379,12 @@ static void two_batches(void) {
     while (access("../killed", F_OK)) rename("batch", "second"), usleep(10000);
 }
 
+// It is nearly always between telling its warden of a rename and making it.
+static void two_batches_in_haste(void) {
+    CHECK(rename("batch", "first") == 0 && fputs("awaiting ../killed\n", stderr) >= 0);
+    while (access("../killed", F_OK)) rename("batch", "second");
+}
+
 // The record of the reading is in the log at the latest with that of the change.
 static void parameters(void) {
     FILE *file = fopen("parameters", "r");
@@ -608,6 +614,7 @@ int main(int count, char **arguments) {
     SCENE(removed_batch);
     SCENE(renamed_batch);
     SCENE(two_batches);
+    SCENE(two_batches_in_haste);
     SCENE(parameters);
     SCENE(new_parameters);
     SCENE(open_model);

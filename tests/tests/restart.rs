@@ -645,8 +645,8 @@ fn nor_is_its_file_that_the_job_had_failed_to_claim() {
 
 #[test]
 fn nor_is_its_file_under_a_name_that_the_job_had_freed() {
-    for (scene, place) in [("removed_batch", "batch"), ("renamed_batch", "batch"), ("two_batches", "second")]
-    {
+    let scenes = [("removed_batch", "batch"), ("renamed_batch", "batch"), ("two_batches", "second")];
+    for (scene, place) in scenes.into_iter().chain([("two_batches_in_haste", "second"); 4]) {
         let sandbox = Sandbox::new();
         let meddling =
             format!("cd cluster; echo 2 > draft; mv draft batch; until [ -e {place} ]; do sleep 0.05; done");
@@ -985,11 +985,7 @@ fn openmp_in_fortran_weathers_them_too() {
     if installed(&["gfortran"]) {
         let sandbox = Sandbox::new();
         sandbox.compile("examples/openmp/quake.f90", &["-fopenmp"]);
-        // With a thread for each core, ordered stores would make it several times as long.
-        let chaos =
-            "./lockclock chaos restart --failure-timeout 2s --machines 5 --seed 2 --faults 2 ./quake 1536";
-        let report = sandbox.shell(&format!("LOCKCLOCK_STORES=unordered {chaos}")).finish().success();
-        assert!(report.contains("PASSED"), "{report}");
+        weathers(&sandbox, "--seed 2 --faults 2 ./quake 1536");
     }
 }
 

@@ -104,6 +104,8 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
     let make = || {
         if is_refused_rename(call) {
             return Err(Errno::EXIST);
+        } else if runtime::privately(|| takes_nothing(call)) {
+            return Err(Errno::NOENT);
         }
         let read = || is_programs.then(|| reading(call)).flatten();
         let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
@@ -386,6 +388,20 @@ fn reading(call: SystemCall) -> Option<Change> {
     }
     let name = name_in(call, directory, path, true)?;
     (!warden::is_systems(name.path.as_ref()) && exists(&name)).then_some(Change::Read(name))
+}
+
+/// Whether a call would remove or rename what is not there. It must then not be made, since another program may put a file
+/// there first, of which the log would have nothing.
+fn takes_nothing(call: SystemCall) -> bool {
+    let name = match call.number {
+        SYS_unlink | SYS_rmdir | SYS_rename => name_in(call, AT_FDCWD as usize, 0, false),
+        SYS_unlinkat | SYS_renameat | SYS_renameat2 => name_in(call, call.arguments[0], 1, false),
+        _ => None,
+    };
+    name.is_some_and(|Name { directory, path, .. }| {
+        let directory = if directory < 0 { rustix::fs::CWD } else { borrow(directory) };
+        statat(directory, &path, AtFlags::SYMLINK_NOFOLLOW).err() == Some(Errno::NOENT)
+    })
 }
 
 fn change_of(call: SystemCall) -> Option<Change> {
