@@ -53,6 +53,28 @@ static void timeouts(void) {
     CHECK(epoll_wait(epoll_create1(0), &(struct epoll_event){}, 1, 1500) == 0);
 }
 
+static __thread volatile sig_atomic_t has_rung;
+
+static void ring(int signal) { has_rung = signal; }
+
+static void *await_alarm(void *alarms) {
+    CHECK(pthread_sigmask(SIG_UNBLOCK, alarms, NULL) == 0);
+    while (!has_rung) usleep(10000);
+    return NULL;
+}
+
+// The signal is raised in main's process, and taken in another.
+static void passed_alarm(void) {
+    static sigset_t alarms;
+    pthread_t thread;
+    sigaddset(&alarms, SIGALRM);
+    CHECK(signal(SIGALRM, ring) != SIG_ERR && pthread_sigmask(SIG_BLOCK, &alarms, NULL) == 0);
+    CHECK(pthread_create(&thread, NULL, await_alarm, &alarms) == 0);
+    ualarm(100000, 0);
+    CHECK(pthread_join(thread, NULL) == 0);
+    be_killed();
+}
+
 static void undumpable(void) {
     CHECK(prctl(PR_SET_DUMPABLE, 0) == 0);
     add("log", "once\n");
@@ -625,6 +647,7 @@ int main(int count, char **arguments) {
     SCENE(lock_file);
     SCENE(polled_parameters);
     SCENE(listed_folder);
+    SCENE(passed_alarm);
     SCENE(lease);
     SCENE(late_open);
     return 2;

@@ -85,6 +85,7 @@ cases! {
     files {
         rarer_calls_reach_a_region on 2, 2;
         a_futex_in_a_region_may_be_awaited on 3, 3;
+        a_wait_on_a_region_may_be_called_off on 2, 2;
         move_whole_buffers on 3, 3;
         take_paths_and_give_results on 3, 3;
     }

@@ -476,6 +476,11 @@ fn a_thread_that_waits_for_signals_is_saved_and_still_takes_them() {
 }
 
 #[test]
+fn a_signal_that_is_passed_between_threads_is_gone_back_over() {
+    ends_as_natively(NO_CHECKPOINTS, ":", "passed_alarm");
+}
+
+#[test]
 fn a_pause_does_not_cut_a_write_to_a_pipe_short() {
     ends_as_natively(CHECKPOINTS, ":", "long_write");
 }

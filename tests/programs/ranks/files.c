@@ -4,6 +4,7 @@
 #include <linux/futex.h>
 #include <poll.h>
 #include <sched.h>
+#include <signal.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -151,4 +152,30 @@ static void a_futex_in_a_region_may_be_awaited(void) {
     while (!__atomic_load_n(flag, __ATOMIC_ACQUIRE)) CHECK(!syscall(SYS_futex, flag, FUTEX_WAIT_PRIVATE, 0, NULL) || errno == EAGAIN);
 }
 
-MAIN(CASE(rarer_calls_reach_a_region), CASE(a_futex_in_a_region_may_be_awaited), CASE(move_whole_buffers), CASE(take_paths_and_give_results))
+static void *poll_for_ever(void *polled) { return poll(polled, 1, -1), NULL; }
+
+static void ignore(int signal) { (void)signal; }
+
+static void a_wait_on_a_region_may_be_called_off(void) {
+    struct pollfd *polled = region("polled", sizeof *polled);
+    int *flag = region("flag", sizeof *flag);
+    pthread_t thread;
+    void *result;
+    if (rank == 0) {
+        polled->fd = -1;
+        OK(pthread_create(&thread, NULL, poll_for_ever, polled));
+        usleep(50000);
+        OK(pthread_cancel(thread));
+        OK(pthread_join(thread, &result));
+        CHECK(result == PTHREAD_CANCELED);
+    }
+    BARRIER();
+    OK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL));
+    ualarm(20000, 20000);
+    EQUAL(syscall(SYS_futex, flag, FUTEX_WAIT_PRIVATE, 0, &(struct timespec){.tv_sec = 3600}), -1);
+    EQUAL(errno, EINTR);
+    ualarm(0, 0);
+}
+
+MAIN(CASE(a_wait_on_a_region_may_be_called_off),
+     CASE(rarer_calls_reach_a_region), CASE(a_futex_in_a_region_may_be_awaited), CASE(move_whole_buffers), CASE(take_paths_and_give_results))

@@ -10,13 +10,15 @@
 
 static pthread_barrier_t barrier;
 
-static void forbid(int call, int flags, int by_prctl) {
+static void filter_call(int call, int verdict, int flags, int by_prctl) {
     struct sock_filter code[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1),
-                                 BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EDOM), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+                                 BPF_STMT(BPF_RET | BPF_K, verdict), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
     struct sock_fprog filter = {4, code};
     CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
     CHECK((by_prctl ? prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) : syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &filter)) == 0);
 }
+
+static void forbid(int call, int flags, int by_prctl) { filter_call(call, SECCOMP_RET_ERRNO | EDOM, flags, by_prctl); }
 
 static int is_forbidden(int call) { return syscall(call, "no/such/place", 0) < 0 && errno == EDOM; }
 
@@ -71,8 +73,24 @@ static void rules(void) {
     close(ruleset), close(rule.parent_fd), team(try_files);
 }
 
+static void *run_command(void *command) {
+    CHECK(system(command) == 0);
+    return NULL;
+}
+
+static void no_sockets(void) {
+    filter_call(SYS_socket, SECCOMP_RET_KILL_PROCESS, 0, 1), finish(start(run_command, "echo child"));
+}
+
+/* A filter that allows sockets takes nothing from a child. */
+static void heir(void) {
+    CHECK(dup2(open(".", O_TMPFILE | O_RDWR, 0644), 7) == 7);
+    forbid(SYS_rmdir, 0, 1), finish(start(run_command, "echo child >&7"));
+    printf("%ld\n", lseek(7, 0, SEEK_CUR));
+}
+
 int main(int count, char **arguments) {
 #define STORY(name) (!strcmp(arguments[1], #name) ? name() : (void)0)
     CHECK(count == 2 && pthread_barrier_init(&barrier, NULL, 2) == 0);
-    STORY(filters), STORY(all_at_first), STORY(all_at_last), STORY(rules);
+    STORY(filters), STORY(all_at_first), STORY(all_at_last), STORY(rules), STORY(no_sockets), STORY(heir);
 }

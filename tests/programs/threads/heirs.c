@@ -55,6 +55,19 @@ static void *run_in_every_way(void *unused) {
 
 static void run_in_thread(const char *words) { command = words, in_thread(run_in_every_way); }
 
+/* All are alive at once, and none uses its inheritance. */
+static void *start_many(void *unused) {
+    pid_t children[40];
+    for (int index = 0; index < 40; index++) {
+        if ((children[index] = fork()) == 0) execlp("sleep", "sleep", "600", NULL), _exit(127);
+        CHECK(children[index] > 0);
+    }
+    for (int index = 0, status; index < 40; index++) {
+        CHECK(kill(children[index], SIGKILL) == 0 && waitpid(children[index], &status, 0) > 0 && WIFSIGNALED(status));
+    }
+    return unused;
+}
+
 static void *redirect(void *unused) {
     int screen = dup(1), file = open("first", O_WRONLY | O_CREAT, 0644), number, sum = 0;
     CHECK(close(1) == 0 && dup(file) == 1 && write(file, "own\n", 4) == 4);
@@ -148,6 +161,10 @@ int main(int argc, char **argv) {
         int ends[2];
         CHECK(pipe(ends) == 0);
         run_in_thread(is("pipe") ? "echo line >&4" : "echo line >>log");
+    } else if (is("many")) {
+        int ends[2];
+        CHECK(pipe(ends) == 0);
+        in_thread(start_many);
     } else if (is("redirect")) {
         in_thread(redirect);
     } else if (is("closed") || is("missed")) {

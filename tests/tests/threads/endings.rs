@@ -140,6 +140,14 @@ fn a_threads_child_inherits_mains_descriptors() {
 }
 
 #[test]
+fn a_thread_may_have_many_children_under_the_usual_limit_on_descriptors() {
+    let sandbox = Program::new("heirs.c").sandbox;
+    let job = sandbox.shell("ulimit -n 1024; ./lockclock run --nodes 3 -- ./heirs many </dev/null").finish();
+    assert!(!job.stderr.contains("lacks main's descriptors"), "{job:?}");
+    job.success();
+}
+
+#[test]
 fn a_descriptor_that_cannot_get_to_where_it_is_used_stops_the_job() {
     for (story, reason) in
         [("pipe", "could not inherit"), ("missed", "meant to replace"), ("sent", "sent descriptor 3")]

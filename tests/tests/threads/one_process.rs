@@ -63,6 +63,14 @@ fn a_thread_is_confined_as_its_creator_is() {
 }
 
 #[test]
+fn a_confined_thread_starts_children_by_calls_that_are_allowed() {
+    let program = Program::new("confined.c");
+    for story in ["no_sockets", "heir"] {
+        program.compare("", story).success();
+    }
+}
+
+#[test]
 fn a_filter_for_all_threads_binds_those_that_run_already() {
     Program::new("confined.c").compare("", "all_at_last").success();
 }

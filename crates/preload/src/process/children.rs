@@ -108,8 +108,10 @@ fn fork_and_serve(frames: Range<usize>) -> Result<(pid_t, Vec<Change>), c_int> {
             .map_err(|_| libc::EAGAIN)?;
     // The child closes it, by when it may have inherited another file under a low number.
     let to_child = lift(&to_child).unwrap_or(to_child);
+    // This comes first: if there is no room for it, there is none for an inheritance either, which might overwrite it.
+    let parent = out_of_the_way(to_parent);
     let (shared, inheritance) = (runtime::shared_ranges().collect(), Inheritance::prepare());
-    FOR_CHILD.set(Some(Birth { parent: out_of_the_way(to_parent), shared, frames, inheritance }));
+    FOR_CHILD.set(Some(Birth { parent, shared, frames, inheritance }));
     // SAFETY: the child has only this thread, as it would have had anyway.
     let child = unsafe { next!(fn fork() -> pid_t)() };
     let error = std::io::Error::last_os_error();

@@ -51,8 +51,8 @@ pub struct Inheritance {
 }
 
 /// In `main`'s process: each descriptor that outlasts an `exec`, with its device and inode.
-fn bequeath(inbox: Name) -> Vec<(c_int, Bequest, (u64, u64))> {
-    let (parcel, streams) = (Parcel::to(inbox).ok(), output::jobs_inodes());
+fn bequeath(inbox: Option<Name>) -> Vec<(c_int, Bequest, (u64, u64))> {
+    let (parcel, streams) = (inbox.and_then(|inbox| Parcel::to(inbox).ok()), output::jobs_inodes());
     let describe = |number: c_int| {
         let file = borrow(number);
         let status = (fcntl_getfd(file) == Ok(FdFlags::empty())).then(|| fstat(file).ok()).flatten()?;
@@ -90,11 +90,15 @@ impl Inheritance {
     }
 
     fn gather() -> Result<Self, Errno> {
-        let ((inbox, name), mut all) = (Inbox::open()?, Self::default());
+        let (inbox, name) = match Inbox::open() {
+            Err(Errno::PERM) => (None, None),
+            opened => Some(opened?).unzip(),
+        };
+        let mut all = Self::default();
         // If `main` has gone, so has the job.
         let Some(bequests) = remote::try_ask(MAIN, bequeath, name) else { return Ok(all) };
-        all.parcel =
-            bequests.iter().any(|it| it.1 == Bequest::Handed).then(|| inbox.collect()).transpose()?;
+        let is_any_handed = bequests.iter().any(|it| it.1 == Bequest::Handed);
+        all.parcel = inbox.filter(|_| is_any_handed).map(Inbox::collect).transpose()?;
         all.closed = (0..=STDERR_FILENO).filter(|&number| bequests.iter().all(|it| it.0 != number)).collect();
         for (number, bequest, identity) in bequests {
             // Every worker has what the job's command was given on its machine.

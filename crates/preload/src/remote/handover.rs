@@ -2,6 +2,7 @@
 //!
 //! They go through a socket with a random name. Any user could connect to that, so each end checks whose the other is.
 
+use crate::base::context::Flag;
 use libc::c_int;
 use lockclock_sys::descriptor::FIRST_PRIVATE;
 use rustix::io::{Errno, Result, fcntl_dupfd_cloexec};
@@ -19,6 +20,14 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 const FLAGS: SocketFlags = SocketFlags::CLOEXEC.union(SocketFlags::NONBLOCK);
 const BACKLOG: c_int = 16;
 
+/// The system calls that a handover takes, beyond those that any program makes.
+pub const CALLS: [i64; 8] = {
+    use libc::*;
+    [SYS_socket, SYS_bind, SYS_listen, SYS_accept4, SYS_connect, SYS_getsockopt, SYS_sendmsg, SYS_recvmsg]
+};
+/// Whether a seccomp filter in this process may kill it for one of those. It is then as if on a machine of its own.
+pub static IS_FORBIDDEN: Flag = Flag::new();
+
 /// The name of an [`Inbox`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Name([u8; 16]);
@@ -35,6 +44,9 @@ pub fn lift(file: impl AsFd) -> Result<OwnedFd> {
 }
 
 fn socket() -> Result<OwnedFd> {
+    if IS_FORBIDDEN.get() {
+        return Err(Errno::PERM);
+    }
     let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, FLAGS, None)?;
     // The program may have lowered its limit.
     Ok(lift(&socket).unwrap_or(socket))

@@ -218,11 +218,11 @@ fn bind(socket: RawFd, name: &[u8]) -> Option<Change> {
     Some(Change::Creation(Name { directory: AT_FDCWD, path: OsStr::from_bytes(path).into(), follows: false }))
 }
 
-/// Whether a process is this one, or a child of it.
+/// Whether a process is this one, or a child of it. The number of the calling thread names this one too.
 fn is_own(process: pid_t) -> bool {
     let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     let is_child = || Pid::from_raw(process).is_some_and(|pid| waitid(WaitId::Pid(pid), peek).is_ok());
-    process == signals::own_process() || process > 0 && is_child()
+    [signals::own_process(), signals::own_thread()].contains(&process) || process > 0 && is_child()
 }
 
 fn is_stateless(status: &Stat) -> bool {

@@ -10,7 +10,7 @@ use super::delivery;
 use crate::base::context::{Flag, ProcessWide, Solo, is_alone, me};
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::remote;
+use crate::remote::{self, handover};
 use libc::{SYS_landlock_add_rule, SYS_landlock_create_ruleset, SYS_landlock_restrict_self, SYS_prctl};
 use libc::{SYS_seccomp, c_int, sock_fprog};
 use lockclock::runtime;
@@ -156,9 +156,40 @@ fn add_filter(call: SystemCall, flags: usize) -> Emulated {
 }
 
 fn with_filter(call: SystemCall, code: &[u64]) -> Result<usize, Errno> {
+    if !handover::CALLS.iter().all(|&number| surely_allows(code, number)) {
+        handover::IS_FORBIDDEN.set(true);
+    }
     let filter = sock_fprog { len: code.len() as u16, filter: code.as_ptr().cast_mut().cast() };
     // SAFETY: it is whole and private, and the kernel only reads it.
     unsafe { call.with(2, (&raw const filter).expose_provenance()) }.make()
+}
+
+/// Runs a filter on a call of which only the number is known, and for `socket` that it is a local one. False if it asks for more.
+fn surely_allows(code: &[u64], number: i64) -> bool {
+    use libc::*;
+    const LOAD: u32 = BPF_LD | BPF_W | BPF_ABS;
+    const X86_64: u32 = 0xC000_003E;
+    let (mut next, mut loaded) = (0, 0);
+    while let Some(&word) = code.get(next) {
+        let (operation, operand) = (u32::from(word as u16), (word >> 32) as u32);
+        let branch = |holds| usize::from((word >> if holds { 16 } else { 24 }) as u8);
+        next += 1;
+        // What is loaded is named by its offset in `seccomp_data`.
+        match (operation, operand) {
+            (LOAD, 0) => loaded = number as u32,
+            (LOAD, 4) => loaded = X86_64,
+            (LOAD, 16) if number == SYS_socket => loaded = AF_UNIX as u32,
+            (LOAD, 20) if number == SYS_socket => loaded = 0,
+            (BPF_RET, _) => return [SECCOMP_RET_ALLOW, SECCOMP_RET_LOG].contains(&operand),
+            _ if operation == BPF_JMP | BPF_JA => next += operand as usize,
+            _ if operation == BPF_JMP | BPF_JEQ => next += branch(loaded == operand),
+            _ if operation == BPF_JMP | BPF_JGT => next += branch(loaded > operand),
+            _ if operation == BPF_JMP | BPF_JGE => next += branch(loaded >= operand),
+            _ if operation == BPF_JMP | BPF_JSET => next += branch(loaded & operand != 0),
+            _ => return false,
+        }
+    }
+    false
 }
 
 fn note_rule(call: SystemCall) {

@@ -50,6 +50,11 @@ fn probe(address: usize) {
 impl SystemCall {
     /// Makes it, once, with private copies of any shared memory that it uses.
     pub fn make_staged(self) -> Result<usize, Errno> {
+        self.make_staged_by(Self::make)
+    }
+
+    /// The same, where `make` makes the call that has the copies.
+    pub fn make_staged_by(self, make: impl FnOnce(Self) -> Result<usize, Errno>) -> Result<usize, Errno> {
         let (mut stage, mut messages, mut private, mut is_exposed) = (Stage::default(), None, self, false);
         // SAFETY: the call's pointers are null or good, and the copies outlive the call.
         unsafe {
@@ -67,7 +72,7 @@ impl SystemCall {
             for (argument, value) in self.described() {
                 is_exposed |= matches!(argument, Argument::Unknown) && open_page_from(value);
             }
-            let result = private.make();
+            let result = make(private);
             if is_exposed && result == Err(Errno::FAULT) {
                 stop(format_args!(
                     "gave shared memory to system call {}, whose use of it lockclock does not know, and the kernel \

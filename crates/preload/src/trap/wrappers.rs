@@ -6,7 +6,7 @@
 use super::pointers::may_be_shared;
 use crate::base::patience::deadline;
 use crate::base::stop;
-use crate::base::system_call::SystemCall;
+use crate::base::system_call::{Emulated, SystemCall};
 use libc::*;
 use lockclock::interpose::rebind::StandIn;
 use lockclock::interpose::{fail, in_libc};
@@ -20,6 +20,13 @@ use std::time::Duration;
 /// How long a wait on a futex in a region lasts. It then returns as if woken, which every caller must expect.
 const FUTEX_POLL: Duration = Duration::from_millis(1);
 
+/// The calls here in which a thread can be cancelled.
+#[rustfmt::skip]
+const CANCELLED: [i64; 15] = [
+    SYS_poll, SYS_select, SYS_epoll_wait, SYS_accept, SYS_accept4, SYS_connect, SYS_sendmmsg, SYS_recvmmsg, SYS_wait4,
+    SYS_waitid, SYS_msgsnd, SYS_msgrcv, SYS_mq_timedsend, SYS_mq_timedreceive, SYS_fcntl,
+];
+
 /// The six arguments in registers, the return address, and the seventh argument.
 type Frame = [usize; 8];
 
@@ -27,13 +34,16 @@ type Frame = [usize; 8];
 #[repr(C)]
 struct Verdict(usize, isize);
 
-/// Gives a name, and its stand-in, which makes the call that `$call` finds in its frame.
+/// Gives a name, and its stand-in, which makes the call that `$call` finds in its frame. That may ask for libc's function too.
 macro_rules! stand_in {
-    ($name:ident, $call:expr) => {{
+    ($name:ident, $call:expr) => {
+        stand_in!($name, with_real, |frame, _| ($call as fn(&Frame) -> Emulated)(frame))
+    };
+    ($name:ident, with_real, $call:expr) => {{
         static REAL: AtomicUsize = AtomicUsize::new(0);
         extern "C" fn judge(frame: &Frame) -> Verdict {
-            let call: fn(&Frame) -> Option<Result<usize, Errno>> = $call;
-            match call(frame) {
+            let call: fn(&Frame, usize) -> Emulated = $call;
+            match call(frame, REAL.load(SeqCst)) {
                 None => Verdict(REAL.load(SeqCst), 0),
                 Some(Ok(result)) => Verdict(0, result as isize),
                 Some(Err(error)) => Verdict(0, fail(error.raw_os_error()) as isize),
@@ -52,7 +62,7 @@ macro_rules! stand_in {
 /// The same for functions, each with its system call and the number of its arguments.
 macro_rules! stand_ins {
     ($($($name:ident),+: $number:ident, $count:literal;)*) => {
-        [$($(stand_in!($name, |frame| make($number, &frame[..$count]))),+),*]
+        [$($(stand_in!($name, with_real, |frame, real| make_as(real, $number, frame, $count))),+),*]
     };
 }
 
@@ -158,7 +168,11 @@ pub fn all() -> impl Iterator<Item = (&'static CStr, StandIn)> {
     };
     let others = [
         stand_in!(syscall, |&[number, a, b, c, d, e, _, f]| make(number as i64, &[a, b, c, d, e, f])),
-        stand_in!(wait, |frame| make(SYS_wait4, &[usize::MAX, frame[0]])),
+        stand_in!(wait, with_real, |frame, real| {
+            // SAFETY: that is libc's `wait`, and its argument.
+            let wait = |call: SystemCall| unsafe { call_libc(real, [call.arguments[1], 0, 0, 0, 0, 0]) };
+            make_by(SYS_wait4, &[usize::MAX, frame[0]], wait)
+        }),
         stand_in!(getrlimit, |frame| make(SYS_prlimit64, &[0, frame[0], 0, frame[1]])),
         stand_in!(getrlimit64, |frame| make(SYS_prlimit64, &[0, frame[0], 0, frame[1]])),
         stand_in!(setrlimit, |frame| make(SYS_prlimit64, &[0, frame[0], frame[1]])),
@@ -173,7 +187,37 @@ pub fn all() -> impl Iterator<Item = (&'static CStr, StandIn)> {
 }
 
 /// Makes a system call, if it is given shared memory. The arguments that are left out are zero.
-fn make(number: i64, given: &[usize]) -> Option<Result<usize, Errno>> {
+fn make(number: i64, given: &[usize]) -> Emulated {
+    make_by(number, given, SystemCall::make)
+}
+
+/// The same for libc's function `real`, whose first `count` arguments are the call's. A call that waits is left to that
+/// function, with the copies, since only there can the thread be cancelled. The copies are then never freed.
+fn make_as(real: usize, number: i64, frame: &Frame, count: usize) -> Emulated {
+    make_by(number, &frame[..count], |call| {
+        if !CANCELLED.contains(&number) {
+            return call.make();
+        }
+        let argument = |index| if index < count { call.arguments[index] } else { frame[index] };
+        // SAFETY: they are the arguments that the program gave it, or copies.
+        unsafe { call_libc(real, std::array::from_fn(argument)) }
+    })
+}
+
+/// # Safety
+/// `function` must take the first of these arguments, and give an `int` or a count that fits one, or else -1.
+unsafe fn call_libc(function: usize, [a, b, c, d, e, f]: [usize; 6]) -> Result<usize, Errno> {
+    // SAFETY: as above. All six go in registers, where a function ignores those that it does not take.
+    let result = unsafe {
+        std::mem::transmute::<usize, unsafe extern "C" fn(usize, ...) -> c_int>(function)(a, b, c, d, e, f)
+    };
+    match result {
+        -1 => Err(Errno::from_io_error(&std::io::Error::last_os_error()).expect("libc has set it")),
+        _ => Ok(result as isize as usize),
+    }
+}
+
+fn make_by(number: i64, given: &[usize], make: impl FnOnce(SystemCall) -> Result<usize, Errno>) -> Emulated {
     let has_list =
         [SYS_readv, SYS_writev, SYS_sendmsg, SYS_recvmsg, SYS_sendmmsg, SYS_recvmmsg].contains(&number);
     if runtime::inside() || !(has_list && runtime::joined() || given.iter().any(|&it| runtime::is_shared(it)))
@@ -186,7 +230,7 @@ fn make(number: i64, given: &[usize]) -> Option<Result<usize, Errno>> {
     if number == SYS_futex && runtime::is_shared(arguments[0]) {
         return Some(futex(call));
     }
-    (number != SYS_futex && may_be_shared(call)).then(|| call.make_staged())
+    (number != SYS_futex && may_be_shared(call)).then(|| call.make_staged_by(make))
 }
 
 /// A futex in a region is polled, since a C++ library skips the wake unless its own process has a waiter.
@@ -209,6 +253,7 @@ fn futex(call: SystemCall) -> Result<usize, Errno> {
         Some(Deadline::Realtime(span)) if is_span => Some(Deadline::after(span)),
         end => end,
     };
+    let signals = runtime::signals_relayed();
     let has_changed = || {
         runtime::call(Call::Alive(runtime::welcome().worker)).expect("it is never refused");
         // SAFETY: the word is the caller's.
@@ -222,6 +267,9 @@ fn futex(call: SystemCall) -> Result<usize, Errno> {
         Deadline::after(FUTEX_POLL).sleep();
         if end.is_none() || has_changed() {
             return Ok(0);
+        } else if runtime::signals_relayed() != signals {
+            // The kernel too ends a timed wait after any handler, even one with `SA_RESTART`.
+            return Err(Errno::INTR);
         }
     }
     Err(Errno::TIMEDOUT)

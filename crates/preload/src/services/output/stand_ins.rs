@@ -40,13 +40,21 @@ struct StandIn {
 static STAND_INS: ProcessWide<Vec<StandIn>> = ProcessWide::new(Vec::new());
 static HAS_ANY: Flag = Flag::new();
 
-/// Makes one, and gives the child's descriptor of it. That has a lock, which tells for how long any process has it.
+/// Gives a child's descriptor of one. That has a lock, which tells for how long any process has it.
+///
+/// Children share those from which nothing is carried, since the runtime may have only a few numbers to keep them under.
 pub fn make(role: Role) -> Result<OwnedFd, Errno> {
+    let share = |all: &mut Vec<StandIn>| {
+        // One that is about to be forgotten is locked against that.
+        all.iter().filter(|it| it.role == role).find_map(|it| open_for_child(&it.file).ok())
+    };
+    if !matches!(role, Role::Output(..))
+        && let Some(childs) = STAND_INS.with(share)
+    {
+        return Ok(childs);
+    }
     let file = lift(memfd_create(c"stand-in", MemfdFlags::CLOEXEC)?)?;
-    let flags = OFlags::RDWR | OFlags::APPEND | OFlags::CLOEXEC;
-    let childs =
-        lift(rustix::fs::open(format!("/proc/self/fd/{}", file.as_raw_fd()), flags, Mode::empty())?)?;
-    lock(&childs)?;
+    let childs = open_for_child(&file)?;
     futimens(&file, &Timestamps { last_access: Default::default(), last_modification: Default::default() })?;
     STAND_INS.with(|all| {
         all.push(StandIn { role, file, carried: 0 });
@@ -55,8 +63,16 @@ pub fn make(role: Role) -> Result<OwnedFd, Errno> {
     Ok(childs)
 }
 
-fn lock(file: &OwnedFd) -> Result<usize, Errno> {
-    let whole = libc::flock { l_type: libc::F_WRLCK as _, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+fn open_for_child(file: &OwnedFd) -> Result<OwnedFd, Errno> {
+    let flags = OFlags::RDWR | OFlags::APPEND | OFlags::CLOEXEC;
+    let childs =
+        lift(rustix::fs::open(format!("/proc/self/fd/{}", file.as_raw_fd()), flags, Mode::empty())?)?;
+    lock(&childs, libc::F_RDLCK)?;
+    Ok(childs)
+}
+
+fn lock(file: &OwnedFd, kind: libc::c_int) -> Result<usize, Errno> {
+    let whole = libc::flock { l_type: kind as _, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
     let arguments =
         [file.as_raw_fd() as usize, libc::F_OFD_SETLK as usize, (&raw const whole).expose_provenance()];
     // SAFETY: it is a whole `flock`, on a private stack.
@@ -89,7 +105,7 @@ fn next_use((): ()) -> Option<(Role, ByteBuf)> {
     STAND_INS.with(|all| {
         let mut found = None;
         all.retain_mut(|stand_in| {
-            let is_held = lock(&stand_in.file).is_err();
+            let is_held = lock(&stand_in.file, libc::F_WRLCK).is_err();
             if found.is_some() {
                 return true;
             }
