@@ -64,6 +64,14 @@ fn a_reply_overwrites_the_dead_frames_that_its_client_holds_back() {
 }
 
 #[test]
+fn held_back_bytes_are_copied_rightly_to_and_from_a_local_variable() {
+    let program = Program::new("local_copies.c");
+    for story in ["", "reads"] {
+        program.compare("--on-failure continue --failure-timeout 1h", story).success();
+    }
+}
+
+#[test]
 fn a_try_takes_a_new_mutex_where_an_ended_thread_left_one_locked() {
     for options in ["", "--consistency entry", "--on-failure continue --failure-timeout 1h"] {
         gives_native_result(options, "new-after-stalled");

@@ -77,13 +77,17 @@ fn without_stepping(address: Address, ranges: &[Range<Address>], context: &mut u
     } else if runtime().welcome.job.mode != Mode::Threads {
         return census::may_be_several() && borrowing::run(context, ranges, Vec::new(), waits);
     }
-    // A page with holes is neither sifted nor lent as it is.
-    let has_holes = with_driver(|driver| {
-        driver.memory().holes.pages().any(|page| ranges.iter().any(|it| it.start.page() == page))
+    // A page with holes is neither sifted nor lent as it is. Nor is one of the worker's own stack, which may still be private.
+    let has_own_bytes = with_driver(|driver| {
+        let memory = driver.memory();
+        ranges.iter().any(|it| {
+            memory.stack.contains(&(it.start.0 as usize))
+                || memory.holes.pages().any(|page| it.start.page() == page)
+        })
     });
     let mut stored = privately(|| operands::only_stored(context, address));
     stored.retain(|range| ranges.contains(range));
-    !has_holes && !stored.is_empty() && would_wait() && borrowing::run(context, ranges, stored, waits)
+    !has_own_bytes && !stored.is_empty() && would_wait() && borrowing::run(context, ranges, stored, waits)
 }
 
 /// Ends the step, if this thread is making one.
