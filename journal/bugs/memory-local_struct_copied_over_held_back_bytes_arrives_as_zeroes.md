@@ -1,0 +1,7 @@
+# Under `continue`, a local struct or array that is copied over held-back bytes arrives as zeroes
+
+- **Found by** an independent test of the stores that pass held-back bytes.
+- **Showed as** the title says. A thread copied a local variable, by `rep movs`, over a record that another's open section had written. The job ended with 0.
+- **Cause.** The runtime ran such an instruction itself, and took the thread's own stack for a shared page. But a stack that is still private is not in the node's image, so loads from it gave zeroes, and stores to it were lost.
+- **Fix.** An instruction that uses the worker's own stack is never run by the runtime. It waits for the held-back bytes, and is stepped.
+- **Test.** `held_back_bytes_are_copied_rightly_to_and_from_a_local_variable` in `tests/tests/threads/failures.rs`.
