@@ -309,3 +309,12 @@ fn a_handler_sees_new_values_during_a_join() {
         .run("run --consistency release --nodes 3 --count-main -- ./handlers_stores watch")
         .success();
 }
+
+#[test]
+fn a_handler_sees_new_values_during_a_wait_on_a_condition_variable() {
+    let program = Program::new("atomics/handlers_stores.c");
+    program
+        .sandbox
+        .run("run --consistency release --nodes 3 --count-main -- ./handlers_stores watch-in-wait")
+        .success();
+}

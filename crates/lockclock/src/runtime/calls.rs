@@ -91,6 +91,15 @@ fn lock_by(lock: LockId, call: Call, deadline: Deadline) -> Outcome {
     }
 }
 
+/// For a handler whose thread may be waiting on a condition variable: gives up the stale pages, and lets the wait go on.
+pub(super) fn hear_news() {
+    on_private_stack(|| {
+        if pause::forbidden(|| with_driver(|driver| driver.ask_for_news())) {
+            see_through(Turn::Hearing).expect("it is never refused");
+        }
+    });
+}
+
 fn see_through(mut turn: Turn) -> Outcome {
     pause::within(1, || {
         loop {

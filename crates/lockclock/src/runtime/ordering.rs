@@ -37,6 +37,8 @@ const GRACE_PER_FAULT: u64 = 4;
 /// two that store to one page would do little but pass it back and forth.
 const TURN_PER_SHOWING: u64 = 2;
 const LONGEST_TURN_NANOSECONDS: u64 = 200_000_000;
+/// Without this rest a fast timer's handlers could follow each other for ever, and their thread would never stand still for a checkpoint.
+const NANOSECONDS_BETWEEN_HEARINGS: u64 = 1_000_000;
 
 static BEFORE_SHOWING: OnceLock<fn(bool)> = OnceLock::new();
 static IS_ON: AtomicBool = AtomicBool::new(false);
@@ -45,6 +47,7 @@ static HAS_EARLIER: AtomicBool = AtomicBool::new(false);
 /// How long the worker may keep its pages, and when that ends. Zero if it has none.
 static TURN_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 static TURN_ENDS: AtomicU64 = AtomicU64::new(0);
+static NEXT_HEARING: AtomicU64 = AtomicU64::new(0);
 static GRACE_ENDS: AtomicU64 = AtomicU64::new(0);
 /// How many pages it had regained at its last fault.
 static REGAINED: AtomicUsize = AtomicUsize::new(0);
@@ -220,11 +223,17 @@ pub fn has_grace() -> bool {
     GRACE_ENDS.load(Relaxed) != 0 && Mark::clock() < GRACE_ENDS.load(Relaxed)
 }
 
-/// To be called before one of the program's handlers. A worker hears of no stale page during a join, so that is given up.
+/// To be called before one of the program's handlers. A worker hears of no stale page while it waits. So a join is given up, and a wait
+/// on a condition variable is adjourned.
 pub(super) fn before_handler() {
-    let is_in_join = || on_private_stack(|| with_driver(|driver| driver.is_in_join()));
-    if is_on() && joined() && IS_INTERRUPTIBLE.get() && pause::is_only_in_call() && is_in_join() {
+    if !is_on() || !joined() || !IS_INTERRUPTIBLE.get() || !pause::is_only_in_call() {
+        return;
+    }
+    if on_private_stack(|| with_driver(|driver| driver.is_in_join())) {
         end_interrupted_call();
+    } else if Mark::clock() >= NEXT_HEARING.load(Relaxed) {
+        super::calls::hear_news();
+        NEXT_HEARING.store(Mark::clock() + NANOSECONDS_BETWEEN_HEARINGS, Relaxed);
     }
 }
 

@@ -11,7 +11,35 @@ use crate::types::call::{Access, Memory, Refusal};
 use crate::wire::request::{Done, Request};
 use lockclock_memory::{Address, PageSet};
 
+/// How far a handler's wish to hear of stale pages has come.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum News {
+    #[default]
+    NotWanted,
+    Adjourning,
+    Asked,
+}
+
 impl Worker {
+    /// Adjourns a wait on a condition variable to hear of stale pages, for a handler that is about to run. False if it is in no such
+    /// wait. One for a lock is left alone, since under a fast timer it would always lose its place.
+    pub fn ask_for_news(&mut self) -> bool {
+        let may_ask = matches!(self.awaited, Some(Step::Sleep))
+            && matches!(self.stance(), Stance::Blocked { .. })
+            && self.adjourns_for.is_none()
+            && !self.awaits_news();
+        if may_ask {
+            self.news = News::Adjourning;
+            self.requests.push_back(Request::Adjourn);
+        }
+        may_ask
+    }
+
+    /// Whether it has neither heard those yet, nor been woken.
+    pub fn awaits_news(&self) -> bool {
+        self.news != News::NotWanted
+    }
+
     /// Serves such a fault if it can be yet, and says whether it has. Ask again after each reply. A store is then
     /// [exempt](super::exclusive).
     pub fn touch_while_blocked(&mut self, at: Address, access: Access, memory: &mut impl Memory) -> bool {
@@ -37,10 +65,22 @@ impl Worker {
     pub(super) fn finish_or_adjourn(&mut self, step: Step, done: Done, memory: &mut impl Memory) {
         let (outcome, is_refused) = (self.outcome, done.outcome == Err(Refusal::Busy));
         self.finish(&step, done, memory);
-        if let Some(address) = self.adjourns_for.take().filter(|_| is_refused) {
-            self.outcome = outcome;
-            self.steps.push_front(step);
+        let (address, news) = (self.adjourns_for.take(), std::mem::take(&mut self.news));
+        if news == News::Asked {
+            self.drop_unsifted(memory);
+            self.refresh_copies(memory);
+        }
+        if !is_refused || address.is_none() && news != News::Adjourning {
+            return;
+        }
+        self.outcome = outcome;
+        self.steps.push_front(step);
+        if let Some(address) = address {
             self.steps.push_front(Step::Send(Request::Fetch { address, access: Access::Read }.into()));
+        }
+        if news == News::Adjourning {
+            self.news = News::Asked;
+            self.steps.push_front(Step::Send(Request::Refresh.into()));
         }
     }
 }

@@ -104,6 +104,7 @@ pub struct Worker {
     deadline_passed: bool,
     /// The byte that a [handler](handlers) needs, while the node is being asked to adjourn that step.
     adjourns_for: Option<Address>,
+    news: handlers::News,
     /// Whether the worker's turn is near, at a lock that is on its node.
     #[getset(get_copy = "pub")]
     is_next: bool,

@@ -1,4 +1,4 @@
-/* Each second a handler checks that a thread has got further, while main waits for that on a condition variable. With an argument main sleeps first. */
+/* Each second a handler checks that a thread has got further, while main waits for that at a barrier. With an argument main sleeps first. */
 #include <pthread.h>
 #include <signal.h>
 #include <stdatomic.h>
@@ -8,9 +8,7 @@
 
 static struct { double before[1024]; atomic_long progress, last; double after[1024]; } state;
 #define STEPS 600
-static int is_done;
-static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-static pthread_cond_t changed = PTHREAD_COND_INITIALIZER;
+static pthread_barrier_t barrier;
 
 static void on_alarm(int signal) {
     long progress = atomic_load_explicit(&state.progress, memory_order_acquire);
@@ -23,23 +21,19 @@ static void *work(void *unused) {
         state.progress++;
         usleep(10000);
     }
-    pthread_mutex_lock(&mutex);
-    is_done = 1;
-    pthread_cond_signal(&changed);
-    pthread_mutex_unlock(&mutex);
+    pthread_barrier_wait(&barrier);
     return 0;
 }
 
 int main(int count, char **words) {
     pthread_t thread;
     atomic_store_explicit(&state.last, -1, memory_order_relaxed);
+    pthread_barrier_init(&barrier, 0, 2);
     signal(SIGALRM, on_alarm);
     pthread_create(&thread, 0, work, 0);
     setitimer(ITIMER_REAL, &(struct itimerval){{1, 0}, {1, 0}}, 0);
     while (count > 1 && state.progress < STEPS) usleep(100000);
-    pthread_mutex_lock(&mutex);
-    while (!is_done) pthread_cond_wait(&changed, &mutex);
-    pthread_mutex_unlock(&mutex);
+    pthread_barrier_wait(&barrier);
     pthread_join(thread, 0);
     puts("done");
 }

@@ -18,7 +18,9 @@ static struct {
     volatile long steps;
     char after[8192];
 } state __attribute__((aligned(64)));
-static int ends[2];
+static int ends[2], is_done;
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static pthread_cond_t changed = PTHREAD_COND_INITIALIZER;
 static sigjmp_buf back;
 
 static void set_flag(int signal) { atomic_store_explicit(&state.flag, 1, memory_order_release); }
@@ -42,6 +44,10 @@ static void *count_when_seen(void *unused) {
         state.count++;
         if (read(ends[0], &byte, 1) != 1) _exit(3);
     }
+    pthread_mutex_lock(&mutex);
+    is_done = 1;
+    pthread_cond_signal(&changed);
+    pthread_mutex_unlock(&mutex);
     return unused;
 }
 
@@ -97,6 +103,12 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "flag")) thread = start_with_alarm(poll_flag, set_flag);
     if (!strcmp(argv[1], "pipe")) thread = start_with_alarm(read_and_look, set_flag_and_write);
     if (!strcmp(argv[1], "watch")) thread = start_with_alarm(count_when_seen, watch);
+    if (!strcmp(argv[1], "watch-in-wait")) {
+        thread = start_with_alarm(count_when_seen, watch);
+        pthread_mutex_lock(&mutex);
+        while (!is_done) pthread_cond_wait(&changed, &mutex);
+        pthread_mutex_unlock(&mutex);
+    }
     if (!strcmp(argv[1], "scatter")) pthread_create(&thread, NULL, count_keys, NULL);
     if (!strcmp(argv[1], "jump")) {
         pthread_create(&thread, NULL, answer_jump, NULL);

@@ -91,6 +91,8 @@ impl Current {
 pub(super) enum Turn {
     Waiting(Call, Option<Deadline>),
     Begun(u64),
+    /// A handler has asked for news beside its thread's wait.
+    Hearing,
 }
 
 /// What that caller is to do next.
@@ -161,6 +163,10 @@ impl Driver {
         self.current.as_ref().is_some_and(|call| call.is_join)
     }
 
+    pub fn ask_for_news(&mut self) -> bool {
+        !census::are_several() && self.worker.ask_for_news()
+    }
+
     pub fn has_private_stores(&self) -> bool {
         self.worker.has_private_stores(&self.memory)
     }
@@ -214,6 +220,9 @@ impl Driver {
                 // That may have asked for the call to be adjourned.
                 Turn::Waiting(..) if self.worker.has_requests() => continue,
                 Turn::Waiting(..) => self.wait_behind(),
+                Turn::Hearing if flushed && !self.worker.awaits_news() => {
+                    return Progress::Done(Ok(Answer::Done));
+                }
                 // A call is not over while the node lacks part of it: nobody would send the rest.
                 Turn::Begun(number) if flushed => {
                     if let Some(index) = self.finished.iter().position(|&(done, _)| done == number) {
