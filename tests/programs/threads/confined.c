@@ -89,8 +89,17 @@ static void heir(void) {
     printf("%ld\n", lseek(7, 0, SEEK_CUR));
 }
 
+/* Without sockets a child inherits as it does on another machine. This one prints when its thread has ended. */
+static void late_child(void) {
+    CHECK(ftell(stdout) == 0);
+    forbid(SYS_socket, 0, 1);
+    finish(start(run_command, "(until [ -e go -o ! -e confined ]; do sleep 0.1; done; echo child; touch printed) &"));
+    CHECK(close(creat("go", 0644)) == 0);
+    while (access("printed", F_OK)) usleep(10000);
+}
+
 int main(int count, char **arguments) {
 #define STORY(name) (!strcmp(arguments[1], #name) ? name() : (void)0)
     CHECK(count == 2 && pthread_barrier_init(&barrier, NULL, 2) == 0);
-    STORY(filters), STORY(all_at_first), STORY(all_at_last), STORY(rules), STORY(no_sockets), STORY(heir);
+    STORY(filters), STORY(all_at_first), STORY(all_at_last), STORY(rules), STORY(no_sockets), STORY(heir), STORY(late_child);
 }

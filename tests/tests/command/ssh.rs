@@ -49,6 +49,13 @@ fn input_output_arguments_environment_and_status_cross_the_connection() {
 }
 
 #[test]
+fn an_input_of_dev_null_is_not_made_a_pipe() {
+    let Some(site) = Site::new() else { return };
+    let job = site.run(&format!("{HOSTS} --ranks 1 -- sh -c 'cat; stat -L -c %F /dev/stdin' </dev/null"));
+    assert_eq!(job.finish().success(), "character special file\n");
+}
+
+#[test]
 fn one_trace_and_one_log_cover_every_machine() {
     let Some(site) = Site::new() else { return };
     let script =

@@ -71,6 +71,13 @@ fn a_confined_thread_starts_children_by_calls_that_are_allowed() {
 }
 
 #[test]
+fn a_child_that_cannot_be_handed_the_jobs_file_still_prints_there_after_a_seek() {
+    let sandbox = Program::new("confined.c").sandbox;
+    let job = sandbox.shell("./lockclock run --nodes 3 -- ./confined late_child >file && cat file");
+    assert_eq!(job.finish().success(), "child\n");
+}
+
+#[test]
 fn a_filter_for_all_threads_binds_those_that_run_already() {
     Program::new("confined.c").compare("", "all_at_last").success();
 }

@@ -46,6 +46,15 @@ pub fn is_readable() -> bool {
         && fstat(io::stdin()).is_ok_and(|status| !FileType::from_raw_mode(status.st_mode).is_dir())
 }
 
+/// Whether it is `/dev/null`. Some programs do otherwise with that than with an empty pipe.
+pub fn is_null() -> bool {
+    const DEV_NULL: (u32, u32) = (1, 3);
+    rustix::fs::fstat(rustix::stdio::stdin()).is_ok_and(|status| {
+        rustix::fs::FileType::from_raw_mode(status.st_mode).is_char_device()
+            && (rustix::fs::major(status.st_rdev), rustix::fs::minor(status.st_rdev)) == DEV_NULL
+    })
+}
+
 /// Whether it is a pipe or a socket, which ends when another process does.
 pub fn has_producer() -> bool {
     fstat(io::stdin())

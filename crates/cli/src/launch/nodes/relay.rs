@@ -45,6 +45,8 @@ pub struct Start {
     pub surroundings: Surroundings,
     /// If not, the program's reads are to fail, as the head's would.
     pub has_readable_input: bool,
+    /// Whether that is `/dev/null`, which the program is then to have too.
+    pub has_null_input: bool,
     /// How long the head may be out of reach.
     pub patience: Duration,
 }
@@ -128,7 +130,8 @@ pub fn serve() -> anyhow::Result<u8> {
     let Some(Down::Start(start)) = messages.next() else {
         bail!("a relay is started by `lockclock run --hosts`");
     };
-    let Start { name, slots, program, style, surroundings, has_readable_input, patience } = *start;
+    let Start { name, slots, program, style, surroundings, has_readable_input, has_null_input, patience } =
+        *start;
     let mut environment = surroundings.enter()?;
     let tether = Tether::new(patience, || Head::tell(&Up::Beat));
     let (asked, askers) = mpsc::channel();
@@ -138,7 +141,11 @@ pub fn serve() -> anyhow::Result<u8> {
     let (pipe, writer) = io::pipe()?;
     rustix::io::ioctl_fionbio(&writer, true)?;
     let gauge = Arc::new(Gauge { pipe: pipe.try_clone()?, written: Mutex::new(0) });
-    let input = if has_readable_input { pipe.into() } else { File::create("/dev/null")?.into() };
+    let input = match (has_readable_input, has_null_input) {
+        (true, false) => pipe.into(),
+        (true, true) => File::open("/dev/null")?.into(),
+        (false, _) => File::create("/dev/null")?.into(),
+    };
     let (head, has_input) =
         (Arc::new(Head { input: gauge.clone(), leftovers: Mutex::default() }), slots.start == 0);
     let mut nodes = Local::start(slots, &program, environment, style, input, head.clone())?;

@@ -191,6 +191,7 @@ impl Remote {
                 style,
                 surroundings: surroundings.clone(),
                 has_readable_input,
+                has_null_input: stdin::is_null(),
                 patience,
             };
             outbox.send(Some(Down::Start(Box::new(start)))).expect("its receiver is here");

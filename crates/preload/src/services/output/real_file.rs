@@ -13,8 +13,16 @@ use lockclock_sys::descriptor::ask_for_output;
 use lockclock_sys::process::FILES_VARIABLE;
 use rustix::io::{FdFlags, fcntl_getfd};
 use std::os::fd::AsRawFd;
+use std::sync::OnceLock;
 
 static MAY_ASK: Flag = Flag::new();
+/// In `main`'s process: the device and inode of the file, once it has taken the socket's place.
+static TAKEN: OnceLock<(u64, u64)> = OnceLock::new();
+
+/// Whether this is the file to which the job's output leads.
+pub fn is_jobs_file(identity: (u64, u64)) -> bool {
+    TAKEN.get() == Some(&identity)
+}
 
 pub fn start() {
     let is_file = std::env::var(FILES_VARIABLE).is_ok_and(|digits| digits.contains('1'));
@@ -44,6 +52,8 @@ fn take_over((): ()) -> bool {
         let flags = if is_closed_at_exec { libc::O_CLOEXEC } else { 0 };
         plain_call(libc::SYS_dup3, [file.as_raw_fd(), number, flags]).expect("both are open, and differ");
     }
+    let known = rustix::fs::fstat(&file).expect("it is open");
+    TAKEN.get_or_init(|| (known.st_dev, known.st_ino));
     parked::close(file);
     false
 }
