@@ -6,6 +6,7 @@ Over ssh and under `restart` the job's streams travel in messages, so the comman
 Nothing is read ahead of a message there, so no byte is lost in that. Dropping the children's output would have been simpler, but a `sort` behind `popen` would have lost its result.
 
 A child that has the input's pipe open is waited for until the input is complete, since it would take the command's going for the end.
+Most have merely inherited it, so if none reads within 10 s, a small process is left to hold the pipe open and the command returns.
 
 ssh must outlive the command for this, so it no longer dies with its parent. A command that is killed still ends the job, since the far end sees its input close.
 

@@ -85,6 +85,8 @@ enum Command {
     SendRest,
     #[command(name = launch::nodes::leftovers::SHOW_COMMAND, hide = true)]
     ShowRest,
+    #[command(name = launch::nodes::leftovers::HOLD_COMMAND, hide = true)]
+    HoldInput,
     /// Measure a workload on a cluster, checking every answer
     Bench {
         #[command(flatten)]
@@ -118,6 +120,7 @@ impl Command {
             Self::Warden => launch::restart::head::serve(),
             Self::SendRest => launch::nodes::leftovers::send(),
             Self::ShowRest => launch::nodes::leftovers::show(),
+            Self::HoldInput => launch::nodes::leftovers::hold(),
             Self::Bench { bench, options } => bench::launch(&bench, options),
             Self::BenchRank { settings, json } => bench::run_rank(&settings, json),
             Self::Chaos(command) => command.execute(),

@@ -204,3 +204,24 @@ fn a_child_that_outlives_the_program_gets_all_of_the_input() {
         assert_eq!(remote_shell(&sandbox, &script).finish().success(), "400000\n", "{options}");
     }
 }
+
+#[test]
+fn a_child_that_does_not_read_the_input_is_left_and_finds_no_false_end() {
+    let check = |options: String| {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/leaver.c", &[]);
+        // The input stays open until the command has returned.
+        let job = format!("./lockclock run {options} -- ./leaver idle; touch go");
+        let script = format!("until [ -e go ]; do sleep 0.05; done | ({job})");
+        let finished = remote_shell(&sandbox, &script).finish();
+        assert!(finished.stderr.contains("does not read the input"), "{options}: {finished:?}");
+        assert_eq!(finished.success(), "leaving\n", "{options}");
+        let status = eventually("the child's read", || std::fs::read_to_string(sandbox.path("status")).ok());
+        assert_eq!(status, "124\n", "{options}: it should have read until its time was up");
+    };
+    std::thread::scope(|scope| {
+        for options in indirect_jobs() {
+            scope.spawn(move || check(options));
+        }
+    });
+}

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::fs::{self, File};
 use std::io::{self, PipeReader, Write};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -23,6 +23,7 @@ use std::thread;
 /// The hidden subcommands.
 pub const SEND_COMMAND: &str = "send-rest";
 pub const SHOW_COMMAND: &str = "show-rest";
+pub const HOLD_COMMAND: &str = "hold-input";
 const PIECE_BYTES: usize = 64 << 10;
 
 /// Those of one machine.
@@ -83,17 +84,61 @@ impl Leftovers {
 
 /// Whether more may yet be written to a pipe, and a descendant of this process has it open.
 pub fn is_awaiting_input(pipe: &PipeReader, strangers: &[Pid]) -> bool {
-    fn holds(process: Pid, name: &Path) -> bool {
-        // A process that cannot be looked into has ended, or has become another user's.
-        let mut files = fs::read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
-        files.any(|file| fs::read_link(file.path()).is_ok_and(|it| it == name))
-            || children_of(process).into_iter().any(|child| holds(child, name))
-    }
+    let name = name_of(pipe);
+    let holds = |process| entries(process, "fd").any(|file| leads_to(&file, &name));
     let mut state = [PollFd::new(pipe, PollFlags::IN)];
     let is_complete =
         poll(&mut state, Some(&Timespec::default())).is_ok() && state[0].revents().contains(PollFlags::HUP);
-    let name = PathBuf::from(format!("pipe:[{}]", rustix::fs::fstat(pipe).expect("it is open").st_ino));
-    !is_complete && children().into_iter().any(|child| !strangers.contains(&child) && holds(child, &name))
+    !is_complete && any_descendant(strangers, &holds)
+}
+
+/// Whether a descendant of this process waits in a call that reads a pipe.
+pub fn is_being_read(pipe: &PipeReader, strangers: &[Pid]) -> bool {
+    fn file_read_by(thread: &Path) -> Option<PathBuf> {
+        // The thread may have ended, or be running.
+        let call = fs::read_to_string(thread.join("syscall")).ok()?;
+        let mut words = call.split(' ');
+        let number = words.next()?.parse().ok()?;
+        let file = u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()? as u32;
+        let reads = [libc::SYS_read, libc::SYS_readv, libc::SYS_splice].contains(&number);
+        reads.then(|| thread.join(format!("fd/{file}")))
+    }
+    let name = name_of(pipe);
+    any_descendant(strangers, &|process| {
+        entries(process, "task").filter_map(|thread| file_read_by(&thread)).any(|file| leads_to(&file, &name))
+    })
+}
+
+fn any_descendant(strangers: &[Pid], test: &dyn Fn(Pid) -> bool) -> bool {
+    fn any(process: Pid, test: &dyn Fn(Pid) -> bool) -> bool {
+        test(process) || children_of(process).into_iter().any(|child| any(child, test))
+    }
+    children().into_iter().any(|child| !strangers.contains(&child) && any(child, test))
+}
+
+/// A process that cannot be looked into has ended, or has become another user's.
+fn entries(process: Pid, folder: &str) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(format!("/proc/{process}/{folder}")).into_iter().flatten().flatten().map(|it| it.path())
+}
+
+fn name_of(pipe: &PipeReader) -> PathBuf {
+    format!("pipe:[{}]", rustix::fs::fstat(pipe).expect("it is open").st_ino).into()
+}
+
+fn leads_to(link: &Path, name: &Path) -> bool {
+    fs::read_link(link).is_ok_and(|it| it == name)
+}
+
+/// Leaves a process that will [`hold`] a pipe open for writing, so that no child takes our going for the input's end.
+pub fn leave_to_hold(pipe: &PipeReader) -> io::Result<()> {
+    let writer = File::options().write(true).open(format!("/proc/self/fd/{}", pipe.as_raw_fd()))?;
+    own_command(HOLD_COMMAND).stdin(writer).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(drop)
+}
+
+/// Waits until nobody can read the pipe whose writing end is descriptor 0.
+pub fn hold() -> anyhow::Result<u8> {
+    rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&io::stdin(), PollFlags::empty())], None))?;
+    Ok(0)
 }
 
 fn own_command(subcommand: &str) -> Command {

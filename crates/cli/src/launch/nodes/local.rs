@@ -38,6 +38,10 @@ const CHILDREN_POLL: Duration = Duration::from_millis(50);
 const READERS_PATIENCE: Duration = Duration::from_secs(5);
 const WAITING_FOR_READERS: &str =
     "lockclock: the program has ended; waiting for a child of its that still has the job's input open\n";
+/// How long children that have the input open are given to begin reading it. Most have merely inherited it.
+const IDLERS_PATIENCE: Duration = Duration::from_secs(10);
+const LEAVING_IDLERS: &str =
+    "lockclock: that child does not read the input, so no more of it will be passed on\n";
 
 /// The arguments of the hidden subcommand that is one node.
 #[derive(clap::Args)]
@@ -89,6 +93,10 @@ pub trait Sink: Send + Sync + 'static {
     /// The pipe through which this process gives the program its input, if it does.
     fn input_pipe(&self) -> Option<PipeReader> {
         None
+    }
+    /// How many bytes have been read from that.
+    fn input_used(&self) -> u64 {
+        0
     }
 }
 
@@ -189,11 +197,20 @@ impl Local {
     }
 
     /// Waits while a child of the program's has an input open that is not complete. It would take our going for its end.
+    /// If none begins to read, the pipe is left open instead, and is fed no more.
     fn await_readers(&self) {
         let Some(pipe) = self.audience.input_pipe() else { return };
         let (since, mut has_explained) = (Instant::now(), false);
+        let (used, mut has_reader) = (self.audience.input_used(), false);
         // One look can miss a process whose parent is just ending.
         while (0..2).any(|_| leftovers::is_awaiting_input(&pipe, &self.strangers)) {
+            has_reader = has_reader
+                || self.audience.input_used() != used
+                || leftovers::is_being_read(&pipe, &self.strangers);
+            // If no process can be started, this one holds the pipe and tries again.
+            if !has_reader && since.elapsed() > IDLERS_PATIENCE && leftovers::leave_to_hold(&pipe).is_ok() {
+                return self.audience.show(Stream::Err, LEAVING_IDLERS.as_bytes());
+            }
             thread::sleep(since.elapsed().min(CHILDREN_POLL));
             reap_orphans(|child| self.pids.contains(&child));
             let explains = since.elapsed() > READERS_PATIENCE && !std::mem::replace(&mut has_explained, true);

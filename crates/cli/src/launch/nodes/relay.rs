@@ -118,6 +118,10 @@ impl Sink for Head {
         self.input.pipe.try_clone().ok()
     }
 
+    fn input_used(&self) -> u64 {
+        self.input.used()
+    }
+
     fn take_over(&self, leftovers: Leftovers) {
         *self.leftovers.lock().expect("a panic aborts") = Some(leftovers);
     }

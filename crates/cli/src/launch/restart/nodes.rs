@@ -327,6 +327,10 @@ impl Sink for Tap {
         self.term.with(|state| state.run.workers.feed.pipe.as_ref()?.try_clone().ok()).ok()?
     }
 
+    fn input_used(&self) -> u64 {
+        self.term.with(|state| state.run.workers.feed.read() as u64).unwrap_or_default()
+    }
+
     fn note_flushed(&self) {
         let _ = self.term.with(|state| state.run.nodes.is_flushed = true);
     }
