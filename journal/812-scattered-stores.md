@@ -17,9 +17,10 @@ These are single runs, at a load of 60 to 140 on 32 cores.
 
 | | Unordered | Before | Now |
 |---|---|---|---|
-| Two threads, 50 million stores each to a table of 32 MB | 4.3 s | about 4 hours, by its rate | 21 s |
+| Two threads, 50 million stores each to a table of 32 MB | 4.3 s | about 4 hours, by its rate | 21 to 44 s |
 | Four threads transpose 2,048 by 2,048 | 0.9 s | 361 s | 3.8 s |
 | Four threads permute 1 MB | 0.7 s | 27 s | 1.7 s |
+| `zstd -T2 -19` of 3 MB | 2.8 s | 146 s | 40 s |
 
 ## What it costs
 
@@ -28,3 +29,4 @@ Such a thread has up to 256 MB of copies, and as much in twins. Its stores and p
 ## What is left
 
 Nearly every store is still a fault if they are scattered over more than 256 MB, or over more than 4 MB with `--cache`, or if the thread synchronises or makes a system call every few thousand stores.
+Below those limits the cost is still large. Tables of 64 and 100 MB took 145 and 83 s, and those of 200 MB had not ended after 130 s. Nor had those of 32 MB after 100 s, with a checkpoint asked for twice a second.
