@@ -91,8 +91,12 @@ fn lock_by(lock: LockId, call: Call, deadline: Deadline) -> Outcome {
     }
 }
 
+/// What is to run before each of the program's handlers, and after it.
+pub(super) const AROUND_HANDLERS: [fn(); 2] =
+    [|| ordering::before_handler(hear_news), ordering::after_handler];
+
 /// For a handler whose thread may be waiting on a condition variable: gives up the stale pages, and lets the wait go on.
-pub(super) fn hear_news() {
+fn hear_news() {
     on_private_stack(|| {
         if pause::forbidden(|| with_driver(|driver| driver.ask_for_news())) {
             see_through(Turn::Hearing).expect("it is never refused");

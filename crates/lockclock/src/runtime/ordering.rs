@@ -225,14 +225,14 @@ pub fn has_grace() -> bool {
 
 /// To be called before one of the program's handlers. A worker hears of no stale page while it waits. So a join is given up, and a wait
 /// on a condition variable is adjourned.
-pub(super) fn before_handler() {
+pub(super) fn before_handler(hear_news: fn()) {
     if !is_on() || !joined() || !IS_INTERRUPTIBLE.get() || !pause::is_only_in_call() {
         return;
     }
     if on_private_stack(|| with_driver(|driver| driver.is_in_join())) {
         end_interrupted_call();
     } else if Mark::clock() >= NEXT_HEARING.load(Relaxed) {
-        super::calls::hear_news();
+        hear_news();
         NEXT_HEARING.store(Mark::clock() + NANOSECONDS_BETWEEN_HEARINGS, Relaxed);
     }
 }

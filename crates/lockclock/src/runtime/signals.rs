@@ -4,12 +4,12 @@
 //! never blocked. The program's other handlers are called through a relay, on the runtime's alternate stack,
 //! and never while the thread is inside the runtime. The program sees the dispositions that it set.
 
+use super::exempt;
 use super::fatal::{FATAL_STATUS, at_once, fatal};
 use super::fork_safe::ForkSafe;
 use super::inside::{defer, holds_handlers, inside, privately};
 use super::mask::{FAULTS, SIGNALS, change_mask};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime};
-use super::{exempt, ordering};
 use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::stack::{self, Stack};
@@ -40,6 +40,8 @@ static DIVERSION: OnceLock<fn(&siginfo_t) -> bool> = OnceLock::new();
 static INTERRUPTS_CALLS: AtomicBool = AtomicBool::new(false);
 /// A signal that the runtime sends too, and what takes it first.
 static RESERVED: OnceLock<(c_int, Taker)> = OnceLock::new();
+/// What runs before each of the program's handlers, and after it.
+static AROUND_HANDLERS: OnceLock<[fn(); 2]> = OnceLock::new();
 static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
 
 /// The signals, other than faults, that a thread brings on itself.
@@ -115,7 +117,8 @@ pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> bool {
 }
 
 /// Puts the runtime in front of the handlers that the process has so far.
-pub(super) fn take_over(on_fault: Handler) -> io::Result<()> {
+pub(super) fn take_over(on_fault: Handler, around_handlers: [fn(); 2]) -> io::Result<()> {
+    AROUND_HANDLERS.get_or_init(|| around_handlers);
     ON_FAULT.get_or_init(|| on_fault);
     adopt_thread()?;
     extern "C" fn in_child() {
@@ -371,11 +374,11 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     if action.sa_flags & libc::SA_RESETHAND != 0 {
         replace_action(signal, Some(DEFAULT));
     }
-    as_handler(ordering::before_handler);
+    AROUND_HANDLERS.get().inspect(|[before, _]| as_handler(before));
     // SAFETY: the program installed it as a handler. One that takes only the signal ignores the rest, as
     // it does when the kernel calls it.
     as_handler(|| unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) });
-    ordering::after_handler();
+    AROUND_HANDLERS.get().inspect(|[_, after]| after());
     true
 }
 
