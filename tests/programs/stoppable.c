@@ -38,9 +38,23 @@ static void *run_slow_child(void *unused) {
     return unused;
 }
 
+static void leave_soon(int signal) { is_told_to_leave = signal; }
+
+// The handler runs only when `../sent` exists, and while a child does.
+static void hold_sigterm_beside_a_child(void) {
+    sigset_t term;
+    FILE *child = popen("exec cat", "w");
+    signal(SIGTERM, leave_soon);
+    CHECK(child && sigemptyset(&term) == 0 && sigaddset(&term, SIGTERM) == 0 && pthread_sigmask(SIG_BLOCK, &term, NULL) == 0);
+    fprintf(stderr, "resting\n");
+    while (access("../sent", F_OK)) usleep(10000);
+    CHECK(pthread_sigmask(SIG_UNBLOCK, &term, NULL) == 0 && pclose(child) == 0);
+}
+
 static void rest(void) {
     pthread_t thread;
     if (has("question")) CHECK(system("exit 1") != 0);
+    if (has("late_handler") && access("../go", F_OK)) hold_sigterm_beside_a_child();
     fputs("resting\n", stderr);
     if (has("slow_child")) run_slow_child(NULL);
     if (has("threads_child")) CHECK(pthread_create(&thread, NULL, run_slow_child, NULL) == 0 && pthread_join(thread, NULL) == 0);
@@ -99,8 +113,6 @@ static void *work(void *argument) {
 }
 
 static void leave_at_once(int signal) { _exit(signal == SIGTERM); }
-
-static void leave_soon(int signal) { is_told_to_leave = signal; }
 
 static void *listen_for(void *signals) {
     int signal;

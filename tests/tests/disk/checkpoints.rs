@@ -3,7 +3,7 @@
 use crate::stoppable::{
     CHECKPOINTS, NO_CHECKPOINTS, Stoppable, assert_stopped_at, black_out, family, signal_all,
 };
-use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, is_alive, signal};
+use lockclock_tests::{Finished, Running, Sandbox, Signal, eventually, installed, is_alive, signal};
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{PipeWriter, Write};
@@ -278,6 +278,21 @@ fn a_sigterm_from_a_child_that_has_gone_reaches_the_programs_handler() {
 }
 
 #[test]
+fn a_sigterm_from_an_outsider_that_has_gone_is_kept_from_a_program_with_a_child() {
+    let job = Stoppable::new("20 late_handler");
+    let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} --rerun-children"));
+    let parent_of_cat = |pid: &u32| {
+        let is_cat = |it: &u32| fs::read_to_string(format!("/proc/{it}/comm")).is_ok_and(|it| it == "cat\n");
+        is_worker(pid) && family(*pid).iter().any(is_cat)
+    };
+    let main = eventually("the child to run", || family(running.pid()).into_iter().find(parent_of_cat));
+    job.shell(&format!("sh -c 'kill {main}'; touch sent"));
+    let stopped = running.finish();
+    assert_eq!(stopped.status.code(), Some(143), "{stopped:?}");
+    job.assert_resumes("--rerun-children");
+}
+
+#[test]
 fn a_status_that_a_command_gave_just_before_sigterm_is_saved() {
     stops_and_resumes("question", |job| {
         family(job.pid()).into_iter().filter(is_worker).for_each(|it| signal(it, Signal::TERM))
@@ -548,17 +563,31 @@ fn a_file_that_cannot_be_synced_stops_the_job_and_leaves_the_checkpoint_before()
     }
 }
 
-/// The job has a mount namespace of its own, with a file system that it is not seen to use.
+/// The job has a mount namespace of its own, with a file system that it is not seen to use, and that cannot be synced.
+fn run_beside_a_bad_disk(arguments: &str, variables: &str) -> Finished {
+    let job = Stoppable::new(&format!("20 first_child {arguments}"));
+    let strace = "strace -f --seccomp-bpf -o /dev/null -e trace=syncfs -e inject=syncfs:error=EIO -P \"$PWD/other disk\"";
+    let script = format!("mount -t tmpfs none other*; {variables} {strace} {}", job.command(CHECKPOINTS));
+    let folders = "touch go; cd cluster; mkdir 'other disk'; ln -s 'other disk' images";
+    job.sandbox.shell(&format!("{folders}; unshare -cm --keep-caps sh -c '{script}'")).finish()
+}
+
 #[test]
 fn after_a_child_every_disk_is_synced() {
     if installed(&["strace"]) {
-        let job = Stoppable::new("20 first_child");
-        let strace = "strace -f --seccomp-bpf -o /dev/null -e trace=syncfs -e inject=syncfs:error=EIO -P \"$PWD/other disk\"";
-        let script = format!("mount -t tmpfs none other*; {strace} {}", job.command(CHECKPOINTS));
-        let script =
-            format!("touch go; cd cluster; mkdir 'other disk'; unshare -cm --keep-caps sh -c '{script}'");
-        let said = job.sandbox.shell(&script).finish().failure();
-        assert!(said.contains("other disk cannot be synced"), "{said}");
+        for (arguments, variables) in [("images", ""), ("--to=images/new", ""), ("", "SCRATCH=images")] {
+            let said = run_beside_a_bad_disk(arguments, variables).failure();
+            assert!(said.contains("other disk cannot be synced"), "{said}");
+        }
+    }
+}
+
+#[test]
+fn the_fault_of_a_disk_that_nothing_names_gets_one_warning() {
+    if installed(&["strace"]) {
+        let finished = run_beside_a_bad_disk("", "");
+        assert_eq!(finished.stderr.matches("other disk cannot be synced").count(), 1, "{finished:?}");
+        finished.success();
     }
 }
 

@@ -36,6 +36,10 @@ pub fn wait(mut call: SystemCall, tell: fn(&FromWorker)) -> Result<usize, Errno>
         if let Some(suspicion) = termination::note_end(told(status), exposure, is_last) {
             tell(&FromWorker::ChildFailed(suspicion, since_boot()));
         }
+        // This worker may end before it is next saved.
+        if let Some(doubt) = termination::take_doubt() {
+            tell(&doubt);
+        }
         if is_last {
             tell(&FromWorker::Change(Change::Reaped));
         }

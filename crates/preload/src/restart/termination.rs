@@ -28,13 +28,15 @@ static CAME_AT: AtomicU64 = AtomicU64::new(0);
 static HAS_SIGNALLED_CHILD: Flag = Flag::new();
 /// When the program was last given a signal whose sender may have been an outsider, likewise.
 static DOUBTED_AT: AtomicU64 = AtomicU64::new(0);
-/// The last children to have been reaped, each with the last id that had been dealt by then, and the second since boot. A signal of theirs, or of their
-/// own children, may be handled when `/proc` no longer knows the sender.
+/// The last children to have been reaped, each with the last id that a child of its own may have had, and the second since
+/// boot. A signal of theirs, or of their own children, may be handled when `/proc` no longer knows the sender.
 static REAPED: [[AtomicI32; 3]; 16] = [const { [const { AtomicI32::new(0) }; 3] }; _];
 static REAPED_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// For so many seconds they are remembered. Later their ids may be dealt again.
 const REAPED_SECONDS: c_int = 5;
+/// So many generations of descendants are searched for one that may have reaped a sender.
+const GENERATIONS: usize = 4;
 
 /// Fields of `/proc/PID/stat`, as proc(5) numbers them.
 const PARENT_FIELD: usize = 4;
@@ -100,8 +102,8 @@ fn divert(info: &siginfo_t) -> bool {
 
 /// Whether the sender descends from this worker's node.
 ///
-/// One that is gone is taken to, if a child may have started it. That may be wrong, so the warden is told, and refuses a
-/// checkpoint if it has had the signal too.
+/// One that is gone has been reaped. It is taken to descend only if it was a child, or if a descendant has reaped some
+/// process. That may be wrong, so the warden is told, and refuses a checkpoint if it has had the signal too.
 fn is_descendant(info: &siginfo_t) -> bool {
     let (node, sender) = (process::getppid().map(|it| it.as_raw_pid()), sender(info));
     let ancestors = std::iter::successors(Some(sender), |&pid| parent_of(pid));
@@ -121,11 +123,31 @@ fn is_descendant(info: &siginfo_t) -> bool {
             && second() - when <= REAPED_SECONDS
             && last.wrapping_sub(child) as u32 <= latest.wrapping_sub(child) as u32
     };
-    let may_be = has_children() || REAPED.iter().any(is_within);
+    let (own, thread) = (process::getpid().as_raw_pid(), rustix::thread::gettid().as_raw_pid());
+    let may_be = [own, thread].into_iter().any(|it| has_reaper_below(own, it, GENERATIONS))
+        || REAPED.iter().any(is_within);
     if may_be {
         DOUBTED_AT.store(now(), Relaxed);
     }
     may_be
+}
+
+/// Whether a descendant of this thread has reaped a child. Each is asked after its children, since it inherits their counts.
+fn has_reaper_below(pid: c_int, thread: c_int, generations: usize) -> bool {
+    let (mut path, mut text) = ([0; 48], [0; 256]);
+    let length = write!(&mut path[..], "/proc/{pid}/task/{thread}/children")
+        .ok()
+        .and_then(|()| read_small(std::ffi::CStr::from_bytes_until_nul(&path).ok()?, &mut text));
+    // A blank follows each whole id.
+    let words = text[..length.unwrap_or(0)].split_inclusive(|&byte| byte == b' ');
+    words
+        .filter_map(|word| str::from_utf8(word.strip_suffix(b" ")?).ok()?.parse().ok())
+        .any(|child| generations > 1 && has_reaper_below(child, child, generations - 1) || has_reaped(child))
+}
+
+/// The page faults of a child are added to its parent's count before `/proc` forgets it.
+fn has_reaped(pid: c_int) -> bool {
+    status_of(pid, [CHILDRENS_FAULTS_FIELD]).is_some_and(|[faults]| faults > 0)
 }
 
 /// The id that the kernel has last dealt.
@@ -184,6 +206,12 @@ fn pass_on() {
     let _ = warden.and_then(|warden| process::kill_process(warden.pid, process::Signal::TERM));
 }
 
+/// What the warden has yet to hear of a signal that is the program's, though it may have been an outsider's.
+pub(super) fn take_doubt() -> Option<FromWorker> {
+    let doubted = DOUBTED_AT.swap(0, Relaxed);
+    (doubted > 0).then(|| FromWorker::ChildFailed(Suspicion::Strong, Duration::from_nanos(doubted)))
+}
+
 /// For a worker that is about to be saved, with all signals blocked. Passes on a SIGTERM that is waiting, whatever the
 /// program's mask. Tells whether one that comes from now on can be left out of the checkpoint.
 pub fn before_saving() -> bool {
@@ -197,7 +225,11 @@ pub fn before_saving() -> bool {
         [&raw const set.0 as usize, &raw mut info as usize, at_once.as_ptr() as usize, size_of::<u64>()];
     // SAFETY: all three outlive the call.
     let is_pending = unsafe { SystemCall::new(libc::SYS_rt_sigtimedwait, arguments) }.make_raw().is_ok();
-    if is_pending && !divert(&info) {
+    let is_programs = is_pending && !divert(&info);
+    if let Some(doubt) = take_doubt() {
+        ask_control(&doubt);
+    }
+    if is_programs {
         // It is the program's, and waits again for this thread or for any.
         match info.si_code {
             libc::SI_TKILL => signals::raise(SIGTERM),
@@ -210,8 +242,6 @@ pub fn before_saving() -> bool {
     // A program that ignores `SIGCHLD` never learns how they have ended.
     if HAS_SIGNALLED_CHILD.get() && !has_children() {
         ask_control(&FromWorker::ChildFailed(Suspicion::Strong, warden::since_boot()));
-    } else if let doubted @ 1.. = DOUBTED_AT.swap(0, Relaxed) {
-        ask_control(&FromWorker::ChildFailed(Suspicion::Strong, Duration::from_nanos(doubted)));
     }
     // The signal that was passed on may not have been taken yet.
     if let came @ 1.. = CAME_AT.load(Relaxed) {
@@ -266,7 +296,7 @@ pub(super) fn adjourns() -> bool {
 pub(super) fn note_ending(child: c_int) -> Option<Suspicion> {
     let [id, latest, when] = &REAPED[REAPED_COUNT.fetch_add(1, SeqCst) % REAPED.len()];
     id.store(0, SeqCst);
-    latest.store(latest_id().filter(|&it| it > 0).unwrap_or(child), SeqCst);
+    latest.store(latest_id().filter(|&it| it > 0 && has_reaped(child)).unwrap_or(child), SeqCst);
     when.store(second(), SeqCst);
     id.store(child, SeqCst);
     let has_signal = |mask: u64| mask >> (SIGTERM - 1) & 1 == 1;

@@ -165,9 +165,26 @@ impl Machine<'_> {
         let unsynced = places.iter().filter(|place| durable || place.disks.is_none());
         files::sync(unsynced.map(Place::path), durable).map_err(Failure::Obstacle)?;
         if durable && may_lack_names {
-            files::sync_all_disks().map_err(Failure::Obstacle)?;
+            files::sync_all_disks(&self.known_paths(&places)?).map_err(Failure::Obstacle)?;
         }
         Ok(places)
+    }
+
+    /// Where the job's children are likely to write: beside what it has `changed` lately or before, beside its checkpoints
+    /// and outputs, and wherever its arguments and variables point.
+    fn known_paths(&self, changed: &BTreeSet<Place>) -> Result<Vec<PathBuf>, Over> {
+        let setting = &self.term.warden.setting;
+        let environment = setting.environment.clone().unwrap_or_else(|| std::env::vars_os().collect());
+        let values = environment.into_iter().map(|(_, value)| value);
+        let mut paths = files::paths_in(setting.program.iter().cloned().chain(values));
+        paths.push(setting.variable("TMPDIR").unwrap_or("/tmp".into()).into());
+        paths.extend(setting.data.iter().map(|it| it.path.clone()));
+        paths.extend(setting.ends.outputs().iter().map(PathBuf::from));
+        self.term.with(|state| {
+            let earlier = state.logic.heritage.iter().flat_map(|it| it.manifest.files.keys());
+            paths.extend(changed.iter().chain(earlier).map(|it| it.path().to_owned()));
+        })?;
+        Ok(paths)
     }
 
     /// Sees to what going back has set aside, given the names that the job has `changed` since the last checkpoint.

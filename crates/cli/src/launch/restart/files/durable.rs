@@ -3,20 +3,26 @@
 //! A sync that has failed is never tried again: the kernel reports that once, and the second would succeed.
 
 use super::look;
+use crate::terminal::say;
 use lockclock_node::claim;
 use lockclock_protocol::restart::{Length, Lengths, Place};
 use rustix::fs::{Access, Mode, OFlags};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
-use std::os::unix::ffi::OsStringExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 /// Kinds of file system whose servers have all of a file once it is closed, and the one that only mounts others. Looking
 /// at one that the job never uses could take for ever.
 const LEFT_ALONE: [&str; 6] = ["nfs", "nfs4", "cifs", "smb3", "fuse", "autofs"];
+
+/// The mount points whose faults have been told of.
+static WARNED_OF: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 /// Flushes what is under these names. If it must be `durable`, their directories are synced too.
 pub fn sync<'a>(paths: impl Iterator<Item = &'a Path>, durable: bool) -> Result<(), String> {
@@ -47,7 +53,10 @@ fn sync_file_system(directory: &Path) -> io::Result<()> {
 }
 
 /// For what has been written unseen, as by a child: syncs every file system that may have it.
-pub fn sync_all_disks() -> Result<(), String> {
+///
+/// The fault of one is an error if it has any of the paths that the job is `known` to use. Any other may be none of the
+/// job's, and gets a warning.
+pub fn sync_all_disks(known: &[PathBuf]) -> Result<(), String> {
     std::env::current_dir()
         .and_then(|directory| sync_file_system(&directory))
         .map_err(|error| format!("the disk of the working directory cannot be synced: {error}"))?;
@@ -60,8 +69,17 @@ pub fn sync_all_disks() -> Result<(), String> {
         }
         match rustix::fs::open(&path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()) {
             Ok(top) => {
-                rustix::fs::syncfs(top)
-                    .map_err(|error| format!("the disk of {} cannot be synced: {error}", path.display()))?;
+                if let Err(error) = rustix::fs::syncfs(top) {
+                    let fault = format!("the disk of {} cannot be synced: {error}", path.display());
+                    if known.iter().any(|it| may_lie_on(it, &path)) {
+                        return Err(fault);
+                    }
+                    if WARNED_OF.lock().expect("a panic aborts").insert(path) {
+                        say(format_args!(
+                            "{fault}; the job is not known to use it and goes on, but what its children write there may be lost"
+                        ));
+                    }
+                }
                 synced.insert(device);
             }
             // What cannot even be entered has nothing of the job's.
@@ -72,6 +90,34 @@ pub fn sync_all_disks() -> Result<(), String> {
         rustix::fs::sync();
     }
     Ok(())
+}
+
+/// Whether a path, which need not exist, leads to the file system at `top`. A failed one may not be able to tell.
+fn may_lie_on(path: &Path, top: &Path) -> bool {
+    let Ok(device) = top.metadata().map(|it| it.dev()) else { return true };
+    let judge = |path: &Path| match path.canonicalize().and_then(|real| Ok((real.metadata()?, real))) {
+        // A subvolume has a device number of its own.
+        Ok((found, real)) => Some(found.dev() == device || real.starts_with(top)),
+        Err(error) => {
+            let is_no_such_path =
+                [Errno::NOENT, Errno::NOTDIR, Errno::NAMETOOLONG, Errno::ACCESS, Errno::LOOP]
+                    .map(Some)
+                    .contains(&Errno::from_io_error(&error));
+            (!is_no_such_path).then_some(true)
+        }
+    };
+    path.ancestors().find_map(judge).unwrap_or(false)
+}
+
+/// The paths that arguments and variables may hold: each whole, and its parts, as in `of=PATH` or `gzip >PATH`.
+pub fn paths_in(words: impl Iterator<Item = OsString>) -> Vec<PathBuf> {
+    let mut paths = Vec::new();
+    for word in words {
+        let parts = word.as_bytes().split(|byte| b"=:, <>'\"".contains(byte));
+        paths.extend(parts.map(|part| PathBuf::from(OsStr::from_bytes(part))));
+        paths.push(word.into());
+    }
+    paths
 }
 
 /// The device and the mount point in a line of `mountinfo`, unless nothing there can need a sync.

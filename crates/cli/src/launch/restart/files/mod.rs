@@ -16,7 +16,7 @@ mod undoing;
 
 pub use aside::{Aside, Watch};
 pub use checks::{TRUST_VARIABLE, check_code, check_written, verify};
-pub use durable::{lengths, sync, sync_all_disks};
+pub use durable::{lengths, paths_in, sync, sync_all_disks};
 pub use inputs::check_inputs;
 pub use recorder::{Recorder, resolve};
 pub use survey::{Duty, Survey};
