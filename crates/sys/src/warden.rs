@@ -64,7 +64,9 @@ pub enum FromWorker {
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
     Signalled(Duration),
-    /// At this time a child has failed or sent SIGTERM, or another program's pipe has ended, and the program sees that.
+    /// The program was given a SIGTERM at this time, though it may have come from outside. Answered by a lease.
+    Doubted(Duration),
+    /// At this time a child has failed, or another program's pipe has ended, and the program sees that.
     /// Answered by a lease.
     ChildFailed(Suspicion, Duration),
     /// With `--data`: it is about to start a child whose status the kernel will drop. Answered by a lease.

@@ -564,10 +564,10 @@ fn a_file_that_cannot_be_synced_stops_the_job_and_leaves_the_checkpoint_before()
 }
 
 /// The job has a mount namespace of its own, with a file system that it is not seen to use, and that cannot be synced.
-fn run_beside_a_bad_disk(arguments: &str, variables: &str) -> Finished {
+fn run_beside_a_bad_disk(options: &str, arguments: &str, variables: &str) -> Finished {
     let job = Stoppable::new(&format!("20 first_child {arguments}"));
     let strace = "strace -f --seccomp-bpf -o /dev/null -e trace=syncfs -e inject=syncfs:error=EIO -P \"$PWD/other disk\"";
-    let script = format!("mount -t tmpfs none other*; {variables} {strace} {}", job.command(CHECKPOINTS));
+    let script = format!("mount -t tmpfs none other*; {variables} {strace} {}", job.command(options));
     let folders = "touch go; cd cluster; mkdir 'other disk'; ln -s 'other disk' images";
     job.sandbox.shell(&format!("{folders}; unshare -cm --keep-caps sh -c '{script}'")).finish()
 }
@@ -576,7 +576,7 @@ fn run_beside_a_bad_disk(arguments: &str, variables: &str) -> Finished {
 fn after_a_child_every_disk_is_synced() {
     if installed(&["strace"]) {
         for (arguments, variables) in [("images", ""), ("--to=images/new", ""), ("", "SCRATCH=images")] {
-            let said = run_beside_a_bad_disk(arguments, variables).failure();
+            let said = run_beside_a_bad_disk(CHECKPOINTS, arguments, variables).failure();
             assert!(said.contains("other disk cannot be synced"), "{said}");
         }
     }
@@ -585,7 +585,7 @@ fn after_a_child_every_disk_is_synced() {
 #[test]
 fn the_fault_of_a_disk_that_nothing_names_gets_one_warning() {
     if installed(&["strace"]) {
-        let finished = run_beside_a_bad_disk("", "");
+        let finished = run_beside_a_bad_disk(NO_CHECKPOINTS, "", "");
         assert_eq!(finished.stderr.matches("other disk cannot be synced").count(), 1, "{finished:?}");
         finished.success();
     }

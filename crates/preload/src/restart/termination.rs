@@ -103,7 +103,7 @@ fn divert(info: &siginfo_t) -> bool {
 /// Whether the sender descends from this worker's node.
 ///
 /// One that is gone has been reaped. It is taken to descend only if it was a child, or if a descendant has reaped some
-/// process. That may be wrong, so the warden is told, and refuses a checkpoint if it has had the signal too.
+/// process. That may be wrong, so the warden is told, and refuses a checkpoint if the job has had the signal too.
 fn is_descendant(info: &siginfo_t) -> bool {
     let (node, sender) = (process::getppid().map(|it| it.as_raw_pid()), sender(info));
     let ancestors = std::iter::successors(Some(sender), |&pid| parent_of(pid));
@@ -209,7 +209,7 @@ fn pass_on() {
 /// What the warden has yet to hear of a signal that is the program's, though it may have been an outsider's.
 pub(super) fn take_doubt() -> Option<FromWorker> {
     let doubted = DOUBTED_AT.swap(0, Relaxed);
-    (doubted > 0).then(|| FromWorker::ChildFailed(Suspicion::Strong, Duration::from_nanos(doubted)))
+    (doubted > 0).then(|| FromWorker::Doubted(Duration::from_nanos(doubted)))
 }
 
 /// For a worker that is about to be saved, with all signals blocked. Passes on a SIGTERM that is waiting, whatever the

@@ -34,6 +34,8 @@ pub const SIGNALLING_TIME: Duration = Duration::from_secs(2);
 pub struct ChildFailures {
     slight: Option<Duration>,
     strong: Option<Duration>,
+    /// When the program was last given a SIGTERM that may have come from outside.
+    doubted: Option<Duration>,
     /// The workers that ignore their children's ends, and had some at the last look.
     heedless: BTreeSet<u32>,
 }
@@ -42,6 +44,15 @@ impl ChildFailures {
     pub fn note(&mut self, suspicion: Suspicion, time: Duration) {
         let last = if suspicion == Suspicion::Strong { &mut self.strong } else { &mut self.slight };
         *last = Some(time).max(*last);
+    }
+
+    pub fn note_doubt(&mut self, time: Duration) {
+        self.doubted = Some(time).max(self.doubted);
+    }
+
+    /// Whether the program may have been given the SIGTERM for which the job was asked to stop at this time.
+    pub fn has_doubt(&self, asked: Duration) -> bool {
+        self.doubted.is_some_and(|it| it + SIGNALLING_TIME > asked)
     }
 
     /// Notes whether a worker that ignores its children's ends has any. Each such end counts as a failure.

@@ -53,6 +53,8 @@ pub struct State {
     pub leftovers: Option<Leftovers>,
     /// When a SIGTERM first reached this warden or a worker of its, since boot.
     signalled: Option<Duration>,
+    /// When the head said that it has had one, likewise.
+    pub asked_to_stop: Option<Duration>,
 }
 
 impl State {
@@ -64,6 +66,11 @@ impl State {
     pub fn has_seen_sigterm(&self) -> bool {
         let can_go_back = || self.logic.heritage.iter().all(|it| it.undo.irreversible().is_none());
         self.signalled.is_some_and(|time| self.run.failures.spoil_checkpoints(time, can_go_back()))
+            || self
+                .asked_to_stop
+                .into_iter()
+                .chain(self.signalled)
+                .any(|time| self.run.failures.has_doubt(time))
     }
 }
 
@@ -92,6 +99,7 @@ impl Warden {
             shunned: BTreeSet::new(),
             leftovers: None,
             signalled: None,
+            asked_to_stop: None,
         });
         let changed = Condvar::new();
         Self {

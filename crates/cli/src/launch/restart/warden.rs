@@ -185,7 +185,10 @@ fn obey_head(warden: &Arc<Warden>) {
             tether.note_heard();
             warden.with(|state| match down {
                 Down::Input(offset, bytes, rest) => state.logic.input.add(offset, &bytes, rest),
-                Down::Adjourn => adjourn(&warden),
+                Down::Adjourn => {
+                    state.asked_to_stop.get_or_insert(lockclock_sys::warden::since_boot());
+                    adjourn(&warden)
+                }
                 Down::Beat => {}
                 Down::Query => describe(state),
                 Down::Shun(machine) => _ = state.shunned.insert(machine),

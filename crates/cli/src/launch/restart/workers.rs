@@ -96,6 +96,9 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 }
             }
             FromWorker::Signalled(time) => term.with(|state| state.note_sigterm(time)).and_then(|()| go())?,
+            FromWorker::Doubted(time) => {
+                term.with(|state| state.run.failures.note_doubt(time)).and_then(|()| grant())?
+            }
             FromWorker::ChildFailed(suspicion, time) => {
                 term.with(|state| state.run.failures.note(suspicion, time)).and_then(|()| grant())?
             }
