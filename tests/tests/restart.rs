@@ -88,8 +88,13 @@ fn a_lost_machines_threads_go_to_all_the_others() {
             status["nodes"].as_array().unwrap().iter().map(|it| it["workers"].as_array().unwrap().len()),
         )
     };
-    let status =
-        await_status(&sandbox, "it to be saved", |it| it["checkpoint_bytes"].as_u64() >= Some(12 << 20));
+    // A checkpoint can have that many bytes before the last thread is made, and the one under way may have begun earlier.
+    let has_all = |status: &Value| counts(status).iter().sum::<usize>() == 13;
+    let begun = eventually("all to run", || sandbox.status().filter(has_all));
+    let before = begun["restart"]["checkpoints"].as_u64().unwrap_or(0);
+    let status = await_status(&sandbox, "it to be saved", |it| {
+        it["checkpoint_bytes"].as_u64() >= Some(12 << 20) && it["checkpoints"].as_u64() >= Some(before + 2)
+    });
     signal(parent(status["nodes"][2]["pid"].as_u64().unwrap() as u32), Signal::KILL);
     let is_whole =
         |status: &Value| status["restart"]["restarts"] == 1 && counts(status).iter().sum::<usize>() == 13;
