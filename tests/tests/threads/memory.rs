@@ -158,7 +158,7 @@ fn a_block_that_is_freed_under_a_mutex_is_given_back_at_the_unlock() {
 
 #[test]
 fn a_thread_that_ends_gives_back_every_block_that_it_has_freed() {
-    is_right("tasks.c", &["--memory 4M"], "240");
+    is_right("tasks.c", &["--memory 4M", "--memory 2M"], "240");
 }
 
 #[test]

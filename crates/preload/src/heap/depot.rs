@@ -58,13 +58,17 @@ fn draw<T>(take: impl FnOnce(&mut Depot) -> T) -> T {
     taken
 }
 
+/// A batch takes at most one part in so many of the memory that is left, which other threads' stocks would otherwise use up.
+const BATCHES_IN_ROOM: usize = 16;
+
 /// At least one block and at most `count`: runs of used ones, of which the large have been discarded, or else a run of
 /// fresh ones, which are all zeroes everywhere. Nothing if memory is exhausted.
 /// The taker has given up `written_off` bytes of blocks for good.
 pub fn take(class: Class, count: usize, written_off: usize) -> (Vec<Range<usize>>, Range<usize>) {
     draw(|depot| {
         depot.held = depot.held.saturating_sub(written_off);
-        let wanted = count.min(depot.room() / class.size()) * class.size();
+        let fitting = depot.room() / class.size();
+        let wanted = count.min(fitting.div_ceil(BATCHES_IN_ROOM)) * class.size();
         let (mut used, mut fresh, mut taken) = (Vec::new(), 0..0, 0);
         // Each class's list is on a page of its own, which would be fetched only to find it empty.
         while taken < wanted
