@@ -24,5 +24,5 @@ Three threads that take 300 turns at Rust's `Condvar`, 1 ms apart, took 36 s whe
 ## Not mended
 
 - **`MAP_FIXED` over a range that has been unmapped.** Mappings and blocks come from the same classes, and the classes fill their addresses. To keep the last few mappings back would pass the case and leave the bug.
-  The cure is a second set of classes, with a way to take one block out of any worker's stock. It was not built.
+  The cure is a second set of classes, with a way to take one block out of any worker's stock. [That came later](bugs/memory-map_fixed_overwrites_malloc_block.md), for the worker's own stock.
 - **An OpenMP task that waits for a later one.** Every task runs at once in the thread that makes it, which OpenMP allows. To defer them needs a queue that the team shares, and stacks that siblings can reach. It was not built.

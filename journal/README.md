@@ -297,3 +297,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [No random layout for each job](854-no-random-layout.md)
 - [Who may take a signal that its thread has blocked](870-who-may-take-a-signal.md)
 - [What SIGTERM has caused](860-what-sigterm-has-caused.md)
+- [Keeping the queue short](890-keeping-the-queue-short.md)

@@ -374,6 +374,12 @@ fn a_mapping_shows_whatever_has_changed_its_file() {
     program.agrees("--consistency auto", &["in-sections", "written"]);
 }
 
+#[test]
+fn an_unmapped_range_can_be_mapped_again_and_has_no_block_of_mallocs() {
+    let program = Program::new("mapped_again.c");
+    ["", "--on-failure continue"].iter().for_each(|options| program.agrees(options, &["sizes"]));
+}
+
 /// `RANDOM_FILES=FIRST,COUNT` chooses other seeds.
 #[test]
 fn random_calls_on_files_have_their_native_results_at_every_ending() {

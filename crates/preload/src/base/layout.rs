@@ -12,11 +12,11 @@ const TB: usize = 1 << 40;
 /// The runtime's own shared records.
 pub const COMMONS: Range<usize> = 87 * TB..88 * TB;
 /// Heap blocks, in one area for each size class, so that an address tells the size of its block.
-pub const CLASSES: Range<usize> = 88 * TB..111 * TB;
+pub const CLASSES: Range<usize> = 88 * TB..115 * TB;
 /// The most that the blocks of one class can come to.
 pub const CLASS_BYTES: usize = 256 * GB;
 /// Memory that one worker shares with processes outside the job.
-pub const ATTACHMENTS: Range<usize> = 112 * TB..124 * TB;
+pub const ATTACHMENTS: Range<usize> = 115 * TB..124 * TB;
 /// Libraries that are loaded with `dlopen`.
 pub const LIBRARIES: Range<usize> = 18 * TB..19 * TB;
 /// What `dlopen` returns. Nothing is mapped there.

@@ -94,6 +94,27 @@ impl Cache {
         Some((block, contents))
     }
 
+    /// That very block, if it has been freed and is still with this worker.
+    pub fn take_again(&mut self, class: Class, block: usize) -> Option<(usize, Contents)> {
+        self.settle();
+        if !self.has_freed(block) {
+            return None;
+        }
+        self.large.take_all_own().into_iter().for_each(|block| self.retire(block));
+        self.large.discard_beyond(0);
+        self.large.take_discarded().into_iter().for_each(|block| self.restock(block.start));
+        let used = &mut self.stocks[class.0].used;
+        let (index, last) = (used.iter().position(|&it| it == block)?, used.len() - 1);
+        used.swap(index, last);
+        let taken = self.take(Some(class), class.size())?;
+        if taken.0 != block {
+            // It lies on a lost page.
+            self.free(taken.0);
+            return None;
+        }
+        Some(taken)
+    }
+
     fn take_of(&mut self, class: Class) -> Option<(usize, Contents)> {
         if let Some(block) = self.large.take_own(class) {
             self.mark(block);

@@ -1,16 +1,28 @@
 //! Size classes: steps of 16 bytes up to 128, then four steps to each doubling.
+//!
+//! Small mappings have a second set of classes. libc's `malloc` takes such sizes from the break, so a program may count on
+//! it not to deal a range that has been unmapped.
 
 use crate::base::layout::{CLASS_BYTES, CLASSES};
+use lockclock_memory::PAGE_SIZE;
+use std::ops::Range;
 
 const GRAIN: usize = 16;
 const LINEAR: usize = 8;
 const STEPS: usize = 4;
 /// The largest block of any class.
 pub const LARGEST: usize = 256 << 20;
-pub const COUNT: usize = LINEAR + STEPS * (LARGEST / (LINEAR * GRAIN)).ilog2() as usize;
+const SIZES: usize = sizes_up_to(LARGEST);
+/// The classes that are repeated for mappings, after all the others.
+const REPEATED: Range<usize> = sizes_up_to(8 << 10)..sizes_up_to(128 << 10);
+pub const COUNT: usize = SIZES + REPEATED.end - REPEATED.start;
 
 const _: () =
-    assert!(CLASSES.start + COUNT * CLASS_BYTES <= CLASSES.end && Class(COUNT - 1).size() == LARGEST);
+    assert!(CLASSES.start + COUNT * CLASS_BYTES <= CLASSES.end && Class(SIZES - 1).size() == LARGEST);
+
+const fn sizes_up_to(power_of_two: usize) -> usize {
+    LINEAR + STEPS * (power_of_two / (LINEAR * GRAIN)).ilog2() as usize
+}
 
 /// Blocks of one size. They lie end to end from the start of the class's area.
 #[derive(Clone, Copy)]
@@ -27,7 +39,20 @@ impl Class {
             let doublings = (last / (LINEAR * GRAIN)).ilog2() as usize;
             LINEAR + STEPS * doublings + (last >> (last.ilog2() - STEPS.ilog2())) % STEPS
         };
-        (first_large_enough..COUNT).map(Self).find(|class| class.size() & (alignment - 1) == 0)
+        (first_large_enough..SIZES).map(Self).find(|class| class.size() & (alignment - 1) == 0)
+    }
+
+    /// The class of this size from which mappings come.
+    pub fn for_mappings(self) -> Self {
+        if REPEATED.contains(&self.0) { Self(SIZES + self.0 - REPEATED.start) } else { self }
+    }
+
+    pub fn may_hold_mapping(self) -> bool {
+        self.0 >= REPEATED.end && self.size().is_multiple_of(PAGE_SIZE)
+    }
+
+    pub const fn is_only_for_mappings(self) -> bool {
+        self.0 >= SIZES
     }
 
     /// The class whose area holds `address`.
@@ -36,8 +61,9 @@ impl Class {
     }
 
     pub const fn size(self) -> usize {
-        match self.0.checked_sub(LINEAR) {
-            None => (self.0 + 1) * GRAIN,
+        let index = if self.is_only_for_mappings() { self.0 - SIZES + REPEATED.start } else { self.0 };
+        match index.checked_sub(LINEAR) {
+            None => (index + 1) * GRAIN,
             Some(step) => ((LINEAR * GRAIN / STEPS) << (step / STEPS)) * (STEPS + 1 + step % STEPS),
         }
     }
@@ -59,9 +85,10 @@ mod tests {
 
     #[test]
     fn a_size_gets_the_smallest_class_that_holds_it() {
-        for class in (0..COUNT).map(Class) {
+        for class in (0..SIZES).map(Class) {
             assert_eq!(Class::fitting(class.size(), 1).unwrap().0, class.0);
-            assert_eq!(Class::fitting(class.size() + 1, 1).map_or(COUNT, |next| next.0), class.0 + 1);
+            assert_eq!(Class::fitting(class.size() + 1, 1).map_or(SIZES, |next| next.0), class.0 + 1);
+            assert_eq!(class.for_mappings().size(), class.size());
         }
     }
 

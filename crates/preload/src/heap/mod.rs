@@ -16,6 +16,7 @@ use crate::base::{layout, stop};
 use cache::{Cache, Contents};
 use class::Class;
 use lockclock::runtime;
+use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
 use std::ops::Range;
 
@@ -33,7 +34,30 @@ pub fn allocate(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
     if class.is_none() && (alignment > class::LARGEST || size as u64 > runtime::welcome().job.memory) {
         return None;
     }
-    let (block, contents) = CACHE.with(|cache| cache.take(class, size))?;
+    CACHE.with(|cache| cache.take(class, size)).map(|taken| prepare(taken, size, zeroed))
+}
+
+/// Zeroed pages for a mapping.
+pub fn allocate_mapping(size: usize) -> Option<usize> {
+    let Some(class) = Class::fitting(size, PAGE_SIZE) else { return allocate(size, PAGE_SIZE, true) };
+    CACHE.with(|cache| cache.take(Some(class.for_mappings()), size)).map(|taken| prepare(taken, size, true))
+}
+
+/// Allocates the very block that holds `address`, zeroed, if it has been freed, is still with this worker, and is of
+/// a class from which mappings come.
+pub fn allocate_again(address: usize) -> Option<Range<usize>> {
+    let class = Class::at(address).filter(|class| class.may_hold_mapping())?;
+    let block = class.block_around(address);
+    let taken = CACHE.with(|cache| cache.take_again(class, block))?;
+    Some(block..prepare(taken, class.size(), true) + class.size())
+}
+
+/// Whether `malloc` can have dealt this address of the heap.
+pub fn may_be_mallocs(address: usize) -> bool {
+    !Class::at(address).is_some_and(Class::is_only_for_mappings)
+}
+
+fn prepare((block, contents): (usize, Contents), size: usize, zeroed: bool) -> usize {
     runtime::note_allocation(block..block + size);
     if zeroed && contents != Contents::Zeroes {
         if size > FILLED_BYTES {
@@ -43,7 +67,7 @@ pub fn allocate(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
             unsafe { (block as *mut u8).write_bytes(0, size) };
         }
     }
-    Some(block)
+    block
 }
 
 /// Makes whole pages of a block zeroes, and gives their memory back. False if it has not: they are too few, or a death

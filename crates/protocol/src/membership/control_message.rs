@@ -75,7 +75,8 @@ pub struct Heartbeat {
     pub leased: bool,
     /// The share of its heartbeats that other voters have lately left unanswered, in percent.
     pub losses: u8,
-    /// Machines from which the sender has had bulk packets since its last heartbeat.
+    /// Machines from which the sender has had bulk packets since its last heartbeat, or else its own, while a
+    /// [flood](super::flood) lasts.
     pub bulk_from: Vec<Machine>,
     /// Members that do not answer the sender on their links.
     pub out_of_reach: Vec<NodeId>,

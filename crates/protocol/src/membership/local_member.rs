@@ -6,6 +6,7 @@ use super::control_message::{
     CONTROL_MESSAGE_ENTRIES, ControlMessage, Grant, Heartbeat, JoinRequest, ViewChanges,
 };
 use super::failure_detector::FailureDetector;
+use super::flood::Flood;
 use super::joiner::mismatch;
 use super::leader_policy::LeaderPolicy;
 use super::lease::Lease;
@@ -32,6 +33,7 @@ pub struct LocalMember {
     ticks_unleased: u32,
     /// Those of them since bulk last came. While it comes, the voters' answers may only be queued behind it.
     ticks_stranded: u32,
+    flood: Flood,
     #[getset(get_copy = "pub")]
     leader: Option<NodeId>,
     /// The view changes that it has acted on.
@@ -56,6 +58,7 @@ impl LocalMember {
             lease: Lease::new(timing, configuration),
             ticks_unleased: 0,
             ticks_stranded: 0,
+            flood: Flood::default(),
             leader: None,
             followed: configuration.view_changes().len(),
             out_of_reach: Vec::new(),
@@ -125,12 +128,16 @@ impl LocalMember {
     }
 
     fn heartbeat(&mut self, step: &mut Step) {
+        if !step.bulk_from.is_empty() {
+            self.ticks_stranded = 0;
+            self.flood.handle_bulk(step.now);
+        } else if self.flood.lasts(step.now) {
+            step.bulk_from.insert(step.configuration.job().machine_of(step.slot));
+        }
         for (voter, deaf) in self.lease.voters() {
             self.heartbeat_to(voter, deaf, step);
         }
-        if !std::mem::take(&mut step.bulk_from).is_empty() {
-            self.ticks_stranded = 0;
-        }
+        step.bulk_from.clear();
         if self.lease.holds(step.now) {
             self.heartbeat_at = step.now + step.timing.heartbeat;
             self.retry = FIRST_RETRY;
@@ -228,6 +235,10 @@ impl LocalMember {
     }
 
     fn handle_grant(&mut self, grant: &Grant, step: &mut Step) {
+        let job = step.configuration.job();
+        if job.machine_of_node(grant.from) != job.machine_of(step.slot) {
+            self.flood.handle_answer(grant.sent, step.now);
+        }
         if self.lease.handle_grant(grant) > LATE_TICKS {
             // That voter believes that this node cannot hear it, and may be about to report it as failed.
             self.heartbeat_to(grant.from, 0, step);

@@ -11,6 +11,7 @@
 mod configuration;
 mod control_message;
 mod failure_detector;
+mod flood;
 mod joiner;
 mod leader_policy;
 mod lease;

@@ -18,6 +18,7 @@ mod signal;
 #[cfg(test)]
 mod tests;
 mod trials;
+mod window;
 
 pub use signal::Signal;
 

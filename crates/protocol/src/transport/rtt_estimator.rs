@@ -34,6 +34,7 @@ const MOST_ASKS_OWED: usize = 2_000;
 #[derive(Debug, Default, getset::CopyGetters)]
 pub struct RttEstimator {
     pub ack_delay: Duration,
+    #[getset(get_copy = "pub")]
     round_trip: Duration,
     deviation: Duration,
     /// How long to wait for an acknowledgement that was asked for.

@@ -4,14 +4,14 @@ use super::LARGEST_PACKET;
 use super::framing::Framer;
 use super::packet::{Ack, Flags, HEADER_ROOM};
 use super::rtt_estimator::RttEstimator;
+use super::window::Window;
 use crate::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The most segments that may be unacknowledged. At this limit or the next, messages wait in the stream and leave
+/// The most segments that may be unacknowledged. At this limit or that of the [`Window`], messages wait in the stream and leave
 /// later in bulk.
 pub const WINDOW_SEGMENTS: usize = 256;
-const WINDOW_BYTES: usize = 8 * LARGEST_PACKET;
 /// A backlog of more small packets than this leaves in bulk. Fewer are not worth a TCP connection.
 const SMALL_BURST: usize = 4;
 /// Segments sent again at once when a loss has been proven.
@@ -28,6 +28,8 @@ struct Segment {
     asked: bool,
     arrived: bool,
     resends: u32,
+    /// The bytes that were in flight when it left, its own among them.
+    flight_bytes: usize,
     first_sent: Time,
     last_sent: Time,
     due: Time,
@@ -56,6 +58,7 @@ pub struct Sender {
     flight: VecDeque<Segment>,
     flight_bytes: usize,
     flight_bulks: usize,
+    window: Window,
     to_resend: VecDeque<u64>,
     to_probe: bool,
     retry_at: Option<Time>,
@@ -131,6 +134,9 @@ impl Sender {
             if segment.bulk && segment.resends == 0 {
                 rtt.handle_bulk_trip(segment.first_sent, now);
             }
+            if segment.bulk {
+                self.window.handle_trip(segment.flight_bytes, now - segment.first_sent, rtt.round_trip());
+            }
             self.flight_bytes -= segment.bytes.len();
             self.flight_bulks -= usize::from(segment.bulk);
         }
@@ -203,7 +209,9 @@ impl Sender {
         if std::mem::take(&mut self.to_probe) {
             return Some(Outgoing { flags: Flags::ASK, segment: None });
         }
-        if self.stream.is_empty() || self.flight.len() >= WINDOW_SEGMENTS || self.flight_bytes >= WINDOW_BYTES
+        if self.stream.is_empty()
+            || self.flight.len() >= WINDOW_SEGMENTS
+            || self.flight_bytes >= self.window.bytes()
         {
             return None;
         }
@@ -217,7 +225,8 @@ impl Sender {
 
     fn launch(&mut self, room: usize, now: Time, rtt: &mut RttEstimator) -> &Segment {
         let bulk = self.stream.len() - self.cut > SMALL_BURST * room;
-        let bytes = self.cut_off(if bulk { LARGEST_PACKET - HEADER_ROOM } else { room });
+        let largest = (self.window.bytes() / 2).max(SMALL_BURST * room).min(LARGEST_PACKET - HEADER_ROOM);
+        let bytes = self.cut_off(if bulk { largest } else { room });
         self.flight_bytes += bytes.len();
         self.flight_bulks += usize::from(bulk);
         let asked = bulk || rtt.take_ask();
@@ -226,8 +235,17 @@ impl Sender {
         if self.tries == 0 {
             self.retry_by(due);
         }
-        let segment =
-            Segment { bytes, bulk, asked, arrived: false, resends: 0, first_sent: now, last_sent: now, due };
+        let segment = Segment {
+            bytes,
+            bulk,
+            asked,
+            arrived: false,
+            resends: 0,
+            flight_bytes: self.flight_bytes,
+            first_sent: now,
+            last_sent: now,
+            due,
+        };
         self.flight.push_back_mut(segment)
     }
 

@@ -14,6 +14,8 @@ struct Weather {
     repeat: u64,
     /// The most steps that a small packet takes beyond the first. Bulk takes ten times as long.
     jitter: u64,
+    /// What each byte for the second node takes on a narrow path, before which packets queue.
+    per_byte: Duration,
 }
 
 struct Pair {
@@ -21,6 +23,8 @@ struct Pair {
     received: [Vec<Vec<u8>>; 2],
     flight: BTreeMap<(Time, usize), Transmit>,
     packets: usize,
+    /// When that queue will be empty.
+    drained_at: Time,
     weather: Weather,
     dice: Dice,
     now: Time,
@@ -40,6 +44,7 @@ impl Pair {
             received,
             flight,
             packets: 0,
+            drained_at: Time(0),
             weather,
             dice: Dice(seed),
             now: Time(0),
@@ -67,8 +72,13 @@ impl Pair {
             self.packets += 1;
             let slowness = if transmit.bytes.len() > PACKET_LIMIT { 10 } else { 1 };
             let delay = STEP * (1 + self.dice.below(self.weather.jitter + 1) as u32) * slowness;
+            let mut leaves = self.now;
+            if transmit.to == Slot(1) {
+                leaves = leaves.max(self.drained_at) + self.weather.per_byte * transmit.bytes.len() as u32;
+                self.drained_at = leaves;
+            }
             if !self.dice.chance(self.weather.loss) {
-                self.flight.insert((self.now + delay, self.packets), transmit.clone());
+                self.flight.insert((leaves + delay, self.packets), transmit.clone());
             }
         }
     }
@@ -92,8 +102,15 @@ impl Pair {
 #[test]
 fn every_message_arrives_once_and_in_order() {
     for seed in 0..60 {
-        let mut pair =
-            Pair::new(Weather { loss: seed % 4 * 10, repeat: seed % 3 * 10, jitter: seed % 5 * 8 }, seed);
+        let mut pair = Pair::new(
+            Weather {
+                loss: seed % 4 * 10,
+                repeat: seed % 3 * 10,
+                jitter: seed % 5 * 8,
+                ..Weather::default()
+            },
+            seed,
+        );
         let mut sent: [Vec<Vec<u8>>; 2] = Default::default();
         for number in 0..600_u32 {
             let to = pair.dice.below(2) as usize;
@@ -108,6 +125,22 @@ fn every_message_arrives_once_and_in_order() {
         pair.drain();
         assert!(pair.received == sent, "seed {seed}");
     }
+}
+
+#[test]
+fn bulk_keeps_no_long_queue_before_a_narrow_path_and_speeds_up_when_that_widens() {
+    let mut pair = Pair::new(Weather { per_byte: Duration::from_micros(2), ..Weather::default() }, 0);
+    let noise = Vec::from_iter((0..1 << 20).map(|_| pair.dice.below(256) as u8));
+    (0..40).for_each(|_| _ = pair.ends[0].send(NodeId(1), &noise));
+    pair.run(Duration::from_secs(12));
+    for _ in 0..100 {
+        pair.run(Duration::from_millis(100));
+        assert!(pair.drained_at - pair.now < Duration::from_millis(800));
+    }
+    assert!(pair.received[1].len() >= 8);
+    pair.weather.per_byte = Duration::ZERO;
+    pair.run(Duration::from_secs(1));
+    assert_eq!(pair.received[1].len(), 40);
 }
 
 #[test]

@@ -87,18 +87,29 @@ impl Header {
 
     /// Whether `address` was in a mapping that is wholly unmapped, and whose block may be dealt again.
     pub fn was_around(address: usize) -> bool {
-        marked(address, RELEASED).is_some() || heap::is_free(address)
+        !heap::may_be_mallocs(address) || marked(address, RELEASED).is_some() || heap::is_free(address)
     }
 
     pub fn make(length: usize, kind: Kind) -> Result<&'static mut Self, Errno> {
         let length = length.checked_next_multiple_of(PAGE_SIZE).ok_or(Errno::NOMEM)?;
         let copies = if kind == (Kind::SharedFile { is_writable: true }) { 2 } else { 1 };
         let bytes = length.saturating_mul(copies).saturating_add(PAGE_SIZE + counts_bytes(length));
-        let block = heap::allocate(bytes, PAGE_SIZE, true).ok_or(Errno::NOMEM)?;
+        let block = heap::allocate_mapping(bytes).ok_or(Errno::NOMEM)?;
         // SAFETY: the block is ours, and zeroed.
         let header = unsafe { &mut *(block as *mut Self) };
         (header.magic, header.length, header.kind) = (MAGIC, length, kind);
         Ok(header)
+    }
+
+    /// Takes back the freed block that holds `address`, as a mapping of which no page is mapped.
+    pub fn make_again(address: usize, kind: Kind) -> Option<&'static mut Self> {
+        let block = heap::allocate_again(address)?;
+        let length = block.len() - PAGE_SIZE - counts_bytes(block.len());
+        // SAFETY: the block is ours, and zeroed.
+        let header = unsafe { &mut *(block.start as *mut Self) };
+        (header.magic, header.length, header.kind) = (MAGIC, length, kind);
+        header.recount(header.range(), |_| -1);
+        Some(header)
     }
 
     /// For a mapping that cannot be written, and whose contents lie in the block of another.

@@ -172,7 +172,8 @@ fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
 /// Maps something whose stores reach no file over a part of an earlier mapping, or of a block of the heap.
 fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int) -> Result<usize, Errno> {
     deferred::before_reuse(&range);
-    let header = Header::around(range.start);
+    let backing = if kind == Kind::SharedZeroes { kind } else { Kind::PrivateZeroes };
+    let header = Header::around(range.start).or_else(|| Header::make_again(range.start, backing));
     let has_room = match &header {
         Some(header) => header.clamp(range.clone()) == range && header.twin_of(range.clone()).is_none(),
         None => layout::is_heap(range.start) && !Header::was_around(range.start),

@@ -32,6 +32,8 @@ pub struct Cluster {
     pub cuts: BTreeSet<(u16, u16)>,
     /// What a machine's packets wait in its queues, each way.
     pub queues: BTreeMap<u16, Duration>,
+    /// The same for the queue in front of a machine alone.
+    pub inward_queues: BTreeMap<u16, Duration>,
     pub loss: u64,
     /// A machine whose port loses this share of the packets, each way, that are at least this long.
     pub bad_port: Option<(u16, u64, usize)>,
@@ -96,12 +98,13 @@ impl Cluster {
     /// No process has started yet.
     pub fn empty(job: Job, seed: u64) -> Self {
         let processes = (0..job.slots()).map(|_| None).collect();
-        let (cuts, queues, flight) = Default::default();
+        let (cuts, queues, inward_queues, flight) = Default::default();
         Self {
             job,
             processes,
             cuts,
             queues,
+            inward_queues,
             loss: 0,
             bad_port: None,
             jitter: 0,
@@ -289,6 +292,7 @@ impl Cluster {
                 if !self.cuts.contains(&path) && !is_spoilt && !self.dice.chance(self.loss) {
                     self.serial += 1;
                     let queues = [path.0, path.1].into_iter().filter_map(|end| self.queues.get(&end));
+                    let queues = queues.chain(self.inward_queues.get(&path.1));
                     let queued = queues.filter(|_| path.0 != path.1).sum::<Duration>();
                     let delay = queued + STEP * self.dice.below(self.jitter + 1) as u32;
                     self.flight.insert((self.now + delay, self.serial), (from, transmit));

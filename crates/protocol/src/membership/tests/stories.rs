@@ -339,6 +339,41 @@ fn a_machine_does_not_give_up_while_bulk_still_reaches_it() {
     assert_eq!(cluster.machines(), [0, 1, 2, 3]);
 }
 
+/// A deep queue has built in front of machine 3, and the last bulk has come out of it.
+fn after_a_flood() -> Cluster {
+    let mut cluster = Cluster::formed(job(4, 1, 2));
+    cluster.run(TIMEOUT * 2);
+    cluster.inward_queues.insert(3, TIMEOUT * 5);
+    cluster.haul(0, 3, TIMEOUT * 8);
+    cluster
+}
+
+#[test]
+fn a_flooded_machine_is_kept_while_only_repeats_come_out_of_its_queue() {
+    let mut cluster = after_a_flood();
+    cluster.cuts.extend((0..3).map(|other| (other, 3)));
+    cluster.run(TIMEOUT * 3);
+    cluster.cuts.clear();
+    cluster.run(TIMEOUT * 6);
+    cluster.inward_queues.clear();
+    cluster.run(TIMEOUT * 6);
+    cluster.heal();
+    assert_eq!(cluster.machines(), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_flooded_machine_that_dies_or_turns_deaf_is_still_dropped() {
+    let mut cluster = after_a_flood();
+    cluster.kill(3);
+    cluster.run(TIMEOUT * 13 / 10);
+    assert_eq!(cluster.machines(), [0, 1, 2]);
+
+    let mut cluster = after_a_flood();
+    cluster.cuts.extend((0..3).map(|other| (other, 3)));
+    cluster.run(TIMEOUT * 13);
+    assert_eq!(cluster.machines(), [0, 1, 2]);
+}
+
 /// Any number of faults at once may cost the job its life, but never break a lease or the agreement.
 #[test]
 fn leases_hold_through_storms() {
