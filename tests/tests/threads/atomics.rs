@@ -219,6 +219,19 @@ fn atomics_are_found_in_code_that_is_mixed_with_data_and_the_data_is_left_alone(
 }
 
 #[test]
+fn a_locked_instruction_on_the_stack_is_a_fence() {
+    Program::new("atomics/other_fences.c").compare_under(&["release", "auto"], "");
+}
+
+#[test]
+fn membarrier_is_not_offered_and_stops_the_job() {
+    let job =
+        Program::new("atomics/other_fences.c").sandbox.run("run --nodes 3 -- ./other_fences membarrier");
+    assert_eq!(job.stdout, "it is not offered\n");
+    assert!(job.failure().contains("called membarrier"));
+}
+
+#[test]
 fn all_readers_see_sequentially_consistent_stores_in_one_order() {
     let Program { sandbox, .. } = Program::new("atomics/two_readers.c");
     sandbox.shell("LOCKCLOCK_STORES=unordered ./lockclock run --nodes 4 -- ./two_readers").finish().success();

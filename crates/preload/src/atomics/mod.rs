@@ -12,6 +12,7 @@
 //! The publication after it means that the thread goes on only when the new value is there for all, and that it sees what
 //! others published until then. So each such instruction is a full fence, as it is on one x86-64 machine.
 
+pub mod asymmetric;
 mod code;
 mod crawling;
 mod doubtful;
@@ -37,7 +38,7 @@ use crate::heap;
 use crate::services::{output, thread_locals};
 use crate::synchronisation::{self, insist, locked};
 use execute::{Effect, Registers};
-use iced_x86::{Instruction, Mnemonic};
+use iced_x86::{Instruction, Mnemonic, Register};
 use libc::{REG_RIP, ucontext_t};
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -49,6 +50,8 @@ use scan::Kind;
 const WIDEST: usize = 16;
 /// So much larger than the header of a queue that hardly any header lies in two.
 const NEIGHBOURHOOD: usize = 64 << 10;
+/// More than nearly any function keeps on its stack.
+const FRAME_BYTES: usize = 64 << 10;
 
 /// Makes the atomic instructions of all loaded files trap. Gives what a new thread is to [`adopt`].
 pub fn watch() -> Vec<Found> {
@@ -115,6 +118,16 @@ fn perform(instruction: &Instruction, kind: Kind, registers: &mut Registers) {
     }
     // SAFETY: the program was about to do just this.
     unsafe { registers.execute(instruction, word) };
+    if is_handwritten_fence(instruction, registers, word) && is_worker() && !single_thread::is_single() {
+        order_writes();
+    }
+}
+
+/// A locked instruction on a private variable of the function's own can have no other purpose.
+fn is_handwritten_fence(instruction: &Instruction, registers: &Registers, word: usize) -> bool {
+    instruction.has_lock_prefix()
+        && matches!(instruction.memory_base(), Register::RSP | Register::RBP)
+        && word.abs_diff(registers.get(Register::RSP) as usize) < FRAME_BYTES
 }
 
 /// A library's own threads run the same code, and so does a forked child.

@@ -194,11 +194,11 @@ fn leads_to_fence(code: &[Instruction]) -> bool {
     code.iter().take(REACH).find(|it| !is_passed(it)).is_some_and(is_fence)
 }
 
-/// Compilers write a fence as `mfence`, or as a locked `or` of zero on the stack.
+/// Compilers write a fence as `mfence`, or as a locked `or` or `add` of zero on the stack.
 fn is_fence(instruction: &Instruction) -> bool {
     instruction.mnemonic() == Mnemonic::Mfence
         || instruction.has_lock_prefix()
-            && instruction.mnemonic() == Mnemonic::Or
+            && matches!(instruction.mnemonic(), Mnemonic::Or | Mnemonic::Add)
             && instruction.memory_base() == Register::RSP
             && instruction.try_immediate(1).is_ok_and(|value| value == 0)
 }

@@ -55,6 +55,7 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
         false => masks::keep_open(call, context)
             .or_else(|| loader::steer(call, site as usize))
             .or_else(|| mappings::private::emulate(call, site as usize))
+            .or_else(|| atomics::asymmetric::emulate(call))
             .or_else(|| consider(call)),
     });
     let registers = &mut context.uc_mcontext.gregs;
