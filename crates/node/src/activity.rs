@@ -99,7 +99,7 @@ impl Activity {
             Request::AwaitBytes { ref ranges, .. } => {
                 ranges.first().map_or(Wait::Page, |it| Wait::HeldBack(it.0.start))
             }
-            Request::Arrive { .. } => Wait::Barrier,
+            Request::Arrive { .. } | Request::AwaitTeam { .. } => Wait::Barrier,
             Request::Ask { question: Question::Join(thread), .. } => Wait::Join(thread),
             Request::Ask { question: Question::Leave { .. } | Question::End { .. }, .. } => Wait::Leave,
             _ if !request.is_answered() => return,

@@ -96,13 +96,16 @@ pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
 
 /// Publishes for a thread that is about to tell another something by a pipe or a signal, perhaps from the middle of libc.
 ///
-/// A handler does neither this nor [`refresh`]: it would have to wait for the call that it has interrupted.
+/// A handler may have interrupted any of the services, so it passes on only its stores. If those are ordered, it has already.
 pub fn publish_in_passing() {
-    if !runtime::in_handler() && !single_thread::is_single() && !is_alone() {
+    if single_thread::is_single() || is_alone() {
+    } else if !runtime::in_handler() {
         if let Some(duties) = duties() {
             (duties.in_passing)();
         }
         runtime::call(Call::Publish).expect("a publication is never refused");
+    } else if runtime::handlers::may_call() && !runtime::ordering::is_on() {
+        runtime::call(Call::PublishAroundSections).expect("a publication is never refused");
     }
 }
 

@@ -163,6 +163,26 @@ static void sleeper(void) {
     while (!is_late) usleep(1000);
 }
 
+static void tell(int signal) { is_late = 1, write(ends[1], "x", 1); }
+
+static void *block_for_good(void *stays) {
+    block(), ring_soon();
+    while (stays) pause();
+    CHECK(read(ends[0], &(char){0}, 1) == 1 && is_late);
+    return NULL;
+}
+
+static void blocked_beside_read(void) {
+    CHECK(signal(SIGALRM, tell) != SIG_ERR && pipe(ends) == 0);
+    start(block_for_good, "stays");
+    CHECK(read(ends[0], &(char){0}, 1) == 1 && is_late);
+}
+
+static void blocked_beside_join(void) {
+    CHECK(signal(SIGALRM, tell) != SIG_ERR && pipe(ends) == 0);
+    finish(start(block_for_good, NULL));
+}
+
 static void *set_ticker(void *unused) {
     timer_t timer;
     CHECK(timer_create(CLOCK_MONOTONIC, NULL, &timer) == 0);
@@ -182,5 +202,5 @@ int main(int count, char **arguments) {
     sigaddset(&wanted, SIGALRM), sigaddset(&wanted, SIGCHLD), sigaddset(&wanted, SIGTERM);
     STORY(event_loop), STORY(reaper), STORY(own_sigterm), STORY(slow_input), STORY(ticks);
     STORY(put_off_in_join), STORY(put_off_in_read), STORY(put_off_in_wait), STORY(put_off_in_sleep);
-    STORY(put_off_beside_idler), STORY(sleeper);
+    STORY(put_off_beside_idler), STORY(sleeper), STORY(blocked_beside_read), STORY(blocked_beside_join);
 }

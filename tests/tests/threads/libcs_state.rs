@@ -139,7 +139,7 @@ fn a_timer_that_is_left_to_main_brings_its_handler() {
 
 #[test]
 fn a_signal_reaches_an_idle_thread_while_main_waits_for_input() {
-    Program::new("signal_sources.c").compare_under(&["release"], "self_pipe");
+    Program::new("signal_sources.c").compare_under(&["auto", "release"], "self_pipe");
 }
 
 #[test]

@@ -58,3 +58,51 @@ fn what_a_handler_stores_in_a_sleeping_thread_is_seen() {
     program.compare_under(&["auto", "release"], "put_off_in_sleep");
     program.compare("", "sleeper").success();
 }
+
+fn converse_in_every_wait(options: &str, story: &str) {
+    let program = Program::new("adjourned.c");
+    for wait in ["mutex", "condition", "barrier", "read", "join"] {
+        assert_eq!(program.run(options, &format!("{story} {wait}")).success(), "done\n", "{wait}");
+    }
+}
+
+#[test]
+fn a_timers_handler_sees_and_is_seen_in_every_wait() {
+    converse_in_every_wait("--consistency release", "timer");
+}
+
+#[test]
+fn so_is_the_handler_of_a_single_signal() {
+    converse_in_every_wait("--consistency release", "sent");
+}
+
+#[test]
+fn a_handlers_atomics_work_in_every_wait_though_stores_are_not_ordered() {
+    converse_in_every_wait("--on-failure continue", "atomics");
+}
+
+#[test]
+fn every_wait_ends_under_a_fast_timer_whose_handler_stores() {
+    converse_in_every_wait("--consistency release", "fast");
+}
+
+#[test]
+fn barriers_that_handlers_adjourn_are_passed_once_and_in_step() {
+    let program = Program::new("adjourned.c");
+    for options in [
+        "--consistency release",
+        "--consistency auto",
+        "--consistency auto --workers-per-node 6",
+        "--on-failure restart --checkpoint-every 200ms",
+    ] {
+        program.compare(options, "meetings 5000").success();
+    }
+}
+
+#[test]
+fn a_signal_that_its_thread_blocks_for_good_reaches_a_main_that_waits() {
+    let program = Program::new("passed_on.c");
+    for story in ["blocked_beside_read", "blocked_beside_join"] {
+        program.compare_under(&["auto", "release"], story);
+    }
+}

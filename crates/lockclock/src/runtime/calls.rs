@@ -1,9 +1,10 @@
 //! Sees a call through, for the program or for one of the runtime's handlers.
 
 use super::driver::{Progress, Turn};
+use super::inside::putting_off;
 use super::marks::Origin;
 use super::state::{on_private_stack, runtime, with_driver};
-use super::{ordering, pause, signals, site, turns};
+use super::{handlers, ordering, pause, signals, site, turns};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
@@ -59,7 +60,13 @@ pub(super) fn make_from(origin: Option<Origin>, call: Call, deadline: Option<Dea
             (call, _) => see_through(Turn::Waiting(call, deadline)),
         }
     };
-    on_private_stack(move || ordering::around(call, make))
+    on_private_stack(move || match call {
+        Call::Touch { .. } | Call::Alive(_) | Call::Stay => ordering::around(call, make),
+        _ => {
+            let may_wait = matches!(call, Call::Lock(_) | Call::Wait { .. } | Call::Ask(_));
+            handlers::around_call(may_wait, || ordering::around(call, make))
+        }
+    })
 }
 
 /// Whether a shared address belongs to anything. It may lie in a region that only other workers have named.
@@ -91,27 +98,17 @@ fn lock_by(lock: LockId, call: Call, deadline: Deadline) -> Outcome {
     }
 }
 
-/// What is to run before each of the program's handlers, and after it.
-pub(super) const AROUND_HANDLERS: [fn(); 2] =
-    [|| ordering::before_handler(hear_news), ordering::after_handler];
-
-/// For a handler whose thread may be waiting on a condition variable: gives up the stale pages, and lets the wait go on.
-fn hear_news() {
-    on_private_stack(|| {
-        if pause::forbidden(|| with_driver(|driver| driver.ask_for_news())) {
-            see_through(Turn::Hearing).expect("it is never refused");
-        }
-    });
-}
-
 fn see_through(mut turn: Turn) -> Outcome {
     pause::within(1, || {
         loop {
             pause::take_chance();
-            let progress = with_driver(|driver| driver.advance(&mut turn));
+            let (progress, is_blocked) = with_driver(|it| (it.advance(&mut turn), it.is_blocked()));
             turns::stand_aside();
             match progress {
                 Progress::Done(outcome) => return outcome,
+                Progress::Sleep(ticket, deadline) if is_blocked => {
+                    putting_off(false, || ticket.wait(deadline))
+                }
                 Progress::Sleep(ticket, deadline) => ticket.wait(deadline),
             }
         }

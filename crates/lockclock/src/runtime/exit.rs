@@ -37,7 +37,7 @@ pub fn on_end(end: fn(i32, bool)) {
 
 /// Whether the program has a call in progress, which a signal's handler has interrupted.
 pub fn is_in_call() -> bool {
-    on_private_stack(|| with_driver(|driver| driver.is_in_call()))
+    on_private_stack(|| with_driver(|driver| driver.is_in_call() || driver.has_set_aside()))
 }
 
 /// Ends such a call, for a handler that will never return to it. False for a barrier, which cannot be left.

@@ -18,14 +18,15 @@ thread_local! {
     pub(super) static EXEMPTION: Cell<Exemption> = const { Cell::new(Exemption::None) };
     /// Whether this thread takes the worker's interrupts. No other could be reminded to cede a page.
     pub(super) static IS_INTERRUPTIBLE: Cell<bool> = const { Cell::new(false) };
-    /// Whether the thread's call is a join that it will make again if that is given up.
-    pub(super) static IS_JOINING: Cell<bool> = const { Cell::new(false) };
-    /// Whether a handler has returned, where stores are ordered, since a join last looked for its stores.
-    pub(super) static HAS_RUN_HANDLER: Cell<bool> = const { Cell::new(false) };
+    /// How many calls have been interrupted by the [handlers](super::handlers) that it is in.
+    pub(super) static BENEATH_HANDLER: Cell<u32> = const { Cell::new(0) };
     static INSIDE: Cell<bool> = const { Cell::new(false) };
     static HOLDS_HANDLERS: Cell<bool> = const { Cell::new(false) };
     /// A bit for each signal that came while either was so, and is blocked until neither is.
     static DEFERRED: Cell<u64> = const { Cell::new(0) };
+    static PUTS_OFF: Cell<bool> = const { Cell::new(false) };
+    /// The same for the signals that came while that was so.
+    static PUT_OFF: Cell<u64> = const { Cell::new(0) };
     /// What is to serve an [interrupt](super::interrupts) that has come.
     pub(super) static INTERRUPT: Cell<Option<fn()>> = const { Cell::new(None) };
 }
@@ -67,6 +68,29 @@ pub fn holding_handlers<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Runs `work` with the program's handlers put off, or with that ended. Unlike [`holding_handlers`], this hastens no call, and lets a
+/// signal end the process.
+pub(super) fn putting_off<T>(puts_off: bool, work: impl FnOnce() -> T) -> T {
+    let was = set_puts_off(puts_off);
+    let result = work();
+    set_puts_off(was);
+    result
+}
+
+fn set_puts_off(puts_off: bool) -> bool {
+    compiler_fence(SeqCst);
+    let was = PUTS_OFF.replace(puts_off);
+    compiler_fence(SeqCst);
+    if !puts_off && PUT_OFF.get() != 0 {
+        privately(|| DEFERRED.set(DEFERRED.get() | PUT_OFF.take()));
+    }
+    was
+}
+
+pub(super) fn puts_off_handlers() -> bool {
+    PUTS_OFF.get()
+}
+
 /// To be called whenever the thread may have left the runtime.
 pub(super) fn serve_interrupts() {
     compiler_fence(SeqCst);
@@ -97,8 +121,18 @@ fn set_inside(inside: bool) {
 
 /// Makes the signal pending again, and has it stay blocked when the relay returns.
 pub(super) fn defer(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
-    change_mask(libc::SIG_BLOCK, [signal]);
     DEFERRED.set(DEFERRED.get() | 1 << (signal - 1));
+    send_again(signal, info, context);
+}
+
+/// The same, for as long as handlers are [put off](putting_off).
+pub(super) fn put_off(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    PUT_OFF.set(PUT_OFF.get() | 1 << (signal - 1));
+    send_again(signal, info, context);
+}
+
+fn send_again(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    change_mask(libc::SIG_BLOCK, [signal]);
     // SAFETY: both pointers are the kernel's, for this delivery.
     unsafe {
         libc::sigaddset(&mut (*context.cast::<libc::ucontext_t>()).uc_sigmask, signal);

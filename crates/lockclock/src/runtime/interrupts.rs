@@ -103,16 +103,24 @@ fn undisturbed(work: impl FnOnce()) {
 
 fn take_chance() {
     compiler_fence(SeqCst);
-    while INTERRUPT.get().is_some() && !pause::is_busy() && !IS_SERVING.replace(true) {
-        INTERRUPT.set(None);
-        pause::forbidden(|| {
-            let interrupt = on_private_stack(|| with_driver(|driver| driver.interrupt()));
-            if interrupt.take() | IS_WANTED.replace(false) {
-                privately(|| interrupt.await_leave());
-                SERVE.get().inspect(|serve| serve());
-            }
-        });
-        IS_SERVING.set(false);
-        compiler_fence(SeqCst);
+    while INTERRUPT.get().is_some() && !pause::is_at_work() && !IS_SERVING.get() {
+        // A handler that ran half way through would find some pages fresh and others stale.
+        undisturbed(serve_one);
     }
+}
+
+fn serve_one() {
+    if IS_SERVING.replace(true) {
+        return;
+    }
+    INTERRUPT.set(None);
+    pause::forbidden(|| {
+        let interrupt = on_private_stack(|| with_driver(|driver| driver.interrupt()));
+        if interrupt.take() | IS_WANTED.replace(false) {
+            privately(|| interrupt.await_leave());
+            SERVE.get().inspect(|serve| serve());
+        }
+    });
+    IS_SERVING.set(false);
+    compiler_fence(SeqCst);
 }

@@ -5,7 +5,7 @@ use super::fatal::fatal;
 use super::inside::privately;
 use super::memory::SharedMemory;
 use super::state::{RUNTIME, Runtime, disown};
-use super::{fault, lookahead, signals};
+use super::{alarm, fault, handlers, lookahead, signals};
 use lockclock_sys::channel::LINE_VARIABLE;
 use lockclock_sys::stack::Stack;
 use rustix::process::getpid;
@@ -33,9 +33,11 @@ fn set_up(description: &str) -> io::Result<Runtime> {
     if welcome.job.outlives_workers() {
         lookahead::find_libc();
     }
-    signals::take_over(fault::handle, super::calls::AROUND_HANDLERS)?;
+    signals::take_over(fault::handle, handlers::run)?;
     // SAFETY: the handler only stores to atomics.
     unsafe { libc::pthread_atfork(None, None, Some(disown)) };
+    // SAFETY: this one only stores to thread-local data.
+    unsafe { libc::pthread_atfork(None, None, Some(alarm::forget)) };
     Ok(Runtime {
         news: std::ptr::from_ref(line.news()).cast_mut().into(),
         driver: Mutex::new(Driver::new(&welcome, line, memory)),

@@ -72,6 +72,16 @@ impl Marks {
         line.mark(Change::State(state, site));
     }
 
+    /// The call in progress is adjourned. Gives what is needed to take it up.
+    pub fn set_aside(&mut self) -> Option<State> {
+        self.call.take()
+    }
+
+    pub fn take_up(&mut self, call: Option<State>, line: &mut Line) {
+        self.call = call;
+        call.inspect(|&state| line.mark(Change::State(state, None)));
+    }
+
     pub fn end(&mut self, outcome: &Outcome, line: &mut Line) {
         match (self.call.take(), outcome) {
             (Some(State::Acquire(_)), Ok(_)) => self.held_locks += 1,

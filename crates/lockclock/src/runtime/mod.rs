@@ -9,6 +9,7 @@
 //! The first use of a function here `join`s the job, which installs the handlers of `fault`s and of `exit`. Those make
 //! `calls` as the program does, and calls take the `driver` from the process's `state`.
 
+mod alarm;
 mod borrowing;
 mod calls;
 mod census;
@@ -20,6 +21,7 @@ mod fatal;
 mod fault;
 mod fork_safe;
 mod freeze;
+pub mod handlers;
 mod hints;
 mod holes;
 pub mod host;

@@ -14,11 +14,10 @@
 //! is *regained* earns room for more copies, and a *grace* in which neither the timer nor a reminder has the stores shown. That ends, since a
 //! page is regained only once between two showings.
 
-use super::inside::{
-    EXEMPTION, Exemption, HAS_RUN_HANDLER, IS_INTERRUPTIBLE, IS_JOINING, holding_handlers, is_exempt,
-};
+use super::driver::Driver;
+use super::inside::{BENEATH_HANDLER, EXEMPTION, Exemption, IS_INTERRUPTIBLE, holding_handlers, is_exempt};
 use super::state::{joined, may_fault, on_private_stack, runtime, with_driver};
-use super::{exempt, interrupts, mail, pause, signals};
+use super::{exempt, interrupts, mail, pause};
 use lockclock_protocol::call::Call;
 use lockclock_sys::channel::Mark;
 use lockclock_sys::warden::Standing;
@@ -37,8 +36,6 @@ const GRACE_PER_FAULT: u64 = 4;
 /// two that store to one page would do little but pass it back and forth.
 const TURN_PER_SHOWING: u64 = 2;
 const LONGEST_TURN_NANOSECONDS: u64 = 200_000_000;
-/// Without this rest a fast timer's handlers could follow each other for ever, and their thread would never stand still for a checkpoint.
-const NANOSECONDS_BETWEEN_HEARINGS: u64 = 1_000_000;
 
 static BEFORE_SHOWING: OnceLock<fn(bool)> = OnceLock::new();
 static IS_ON: AtomicBool = AtomicBool::new(false);
@@ -47,7 +44,6 @@ static HAS_EARLIER: AtomicBool = AtomicBool::new(false);
 /// How long the worker may keep its pages, and when that ends. Zero if it has none.
 static TURN_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 static TURN_ENDS: AtomicU64 = AtomicU64::new(0);
-static NEXT_HEARING: AtomicU64 = AtomicU64::new(0);
 static GRACE_ENDS: AtomicU64 = AtomicU64::new(0);
 /// How many pages it had regained at its last fault.
 static REGAINED: AtomicUsize = AtomicUsize::new(0);
@@ -79,13 +75,12 @@ pub fn has_private_stores() -> bool {
     on_private_stack(|| with_driver(|driver| driver.has_private_stores()))
 }
 
-/// Shows all workers this one's stores, if those are ordered, and cedes their pages. A signal's handler cannot while its thread
-/// waits in a call other than a [join](joining), but then that has no page.
+/// Shows all workers this one's stores, if those are ordered, and cedes their pages. A [handler](super::handlers) first adjourns the
+/// wait that it has interrupted.
 pub fn show() {
     if !is_on() || interrupts::is_interrupting() || IS_WITHHOLDING.get() {
         return;
     }
-    let in_handler = signals::in_handler();
     let may_be_anywhere = EXEMPTION.get() != Exemption::Runtime;
     // Only a publication drops copies, and stores that change nothing make them too.
     let is_due = || {
@@ -99,7 +94,8 @@ pub fn show() {
     on_private_stack(|| {
         exempt::during(|| {
             finish_fault();
-            if in_handler && with_driver(|driver| driver.is_in_join() && driver.has_private_stores()) {
+            let has_stores = |driver: &Driver| HAS_EARLIER.load(Relaxed) || driver.has_private_stores();
+            if BENEATH_HANDLER.get() > 0 && with_driver(|driver| driver.is_in_call() && has_stores(driver)) {
                 end_interrupted_call();
             }
             if is_due() {
@@ -187,14 +183,6 @@ fn end_interrupted_call() {
     super::call(Call::Alive(runtime().welcome.worker)).expect("it is never refused");
 }
 
-/// Runs `join`, whose call is refused as busy if a handler has stores to show meanwhile. The caller must then make it again.
-pub fn joining<T>(join: impl FnOnce() -> T) -> T {
-    IS_JOINING.set(is_on());
-    let result = join();
-    IS_JOINING.set(false);
-    result
-}
-
 fn cede(is_retiring: bool) {
     TURN_ENDS.store(0, Relaxed);
     GRACE_ENDS.store(0, Relaxed);
@@ -221,30 +209,6 @@ pub fn show_in_passing() {
 /// Whether the worker has yet to make use of the pages that it has regained.
 pub fn has_grace() -> bool {
     GRACE_ENDS.load(Relaxed) != 0 && Mark::clock() < GRACE_ENDS.load(Relaxed)
-}
-
-/// To be called before one of the program's handlers. A worker hears of no stale page while it waits. So a join is given up, and a wait
-/// on a condition variable is adjourned.
-pub(super) fn before_handler(hear_news: fn()) {
-    if !is_on() || !joined() || !IS_INTERRUPTIBLE.get() || !pause::is_only_in_call() {
-        return;
-    }
-    if on_private_stack(|| with_driver(|driver| driver.is_in_join())) {
-        end_interrupted_call();
-    } else if Mark::clock() >= NEXT_HEARING.load(Relaxed) {
-        hear_news();
-        NEXT_HEARING.store(Mark::clock() + NANOSECONDS_BETWEEN_HEARINGS, Relaxed);
-    }
-}
-
-/// To be called when one of those has returned. A join that it has interrupted is given up if it has stored.
-pub(super) fn after_handler() {
-    if is_on() && joined() && IS_INTERRUPTIBLE.get() {
-        HAS_RUN_HANDLER.set(true);
-        if pause::is_busy() {
-            runtime().news().wake();
-        }
-    }
 }
 
 fn is_in_program() -> bool {

@@ -3,10 +3,10 @@
 //! A pause begins between calls, or where the program's one call is about to look for its answer. No ticket for a sleep
 //! is held there, so nothing refers to the line or to the image, and both can be replaced.
 
-use super::exempt;
-use super::inside::{inside, serve_interrupts};
+use super::inside::{BENEATH_HANDLER, inside, serve_interrupts};
 use super::notes::note;
 use super::state::{on_private_stack, runtime, with_driver};
+use super::{alarm, exempt};
 use lockclock_sys::channel::Note;
 use lockclock_sys::futex::Deadline;
 use lockclock_sys::warden::{Standing, Tally};
@@ -55,9 +55,20 @@ pub fn is_busy() -> bool {
     DEPTH.get() > 0 || inside()
 }
 
-/// Whether it has been interrupted in one call, and in nothing else of the runtime's.
-pub(super) fn is_only_in_call() -> bool {
-    DEPTH.get() == 1 && !inside()
+/// The same, but for the calls that its handlers have interrupted, and can finish or adjourn.
+pub(super) fn is_at_work() -> bool {
+    DEPTH.get() > BENEATH_HANDLER.get() || inside()
+}
+
+/// Runs a handler. If it has interrupted a call and nothing else of the runtime's, it is not [at work](is_at_work), and is told so.
+pub(super) fn over_call(handler: impl FnOnce(bool)) {
+    let beneath = BENEATH_HANDLER.get();
+    let is_over_call = DEPTH.get() == beneath + 1;
+    BENEATH_HANDLER.set(beneath + u32::from(is_over_call));
+    compiler_fence(SeqCst);
+    handler(is_over_call);
+    compiler_fence(SeqCst);
+    BENEATH_HANDLER.set(beneath);
 }
 
 /// Runs `work` with no pause in it.
@@ -78,7 +89,7 @@ pub(super) fn within<T>(depth: u32, work: impl FnOnce() -> T) -> T {
 pub(super) fn take_chance() {
     if IS_WANTED.get() && DEPTH.get() == 1 {
         note(Note::Paused(true));
-        ON_PAUSE.get().inspect(|stand_still| forbidden(|| exempt::during(stand_still)));
+        ON_PAUSE.get().inspect(|stand_still| forbidden(|| alarm::without(|| exempt::during(stand_still))));
         note(Note::Paused(false));
         IS_WANTED.set(false);
     }

@@ -4,12 +4,12 @@
 //! never blocked. The program's other handlers are called through a relay, on the runtime's alternate stack,
 //! and never while the thread is inside the runtime. The program sees the dispositions that it set.
 
-use super::exempt;
 use super::fatal::{FATAL_STATUS, at_once, fatal};
 use super::fork_safe::ForkSafe;
-use super::inside::{defer, holds_handlers, inside, privately};
+use super::inside::{defer, holds_handlers, inside, privately, put_off, puts_off_handlers};
 use super::mask::{FAULTS, SIGNALS, change_mask};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime};
+use super::{alarm, exempt};
 use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::stack::{self, Stack};
@@ -25,6 +25,8 @@ use std::sync::{Mutex, OnceLock};
 type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
 /// Gives false if the signal is the program's.
 type Taker = fn(&siginfo_t) -> bool;
+/// Runs one of the program's handlers.
+type Runner = fn(&dyn Fn());
 /// What runs before a signal ends the process, and for which signals beside faults and crashes.
 type LastWords = (fn(), &'static [c_int]);
 
@@ -40,8 +42,7 @@ static DIVERSION: OnceLock<fn(&siginfo_t) -> bool> = OnceLock::new();
 static INTERRUPTS_CALLS: AtomicBool = AtomicBool::new(false);
 /// A signal that the runtime sends too, and what takes it first.
 static RESERVED: OnceLock<(c_int, Taker)> = OnceLock::new();
-/// What runs before each of the program's handlers, and after it.
-static AROUND_HANDLERS: OnceLock<[fn(); 2]> = OnceLock::new();
+static RUNNER: OnceLock<Runner> = OnceLock::new();
 static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
 
 /// The signals, other than faults, that a thread brings on itself.
@@ -117,8 +118,8 @@ pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> bool {
 }
 
 /// Puts the runtime in front of the handlers that the process has so far.
-pub(super) fn take_over(on_fault: Handler, around_handlers: [fn(); 2]) -> io::Result<()> {
-    AROUND_HANDLERS.get_or_init(|| around_handlers);
+pub(super) fn take_over(on_fault: Handler, runner: Runner) -> io::Result<()> {
+    RUNNER.get_or_init(|| runner);
     ON_FAULT.get_or_init(|| on_fault);
     adopt_thread()?;
     extern "C" fn in_child() {
@@ -293,6 +294,10 @@ pub fn divert_termination(divert: fn(&siginfo_t) -> bool) {
 
 extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes it to a handler with `SA_SIGINFO`.
+    if alarm::has_sent(unsafe { &*info }) {
+        return answer_alarm();
+    }
+    // SAFETY: likewise.
     if signal == libc::SIGTERM && joined() && DIVERSION.get().is_some_and(|divert| divert(unsafe { &*info }))
     {
         return;
@@ -318,6 +323,9 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
         }
         // A threads program's trap would take those system calls for the program's, and publish in the middle of this step.
         return privately(|| defer(signal, info, context));
+    }
+    if puts_off_handlers() && !CRASHES.contains(&signal) && is_handled(signal) {
+        return privately(|| put_off(signal, info, context));
     }
     // The handler's mask, or that of a `sigsuspend`, may have blocked them.
     change_mask(libc::SIG_UNBLOCK, FAULTS);
@@ -374,12 +382,23 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     if action.sa_flags & libc::SA_RESETHAND != 0 {
         replace_action(signal, Some(DEFAULT));
     }
-    AROUND_HANDLERS.get().inspect(|[before, _]| as_handler(before));
     // SAFETY: the program installed it as a handler. One that takes only the signal ignores the rest, as
     // it does when the kernel calls it.
-    as_handler(|| unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) });
-    AROUND_HANDLERS.get().inspect(|[_, after]| after());
+    run(&|| unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) });
     true
+}
+
+fn run(handler: &dyn Fn()) {
+    as_handler(|| RUNNER.get().map_or_else(handler, |runner| runner(handler)));
+}
+
+/// The runtime's own alarm counts as a signal whose handler does nothing, but the program is never told of it.
+fn answer_alarm() {
+    if inside() || holds_handlers() || puts_off_handlers() {
+        return alarm::put_off();
+    }
+    change_mask(libc::SIG_UNBLOCK, FAULTS);
+    run(&alarm::put_off);
 }
 
 /// Whether the thread has begun a handler that has not returned. It may have jumped out of that.

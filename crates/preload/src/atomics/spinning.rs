@@ -13,6 +13,7 @@
 use super::execute::Effect;
 use super::{is_worker, kept, ordering, refresh, runs, sites};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
+use crate::base::signal_set::Signals;
 use crate::base::{actions, commons, image, single_thread, stop};
 use crate::services::{output, settings, streams};
 use crate::{heap, restart};
@@ -78,6 +79,7 @@ pub fn start() {
     // It would cut system calls short, and close the pages that they use.
     actions::hold_off(TICK, libc::SIGSYS);
     runtime::ordering::before_showing(output::before_showing);
+    runtime::handlers::begin(|| _ = Signals(0).with(TICK).change_mask(libc::SIG_UNBLOCK));
     runtime::interrupts::accept(|| {
         if is_worker() {
             streams::note_news();

@@ -94,7 +94,7 @@ fn consider(call: SystemCall) -> Emulated {
     }
     settings::follow_after_interrupt();
     // The call may wait for a thread that is polling for one of this one's stores, or that needs its page.
-    runtime::ordering::aside(|| see_to(call))
+    runtime::handlers::waiting(|| runtime::ordering::aside(|| see_to(call)))
 }
 
 fn see_to(call: SystemCall) -> Emulated {

@@ -26,7 +26,7 @@ use caller::Caller;
 use libc::c_int;
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::call::{Call, Question, Refusal};
 use pieces::{Line, Message};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -104,7 +104,7 @@ pub fn exists(worker: WorkerId) -> bool {
 fn await_end<R>(worker: WorkerId) -> Option<R> {
     // A handler would wait for the call that it has interrupted.
     if !runtime::in_handler() || !runtime::is_in_call() {
-        let _ = runtime::call(Call::Ask(Question::Join(worker)));
+        while runtime::call(Call::Ask(Question::Join(worker))) == Err(Refusal::Busy) {}
     }
     None
 }

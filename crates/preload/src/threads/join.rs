@@ -60,7 +60,7 @@ fn publish_before_waiting() {
 /// Waits until a worker has left or died. A signal handler that needs shared memory ends the wait for a while.
 pub fn await_worker(worker: WorkerId) -> Outcome {
     loop {
-        match runtime::ordering::joining(|| synchronise(Call::Ask(Question::Join(worker)))) {
+        match synchronise(Call::Ask(Question::Join(worker))) {
             Err(Refusal::Busy) => publish_before_waiting(),
             outcome => return outcome,
         }
@@ -78,9 +78,7 @@ fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
             if runtime::welcome().job.outlives_workers() {
                 runtime::call(Call::Ask(Question::TimesJoin(worker))).expect("it is never refused");
             }
-            if runtime::ordering::joining(|| synchronise_until(join.clone(), Some(deadline)))
-                != Err(Refusal::Busy)
-            {
+            if synchronise_until(join.clone(), Some(deadline)) != Err(Refusal::Busy) {
                 break;
             }
             publish_before_waiting();

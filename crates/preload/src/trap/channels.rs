@@ -48,6 +48,11 @@ pub fn may_wait(call: SystemCall) -> bool {
     call.sleeps() || is(&WAITS) || is(&MEETINGS) || is(&LONG) || locks_file || is_transfer && is_no_file()
 }
 
+/// Whether a thread that is found asleep in such a call is likely to stay there.
+pub fn lasts(call: SystemCall) -> bool {
+    call.sleeps() || READS.contains(&call.number) || WAITS.contains(&call.number)
+}
+
 /// To be told of a call that is made here. True if it must be followed by a [refresh](crate::synchronisation::refresh).
 pub fn before(call: SystemCall) -> bool {
     let is = |kinds: &[i64]| kinds.contains(&call.number) && is_channel(call.arguments[0] as c_int);

@@ -3,16 +3,16 @@
 //! It is pending in `main`'s process, and no thread of the program knows of it. So a thread of the runtime's looks there now and
 //! then. That can make no call, and so no RPC: it offers the signal by notes, which nobody waits for.
 //!
-//! A thread that has blocked a signal may only be putting it off, and would never see what a handler stored in a thread that stays in
-//! its wait. So the signal goes only to a thread that asks for it, or is [at ease](is_at_ease). Any other gets it only while `main`
-//! waits for other threads, or has ended.
+//! A thread that has blocked a signal may only be putting it off, and must then see what a handler has stored elsewhere. It does where stores
+//! are ordered. Otherwise a handler's stores must be published, which cannot be done for a section's. So there the signal goes only to
+//! a thread that asks for it, or is [at ease](is_at_ease). Any other gets it only while `main` waits for other threads, or has ended.
 //!
 //! The signal of a thread's timer or child is pending in that thread's process. One that stays there, blocked, is offered to `main`'s
 //! by the same rule. If `main` has blocked it too, it waits there for whoever comes first.
 //!
 //! Why it is safe. The signal stays pending until a thread has said that it accepts it, and only one can take it from there.
 
-use super::delivery;
+use super::{channels, delivery};
 use crate::base::context::{Flag, MAIN, ProcessWide, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
@@ -170,19 +170,24 @@ fn is_wanted(signal: c_int) -> bool {
     HAS_THREAD_ENDED.get() || delivery::usual_mask().has(signal) || is_at_ease()
 }
 
-/// Whether the program's thread is in a sleep that a handler would end, and would then show what that has stored.
+/// Whether all would see what a handler stored in the program's thread.
 fn is_at_ease() -> bool {
+    if runtime::ordering::is_on() {
+        return true;
+    }
     // A process that has changed its user may not look, and then its thread has to ask.
     let call =
         std::fs::read_to_string(format!("/proc/self/task/{}/syscall", programs_thread())).unwrap_or_default();
-    let is_such_sleep = |number| {
+    let is_long = |number| {
         // SAFETY: it is never made.
         let call = unsafe { SystemCall::new(number, []) };
-        call.sleeps() && number != libc::SYS_futex
+        match PRESENT_CALL.load(Relaxed) {
+            0 => channels::lasts(call) && number != libc::SYS_futex,
+            call => call == A_WAIT,
+        }
     };
-    runtime::ordering::is_on()
-        && PRESENT_CALL.load(Relaxed) == 0
-        && call.split(' ').next().and_then(|number| number.parse().ok()).is_some_and(is_such_sleep)
+    call.split(' ').next().and_then(|number| number.parse().ok()).is_some_and(is_long)
+        && runtime::inspect(|worker| worker.held().next().is_none())
 }
 
 pub fn forget(thread: WorkerId) {
@@ -242,6 +247,7 @@ pub fn receive(from: Peer, mail: &[u8], start_watching: impl FnOnce()) {
             if sent.signal == libc::SIGCHLD {
                 PARENTS.with(|parents| parents.insert(from.worker, from));
             }
+            runtime::handlers::always_publish();
             disposition.adopt();
             let mark = if is_put_off { Signals(0).with(sent.signal).0 } else { 0 };
             // The thread that looks must not find it unmarked, and wipes the mark if it does not find it.
@@ -249,7 +255,10 @@ pub fn receive(from: Peer, mail: &[u8], start_watching: impl FnOnce()) {
             sent.deliver(None);
             PUT_OFF.fetch_or(mark, Relaxed);
         }
-        Note::Taken(sent, disposition) => delivery::deliver_here((sent, disposition)),
+        Note::Taken(sent, disposition) => {
+            runtime::handlers::always_publish();
+            delivery::deliver_here((sent, disposition))
+        }
     }
 }
 

@@ -101,8 +101,8 @@ pub enum Request {
     Interrupt(Interruption),
     /// Not answered: refuse my `Acquire`, `Sleep`, `AwaitBytes` or join, if it is still waiting.
     Cancel,
-    /// Not answered: refuse my `Acquire` or `Sleep` as busy, if it is waiting. I will repeat it, and so stay in the condition
-    /// variable's queue.
+    /// Not answered: refuse my `Acquire`, `Sleep`, `Arrive` or `AwaitTeam` as busy, if it is waiting. I will take it up again, so I keep
+    /// my place in a queue, and my arrival stays counted.
     Adjourn,
     /// Tell every node that these are now the bytes of these pages which I hold back.
     HoldBack(Vec<(Page, HeldBytes)>),
@@ -119,6 +119,11 @@ pub enum Request {
     Exclusive(Wish),
     /// Not answered: I give up all those.
     Cede,
+    /// Answer as for the `Arrive` that was adjourned.
+    AwaitTeam {
+        /// As in [`Request::Ask`].
+        oldest: Option<Stamp>,
+    },
 }
 
 /// A section that is to be saved.

@@ -1,50 +1,87 @@
-//! The faults of a signal's handler whose thread waits for another worker, who may in turn be waiting for the handler.
+//! Waits that are *adjourned* for a signal's handler. Its thread waits for another worker, who may in turn be waiting for the handler.
 //!
-//! Why it is safe. The handler is given a private copy, as the thread could have had before it began to wait. If the page must be
-//! fetched, the wait is *adjourned* for that and then taken up again. A waiter keeps its place in a condition variable's queue, and its node notes a
-//! wake-up meanwhile, so none is lost or made up. One that waits for a lock only loses its place. A barrier cannot be adjourned.
+//! The node is asked to refuse the wait. What is left of the call is then [set aside](Adjourned), the worker makes other calls, and the
+//! wait is taken up again. For a mere fault, the worker can also do all that within the one call.
+//!
+//! Why it is safe. A waiter keeps its place in a condition variable's queue, and its arrival at a barrier stays counted. Its node notes a
+//! wake-up or a passage meanwhile, so none is lost or made up. One that waits for a lock has not got it, and asks again. A
+//! fault is given a private copy, as the thread could have had before it began to wait.
 
 use super::Worker;
 use super::pause::Stance;
 use super::plan::Step;
-use crate::types::call::{Access, Memory, Refusal};
+use crate::types::call::{Access, Call, Memory, Outcome, Question, Refusal};
 use crate::wire::request::{Done, Request};
 use lockclock_memory::{Address, PageSet};
+use std::collections::VecDeque;
 
-/// How far a handler's wish to hear of stale pages has come.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(super) enum News {
-    #[default]
-    NotWanted,
-    Adjourning,
-    Asked,
+/// What is left of a call whose wait has been adjourned.
+#[derive(Debug)]
+pub struct Adjourned {
+    /// The wait comes first.
+    steps: VecDeque<Step>,
+    outcome: Option<Outcome>,
+    deadline_passed: bool,
+}
+
+impl Adjourned {
+    /// Whether the worker can make this call before it takes the wait up again.
+    pub fn admits(&self, call: &Call) -> bool {
+        self.steps[0].admits(call)
+    }
+}
+
+impl Step {
+    /// A worker has one place in a queue, and one question to the registry.
+    fn admits(&self, call: &Call) -> bool {
+        match (self, call) {
+            (_, Call::Ask(Question::Leave { .. })) => false,
+            (Self::Sleep, Call::Wait { .. }) => false,
+            (Self::Arrive(_) | Self::AwaitTeam(_), Call::Ask(_)) => false,
+            _ => true,
+        }
+    }
 }
 
 impl Worker {
-    /// Adjourns a wait on a condition variable to hear of stale pages, for a handler that is about to run. False if it is in no such
-    /// wait. One for a lock is left alone, since under a fast timer it would always lose its place.
-    pub fn ask_for_news(&mut self) -> bool {
-        let may_ask = matches!(self.awaited, Some(Step::Sleep))
-            && matches!(self.stance(), Stance::Blocked { .. })
-            && self.adjourns_for.is_none()
-            && !self.awaits_news();
-        if may_ask {
-            self.news = News::Adjourning;
-            self.requests.push_back(Request::Adjourn);
+    /// Begins to adjourn a wait for a lock, a signal or a team, if that is where its call is and `next` can be made meanwhile. Ask again
+    /// after each reply, until the call has ended or [been set aside](Self::poll_adjourned).
+    pub fn adjourn(&mut self, next: &Call, memory: &mut impl Memory) {
+        if self.is_adjourning || self.adjourns_for.is_some() {
+            return;
         }
-        may_ask
+        match &self.awaited {
+            None if !matches!(next, Call::Ask(_)) => self.handle_impatience(memory),
+            Some(step @ (Step::Sleep | Step::Acquire { .. } | Step::Arrive(_) | Step::AwaitTeam(_)))
+                if step.admits(next) && matches!(self.stance(), Stance::Blocked { .. }) =>
+            {
+                self.is_adjourning = true;
+                self.requests.push_back(Request::Adjourn);
+            }
+            _ => {}
+        }
     }
 
-    /// Whether it has neither heard those yet, nor been woken.
-    pub fn awaits_news(&self) -> bool {
-        self.news != News::NotWanted
+    /// The call that has been set aside. The worker is then in none.
+    pub fn poll_adjourned(&mut self) -> Option<Adjourned> {
+        self.adjourned.take()
     }
 
-    /// Serves such a fault if it can be yet, and says whether it has. Ask again after each reply. A store is then
+    /// Goes on with such a call, in place of beginning one.
+    pub fn take_up(&mut self, adjourned: Adjourned, memory: &mut impl Memory) {
+        assert!(self.outcome.is_none(), "a worker makes one call at a time");
+        self.end_pass(memory);
+        Adjourned { steps: self.steps, outcome: self.outcome, deadline_passed: self.deadline_passed } =
+            adjourned;
+        self.advance(memory);
+    }
+
+    /// Serves a fault beside a wait if it can be yet, and says whether it has. Ask again after each reply. A store is then
     /// [exempt](super::exclusive).
     pub fn touch_while_blocked(&mut self, at: Address, access: Access, memory: &mut impl Memory) -> bool {
         let page = at.page();
-        let can_adjourn = matches!(self.awaited, Some(Step::Sleep | Step::Acquire { .. }));
+        let can_adjourn =
+            matches!(self.awaited, Some(Step::Sleep | Step::Acquire { .. })) && !self.is_adjourning;
         // A rank that exits at a barrier could not publish a copy.
         if !matches!(self.stance(), Stance::Blocked { .. }) || !(can_adjourn || self.keeps_stores_private) {
             return false;
@@ -63,24 +100,19 @@ impl Worker {
 
     /// Takes the answer to a step, which may only say that it has been adjourned.
     pub(super) fn finish_or_adjourn(&mut self, step: Step, done: Done, memory: &mut impl Memory) {
-        let (outcome, is_refused) = (self.outcome, done.outcome == Err(Refusal::Busy));
+        let (address, is_adjourning) = (self.adjourns_for.take(), std::mem::take(&mut self.is_adjourning));
+        if done.outcome != Err(Refusal::Busy) || address.is_none() && !is_adjourning {
+            return self.finish(&step, done, memory);
+        }
+        let outcome = self.outcome;
         self.finish(&step, done, memory);
-        let (address, news) = (self.adjourns_for.take(), std::mem::take(&mut self.news));
-        if news == News::Asked {
-            self.drop_unsifted(memory);
-            self.refresh_copies(memory);
-        }
-        if !is_refused || address.is_none() && news != News::Adjourning {
-            return;
-        }
         self.outcome = outcome;
-        self.steps.push_front(step);
+        self.steps.push_front(if let Step::Arrive(barrier) = step { Step::AwaitTeam(barrier) } else { step });
         if let Some(address) = address {
             self.steps.push_front(Step::Send(Request::Fetch { address, access: Access::Read }.into()));
-        }
-        if news == News::Adjourning {
-            self.news = News::Asked;
-            self.steps.push_front(Step::Send(Request::Refresh.into()));
+        } else {
+            let (steps, outcome) = (std::mem::take(&mut self.steps), self.outcome.take());
+            self.adjourned = Some(Adjourned { steps, outcome, deadline_passed: self.deadline_passed });
         }
     }
 }

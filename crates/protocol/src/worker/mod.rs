@@ -26,6 +26,7 @@ mod watch;
 mod writes;
 
 pub use crate::barrier::seat::{Arrival, Seat};
+pub use handlers::Adjourned;
 pub use pause::{Redo, Resumption, Stance};
 
 use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question, Refusal};
@@ -104,7 +105,9 @@ pub struct Worker {
     deadline_passed: bool,
     /// The byte that a [handler](handlers) needs, while the node is being asked to adjourn that step.
     adjourns_for: Option<Address>,
-    news: handlers::News,
+    /// Whether it is being asked to, so that the call can be set aside; and that call, until it is polled.
+    is_adjourning: bool,
+    adjourned: Option<Adjourned>,
     /// Whether the worker's turn is near, at a lock that is on its node.
     #[getset(get_copy = "pub")]
     is_next: bool,
@@ -299,8 +302,8 @@ impl Worker {
             Step::AgeCopies => self.age_copies(memory),
             Step::StoreUnlocked => return self.store_unlocked(memory),
             // An answer has taken back a copy that a signal handler had written. Left for later, those bytes would
-            // overwrite the section's.
-            Step::Acquire { .. } if !self.writes.unlocked.is_empty() => {
+            // overwrite the section's. Ordered stores must stay private, and become part of it instead.
+            Step::Acquire { .. } if !self.writes.unlocked.is_empty() && !self.keeps_stores_private => {
                 self.steps.push_front(step.clone());
                 self.steps.push_front(Step::StoreUnlocked);
             }
@@ -330,6 +333,7 @@ impl Worker {
                     oldest: self.writes.oldest(),
                 });
             }
+            Step::AwaitTeam(_) => return Some(Request::AwaitTeam { oldest: self.writes.oldest() }),
             Step::HasPassed => self.outcome = Some(Ok(Answer::Passed { serial: false })),
             Step::Sleep => return Some(Request::Sleep),
             Step::Ask(ref question) => {
@@ -353,6 +357,10 @@ impl Worker {
         }
         if let (&Step::Acquire { lock, .. }, Ok(_)) = (step, done.outcome) {
             self.writes.enter(lock, done.publishing, self.is_outlived);
+            if self.keeps_stores_private {
+                let earlier = std::mem::take(&mut self.writes.unlocked);
+                earlier.into_iter().for_each(|(page, diff)| self.writes.bind(page, diff));
+            }
             if done.publishing && self.consistency == Consistency::Auto {
                 self.publishing.insert(lock);
             }
@@ -363,7 +371,7 @@ impl Worker {
             }
             self.bias = done.bias.take().map(|bias| bias::Granted::new(lock, bias));
         }
-        if let Step::Arrive(_) = step {
+        if matches!(step, Step::Arrive(_) | Step::AwaitTeam(_)) && done.outcome != Err(Refusal::Busy) {
             self.meetings.set_seats(&done.seats);
             self.meetings.pass = done.pass;
         }

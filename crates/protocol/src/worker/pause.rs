@@ -56,7 +56,9 @@ impl Worker {
         let barrier = |barrier| blocked(Call::Ask(Question::Barrier(barrier)), false);
         match (&self.awaited, self.steps.back(), self.meetings.waiting) {
             _ if self.outcome.is_none() => Stance::Idle,
-            (None, None, Some((_, at))) | (&Some(Step::Arrive(at)), None, _) => barrier(at),
+            (None, None, Some((_, at))) | (&Some(Step::Arrive(at) | Step::AwaitTeam(at)), None, _) => {
+                barrier(at)
+            }
             (&Some(Step::Acquire { lock, wait: true, timed: false }), None, _) => {
                 blocked(Call::Lock(lock), false)
             }

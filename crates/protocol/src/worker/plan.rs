@@ -56,6 +56,8 @@ pub(super) enum Step {
     Meet(Barrier),
     LeaveSeat(Barrier),
     Arrive(Barrier),
+    /// Waits there again, after an [adjournment](super::handlers).
+    AwaitTeam(Barrier),
     /// The answer to the last barrier was for this one too.
     HasPassed,
     Sleep,
@@ -80,7 +82,8 @@ impl Step {
     /// Whether the program may rely on seeing other workers' writes once this is answered.
     pub fn shows_writes(&self) -> bool {
         match self {
-            Self::Acquire { .. } | Self::LeaveSeat(_) | Self::Arrive(_) | Self::Ask(_) => true,
+            Self::Acquire { .. } | Self::LeaveSeat(_) | Self::Ask(_) => true,
+            Self::Arrive(_) | Self::AwaitTeam(_) => true,
             Self::Send(request) => {
                 matches!(**request, Request::Alive(_) | Request::Rewrite { .. } | Request::AwaitBytes { .. })
             }
@@ -193,7 +196,10 @@ impl Worker {
         self.then(Step::Send(Request::Enqueue(cond).into()));
         self.plan_unlock(lock, publishing, publishes);
         self.then(Step::Sleep);
-        self.plan_comparison();
+        // What a handler has stored meanwhile must not reach the image unshown.
+        if !self.keeps_stores_private {
+            self.plan_comparison();
+        }
         self.then(Step::Acquire { lock, wait: true, timed: false });
         Ok(())
     }

@@ -2,8 +2,10 @@
 //!
 //! A signal handler can interrupt a sleeping call and make one of its own, if only by faulting. It then
 //! finishes the first call on its owner's behalf, and leaves the outcome to be picked up. A join is given up
-//! for that, and made again by its owner. A fault is served beside a wait for a lock or a signal. Any other wait must end by itself.
+//! for that, and made again by its owner. A thread's other waits are [adjourned](adjourning). A rank's fault is served beside a wait for
+//! a lock or a signal. Any other wait must end by itself.
 
+mod adjourning;
 mod mailbox;
 mod rejoin;
 
@@ -52,6 +54,8 @@ pub(super) struct Driver {
     /// Calls begun so far.
     begun: u64,
     current: Option<Current>,
+    /// The innermost last.
+    set_aside: Vec<adjourning::SetAside>,
     /// Outcomes not yet picked up: at most one for each interrupted call.
     finished: Vec<(u64, Outcome)>,
     /// As in a [`Tally`](lockclock_sys::warden::Tally).
@@ -65,10 +69,11 @@ pub(super) struct Driver {
 }
 
 struct Current {
+    number: u64,
+    /// Its owner is the thread that takes the worker's interrupts.
+    is_programs: bool,
     deadline: Option<Deadline>,
     is_barrier: bool,
-    /// It is a join that its owner will make again.
-    is_join: bool,
     is_passing: bool,
     barrier: Option<BarrierName>,
     /// The earliest moment at which it may be given up for a signal's handler, if it may be at all.
@@ -91,8 +96,6 @@ impl Current {
 pub(super) enum Turn {
     Waiting(Call, Option<Deadline>),
     Begun(u64),
-    /// A handler has asked for news beside its thread's wait.
-    Hearing,
 }
 
 /// What that caller is to do next.
@@ -114,6 +117,7 @@ impl Driver {
             mailbox: Mailbox::default(),
             begun: 0,
             current: None,
+            set_aside: Vec::new(),
             finished: Vec::new(),
             passes: BTreeMap::new(),
             has_complained: false,
@@ -158,13 +162,9 @@ impl Driver {
         self.current.as_ref().is_some_and(|call| call.is_passing)
     }
 
-    /// Whether it is a join that its owner will make again.
-    pub fn is_in_join(&self) -> bool {
-        self.current.as_ref().is_some_and(|call| call.is_join)
-    }
-
-    pub fn ask_for_news(&mut self) -> bool {
-        !census::are_several() && self.worker.ask_for_news()
+    /// Whether the call in progress waits for another worker.
+    pub fn is_blocked(&self) -> bool {
+        matches!(self.worker.stance(), Stance::Blocked { .. })
     }
 
     pub fn has_private_stores(&self) -> bool {
@@ -187,6 +187,7 @@ impl Driver {
     pub fn give_up(&mut self) -> Option<bool> {
         let is_flushed = or_abort(self.exchange());
         match &self.current {
+            None if self.has_set_aside() => self.take_up_last(),
             None => return is_flushed.then_some(true),
             Some(call) if call.is_barrier => return (self.worker.stance() != Stance::Busy).then_some(false),
             Some(_) => self.worker.give_up(),
@@ -207,9 +208,20 @@ impl Driver {
         loop {
             let flushed = or_abort(self.exchange());
             match *turn {
-                Turn::Waiting(..) if self.current.is_none() => {
-                    self.begin(turn);
+                Turn::Waiting(ref call, _) if self.current.is_none() => {
+                    if self.admits(call) {
+                        self.begin(turn)
+                    } else {
+                        self.take_up_last()
+                    }
                     continue;
+                }
+                Turn::Waiting(ref call, _) if self.may_adjourn_for(call) => {
+                    self.worker.adjourn(call, &mut self.memory);
+                    if self.worker.has_requests() {
+                        continue;
+                    }
+                    self.wait_behind();
                 }
                 Turn::Waiting(Call::Touch { address, access }, _)
                     if !census::are_several()
@@ -220,9 +232,7 @@ impl Driver {
                 // That may have asked for the call to be adjourned.
                 Turn::Waiting(..) if self.worker.has_requests() => continue,
                 Turn::Waiting(..) => self.wait_behind(),
-                Turn::Hearing if flushed && !self.worker.awaits_news() => {
-                    return Progress::Done(Ok(Answer::Done));
-                }
+                Turn::Begun(number) if self.take_up(number) => continue,
                 // A call is not over while the node lacks part of it: nobody would send the rest.
                 Turn::Begun(number) if flushed => {
                     if let Some(index) = self.finished.iter().position(|&(done, _)| done == number) {
@@ -309,9 +319,10 @@ impl Driver {
         }
         self.line.show(Hints { has_deadline: deadline.is_some(), site: hints::take_site() });
         self.current = Some(Current {
+            number: self.begun,
+            is_programs: inside::IS_INTERRUPTIBLE.get(),
             deadline,
             is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),
-            is_join: matches!(call, Call::Ask(Question::Join(_))) && inside::IS_JOINING.take(),
             is_passing: matches!(call, Call::Touch { .. } | Call::Alive(_)),
             barrier: if self.memory.is_tallied() { restart::barrier_of(&call) } else { None },
             yields_from: self.least_wait(&call).map(Deadline::after),
@@ -384,10 +395,6 @@ impl Driver {
         if inside::holds_handlers() && inside::deferred().next().is_some() {
             self.current.iter_mut().for_each(Current::hasten);
         }
-        // The thread that is being joined may be polling for a handler's store. That is shown before the join is made again.
-        if self.is_in_join() && inside::HAS_RUN_HANDLER.take() && self.has_private_stores() {
-            self.current.iter_mut().for_each(Current::hasten);
-        }
         if let Some(current) = &mut self.current
             && current.deadline.take_if(|deadline| deadline.has_passed()).is_some()
         {
@@ -406,11 +413,14 @@ impl Driver {
                 self.line.flush()?;
             }
         }
-        if let Some(outcome) = self.worker.poll_outcome() {
+        if let Some(rest) = self.worker.poll_adjourned() {
+            self.set_aside(rest);
+        } else if let Some(outcome) = self.worker.poll_outcome() {
+            let call = self.current.take().expect("only a call has an outcome");
             if let Some(marks) = &mut self.marks {
                 marks.end(&outcome, &mut self.line);
             }
-            if let Some(barrier) = self.current.take().and_then(|call| call.barrier) {
+            if let Some(barrier) = call.barrier {
                 if self.worker.counts_pass() {
                     restart::note_pass(&mut self.passes, barrier);
                 }
@@ -419,7 +429,7 @@ impl Driver {
                 }
             }
             self.memory.unseal_all();
-            self.finished.push((self.begun, outcome));
+            self.finished.push((call.number, outcome));
         }
         Ok(())
     }

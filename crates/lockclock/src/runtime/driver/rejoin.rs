@@ -48,7 +48,8 @@ impl Driver {
 
     /// Where the worker stands, unless it has more to do first.
     pub fn standing(&mut self) -> Option<Standing> {
-        if !or_abort(self.exchange()) {
+        self.take_up_last();
+        if !or_abort(self.exchange()) || self.has_set_aside() {
             return None;
         }
         let barrier = match self.worker.stance() {
@@ -63,7 +64,7 @@ impl Driver {
     pub fn prepare(&mut self) -> (Resumption, Vec<Range<usize>>) {
         let blocked = match (self.worker.stance(), &self.current) {
             (Stance::Blocked { call, is_timed }, Some(current)) => {
-                Some((self.begun, call, if is_timed { current.deadline } else { None }))
+                Some((current.number, call, if is_timed { current.deadline } else { None }))
             }
             _ => None,
         };

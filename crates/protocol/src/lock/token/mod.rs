@@ -84,6 +84,13 @@ impl Token {
         self.tries.withdraw(worker);
     }
 
+    /// Moves a waiter forward, if more than so many are ahead of it.
+    pub fn move_up(&mut self, worker: WorkerId, place: usize) {
+        if let Some(from) = self.waiters.iter().position(|&waiter| waiter == worker) {
+            self.waiters[place.min(from)..=from].rotate_right(1);
+        }
+    }
+
     /// The workers whose tries have failed, now that another is in a section.
     pub fn take_losers(&mut self) -> Vec<WorkerId> {
         self.tries.take_losers()

@@ -166,6 +166,16 @@ impl LockUser {
         }
     }
 
+    /// How many of this node's workers are ahead of one that waits for a lock.
+    pub fn place_of(&mut self, worker: WorkerId, lock: LockId) -> Option<usize> {
+        self.token(lock).waiters().position(|waiter| waiter == worker)
+    }
+
+    /// Lets no more than so many be.
+    pub fn move_up(&mut self, worker: WorkerId, lock: LockId, place: usize) {
+        self.token(lock).move_up(worker, place);
+    }
+
     /// Takes a worker out of a lock's queue.
     pub fn withdraw(&mut self, worker: WorkerId, lock: LockId) {
         self.token(lock).withdraw(worker);

@@ -96,6 +96,14 @@ pub(crate) enum Sequel {
 pub(crate) struct Client {
     pub task: Task,
     pub waiter: Waiter,
+    /// It wants to [adjourn](super::adjournments) its wait at a barrier.
+    pub is_adjourning: bool,
+    /// The barrier at which it has, and the answer once that has come.
+    pub adjourned: Option<(Barrier, Option<Outcome>)>,
+    /// It has run since it arrived there, and may have used locks that the barrier has not written back.
+    pub has_run_since_arrival: bool,
+    /// The lock for which it has adjourned its wait, and how many of this node's workers were ahead of it.
+    pub place: Option<(LockId, usize)>,
     /// The requests that have come behind a posted release which has had to wait.
     pub backlog: VecDeque<Request>,
     /// A few of the blocks that it wrote before its last acquire.
@@ -127,6 +135,14 @@ impl Client {
     /// Whether it waits for another worker in a way that the registry does not know of.
     pub fn is_newly_asleep(&self) -> bool {
         matches!(self.task, Task::Sleep | Task::Acquire(_)) && self.slept < LONG_SLEEP
+    }
+
+    /// The barrier at which it has arrived, unless that has been answered.
+    pub fn barrier(&self) -> Option<Barrier> {
+        match (&self.task, self.adjourned) {
+            (&Task::Answer(Question::Barrier(barrier)), _) | (_, Some((barrier, None))) => Some(barrier),
+            _ => None,
+        }
     }
 
     /// It is about to be answered.

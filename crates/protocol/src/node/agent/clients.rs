@@ -114,10 +114,12 @@ impl Clients {
     pub fn ask_again(&self, was_sent: impl Fn(WorkerId) -> bool, cx: &mut Context) {
         let mut asks = Vec::new();
         for (worker, client) in self.iter().filter(|&(worker, _)| worker != WorkerId::CHECKPOINTER) {
-            if let Task::Answer(question) = &client.task
-                && was_sent(worker)
-            {
-                asks.push(Ask::Question(worker, client.asked, question.clone()));
+            let question = match &client.task {
+                Task::Answer(question) => Some(question.clone()),
+                _ => client.barrier().map(Question::Barrier),
+            };
+            if let Some(question) = question.filter(|_| was_sent(worker)) {
+                asks.push(Ask::Question(worker, client.asked, question));
             }
             if self.knows_of_a_death && client.exit.is_none() {
                 asks.push(Ask::Asleep(worker, client.slept == LONG_SLEEP));

@@ -48,6 +48,7 @@ impl Agent {
         };
         self.pages.prefetch(&predicted.iter().copied().collect(), cx);
         if wait {
+            self.restore_place(worker, lock);
             self.locks.ask_ahead(worker, lock, cx);
         }
         self.clients.of(worker).task = Task::Acquire(lock);

@@ -8,6 +8,7 @@
 //! ended, it is therefore granted just what a worker would be after a barrier of all. The registry does not know it, so
 //! nothing ever waits for it.
 
+mod adjournments;
 mod client;
 mod clients;
 mod discards;
@@ -25,7 +26,7 @@ use crate::context::{Context, Event};
 use crate::lock::{LockUser, Waiter};
 use crate::page::{Occasion, PageUser};
 use crate::registry::Ask;
-use crate::types::call::{Answer, Outcome, Question};
+use crate::types::call::{Answer, Outcome, Question, Refusal};
 use crate::types::job::{Exit, Mode};
 use crate::wire::ToCoordinator;
 use crate::wire::request::{Done, Release, Reply, Request, WriteBack};
@@ -82,11 +83,7 @@ impl Agent {
     }
 
     pub fn check_invariants(&self, cx: &Context) {
-        let barrier_of = |worker| match self.clients.get(worker)?.task {
-            Task::Answer(Question::Barrier(barrier)) => Some(barrier),
-            _ => None,
-        };
-        self.arrivals.check_invariants(barrier_of);
+        self.arrivals.check_invariants(|worker| self.clients.get(worker)?.barrier());
         self.seating.check_invariants(&*cx.image);
         self.locks.check_invariants(cx);
         self.pages.check_invariants();
@@ -140,7 +137,7 @@ impl Agent {
             return;
         }
         let client = self.clients.of(worker);
-        client.exit = Some(exit);
+        (client.exit, client.adjourned) = (Some(exit), None);
         match std::mem::take(&mut client.task) {
             Task::Acquire(lock) => self.locks.withdraw(worker, lock),
             task @ (Task::Release(..) | Task::Save(..) | Task::SavePosted(..)) => client.task = task,
@@ -297,6 +294,17 @@ impl Agent {
                 outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, None, cx));
                 return Continue(Task::Idle);
             }
+            Task::Answer(Question::Barrier(barrier))
+                if self.clients.of(worker).is_adjourning && self.meshes.release(worker) =>
+            {
+                let client = self.clients.of(worker);
+                (client.adjourned, client.has_run_since_arrival) = (Some((barrier, None)), true);
+                self.resume(worker, Err(Refusal::Busy), None, cx);
+                return Continue(Task::Idle);
+            }
+            Task::Question(_) if matches!(self.clients.of(worker).adjourned, Some((_, None))) => {
+                return Break(Some(task));
+            }
             Task::Question(Question::Leave { .. })
                 if !(self.meshes.release(worker) && self.may_fall_idle(worker, cx)) =>
             {
@@ -347,7 +355,10 @@ impl Agent {
                 return Break(Some(Task::Answer(Question::Frontier)));
             }
             Sequel::Answer => return Continue(Task::PendingRequests),
-            Sequel::Arrive(barrier, wishes) => self.arrive(worker, barrier, wishes, cx),
+            Sequel::Arrive(barrier, wishes) => {
+                self.arrive(worker, barrier, wishes, cx);
+                return Continue(Task::Answer(Question::Barrier(barrier)));
+            }
             Sequel::Ask(question) => return Continue(Task::Question(question)),
             Sequel::Acquire { lock, wait } => self.acquire(worker, lock, wait, cx),
             Sequel::Refuse(refusal) => self.reply(worker, Err(refusal), Done::default(), cx),
@@ -372,7 +383,7 @@ impl Agent {
 
     fn reply(&mut self, worker: WorkerId, outcome: Outcome, done: Done, cx: &mut Context) {
         let client = self.clients.of(worker);
-        client.task = Task::Idle;
+        (client.task, client.is_adjourning) = (Task::Idle, false);
         client.wake(worker, cx);
         if client.exit.is_none() {
             let mut held_back = Vec::from_iter(std::mem::take(&mut client.held_back));

@@ -96,6 +96,10 @@ impl Agent {
         for (worker, number, outcome) in answers {
             match *self.clients.of(worker) {
                 Client { asked, .. } if asked != number => {}
+                Client { adjourned: Some((_, ref mut answer @ None)), .. } => {
+                    *answer = Some(outcome);
+                    self.advance(worker, cx);
+                }
                 Client { task: Task::Answer(Question::Barrier(barrier)), .. } => {
                     self.clients.of(worker).task = Task::Idle;
                     teams.entry(barrier).or_default().push((worker, outcome));
@@ -151,13 +155,21 @@ impl Agent {
     }
 
     /// Answers this node's members of a team that has met, once or twice.
-    fn pass(&mut self, barrier: Barrier, answers: Vec<(WorkerId, Outcome)>, pass: Pass, cx: &mut Context) {
+    pub(super) fn pass(
+        &mut self,
+        barrier: Barrier,
+        answers: Vec<(WorkerId, Outcome)>,
+        pass: Pass,
+        cx: &mut Context,
+    ) {
         let members: Vec<WorkerId> = answers.iter().map(|&(worker, _)| worker).collect();
         let may_seat = answers.iter().all(|(_, outcome)| outcome.is_ok()) && !self.may_miss_saves(cx);
         self.seating.pass(barrier, &members, may_seat, cx);
         for (worker, outcome) in answers {
             self.arrivals.forget(worker);
-            self.locks.pass_barrier(worker);
+            if !std::mem::take(&mut self.clients.of(worker).has_run_since_arrival) {
+                self.locks.pass_barrier(worker);
+            }
             self.resume(worker, outcome, Some(pass), cx);
         }
     }

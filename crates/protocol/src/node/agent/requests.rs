@@ -133,6 +133,10 @@ impl Agent {
             }
             Request::Cancel => self.cancel(worker, cx),
             Request::Adjourn => self.adjourn(worker, cx),
+            Request::AwaitTeam { oldest } => {
+                client.oldest = oldest;
+                self.await_team(worker, cx);
+            }
             Request::HoldBack(pages) => {
                 client.task = Task::HoldingBack;
                 self.held_back.announce(worker, pages, cx);
@@ -175,19 +179,6 @@ impl Agent {
         }
     }
 
-    fn adjourn(&mut self, worker: WorkerId, cx: &mut Context) {
-        match self.clients.of(worker).task {
-            Task::Acquire(lock) => self.locks.withdraw(worker, lock),
-            Task::Sleep => {}
-            Task::Publish(Publication { sequel: ref mut sequel @ Sequel::Acquire { .. }, .. })
-            | Task::Publishing(ref mut sequel @ Sequel::Acquire { .. }) => {
-                return *sequel = Sequel::Refuse(Refusal::Busy);
-            }
-            _ => return,
-        }
-        self.reply(worker, Err(Refusal::Busy), Done::default(), cx);
-    }
-
     /// Whether a sound worker could send this now. A program can scribble on its worker's memory.
     fn may_send(&self, worker: WorkerId, request: &Request, cx: &Context) -> bool {
         let Some(client) = self.clients.get(worker) else { return false };
@@ -205,6 +196,8 @@ impl Agent {
             Request::Store(_) => cx.job.runs_ahead() && self.locks.holds_any(worker),
             Request::Enqueue(_) => !client.waiter.is_waiting(),
             Request::Sleep => client.waiter.is_waiting(),
+            Request::Arrive { .. } => client.adjourned.is_none(),
+            Request::AwaitTeam { .. } => client.adjourned.is_some(),
             _ => true,
         }
     }

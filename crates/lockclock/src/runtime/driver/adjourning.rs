@@ -1,0 +1,62 @@
+//! The calls that are set aside while a thread's [handler](crate::runtime::handlers) makes its own.
+
+use super::{Current, Driver, or_abort};
+use crate::runtime::inside::BENEATH_HANDLER;
+use lockclock_protocol::call::Call;
+use lockclock_protocol::worker::Adjourned;
+use lockclock_sys::channel::{Hints, State};
+
+pub(super) struct SetAside {
+    call: Current,
+    rest: Adjourned,
+    mark: Option<State>,
+}
+
+impl Driver {
+    pub fn has_set_aside(&self) -> bool {
+        !self.set_aside.is_empty()
+    }
+
+    /// The number of the call in progress.
+    pub fn current_call(&self) -> Option<u64> {
+        self.current.as_ref().map(|call| call.number)
+    }
+
+    /// Goes on with this call, if it has been set aside and no other is in progress. Tells whether it has.
+    pub fn take_up(&mut self, number: u64) -> bool {
+        let index = self.set_aside.iter().position(|it| it.call.number == number);
+        let Some(index) = index.filter(|_| self.current.is_none()) else { return false };
+        let SetAside { call, rest, mark } = self.set_aside.remove(index);
+        if let Some(marks) = &mut self.marks {
+            marks.take_up(mark, &mut self.line);
+        }
+        self.line.show(Hints { has_deadline: call.deadline.is_some(), site: 0 });
+        self.current = Some(Current { complaint: None, ..call });
+        self.worker.set_exempt(false);
+        self.worker.take_up(rest, &mut self.memory);
+        or_abort(self.exchange());
+        true
+    }
+
+    pub(super) fn take_up_last(&mut self) {
+        self.set_aside.last().map(|it| it.call.number).map(|number| self.take_up(number));
+    }
+
+    pub(super) fn set_aside(&mut self, rest: Adjourned) {
+        let call = self.current.take().expect("only a call is adjourned");
+        self.set_aside.push(SetAside { call, rest, mark: self.marks.as_mut().and_then(|it| it.set_aside()) });
+        self.memory.unseal_all();
+    }
+
+    /// Whether this call can be made ahead of all those.
+    pub(super) fn admits(&self, call: &Call) -> bool {
+        self.set_aside.iter().all(|it| it.rest.admits(call))
+    }
+
+    /// Whether the caller is a handler that has interrupted the call in progress, and need not wait for that.
+    pub(super) fn may_adjourn_for(&self, call: &Call) -> bool {
+        BENEATH_HANDLER.get() > 0
+            && self.current.as_ref().is_some_and(|it| it.is_programs)
+            && self.admits(call)
+    }
+}

@@ -1,0 +1,52 @@
+//! Waits that a worker [adjourns](crate::worker::Adjourned) while it makes other requests.
+//!
+//! Why it is safe. A worker whose arrival is counted may run only once it has no mesh, since a mesh takes its members to be asleep.
+//! Its arrival is then the registry's, and is sent again in a new epoch. The registry keeps one answer for each worker, so any other question
+//! waits until that one has come. It is kept here until the worker asks for it.
+
+use super::Agent;
+use super::client::{Publication, Sequel, Task};
+use crate::context::Context;
+use crate::types::call::{Question, Refusal};
+use crate::wire::request::{Done, Pass};
+use crate::{LockId, WorkerId};
+
+impl Agent {
+    pub(super) fn adjourn(&mut self, worker: WorkerId, cx: &mut Context) {
+        let client = self.clients.of(worker);
+        match client.task {
+            Task::Acquire(lock) => {
+                client.place = self.locks.place_of(worker, lock).map(|place| (lock, place));
+                self.locks.withdraw(worker, lock);
+            }
+            Task::Sleep => {}
+            Task::Publish(Publication { sequel: ref mut sequel @ Sequel::Acquire { .. }, .. })
+            | Task::Publishing(ref mut sequel @ Sequel::Acquire { .. }) => {
+                return *sequel = Sequel::Refuse(Refusal::Busy);
+            }
+            Task::Publish(Publication { sequel: Sequel::Arrive(..), .. })
+            | Task::Publishing(Sequel::Arrive(..))
+            | Task::Answer(Question::Barrier(_)) => return client.is_adjourning = true,
+            _ => return,
+        }
+        self.reply(worker, Err(Refusal::Busy), Done::default(), cx);
+    }
+
+    /// A worker has asked for a lock. If it had adjourned its wait for that, it has no more ahead of it than it had then. Under a
+    /// fast timer it would otherwise never come to the front.
+    pub(super) fn restore_place(&mut self, worker: WorkerId, lock: LockId) {
+        if let Some((_, place)) = self.clients.of(worker).place.take_if(|&mut (left, _)| left == lock) {
+            self.locks.move_up(worker, lock, place);
+        }
+    }
+
+    /// Answers a worker that waits for its team again, if that has met.
+    pub(super) fn await_team(&mut self, worker: WorkerId, cx: &mut Context) {
+        let client = self.clients.of(worker);
+        let (barrier, answer) = client.adjourned.take().expect("only such a worker may ask");
+        client.task = Task::Answer(Question::Barrier(barrier));
+        if let Some(outcome) = answer {
+            self.pass(barrier, vec![(worker, outcome)], Pass::Single, cx);
+        }
+    }
+}
