@@ -40,7 +40,7 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     trace::set_actor(trace::Actor::Fate);
     match trial {
         Trial::Disks => return resume::run(scale.limits(), Dice::new(seed)),
-        Trial::Restarts => return restart::run(scale.limits(), Dice::new(seed)),
+        Trial::Restarts => return restart::run(scale.limits(), signals_of(seed), Dice::new(seed)),
         Trial::Noise | Trial::Faults | Trial::Halos | Trial::Teams | Trial::Stacks => {}
     }
     let mut dice = Dice::new(variation(seed, 0));
@@ -48,6 +48,7 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     let trial = if has_teams || has_stacks { dice.pick(&[Trial::Noise, Trial::Faults]) } else { trial };
     let workers = draw_workers(&mut dice);
     let mut setup = draw_setup(workers, trial, scale.limits(), &mut dice);
+    setup.signals = signals_of(seed);
     let mut program = if has_teams {
         let per_node = dice.pick(&[1u16, 2, 2, 3]);
         (setup.job.workers_per_node, setup.job.count_main) =
@@ -78,4 +79,11 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     let mut world = World::new(setup, dice.fork(), Box::new(move |thread| Some(main.clone().task(thread))));
     let played = play(&mut world, &program, trial, dice) + world.tally();
     Tally { outliving: outlives_workers.into(), ..played }
+}
+
+/// From this seed on, signals' handlers interrupt calls.
+pub const FIRST_SIGNALLED_SEED: u64 = 1_000_000_000;
+
+fn signals_of(seed: u64) -> u32 {
+    variation(seed, 0).checked_sub(FIRST_SIGNALLED_SEED).map_or(0, |index| [5, 30, 70][index as usize % 3])
 }

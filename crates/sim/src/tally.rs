@@ -24,6 +24,8 @@ macro_rules! tally {
 tally! {
     /// Jobs whose program ran to its end.
     finished,
+    /// Waits that a signal's handler has adjourned.
+    adjournments,
     /// Jobs that outlive their workers.
     outliving,
     /// Jobs that stopped, for a reason that the memory model allows.

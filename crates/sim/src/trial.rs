@@ -133,6 +133,7 @@ pub(crate) fn draw_setup(workers: u32, trial: Trial, limits: Limits, dice: &mut 
         packet_limit: dice.pick(&[500, 1400, 1400, 60_000]),
         room: dice.pick(&[usize::MAX, usize::MAX, 3, 10]),
         shortages: dice.pick(&[0, 0, 5, 50]),
+        signals: 0,
         unshareable: Vec::new(),
         mortal: trial != Trial::Noise,
     }

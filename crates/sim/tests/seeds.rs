@@ -1,6 +1,6 @@
 //! A small share of the seeds, for every run of the tests. `lockclock-sim` runs as many as there is time for.
 
-use lockclock_sim::{Scale, Tally, Trial, run};
+use lockclock_sim::{FIRST_SIGNALLED_SEED, Scale, Tally, Trial, run};
 use std::panic::catch_unwind;
 
 fn run_all(seeds: u64, trial: Trial) -> Tally {
@@ -42,6 +42,15 @@ fn programs_are_right_under_faults() {
         tally.finished > 250 && tally.stopped > 0 && tally.views > 0 && tally.releases_lost > 0,
         "{tally:?}"
     );
+}
+
+#[test]
+fn programs_are_right_though_handlers_adjourn_their_waits() {
+    for trial in [Trial::Noise, Trial::Faults, Trial::Halos, Trial::Teams, Trial::Restarts] {
+        let seeds = (FIRST_SIGNALLED_SEED..).take(60);
+        let tally = sum(&Vec::from_iter(seeds.map(|seed| run(seed, trial, Scale::Usual))));
+        assert!(tally.adjournments > 0, "{trial:?}: {tally:?}");
+    }
 }
 
 #[test]

@@ -111,9 +111,10 @@ impl Plan {
 }
 
 /// Runs a random program.
-pub fn run(limits: Limits, mut dice: Dice) -> Tally {
+pub fn run(limits: Limits, signals: u32, mut dice: Dice) -> Tally {
     let (workers, seed) = (draw_workers(&mut dice), dice.roll(0..=u64::MAX));
     let mut setup = draw_setup(workers, Trial::Restarts, limits, &mut dice);
+    setup.signals = signals;
     setup.job.mode = dice.pick(&[Mode::Threads, Mode::Ranks(workers)]);
     let mode = setup.job.mode;
     let draw = move || {

@@ -3,6 +3,7 @@
 mod agenda;
 mod disks;
 mod faults;
+mod handler;
 mod host;
 mod memory;
 mod network;
@@ -51,6 +52,8 @@ pub struct Setup {
     pub room: usize,
     /// How often in a hundred requests a node hears that its machine is short of memory.
     pub shortages: u32,
+    /// How often in a hundred a signal's handler interrupts a call, or does so once more.
+    pub signals: u32,
     /// Pages that no worker can map, as if each had private bytes there.
     pub unshareable: Vec<Page>,
     /// Whether workers may die, so that releases must leave marks for the oracle.
@@ -111,6 +114,8 @@ enum Event {
     /// A worker that waits on a seat is woken, or has waited there long enough in its n-th call.
     SeatWoken(WorkerId),
     Impatience(WorkerId, u64),
+    /// A signal's handler begins or goes on in its n-th call.
+    Handler(WorkerId, u64),
     /// Its warden's request to stand still, or to look again, reaches a worker.
     Pause(WorkerId),
 }
@@ -183,6 +188,7 @@ impl World {
             Event::ToWorker(id)
             | Event::Resume(id)
             | Event::Deadline(id, _)
+            | Event::Handler(id, _)
             | Event::SeatWoken(id)
             | Event::Impatience(id, _)
                 if self.stands_still(id) =>
@@ -193,6 +199,7 @@ impl World {
             | Event::Pause(id)
             | Event::Resume(id)
             | Event::Deadline(id, _)
+            | Event::Handler(id, _)
             | Event::SeatWoken(id)
             | Event::Impatience(id, _) => self.processes[&id].paused_until,
         };
@@ -215,6 +222,7 @@ impl World {
             Event::Resume(id) => self.resume(id),
             Event::SeatWoken(id) => self.look_at_seat(id),
             Event::Impatience(id, call) => self.lose_patience(id, call),
+            Event::Handler(id, call) => self.step_handler(id, call),
             Event::Deadline(id, call) => self.deadline(id, call),
         }
     }

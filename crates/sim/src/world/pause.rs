@@ -1,5 +1,6 @@
 //! The runtime's part in a checkpoint: standing still when the warden asks, and telling it what has been written.
 
+use super::handler::Handler;
 use super::process::{Process, State};
 use super::{Event, World};
 use crate::trace;
@@ -94,6 +95,7 @@ impl World {
     pub(super) fn take_chance_to_pause(&mut self, id: WorkerId) {
         let process = self.process(id);
         let is_wanted = matches!(process.pause.phase, Phase::Settling | Phase::Looking);
+        let is_wanted = is_wanted && matches!(process.handler, Handler::None);
         if !is_wanted || !process.to_worker.is_empty() || matches!(process.state, State::Gone(_)) {
             return;
         }

@@ -1,5 +1,6 @@
 //! The runtime's part: drives a worker's page logic with a program's loads, stores and calls.
 
+use super::handler::Handler;
 use super::memory::Pages;
 use super::pause::{Pause, Phase};
 use super::{Event, World};
@@ -36,6 +37,7 @@ pub struct Process {
     pub node: NodeId,
     pub paused_until: Duration,
     pub pause: Pause,
+    pub handler: Handler,
     pub worker: Worker,
     pub memory: Pages,
     pub thread: Thread,
@@ -174,6 +176,7 @@ impl World {
                 .expect("only members start workers"),
             paused_until: Duration::ZERO,
             pause: self.pause_of(id),
+            handler: Handler::None,
             worker: Worker::new(id, self.job()),
             memory: Pages::new(
                 self.host(slot).image.clone(),
@@ -275,6 +278,9 @@ impl World {
         let process = &self.processes[&id];
         let patience = match &process.state {
             _ if process.calls != call => return,
+            State::Calling(..) if matches!(process.handler, Handler::Running(..)) => {
+                return self.agenda.after(VIGIL, Event::Deadline(id, call));
+            }
             State::Calling(_, patience) => patience,
             State::Watching(..) => &Patience::Endless,
             _ => return,
@@ -330,6 +336,7 @@ impl World {
 
     /// Passes on what the page logic has to say: requests to the node, and an outcome to the program.
     pub(super) fn follow_up(&mut self, id: WorkerId) {
+        self.go_on_adjourning(id);
         while let Process { worker, memory, .. } = self.process(id)
             && let Some(request) = worker.poll_request(memory)
         {
@@ -339,7 +346,11 @@ impl World {
             self.send(id, Ok(through_ring(&request)));
         }
         self.sleep_on_seat(id);
+        if self.is_in_handler(id) {
+            return;
+        }
         if let Some(outcome) = self.process(id).worker.poll_outcome() {
+            self.process(id).handler = Handler::None;
             self.last_outcome = self.now();
             self.finish(id, outcome);
         }
@@ -424,6 +435,7 @@ impl World {
         self.note_leaving(id, &call);
         self.process(id).calls += 1;
         self.set_deadline(id, &patience);
+        self.may_signal(id);
         self.begin(id, call.clone(), State::Calling(call, patience));
     }
 

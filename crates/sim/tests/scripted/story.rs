@@ -67,6 +67,7 @@ impl Story {
             packet_limit: 1400,
             room: usize::MAX,
             shortages: 0,
+            signals: 0,
             unshareable: Vec::new(),
             mortal: true,
         };
