@@ -18,7 +18,8 @@ returns, its stores are shown and the wait is taken up again. A handler that nee
 | A join | It is given up and made again, as before |
 | A system call | Nothing is needed but to unblock the interrupts' signal for the handler |
 
-To take the arrival back would have left the worker wholly free. But a team under fast timers would then hardly ever be there all at once.
+To take the arrival back would have left the worker wholly free. But a team under fast timers would then hardly ever be there all at once. So it is *withdrawn* only for a handler that has a
+question of its own, such as where another thread is, since the registry keeps one answer for each worker.
 
 ## Two things that the first version got wrong
 
@@ -30,18 +31,18 @@ A timer of the runtime's ends the rest, since the last signal of a burst may be 
 
 ## Signals that a thread has blocked
 
-Where stores are ordered, any thread may now take one, as on one machine. Where they are not, a process that has been passed a signal publishes after each handler, and interrupts the others. That cannot be done for
+Where stores are ordered, any thread may now take one, as on one machine. But one whose handler has just run is left where it is, or a fast timer's signals would go round all threads. Where they are not, a process that has been passed a signal publishes after each handler, and interrupts the others. That cannot be done for
 what a handler stores within a section, so there the thread must be asleep and hold no lock.
 
 ## What it costs
 
 A handler that stores during a wait costs a showing. One that needs anything at a barrier closes the team's mesh, which is founded again later. Six threads passed 120 barriers in 4.4 s under a timer of 0.3 ms and in 3.6 s under
-one of 5 ms, in single runs on a loaded machine. There is a new request, `AwaitTeam`, between a worker and its node.
+one of 5 ms, in single runs on a loaded machine. There is a new request, `AwaitTeam`, between a worker and its node, and a new input to the registry, `Withdraw`.
 
-The simulator has such handlers from seed 1,000,000,000 on. They refresh and publish, and touch no memory.
+The simulator has such handlers from seed 1,000,000,000 on. They refresh, publish and ask, and touch no memory.
 
 ## What is left
 
-- The registry keeps one answer for each worker, so a handler's question waits for the barrier beneath it. A worker has one place in a queue, so a handler's own sleep waits for a condition variable beneath it.
+- A worker has one place in a queue, so a handler's own sleep waits for a condition variable beneath it.
 - Ranks keep the older ways.
 - A handler's store is still [exempt](810-one-writer-at-a-time.md) from having its page alone.

@@ -89,6 +89,26 @@ static void wait_for(void *(*work)(void *), void (*handler)(int), long period) {
     finish(thread), ring_every(0);
 }
 
+static pthread_t partner;
+
+static void forward(int signal) { CHECK(pthread_kill(partner, SIGUSR1) == 0); }
+
+static void *await_forwarded(void *unused) {
+    begin();
+    usleep(300000);
+    CHECK(pthread_kill(first, SIGALRM) == 0);
+    while (!load(&ticks.value)) usleep(1000);
+    return end();
+}
+
+/* The handler has to find another thread. */
+static void forwarding(void) {
+    CHECK(signal(SIGALRM, forward) != SIG_ERR && signal(SIGUSR1, tick) != SIG_ERR && pthread_barrier_init(&barrier, NULL, 2) == 0);
+    partner = start(await_forwarded, NULL);
+    for (int i = 0; i < 6; i++) pthread_barrier_wait(&barrier);
+    finish(partner);
+}
+
 /* Nobody may pass a meeting early or twice, and no section may be lost. */
 static void *meet(void *argument) {
     long me = (long)argument, serials = 0;
@@ -123,6 +143,7 @@ int main(int count, char **arguments) {
     if (!strcmp(story, "timer")) wait_for(converse, answer, 20000);
     if (!strcmp(story, "sent") || is_atomic) wait_for(converse, answer, 0);
     if (!strcmp(story, "fast")) wait_for(await_ticks, tick, 300);
+    if (!strcmp(story, "forward")) forwarding();
     if (!strcmp(story, "meetings")) meetings(atol(arguments[2]));
     puts("done");
 }

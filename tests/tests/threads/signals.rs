@@ -87,6 +87,11 @@ fn every_wait_ends_under_a_fast_timer_whose_handler_stores() {
 }
 
 #[test]
+fn a_handler_can_signal_another_thread_while_its_own_is_at_a_barrier() {
+    Program::new("adjourned.c").compare("--consistency release", "forward barrier").success();
+}
+
+#[test]
 fn barriers_that_handlers_adjourn_are_passed_once_and_in_step() {
     let program = Program::new("adjourned.c");
     for options in [

@@ -59,6 +59,7 @@ pub use notes::note;
 pub use signals::{
     action_of, adopt_thread, deferred_fatal, die, divert_termination, in_handler, is_in_handler,
     may_be_in_handler, note_programs_stack, on_crash, on_own_crash, reserve_signal, signals_relayed,
+    take_handled,
 };
 pub use site::{note_allocation, note_region};
 pub use space::{is_shared, overlaps_shared, shared_ranges};

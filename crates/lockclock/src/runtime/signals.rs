@@ -18,8 +18,8 @@ use std::cell::Cell;
 use std::io;
 use std::mem::{transmute, zeroed};
 use std::ptr::null;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, OnceLock};
 
 type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
@@ -43,6 +43,8 @@ static INTERRUPTS_CALLS: AtomicBool = AtomicBool::new(false);
 /// A signal that the runtime sends too, and what takes it first.
 static RESERVED: OnceLock<(c_int, Taker)> = OnceLock::new();
 static RUNNER: OnceLock<Runner> = OnceLock::new();
+/// A bit for each signal whose handler has begun lately.
+static HANDLED: AtomicU64 = AtomicU64::new(0);
 static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
 
 /// The signals, other than faults, that a thread brings on itself.
@@ -286,6 +288,11 @@ pub fn signals_relayed() -> u64 {
     RELAYED.get()
 }
 
+/// The signals whose handlers have begun in this process since it last asked, as a bit for each.
+pub fn take_handled() -> u64 {
+    HANDLED.swap(0, Relaxed)
+}
+
 /// Has `divert` see each SIGTERM before the program's handler, which is not called if that gives true.
 pub fn divert_termination(divert: fn(&siginfo_t) -> bool) {
     DIVERSION.get_or_init(|| divert);
@@ -379,6 +386,7 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     if !has_handler(&action) {
         return false;
     }
+    HANDLED.fetch_or(1 << (signal - 1), Relaxed);
     if action.sa_flags & libc::SA_RESETHAND != 0 {
         replace_action(signal, Some(DEFAULT));
     }

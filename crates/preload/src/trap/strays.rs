@@ -149,7 +149,7 @@ pub fn watch_own() -> ! {
     loop {
         let is_keen = KEENNESS.fetch_update(Relaxed, Relaxed, |looks| looks.checked_sub(1)).is_ok();
         Deadline::after(if is_keen { BETWEEN_KEEN_LOOKS } else { BETWEEN_LOOKS }).sleep();
-        let now = unclaimed();
+        let now = Signals(unclaimed().0 & !runtime::take_handled());
         // One that nobody wants is offered less and less often.
         let is_ticking = is_keen && now.0 != 0;
         age = if now.0 == earlier.0 { age.wrapping_add(1) } else { 0 };
@@ -279,6 +279,8 @@ pub fn watch() -> ! {
         let put_off = PUT_OFF.load(Relaxed);
         let (pending, mut due) = (Signals::pending(), Signals(0));
         PUT_OFF.fetch_and(pending.0 | !put_off, Relaxed);
+        // Handlers are slower here. A fast timer's next signal would often find `main` in one, and go to another thread.
+        let pending = Signals(pending.0 & !runtime::take_handled());
         let for_any = Signals(if looks_away >= LOOKS_AWAY { !put_off } else { 0 });
         let (read, news) = READ.with(|(all, news)| (*all, std::mem::replace(news, Signals(0))));
         for (signal, age) in SIGNALS.zip(&mut ages) {

@@ -52,6 +52,12 @@ impl Arrivals {
         }
     }
 
+    /// Takes back an arrival that has not been sent.
+    pub fn withdraw(&mut self, worker: WorkerId) {
+        self.forget(worker);
+        self.held.retain(|&(other, _)| other != worker);
+    }
+
     /// A worker has passed its barrier, or its process has ended.
     pub fn forget(&mut self, worker: WorkerId) {
         self.unsent.remove(&worker);

@@ -55,6 +55,16 @@ impl Barriers {
         }
     }
 
+    /// Tells whether the worker was waiting.
+    pub fn withdraw(&mut self, worker: WorkerId) -> bool {
+        let was_waiting = self.waiters().any(|waiter| waiter == worker);
+        for gathering in self.some.values_mut().chain([&mut self.all]) {
+            gathering.waiting.retain(|&waiter| waiter != worker);
+        }
+        self.busy.retain(|barrier| !self.some[barrier].waiting.is_empty());
+        was_waiting
+    }
+
     pub fn waiters(&self) -> impl Iterator<Item = WorkerId> {
         self.some.values().chain([&self.all]).flat_map(|gathering| gathering.waiting.iter().copied())
     }

@@ -45,6 +45,8 @@ pub enum Ask {
     Asleep(WorkerId, bool),
     /// As [`Question::SavedPrivately`], when the node has found that out.
     SavedPrivately,
+    /// A worker takes back its arrival at a barrier, which was this question. That is refused as busy, unless it has been answered.
+    Withdraw(WorkerId, u64),
 }
 
 /// Something that every node is told, once and in order, and at once if it concerns that node.
@@ -209,6 +211,7 @@ impl Registry {
             Ask::Question(worker, ..)
             | Ask::Spawn(worker, ..)
             | Ask::Exit(worker, _)
+            | Ask::Withdraw(worker, _)
             | Ask::Asleep(worker, _) => self.find(*worker).is_ok(),
             Ask::Stop(_)
             | Ask::OutOfMemory(..)
@@ -267,6 +270,11 @@ impl Registry {
                 _ = self.asleep.insert(*worker)
             }
             Ask::Asleep(worker, _) => _ = self.asleep.remove(worker),
+            Ask::Withdraw(worker, number) => {
+                if self.record(*worker).asked == *number && self.barriers.withdraw(*worker) {
+                    self.answer(*worker, Err(Refusal::Busy), false);
+                }
+            }
             Ask::GiveUp(barrier) => self.give_up_on(*barrier),
             Ask::Exit(worker, exit) => self.exit(*worker, *exit, job),
             Ask::Stop(reason) => self.end(Ending::failed(reason.clone())),

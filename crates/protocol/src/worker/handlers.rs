@@ -32,12 +32,12 @@ impl Adjourned {
 }
 
 impl Step {
-    /// A worker has one place in a queue, and one question to the registry.
+    /// A worker has one place in a queue, and one at a barrier.
     fn admits(&self, call: &Call) -> bool {
         match (self, call) {
             (_, Call::Ask(Question::Leave { .. })) => false,
             (Self::Sleep, Call::Wait { .. }) => false,
-            (Self::Arrive(_) | Self::AwaitTeam(_), Call::Ask(_)) => false,
+            (Self::Arrive(_) | Self::AwaitTeam(_), Call::Ask(Question::Barrier(_))) => false,
             _ => true,
         }
     }
@@ -51,7 +51,7 @@ impl Worker {
             return;
         }
         match &self.awaited {
-            None if !matches!(next, Call::Ask(_)) => self.handle_impatience(memory),
+            None => self.handle_impatience(memory),
             Some(step @ (Step::Sleep | Step::Acquire { .. } | Step::Arrive(_) | Step::AwaitTeam(_)))
                 if step.admits(next) && matches!(self.stance(), Stance::Blocked { .. }) =>
             {

@@ -4,7 +4,7 @@ use super::process::State;
 use super::{Event, World};
 use crate::trace;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::call::Call;
+use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::worker::Adjourned;
 use std::time::Duration;
 
@@ -37,7 +37,8 @@ impl World {
     /// Begins a handler during the worker's n-th call, or takes its next step.
     pub(super) fn step_handler(&mut self, id: WorkerId, call: u64) {
         trace::set_actor(trace::Actor::Worker(id));
-        let publishes = self.dice.chance(50);
+        let own =
+            self.dice.pick(&[Call::Alive(id), Call::PublishAroundSections, Call::Ask(Question::Locate(id))]);
         let process = self.process(id);
         if process.calls != call || !matches!(process.state, State::Calling(..)) {
             return;
@@ -51,8 +52,7 @@ impl World {
             }
             Handler::Running(rest, left) => {
                 process.handler = Handler::Running(rest, left - 1);
-                let call = if publishes { Call::PublishAroundSections } else { Call::Alive(id) };
-                process.worker.begin(call, &mut process.memory);
+                process.worker.begin(own, &mut process.memory);
             }
         }
         self.follow_up(id);

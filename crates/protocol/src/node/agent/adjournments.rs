@@ -1,13 +1,17 @@
 //! Waits that a worker [adjourns](crate::worker::Adjourned) while it makes other requests.
 //!
 //! Why it is safe. A worker whose arrival is counted may run only once it has no mesh, since a mesh takes its members to be asleep.
-//! Its arrival is then the registry's, and is sent again in a new epoch. The registry keeps one answer for each worker, so any other question
-//! waits until that one has come. It is kept here until the worker asks for it.
+//! Its arrival is then the registry's, and is sent again in a new epoch. Its answer is kept here until the worker asks for it. The registry
+//! keeps one answer for each worker, so another question waits for that one, and has the arrival *withdrawn* to hasten it. If it was
+//! withdrawn before its team had met, the worker arrives again.
 
 use super::Agent;
 use super::client::{Publication, Sequel, Task};
+use crate::barrier::Wishes;
 use crate::context::Context;
+use crate::registry::Ask;
 use crate::types::call::{Question, Refusal};
+use crate::wire::ToCoordinator;
 use crate::wire::request::{Done, Pass};
 use crate::{LockId, WorkerId};
 
@@ -45,8 +49,26 @@ impl Agent {
         let client = self.clients.of(worker);
         let (barrier, answer) = client.adjourned.take().expect("only such a worker may ask");
         client.task = Task::Answer(Question::Barrier(barrier));
-        if let Some(outcome) = answer {
-            self.pass(barrier, vec![(worker, outcome)], Pass::Single, cx);
+        match answer {
+            None => {}
+            Some(Err(Refusal::Busy)) => {
+                self.arrive(worker, barrier, Wishes { needs_round: true, staying: 0 }, cx)
+            }
+            Some(outcome) => self.pass(barrier, vec![(worker, outcome)], Pass::Single, cx),
         }
+    }
+
+    /// Tells whether a worker's question must wait for the answer to its adjourned arrival, and if so has that withdrawn.
+    pub(super) fn must_withdraw(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
+        let client = self.clients.of(worker);
+        let Some((_, answer @ None)) = &mut client.adjourned else { return false };
+        if self.arrivals.is_unsent(worker) {
+            self.arrivals.withdraw(worker);
+            *answer = Some(Err(Refusal::Busy));
+            return false;
+        }
+        // It may be sent more than once, as it must be in a new epoch.
+        cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Withdraw(worker, client.asked)]));
+        true
     }
 }

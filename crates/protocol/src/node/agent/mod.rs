@@ -302,7 +302,7 @@ impl Agent {
                 self.resume(worker, Err(Refusal::Busy), None, cx);
                 return Continue(Task::Idle);
             }
-            Task::Question(_) if matches!(self.clients.of(worker).adjourned, Some((_, None))) => {
+            Task::Question(_) if self.must_withdraw(worker, cx) => {
                 return Break(Some(task));
             }
             Task::Question(Question::Leave { .. })
