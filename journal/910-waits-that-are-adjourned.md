@@ -43,6 +43,6 @@ The simulator has such handlers from seed 1,000,000,000 on. They refresh, publis
 
 ## What is left
 
-- A worker has one place in a queue, so a handler's own sleep waits for a condition variable beneath it.
+- A worker has one place in a queue. So if a handler must itself sleep, as the exit handlers that it runs may, the wait on a condition variable beneath it ends spuriously. Before, that hung.
 - Ranks keep the older ways.
 - A handler's store is still [exempt](810-one-writer-at-a-time.md) from having its page alone.

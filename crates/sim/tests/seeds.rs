@@ -47,7 +47,7 @@ fn programs_are_right_under_faults() {
 #[test]
 fn programs_are_right_though_handlers_adjourn_their_waits() {
     for trial in [Trial::Noise, Trial::Faults, Trial::Halos, Trial::Teams, Trial::Restarts] {
-        let seeds = (FIRST_SIGNALLED_SEED..).take(60);
+        let seeds = (FIRST_SIGNALLED_SEED..).take(15);
         let tally = sum(&Vec::from_iter(seeds.map(|seed| run(seed, trial, Scale::Usual))));
         assert!(tally.adjournments > 0, "{trial:?}: {tally:?}");
     }

@@ -1,5 +1,6 @@
 /* Handlers that talk to other threads while their own waits. The arguments name a story and that wait. */
 #include "common.h"
+#include <semaphore.h>
 #include <signal.h>
 #include <stdatomic.h>
 #include <sys/time.h>
@@ -12,7 +13,7 @@ static pthread_cond_t changed = PTHREAD_COND_INITIALIZER;
 static pthread_barrier_t barrier;
 static sigset_t alarms;
 static pthread_t first;
-static int ends[2], is_done, is_atomic, total;
+static int ends[2], is_done, is_atomic, is_leaving, total;
 static const char *wait_name;
 
 static int is(const char *name) { return !strcmp(wait_name, name); }
@@ -109,6 +110,24 @@ static void forwarding(void) {
     finish(partner);
 }
 
+static sem_t asked, answered;
+
+static void ask(int signal) {
+    CHECK(sem_post(&asked) == 0);
+    while (sem_wait(&answered)) continue;
+    if (is_leaving) puts("done"), exit(0);
+}
+
+static void *reply(void *unused) {
+    begin();
+    usleep(300000);
+    CHECK(pthread_kill(first, SIGALRM) == 0 && sem_wait(&asked) == 0);
+    usleep(100000);
+    CHECK(sem_post(&answered) == 0);
+    while (is_leaving) pause();
+    return end();
+}
+
 /* Nobody may pass a meeting early or twice, and no section may be lost. */
 static void *meet(void *argument) {
     long me = (long)argument, serials = 0;
@@ -143,6 +162,8 @@ int main(int count, char **arguments) {
     if (!strcmp(story, "timer")) wait_for(converse, answer, 20000);
     if (!strcmp(story, "sent") || is_atomic) wait_for(converse, answer, 0);
     if (!strcmp(story, "fast")) wait_for(await_ticks, tick, 300);
+    is_leaving = !strcmp(story, "exit");
+    if (!strcmp(story, "post") || is_leaving) sem_init(&asked, 0, 0), sem_init(&answered, 0, 0), wait_for(reply, ask, 0);
     if (!strcmp(story, "forward")) forwarding();
     if (!strcmp(story, "meetings")) meetings(atol(arguments[2]));
     puts("done");

@@ -87,6 +87,12 @@ fn every_wait_ends_under_a_fast_timer_whose_handler_stores() {
 }
 
 #[test]
+fn a_handler_can_use_semaphores_and_exit_in_every_wait() {
+    converse_in_every_wait("", "post");
+    converse_in_every_wait("", "exit");
+}
+
+#[test]
 fn a_handler_can_signal_another_thread_while_its_own_is_at_a_barrier() {
     Program::new("adjourned.c").compare("--consistency release", "forward barrier").success();
 }

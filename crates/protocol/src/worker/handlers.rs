@@ -15,10 +15,17 @@ use crate::wire::request::{Done, Request};
 use lockclock_memory::{Address, PageSet};
 use std::collections::VecDeque;
 
+/// What a worker has asked its node to do with its wait.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Adjourning {
+    InPlace,
+    /// The handler must itself sleep in a queue, or is ending the thread. So the wait ends as if it had been woken.
+    OutOfQueue,
+}
+
 /// What is left of a call whose wait has been adjourned.
 #[derive(Debug)]
 pub struct Adjourned {
-    /// The wait comes first.
     steps: VecDeque<Step>,
     outcome: Option<Outcome>,
     deadline_passed: bool,
@@ -34,10 +41,9 @@ impl Adjourned {
 impl Step {
     /// A worker has one place in a queue, and one at a barrier.
     fn admits(&self, call: &Call) -> bool {
-        match (self, call) {
-            (_, Call::Ask(Question::Leave { .. })) => false,
-            (Self::Sleep, Call::Wait { .. }) => false,
-            (Self::Arrive(_) | Self::AwaitTeam(_), Call::Ask(Question::Barrier(_))) => false,
+        match self {
+            Self::Sleep => !matches!(call, Call::Wait { .. } | Call::Ask(Question::Leave { .. })),
+            Self::Arrive(_) | Self::AwaitTeam(_) => !matches!(call, Call::Ask(Question::Barrier(_))),
             _ => true,
         }
     }
@@ -47,15 +53,19 @@ impl Worker {
     /// Begins to adjourn a wait for a lock, a signal or a team, if that is where its call is and `next` can be made meanwhile. Ask again
     /// after each reply, until the call has ended or [been set aside](Self::poll_adjourned).
     pub fn adjourn(&mut self, next: &Call, memory: &mut impl Memory) {
-        if self.is_adjourning || self.adjourns_for.is_some() {
+        if self.adjourning.is_some() || self.adjourns_for.is_some() {
             return;
         }
         match &self.awaited {
             None => self.handle_impatience(memory),
+            Some(step @ Step::Sleep) if !step.admits(next) && !self.deadline_passed => {
+                self.adjourning = Some(Adjourning::OutOfQueue);
+                self.requests.push_back(Request::Cancel);
+            }
             Some(step @ (Step::Sleep | Step::Acquire { .. } | Step::Arrive(_) | Step::AwaitTeam(_)))
                 if step.admits(next) && matches!(self.stance(), Stance::Blocked { .. }) =>
             {
-                self.is_adjourning = true;
+                self.adjourning = Some(Adjourning::InPlace);
                 self.requests.push_back(Request::Adjourn);
             }
             _ => {}
@@ -81,7 +91,7 @@ impl Worker {
     pub fn touch_while_blocked(&mut self, at: Address, access: Access, memory: &mut impl Memory) -> bool {
         let page = at.page();
         let can_adjourn =
-            matches!(self.awaited, Some(Step::Sleep | Step::Acquire { .. })) && !self.is_adjourning;
+            matches!(self.awaited, Some(Step::Sleep | Step::Acquire { .. })) && self.adjourning.is_none();
         // A rank that exits at a barrier could not publish a copy.
         if !matches!(self.stance(), Stance::Blocked { .. }) || !(can_adjourn || self.keeps_stores_private) {
             return false;
@@ -100,14 +110,21 @@ impl Worker {
 
     /// Takes the answer to a step, which may only say that it has been adjourned.
     pub(super) fn finish_or_adjourn(&mut self, step: Step, done: Done, memory: &mut impl Memory) {
-        let (address, is_adjourning) = (self.adjourns_for.take(), std::mem::take(&mut self.is_adjourning));
-        if done.outcome != Err(Refusal::Busy) || address.is_none() && !is_adjourning {
+        let (address, adjourning) = (self.adjourns_for.take(), self.adjourning.take());
+        let is_refused = done.outcome == Err(Refusal::Busy) && (address.is_some() || adjourning.is_some());
+        if !is_refused && adjourning != Some(Adjourning::OutOfQueue) {
             return self.finish(&step, done, memory);
         }
         let outcome = self.outcome;
         self.finish(&step, done, memory);
         self.outcome = outcome;
-        self.steps.push_front(if let Step::Arrive(barrier) = step { Step::AwaitTeam(barrier) } else { step });
+        if is_refused {
+            self.steps.push_front(if let Step::Arrive(barrier) = step {
+                Step::AwaitTeam(barrier)
+            } else {
+                step
+            });
+        }
         if let Some(address) = address {
             self.steps.push_front(Step::Send(Request::Fetch { address, access: Access::Read }.into()));
         } else {

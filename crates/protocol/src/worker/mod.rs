@@ -105,8 +105,8 @@ pub struct Worker {
     deadline_passed: bool,
     /// The byte that a [handler](handlers) needs, while the node is being asked to adjourn that step.
     adjourns_for: Option<Address>,
-    /// Whether it is being asked to, so that the call can be set aside; and that call, until it is polled.
-    is_adjourning: bool,
+    /// How it is being asked to, so that the call can be set aside; and that call, until it is polled.
+    adjourning: Option<handlers::Adjourning>,
     adjourned: Option<Adjourned>,
     /// Whether the worker's turn is near, at a lock that is on its node.
     #[getset(get_copy = "pub")]
