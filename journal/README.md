@@ -299,3 +299,5 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Who may take a signal that its thread has blocked](870-who-may-take-a-signal.md)
 - [What SIGTERM has caused](860-what-sigterm-has-caused.md)
 - [Keeping the queue short](890-keeping-the-queue-short.md)
+- [Inputs, by name and by listing](930-inputs-by-name-and-by-listing.md)
+- [What is left of stopping and going back](931-what-is-left-of-restart.md)

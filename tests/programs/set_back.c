@@ -431,6 +431,36 @@ static void open_model(void) {
     CHECK(read(file, &byte, 1) == 1 && printf("it has %c\n", byte) > 0);
 }
 
+static void parameters_beside_a_child(void) { CHECK(system("true") == 0), usleep(300000), parameters(); }
+
+static void parameters_beside_a_link(void) { CHECK(symlink("log", "latest") == 0), parameters(); }
+
+// It points the link elsewhere, or has a child do so, when it has read them.
+static void relinked_parameters(void) {
+    CHECK(close(open("parameters", O_RDONLY)) == 0 && unlink("parameters") == 0 && symlink("two", "parameters") == 0);
+    CHECK(close(open("next", O_RDONLY)) == 0 && system("ln -sf two next") == 0);
+    be_killed();
+}
+
+static int count_shots(void) {
+    struct dirent **entries;
+    return scandir("shots", &entries, NULL, alphasort) - 2;
+}
+
+// Another program adds to `shots` when this has listed it. A later listing shows that.
+static void listed_shots(void) {
+    CHECK(printf("%d shots\n", count_shots()) > 0);
+    add("log", "begun\n");
+    be_killed();
+    CHECK(access("../delivered", F_OK) || count_shots() > 2);
+}
+
+// It lists them while it waits for them to be complete, and then once more.
+static void awaited_shots(void) {
+    if (access("../complete", F_OK)) count_shots(), add("log", "waiting\n"), be_killed();
+    CHECK(printf("%d shots\n", count_shots()) > 0);
+}
+
 static void read_only_mapping(void) {
     int file = open("data", O_RDONLY);
     volatile char *shown = mmap(NULL, 3, PROT_READ, MAP_SHARED, file, 0);
@@ -593,6 +623,11 @@ static void shuffle(void) {
 int main(int count, char **arguments) {
 #define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     SCENE(timeouts);
+    SCENE(parameters_beside_a_child);
+    SCENE(parameters_beside_a_link);
+    SCENE(relinked_parameters);
+    SCENE(listed_shots);
+    SCENE(awaited_shots);
     SCENE(undumpable);
     SCENE(add_to_inherited);
     SCENE(deep_folder);

@@ -9,6 +9,8 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #define CHECK(condition) ((condition) ? (void)0 : (perror(#condition), exit(1)))
@@ -68,6 +70,12 @@ static void rest(void) {
         CHECK(model && getc(model) == EOF && fclose(model) == 0);
         fputs("it has ended\n", stderr);
     }
+    if (has("service") && access("../go", F_OK)) {
+        struct sockaddr_un address = {AF_UNIX, "../service"};
+        int line = socket(AF_UNIX, SOCK_STREAM, 0);
+        CHECK(connect(line, (struct sockaddr *)&address, sizeof address) == 0 && recv(line, &address, 1, 0) == 0 && close(line) == 0);
+    }
+    if (has("obliging_child")) CHECK(system("trap 'exit 0' TERM; " SLOW "; touch archive") == 0);
     if (has("orphan")) CHECK(system("(" SLOW ") &") == 0);
     if (has("tidy_child") || has("tidy_grandchild")) {
         int status = system(has("tidy_child") ? TIDY : "(" TIDY ") || exit 1");

@@ -713,6 +713,61 @@ fn a_large_input_may_be_copied_again() {
 }
 
 #[test]
+fn but_not_with_a_change_between_its_samples() {
+    for (checkpoints, scene, name) in
+        [(NO_CHECKPOINTS, "parameters", "parameters"), (CHECKPOINTS, "open_model", "model")]
+    {
+        let (setup, edit) = (
+            format!("seq 2000000 > {name}"),
+            format!("echo | dd of=cluster/{name} bs=1 seek=10000 conv=notrunc"),
+        );
+        let said = set_back_after(&Sandbox::new(), checkpoints, &setup, scene, &edit).finish().failure();
+        assert!(said.contains(&format!("{name} has changed since")), "{said}");
+        let sandbox = Sandbox::new();
+        assert_as_native(
+            &sandbox,
+            set_back_after(&sandbox, checkpoints, &setup, scene, &format!("touch cluster/{name}")),
+            0,
+        );
+    }
+}
+
+#[test]
+fn a_link_to_an_input_is_excused_only_if_the_job_or_a_child_has_changed_that_link() {
+    let (options, setup) = (
+        format!("{NO_CHECKPOINTS} --rerun-children"),
+        "echo 1 > one; echo 2 > two; ln -s one parameters; ln -s one next",
+    );
+    for scene in ["parameters_beside_a_child", "parameters_beside_a_link"] {
+        let said = set_back_after(&Sandbox::new(), &options, setup, scene, "ln -sf two cluster/parameters")
+            .finish()
+            .failure();
+        assert!(said.contains("parameters has changed"), "{said}");
+    }
+    ends_as_natively(&options, setup, "relinked_parameters");
+}
+
+#[test]
+fn a_folder_is_listed_again_without_what_has_been_added() {
+    let (setup, delivery) =
+        ("mkdir shots; touch shots/a shots/b", "touch delivered; cd cluster/shots; seq 3000 | xargs touch");
+    for options in [NO_CHECKPOINTS.into(), format!("{NO_CHECKPOINTS} --ranks 1")] {
+        let sandbox = Sandbox::new();
+        set_back_after(&sandbox, &options, setup, "listed_shots", delivery).finish().success();
+        assert_eq!(fs::read_to_string(sandbox.path("cluster/output")).unwrap(), "2 shots\n");
+    }
+}
+
+#[test]
+fn but_with_it_if_the_program_has_heard_that_more_has_come() {
+    let (sandbox, delivery) = (Sandbox::new(), "touch cluster/shots/b complete");
+    set_back_after(&sandbox, NO_CHECKPOINTS, "mkdir shots; touch shots/a", "awaited_shots", delivery)
+        .finish()
+        .success();
+    assert_eq!(fs::read_to_string(sandbox.path("cluster/output")).unwrap(), "2 shots\n");
+}
+
+#[test]
 fn the_threads_own_lock_file_is_not_taken_for_another_programs() {
     ends_as_natively(&format!("{NO_CHECKPOINTS} --count-main"), ":", "lock_file");
 }

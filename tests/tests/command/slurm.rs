@@ -73,3 +73,14 @@ fn a_job_that_restarts_outlives_the_first_machine_and_takes_a_last_checkpoint_wh
     let finished = job.finish();
     assert!(finished.stdout == "done\n" && !finished.stderr.contains("ready"), "{finished:?}");
 }
+
+#[test]
+fn a_long_input_that_srun_sends_to_every_task_reaches_the_program() {
+    let Some(site) = Site::new() else { return };
+    site.sandbox.shell("seq 3000000 > input").finish().success();
+    for mode in ["stop", "restart"] {
+        let options = format!("--on-failure {mode} --failure-timeout 30s");
+        let job = site.run(&format!("srun -N4 --no-kill ./lockclock run {options} -- wc -l < input"));
+        assert_eq!(job.finish().success(), "3000000\n");
+    }
+}

@@ -7,7 +7,7 @@ use lockclock_tests::{Finished, Running, Sandbox, Signal, eventually, installed,
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{PipeWriter, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -182,6 +182,42 @@ fn nor_is_the_end_of_a_named_pipe_saved() {
         Some(finished).filter(|it| start.elapsed() < Duration::from_secs(2) || it.status.code() == Some(70))
     });
     assert!(finished.stderr.contains("cannot be resumed: the program opened the pipe"), "{finished:?}");
+}
+
+#[test]
+fn nor_is_that_of_a_socket() {
+    let job = Stoppable::new("20 service");
+    let service = std::os::unix::net::UnixListener::bind(job.sandbox.path("service")).unwrap();
+    fs::set_permissions(job.sandbox.path("service"), fs::Permissions::from_mode(0o777)).unwrap();
+    let running = job.start_and_rest(NO_CHECKPOINTS);
+    let line = service.accept().unwrap();
+    signal_all(&running, Signal::TERM);
+    drop(line);
+    let said = running.finish().failure();
+    assert!(said.contains("cannot be resumed: the program talked to a local service"), "{said}");
+}
+
+#[test]
+fn nor_is_that_of_a_child_whose_handler_exits_with_0() {
+    let job = Stoppable::new("20 obliging_child");
+    assert_stopped_at(stop_with_child(&job, "--rerun-children").finish(), 0);
+    job.assert_resumes("--rerun-children");
+}
+
+/// `cat` stands for Slurm, which takes a task's output although `srun` has been killed.
+#[test]
+fn output_that_slurm_would_relay_after_sigterm_is_kept_for_the_next_job() {
+    let job = Stoppable::new("20");
+    let command = job.command(NO_CHECKPOINTS);
+    let step = "SLURM_STEP_ID=4294967290";
+    let running = job
+        .sandbox
+        .shell(&format!("cd cluster; {step} sh -c 'echo $$ > ../pid; exec {command}' | cat > /dev/null"));
+    job.await_rest(&running);
+    signal(job.shell("cat pid").trim().parse().unwrap(), Signal::TERM);
+    let said = running.finish().stderr;
+    assert!(said.contains("are kept for --resume") && said.contains("stopped at checkpoint 1"), "{said}");
+    job.assert_resumes("");
 }
 
 const STACKER: &str = "run --on-failure restart --failure-timeout 30s --data data";

@@ -95,3 +95,16 @@ fn a_file_stream_of_the_cxx_library_works_from_any_thread() {
         Program::new("any_fstream.cpp").compare_under(&["auto", "release"], "");
     }
 }
+
+#[test]
+fn the_jobs_output_can_be_opened_by_its_name() {
+    let program = Program::new("named_output.c");
+    let lines = |name| format!("{name} begins\n{name} by a stream\nby a descriptor\n");
+    for options in
+        ["", "--on-failure restart --checkpoint-every 50ms", "--ranks 1", "--ranks 1 --on-failure restart"]
+    {
+        let job = program.run(options, "");
+        assert_eq!(job.stderr.matches("a remark\n").count(), 2, "{job:?}");
+        assert_eq!(job.success(), lines("main") + &lines("the thread") + "the end\n");
+    }
+}

@@ -68,6 +68,11 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
         }
         _ => {}
     }
+    // In a job that restarts, the wardens decide whose input counts.
+    if matches!(&setting.cluster.role, Role::Task(step) if step.machine > 0) && setting.checkpoints.is_none()
+    {
+        stdin::drain();
+    }
     // A machine without the program says so itself, when its node starts.
     match find_program(&program[0]) {
         Ok(path) if setting.job.mode == Mode::Threads => {

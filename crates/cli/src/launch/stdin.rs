@@ -62,6 +62,17 @@ pub fn has_producer() -> bool {
         .is_ok_and(|it| it.is_fifo() || it.is_socket())
 }
 
+/// For a task of Slurm's whose input is not the job's. `srun` sends its own to every task, at the pace of the slowest.
+pub fn drain() {
+    if has_producer() {
+        // After an error there is nothing more to hold `srun` up.
+        std::thread::spawn(|| {
+            let mut buffer = vec![0; 1 << 16];
+            while let Ok(1..) = patiently(|| rustix::io::read(io::stdin(), &mut buffer[..])) {}
+        });
+    }
+}
+
 /// Whether reads may take more than the program has asked for, as they must where this command may be lost first.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Appetite {

@@ -101,13 +101,17 @@ pub fn owner_of(number: c_int) -> Option<WorkerId> {
 
 /// The same for the descriptor that a path such as `/dev/stdin` or `/proc/self/fd/7` names, if it names one.
 pub fn owner_by_name(path: &CStr) -> Option<WorkerId> {
-    let number = match path.to_str().ok()? {
+    owner_of(number_by_name(path)?)
+}
+
+/// The descriptor that such a path names.
+pub fn number_by_name(path: &CStr) -> Option<c_int> {
+    Some(match path.to_str().ok()? {
         "/dev/stdin" => libc::STDIN_FILENO,
         "/dev/stdout" => libc::STDOUT_FILENO,
         "/dev/stderr" => libc::STDERR_FILENO,
         path => path.strip_prefix("/dev/fd/").or(path.strip_prefix("/proc/self/fd/"))?.parse().ok()?,
-    };
-    owner_of(number)
+    })
 }
 
 /// Makes an attempt that gives `None` if a number was not its supposed owner's, and then another, with fresh leases.

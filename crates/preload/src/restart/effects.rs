@@ -49,7 +49,7 @@ const LIBCS_SERVICES: [&str; 5] =
 
 /// Whether the process has been confined in a way that its copy would not be.
 static IS_CONFINED: Flag = Flag::new();
-/// Whether the warden has a directory to hide, which going back could not remove.
+/// Whether the warden has something to hide: a directory that going back could not remove, or new entries of a folder.
 pub static HIDES: Flag = Flag::new();
 /// The threads that have announced a child, and may have yet to start it.
 static SPAWNERS: AtomicUsize = AtomicUsize::new(0);
@@ -159,6 +159,11 @@ fn irreversible(what: &str) -> Option<Change> {
     Some(Change::Irreversible(what.into()))
 }
 
+fn talking(what: &str) -> Option<Change> {
+    producers::note_socket();
+    irreversible(what)
+}
+
 /// What the warden must hear of a call that is not among those that change files.
 pub fn change_of(call: SystemCall) -> Option<Change> {
     match kind(call.number) {
@@ -171,6 +176,7 @@ pub fn change_of(call: SystemCall) -> Option<Change> {
             IS_CONFINED.set(true);
             None
         }
+        Kind::Irreversible(what) if [SYS_accept, SYS_accept4].contains(&call.number) => talking(what),
         Kind::Irreversible(what) => irreversible(what),
         Kind::Unknown => irreversible(&format!("made system call {}", call.number)),
     }
@@ -187,12 +193,12 @@ fn judge(call: SystemCall) -> Option<Change> {
     let [first, second, ..] = call.arguments;
     match call.number {
         SYS_socket if [AF_UNIX, AF_NETLINK].contains(&(first as c_int)) => None,
-        SYS_socket => irreversible("used the network"),
+        SYS_socket => talking("used the network"),
         SYS_bind => bind(first as RawFd, local_name(call.places(1).next()?)?),
         SYS_connect | SYS_sendto => {
             let name = local_name(call.places(if call.number == SYS_connect { 1 } else { 4 }).next()?)?;
             let is_libcs = LIBCS_SERVICES.iter().any(|service| name.starts_with(service.as_bytes()));
-            if is_libcs { None } else { irreversible("talked to a local service") }
+            if is_libcs { None } else { talking("talked to a local service") }
         }
         SYS_ioctl => {
             let kind = FileType::from_raw_mode(fstat(borrow(first as RawFd)).ok()?.st_mode);

@@ -3,7 +3,7 @@
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
 use super::{REQUESTS, ask, close_untrapped, connect, effects, inherited, is_active, or_wait};
-use super::{producers, reaping, termination};
+use super::{listing, producers, reaping, termination};
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::spans::{Span, TO_END};
@@ -62,6 +62,7 @@ pub fn concerns(call: SystemCall) -> bool {
             || may_be_extra()
             || producers::concerns(call)
             || reaping::concerns(call)
+            || listing::concerns(call)
             || effects::is_cut_short_by_signals(call))
         && !is_child()
 }
@@ -92,6 +93,8 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         return outlast_pauses(call, |call| Some(termination::sleep(call))).expect("it is made here");
     } else if reaping::concerns(call) {
         return reaping::wait(call, tell_warden);
+    } else if listing::concerns(call) {
+        return listing::read(call, ask_what_to_omit);
     } else if !effects::may_matter(call)
         && !effects::is_cut_short_by_signals(call)
         && runtime::privately(|| use_of_extras(call).next().is_none())
@@ -110,7 +113,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         let read = || is_programs.then(|| reading(call)).flatten();
         let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
         match runtime::privately(|| changes().map(announce).last()) {
-            None => return call.make_raw(),
+            None => return make_plainly(call),
             Some(Verdict::IsMade) => return Ok(0),
             Some(Verdict::IsHidden) => return Err(Errno::NOENT),
             Some(Verdict::MayBeMade) => hold_lease(),
@@ -120,11 +123,11 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
 }
 
-/// Makes a call, and tells the warden if it finds the end of another program's pipe.
+/// Makes a call, and tells the warden if it finds the end of another program's pipe or socket.
 fn make_plainly(call: SystemCall) -> Result<usize, Errno> {
     let result = call.make_raw();
-    if result == Ok(0) && producers::has_found_end(call) {
-        tell_warden(&FromWorker::ChildFailed(warden::Suspicion::Strong, warden::since_boot()));
+    if let Some(suspicion) = producers::suspicion(call, result) {
+        tell_warden(&FromWorker::ChildFailed(suspicion, warden::since_boot()));
     }
     result
 }
@@ -198,6 +201,16 @@ pub fn before(change: Change) {
 fn tell_warden(message: &FromWorker) {
     let tell = || pause::forbidden(|| runtime::privately(|| _ = ask_for_lease(message)));
     Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, tell);
+}
+
+/// Must be called within the runtime, with no pause or handler meanwhile.
+fn ask_what_to_omit(folder: RawFd, is_start: bool) -> Vec<OsString> {
+    let mut names = Vec::new();
+    with_socket(|socket| match ask(socket, &encode(&FromWorker::Listing(folder, is_start))) {
+        ToWorker::Omit(all) => names = all,
+        _ => unreachable!("there is no other answer"),
+    });
+    names
 }
 
 /// The files that going back has made anew, each with its old inode and its new.

@@ -313,5 +313,12 @@ pub(super) fn note_end(status: c_int, exposure: Option<Suspicion>, is_last: bool
     if is_last {
         HAS_SIGNALLED_CHILD.set(false);
     }
-    if is_of_signal { Some(Suspicion::Strong) } else { exposure }.filter(|_| status != 0 && ADJOURNS.get())
+    match exposure {
+        _ if !ADJOURNS.get() => None,
+        // Its handler may have ended it early, as if it had done its work.
+        Some(Suspicion::Strong) if status == 0 => Some(Suspicion::Brief),
+        _ if status == 0 => None,
+        _ if is_of_signal => Some(Suspicion::Strong),
+        _ => exposure,
+    }
 }

@@ -81,7 +81,7 @@ fn check_room(room: usize, size: usize, count: usize) {
 
 interposers! {
     fn [fopen, fopen64](path: Text, mode: Text) -> Stream as real
-        => streams::open_by_descriptors_name(path, mode).unwrap_or_else(|| with_private(path, |path| streams::opening(|| real(path, mode))));
+        => streams::open_by_descriptors_name(path, mode).unwrap_or_else(|| with_private(path, |path| output::by_name::after_fopen(streams::opening(|| real(path, mode)), path, mode)));
     fn [popen](command: Text, mode: Text) -> Stream as real
         => with_private(command, |command| streams::opening(|| running_shell(|| real(command, mode))));
     fn [freopen, freopen64](path: Text, mode: Text, stream: Stream) -> Stream as real

@@ -2,7 +2,11 @@
 //!
 //! `open` and its kin are variadic, which on these machines is the same as always taking their last argument.
 
+use super::whole_calls::with_private;
+use crate::base::interposers::interposers;
+use crate::services::output::by_name;
 use libc::{c_char, c_int, c_uint, c_void, clockid_t, mode_t, off_t, timespec};
+use lockclock::interpose::IS_STAGED_BELOW;
 use lockclock::staged;
 
 type Path = *const c_char;
@@ -23,8 +27,14 @@ staged! {
     fn [getentropy](buffer: *mut c_void => Updates(count), count: usize) -> c_int;
 }
 
+interposers! {
+    fn [open, open64](path: Path, flags: c_int, mode: mode_t) -> c_int as real => {
+        let open = |path| by_name::after_open(real(path, flags, mode), path, flags);
+        if IS_STAGED_BELOW.get() { open(path) } else { with_private(path, open) }
+    };
+}
+
 staged! {
-    fn [open, open64](path: Path => Text, flags: c_int, mode: mode_t) -> c_int;
     fn [__open_2, __open64_2, access](path: Path => Text, flags: c_int) -> c_int;
     fn [openat, openat64](folder: c_int, path: Path => Text, flags: c_int, mode: mode_t) -> c_int;
     fn [__openat_2, __openat64_2, unlinkat](folder: c_int, path: Path => Text, flags: c_int) -> c_int;

@@ -25,7 +25,7 @@ pub enum Failure {
 /// What is in the way of any wait for nodes or workers, once the program has ended.
 pub const HAS_ENDED: &str = "the job has ended";
 /// How the obstacle ends that no waiting removes: the signal that stops the job has changed the program's course.
-pub const HAS_SEEN_SIGTERM: &str = "has seen a child fail, or a pipe end, as SIGTERM came";
+pub const HAS_SEEN_SIGTERM: &str = "has seen a child fail, or a pipe or socket end, as SIGTERM came";
 /// What is in the way of a checkpoint that does not fit.
 pub const IS_TOO_LARGE: &str = "a machine has too little memory free for what has changed";
 
@@ -57,6 +57,8 @@ pub struct Rules<'a> {
     pub is_resuming: bool,
     /// Whether all output goes through one command, which drops what it has seen before.
     pub has_head: bool,
+    /// Whether the SIGTERM that stops the job may cut its output off further on, where no write would fail.
+    pub is_output_relayed: bool,
 }
 
 /// What the initiator tells the user.
@@ -68,6 +70,8 @@ pub enum Remark<'a> {
     FewerCopies,
     /// So many of the next bytes of output may have been shown before.
     MayRepeat(u64),
+    /// So many bytes of output are left for the job that resumes.
+    KeepsOutput(u64),
     /// The job that is resumed had had more standard input than has come yet.
     AwaitsInput,
     /// This is in the way of a checkpoint.

@@ -6,6 +6,7 @@
 //!
 //! With `--data`, nothing is committed before the files that it stands for are synced, and only the program's good end
 //! takes the place of the last checkpoint. The job says that it can be resumed only when no more can be added to the undo log.
+//! Once SIGTERM has come, output that others would relay stays in the manifest, since the signal may have ended them.
 
 use super::cut::{deal_pages, is_consistent};
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
@@ -265,6 +266,10 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// Shows the last checkpoint's output, and ends the job if that was the program's end.
     async fn show(&mut self) -> Result<(), Over> {
+        // The manifest has it on disk, and so will the next.
+        if self.term.rules().is_output_relayed && self.manifest.ending.is_none() && self.news()?.1 {
+            return Ok(());
+        }
         let (term, end) = (self.term, self.let_out().await?);
         term.keep(Entry::Shown(end)).map_err(|what| term.stop(what))?;
         (self.manifest.output_offset, self.manifest.output) = (end, Default::default());
@@ -279,8 +284,9 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// Makes a checkpoint the last, with the first `output` bytes of what is held back.
     async fn commit(&mut self, manifest: Manifest, output: usize) -> Result<(), Over> {
-        let output = self.term.change(|state| state.run.output.drain(..output).collect::<Vec<_>>())?;
-        let output = std::sync::Arc::new(output.into());
+        let mut kept = self.manifest.output.to_vec();
+        self.term.change(|state| kept.extend(state.run.output.drain(..output)))?;
+        let output = std::sync::Arc::new(kept.into());
         let input = self.term.change(|state| state.input.digest())?;
         self.manifest = Manifest { input, output, output_offset: self.manifest.output_offset, ..manifest };
         let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
@@ -301,7 +307,12 @@ impl<D: Driver> Initiator<'_, D> {
     /// Ends the job at its last checkpoint. What the program has done or printed since then is void.
     fn adjourn(&self) -> Result<(), Over> {
         let count = self.manifest.cost.count;
-        let ending = match self.close_log()? {
+        let (obstacle, shown) = (self.close_log()?, self.term.change(|state| state.agreement.shown())?);
+        let kept = unshown(&self.manifest.output, self.manifest.output_offset, shown).len() as u64;
+        if kept > 0 && obstacle.is_none() {
+            self.term.say(Remark::KeepsOutput(kept));
+        }
+        let ending = match obstacle {
             None => Ending {
                 status: TERMINATED,
                 reason: Some(format!(

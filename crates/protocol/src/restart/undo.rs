@@ -4,6 +4,7 @@
 //! need never have been made. Of the records since the files were last as at the checkpoint, the earliest is the one that counts.
 
 use super::CheckpointId;
+use crate::WorkerId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::{BTreeMap, BTreeSet};
@@ -77,8 +78,43 @@ pub struct Version {
     pub length: u64,
     /// When it was last modified.
     pub modified: SystemTime,
-    /// Of its bytes, or of samples of them if they are many.
-    pub hash: [u8; 32],
+    /// A hash of pieces from all over it.
+    pub samples: [u8; 32],
+    /// One of all of it, once that is known.
+    pub whole: Option<[u8; 32]>,
+}
+
+impl Version {
+    /// Whether they are the same, but for how much is known of them.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (self.length, self.modified, self.samples) == (other.length, other.modified, other.samples)
+    }
+}
+
+/// A file that the job has opened to read it, or had open at the checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    /// The name that it gave.
+    pub place: Place,
+    /// The symbolic links on the way, each with what it said.
+    pub links: Vec<(OsString, OsString)>,
+    /// Where they led.
+    pub target: OsString,
+    /// What that held.
+    pub version: Version,
+}
+
+/// A folder that a worker has begun to list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    /// Which worker.
+    pub worker: WorkerId,
+    /// Which folder.
+    pub place: Place,
+    /// When.
+    pub time: SystemTime,
+    /// Hashes of the names in it. There are none if the worker keeps listing it, or if they are too many.
+    pub entries: Option<Vec<u64>>,
 }
 
 /// One entry of the log.
@@ -114,8 +150,10 @@ pub enum Record {
     },
     /// It may put something under this name, whenever that is free.
     Filled(OsString),
-    /// It has opened a file by this name to read it, and links have led it to that one.
-    Read(Place, OsString, Version),
+    /// It would read this again.
+    Read(Reading),
+    /// It would list this again.
+    Listed(Listing),
     /// The program has started a child that may be run again, and that may write to its files unseen. Its parent is
     /// given by its machine's disks and its process id.
     Spawned((u64, u32), SystemTime),
@@ -162,7 +200,7 @@ impl Record {
             Self::Spawned(..) | Self::Reaped(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => {
                 None
             }
-            Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
+            Self::Listed(_) | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
             Self::PutBack | Self::Spared(_) | Self::Remade(..) => None,
         }
     }
@@ -230,6 +268,13 @@ impl UndoLog {
     /// All of them, the earliest first.
     pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
         self.0.iter().map(|(_, record)| record)
+    }
+
+    /// The listings of folders, each with the attempt that it follows.
+    pub fn listings(&self) -> impl Iterator<Item = (CheckpointId, &Listing)> {
+        self.0
+            .iter()
+            .filter_map(|it| if let (id, Record::Listed(listing)) = it { Some((*id, listing)) } else { None })
     }
 
     /// Those of the changes that have not been undone, the earliest first.

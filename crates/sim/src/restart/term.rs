@@ -95,7 +95,14 @@ impl Driver for Term {
 
     fn rules(&self) -> Rules<'_> {
         let Plan { ref setup, every, has_data, has_head, .. } = *self.plan;
-        Rules { job: &setup.job, every: Some(every), has_data, is_resuming: self.is_resuming, has_head }
+        Rules {
+            job: &setup.job,
+            every: Some(every),
+            has_data,
+            is_resuming: self.is_resuming,
+            has_head,
+            is_output_relayed: !has_head,
+        }
     }
 
     fn host(&self, peer: Peer) -> &str {
@@ -133,7 +140,7 @@ impl Driver for Term {
                 assert!(self.plan.twist == Some(Twist::Shortage), "copies are given up without need");
                 self.fleet().judge.allow_fewer_copies(&self.incarnation);
             }
-            Remark::Restart(..) | Remark::AwaitsInput | Remark::PutOff(_) => {}
+            Remark::Restart(..) | Remark::AwaitsInput | Remark::KeepsOutput(_) | Remark::PutOff(_) => {}
         }
     }
 

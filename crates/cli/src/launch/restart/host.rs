@@ -1,7 +1,7 @@
 //! This machine's nodes, workers and files, as a member's orders reach them.
 
 use super::budget::{self, Budget};
-use super::files::{self, Aside, Duty, Recorder, Survey};
+use super::files::{self, Aside, Duty, Listings, Recorder, Survey};
 use super::nodes::Running;
 use super::process;
 use super::run::{Phase, Run, Worker};
@@ -157,6 +157,8 @@ impl Machine<'_> {
         if let Some(next) = next {
             complete(term.log(recorder.interval, recorder.settle()))?;
             recorder.begin(next);
+            let pids = self.prepared()?.into_iter().map(|(_, pid, _)| pid);
+            complete(term.log(next, recorder.note_open_files(pids)))?;
         }
         let mut places = term.with(|state| state.logic.heritage.as_ref().map(|it| it.undo.places()))?;
         let mut places = places.take().expect("it has been recovered");
@@ -284,11 +286,16 @@ impl Host for Machine<'_> {
 
     async fn start(&mut self, shares: Vec<Share>, input_read: usize) -> Result<(), Failure> {
         let term = &self.term;
+        let (interval, setting, disks) =
+            (term.incarnation.attempt(0), &term.warden.setting, term.warden.me.disks);
+        let reruns_children = setting.checkpoints.is_some_and(|it| it.reruns_children);
+        let mut recorder = Recorder::new(interval, disks, &setting.ends.outputs(), reruns_children);
+        let with_listings = |it: &&Heritage| it.undo.listings().next().is_some();
+        let log =
+            term.with(|state| state.logic.heritage.as_ref().filter(with_listings).map(|it| it.undo.clone()))?;
+        recorder.listings = log.map(|log| Listings::new(&log, interval.founder, disks)).unwrap_or_default();
         term.with(|state| {
-            let (interval, setting) = (term.incarnation.attempt(0), &term.warden.setting);
-            let reruns_children = setting.checkpoints.is_some_and(|it| it.reruns_children);
-            let recorder =
-                Recorder::new(interval, term.warden.me.disks, &setting.ends.outputs(), reruns_children);
+            state.run.workers.omits_entries = recorder.listings.omits_any();
             state.run.workers.recorder = Arc::new(recorder.into());
             for share in shares.into_iter().map(Arc::new) {
                 let unborn = || Worker { phase: Phase::Unborn(share.clone()), line: None, thread: None };

@@ -29,10 +29,14 @@ pub struct Run {
 /// How much sooner than a warden another process may get a SIGTERM that is for them all.
 pub const SIGNALLING_TIME: Duration = Duration::from_secs(2);
 
+/// The same, where all that speaks against an end is its time. One loop signals all processes of a machine.
+const BRIEF_TIME: Duration = Duration::from_millis(250);
+
 /// When the program's children have last failed, since boot.
 #[derive(Default)]
 pub struct ChildFailures {
     slight: Option<Duration>,
+    brief: Option<Duration>,
     strong: Option<Duration>,
     /// When the program was last given a SIGTERM that may have come from outside.
     doubted: Option<Duration>,
@@ -42,7 +46,11 @@ pub struct ChildFailures {
 
 impl ChildFailures {
     pub fn note(&mut self, suspicion: Suspicion, time: Duration) {
-        let last = if suspicion == Suspicion::Strong { &mut self.strong } else { &mut self.slight };
+        let last = match suspicion {
+            Suspicion::Slight => &mut self.slight,
+            Suspicion::Brief => &mut self.brief,
+            Suspicion::Strong => &mut self.strong,
+        };
         *last = Some(time).max(*last);
     }
 
@@ -67,7 +75,10 @@ impl ChildFailures {
     /// Whether no checkpoint may be taken any more, since a SIGTERM that came at this time may have caused one.
     pub fn spoil_checkpoints(&self, signalled: Duration, can_go_back: bool) -> bool {
         let is_near = |last: Option<Duration>| last.is_some_and(|it| it + SIGNALLING_TIME > signalled);
-        !self.heedless.is_empty() || is_near(self.strong) || is_near(self.slight) && can_go_back
+        !self.heedless.is_empty()
+            || is_near(self.strong)
+            || self.brief.is_some_and(|it| it + BRIEF_TIME > signalled)
+            || is_near(self.slight.max(self.brief)) && can_go_back
     }
 }
 
@@ -117,6 +128,8 @@ pub struct WorkerState {
     /// What those that have left since the last attempt at a checkpoint had written.
     pub written: PageMap,
     pub feed: Feed,
+    /// Whether some listing of a folder is to be as it was before the job went back.
+    pub omits_entries: bool,
     pub recorder: Arc<Mutex<Recorder>>,
     pub watch: Arc<Mutex<Watch>>,
 }

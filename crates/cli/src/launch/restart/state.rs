@@ -282,6 +282,7 @@ impl Driver for Term {
             has_data: self.warden.folder.is_some(),
             is_resuming: setting.data.as_ref().is_some_and(|data| data.resume),
             has_head: self.warden.streams == Streams::Heads,
+            is_output_relayed: setting.ends.is_relayed,
         }
     }
 
@@ -328,6 +329,9 @@ impl Driver for Term {
             Remark::MayRepeat(bytes) => {
                 say(format_args!("a lost machine may have shown the next {bytes} bytes of output already"))
             }
+            Remark::KeepsOutput(bytes) => say(format_args!(
+                "the signal may have cut the job's output off, so its last {bytes} bytes are kept for --resume to show"
+            )),
             Remark::AwaitsInput => {
                 say("waiting for the standard input that the job had before it was stopped")
             }

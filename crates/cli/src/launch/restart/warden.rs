@@ -8,11 +8,13 @@ use super::network::{Message, Network};
 use super::state::{Reporter, State, Term, Warden};
 use super::streams::{Down, Streams, Up, tell};
 use super::{budget, host, input, nodes};
+use crate::launch::cluster::Role;
 use crate::launch::nodes::leftovers::Leftovers;
 use crate::launch::nodes::ssh;
 use crate::launch::nodes::tether::Tether;
 use crate::launch::report::Outcome;
 use crate::launch::setting::Setting;
+use crate::launch::stdin;
 use crate::launch::stopwatch::Stopwatch;
 use crate::terminal::say;
 use anyhow::Context;
@@ -71,6 +73,8 @@ pub fn run(
         let term = warden.term().expect("there is a new one");
         if served.is_none() && streams == Streams::Own && term.incarnation.founder == warden.me {
             input::keep_own(&warden);
+        } else if served.is_none() && matches!(warden.setting.cluster.role, Role::Task(_)) {
+            stdin::drain();
         }
         served = Some(term.incarnation.number);
         if term.incarnation.place_of(warden.me).is_some() {

@@ -14,16 +14,22 @@ use lockclock_sys::warden::{self, Backing, Change, FromWorker, Name, ToWorker, e
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::Pid;
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::io;
+use std::os::fd::RawFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How often the children of a worker that ignores their ends are looked for.
 const CHILDREN_POLL: Duration = Duration::from_millis(100);
+/// How often it is asked whether there are inputs to hash, and how many times longer than each piece took the next waits.
+const HASHING_POLL: Duration = Duration::from_millis(100);
+const HASHING_REST: u32 = 3;
 
 /// Where one incarnation's workers find their warden. Dropping this closes it.
 pub struct Door {
@@ -35,7 +41,8 @@ impl Door {
     pub fn open(term: &Term) -> io::Result<Self> {
         let name = format!("lockclock-warden/{:016x}", u64::from_le_bytes(random()));
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
-        let (term, accepting) = (term.clone(), listener.try_clone()?);
+        let (hashing, term, accepting) = (term.clone(), term.clone(), listener.try_clone()?);
+        thread::spawn(move || hash_inputs(&hashing));
         thread::spawn(move || {
             for socket in accepting.incoming() {
                 match socket {
@@ -91,6 +98,13 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 }
                 let is_settled = record(term, |recorder| recorder.prepare(pid, change))?;
                 grant()?;
+                if !is_settled && !has_more_to_say(socket) {
+                    record(term, Recorder::settle)?;
+                }
+            }
+            FromWorker::Listing(folder, is_start) => {
+                let (late, is_settled) = note_listing(term, id, pid, folder, is_start)?;
+                warden::send(socket, &encode(&ToWorker::Omit(late))).map_err(|_| Over)?;
                 if !is_settled && !has_more_to_say(socket) {
                     record(term, Recorder::settle)?;
                 }
@@ -195,6 +209,46 @@ fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Resu
     complete(term.log(recorder.interval, records))?;
     recorder.note_logged();
     Ok(recorder.is_settled())
+}
+
+/// Gives the names that a worker is not to see in a folder, and whether the recorder is settled.
+fn note_listing(
+    term: &Term,
+    id: WorkerId,
+    pid: u32,
+    folder: RawFd,
+    is_start: bool,
+) -> Result<(Vec<OsString>, bool), Over> {
+    let (path, mut late) = (std::fs::read_link(format!("/proc/{pid}/fd/{folder}")), Vec::new());
+    let is_settled = record(term, |recorder| {
+        let Some(path) = path.as_ref().ok().filter(|it| !warden::is_systems(it)) else { return Vec::new() };
+        let (records, names) = recorder.note_listing(id, path, is_start);
+        late.extend(names.into_iter().map(|name| (path.join(&name), name)));
+        records
+    })?;
+    if !late.is_empty() {
+        // A thread on any machine may have taken such a name for the job meanwhile.
+        term.with(|state| {
+            let places =
+                state.logic.heritage.iter().flat_map(|it| it.undo.records()).filter_map(Record::place);
+            let own = BTreeSet::from_iter(places.map(|it| it.path()));
+            late.retain(|(path, _)| !own.contains(&**path));
+        })?;
+    }
+    Ok((late.into_iter().map(|(_, name)| name).collect(), is_settled))
+}
+
+/// Hashes the large files that the job reads, until the incarnation is over.
+fn hash_inputs(term: &Term) -> Result<(), Over> {
+    loop {
+        let (mut rest, start) = (HASHING_POLL, Instant::now());
+        let recorder = term.with(|state| state.run.workers.recorder.clone())?;
+        if recorder.lock().expect("a panic aborts").has_unhashed() {
+            record(term, Recorder::hash_more)?;
+            rest = start.elapsed() * HASHING_REST;
+        }
+        thread::sleep(rest);
+    }
 }
 
 /// Whether a change needs a directory which going back has spared, and which the program has yet to make again.

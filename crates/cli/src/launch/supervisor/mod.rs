@@ -74,6 +74,8 @@ pub struct Supervisor<'a> {
     /// Nodes whose going, and whose coming, has been reported.
     dropped: BTreeSet<NodeId>,
     admitted: BTreeSet<NodeId>,
+    /// Whether a node has said that the first worker runs. That one's output may come sooner.
+    has_first_started: bool,
     /// Workers that the job has gone on without.
     dead: BTreeSet<WorkerId>,
     /// With the time since, less that for which the nodes could not be heard.
@@ -108,6 +110,7 @@ impl<'a> Supervisor<'a> {
             lost: BTreeSet::new(),
             dropped: BTreeSet::new(),
             admitted: BTreeSet::new(),
+            has_first_started: false,
             dead: BTreeSet::new(),
             ending: None,
             unflushed: None,
@@ -296,7 +299,10 @@ impl<'a> Supervisor<'a> {
 
     fn handle_notice(&mut self, slot: Slot, notice: Notice) {
         match notice {
-            Notice::Started { worker, .. } => drop(self.survey.at(slot).workers.insert(worker)),
+            Notice::Started { worker, .. } => {
+                self.has_first_started |= worker == WorkerId(0);
+                self.survey.at(slot).workers.insert(worker);
+            }
             Notice::Exited { worker, exit, died } => {
                 self.survey.at(slot).workers.remove(&worker);
                 // Any other signal may be a crash of a thread that `exit` would have ended by now.
@@ -407,7 +413,11 @@ impl<'a> Supervisor<'a> {
             self.record_failure(slot, None, what.clone());
         }
         // The others would come to the same end, but only after the failure timeout.
-        match workers.into_iter().find(fatal) {
+        let has_first = slot == Slot(0)
+            && !self.has_first_started
+            && self.setting.cluster.role == Role::Head
+            && self.restarts.is_none();
+        match workers.into_iter().chain(has_first.then_some(WorkerId(0))).find(fatal) {
             Some(worker) => self.stop(format!("{} died with its node: {what}", self.setting.worker(worker))),
             None if is_news => say(what),
             None => {}

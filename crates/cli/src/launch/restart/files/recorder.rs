@@ -1,13 +1,16 @@
 //! Finding what the undo log must have before each change on one machine.
 
 use super::appends::{Account, FLOOD_GAP};
-use super::{inputs, sight, traits};
-use lockclock_protocol::restart::{CheckpointId, Place, Record, Version, Was};
-use lockclock_sys::descriptor::passed_on;
+use super::inputs::{self, MAX_LINKS};
+use super::listings::{self, Listings};
+use super::{sight, traits, versions};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::restart::{CheckpointId, Listing, Place, Reading, Record, Version, Was};
+use lockclock_sys::descriptor::{FIRST_PRIVATE, passed_on};
 use lockclock_sys::warden::{Change, Name, is_systems};
 use rustix::fs::{Mode, OFlags, fstat, tell};
 use rustix::io::Errno;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -24,6 +27,11 @@ pub(super) const PIECE_BYTES: u64 = 64 << 10;
 const MAX_BYTES: u64 = 1 << 30;
 /// The most files whose reading it records in that time.
 const MAX_READ: usize = 100_000;
+/// The program waits while an input up to this length is hashed, for so many bytes in that time. Others are hashed later.
+const PROMPT_FILE_BYTES: u64 = 32 << 20;
+const PROMPT_BYTES: u64 = 128 << 20;
+/// A longer input is never hashed whole, so it must keep its time.
+const MAX_HASHED_BYTES: u64 = 4 << 30;
 /// The kinds of file system that every machine sees alike: NFS, Lustre, GPFS, Ceph, BeeGFS, PanFS, WekaFS and SMB.
 const SHARED_KINDS: [i64; 9] = [
     0x6969,
@@ -57,9 +65,15 @@ pub struct Recorder {
     /// The one whose claim is on its way to the log.
     claiming: Option<PathBuf>,
     /// The files that have been read, as they last were then, and the records of that which the log lacks.
-    read: BTreeMap<PathBuf, Version>,
+    read: BTreeMap<PathBuf, (PathBuf, Version)>,
     unsent: Vec<Record>,
     unsent_since: Option<Instant>,
+    /// Those that have yet to be hashed whole, and how much has been hashed while the program waited.
+    unhashed: VecDeque<Reading>,
+    promptly_hashed: u64,
+    /// This outlasts the interval.
+    pub listings: Listings,
+    listed_entries: usize,
     /// The names under which the log says that the job may put something.
     filled: BTreeSet<PathBuf>,
     bytes: u64,
@@ -89,7 +103,66 @@ impl Recorder {
 
     /// Begins the next interval. It must have been settled.
     pub fn begin(&mut self, interval: CheckpointId) {
-        *self = Self::new(interval, self.disks, &self.outputs, self.reruns_children);
+        let listings = std::mem::take(&mut self.listings);
+        *self = Self { listings, ..Self::new(interval, self.disks, &self.outputs, self.reruns_children) };
+    }
+
+    /// The records of the files that these processes have open only for reading, as an interval begins.
+    pub fn note_open_files(&mut self, pids: impl Iterator<Item = u32>) -> Vec<Record> {
+        /// The mode of a link in `/proc/PID/fd` tells how its file was opened.
+        const ACCESS: u32 = libc::S_IRUSR | libc::S_IWUSR;
+        let is_input = |link: &fs::DirEntry| {
+            let number = link.file_name().to_string_lossy().parse();
+            number.is_ok_and(|it| (libc::STDERR_FILENO + 1..FIRST_PRIVATE).contains(&it))
+                && link.metadata().is_ok_and(|it| it.mode() & ACCESS == libc::S_IRUSR)
+        };
+        // Each worker compares the length and samples of its own open files, so it is no great loss if one is not seen here.
+        let links = pids.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten().flatten();
+        let targets = BTreeSet::from_iter(links.filter(is_input).flat_map(|it| fs::read_link(it.path())));
+        // All workers stand still.
+        self.promptly_hashed = PROMPT_BYTES;
+        targets.iter().filter(|it| it.is_absolute()).for_each(|it| self.note_version(it.clone(), it));
+        self.promptly_hashed = 0;
+        self.settle()
+    }
+
+    pub fn has_unhashed(&self) -> bool {
+        !self.unhashed.is_empty()
+    }
+
+    /// Hashes a piece of an input, and gives its record if that was the last. No file is open once this has returned, since
+    /// that would keep a folder on a file server from being removed.
+    pub fn hash_more(&mut self) -> Vec<Record> {
+        let is_wanted = |it: &Reading| !self.has_given_up && !self.known.contains_key(Path::new(&it.target));
+        let Some(reading) = self.unhashed.pop_front().filter(is_wanted) else { return Vec::new() };
+        match versions::hash_more(reading.target.as_ref(), &reading.version) {
+            Some(version) if version.whole.is_some() => {
+                return vec![Record::Read(Reading { version, ..reading })];
+            }
+            Some(_) => self.unhashed.push_front(reading),
+            None => {}
+        }
+        Vec::new()
+    }
+
+    /// For a worker that reads entries of a folder. Gives the records that are due, and the names that it is not to see.
+    pub fn note_listing(
+        &mut self,
+        worker: WorkerId,
+        folder: &Path,
+        is_start: bool,
+    ) -> (Vec<Record>, Vec<OsString>) {
+        if is_start
+            && let Some(is_rare) = self.listings.note_start(worker, folder).filter(|_| !self.has_given_up)
+        {
+            let (time, room) = (SystemTime::now(), listings::MAX_ENTRIES - self.listed_entries);
+            let mut entries = if is_rare && room > 0 { listings::entries_of(folder, room) } else { None };
+            self.listed_entries += entries.as_ref().map_or(0, Vec::len);
+            let late = self.listings.late_hashes(worker, folder);
+            entries.iter_mut().for_each(|entries| entries.retain(|it| !late.contains(it)));
+            self.send_soon(Record::Listed(Listing { worker, place: self.place_of(folder), time, entries }));
+        }
+        (self.take_records(), self.listings.late(worker, folder).into())
     }
 
     /// Whether files may have been written in this interval whose names it does not know.
@@ -105,6 +178,10 @@ impl Recorder {
             self.give_up(obstacle.into());
         }
         self.record(pid, change);
+        self.take_records()
+    }
+
+    fn take_records(&mut self) -> Vec<Record> {
         if !self.records.is_empty() || self.unsent_since.is_some_and(|it| it.elapsed() > Self::SETTLING_TIME)
         {
             self.unsent_since = None;
@@ -165,8 +242,14 @@ impl Recorder {
         let existing = |name: &Name| any(name).filter(|path| !is_free(path));
         let link = |file: RawFd| format!("/proc/{pid}/fd/{file}");
         match change {
+            Change::Look(name) if self.listings.omits_any() => {
+                any(&name).iter().for_each(|path| self.note_look(path))
+            }
             Change::Look(_) => {}
-            Change::Read(name) => any(&name).iter().for_each(|path| self.note_read(pid, &name, path)),
+            Change::Read(name) => any(&name).iter().for_each(|path| {
+                self.note_look(path);
+                self.note_read(pid, &name, path);
+            }),
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
             Change::Spawn => {
@@ -270,24 +353,67 @@ impl Recorder {
         }
     }
 
-    /// The program need not wait for such a record. It goes with the next others, or when it has waited for a while.
-    fn note_read(&mut self, pid: u32, name: &Name, target: &Path) {
-        let is_jobs = self.known.contains_key(target) || self.outputs.iter().any(|output| output == target);
-        if is_jobs || is_systems(target) || self.has_given_up || self.read.len() >= MAX_READ {
-            return;
+    fn is_jobs(&self, path: &Path) -> bool {
+        self.known.contains_key(path) || self.outputs.iter().any(|output| output == path)
+    }
+
+    fn note_look(&mut self, path: &Path) {
+        if self.listings.omits_any() && !self.is_jobs(path) && !is_systems(path) {
+            self.listings.note_look(path);
         }
+    }
+
+    /// The program need not wait for such a record. It goes with the next others, or when it has waited for a while.
+    fn send_soon(&mut self, record: Record) {
+        self.unsent.push(record);
+        self.unsent_since.get_or_insert_with(Instant::now);
+    }
+
+    fn note_read(&mut self, pid: u32, name: &Name, target: &Path) {
         // A directory that has been removed leads to no file by a name that could be used again.
         let start = sight::as_seen_by(pid, &Name { path: ".".into(), ..*name });
         let path = start.canonicalize().map_or(target.into(), |it| it.join(&name.path));
         let path = if is_systems(&path) { target.into() } else { PathBuf::from_iter(path.components()) };
-        if let Some(version) = inputs::version_of(target, self.read.get(&path))
-            && self.read.insert(path.clone(), version) != Some(version)
-        {
-            // A link may lie on this machine's own disk, wherever it leads.
-            let disks = if path == target { self.place_of(target).disks } else { Some(self.disks) };
-            self.unsent.push(Record::Read(Place { disks, path: path.into() }, target.into(), version));
-            self.unsent_since.get_or_insert_with(Instant::now);
+        self.note_version(path, target);
+    }
+
+    fn note_version(&mut self, path: PathBuf, target: &Path) {
+        if self.is_jobs(target) || is_systems(target) || self.has_given_up || self.read.len() >= MAX_READ {
+            return;
         }
+        // What cannot be looked at or read here, the program cannot read either.
+        let is_as_last = |last: &Version| {
+            fs::metadata(target)
+                .is_ok_and(|it| it.len() == last.length && it.modified().ok() == Some(last.modified))
+        };
+        if self.read.get(&path).is_some_and(|(last, version)| last == target && is_as_last(version)) {
+            return;
+        }
+        let Some(mut version) = versions::version_of(target) else { return };
+        if version.whole.is_none()
+            && version.length <= PROMPT_FILE_BYTES
+            && self.promptly_hashed < PROMPT_BYTES
+        {
+            self.promptly_hashed += version.length;
+            while version.whole.is_none()
+                && let Some(further) = versions::hash_more(target, &version)
+            {
+                version = further;
+            }
+        }
+        self.read.insert(path.clone(), (target.into(), version));
+        // A link may lie on this machine's own disk, wherever it leads.
+        let (disks, links) = if path == target {
+            (self.place_of(target).disks, Vec::new())
+        } else {
+            (Some(self.disks), inputs::links_of(&path))
+        };
+        let reading =
+            Reading { place: Place { disks, path: path.into() }, links, target: target.into(), version };
+        if version.whole.is_none() && version.length <= MAX_HASHED_BYTES && self.unhashed.len() < MAX_READ {
+            self.unhashed.push_back(reading.clone());
+        }
+        self.send_soon(Record::Read(reading));
     }
 
     fn save_move(&mut self, from: &Path, to: &Path) {
@@ -405,8 +531,6 @@ fn look_at(path: &Path) -> io::Result<Option<Was>> {
 
 /// The one absolute form of a process's name for something, which need not exist.
 pub fn resolve(pid: u32, name: &Name) -> Option<PathBuf> {
-    /// Linux follows no more.
-    const MAX_LINKS: usize = 40;
     let mut path = sight::as_seen_by(pid, name);
     for (own, its) in [("/proc/self", ""), ("/proc/thread-self", ""), ("/dev/fd", "fd")] {
         if let Ok(rest) = path.strip_prefix(own) {
