@@ -1,11 +1,10 @@
 # What is left of stopping and going back
 
-These were looked at, and are not mended. The first four have cases in `tests/known_bugs`.
+These were looked at, and are not mended. The first three have cases in `tests/known_bugs`.
 
 | What | Why not |
 |---|---|
 | A child's writes to a failing disk that nothing names get only a warning | Linux does not say who wrote the pages that were lost. Stopping for any disk's fault was tried, and ended jobs for a stranger's USB stick. Tracing children would need a filter that they keep for life |
-| A command in the background that answers SIGTERM with 0 is believed | Its node reaps it without looking at its handlers. A child that the program waits for is now looked at |
 | A child that begins to read its input over 10 s after the program's end waits for ever | The input would have to be fed by processes that are left behind at both ends, and would then be taken from whoever reads next in the shell, for every helper that merely inherits it |
 | A threads program's child cannot open `/dev/stdout` | The output is a socket, since only that keeps the order of writes and says whose each is. The program gets a duplicate instead, but no code of ours runs in its child |
 | Threads that are made after a restart are dealt by their numbers, without regard to those that have moved | It costs only speed |

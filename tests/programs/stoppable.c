@@ -76,6 +76,7 @@ static void rest(void) {
         CHECK(connect(line, (struct sockaddr *)&address, sizeof address) == 0 && recv(line, &address, 1, 0) == 0 && close(line) == 0);
     }
     if (has("obliging_child")) CHECK(system("trap 'exit 0' TERM; " SLOW "; touch archive") == 0);
+    if (has("obliging_orphan")) CHECK(system("(trap 'exit 0' TERM; " SLOW ") &") == 0);
     if (has("orphan")) CHECK(system("(" SLOW ") &") == 0);
     if (has("tidy_child") || has("tidy_grandchild")) {
         int status = system(has("tidy_child") ? TIDY : "(" TIDY ") || exit 1");

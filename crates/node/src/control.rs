@@ -93,7 +93,7 @@ pub enum Notice {
     Trouble(String),
     /// A [`Chore`] is done. The node's image can be opened at this path.
     ChoreDone(Findings, PathBuf),
-    /// A process whose parent had ended has failed.
+    /// A process whose parent had ended has failed, or may have answered SIGTERM with 0.
     OrphanFailed,
     /// The job is over.
     Ended(Ending),

@@ -466,8 +466,8 @@ impl Workers {
         is_due
     }
 
-    /// Gives the statuses of those that had failed.
-    pub fn bury_orphans(&self) -> Vec<i32> {
+    /// Tells whether any may have left its work undone.
+    pub fn bury_orphans(&self) -> bool {
         // A worker that is being started could be any child.
         let may_be = |pid, worker: &Worker| worker.process.as_ref().is_none_or(|process| process.pid == pid);
         reap_orphans(|child| self.workers.values().any(|worker| may_be(child, worker)))

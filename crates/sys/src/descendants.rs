@@ -10,19 +10,25 @@ pub fn adopt_orphans() {
     let _ = rustix::process::set_child_subreaper(Some(getpid()));
 }
 
-/// Reaps the children that have ended, but for those whose end somebody waits for. Gives the statuses of those that have
-/// failed, as `wait4` does.
-pub fn reap_orphans(is_awaited: impl Fn(Pid) -> bool) -> Vec<i32> {
+/// Reaps the children that have ended, but for those whose end somebody waits for. Tells whether any may have left its work
+/// undone: it has failed, or had a handler for SIGTERM, which may give any status.
+pub fn reap_orphans(is_awaited: impl Fn(Pid) -> bool) -> bool {
     let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    let Ok(Some(_)) = waitid(WaitId::All, peek) else { return Vec::new() };
+    let Ok(Some(_)) = waitid(WaitId::All, peek) else { return false };
     // Another thread may have reaped it meanwhile.
-    let reap = |orphan| Some(waitpid(Some(orphan), WaitOptions::NOHANG).ok()??.1.as_raw());
-    children()
-        .into_iter()
-        .filter(|&child| !is_awaited(child))
-        .filter_map(reap)
-        .filter(|&it| it != 0)
-        .collect()
+    let reap = |orphan| {
+        let has_handler = catches_sigterm(orphan) == Some(true);
+        Some(waitpid(Some(orphan), WaitOptions::NOHANG).ok()??.1.as_raw() != 0 || has_handler)
+    };
+    children().into_iter().filter(|&child| !is_awaited(child)).filter_map(reap).filter(|&it| it).count() > 0
+}
+
+/// `/proc` knows that until the process is reaped.
+fn catches_sigterm(process: Pid) -> Option<bool> {
+    let status = std::fs::read(format!("/proc/{process}/status")).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    let caught = status.lines().find_map(|line| line.strip_prefix("SigCgt:"))?;
+    Some(u64::from_str_radix(caught.trim(), 16).ok()? >> (libc::SIGTERM - 1) & 1 == 1)
 }
 
 /// Kills and reaps every descendant of this process, however deep, but the `spared` children and theirs.

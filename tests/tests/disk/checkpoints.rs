@@ -93,7 +93,7 @@ fn the_death_of_a_child_by_the_schedulers_sigterm_is_not_saved() {
 
 #[test]
 fn nor_is_that_of_an_orphan_or_of_a_thread_that_has_ended_since() {
-    for habit in ["orphan", "threads_child"] {
+    for habit in ["orphan", "obliging_orphan", "threads_child"] {
         let job = Stoppable::new(&format!("20 {habit}"));
         let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} --rerun-children"));
         eventually("the child to run", || job.sandbox.path("waiting").exists().then_some(()));
@@ -524,6 +524,32 @@ fn standard_input_is_waited_for_as_long_as_it_takes_to_come_again() {
     eventually("it to wait", || waits().then_some(()));
     fs::write(sandbox.path("go"), "").unwrap();
     running.finish().success();
+}
+
+/// The second run has no terminal.
+#[test]
+fn keys_that_the_program_has_not_read_need_not_be_typed_again() {
+    if installed(&["script"]) {
+        let job = Stoppable::new("20");
+        let command =
+            format!("echo $$ > ../pid; exec {} >> output 2> ../errors", job.command(NO_CHECKPOINTS));
+        let keys = "echo ls; until [ -e ../go ] || grep -qs stopped ../errors; do sleep 0.05; done";
+        let running = job.sandbox.shell(&format!("cd cluster; ({keys}) | script -qc '{command}' /dev/null"));
+        eventually("the program to rest", || {
+            fs::read_to_string(job.sandbox.path("errors")).ok().filter(|it| it.contains("resting"))
+        });
+        signal(job.shell("cat pid").trim().parse().unwrap(), Signal::TERM);
+        running.finish();
+        job.assert_resumes("");
+    }
+}
+
+#[test]
+fn a_job_that_had_ended_says_that_it_is_not_run_again() {
+    let job = Stoppable::stopped("20");
+    job.assert_resumes("");
+    let said = job.assert_resumes("");
+    assert!(said.contains("had already ended with 0") && !said.contains("going back"), "{said}");
 }
 
 /// `strace` has one sync of the undo log take longer than the failure timeout.

@@ -14,6 +14,8 @@ pub struct Ends {
     pub input: Option<InputFile>,
     /// Reading its input can only fail, as under `nohup`.
     pub is_write_only: bool,
+    /// Its input is a terminal.
+    pub is_typed: bool,
     /// The names of what takes its output and its errors.
     outputs: Vec<OsString>,
     /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
@@ -35,6 +37,7 @@ impl Ends {
         Self {
             input: InputFile::own(),
             is_write_only: super::stdin::is_write_only(),
+            is_typed: io::stdin().is_terminal(),
             outputs,
             is_terminal: io::stdout().is_terminal(),
             is_relayed: kind.is_ok_and(|it| it.is_fifo() || it.is_socket())

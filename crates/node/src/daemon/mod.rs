@@ -334,7 +334,7 @@ impl<'a> Daemon<'a> {
     }
 
     fn bury_orphans(&mut self) {
-        if !self.workers.bury_orphans().is_empty() {
+        if self.workers.bury_orphans() {
             self.launcher.tell(Notice::OrphanFailed);
         }
     }

@@ -42,6 +42,8 @@ enum Corruption {
     At(Position),
     #[error("a segment is missing")]
     Incomplete,
+    #[error("segments {0} and {1} are from different times; empty a folder before you put a backup into it")]
+    Mixed(u64, u64),
     #[error(transparent)]
     Unreadable(#[from] io::Error),
 }
@@ -170,11 +172,15 @@ impl<F: Folder> Log<F> {
     fn load(&mut self) -> Result<Image, Corruption> {
         let (files, mut image) = (self.folder.list()?, Image::default());
         let Some(&(last, length)) = files.last() else { return Ok(image) };
+        // They are made and removed in their order, so no crash leaves a gap.
+        if let Some(pair) = files.windows(2).find(|pair| pair[0].0 + 1 != pair[1].0) {
+            return Err(Corruption::Mixed(pair[0].0, pair[1].0));
+        }
         let mut segments = vec![(last, length)];
         for &(before, _) in files.iter().rev().skip(1) {
             let next = last + 1 - segments.len() as u64;
             match self.header(next)?.follows {
-                end if end > 0 && before + 1 == next => segments.push((before, end)),
+                end @ 1.. => segments.push((before, end)),
                 _ => break,
             }
         }
@@ -244,5 +250,58 @@ impl<F: Folder> Log<F> {
             }
         }
         Ok(false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::record::Lineage;
+    use super::*;
+    use std::collections::BTreeMap;
+
+    /// Enough of a folder for segments that have only their first frame.
+    impl Folder for BTreeMap<u64, Vec<u8>> {
+        fn list(&mut self) -> io::Result<Vec<(u64, u64)>> {
+            Ok(self.iter().map(|(&file, bytes)| (file, bytes.len() as u64)).collect())
+        }
+
+        fn read(&mut self, file: u64, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+            io::Read::read_exact(&mut &self[&file][offset as usize..], bytes)
+        }
+
+        fn create(&mut self, file: u64, bytes: &[u8]) -> io::Result<()> {
+            self.insert(file, bytes.into());
+            Ok(())
+        }
+
+        fn write(&mut self, _: u64, _: u64, _: &[u8]) -> io::Result<()> {
+            unimplemented!()
+        }
+
+        fn sync(&mut self, _: u64) -> io::Result<()> {
+            unimplemented!()
+        }
+
+        fn truncate(&mut self, _: u64, _: u64) -> io::Result<()> {
+            unimplemented!()
+        }
+
+        fn remove(&mut self, file: u64) -> io::Result<()> {
+            BTreeMap::remove(self, &file);
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_backup_that_is_unpacked_over_later_files_is_not_passed_over() {
+        let mut log = Log::new(BTreeMap::new(), 0);
+        let begin_anew = |log: &mut Log<_>| _ = log.write(&[Record::Blank(Lineage(1))]).unwrap();
+        begin_anew(&mut log);
+        let backup = log.folder.clone();
+        begin_anew(&mut log);
+        begin_anew(&mut log);
+        assert!(log.load().is_ok());
+        log.folder.extend(backup);
+        assert!(matches!(log.load(), Err(Corruption::Mixed(1, 3))));
     }
 }

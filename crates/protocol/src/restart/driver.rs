@@ -66,6 +66,8 @@ pub struct Rules<'a> {
 pub enum Remark<'a> {
     /// The job goes back, for this cause, to the checkpoint that had this cost.
     Restart(&'a str, Cost),
+    /// The job that is resumed had ended, with this status.
+    HadEnded(i32),
     /// There is no room for all the copies of that checkpoint.
     FewerCopies,
     /// So many of the next bytes of output may have been shown before.

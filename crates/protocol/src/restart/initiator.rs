@@ -179,7 +179,12 @@ impl<D: Driver> Initiator<'_, D> {
 
     fn announce(&self, cause: &str) -> Result<(), Over> {
         let (term, rules, manifest) = (self.term, self.term.rules(), &self.manifest);
-        term.say(Remark::Restart(cause, manifest.cost));
+        term.say(match &manifest.ending {
+            Some(ending) if manifest.id.founder != term.incarnation().founder.boot => {
+                Remark::HadEnded(ending.status)
+            }
+            _ => Remark::Restart(cause, manifest.cost),
+        });
         if term.incarnation().lacks_copies(rules.job.copies.into()) {
             term.say(Remark::FewerCopies);
         }
@@ -287,7 +292,7 @@ impl<D: Driver> Initiator<'_, D> {
         let mut kept = self.manifest.output.to_vec();
         self.term.change(|state| kept.extend(state.run.output.drain(..output)))?;
         let output = std::sync::Arc::new(kept.into());
-        let input = self.term.change(|state| state.input.digest())?;
+        let input = self.term.change(|state| state.input.digest(manifest.input_read))?;
         self.manifest = Manifest { input, output, output_offset: self.manifest.output_offset, ..manifest };
         let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
         planted::bug!(OutputLetOutEarly => self.let_out().await?);

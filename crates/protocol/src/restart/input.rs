@@ -22,6 +22,8 @@ pub struct Source {
     pub description: Vec<u8>,
     /// If it is a file too long to keep: a number that tells it from others, since its bytes cannot.
     pub stamp: Option<u64>,
+    /// It is a terminal, at which much is typed that is not meant for the program.
+    pub is_typed: bool,
 }
 
 /// What follows some bytes of standard input.
@@ -56,11 +58,14 @@ impl Input {
         }
     }
 
-    pub(super) fn digest(&self) -> Digest {
+    /// The program has `read` so many bytes.
+    pub(super) fn digest(&self, read: usize) -> Digest {
+        let is_typed = self.source.as_ref().is_some_and(|source| source.is_typed);
+        let bytes = self.bytes.get(..read).filter(|_| is_typed).unwrap_or(&self.bytes);
         // A batch job's empty input must not keep it from being resumed at a terminal.
-        let is_whole = self.rest == Rest::Nothing && !self.bytes.is_empty();
+        let is_whole = self.rest == Rest::Nothing && !bytes.is_empty() && bytes.len() == self.bytes.len();
         let stamp = self.source.as_ref().and_then(|source| source.stamp);
-        Digest { length: self.bytes.len(), checksum: crc32fast::hash(&self.bytes), is_whole, stamp }
+        Digest { length: bytes.len(), checksum: crc32fast::hash(bytes), is_whole, stamp }
     }
 
     /// Whether it is the input that had this digest, once enough has come to tell.

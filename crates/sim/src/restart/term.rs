@@ -140,7 +140,11 @@ impl Driver for Term {
                 assert!(self.plan.twist == Some(Twist::Shortage), "copies are given up without need");
                 self.fleet().judge.allow_fewer_copies(&self.incarnation);
             }
-            Remark::Restart(..) | Remark::AwaitsInput | Remark::KeepsOutput(_) | Remark::PutOff(_) => {}
+            Remark::Restart(..)
+            | Remark::HadEnded(_)
+            | Remark::AwaitsInput
+            | Remark::KeepsOutput(_)
+            | Remark::PutOff(_) => {}
         }
     }
 

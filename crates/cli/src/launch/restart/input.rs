@@ -87,7 +87,8 @@ pub fn note_source(warden: &Warden) {
     let file = &warden.setting.ends.input;
     let description = postcard::to_stdvec(file).unwrap_or_default();
     let stamp = file.as_ref().filter(|it| it.length > MAX_BYTES as u64).map(InputFile::stamp);
-    warden.with(|state| state.logic.input.source = Some(Source { description, stamp }));
+    let is_typed = warden.setting.ends.is_typed;
+    warden.with(|state| state.logic.input.source = Some(Source { description, stamp, is_typed }));
 }
 
 /// Makes this warden's standard input the job's.

@@ -323,6 +323,9 @@ impl Driver for Term {
                     "restart {number}: {cause}; going back to {whither}, on {machines} machines"
                 ));
             }
+            Remark::HadEnded(status) => say(format_args!(
+                "this job had already ended with {status}, so nothing is run; remove its --data to run it anew"
+            )),
             Remark::FewerCopies => say(
                 "memory is short, so parts of that checkpoint have fewer copies until the next; another loss may stop the job",
             ),
