@@ -461,6 +461,25 @@ static void awaited_shots(void) {
     CHECK(printf("%d shots\n", count_shots()) > 0);
 }
 
+// Its folder has another name each time, so what the child wrote there at first stays aside.
+static void private_folder(void) {
+    char name[] = "workXXXXXX";
+    CHECK(mkdtemp(name) && chdir(name) == 0 && system("echo secret > result") == 0 && chdir("..") == 0);
+    be_killed();
+}
+
+// Descriptor 3 is a pipe. It reads a part of that before the checkpoint, or all.
+static void read_inherited(int is_whole) {
+    char byte;
+    while (read(3, &byte, 1) == 1 && is_whole) {}
+    await("../saved");
+    CHECK(printf("%zd more\n", read(3, &byte, 1)) > 0);
+}
+
+static void begun_pipe(void) { read_inherited(0); }
+
+static void ended_pipe(void) { read_inherited(1); }
+
 static void read_only_mapping(void) {
     int file = open("data", O_RDONLY);
     volatile char *shown = mmap(NULL, 3, PROT_READ, MAP_SHARED, file, 0);
@@ -623,6 +642,9 @@ static void shuffle(void) {
 int main(int count, char **arguments) {
 #define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     SCENE(timeouts);
+    SCENE(private_folder);
+    SCENE(begun_pipe);
+    SCENE(ended_pipe);
     SCENE(parameters_beside_a_child);
     SCENE(parameters_beside_a_link);
     SCENE(relinked_parameters);

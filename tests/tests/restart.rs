@@ -521,6 +521,41 @@ fn what_has_passed_through_another_programs_pipe_is_not_gone_back_over() {
 }
 
 #[test]
+fn nor_is_an_inherited_pipe_read_again_by_a_job_that_is_resumed() {
+    let resume = |scene: &str| {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/set_back.c", &[]);
+        let start = |more: &str| {
+            let run = format!(
+                "../lockclock run {RESTART} {NO_CHECKPOINTS} --data ../data {more} -- ../set_back {scene}"
+            );
+            sandbox.shell(&format!("mkdir -p cluster; cd cluster; exec {run} 3< <(echo list)"))
+        };
+        let stop = || {
+            let job = start("");
+            eventually("it to read", || job.stderr().contains("awaiting").then_some(()));
+            // Only the command gets it, so the pipe's end is not put down to it.
+            signal(job.pid(), Signal::TERM);
+            job.finish()
+        };
+        assert!(stop().stderr.contains("stopped at checkpoint 1"));
+        fs::write(sandbox.path("saved"), "").unwrap();
+        start("--resume").finish()
+    };
+    assert!(resume("begun_pipe").failure().contains("descriptor 3"));
+    assert_eq!(resume("ended_pipe").success(), "0 more\n");
+}
+
+#[test]
+fn what_is_set_aside_is_closed_to_other_users() {
+    let sandbox = Sandbox::new();
+    set_back(&sandbox, &format!("{NO_CHECKPOINTS} --rerun-children"), ":", "private_folder")
+        .finish()
+        .success();
+    assert_eq!(sandbox.shell("stat -c %a cluster/.lockclock-aside-*").finish().success(), "700\n");
+}
+
+#[test]
 fn a_change_that_the_warden_cannot_see_is_not_made_twice() {
     is_stopped(NO_CHECKPOINTS, ":", "undumpable", "could not be looked into");
     is_stopped(NO_CHECKPOINTS, ":", "deep_folder", "cannot be reached by its full name");

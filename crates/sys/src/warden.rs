@@ -20,7 +20,8 @@ pub const VARIABLE: &str = "LOCKCLOCK_WARDEN";
 /// Set if SIGTERM is to make the job take a last checkpoint. Slurm sends that to every process, so nodes and workers must
 /// outlive it. They pass it on to their warden.
 pub const ADJOURNS_VARIABLE: &str = "LOCKCLOCK_ADJOURNS";
-/// The same for workers that one `lockclock run` has started, and that so share what they inherit from it.
+/// The same for workers that one `lockclock run` has started, and that so share what they inherit from it. Only its first
+/// word stays the same when the job is resumed.
 pub const COMMAND_VARIABLE: &str = "LOCKCLOCK_COMMAND";
 /// Set if going back has had to leave something which the program is not to find. Workers then tell of each [`Change::Look`],
 /// and of each [`FromWorker::Listing`].

@@ -209,7 +209,7 @@ fn nor_is_that_of_a_child_whose_handler_exits_with_0() {
 fn output_that_slurm_would_relay_after_sigterm_is_kept_for_the_next_job() {
     let job = Stoppable::new("20");
     let command = job.command(NO_CHECKPOINTS);
-    let step = "SLURM_STEP_ID=4294967290";
+    let step = "ENVIRONMENT=BATCH SLURM_JOB_ID=7 SLURM_STEP_ID=4294967290";
     let running = job
         .sandbox
         .shell(&format!("cd cluster; {step} sh -c 'echo $$ > ../pid; exec {command}' | cat > /dev/null"));

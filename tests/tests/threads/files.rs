@@ -1,7 +1,7 @@
 //! Descriptors, streams, Fortran's units and signals, used by threads that did not open or ask for them.
 
 use super::Program;
-use lockclock_tests::installed;
+use lockclock_tests::{Sandbox, installed};
 use std::fs;
 
 const LAYOUTS: [&str; 2] = ["", "--workers-per-node 3 --consistency entry"];
@@ -98,13 +98,15 @@ fn a_file_stream_of_the_cxx_library_works_from_any_thread() {
 
 #[test]
 fn the_jobs_output_can_be_opened_by_its_name() {
-    let program = Program::new("named_output.c");
+    let (threads, ranks) = (Program::new("named_output.c"), Sandbox::new());
+    ranks.compile("tests/programs/threads/named_output.c", &["-Wl,--no-as-needed", "-llockclock"]);
     let lines = |name| format!("{name} begins\n{name} by a stream\nby a descriptor\n");
-    for options in
-        ["", "--on-failure restart --checkpoint-every 50ms", "--ranks 1", "--ranks 1 --on-failure restart"]
-    {
-        let job = program.run(options, "");
-        assert_eq!(job.stderr.matches("a remark\n").count(), 2, "{job:?}");
-        assert_eq!(job.success(), lines("main") + &lines("the thread") + "the end\n");
+    for options in ["", "--on-failure restart --checkpoint-every 50ms"] {
+        for job in
+            [threads.run(options, ""), ranks.run(&format!("run --ranks 1 {options} -- ./named_output"))]
+        {
+            assert_eq!(job.stderr.matches("a remark\n").count(), 2, "{job:?}");
+            assert_eq!(job.success(), lines("main") + &lines("the thread") + "the end\n");
+        }
     }
 }

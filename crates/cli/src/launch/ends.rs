@@ -20,14 +20,14 @@ pub struct Ends {
     outputs: Vec<OsString>,
     /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
     pub is_terminal: bool,
-    /// Its output goes to a pipe or socket of whatever has started it on this machine, such as Slurm. That goes on taking
-    /// bytes when it has nobody left to give them to.
+    /// Its output goes to Slurm, and from there to an `srun` that is killed with its batch script. Slurm goes on taking
+    /// bytes after that.
     pub is_relayed: bool,
 }
 
 impl Ends {
-    /// `is_apart` if each machine has its own command.
-    pub fn own(is_apart: bool) -> Self {
+    /// The job `adjourns` if SIGTERM has it take a last checkpoint.
+    pub fn own(adjourns: bool) -> Self {
         let kind = rustix::fs::fstat(io::stdout()).map(|it| rustix::fs::FileType::from_raw_mode(it.st_mode));
         let outputs = ["/proc/self/fd/1", "/proc/self/fd/2"]
             .into_iter()
@@ -41,7 +41,8 @@ impl Ends {
             outputs,
             is_terminal: io::stdout().is_terminal(),
             is_relayed: kind.is_ok_and(|it| it.is_fifo() || it.is_socket())
-                && (is_apart || std::env::var_os("SLURM_STEP_ID").is_some()),
+                && adjourns
+                && super::slurm::is_step_of_batch_job(),
         }
     }
 

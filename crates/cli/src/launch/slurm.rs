@@ -38,6 +38,15 @@ fn field<'a>(record: &'a str, name: &str) -> Option<&'a str> {
     record.split_whitespace().find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
 }
 
+/// Whether a batch script's `srun` has started this process. If Slurm will not say, it may have.
+pub fn is_step_of_batch_job() -> bool {
+    let (Ok(job), Some(_)) = (env::var("SLURM_JOB_ID"), env::var_os("SLURM_STEP_ID")) else { return false };
+    // `--export` may have dropped the variable.
+    env::var("ENVIRONMENT").is_ok_and(|it| it == "BATCH")
+        || !scontrol(&["--oneliner", "show", "job", &job])
+            .is_ok_and(|it| field(&it, "BatchFlag") == Some("0"))
+}
+
 impl Step {
     /// The step that this process is a task of, if any.
     pub fn current() -> Option<Self> {

@@ -109,6 +109,8 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             return Err(Errno::EXIST);
         } else if runtime::privately(|| takes_nothing(call)) {
             return Err(Errno::NOENT);
+        } else if source_of(call).is_some_and(|file| runtime::privately(|| inherited::is_used_up(file))) {
+            return Ok(0);
         }
         let read = || is_programs.then(|| reading(call)).flatten();
         let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
@@ -118,7 +120,11 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             Some(Verdict::IsHidden) => return Err(Errno::NOENT),
             Some(Verdict::MayBeMade) => hold_lease(),
         }
-        make_in_two_steps(call).unwrap_or_else(|| make_plainly(call))
+        let result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
+        if let (Some(file), Ok(count)) = (source_of(call), result) {
+            runtime::privately(|| inherited::note_read(file, count == 0));
+        }
+        result
     };
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
 }
@@ -321,6 +327,13 @@ unsafe fn shortened(call: SystemCall, spent: Duration, left: *mut [u64; 2]) -> S
             (None, _) => call,
         }
     }
+}
+
+/// The descriptor from which a call takes bytes, if that could be a pipe or socket.
+fn source_of(call: SystemCall) -> Option<RawFd> {
+    [SYS_read, SYS_readv, SYS_recvfrom, SYS_recvmsg, SYS_splice]
+        .contains(&call.number)
+        .then_some(call.arguments[0] as RawFd)
 }
 
 /// What a call does to a file, pipe or socket that the job's command was given besides its three streams.

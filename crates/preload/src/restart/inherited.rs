@@ -1,10 +1,12 @@
 //! The descriptors that a worker had from its start. Their other ends, or their offsets, lie outside the job.
 
 use crate::base::context::Flag;
+use crate::base::stop;
 use crate::base::system_call::borrow;
 use lockclock_sys::warden::NODES_FILES;
 use rustix::fs::{FileType, Stat, fstat};
 use rustix::io::{FdFlags, fcntl_getfd};
+use std::collections::BTreeMap;
 use std::os::fd::RawFd;
 use std::sync::Mutex;
 
@@ -15,6 +17,16 @@ static EXTRAS: Mutex<Vec<(RawFd, Identity)>> = Mutex::new(Vec::new());
 static HAS_EXTRAS: Flag = Flag::new();
 /// Which command gave them.
 static COMMAND: Mutex<String> = Mutex::new(String::new());
+
+/// How far each pipe or socket among them has been read, by the number that it had.
+static PROGRESS: Mutex<BTreeMap<RawFd, Progress>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    has_ended: bool,
+    /// That was another command's, and this one's begins anew.
+    is_replaced: bool,
+}
 
 type Identity = (u64, u64);
 
@@ -50,10 +62,42 @@ pub fn note() {
     *EXTRAS.lock().expect("never poisoned") = extras;
 }
 
-/// Notes which command has started the process, and tells whether that is the one of which it is a copy.
+/// Notes which command has started the process, and tells whether that has the place of the one of which it is a copy.
 pub fn note_command(command: String) -> bool {
     let mut known = COMMAND.lock().expect("never poisoned");
-    std::mem::replace(&mut *known, command) == *known
+    let earlier = std::mem::replace(&mut *known, command);
+    if earlier != *known {
+        PROGRESS.lock().expect("never poisoned").values_mut().for_each(|it| it.is_replaced = true);
+    }
+    earlier.split(' ').next() == known.split(' ').next()
+}
+
+/// The number under which the command was given what is open as `file`, if that is a pipe or socket.
+fn number_of_stream(file: RawFd) -> Option<RawFd> {
+    kind_of_extra(file).filter(|kind| !kind.is_file())?;
+    let status = fstat(borrow(file)).ok()?;
+    extras().into_iter().find(|it| it.1 == identity(&status)).map(|it| it.0)
+}
+
+/// To be called before a read. Tells whether that is to find the end, which another command's pipe had come to. The job stops if
+/// it had not.
+pub fn is_used_up(file: RawFd) -> bool {
+    let Some(number) = number_of_stream(file) else { return false };
+    let progress = PROGRESS.lock().expect("never poisoned").get(&number).copied().unwrap_or_default();
+    if progress.is_replaced && !progress.has_ended {
+        stop(format_args!(
+            "read on in the pipe or socket on descriptor {number}, but had read its start under another command; give it a \
+             file there, or use standard input"
+        ));
+    }
+    progress.is_replaced
+}
+
+/// To be called after a read that has found some bytes, or the end.
+pub fn note_read(file: RawFd, has_ended: bool) {
+    if let Some(number) = number_of_stream(file) {
+        PROGRESS.lock().expect("never poisoned").insert(number, Progress { has_ended, is_replaced: false });
+    }
 }
 
 /// What the job's command was given besides the three streams, by the numbers that it had.

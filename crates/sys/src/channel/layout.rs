@@ -14,6 +14,10 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 /// The most workers that one node has at a time. [`super::Switchboard::connect`] refuses another.
 pub const MAX_LINES: usize = 16_384;
 
+/// Each file is so much longer than what it holds. A program may carry an older runtime, which compares only that length.
+/// It is to be raised with each release that changes what a worker and its node say.
+const VERSION: usize = 1;
+
 /// One worker's part.
 #[repr(C)]
 pub(super) struct Wires {
@@ -83,15 +87,17 @@ impl<T: Plain> Mapped<T> {
     /// A zeroed `T`, and the descriptor by which another process maps it.
     pub fn create() -> io::Result<(Self, OwnedFd)> {
         let file = memfd_create(c"lockclock", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
-        ftruncate(&file, size_of::<T>() as u64)?;
+        ftruncate(&file, (size_of::<T>() + VERSION) as u64)?;
         // A worker that could shrink the file could kill its node with SIGBUS.
         fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::SEAL)?;
         Ok((Self::open(&file)?, file))
     }
 
     pub fn open(file: impl AsFd) -> io::Result<Self> {
-        if fstat(&file)?.st_size as usize != size_of::<T>() {
-            return Err(io::Error::other("the node and the library come from different builds"));
+        if fstat(&file)?.st_size as usize != size_of::<T>() + VERSION {
+            return Err(io::Error::other(
+                "the node and the library come from different builds; build the program again",
+            ));
         }
         let access = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: the kernel picks a free address, so nothing is replaced.
@@ -112,5 +118,16 @@ impl<T: Plain> Drop for Mapped<T> {
     fn drop(&mut self) {
         // SAFETY: this is our own mapping, and no borrow of it outlives `self`.
         unsafe { munmap(self.0.as_ptr().cast(), size_of::<T>()) }.expect("it was mapped");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_runtime_without_a_version_finds_another_length() {
+        let (_, file) = Mapped::<Board>::create().unwrap();
+        assert_ne!(fstat(&file).unwrap().st_size as usize, size_of::<Board>());
     }
 }

@@ -73,7 +73,10 @@ impl Running {
                 || state.logic.heritage.iter().any(|it| it.undo.any_spared().is_some())
         });
         environment.extend(hides.then(|| (warden::HIDES_VARIABLE.into(), "1".into())));
-        environment.push((warden::COMMAND_VARIABLE.into(), command.to_string().into()));
+        environment.push((
+            warden::COMMAND_VARIABLE.into(),
+            format!("{command} {}", term.incarnation.founder.boot).into(),
+        ));
         let input = if term.place() == 0 { input::open(term, input_read)?.into() } else { Stdio::null() };
         let tap = Arc::new(Tap { term: term.clone(), setting: setting.clone(), events: sender.clone() });
         let style = nodes::style(&term.warden.setting);

@@ -7,7 +7,7 @@
 //! job has made the same bytes again, or has itself removed their names. At the job's end the rest go back where they can,
 //! but for those whose names a child seems to have used again for a while.
 
-use super::look;
+use super::{look, make_private_directory};
 use lockclock_protocol::restart::Record;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use std::collections::BTreeMap;
@@ -116,7 +116,7 @@ impl Aside {
         let mut free = (0_u64..).map(|number| self.0.join(number.to_string())).filter(|it| !it.exists());
         for path in paths {
             let slot = free.next().expect("there are enough numbers");
-            let moved = fs::create_dir_all(&slot)
+            let moved = make_private_directory(&slot)
                 .and_then(|()| symlink(&path, slot.join(ORIGIN)))
                 .and_then(|()| relocate(&path, &slot.join(THING)));
             moved.unwrap_or_else(|error| tracing::warn!(?path, "it cannot be set aside: {error}"));

@@ -28,7 +28,7 @@ pub use undoing::{copies, undo};
 use lockclock_protocol::restart::Birth;
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
 
 /// What lies under a name, if anything does. If a symbolic link has taken the place of a directory on the way, the name
@@ -39,6 +39,11 @@ fn look(path: &Path) -> io::Result<Option<fs::Metadata>> {
         Err(error) if [ErrorKind::NotFound, ErrorKind::NotADirectory].contains(&error.kind()) => Ok(None),
         found => found.map(Some),
     }
+}
+
+/// Makes a directory, and any on the way, which nobody else may enter. What it is to hold may be private.
+fn make_private_directory(path: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
 fn birth_of(status: &fs::Metadata) -> Birth {

@@ -2,7 +2,7 @@
 
 use super::aside::{Aside, ChildTimes};
 use super::survey::Duty;
-use super::{birth_of, look, traits};
+use super::{birth_of, look, make_private_directory, traits};
 use lockclock_protocol::restart::{Failure, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{Access, SeekFrom, seek};
@@ -11,7 +11,7 @@ use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind};
 use std::ops::Bound;
 use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 /// Undoes a duty that has been verified, and puts this warden's inherited descriptors back at their offsets. Gives the
@@ -133,7 +133,7 @@ fn move_back(from: &Path, inode: u64, to: &Path, logged: &BTreeMap<&Path, &Was>)
     let mut in_the_way = below(from).into_iter().chain(below(to).into_iter().filter(is_later)).rev();
     let is_cleared = in_the_way.all(|path| clear(path, &Was::Nothing).is_ok());
     // Any directory that is missing on the way was there at the time, so it is in the log.
-    if is_cleared && from.parent().is_some_and(|parent| fs::create_dir_all(parent).is_ok()) {
+    if is_cleared && from.parent().is_some_and(|parent| make_private_directory(parent).is_ok()) {
         fs::rename(to, from)?;
     }
     Ok(())
@@ -150,11 +150,14 @@ fn clear(path: &Path, was: &Was) -> io::Result<()> {
     }
 }
 
+/// What it makes is closed to others until [`seal`].
 fn remake(path: &Path, was: &Was, is_rewritten: bool) -> io::Result<()> {
     match (was, look(path)?) {
-        (Was::Directory(_), None) => fs::create_dir(path),
+        (Was::Directory(_), None) => fs::DirBuilder::new().mode(0o700).create(path),
         (Was::Link(target), _) => std::os::unix::fs::symlink(target, path),
-        (Was::File(..), None) => File::create_new(path).map(drop),
+        (Was::File(..), None) => {
+            OpenOptions::new().write(true).create_new(true).mode(0o600).open(path).map(drop)
+        }
         (Was::File(..), Some(_)) if is_rewritten => lend(path, Access::READ_OK | Access::WRITE_OK),
         (Was::File(..), Some(_)) => lend(path, Access::READ_OK),
         _ => Ok(()),
