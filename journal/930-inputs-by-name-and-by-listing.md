@@ -17,7 +17,7 @@ A file that is not hashed yet must keep its time, so a large model that is touch
 It would be wrong for one that knows of the new files in another way, as when it waits for `done` and then lists. So a worker's fifth listing of a folder ends the pretence, and so does a look at any file that is newer than the listing.
 A job that is resumed sees everything, since its user may have added a missing file on purpose.
 
-**Cost.** Inputs are read twice. The start of each listing asks the warden, which lists the folder too the first four times. While anything is left out, each `stat` asks it as well. A checkpoint takes one more round if inputs are open.
+**Cost.** Inputs are read twice. The start of each listing asks the warden, which lists the folder too the first four times. While anything is left out, each `stat` asks it as well. A checkpoint takes one more round if large inputs are open.
 
 **Not done: a file that was looked for in vain.** It could be hidden in the same way. But such a file is far more often a message, such as `stop` or a lock's release, than an optional input, and programs look for those only once too.
 Hiding it would have them wait again, or miss a deadline that has passed meanwhile. Stopping would fail them all. The case stays in `tests/known_bugs`.

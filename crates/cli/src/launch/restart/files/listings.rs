@@ -21,7 +21,7 @@ use std::time::{Duration, SystemTime};
 const FEW: u32 = 4;
 /// The most folders whose listings one machine counts, and the most entries that it records between two checkpoints.
 const MAX_FOLDERS: usize = 100_000;
-pub(super) const MAX_ENTRIES: usize = 1 << 20;
+pub(super) const MAX_ENTRIES: usize = 200_000;
 
 /// One machine's, in one incarnation.
 #[derive(Default)]

@@ -107,7 +107,7 @@ impl Recorder {
         *self = Self { listings, ..Self::new(interval, self.disks, &self.outputs, self.reruns_children) };
     }
 
-    /// The records of the files that these processes have open only for reading, as an interval begins.
+    /// The records of the large files that these processes have open only for reading, as an interval begins.
     pub fn note_open_files(&mut self, pids: impl Iterator<Item = u32>) -> Vec<Record> {
         /// The mode of a link in `/proc/PID/fd` tells how its file was opened.
         const ACCESS: u32 = libc::S_IRUSR | libc::S_IWUSR;
@@ -115,6 +115,7 @@ impl Recorder {
             let number = link.file_name().to_string_lossy().parse();
             number.is_ok_and(|it| (libc::STDERR_FILENO + 1..FIRST_PRIVATE).contains(&it))
                 && link.metadata().is_ok_and(|it| it.mode() & ACCESS == libc::S_IRUSR)
+                && fs::metadata(link.path()).is_ok_and(|it| it.len() > versions::SMALL_BYTES)
         };
         // Each worker compares the length and samples of its own open files, so it is no great loss if one is not seen here.
         let links = pids.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten().flatten();

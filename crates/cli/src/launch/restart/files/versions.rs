@@ -15,7 +15,7 @@ use std::sync::{Mutex, MutexGuard};
 const SAMPLES: u64 = 64;
 const SAMPLE_BYTES: u64 = 4096;
 /// The samples of a file up to this length are all of it.
-const SMALL_BYTES: u64 = SAMPLES * SAMPLE_BYTES;
+pub(super) const SMALL_BYTES: u64 = SAMPLES * SAMPLE_BYTES;
 /// So much is hashed at a time.
 const PIECE_BYTES: u64 = 1 << 20;
 /// The most files whose hashes are remembered. At that number all are forgotten.
