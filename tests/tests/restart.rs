@@ -529,7 +529,7 @@ fn nor_is_an_inherited_pipe_read_again_by_a_job_that_is_resumed() {
             let run = format!(
                 "../lockclock run {RESTART} {NO_CHECKPOINTS} --data ../data {more} -- ../set_back {scene}"
             );
-            sandbox.shell(&format!("mkdir -p cluster; cd cluster; exec {run} 3< <(echo list)"))
+            sandbox.shell(&format!("mkdir -p cluster; cd cluster; exec 3< <(echo list); exec {run}"))
         };
         let stop = || {
             let job = start("");
