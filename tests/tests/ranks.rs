@@ -332,7 +332,10 @@ fn python_ranks_that_load_lockclock_with_ctypes_lose_no_update() {
     let source = "int lock(void *it) { return pthread_mutex_lock(it); } int unlock(void *it) { return pthread_mutex_unlock(it); }";
     let build = format!("echo '{source}' | cc -include pthread.h -shared -fPIC -xc - -o liblater.so");
     sandbox.shell(&build).finish().success();
-    assert_eq!(sandbox.run("run --ranks 3 -- /usr/bin/python3 rank.py").success(), "150\n".repeat(3));
+    for mode in ["stop", "restart"] {
+        let job = sandbox.run(&format!("run --ranks 3 --on-failure {mode} -- /usr/bin/python3 rank.py"));
+        assert_eq!(job.success(), "150\n".repeat(3));
+    }
 }
 
 #[test]

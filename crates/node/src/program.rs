@@ -38,6 +38,9 @@ pub enum ProgramError {
     /// The loader would misread its path.
     #[error("cannot load {0}, since its path has one of `:;$`; install lockclock elsewhere")]
     Unloadable(PathBuf),
+    /// The loader would pass it over, and run the program as it is.
+    #[error("cannot load {0}, which is cut short or cannot be read; install lockclock again")]
+    Damaged(PathBuf),
 }
 
 /// The file that a shell would run for `name`.
@@ -78,6 +81,14 @@ pub fn find_library() -> Result<PathBuf, ProgramError> {
         .parent()
         .and_then(|directory| directory.canonicalize().ok())
         .map_or(found, |to| to.join(LIBRARY)))
+}
+
+/// Whether an ELF file reaches to the table of its sections, which comes last.
+fn is_whole(library: &Path) -> io::Result<bool> {
+    const SECTIONS_AT: u64 = 0x28;
+    let (file, mut offset) = (File::open(library)?, [0; 8]);
+    std::os::unix::fs::FileExt::read_exact_at(&file, &mut offset, SECTIONS_AT)?;
+    Ok(u64::from_le_bytes(offset) < file.metadata()?.len())
 }
 
 /// The builds of the library and of a program of ranks, which must be the same on every machine. Each thread of a
@@ -141,6 +152,9 @@ impl Program {
         };
         match find_library() {
             Ok(library) => {
+                if preloads && !is_whole(&library).unwrap_or(false) {
+                    return Err(ProgramError::Damaged(library));
+                }
                 let preloaded = preloads.then(|| name_to_preload(&library)).transpose()?;
                 // A library that is preloaded by its path also serves a program that was linked with it.
                 if preloaded != Some(&library) {

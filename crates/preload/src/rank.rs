@@ -69,18 +69,20 @@ fn stand_ins() -> StandIns {
     let own = objects.iter().position(image::Object::is_this_library).expect("it is loaded");
     let libcs = objects[..own].iter().filter(|it| LIBC.contains(&image::stem(it.file_name())));
     let overruled = BTreeSet::from_iter(libcs.flat_map(image::Object::functions).map(|(name, _)| name));
+    // libc's own locks can be reached wherever it comes: by its handle, or from a plugin that is bound deeply.
+    let is_locking = |name: &CStr| LOCKING.iter().any(|start| name.to_bytes().starts_with(start.as_bytes()));
     let is_wanted = |(name, StandIn { real, .. }): &(&CStr, StandIn)| {
         let text = name.to_string_lossy();
         let is_libcs_anyway =
             text.starts_with("dl") || ["alloc", "memalign", "free"].iter().any(|part| text.contains(part));
         // SAFETY: the name is a C string.
         let is_libcs = || unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.addr() == *real;
-        LOCKING.iter().any(|start| text.starts_with(start)) || !is_libcs_anyway && *real != 0 && is_libcs()
+        is_locking(name) || !is_libcs_anyway && *real != 0 && is_libcs()
     };
     let stand_in = |(name, ours)| (name, StandIn { real: lockclock::interpose::in_libc(name).addr(), ours });
     objects[own]
         .functions()
-        .filter(|(name, _)| overruled.contains(name))
+        .filter(|(name, _)| overruled.contains(name) || is_locking(name))
         .map(stand_in)
         // In a job that restarts, all system calls are trapped.
         .chain((!is_rank()).then(wrappers::all).into_iter().flatten())

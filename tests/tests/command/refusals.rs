@@ -86,3 +86,10 @@ fn an_empty_standing_key_is_refused_under_slurm() {
         ./lockclock run --copies 1 -- true";
     assert_one_message(Sandbox::new().shell(script).finish(), &[".config/lockclock/key is empty"]);
 }
+
+#[test]
+fn a_library_that_is_cut_short_is_refused() {
+    let script = "head -c 100 liblockclock.so > part; mv part liblockclock.so; ./lockclock run -- true";
+    let said = Sandbox::new().shell(script).finish().failure();
+    assert!(said.contains("is cut short"), "{said}");
+}

@@ -84,3 +84,10 @@ fn a_long_input_that_srun_sends_to_every_task_reaches_the_program() {
         assert_eq!(job.finish().success(), "3000000\n");
     }
 }
+
+#[test]
+fn a_step_that_is_started_from_an_interactive_shell_runs_the_program_once() {
+    let Some(site) = Site::new() else { return };
+    let job = site.run("env SLURM_PTY_PORT=1 srun -N4 --no-kill ./lockclock run --ranks 8 -- ./counter 25");
+    assert_eq!(job.finish().success(), "total 200\n");
+}

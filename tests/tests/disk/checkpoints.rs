@@ -545,6 +545,26 @@ fn keys_that_the_program_has_not_read_need_not_be_typed_again() {
 }
 
 #[test]
+fn a_job_is_resumed_in_a_container_with_another_host_name() {
+    for is_saved in [true, false] {
+        let job = if is_saved { Stoppable::stopped("20") } else { Stoppable::new("20") };
+        if !is_saved {
+            black_out(job.start_and_rest(NO_CHECKPOINTS));
+        }
+        let command = job.command("--resume");
+        job.shell(&format!("touch go; cd cluster; unshare -cu --keep-caps sh -c 'hostname another && exec {command}' >> output"));
+        job.shell("diff -r native cluster");
+    }
+}
+
+#[test]
+fn a_used_folder_is_refused_under_whatever_number() {
+    let job = Stoppable::stopped("20");
+    job.shell("for old in 0 1 2; do mv data/machine-$old data/machine-1$old; mkdir -m 700 data/machine-$old; done; touch go");
+    assert!(job.start("").finish().failure().contains("give --resume"));
+}
+
+#[test]
 fn a_job_that_had_ended_says_that_it_is_not_run_again() {
     let job = Stoppable::stopped("20");
     job.assert_resumes("");

@@ -38,6 +38,12 @@ fn field<'a>(record: &'a str, name: &str) -> Option<&'a str> {
     record.split_whitespace().find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
 }
 
+/// Whether this command may have been typed at a shell. A step that is started from one has its variables too, but not its terminal.
+fn is_typed() -> bool {
+    let parent = fs::read_to_string(format!("/proc/{}/comm", std::os::unix::process::parent_id()));
+    fs::File::open("/dev/tty").is_ok() && !parent.is_ok_and(|name| name.starts_with("slurmstepd"))
+}
+
 /// Whether a batch script's `srun` has started this process. If Slurm will not say, it may have.
 pub fn is_step_of_batch_job() -> bool {
     let (Ok(job), Some(_)) = (env::var("SLURM_JOB_ID"), env::var_os("SLURM_STEP_ID")) else { return false };
@@ -54,7 +60,7 @@ impl Step {
         let step =
             variable("SLURM_STEP_ID")?.parse::<u32>().ok().filter(|&step| step < FIRST_SPECIAL_STEP)?;
         // Under `srun --pty bash`, a command typed at that one shell is not run on the other machines.
-        if variable("SLURM_PTY_PORT").is_some() {
+        if variable("SLURM_PTY_PORT").is_some() && is_typed() {
             return None;
         }
         Some(Self {

@@ -238,7 +238,19 @@ impl Folder {
     /// Whether it has a file of another job than the one with this origin. A job that `is_new` has written none itself,
     /// so for it one that cannot be read counts too.
     pub fn has_other_job(&self, origin: u64, is_new: bool) -> io::Result<bool> {
-        Self::is_of_other_job(&self.claim, origin, is_new)
+        Ok(Self::is_of_other_job(&self.claim, origin, is_new)? || is_new && self.has_other_job_beside(origin))
+    }
+
+    /// Whether such a job has left a folder here under another number, as it does if the hosts came in another order.
+    /// What cannot be read is of no use to `--resume` either.
+    fn has_other_job_beside(&self, origin: u64) -> bool {
+        let data = self.claim.path().parent().unwrap_or(Path::new("."));
+        let is_others = |entry: fs::DirEntry| {
+            let header = || next::<(Label, u64)>(&mut File::open(entry.path().join(HERITAGE))?);
+            entry.file_name().to_string_lossy().starts_with(MACHINE)
+                && header().is_ok_and(|(_, its)| its != origin)
+        };
+        fs::read_dir(data).into_iter().flatten().flatten().any(is_others)
     }
 
     fn is_of_other_job(claim: &Claim, origin: u64, is_new: bool) -> io::Result<bool> {

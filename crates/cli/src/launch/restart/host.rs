@@ -231,7 +231,7 @@ impl Host for Machine<'_> {
         if let Some(what) = heritage.undo.irreversible() {
             return Err(Failure::Obstacle(format!("the program {what} since then, which cannot be undone")));
         }
-        self.survey = Some(Survey::begin(heritage, incarnation, term.me()));
+        self.survey = Some(Survey::begin(heritage, incarnation, term.me(), term.rules().is_resuming));
         Ok(())
     }
 

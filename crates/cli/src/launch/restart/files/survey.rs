@@ -25,6 +25,8 @@ pub struct Survey {
     logged: BTreeSet<PathBuf>,
     anchors: BTreeMap<PathBuf, bool>,
     markers: Vec<PathBuf>,
+    /// The job is resumed on one computer. That may have another name now, as a container has, so all files are looked for there.
+    has_moved: bool,
 }
 
 /// What falls to one machine.
@@ -71,7 +73,12 @@ impl Duty {
 
 impl Survey {
     /// Leaves this member's markers, if any are needed.
-    pub fn begin(Heritage { undo, manifest }: &Heritage, incarnation: &Incarnation, me: Peer) -> Self {
+    pub fn begin(
+        Heritage { undo, manifest }: &Heritage,
+        incarnation: &Incarnation,
+        me: Peer,
+        is_resuming: bool,
+    ) -> Self {
         let places = undo.places();
         let mut survey = Self {
             me,
@@ -80,6 +87,7 @@ impl Survey {
             logged: places.iter().map(|it| it.path().into()).collect(),
             anchors: BTreeMap::new(),
             markers: Vec::new(),
+            has_moved: is_resuming && incarnation.members.iter().all(|it| it.disks == me.disks),
         };
         let mut trees = BTreeMap::<&Path, BTreeSet<_>>::new();
         for place in places.iter().chain(manifest.files.keys().filter(|it| survey.first_with(it).is_none())) {
@@ -138,6 +146,8 @@ impl Survey {
         }
         for (place, &length) in &manifest.files {
             match self.owner(place, &sharers)? {
+                // Another machine may have changed it since, and be about to put it back.
+                Owner::Me if self.logged.contains(place.path()) => {}
                 Owner::Me => _ = duty.written.insert(place.clone(), length),
                 Owner::Lost => return Err(lost(place)),
                 Owner::Other => {}
@@ -170,6 +180,7 @@ impl Survey {
             }
             Some(recorder) => recorder,
             None if is_seen_by_all() => sharers[0],
+            None if self.has_moved => self.members[0],
             None => return Ok(Owner::Lost),
         };
         Ok(if owner == self.me { Owner::Me } else { Owner::Other })
@@ -182,5 +193,24 @@ impl Drop for Survey {
             fs::remove_file(marker)
                 .unwrap_or_else(|error| debug!(?marker, "a marker is left behind: {error}"));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockclock_protocol::restart::{CheckpointId, Length, Traits};
+
+    #[test]
+    fn a_file_that_another_machine_is_to_put_back_need_not_have_its_old_length_yet() {
+        let peers = [0, 1].map(|machine| Peer { machine, boot: 0, disks: machine.into() });
+        let place = |disks| Place { disks: Some(disks), path: "/shared/log".into() };
+        let mut heritage = Heritage::default();
+        heritage.manifest.files.insert(place(0), Length { bytes: 6, is_own: true });
+        heritage
+            .undo
+            .add(CheckpointId::default(), vec![Record::Name(place(1), Was::File(6, Traits::default()))]);
+        let survey = Survey::begin(&heritage, &Incarnation::first(peers.into()), peers[0], true);
+        assert!(survey.conclude(&heritage).unwrap().written.is_empty());
     }
 }
