@@ -45,7 +45,9 @@ static void leave_soon(int signal) { is_told_to_leave = signal; }
 // The handler runs only when `../sent` exists, and while a child does.
 static void hold_sigterm_beside_a_child(void) {
     sigset_t term;
-    FILE *child = popen("exec cat", "w");
+    FILE *child = popen(has("late_handler") ? "exec cat" : "/bin/true; : >../reaped; exec cat", "w");
+    while (!has("late_handler") && access("../reaped", F_OK)) usleep(10000);
+    usleep(200000);
     signal(SIGTERM, leave_soon);
     CHECK(child && sigemptyset(&term) == 0 && sigaddset(&term, SIGTERM) == 0 && pthread_sigmask(SIG_BLOCK, &term, NULL) == 0);
     fprintf(stderr, "resting\n");
@@ -56,7 +58,7 @@ static void hold_sigterm_beside_a_child(void) {
 static void rest(void) {
     pthread_t thread;
     if (has("question")) CHECK(system("exit 1") != 0);
-    if (has("late_handler") && access("../go", F_OK)) hold_sigterm_beside_a_child();
+    if ((has("late_handler") || has("late_beside_script")) && access("../go", F_OK)) hold_sigterm_beside_a_child();
     fputs("resting\n", stderr);
     if (has("slow_child")) run_slow_child(NULL);
     if (has("threads_child")) CHECK(pthread_create(&thread, NULL, run_slow_child, NULL) == 0 && pthread_join(thread, NULL) == 0);

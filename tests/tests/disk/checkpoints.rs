@@ -315,7 +315,16 @@ fn a_sigterm_from_a_child_that_has_gone_reaches_the_programs_handler() {
 
 #[test]
 fn a_sigterm_from_an_outsider_that_has_gone_is_kept_from_a_program_with_a_child() {
-    let job = Stoppable::new("20 late_handler");
+    keeps_an_outsiders_sigterm("20 late_handler");
+}
+
+#[test]
+fn so_it_is_if_that_child_has_had_children_before() {
+    keeps_an_outsiders_sigterm("20 late_beside_script");
+}
+
+fn keeps_an_outsiders_sigterm(arguments: &str) {
+    let job = Stoppable::new(arguments);
     let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} --rerun-children"));
     let parent_of_cat = |pid: &u32| {
         let is_cat = |it: &u32| fs::read_to_string(format!("/proc/{it}/comm")).is_ok_and(|it| it == "cat\n");

@@ -12,10 +12,12 @@ use crate::base::{actions, signals};
 use libc::{SIGTERM, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime;
 use lockclock_sys::warden::{self, FromWorker, PAUSE_SIGNAL, Suspicion};
+use rustc_hash::FxBuildHasher;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{WaitId, WaitIdOptions};
 use rustix::{net, process};
+use std::hash::BuildHasher;
 use std::io::Write;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize};
@@ -33,7 +35,12 @@ static DOUBTED_AT: AtomicU64 = AtomicU64::new(0);
 static REAPED: [[AtomicI32; 3]; 16] = [const { [const { AtomicI32::new(0) }; 3] }; _];
 static REAPED_COUNT: AtomicUsize = AtomicUsize::new(0);
 
-/// For so many seconds they are remembered. Later their ids may be dealt again.
+/// The [`reapings`] of this process's descendants as of its last look, and the last id that had been dealt when they were first so.
+static CALM: AtomicU64 = AtomicU64::new(0);
+static NEXT_LOOK: AtomicU64 = AtomicU64::new(0);
+
+const NANOSECONDS_BETWEEN_LOOKS: u64 = 100_000_000;
+/// For so many seconds the reaped children are remembered. Later their ids may be dealt again.
 const REAPED_SECONDS: c_int = 5;
 /// So many generations of descendants are searched for one that may have reaped a sender.
 const GENERATIONS: usize = 4;
@@ -64,7 +71,7 @@ pub fn start() {
 /// To be called in a copy, whose job has had no such signal.
 pub fn forget() {
     CAME_AT.store(0, Relaxed);
-    DOUBTED_AT.store(0, Relaxed);
+    [&DOUBTED_AT, &CALM, &NEXT_LOOK].into_iter().for_each(|it| it.store(0, Relaxed));
     REAPED.as_flattened().iter().for_each(|id| id.store(0, SeqCst));
     HAS_SIGNALLED_CHILD.set(false);
 }
@@ -103,7 +110,7 @@ fn divert(info: &siginfo_t) -> bool {
 /// Whether the sender descends from this worker's node.
 ///
 /// One that is gone has been reaped. It is taken to descend only if it was a child, or if a descendant has reaped some
-/// process. That may be wrong, so the warden is told, and refuses a checkpoint if the job has had the signal too.
+/// process since it began. That may be wrong, so the warden is told, and refuses a checkpoint if the job has had the signal too.
 fn is_descendant(info: &siginfo_t) -> bool {
     let (node, sender) = (process::getppid().map(|it| it.as_raw_pid()), sender(info));
     let ancestors = std::iter::successors(Some(sender), |&pid| parent_of(pid));
@@ -123,26 +130,70 @@ fn is_descendant(info: &siginfo_t) -> bool {
             && second() - when <= REAPED_SECONDS
             && last.wrapping_sub(child) as u32 <= latest.wrapping_sub(child) as u32
     };
-    let (own, thread) = (process::getpid().as_raw_pid(), rustix::thread::gettid().as_raw_pid());
-    let may_be = [own, thread].into_iter().any(|it| has_reaper_below(own, it, GENERATIONS))
-        || REAPED.iter().any(is_within);
+    let may_be =
+        reapings().is_some_and(|now| !has_been_calm_since(last, now)) || REAPED.iter().any(is_within);
     if may_be {
         DOUBTED_AT.store(now(), Relaxed);
     }
     may_be
 }
 
-/// Whether a descendant of this thread has reaped a child. Each is asked after its children, since it inherits their counts.
-fn has_reaper_below(pid: c_int, thread: c_int, generations: usize) -> bool {
+/// To be called at each of the program's system calls. Looks now and then at what its descendants have reaped.
+pub fn keep_watch() {
+    if !ADJOURNS.get() || now() < NEXT_LOOK.load(Relaxed) {
+        return;
+    }
+    runtime::privately(|| {
+        if let Some(reapings) = has_children().then(reapings).flatten()
+            && let Some(latest) = latest_id()
+        {
+            let (known, since) = calm();
+            if known != reapings || latest < since {
+                CALM.store(u64::from(reapings) << 32 | latest as u64, SeqCst);
+            }
+        }
+        NEXT_LOOK.store(now() + NANOSECONDS_BETWEEN_LOOKS, Relaxed);
+    });
+}
+
+fn calm() -> (u32, c_int) {
+    let calm = CALM.load(SeqCst);
+    ((calm >> 32) as u32, calm as c_int)
+}
+
+/// Whether it is known that no descendant has reaped anything since this process began. Ids are dealt in rising order.
+fn has_been_calm_since(pid: c_int, reapings: u32) -> bool {
+    matches!(calm(), (known, since @ 1..) if known == reapings && since < pid)
+}
+
+/// A digest that changes whenever a descendant reaps a child. `None` if none has.
+fn reapings() -> Option<u32> {
+    let (own, mut digest) = (process::getpid().as_raw_pid(), None);
+    let threads = [own, signals::programs_thread(), signals::own_thread()];
+    for (index, &thread) in threads.iter().enumerate() {
+        if !threads[..index].contains(&thread) {
+            add_reapings_below(own, thread, GENERATIONS, &mut digest);
+        }
+    }
+    digest
+}
+
+/// Each descendant of this thread is asked after its children, since it inherits their counts.
+fn add_reapings_below(pid: c_int, thread: c_int, generations: usize, digest: &mut Option<u32>) {
     let (mut path, mut text) = ([0; 48], [0; 256]);
     let length = write!(&mut path[..], "/proc/{pid}/task/{thread}/children")
         .ok()
         .and_then(|()| read_small(std::ffi::CStr::from_bytes_until_nul(&path).ok()?, &mut text));
     // A blank follows each whole id.
     let words = text[..length.unwrap_or(0)].split_inclusive(|&byte| byte == b' ');
-    words
-        .filter_map(|word| str::from_utf8(word.strip_suffix(b" ")?).ok()?.parse().ok())
-        .any(|child| generations > 1 && has_reaper_below(child, child, generations - 1) || has_reaped(child))
+    for child in words.filter_map(|word| str::from_utf8(word.strip_suffix(b" ")?).ok()?.parse().ok()) {
+        if generations > 1 {
+            add_reapings_below(child, child, generations - 1, digest);
+        }
+        if let Some([faults]) = status_of(child, [CHILDRENS_FAULTS_FIELD]).filter(|it| it[0] > 0) {
+            *digest = Some(FxBuildHasher.hash_one((*digest, child, faults)) as u32);
+        }
+    }
 }
 
 /// The page faults of a child are added to its parent's count before `/proc` forgets it.

@@ -15,7 +15,7 @@ int main(int count, char **words) {
     FILE *log = 0;
     int step = 0;
     for (; step < 100 && !stop; step++) {
-        if (step == 40) log = popen("date > /dev/null; cat > /dev/null", "w"), fprintf(stderr, "logging\n");
+        if (step == 40) log = popen("(while [ ! -e over ]; do sleep 0.01; done) & cat > /dev/null; : > over; wait; rm over", "w"), fprintf(stderr, "logging\n");
         sigprocmask(SIG_BLOCK, &term, 0);
         usleep(100000); /* stands for a step, which must not be disturbed */
         sigprocmask(SIG_UNBLOCK, &term, 0);
