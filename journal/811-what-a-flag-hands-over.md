@@ -22,4 +22,4 @@ waiter in the condition variable's queue. The worker fetches the page and asks a
 - A barrier cannot be adjourned, since the arrival has been counted.
 - A handler that runs during a wait can see a flag ahead of its data. Its loads of mapped pages do not fault, so each interrupt would have to adjourn the wait. That was not built.
 - A rank's stores are not ordered. It has no timer and its system calls are not trapped, so its node would have to signal it soon after any store to a region. That would cut its sleeps and its long writes short, as
-  another rank's atomic already does, and so strike programs that are right today. Interrupts must first leave a rank's system calls whole.
+  another rank's atomic already does, and so strike programs that are right today. Interrupts must first leave a rank's system calls whole. That has [since been done](922-release-stores-between-ranks.md).

@@ -65,9 +65,34 @@ cases! {
         another_threads_try_wakes_no_waiter on 2, 2;
         a_flag_is_seen_after_the_thread_that_got_its_region_has_ended on 3, 3;
         threads_that_try_count_exactly on 3, 3;
+        a_thread_that_has_tried_and_needs_the_mutex_wakes_no_waiter on 2, 2;
+        an_exit_keeps_what_was_stored_during_anothers_section on 3, 2;
+        a_mutex_passes_on_what_was_stored_during_anothers_section on 3, 2;
+        a_thread_that_has_never_faulted_loses_no_store on 3, 4;
+        an_exit_leaves_no_part_of_anothers_section on 3, 8;
+        an_exit_during_anothers_atomic_holds_no_rank_up on 3, 6;
         once_runs_once on 3, 6;
         c11_mutexes_keep_ranks_out on 3, 3;
         advice_and_closing_harm_nothing on 3, 3;
+    }
+    flags {
+        hand_data_to_and_fro on 3, 2;
+        are_seen_only_after_their_data on 3, 2;
+        show_what_a_section_has_written on 3, 2;
+        save_no_part_of_a_section on 3, 2;
+        give_a_spin_lock_back on 3, 4;
+        come_before_a_load_that_follows_a_fence on 3, 2;
+        are_not_lost_when_a_thread_begins on 3, 3;
+    }
+    interrupted {
+        calls_stay_whole on 3, 3;
+        calls_stay_whole_beside_a_thread on 2, 2;
+        a_thread_sees_a_flag_while_the_first_waits on 2, 2;
+        a_handler_sees_a_flag_and_may_jump_out_of_a_wait on 2, 2;
+        threads_are_still_cancelled on 2, 2;
+        a_program_that_replaces_a_rank_is_not_killed on 2, 2;
+        the_last_thread_ends_the_rank on 2, 2;
+        signals_and_children_are_still_the_programs on 2, 2;
     }
     neighbours {
         never_disturb_each_other [40000] on 8, 64;
@@ -165,6 +190,104 @@ fn a_ranks_last_writes_are_published_however_it_ends_and_its_libraries_count() {
 }
 
 #[test]
+fn atomics_cut_no_call_short_in_jobs_that_go_on_after_a_failure() {
+    for policy in ["continue", "restart"] {
+        let options = format!("--ranks 2 --on-failure {policy} --failure-timeout 1h");
+        for case in ["calls_stay_whole", "a_handler_sees_a_flag_and_may_jump_out_of_a_wait"] {
+            assert_eq!(run("interrupted", case, &options, MECHANISMS[0]).success(), "ok\nok\n", "{policy}");
+        }
+    }
+}
+
+#[test]
+fn a_waiter_wakes_while_a_thread_that_has_tried_keeps_its_mutex() {
+    passes("threads_and_atomics", "a_thread_that_has_tried_and_needs_the_mutex_wakes_no_waiter 1", 2, 2);
+}
+
+#[test]
+fn a_rank_that_ends_beside_an_endless_section_is_stopped() {
+    let case = "an_exit_keeps_what_was_stored_during_anothers_section 1";
+    let job = run("threads_and_atomics", case, "--ranks 1", MECHANISMS[0]);
+    assert_eq!(job.status.code(), Some(70), "{}", job.stderr);
+    assert!(job.stderr.contains("let that thread unlock first"), "{}", job.stderr);
+}
+
+#[test]
+fn ranks_that_share_a_node_see_two_atomic_stores_in_one_order() {
+    let options = "--ranks 4 --workers-per-node 2";
+    let job = run("threads_and_atomics", "all_see_two_atomic_stores_in_one_order", options, MECHANISMS[0]);
+    assert_eq!(job.success(), "ok\n".repeat(4));
+}
+
+#[test]
+fn the_locks_and_wide_atomics_of_openmp_keep_other_ranks_out() {
+    let sandbox = Sandbox::new();
+    for flags in [&["-fopenmp", "-llockclock"][..], &["-fopenmp", "-O0", "-lgomp", "-llockclock"]] {
+        sandbox.compile("tests/programs/ranks/hybrid.c", flags);
+        for case in ["wide_updates_are_atomic", "locks_exclude", "a_team_may_reduce_within_a_section"] {
+            for policy in ["stop", "continue"] {
+                let run =
+                    format!("run --ranks 3 --on-failure {policy} --failure-timeout 1h -- ./hybrid {case}");
+                assert_eq!(sandbox.run(&run).success(), "ok\n".repeat(3), "{case}, {policy}, {flags:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_atomics_of_a_library_that_is_loaded_after_the_region_lose_no_update() {
+    let (sandbox, source) = (Sandbox::new(), "tests/programs/ranks/late_library.c");
+    let library = sandbox.compile(source, &["-DLIBRARY", "-shared", "-fPIC"]);
+    std::fs::rename(library, sandbox.path("liblate.so")).unwrap();
+    sandbox.compile(source, &["-llockclock"]);
+    for policy in ["stop", "restart"] {
+        let run =
+            format!("run --ranks 3 --on-failure {policy} --failure-timeout 1h -- ./late_library counts");
+        assert_eq!(sandbox.run(&run).success(), "ok\n".repeat(3), "{policy}");
+    }
+}
+
+#[test]
+fn a_ranks_thread_loses_no_store_at_anothers_large_unlock() {
+    let case = "a_thread_loses_no_store_at_anothers_large_unlock";
+    assert_eq!(run("threads_and_atomics", case, "--ranks 1 --run-ahead", MECHANISMS[0]).success(), "ok\n");
+}
+
+#[test]
+fn a_new_barrier_in_cleared_memory_knows_of_no_death() {
+    let options = "--ranks 3 --on-failure continue --failure-timeout 1h";
+    let job = run("dying", "a_new_barrier_in_cleared_memory_knows_of_no_death", options, MECHANISMS[0]);
+    assert_eq!(job.success(), "ok\nok\n");
+}
+
+#[test]
+fn flags_hand_data_over_in_a_job_that_takes_checkpoints() {
+    let options = "--ranks 2 --on-failure restart --checkpoint-every 100ms --failure-timeout 1h";
+    assert_eq!(run("flags", "hand_data_to_and_fro", options, MECHANISMS[0]).success(), "ok\nok\n");
+}
+
+#[test]
+fn an_endless_section_goes_with_a_rank_that_has_written_nothing_else() {
+    let job = run(
+        "threads_and_atomics",
+        "an_exit_leaves_no_part_of_anothers_section 1",
+        "--ranks 2",
+        MECHANISMS[0],
+    );
+    assert_eq!(job.success(), "ok\nok\n");
+}
+
+#[test]
+fn a_rust_rank_that_counts_by_an_atomic_in_a_region_is_stopped() {
+    let sandbox = Sandbox::new();
+    sandbox.install("examples/atomic_in_rust");
+    assert_eq!(sandbox.run("run --ranks 3 -- ./atomic_in_rust locked").success(), "3\n".repeat(3));
+    let job = sandbox.run("run --ranks 3 -- ./atomic_in_rust");
+    assert_eq!((job.status.code(), &*job.stdout), (Some(70), ""), "{job:?}");
+    assert!(job.stderr.contains("atomic instruction on a region"), "{job:?}");
+}
+
+#[test]
 fn a_timed_lock_takes_a_free_mutex_however_long_its_publication_lasts() {
     let options = "--nodes 3 --ranks 2 --link 1ms,20M --on-failure continue --failure-timeout 1h";
     run(
@@ -204,7 +327,11 @@ fn ranks_with_several_threads_wait_only_for_the_held_back_bytes_that_they_use() 
 #[test]
 fn nothing_of_a_section_outlives_its_holder_by_a_stray_store_or_a_long_inner_section() {
     let options = "--ranks 2 --workers-per-node 2 --on-failure continue --failure-timeout 1h";
-    for case in ["a_stray_store_goes_with_it", "a_long_inner_section_saves_no_neighbour"] {
+    for case in [
+        "a_stray_store_goes_with_it",
+        "a_long_inner_section_saves_no_neighbour",
+        "a_late_store_of_an_inner_section_is_seen_exactly",
+    ] {
         assert_eq!(run("dying", case, options, MECHANISMS[0]).success(), "ok\n", "{case}");
     }
 }

@@ -256,6 +256,24 @@ fn whoever_is_handed_writes_that_are_held_back_waits_for_just_those() {
 }
 
 #[test]
+fn a_consumer_that_waits_for_held_back_bytes_keeps_no_producer_from_its_queue() {
+    let job = Program::new("queue_under_mutex.c").run("--on-failure continue --failure-timeout 1h", "");
+    assert_eq!(job.success(), "36\n");
+}
+
+#[test]
+fn the_result_of_a_large_atomic_goes_with_a_dead_holders_section() {
+    let job = Program::new("large_result.c").run("--on-failure continue --failure-timeout 1h", "");
+    assert_eq!(job.success(), "0 0 0 0\n");
+}
+
+#[test]
+fn large_frames_are_as_before_the_section_in_which_their_thread_creates_its_first_and_dies() {
+    let job = Program::new("large_frames.c").run("--on-failure continue --failure-timeout 1h", "");
+    assert_eq!(job.success(), "0 wrong\n");
+}
+
+#[test]
 fn an_inner_unlock_saves_the_bytes_that_it_stored_to_and_not_their_neighbours() {
     let job = Program::new("shared_word.c").run("--on-failure continue --failure-timeout 1h", "");
     assert_eq!(job.success(), "100000001 100 1 010 xxxxxxxxxxxxxxxxxxxx. 0\n");

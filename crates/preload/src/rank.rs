@@ -3,6 +3,7 @@
 use crate::atomics;
 use crate::base::context::{ACTIVE, ProcessWide, is_rank};
 use crate::base::{image, stop};
+use crate::process::rank_calls;
 use crate::trap::wrappers;
 use lockclock::interpose::rebind::{self, StandIn, StandIns};
 use lockclock::runtime;
@@ -55,9 +56,15 @@ pub fn prepare() {
         return;
     }
     runtime::welcome();
+    rebind::on_new_files(watch_atomics);
     rebind::install(stand_ins);
     compare_libraries();
+    watch_atomics();
+}
+
+fn watch_atomics() {
     PREPARING.with(|()| atomics::ranks::watch());
+    rank_calls::start();
 }
 
 /// The functions for which the loader has preferred libc's to ours, as it does if this library was loaded for another's sake.
@@ -87,7 +94,25 @@ fn stand_ins() -> StandIns {
         // In a job that restarts, all system calls are trapped.
         .chain((!is_rank()).then(wrappers::all).into_iter().flatten())
         .filter(is_wanted)
+        .chain(openmp_locks(&objects[..own], &objects[own]))
         .collect()
+}
+
+/// The same for OpenMP's locks, where the loader has preferred libgomp's.
+fn openmp_locks(earlier: &[image::Object], own: &image::Object) -> StandIns {
+    let is_lock = |name: &[u8]| {
+        name.starts_with(b"GOMP_atomic_")
+            || name.starts_with(b"omp_") && name.windows(5).any(|it| it == b"_lock")
+    };
+    let Some(libgomp) = earlier.iter().find(|it| it.file_name().starts_with(b"libgomp.so")) else {
+        return StandIns::new();
+    };
+    let stand_in = |(name, ours): (&'static CStr, usize)| {
+        // SAFETY: the name is a C string.
+        let real = unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.addr();
+        libgomp.span(libc::PF_X).contains(&real).then_some((name, StandIn { real, ours }))
+    };
+    own.functions().filter(|(name, _)| is_lock(name.to_bytes())).filter_map(stand_in).collect()
 }
 
 /// The names of the libraries that the program needs, itself or through others.

@@ -57,4 +57,44 @@ static void a_long_inner_section_saves_no_neighbour(void) {
     OK(pthread_mutex_unlock(&shared->outer));
 }
 
-MAIN(CASE(a_stray_store_goes_with_it), CASE(a_long_inner_section_saves_no_neighbour))
+/* Only its last store is beside the outer section's bytes. That is to a counter whose upper byte it leaves as the outer one has. */
+static void a_late_store_of_an_inner_section_is_seen_exactly(void) {
+    shared = region("shared", sizeof *shared);
+    if (rank == 1) {
+        long sum = 0;
+        OK(pthread_mutex_lock(&shared->outer));
+        shared->from -= 5, shared->to += 5, shared->word = 0x100;
+        OK(pthread_mutex_lock(&shared->inner));
+        for (int i = 0; i < 5000; i++) shared->visits++;
+        for (int i = 0; i < 100000000; i++) sum += shared->to;
+        EQUAL(sum, 500000000);
+        shared->logged++, shared->word++;
+        OK(pthread_mutex_unlock(&shared->inner));
+        shared->visits = 0;
+        raise(SIGKILL);
+    }
+    await_death();
+    OK(pthread_mutex_lock(&shared->inner));
+    CHECK(shared->from == 0 && shared->to == 0 && shared->logged == 1 && shared->visits == 5000 && shared->word == 0x101);
+    OK(pthread_mutex_unlock(&shared->inner));
+    OK(pthread_mutex_unlock(&shared->outer));
+}
+
+/* The first rank goes on with a spare. */
+static void a_new_barrier_in_cleared_memory_knows_of_no_death(void) {
+    struct { pthread_barrier_t barrier; long result; } *team = region("team", sizeof *team);
+    lockclock_handles_deaths();
+    if (rank == 0) OK(pthread_barrier_init(&team->barrier, NULL, 2));
+    BARRIER();
+    if (rank < 2) CHECK(pthread_barrier_wait(&team->barrier) <= 0);
+    if (rank == 1) raise(SIGKILL);
+    EQUAL(lockclock_barrier(), EOWNERDEAD);
+    if (rank == 0) memset(team, 0, sizeof *team), OK(pthread_barrier_init(&team->barrier, NULL, 2));
+    BARRIER();
+    if (rank == 2) team->result = 42;
+    CHECK(pthread_barrier_wait(&team->barrier) <= 0);
+    EQUAL(team->result, 42);
+}
+
+MAIN(CASE(a_new_barrier_in_cleared_memory_knows_of_no_death),
+     CASE(a_late_store_of_an_inner_section_is_seen_exactly), CASE(a_stray_store_goes_with_it), CASE(a_long_inner_section_saves_no_neighbour))

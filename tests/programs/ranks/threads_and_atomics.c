@@ -434,7 +434,203 @@ static void a_flag_is_seen_after_the_thread_that_got_its_region_has_ended(void) 
     while (!__atomic_load_n(&shared->flag, __ATOMIC_ACQUIRE)) usleep(1000);
 }
 
-MAIN(CASE(a_flag_is_seen_after_the_thread_that_got_its_region_has_ended),
+static void *need_waiters_mutex(void *unused) {
+    OK(pthread_mutex_trylock(&locks->mutexes[1]));
+    current = 1;
+    OK(pthread_mutex_lock(&locks->mutexes[0]));
+    locks->counts[0] = 1;
+    OK(pthread_mutex_unlock(&locks->mutexes[0]));
+    /* With a size it keeps its mutex until the waiter is awake. */
+    while (size && current == 1) usleep(1000);
+    OK(pthread_mutex_unlock(&locks->mutexes[1]));
+    return unused;
+}
+
+/* Rank 0 signals only well after rank 1's second thread has had the mutex. */
+static void a_thread_that_has_tried_and_needs_the_mutex_wakes_no_waiter(void) {
+    pthread_t thread;
+    locks = region("locks", sizeof *locks);
+    for (long seen = 0; rank == 0 && seen < 20; usleep(5000)) {
+        OK(pthread_mutex_lock(&locks->mutexes[0]));
+        if ((seen += locks->counts[0]) == 20) locks->stage = 1, OK(pthread_cond_signal(&locks->changed));
+        OK(pthread_mutex_unlock(&locks->mutexes[0]));
+    }
+    if (rank == 0) return;
+    OK(pthread_mutex_lock(&locks->mutexes[0]));
+    OK(pthread_create(&thread, NULL, need_waiters_mutex, NULL));
+    while (!current) usleep(1000);
+    OK(pthread_cond_wait(&locks->changed, &locks->mutexes[0]));
+    EQUAL(locks->stage, 1);
+    current = 2;
+    OK(pthread_mutex_unlock(&locks->mutexes[0]));
+    OK(pthread_join(thread, NULL));
+}
+
+/* Its section lasts until the first thread has stored. With a size it lasts for ever. */
+static void *report(void *goes_on) {
+    do {
+        OK(pthread_mutex_lock(&locks->mutexes[1]));
+        locks->counts[1]++;
+        if (!current) current = 1;
+        do usleep(50000);
+        while (current == 1 || size);
+        OK(pthread_mutex_unlock(&locks->mutexes[1]));
+    } while (goes_on);
+    return NULL;
+}
+
+static void store_during_anothers_section(void *goes_on) {
+    pthread_t thread;
+    shared = region("shared", sizeof *shared), locks = region("locks", sizeof *locks);
+    EQUAL(*(volatile long *)&shared->data, 0);
+    BARRIER();
+    if (rank > 0) return;
+    OK(pthread_create(&thread, NULL, report, goes_on));
+    while (!current) usleep(1000);
+    *(volatile long *)&shared->data = 42;
+    current = 2;
+}
+
+static void an_exit_keeps_what_was_stored_during_anothers_section(void) {
+    store_during_anothers_section(&shared);
+    if (rank > 0) BARRIER(), EQUAL(shared->data, 42);
+}
+
+static void a_mutex_passes_on_what_was_stored_during_anothers_section(void) {
+    store_during_anothers_section(NULL);
+    for (long is_ready = 0; !is_ready; usleep(1000)) {
+        OK(pthread_mutex_lock(&locks->mutexes[0]));
+        is_ready = locks->stage |= rank == 0;
+        OK(pthread_mutex_unlock(&locks->mutexes[0]));
+    }
+    EQUAL(shared->data, 42);
+    /* Nothing else may publish until the other has looked. */
+    for (long seen = 0; seen < ranks; usleep(1000)) {
+        OK(pthread_mutex_lock(&locks->mutexes[0]));
+        seen = locks->counts[0] += !seen;
+        OK(pthread_mutex_unlock(&locks->mutexes[0]));
+    }
+}
+
+/* Two ranks each store a flag. Their neighbours each wait for that one, and then load the other. */
+static void all_see_two_atomic_stores_in_one_order(void) {
+    enum { ROUNDS = 60 };
+    struct { _Alignas(PAGE) _Atomic long flag; char missed[ROUNDS + 1]; } *sides = region("sides", 2 * sizeof *sides);
+    for (long round = 1, side = rank / 2; round <= ROUNDS; round++) {
+        long other = sides[!side].flag;
+        BARRIER();
+        if (rank % 2 == 0) sides[side].flag = round;
+        for (long turns = 0; rank % 2 && sides[side].flag != round; turns++) current = turns;
+        if (rank % 2) other = sides[!side].flag;
+        BARRIER();
+        if (rank % 2) sides[side].missed[round] = other != round;
+    }
+    BARRIER();
+    for (int round = 1; round <= ROUNDS; round++) CHECK(!sides[0].missed[round] || !sides[1].missed[round]);
+}
+
+static void *count_until_told(void *word) {
+    long made = 0;
+    for (current = 1; current == 1; made++) ++*(volatile long *)word;
+    return (void *)made;
+}
+
+/* The page is a private copy before the thread begins, and each barrier takes that back. */
+static void a_thread_that_has_never_faulted_loses_no_store(void) {
+    struct { _Alignas(PAGE) pthread_mutex_t mutex; long started, step, count; } *slots = region("slots", ranks * sizeof *slots);
+    pthread_t thread;
+    void *made;
+    for (int i = 0; i < 3; i++) OK(pthread_mutex_lock(&slots[rank].mutex)), slots[rank].started++, OK(pthread_mutex_unlock(&slots[rank].mutex));
+    OK(pthread_create(&thread, NULL, count_until_told, &slots[rank].count));
+    while (!current) usleep(1000);
+    for (int i = 0; i < 10; i++) slots[(rank + 1) % ranks].step++, BARRIER();
+    current = 2;
+    OK(pthread_join(thread, &made));
+    BARRIER();
+    EQUAL(slots[rank].count, made);
+}
+
+enum { CELLS = 1 << 18 };
+static const long STEP = 0x0101010101;
+
+static void *sweep_until_told(void *cells) {
+    for (; current >= 0; __atomic_fetch_add(&ticks, 1, __ATOMIC_RELAXED))
+        for (int i = 0; i < CELLS; i++) {
+            ((volatile long *)cells)[i] += STEP;
+            for (int work = 0; work < 30; work++) __asm__ volatile("");
+        }
+    return NULL;
+}
+
+static void a_thread_loses_no_store_at_anothers_large_unlock(void) {
+    long *cells = region("cells", CELLS * sizeof *cells);
+    pthread_t thread;
+    locks = region("locks", sizeof *locks);
+    OK(pthread_create(&thread, NULL, sweep_until_told, cells));
+    for (int i = 0; i < 10; i++) {
+        OK(pthread_mutex_lock(&locks->mutexes[0]));
+        for (long sweeps = ticks; ticks < sweeps + 2;) usleep(1000);
+        OK(pthread_mutex_unlock(&locks->mutexes[0]));
+    }
+    current = -1;
+    OK(pthread_join(thread, NULL));
+    for (int i = 0; i < CELLS; i++) EQUAL(cells[i], ticks * STEP);
+}
+
+enum { ROWS = 400 };
+
+struct table {
+    pthread_mutex_t mutex;
+    struct { _Alignas(2 * PAGE) volatile long version; } rows[ROWS];
+};
+
+/* With a size it stands still in its first section. */
+static void *rewrite_for_ever(void *argument) {
+    for (struct table *table = argument;; OK(pthread_mutex_unlock(&table->mutex))) {
+        OK(pthread_mutex_lock(&table->mutex));
+        for (int row = 0; row < ROWS; row++) {
+            table->rows[row].version++, current = row;
+            while (size && row == 10) pause();
+            for (int work = 0; work < 2000; work++) __asm__ volatile("");
+        }
+    }
+    return NULL;
+}
+
+static void an_exit_leaves_no_part_of_anothers_section(void) {
+    struct table *all = region("tables", ranks * sizeof *all);
+    pthread_t thread;
+    if (rank > 0) {
+        OK(pthread_create(&thread, NULL, rewrite_for_ever, &all[rank]));
+        while (current < 10) usleep(100);
+        return;
+    }
+    BARRIER();
+    for (struct table *table = all + 1; table < all + ranks; table++) {
+        OK(pthread_mutex_lock(&table->mutex));
+        for (int row = 0; row < ROWS; row++) EQUAL(table->rows[row].version, size ? 0 : table->rows[0].version);
+        OK(pthread_mutex_unlock(&table->mutex));
+    }
+}
+
+static void *add_for_ever(void *unused) {
+    for (;;) current = 1, __atomic_fetch_add(&shared->own[rank][0], 1, __ATOMIC_SEQ_CST);
+    return unused;
+}
+
+static void an_exit_during_anothers_atomic_holds_no_rank_up(void) {
+    pthread_t thread;
+    shared = region("shared", sizeof *shared);
+    BARRIER();
+    if (rank > 0) OK(pthread_create(&thread, NULL, add_for_ever, NULL)), usleep(20000 + 1300 * rank);
+    else BARRIER(), __atomic_fetch_add(&shared->count, 1, __ATOMIC_SEQ_CST);
+}
+
+MAIN(CASE(an_exit_during_anothers_atomic_holds_no_rank_up), CASE(an_exit_leaves_no_part_of_anothers_section),
+     CASE(a_thread_that_has_never_faulted_loses_no_store), CASE(a_thread_loses_no_store_at_anothers_large_unlock),
+     CASE(a_thread_that_has_tried_and_needs_the_mutex_wakes_no_waiter), CASE(all_see_two_atomic_stores_in_one_order),
+     CASE(an_exit_keeps_what_was_stored_during_anothers_section), CASE(a_mutex_passes_on_what_was_stored_during_anothers_section),
+     CASE(a_flag_is_seen_after_the_thread_that_got_its_region_has_ended),
      CASE(threads_that_try_keep_nobody_from_a_barrier), CASE(another_threads_try_wakes_no_waiter),
      CASE(private_atomics_work_in_contexts_and_handlers_with_full_masks), CASE(children_reset_signals_while_a_thread_sets_one),
      CASE(a_try_takes_a_free_mutex_while_another_thread_holds_one), CASE(threads_that_try_count_exactly),

@@ -6,7 +6,7 @@
 //! Why it is safe. Each stand-in hands private memory on to libc's own function, so it does not matter which of the two a
 //! call has reached before there is a region. Code that is loaded later is found by `dlsym`, so that rebinds it first.
 
-use crate::runtime::{fatal, privately};
+use crate::runtime::{fatal, inside, joined, privately};
 use libc::{Elf64_Sym, c_char, c_int, c_void, dl_phdr_info};
 use lockclock_memory::PAGE_SIZE;
 use rustix::mm::{MprotectFlags, mprotect};
@@ -49,6 +49,7 @@ struct Relocation {
 }
 
 static STAND_INS: OnceLock<StandIns> = OnceLock::new();
+static ON_NEW_FILES: OnceLock<fn()> = OnceLock::new();
 /// How many files had ever been loaded when all were last seen to.
 static LOADS: AtomicU64 = AtomicU64::new(0);
 /// How many have ever been unloaded, and the files that have been rebound since, by where their headers lie.
@@ -64,8 +65,15 @@ pub fn install(choose: impl FnOnce() -> StandIns) {
     catch_up();
 }
 
-fn catch_up() {
-    let Some(stand_ins) = STAND_INS.get().filter(|it| !it.is_empty()) else { return };
+/// Has `see_to` run whenever `dlsym` finds that files have been loaded. To be called before [`install`].
+pub fn on_new_files(see_to: fn()) {
+    ON_NEW_FILES.get_or_init(|| see_to);
+}
+
+/// Tells whether there was any new file.
+fn catch_up() -> bool {
+    let is_needed = |stand_ins: &&StandIns| !stand_ins.is_empty() || ON_NEW_FILES.get().is_some();
+    let Some(stand_ins) = STAND_INS.get().filter(is_needed) else { return false };
     privately(|| {
         let (mut loads, mut listed) = (0, BTreeSet::new());
         each_file(&mut |file| {
@@ -73,7 +81,7 @@ fn catch_up() {
             loads != LOADS.load(Acquire) && listed.insert(file.dlpi_phdr.addr())
         });
         if listed.is_empty() {
-            return;
+            return false;
         }
         // Another thread may still be relocating one of them. This takes the loader's lock, and so waits for that.
         // SAFETY: all zeroes is a description, which `dladdr` fills.
@@ -90,7 +98,8 @@ fn catch_up() {
             true
         });
         LOADS.store(loads, Release);
-    });
+        true
+    })
 }
 
 /// Shows `look` the loaded files, for as long as it gives true.
@@ -193,7 +202,9 @@ unsafe extern "C" fn look_up() {
 
 /// What stands in for the function that `dlsym` would give, or zero. Python's `ctypes` finds libc's locks in this way.
 unsafe extern "C" fn substitute(handle: *mut c_void, name: *const c_char) -> usize {
-    catch_up();
+    if catch_up() && joined() && !inside() {
+        ON_NEW_FILES.get().inspect(|see_to| see_to());
+    }
     // SAFETY: the caller owes `dlsym` a handle and a C string.
     unsafe {
         let stand_in = STAND_INS.get().and_then(|all| all.get(CStr::from_ptr(name)));

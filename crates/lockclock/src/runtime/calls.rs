@@ -38,8 +38,10 @@ pub(super) fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
         Call::Ask(Question::Region { bytes, .. } | Question::Scratch { bytes, .. }) => bytes,
         _ => 0,
     };
-    let outcome =
-        turns::in_turn(call, deadline, |call, deadline| make_from(site::origin_of(&call), call, deadline));
+    let make = |call| {
+        turns::in_turn(call, deadline, |call, deadline| make_from(site::origin_of(&call), call, deadline))
+    };
+    let outcome = if turns::enrol().is_some() { ordering::between_sections(call, make) } else { make(call) };
     if let Ok(Answer::Address(start)) = outcome {
         FRONTIER.fetch_max(start.0 + size, Relaxed);
         site::note_allocation(start.0 as usize..(start.0 + size) as usize);
@@ -99,6 +101,7 @@ fn lock_by(lock: LockId, call: Call, deadline: Deadline) -> Outcome {
 }
 
 fn see_through(mut turn: Turn) -> Outcome {
+    turns::stand_aside();
     pause::within(1, || {
         loop {
             pause::take_chance();

@@ -107,6 +107,9 @@ fn is_worker() -> bool {
 /// For a rank that may be about to end without leaving. Its node will publish what is in the image then, but its
 /// latest unlocked writes may be in private copies.
 pub(crate) fn hand_in() {
+    if is_worker() && ON_END.get().is_none() {
+        turns::await_open_sections();
+    }
     if is_worker() && ON_END.get().is_none() && FAREWELL.get().is_none() && !is_in_call() {
         calls::make(Call::PublishAroundSections, None).expect("a publication is never refused");
         with_driver(|driver| driver.show_parting());
@@ -133,6 +136,11 @@ fn end_waits() -> bool {
 
 /// What the worker does when its process is about to exit with this status.
 pub fn part(status: c_int) {
+    if status & 0xFF == 0 && is_worker() && ON_END.get().is_none() {
+        turns::await_open_sections();
+        // The rest of a section that is discarded would count as unlocked writes.
+        turns::keep_for_good();
+    }
     match (ON_END.get(), FAREWELL.get()) {
         _ if !is_worker() => {}
         (Some(end), _) => end(status & 0xFF, false),

@@ -2,13 +2,16 @@
 
 use super::fatal::fatal;
 use super::hints::is_profiled;
+use super::inside::privately;
 use super::marks::Origin;
 use super::space::is_shared;
-use super::state::may_fault;
-use super::{calls, exempt, ordering, signals, site, step, turns};
+use super::state::{may_fault, runtime, with_driver};
+use super::{calls, exempt, operands, ordering, signals, site, step, turns};
+use iced_x86::Mnemonic;
 use libc::{SIGSEGV, c_int, c_void, siginfo_t, ucontext_t};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Access, Answer, Call};
+use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Mark;
 use rustix::mm::{MprotectFlags, mprotect};
 use std::sync::OnceLock;
@@ -76,7 +79,11 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     }
     let address = Address(address.addr() as u64);
     let page = address.page();
-    turns::enrol();
+    if turns::enrol().is_some() && access == Access::Write {
+        turns::note_store();
+        // SAFETY: as above.
+        refuse_untrapped_atomic(instruction(unsafe { &*context.cast() }));
+    }
     if calls::is_dealt(page.start()) {
         let began = Mark::clock();
         // SAFETY: as above.
@@ -103,6 +110,30 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     }
     (info.si_signo, info.si_code) = (SIGSEGV, SEGV_MAPERR);
     signals::pass_on_fault(SIGSEGV, info, context);
+}
+
+/// A Rust rank's atomic instructions are not trapped, so one would change only its own node's page. Under a mutex that is right.
+fn refuse_untrapped_atomic(site: usize) {
+    const LOCK: u8 = 0xF0;
+    const NARROW: u8 = 0x66;
+    // SAFETY: no byte is read beyond the instruction that has faulted.
+    let byte = |index| unsafe { *(site as *const u8).add(index) };
+    let is_locked = || byte(0) == LOCK || byte(0) == NARROW && byte(1) == LOCK;
+    // The runtime opens a page for the kernel by an `or` of zero.
+    let changes_nothing = || {
+        let instruction = operands::decode(site);
+        instruction.mnemonic() == Mnemonic::Or && instruction.try_immediate(1).is_ok_and(|value| value == 0)
+    };
+    if ON_TRAP.get().is_none()
+        && runtime().welcome.job.mode != Mode::Ranks(1)
+        && is_locked()
+        && !privately(changes_nothing)
+        && with_driver(|driver| driver.worker().held().next().is_none())
+    {
+        fatal(format_args!(
+            "a Rust rank used an atomic instruction on a region, where that keeps no other rank out; use a lockclock::Mutex"
+        ));
+    }
 }
 
 /// The address of the faulting instruction.

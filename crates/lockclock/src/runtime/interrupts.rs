@@ -4,16 +4,23 @@
 //! comes while the thread is in the runtime is served as it leaves, so the program takes no step in between.
 
 use super::inside::{INTERRUPT, IS_INTERRUPTIBLE};
-use super::state::{on_private_stack, with_driver};
-use super::{exempt, holding_handlers, mail, pause, privately};
+use super::state::{forbid_faults, on_private_stack, runtime, with_driver};
+use super::{exempt, holding_handlers, mail, pause, privately, turns};
 use lockclock_memory::PageMap;
+use lockclock_protocol::call::Call;
 use lockclock_protocol::request::Request;
 use lockclock_protocol::wire::Interruption;
+use lockclock_sys::futex::Deadline;
 use rustix::process::getpid;
 use rustix::thread::gettid;
 use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
+use std::time::Duration;
+
+/// How soon a stand-in looks again whether another thread's call has ended: at first, and at the latest.
+const FIRST_LOOK: Duration = Duration::from_micros(50);
+const LAST_LOOK: Duration = Duration::from_millis(10);
 
 static SERVE: OnceLock<fn()> = OnceLock::new();
 static ON_REMINDER: OnceLock<fn()> = OnceLock::new();
@@ -37,6 +44,27 @@ pub fn accept(serve: fn()) {
 pub fn leave_to_first_thread() {
     with_driver(|driver| driver.interrupt().leave_to_first_thread());
     handle();
+}
+
+/// Sends the signal once more, if another handler may have taken it.
+pub fn signal_again() {
+    with_driver(|driver| driver.interrupt().signal_again());
+}
+
+/// For a thread of the runtime's in a rank that has several. It gives up the stale pages for all of them, while the one that takes
+/// the signal has that blocked. No other thread ever finds its call in progress.
+pub fn stand_in() -> ! {
+    forbid_faults();
+    let interrupt = with_driver(|driver| driver.interrupt());
+    let refresh = || with_driver(|driver| driver.call_between_others(Call::Alive(runtime().welcome.worker)));
+    loop {
+        let (ticket, mut rest) = (interrupt.ticket(), FIRST_LOOK);
+        while interrupt.is_pending() && !refresh() {
+            Deadline::after(rest).sleep();
+            rest = LAST_LOOK.min(2 * rest);
+        }
+        ticket.wait(None);
+    }
 }
 
 /// For the signal's handler.
@@ -72,7 +100,7 @@ pub fn holding_others(publish: impl FnOnce()) {
 /// The same, but if `pages` can tell which it will change, only the workers that may read those stand still.
 pub(super) fn holding_readers(pages: impl FnOnce() -> Option<PageMap>, publish: impl FnOnce()) {
     pause::forbidden(|| {
-        undisturbed(|| {
+        unstoppably(|| {
             exchange(Interruption::Hold(pages()));
             IS_HOLDING.set(true);
             exempt::during(publish);
@@ -99,6 +127,11 @@ fn exchange(kind: Interruption) {
 /// Has the program's handlers wait. A process's first thread runs none of those, and must hear that the job has ended.
 fn undisturbed(work: impl FnOnce()) {
     if gettid() == getpid() { work() } else { holding_handlers(work) }
+}
+
+/// The same while other workers stand still. A rank's first thread does run handlers, and its exit must wait too.
+fn unstoppably(work: impl FnOnce()) {
+    if turns::enrol().is_some() { holding_handlers(|| turns::to_its_end(work)) } else { undisturbed(work) }
 }
 
 fn take_chance() {

@@ -113,7 +113,7 @@ impl Marks {
             Call::Touch { address, access: Access::Write } => State::WriteFault(address.0),
             Call::Lock(lock) | Call::TryLock(lock) => State::Acquire(lock.0.0),
             Call::Unlock(lock) | Call::UnlockOwn(lock) => State::Unlock(lock.0.0),
-            Call::Wait { cond, .. } => State::Wait(cond.0.0),
+            Call::Wait { cond, .. } | Call::Enqueue { cond, .. } => State::Wait(cond.0.0),
             Call::Signal { cond, .. } => State::Signal(cond.0.0),
             Call::Publish | Call::PublishAroundSections | Call::PublishSection(_) => State::Publish,
             Call::Ask(Question::Barrier(barrier)) => {

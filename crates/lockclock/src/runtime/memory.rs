@@ -109,7 +109,14 @@ impl SharedMemory {
         })
     }
 
-    /// A call has ended.
+    /// A copy is about to be compared, and may then be dropped.
+    fn seal(&self, page: Page) {
+        if census::may_be_several() && self.sealed.borrow_mut().insert(page) {
+            protect_copy(page, MprotectFlags::empty());
+        }
+    }
+
+    /// A call has ended, or is blocked and will compare the copies again before it drops one.
     pub fn unseal_all(&mut self) {
         std::mem::take(self.sealed.get_mut())
             .difference(&self.guarded)
@@ -193,9 +200,7 @@ impl Memory for SharedMemory {
     }
 
     fn bytes(&self, page: Page) -> &PageBytes {
-        if census::are_several() && self.sealed.borrow_mut().insert(page) {
-            protect_copy(page, MprotectFlags::empty());
-        }
+        self.seal(page);
         unsafe { self.holes.hide(page, &*(page.start().0 as *const PageBytes)) }
     }
 
@@ -216,6 +221,7 @@ impl Memory for SharedMemory {
     }
 
     fn store_changes(&mut self, page: Page, twin: &PageBytes) {
+        self.seal(page);
         let now = unsafe { self.holes.hide(page, &*(page.start().0 as *const PageBytes)) };
         self.image.store_changes(page, twin, now);
     }

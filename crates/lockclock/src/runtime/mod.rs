@@ -46,6 +46,7 @@ mod step;
 mod turns;
 mod waiting;
 
+pub use census::may_be_several;
 pub(crate) use exit::hand_in;
 pub use exit::{at_exit, give_up_call, is_in_call, on_end, part};
 pub use fatal::{at_once, fatal, warn};
@@ -57,16 +58,16 @@ pub use lockclock_sys::channel::Note;
 pub use lockclock_sys::futex::Deadline;
 pub use notes::note;
 pub use signals::{
-    action_of, adopt_thread, deferred_fatal, die, divert_termination, in_handler, is_in_handler,
-    may_be_in_handler, note_programs_stack, on_crash, on_own_crash, reserve_signal, signals_relayed,
-    take_handled,
+    action_of, adopt_thread, deferred_fatal, die, divert_termination, in_handler, is_in_handler, keep_sigsys,
+    may_be_in_handler, note_programs_stack, on_crash, on_own_crash, pass_on_sigsys, reserve_signal,
+    signals_relayed, take_handled,
 };
 pub use site::{note_allocation, note_region};
 pub use space::{is_shared, overlaps_shared, shared_ranges};
 pub(crate) use state::is_driving;
 pub use state::{forbid_faults, joined, keeps_faults, may_fault, on_private_stack};
 pub use turns::{is_another_threads_turn, is_own, thread_number};
-pub use waiting::without_waiting;
+pub use waiting::{before_waiting, without_waiting};
 
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Call, Outcome};

@@ -41,6 +41,9 @@ static BEFORE_SHOWING: OnceLock<fn(bool)> = OnceLock::new();
 static IS_ON: AtomicBool = AtomicBool::new(false);
 /// Whether the image may have stores from before that.
 static HAS_EARLIER: AtomicBool = AtomicBool::new(false);
+/// Whether a rank's stores will be ordered again once it holds no lock, and whether it has held one since it last showed them.
+static IS_IN_SECTION: AtomicBool = AtomicBool::new(false);
+static HAS_HAD_SECTION: AtomicBool = AtomicBool::new(false);
 /// How long the worker may keep its pages, and when that ends. Zero if it has none.
 static TURN_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 static TURN_ENDS: AtomicU64 = AtomicU64::new(0);
@@ -89,7 +92,8 @@ pub fn show() {
             !driver.is_in_call() && (has_too_many || HAS_EARLIER.load(Relaxed) || driver.has_private_stores())
         })
     };
-    let pages = || (!HAS_EARLIER.swap(false, Relaxed)).then(|| with_driver(|it| it.privately_stored()));
+    let may_be_of_any_page = || HAS_EARLIER.swap(false, Relaxed) | HAS_HAD_SECTION.swap(false, Relaxed);
+    let pages = || (!may_be_of_any_page()).then(|| with_driver(|it| it.privately_stored()));
     let publish = || _ = super::call(Call::Publish).expect("a publication is never refused");
     on_private_stack(|| {
         exempt::during(|| {
@@ -257,4 +261,48 @@ pub(super) fn around<T>(call: Call, make: impl FnOnce(Call) -> T) -> T {
         }
         _ => aside(|| make(call)),
     }
+}
+
+/// For a rank: shows its stores, and leaves them unordered for good.
+pub fn end() {
+    leave_off();
+    IS_IN_SECTION.store(false, Relaxed);
+}
+
+/// False if they were not ordered, or must stay so since a handler has interrupted a call.
+fn leave_off() -> bool {
+    let stop = || {
+        let is_free = with_driver(|driver| !driver.is_in_call());
+        if is_free {
+            with_driver(|driver| driver.stop_keeping_private());
+            IS_ON.store(false, Relaxed);
+        }
+        is_free
+    };
+    is_on() && holding_handlers(|| aside(|| pause::forbidden(stop)))
+}
+
+/// Has `make` make a rank's call. Its stores are not ordered within its program's sections, which so stay whole and cost no more.
+/// The next showing passes their bytes on too, and so holds all workers. The names of the runtime's own locks are odd.
+pub(super) fn between_sections<T>(call: Call, make: impl FnOnce(Call) -> T) -> T {
+    let may_end_section =
+        matches!(call, Call::Lock(_) | Call::TryLock(_) | Call::Unlock(_) | Call::UnlockOwn(_));
+    if matches!(call, Call::Lock(lock) | Call::TryLock(lock) if lock.0.0.is_multiple_of(2)) && leave_off() {
+        IS_IN_SECTION.store(true, Relaxed);
+    }
+    let outcome = make(call);
+    let resume = |driver: &mut Driver| {
+        if !driver.is_in_call()
+            && driver.worker().held().next().is_none()
+            && IS_IN_SECTION.swap(false, Relaxed)
+        {
+            driver.keep_stores_private();
+            HAS_HAD_SECTION.store(true, Relaxed);
+            IS_ON.store(true, Relaxed);
+        }
+    };
+    if may_end_section && IS_IN_SECTION.load(Relaxed) {
+        with_driver(resume);
+    }
+    outcome
 }

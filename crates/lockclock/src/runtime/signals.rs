@@ -46,6 +46,8 @@ static RUNNER: OnceLock<Runner> = OnceLock::new();
 /// A bit for each signal whose handler has begun lately.
 static HANDLED: AtomicU64 = AtomicU64::new(0);
 static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
+/// Whether the kernel's action for `SIGSYS` stays as it is, whatever the program asks for.
+static KEEPS_SIGSYS: AtomicBool = AtomicBool::new(false);
 
 /// The signals, other than faults, that a thread brings on itself.
 const CRASHES: [c_int; 4] = [libc::SIGABRT, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP];
@@ -145,6 +147,26 @@ pub fn reserve_signal(signal: c_int, handler: Taker) {
     replace_action(signal, Some(action_of(signal)));
 }
 
+/// For a rank's thread that is about to have its system calls trapped: gives it the runtime's stack for handlers, and lets no thread
+/// change what the kernel does with `SIGSYS`.
+pub fn keep_sigsys() -> io::Result<()> {
+    privately(|| {
+        let _actions = ACTIONS.lock();
+        KEEPS_SIGSYS.store(true, Relaxed);
+    });
+    if OWN_STACK.get() == 0 { adopt_thread() } else { Ok(()) }
+}
+
+/// Does with a `SIGSYS` that is no such trap what the program has asked for.
+pub fn pass_on_sigsys(info: &siginfo_t, context: &mut libc::ucontext_t) {
+    let (info, context) = (std::ptr::from_ref(info).cast_mut(), std::ptr::from_mut(context).cast());
+    if inside()
+        || !run_handler(libc::SIGSYS, info, context) && action_of(libc::SIGSYS).sa_sigaction == SIG_DFL
+    {
+        die(libc::SIGSYS);
+    }
+}
+
 /// Has `last_words` run, as a handler would, before a signal ends the process. It is left out for a crash within the runtime.
 pub fn on_crash(last_words: fn()) {
     set_last_words(last_words, &TERMINATIONS);
@@ -175,7 +197,9 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
                 return kernel_action(signal, new.as_ref().filter(|_| !FAULTS.contains(&signal)))
                     .map(|_| *action);
             }
-            kernel_action(signal, new.map(|new| interposed(signal, new)).as_ref())?;
+            if signal != libc::SIGSYS || !KEEPS_SIGSYS.load(Relaxed) {
+                kernel_action(signal, new.map(|new| interposed(signal, new)).as_ref())?;
+            }
             if let (libc::SIGTERM, Some(new)) = (signal, &new) {
                 INTERRUPTS_CALLS.store(has_handler(new) && new.sa_flags & libc::SA_RESTART == 0, Relaxed);
             }

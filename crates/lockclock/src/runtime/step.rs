@@ -4,10 +4,11 @@
 //! during which all that could be sent from outside are blocked. An action is the whole process's, so the last of a rank's threads
 //! to end its step gives it back.
 
+use super::fatal::warn;
 use super::inside::privately;
 use super::space::is_shared;
 use super::state::{runtime, with_driver};
-use super::waiting::WAITS;
+use super::waiting::{BEFORE_WAITING, WAITS};
 use super::{borrowing, calls, census, lookahead, operands};
 use libc::{REG_EFL, SIGBUS, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_long, ucontext_t};
 use lockclock_memory::Address;
@@ -18,8 +19,11 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::ptr::{null, null_mut};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+/// An inner section with so many steps has lost seconds, and is named.
+const CRAWL: u64 = 500_000;
 const TRAP_FLAG: i64 = 1 << 8;
 const BLOCKED: u64 = !(bit(SIGSEGV) | bit(SIGBUS) | bit(SIGSYS) | bit(SIGTRAP));
 
@@ -45,11 +49,15 @@ pub(super) fn begin(address: Address, context: &mut ucontext_t) {
     let ranges = privately(|| Vec::from_iter(uses.iter().map(|(range, _)| range.clone())));
     let is_held_back =
         with_driver(|driver| ranges.iter().any(|it| driver.worker().has_held_back_bytes(it.start.page())));
-    if is_held_back && BEFORE.get().is_none() && without_stepping(address, &ranges, context) {
-        return;
+    if is_held_back && BEFORE.get().is_none() {
+        BEFORE_WAITING.get().inspect(|prepare| prepare(&|| would_wait(&ranges)));
+        if without_stepping(address, &ranges, context) {
+            return;
+        }
     }
+    name_if_crawling();
     // The rank's other threads can use all of a page while it is present, so none of it may be held back then.
-    if census::are_several() {
+    if census::may_be_several() {
         let pages = ranges.iter().map(|range| range.start.page());
         uses.extend(pages.map(|page| (page.start()..page.next().start(), Access::Read)));
     }
@@ -65,13 +73,28 @@ pub(super) fn begin(address: Address, context: &mut ucontext_t) {
     context.uc_mcontext.gregs[REG_EFL as usize] |= TRAP_FLAG;
 }
 
+/// Whether another worker holds some of these bytes back, and this thread is to wait for those.
+fn would_wait(ranges: &[Range<Address>]) -> bool {
+    let borrow = || Call::Borrow { ranges: ranges.into(), overwritten: Vec::new(), waits: true };
+    WAITS.get() && calls::make_from(None, borrow(), Some(Deadline::after(Duration::ZERO))).is_err()
+}
+
+fn name_if_crawling() {
+    static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+    if with_driver(|driver| driver.worker().watched_in_section()) >= CRAWL && !HAS_WARNED.swap(true, Relaxed)
+    {
+        warn(format_args!(
+            "{} has made {CRAWL} stores under an inner lock, on pages that it had written under an outer one. Each takes \
+             microseconds, since only the inner lock's may be saved; work in a local variable, and store that once",
+            runtime().welcome.job.name_of(runtime().welcome.worker)
+        ));
+    }
+}
+
 /// Does the work of an instruction beside held-back bytes, where a step would wait needlessly or show them. Says whether it has.
 fn without_stepping(address: Address, ranges: &[Range<Address>], context: &mut ucontext_t) -> bool {
     let waits = WAITS.get();
-    let would_wait = || {
-        let borrow = Call::Borrow { ranges: ranges.into(), overwritten: Vec::new(), waits };
-        waits && calls::make_from(None, borrow, Some(Deadline::after(Duration::ZERO))).is_err()
-    };
+    let would_wait = || would_wait(ranges);
     if lookahead::may_load_too_much(context) && would_wait() && lookahead::finish_function(context) {
         return true;
     } else if runtime().welcome.job.mode != Mode::Threads {

@@ -8,9 +8,10 @@
 //! A try must not wait for the turn. If the job ends with any of its workers, no section need stay whole, and the thread takes
 //! its lock as a *guest*. A call that waits would keep the other thread from unlocking, since a worker makes one call at a time.
 //! So it is put off until its thread is alone in holding any, and meanwhile no new guest is let in. In a job that outlives its workers there are no guests.
+//! A wait on a condition variable whose mutex the guest needs is made [in steps](wait_in_steps).
 
 use super::census;
-use super::fatal::warn;
+use super::fatal::{fatal, warn};
 use super::inside::privately;
 use super::state::{runtime, with_driver};
 use lockclock_protocol::LockId;
@@ -26,6 +27,9 @@ use std::time::Duration;
 
 /// How long a thread waits for its turn before the user is told.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// How long an exit waits for a section in which no other thread is known to have stored. One that stores to a page which the section has
+/// used takes no fault.
+const PARTING_PATIENCE: Duration = Duration::from_secs(3);
 /// The time between two looks at the other threads.
 const POLL: Duration = Duration::from_millis(1);
 /// How long a thread stays in a lock's queue while another holds a lock, and so cannot unlock.
@@ -35,11 +39,22 @@ const STALEMATE: Duration = Duration::from_secs(1);
 
 /// The number of the thread whose turn it is, or zero.
 static TURN: AtomicU32 = AtomicU32::new(0);
+/// Whether a thread that holds no lock has been seen to store in this turn.
+static HAS_OTHERS_STORES: AtomicBool = AtomicBool::new(false);
 static HAS_WARNED: AtomicBool = AtomicBool::new(false);
-/// The number of the one that is ending the rank in the middle of a call, or zero.
+/// How many threads are within [`to_its_end`].
+static UNSTOPPABLE: AtomicU32 = AtomicU32::new(0);
+/// The number of the one that is ending the rank, or zero.
 static ENDER: AtomicU32 = AtomicU32::new(0);
-static HOLDERS: Mutex<Holders> =
-    Mutex::new(Holders { locks: Vec::new(), entering: Vec::new(), waiting: Vec::new(), put_off: Vec::new() });
+/// Whether a thread has a wait in steps. A worker is in one queue at a time.
+static IS_ENQUEUED: AtomicBool = AtomicBool::new(false);
+static HOLDERS: Mutex<Holders> = Mutex::new(Holders {
+    locks: Vec::new(),
+    entering: Vec::new(),
+    waiting: Vec::new(),
+    put_off: Vec::new(),
+    owed: Vec::new(),
+});
 
 struct Holders {
     /// Each lock, with its thread.
@@ -48,6 +63,8 @@ struct Holders {
     entering: Vec<u32>,
     waiting: Vec<u32>,
     put_off: Vec<PutOff>,
+    /// The locks that must be released once before the rank may end.
+    owed: Vec<LockId>,
 }
 
 /// A call that would wait, and cannot be made yet.
@@ -73,6 +90,7 @@ fn holders<T>(work: impl FnOnce(&mut Holders) -> T) -> T {
 }
 
 thread_local! {
+    static IS_UNSTOPPABLE: Cell<bool> = const { Cell::new(false) };
     static NUMBER: Cell<u32> = const { Cell::new(0) };
     /// Whether it is in a call that has taken the turn. A signal's handler then leaves it to that call to give it up.
     static NEEDS_TURN: Cell<bool> = const { Cell::new(false) };
@@ -107,11 +125,31 @@ pub fn is_another_threads_turn() -> bool {
 /// Lets no other thread's call return any more, since the caller is ending the rank.
 pub(super) fn keep_for_good() {
     ENDER.store(enrol().unwrap_or(0), SeqCst);
+    while UNSTOPPABLE.load(SeqCst) > u32::from(IS_UNSTOPPABLE.get()) {
+        Deadline::after(POLL).sleep();
+    }
+}
+
+/// Runs `work`, during which other workers wait for this one. A thread that ends the rank lets it finish, or else not begin.
+pub(super) fn to_its_end(work: impl FnOnce()) {
+    UNSTOPPABLE.fetch_add(1, SeqCst);
+    if is_ending() {
+        UNSTOPPABLE.fetch_sub(1, SeqCst);
+        stand_aside();
+    }
+    IS_UNSTOPPABLE.set(true);
+    work();
+    IS_UNSTOPPABLE.set(false);
+    UNSTOPPABLE.fetch_sub(1, SeqCst);
+}
+
+fn is_ending() -> bool {
+    ![0, NUMBER.get()].contains(&ENDER.load(SeqCst))
 }
 
 /// Never returns in a rank that another thread is ending.
 pub(super) fn stand_aside() {
-    while ![0, NUMBER.get()].contains(&ENDER.load(SeqCst)) {
+    while is_ending() && !IS_UNSTOPPABLE.get() {
         Deadline::after(PATIENCE).sleep();
     }
 }
@@ -140,13 +178,20 @@ pub(super) fn in_turn(call: Call, deadline: Option<Deadline>, make: Maker) -> Ou
         Call::Ask(Question::Barrier(_)) => {
             with_turn(me, deadline, || once_alone(me, None, || make(call.clone(), deadline), || None))
         }
-        Call::Wait { lock, publishes, .. } if is_own(lock) => {
+        Call::Wait { cond, lock, publishes } if is_own(lock) => {
             // The runtime's own waits look again anyway, and their locks must not be kept.
             let is_hopeless =
                 || !publishes || deadline.is_some_and(Deadline::has_passed) || is_in_the_way(me, lock);
-            let waited =
-                once_alone(me, None, || Some(make(call.clone(), deadline)), || is_hopeless().then_some(None));
-            waited.unwrap_or_else(|| wake_spuriously(lock, publishes, deadline, make))
+            let wait = || (!IS_ENQUEUED.load(SeqCst)).then(|| make(call.clone(), deadline));
+            let outcome = match once_alone(me, None, wait, || is_hopeless().then_some(None)) {
+                Some(outcome) => outcome,
+                None if publishes && does_another_want_a_lock(me) && !IS_ENQUEUED.swap(true, SeqCst) => {
+                    wait_in_steps(me, Call::Enqueue { cond, lock }, lock, deadline, make)
+                }
+                None => wake_spuriously(lock, publishes, deadline, make),
+            };
+            holders(|it| it.owed.retain(|&owed| owed != lock));
+            outcome
         }
         Call::Unlock(lock) | Call::UnlockOwn(lock) => {
             // Its last holder may have yet to take itself off the list.
@@ -154,7 +199,7 @@ pub(super) fn in_turn(call: Call, deadline: Option<Deadline>, make: Maker) -> Ou
             let outcome = make(call, deadline);
             // It may have been another thread's, and may be a third's by now.
             if let Some((_, thread)) = holder.filter(|_| outcome.is_ok()) {
-                holders(|it| remove(&mut it.locks, |&it| it == (lock, thread)));
+                note_unlock(thread, lock);
                 give_up_if_idle(thread);
             }
             outcome
@@ -169,6 +214,50 @@ fn holds_any(thread: u32) -> bool {
 
 fn note_lock(me: u32, lock: LockId) {
     holders(|it| it.locks.push((lock, me)));
+}
+
+fn note_unlock(thread: u32, lock: LockId) {
+    holders(|it| {
+        remove(&mut it.locks, |&it| it == (lock, thread));
+        it.owed.retain(|&owed| owed != lock);
+    });
+}
+
+/// To be told of each store that faults.
+pub(super) fn note_store() {
+    if is_another_threads_turn() && !holds_any(NUMBER.get()) {
+        HAS_OTHERS_STORES.store(true, SeqCst);
+    }
+}
+
+/// For a thread that holds no lock, and is about to end the rank well. Its stores may be in the sections that other threads have open,
+/// and would be discarded with those. So it waits until each has been saved once.
+pub(super) fn await_open_sections() {
+    if enrol().is_none_or(holds_any) {
+        return;
+    }
+    holders(|it| it.owed = it.locks.iter().map(|&(lock, _)| lock).collect());
+    let is_safe = || {
+        let owed = holders(|it| it.owed.clone());
+        with_driver(|it| !owed.iter().any(|&lock| it.worker().holds(lock)) || !it.has_private_stores())
+    };
+    let would_lose = HAS_OTHERS_STORES.load(SeqCst);
+    let deadline = Deadline::after(if would_lose { PATIENCE } else { PARTING_PATIENCE });
+    while !is_safe() {
+        match deadline.has_passed() {
+            false => Deadline::after(POLL).sleep(),
+            true if would_lose => fatal(format_args!(
+                "a rank ended while another of its threads stayed in a critical section, with which the others' writes would be \
+                 discarded; let that thread unlock first"
+            )),
+            true => {
+                return warn(format_args!(
+                    "a rank ended while another of its threads stayed in a critical section. What any of them has written to that \
+                     section's pages is discarded with it"
+                ));
+            }
+        }
+    }
 }
 
 fn with_turn(me: u32, deadline: Option<Deadline>, work: impl FnOnce() -> Outcome) -> Outcome {
@@ -261,7 +350,26 @@ fn is_in_the_way(me: u32, mutex: LockId) -> bool {
     holders(|it| it.put_off.iter().any(|other| other.thread != me && it.has(other.thread) && is_stuck(other)))
 }
 
-/// Stands in for a wait on a condition variable that can never be made, since another holder needs its mutex.
+fn does_another_want_a_lock(me: u32) -> bool {
+    holders(|it| it.put_off.iter().any(|other| other.thread != me && other.wanted.is_some()))
+}
+
+/// Joins a condition variable's queue, and lets the other holders make their calls before it sleeps there.
+fn wait_in_steps(me: u32, enqueue: Call, lock: LockId, deadline: Option<Deadline>, make: Maker) -> Outcome {
+    let sleep = || make(Call::Sleep, deadline);
+    let doze = || match make(Call::Doze, None) {
+        Err(Refusal::Busy) => deadline.is_some_and(Deadline::has_passed).then(sleep),
+        outcome => Some(outcome),
+    };
+    make(enqueue, None).expect("the mutex is held");
+    note_unlock(me, lock);
+    give_up_if_idle(me);
+    let outcome = once_alone(me, None, sleep, doze);
+    IS_ENQUEUED.store(false, SeqCst);
+    in_turn(Call::Lock(lock), None, make).and(outcome)
+}
+
+/// Stands in for a wait that can never be made: one of the runtime's, or one beside another holder's.
 fn wake_spuriously(lock: LockId, is_programs: bool, deadline: Option<Deadline>, make: Maker) -> Outcome {
     in_turn(if is_programs { Call::Unlock(lock) } else { Call::UnlockOwn(lock) }, None, make)?;
     Deadline::after(2 * POLL).sleep();
@@ -305,6 +413,9 @@ fn take(me: u32, deadline: Option<Deadline>) -> Result<(), Refusal> {
 /// Ends a thread's turn, if it has that and holds no lock.
 fn give_up_if_idle(thread: u32) {
     let is_needed = thread == NUMBER.get() && NEEDS_TURN.get() || holds_any(thread);
+    if !is_needed && TURN.load(SeqCst) == thread {
+        HAS_OTHERS_STORES.store(false, SeqCst);
+    }
     if !is_needed && TURN.compare_exchange(thread, 0, SeqCst, SeqCst).is_ok() && census::are_several() {
         futex::wake(&TURN, futex::Flags::empty(), i32::MAX as u32).expect("the word is mapped");
     }

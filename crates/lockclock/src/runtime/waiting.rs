@@ -1,6 +1,12 @@
 //! Whether this thread waits for the bytes that other workers hold back.
 
 use std::cell::Cell;
+use std::sync::OnceLock;
+
+/// It is given a test of whether the instruction really has to wait, which takes a call.
+type Preparation = fn(&dyn Fn() -> bool);
+
+pub(super) static BEFORE_WAITING: OnceLock<Preparation> = OnceLock::new();
 
 thread_local! {
     pub(super) static WAITS: Cell<bool> = const { Cell::new(true) };
@@ -13,4 +19,9 @@ pub fn without_waiting<T>(work: impl FnOnce() -> T) -> T {
     let result = work();
     WAITS.set(waited);
     result
+}
+
+/// Has `prepare` run before each instruction that may have to wait for such bytes.
+pub fn before_waiting(prepare: Preparation) {
+    BEFORE_WAITING.get_or_init(|| prepare);
 }

@@ -8,7 +8,7 @@
 //! that the next thread takes too, they all arrive together, as a section.
 //!
 //! Nobody waits long for a thread that does neither. The lock goes at its next atomic instruction, call or system call,
-//! or else after a tick or two of its timer.
+//! before it waits for bytes that another holds back, or else after a tick or two of its timer.
 
 use super::execute::Effect;
 use super::{is_worker, may_save, runs};
@@ -42,6 +42,11 @@ pub fn is_possible() -> bool {
 pub fn keep(lock: LockId, effect: Effect) {
     KEPT.with(|kept| *kept = Some(Kept { lock, effect, ticks: 0 }));
     MAY_HAVE_ONE.set(true);
+    runtime::before_waiting(|must_wait| {
+        if MAY_HAVE_ONE.get() && is_worker() && must_wait() {
+            give_up_quietly();
+        }
+    });
 }
 
 /// What this lock was kept after, if it was and `is_wanted`. If so, it is now the caller's.

@@ -44,6 +44,33 @@ fn atomically<T>(object: *mut u8, work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Has `fill` give the bytes of a result. If that is shared, they are stored only afterwards, since the unlock of the object's lock would
+/// save them, as a part of the program's section.
+unsafe fn giving(result: *mut u8, size: usize, fill: impl FnOnce(*mut u8)) {
+    // SAFETY: the caller owes so many bytes there.
+    unsafe { giving_unless(result, size, fill, |()| false) }
+}
+
+/// The same, where what `fill` returns may say that it `has_none`.
+unsafe fn giving_unless<T>(
+    result: *mut u8,
+    size: usize,
+    fill: impl FnOnce(*mut u8) -> T,
+    has_none: fn(&T) -> bool,
+) -> T {
+    if !runtime::overlaps_shared(result.addr(), size) {
+        return fill(result);
+    }
+    let mut private = runtime::privately(|| vec![0; size]);
+    let outcome = fill(private.as_mut_ptr());
+    if !has_none(&outcome) {
+        // SAFETY: the caller owes so many bytes there.
+        unsafe { result.copy_from(private.as_ptr(), size) };
+    }
+    runtime::privately(|| drop(private));
+    outcome
+}
+
 fn lock_pointers() {
     if !is_worker() {
         return lock_locally();
@@ -61,19 +88,22 @@ fn unlock_pointers() {
 }
 
 interposers! {
-    fn [__atomic_load](size: usize, object: *mut u8, result: *mut u8) => atomically(object, || object.copy_to(result, size));
+    fn [__atomic_load](size: usize, object: *mut u8, result: *mut u8)
+        => giving(result, size, |result| atomically(object, || object.copy_to(result, size)));
     fn [__atomic_store](size: usize, object: *mut u8, value: *const u8) => atomically(object, || object.copy_from(value, size));
     /// Only the last two pointers may be the same.
-    fn [__atomic_exchange](size: usize, object: *mut u8, value: *const u8, result: *mut u8) => atomically(object, || {
+    fn [__atomic_exchange](size: usize, object: *mut u8, value: *const u8, result: *mut u8) => giving(result, size, |result| {
         result.copy_from(value, size);
-        from_raw_parts_mut(object, size).swap_with_slice(from_raw_parts_mut(result, size));
+        atomically(object, || from_raw_parts_mut(object, size).swap_with_slice(from_raw_parts_mut(result, size)));
     });
-    fn [__atomic_compare_exchange](size: usize, object: *mut u8, expected: *mut u8, value: *const u8) -> bool
-        => atomically(object, || {
-        let is_equal = from_raw_parts(object, size) == from_raw_parts(expected, size);
-        if is_equal { object.copy_from(value, size) } else { object.copy_to(expected, size) }
-        is_equal
-    });
+    fn [__atomic_compare_exchange](size: usize, object: *mut u8, expected: *mut u8, value: *const u8) -> bool => {
+        let swap = |seen: *mut u8| atomically(object, || {
+            let is_equal = from_raw_parts(object, size) == from_raw_parts(expected, size);
+            if is_equal { object.copy_from(value, size) } else { object.copy_to(seen, size) }
+            is_equal
+        });
+        giving_unless(expected, size, swap, |&is_equal| is_equal)
+    };
     /// The constructors of a `std::_Sp_locker`, for one pointer and for two, and its destructor.
     fn [_ZNSt10_Sp_lockerC1EPKv, _ZNSt10_Sp_lockerC1EPKvS1_]() => lock_pointers();
     fn [_ZNSt10_Sp_lockerD1Ev]() => unlock_pointers();

@@ -17,6 +17,8 @@ mod code;
 mod crawling;
 mod doubtful;
 mod execute;
+pub mod flags;
+pub mod foresight;
 pub mod futex;
 pub mod kept;
 mod libraries;
@@ -27,7 +29,8 @@ pub mod runs;
 mod scan;
 mod sites;
 pub mod spinning;
-mod unblocking;
+mod ticks;
+pub mod unblocking;
 
 pub use sites::Found;
 

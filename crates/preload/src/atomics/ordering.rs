@@ -49,6 +49,18 @@ pub fn choose(may_poll: bool) -> Stores {
     }
 }
 
+/// For a rank, whose executable `may_poll` a region.
+pub(super) fn is_chosen(may_poll: bool) -> bool {
+    let choice = runtime::privately(|| std::env::var(VARIABLE).unwrap_or_default());
+    match choice.as_str() {
+        _ if runtime::welcome().job.outlives_workers() => false,
+        "unordered" => false,
+        "ordered" => true,
+        "" => may_poll,
+        other => stop(format_args!("has {VARIABLE}={other}; set it to ordered or unordered")),
+    }
+}
+
 pub fn adopt(stores: Stores) {
     match stores {
         Stores::Ordered => ordering::begin(),

@@ -10,6 +10,7 @@ use super::code::{bytes, decoder};
 use crate::base::image::Object;
 use iced_x86::{FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, OpKind, Register};
 use std::ffi::CStr;
+use std::ops::Range;
 
 const LONGEST_LOOP: usize = 24;
 /// A value that depends on an earlier turn through more than so many others counts as carried.
@@ -43,6 +44,19 @@ struct Step {
 pub fn among(code: &[Instruction], object: &Object) -> Vec<usize> {
     let rests = |call: &Instruction| callee_of(call, object).is_some_and(|name| RESTS.contains(&name));
     loops(code).filter(|body| is_poll(body, rests)).map(|body| body[0].ip() as usize).collect()
+}
+
+/// The code of those that load by way of a pointer, as all do that poll a rank's region.
+pub fn through_pointers(code: &[Instruction], object: &Object) -> Vec<Range<usize>> {
+    let rests = |call: &Instruction| callee_of(call, object).is_some_and(|name| RESTS.contains(&name));
+    let follows_pointer = |it: &Instruction| {
+        it.op_kinds().any(|kind| kind == OpKind::Memory)
+            && ![Mnemonic::Lea, Mnemonic::Nop].contains(&it.mnemonic())
+            && ![Register::None, Register::RIP, Register::RSP].contains(&it.memory_base())
+            && (it.memory_base() != Register::RBP || (it.memory_displacement64() as i64) >= 0)
+    };
+    let polls = loops(code).filter(|body| body.iter().any(follows_pointer) && is_poll(body, rests));
+    polls.map(|body| body[0].ip() as usize..body[body.len() - 1].next_ip() as usize).collect()
 }
 
 fn loops(code: &[Instruction]) -> impl Iterator<Item = &[Instruction]> {

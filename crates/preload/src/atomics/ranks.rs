@@ -1,19 +1,36 @@
 //! Atomic instructions of a rank, on its regions.
 //!
-//! They trap as a thread's do, and are safe for the same reason. Nothing is kept from one to the next, and no timer runs.
-//! A rank that polls with plain loads is instead interrupted once more, after the change.
+//! They trap as a thread's do, and are safe for the same reason. Nothing is kept from one to the next.
+//! A rank that polls with plain loads is interrupted once more, after the change.
 
 use super::execute::Registers;
-use super::{lock_of, sites};
+use super::scan::Kind;
+use super::{flags, lock_of, sites};
 use crate::base::context::{Flag, ProcessWide};
-use crate::base::{actions, stop};
+use crate::base::{actions, signals, stop};
 use crate::synchronisation::{insist, locked};
 use libc::{REG_RIP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
+use std::cell::Cell;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+
+type Handler = extern "C" fn(c_int, &siginfo_t, &mut ucontext_t);
 
 static IS_LISTENING: Flag = Flag::new();
+/// libc's handler of the interrupts' signal, by which it cancels threads.
+static LIBCS: AtomicUsize = AtomicUsize::new(libc::SIG_DFL);
+
+thread_local! {
+    static IS_LISTENER: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the calling thread takes the rank's interrupts.
+pub fn is_listener() -> bool {
+    IS_LISTENER.get()
+}
 
 /// Sets the traps in all that is loaded now.
 pub fn watch() {
@@ -30,6 +47,7 @@ pub fn watch() {
 fn hand_on_at_end() {
     unsafe extern "C" fn at_end(_: *mut libc::c_void) {
         if runtime::joined() {
+            IS_LISTENER.set(false);
             runtime::interrupts::leave_to_first_thread();
         }
     }
@@ -48,15 +66,65 @@ fn hand_on_at_end() {
 pub fn restart() {
     if IS_LISTENING.get() {
         listen();
+        flags::restart();
     }
 }
 
 fn listen() {
-    extern "C" fn interrupted(_: c_int, _: &siginfo_t, _: &mut ucontext_t) {
-        runtime::interrupts::handle();
-    }
-    actions::keep_signal(INTERRUPT_SIGNAL, interrupted, libc::SA_RESTART);
+    IS_LISTENER.set(true);
+    take_signal();
     runtime::interrupts::accept(refresh);
+}
+
+/// Has `exec` replace the program, or fail. An interrupt would kill the new one, which has no handler for it.
+pub fn ignoring_interrupts<T>(exec: impl FnOnce() -> T) -> T {
+    let mut handler = libc::SIG_IGN;
+    let mut swap =
+        || actions::change_action(INTERRUPT_SIGNAL, |it| std::mem::swap(&mut it.handler, &mut handler));
+    swap();
+    let failure = exec();
+    swap();
+    runtime::interrupts::signal_again();
+    failure
+}
+
+/// To be called after each `pthread_cancel`. The first installs libc's handler, which may have swallowed an interrupt since.
+pub fn after_cancelling() {
+    if IS_LISTENING.get() && runtime::joined() && take_signal() {
+        runtime::interrupts::signal_again();
+    }
+}
+
+/// Puts the handler of interrupts in front of libc's, unless it is in place. Tells whether it has.
+fn take_signal() -> bool {
+    static TAKING: ProcessWide<()> = ProcessWide::new(());
+    let take = |(): &mut ()| {
+        let before = actions::action_of(INTERRUPT_SIGNAL).handler;
+        let is_libcs = before != interrupted as Handler as usize;
+        if is_libcs {
+            LIBCS.store(before, SeqCst);
+            actions::keep_signal(INTERRUPT_SIGNAL, interrupted, libc::SA_RESTART);
+        }
+        is_libcs
+    };
+    TAKING.with(take)
+}
+
+extern "C" fn interrupted(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) {
+    let libcs = LIBCS.load(SeqCst);
+    // SAFETY: that is set for a signal with this code.
+    let is_cancellation =
+        info.si_code == libc::SI_TKILL && unsafe { info.si_pid() } == signals::own_process();
+    if info.si_code == libc::SI_TIMER {
+        let [place, stack] =
+            [REG_RIP, libc::REG_RSP].map(|name| context.uc_mcontext.gregs[name as usize] as usize);
+        flags::tick(place, stack);
+    } else if !is_cancellation {
+        runtime::interrupts::handle();
+    } else if ![libc::SIG_DFL, libc::SIG_IGN].contains(&libcs) {
+        // SAFETY: libc has installed it, with `SA_SIGINFO`.
+        unsafe { std::mem::transmute::<usize, Handler>(libcs)(signal, info, context) };
+    }
 }
 
 fn refresh() {
@@ -64,18 +132,32 @@ fn refresh() {
 }
 
 /// A worker awaits one answer by mail at a time, so its threads take turns here too.
+static SENDING: ProcessWide<()> = ProcessWide::new(());
+
 fn pass_on() {
-    static SENDING: ProcessWide<()> = ProcessWide::new(());
     insist(Call::Publish);
     SENDING.with(|()| runtime::interrupts::send());
 }
 
 /// Does something to an object in a region as one step, in order with all the rank's other accesses.
+///
+/// The other ranks stand still while the change is published, or two of them could see two changes in opposite orders. A rank whose
+/// death the job outlives would hold them for ever.
 pub(super) fn atomically<T>(object: usize, work: impl FnOnce() -> T) -> T {
+    let (lock, may_hold) = (lock_of(object), !runtime::welcome().job.outlives_workers());
     runtime::holding_handlers(|| {
         pass_on();
-        let result = locked(lock_of(object), work);
-        pass_on();
+        let result = locked(lock, || {
+            let result = work();
+            // The lock keeps the rank's turn, so no other thread's call can wait for one that stands still.
+            if may_hold {
+                SENDING.with(|()| runtime::interrupts::holding_others(|| insist(Call::PublishSection(lock))));
+            }
+            result
+        });
+        if !may_hold {
+            pass_on();
+        }
         refresh();
         result
     })
@@ -83,7 +165,14 @@ pub(super) fn atomically<T>(object: usize, work: impl FnOnce() -> T) -> T {
 
 fn serve(context: &mut ucontext_t) -> bool {
     let address = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
-    let Some((instruction, _)) = sites::instruction_at(address) else { return false };
+    let Some((instruction, kind)) = sites::instruction_at(address) else { return false };
+    if kind == Kind::Fence {
+        if is_listener() && runtime::joined() {
+            runtime::ordering::show();
+        }
+        context.uc_mcontext.gregs[REG_RIP as usize] = instruction.next_ip() as i64;
+        return true;
+    }
     let mut registers = Registers(&mut context.uc_mcontext.gregs);
     let word = registers.word_of(&instruction);
     // SAFETY: the program was about to do just this.

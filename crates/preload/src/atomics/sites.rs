@@ -5,7 +5,7 @@
 
 use super::code::{bytes, decoder};
 use super::scan::{self, Kind};
-use super::{polls, unblocking};
+use super::{flags, polls, unblocking};
 use crate::base::context::ProcessWide;
 use crate::base::image::{self, Object};
 use crate::base::stop;
@@ -58,22 +58,54 @@ pub fn watch() -> Vec<Found> {
     FILES.with(|files| files.clone())
 }
 
-/// The same in a rank, whose fences need none. Tells whether it has any trap.
+/// The same in a rank, whose fences need none unless its stores are ordered. Tells whether it must take interrupts.
 pub fn watch_in_rank() -> bool {
-    for object in runtime::privately(image::objects) {
+    let objects = runtime::privately(image::objects);
+    forget_unloaded(&objects);
+    for object in objects {
         let code = object.span(libc::PF_X);
         if FILES.with(|files| files.iter().all(|file| file.code != code)) {
             let is_local =
                 is_local(&object) || object.is_python() || object.file_name().starts_with(b"libstdc++");
-            let mut found = if is_local { Vec::new() } else { scan::atomics_in(&object, |_| {}) };
-            found.retain(|(_, kind)| matches!(kind, Kind::Other | Kind::FloatingUpdate));
+            let (is_executable, mut loops) = (object.name.is_empty(), Vec::new());
+            let visit = |code: &[Instruction]| {
+                if is_executable {
+                    loops.extend(polls::through_pointers(code, &object));
+                }
+            };
+            let mut found = if is_local { Vec::new() } else { scan::atomics_in(&object, visit) };
+            let has_fences = is_executable && flags::choose(loops);
+            found.retain(|&(_, kind)| kind != Kind::Store && (kind != Kind::Fence || has_fences));
             if !found.is_empty() {
                 unblocking::in_all_threads();
             }
             set_traps(Found { code, is_local, may_poll: false, list: (0, 0) }, &found);
         }
     }
-    runtime::privately(|| !TRAPS.read().expect("never poisoned").is_empty())
+    flags::are_wanted() || runtime::privately(|| !TRAPS.read().expect("never poisoned").is_empty())
+}
+
+/// A file that has been unloaded may have come again, or left its place to another.
+fn forget_unloaded(objects: &[Object]) {
+    static NAMES: ProcessWide<BTreeMap<usize, Vec<u8>>> = ProcessWide::new(BTreeMap::new());
+    let named = |object: &Object| (object.span(libc::PF_X).start, object.file_name().to_vec());
+    let now = BTreeMap::from_iter(objects.iter().map(named));
+    let before = NAMES.with(|names| std::mem::replace(names, now.clone()));
+    FILES.with(|files| {
+        let mut traps = TRAPS.write().expect("never poisoned");
+        files.retain(|Found { code, .. }| {
+            let is_loaded = objects.iter().any(|object| object.span(libc::PF_X) == *code)
+                && before.get(&code.start) == now.get(&code.start);
+            // SAFETY: the site lies in the code of a file that is loaded.
+            let is_set = |(&site, _): (&usize, _)| unsafe { *(site as *const u8) } == HLT;
+            let stays = is_loaded
+                && (traps.range(code.clone()).next().is_none() || traps.range(code.clone()).any(is_set));
+            if !stays {
+                traps.retain(|site, _| !code.contains(site));
+            }
+            stays
+        });
+    });
 }
 
 /// Sets the traps of this thread's creator, in those of its files that were loaded at the start.

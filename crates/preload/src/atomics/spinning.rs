@@ -11,7 +11,7 @@
 //! The timer shares its signal with the [interrupts](runtime::interrupts) of other threads' atomics.
 
 use super::execute::Effect;
-use super::{is_worker, kept, ordering, refresh, runs, sites};
+use super::{is_worker, kept, ordering, refresh, runs, sites, ticks};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, commons, image, single_thread, stop};
@@ -29,8 +29,6 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 pub const TICK: c_int = INTERRUPT_SIGNAL;
-/// The timer counts the thread's processor time, so it never ends a sleep.
-const TICK_NANOSECONDS: i64 = 4_000_000;
 /// A thread that does not synchronise is shown the news after so many ticks, and passes on its writes after so many.
 const TICKS_PER_REFRESH: u32 = 16;
 const TICKS_PER_PUBLICATION: u32 = 256;
@@ -88,19 +86,7 @@ pub fn start() {
             settings::note_interrupt();
         }
     });
-    let period = libc::timespec { tv_sec: 0, tv_nsec: TICK_NANOSECONDS };
-    let mut timer: c_int = 0;
-    // SAFETY: all zeroes is an event, and each pointer is to what the kernel expects.
-    runtime::privately(|| unsafe {
-        let mut event: libc::sigevent = std::mem::zeroed();
-        (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, TICK);
-        event.sigev_notify_thread_id = rustix::thread::gettid().as_raw_pid();
-        if libc::syscall(libc::SYS_timer_create, libc::CLOCK_THREAD_CPUTIME_ID, &event, &mut timer) == 0 {
-            let times = libc::itimerspec { it_interval: period, it_value: period };
-            libc::syscall(libc::SYS_timer_settime, timer, 0, &times, 0usize);
-            IS_WATCHED.set(true);
-        }
-    });
+    IS_WATCHED.set(ticks::start());
 }
 
 /// Starts it again in a copy of the process, if it was running.

@@ -17,7 +17,8 @@ use std::sync::atomic::Ordering::SeqCst;
 
 type Handler = extern "C" fn(c_int, &siginfo_t, &mut ucontext_t);
 
-const SIGSETXID: c_int = 33;
+/// The signal by which libc has all threads do a `setuid`.
+pub const SIGSETXID: c_int = 33;
 const FAULTS: u64 = 1 << (SIGSEGV - 1) | 1 << (SIGBUS - 1);
 
 static HAS_TRAPS: Flag = Flag::new();
@@ -34,7 +35,7 @@ pub fn in_all_threads() {
     runtime::privately(|| {
         // Without `/proc` the threads cannot be found.
         let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-        threads.filter_map(|thread| number_if_blocking(&thread.path())).for_each(ask);
+        threads.filter_map(|thread| number_if_blocking(&thread.path())).for_each(|thread| ask(thread, 0));
     });
 }
 
@@ -52,7 +53,8 @@ fn number_if_blocking(thread: &Path) -> Option<usize> {
     (blocked & FAULTS != 0 || is_waiting()).then(|| field("NSpid:").or(field("Pid:"))?.parse().ok())?
 }
 
-fn ask(thread: usize) {
+/// Has a thread unblock faults, and these signals too.
+pub fn ask(thread: usize, others: u32) {
     let mut handler = libc::SIG_DFL;
     change_action(SIGSETXID, |action| handler = action.handler);
     if handler != unblock as Handler as usize {
@@ -61,15 +63,16 @@ fn ask(thread: usize) {
     }
     // SAFETY: all zeroes is valid information.
     let mut info: siginfo_t = unsafe { std::mem::zeroed() };
-    (info.si_signo, info.si_code) = (SIGSETXID, libc::SI_QUEUE);
+    (info.si_signo, info.si_code, info.si_errno) = (SIGSETXID, libc::SI_QUEUE, others as c_int);
     let arguments = [own_process() as usize, thread, SIGSETXID as usize, (&raw const info).addr()];
     // SAFETY: the information is whole. The call fails if the thread has ended meanwhile.
     _ = unsafe { SystemCall::new(libc::SYS_rt_tgsigqueueinfo, arguments) }.make_raw();
 }
 
 extern "C" fn unblock(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) {
+    let opened = FAULTS | u64::from(info.si_errno as u32);
     // SAFETY: the kernel's mask is the first word of libc's.
-    unsafe { *(&raw mut context.uc_sigmask).cast::<u64>() &= !FAULTS };
+    unsafe { *(&raw mut context.uc_sigmask).cast::<u64>() &= !opened };
     let libcs = LIBCS.load(SeqCst);
     if info.si_code != libc::SI_QUEUE && ![libc::SIG_DFL, libc::SIG_IGN].contains(&libcs) {
         // SAFETY: libc has installed it, with `SA_SIGINFO`.

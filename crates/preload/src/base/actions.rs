@@ -36,18 +36,25 @@ pub fn restore_default(signal: c_int) {
     change_action(signal, |action| action.handler = libc::SIG_DFL);
 }
 
+/// What the kernel does with a signal.
+pub fn action_of(signal: c_int) -> Action {
+    let mut action = Action::default();
+    exchange(signal, std::ptr::null(), &mut action);
+    action
+}
+
+fn exchange(signal: c_int, new: *const Action, old: *mut Action) {
+    let arguments = [signal as usize, new as usize, old as usize, size_of::<u64>()];
+    // SAFETY: each pointer is null or good.
+    unsafe { SystemCall::new(libc::SYS_rt_sigaction, arguments) }.make_raw().expect("it is a signal");
+}
+
 /// Changes what the kernel does with a signal. Its handler then returns through [`restorer`].
 pub fn change_action(signal: c_int, change: impl FnOnce(&mut Action)) {
-    let mut action = Action::default();
-    let exchange = |new: *const Action, old: *mut Action| {
-        let arguments = [signal as usize, new as usize, old as usize, size_of::<u64>()];
-        // SAFETY: each pointer is null or good.
-        unsafe { SystemCall::new(libc::SYS_rt_sigaction, arguments) }.make_raw().expect("it is a signal");
-    };
-    exchange(std::ptr::null(), &mut action);
+    let mut action = action_of(signal);
     change(&mut action);
     action.restorer = (restorer as *const ()).addr() + 1;
-    exchange(&action, std::ptr::null_mut());
+    exchange(signal, &action, std::ptr::null_mut());
 }
 
 /// The same bytes as libc's, by which debuggers and unwinders know a signal's frame. They follow a `nop`, since

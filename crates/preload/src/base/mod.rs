@@ -26,6 +26,7 @@ pub mod signal_set;
 pub mod signals;
 pub mod signature;
 pub mod single_thread;
+mod snapshot;
 pub mod spans;
 pub mod stack;
 mod stop;

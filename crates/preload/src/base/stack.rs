@@ -9,6 +9,7 @@
 
 use super::commons::Place;
 use super::context::{MAIN, Solo, me};
+use super::snapshot::Snapshot;
 use super::{arenas, image, layout, stop};
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
@@ -37,8 +38,8 @@ struct Stacks {
     /// How much of it was in use when it was first lent.
     copied: usize,
     lenders: Vec<Range<usize>>,
-    /// While it is private: the frames as they would be if the open sections were discarded. Empty if that is not known.
-    saved: Vec<u8>,
+    /// While it is private: the frames as they would be if the open sections were discarded.
+    saved: Snapshot,
 }
 
 static STACKS: Solo<Stacks> = Solo::new();
@@ -141,12 +142,9 @@ pub fn before(call: &Call) {
     let private = STACKS.with(|stacks| stacks.private_from..stacks.own.end);
     if !private.is_empty() && is_edge(runtime::inspect(|worker| worker.held().count())) {
         let pointer = lockclock_sys::stack::pointer();
-        let frames = if private.contains(&pointer) { pointer..private.end } else { private.end..private.end };
-        STACKS.with(move |stacks| {
-            stacks.saved.resize(frames.len(), 0);
-            // SAFETY: the frames are mapped, and there is room for them.
-            unsafe { stacks.saved.as_mut_ptr().copy_from(frames.start as *const u8, frames.len()) };
-        });
+        let pointer = if private.contains(&pointer) { pointer } else { private.end };
+        // SAFETY: the stack is private for as long as that range is not empty.
+        STACKS.with(move |stacks| unsafe { stacks.saved.renew(private, pointer) });
     }
 }
 
@@ -161,7 +159,7 @@ pub fn lend() -> Vec<Range<usize>> {
         let share = move || {
             let used = lowest_used(&whole, pointer)..whole.end;
             let copied = used.len();
-            let saved = STACKS.with(|stacks| std::mem::take(&mut stacks.saved));
+            let saved = STACKS.with(|stacks| stacks.saved.take());
             let may_be_discarded = runtime::welcome().job.outlives(me())
                 && runtime::inspect(|worker| worker.held().next().is_some());
             // SAFETY: the part in use is kept, and this runs on another stack.

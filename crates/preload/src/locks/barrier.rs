@@ -45,8 +45,7 @@ impl Settings {
             return libc::EINVAL;
         }
         (self.instance, self.count) = (next_instance(self.instance), count);
-        let job = &runtime::welcome().job;
-        if job.mode == Mode::Threads && job.outlives_workers() {
+        if runtime::welcome().job.outlives_workers() {
             let barrier = Barrier::At { address: name_of(self), count, instance: self.instance };
             runtime::call(Call::Ask(Question::NewBarrier(barrier))).expect("any barrier may be set up");
         }

@@ -1,6 +1,6 @@
 //! How libgomp's names come to us. Outside a threads program, such as in ranks, they go on to libgomp itself.
 
-use crate::base::context::in_program;
+use crate::base::context::{ACTIVE, in_program, is_child};
 use libc::c_void;
 use lockclock::interpose::Next;
 use lockclock::runtime;
@@ -8,7 +8,20 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// Gives functions their names in libgomp's interface: `exports! { barrier: GOMP_barrier, GOMP_loop_end; }`.
+/// A second function may serve the calls of a rank whose first argument passes a test.
 macro_rules! exports {
+    (also in ranks where $test:expr; $($ours:path, $ranks:path: $($name:ident),+;)*) => {$($(
+        $crate::base::interposers::routed! {
+            $name = |first, caller| {
+                static ORIGINAL: lockclock::interpose::Next = lockclock::interpose::Next::new(concat!(stringify!($name), "\0"));
+                let test: fn(usize) -> bool = $test;
+                if $crate::openmp::exports::is_in_rank() && test(first) {
+                    return ($ranks as *const ()).addr();
+                }
+                $crate::openmp::exports::choose(&ORIGINAL, $ours as *const (), caller)
+            };
+        }
+    )+)*};
     ($($ours:path: $($name:ident),+;)*) => {$($(
         $crate::base::interposers::routed! {
             $name = |_, caller| {
@@ -42,6 +55,10 @@ pub fn original(function: &Next) -> *mut c_void {
             runtime::fatal(format_args!("no OpenMP runtime here has {name:?}; install libgomp"))
         })
     })
+}
+
+pub fn is_in_rank() -> bool {
+    !ACTIVE.get() && !is_child() && runtime::joined()
 }
 
 /// Where a call of the interface is to go.

@@ -5,7 +5,7 @@
 //! with the lock. Only if it has taken another lock meanwhile must it publish again before it unlocks.
 
 use super::exports::{call_site, exports, nothing};
-use super::with_task;
+use super::{ranks, with_task};
 use crate::base::context::Solo;
 use crate::base::stop;
 use crate::synchronisation::{insist, synchronise};
@@ -116,14 +116,24 @@ extern "C" fn end_atomic() {
 exports! {
     begin_critical: GOMP_critical_start;
     end_critical: GOMP_critical_end;
-    begin_atomic: GOMP_atomic_start;
-    end_atomic: GOMP_atomic_end;
-    set: GOMP_critical_name_start, omp_set_lock, omp_set_lock_;
-    test: omp_test_lock, omp_test_lock_;
-    set_nestable: omp_set_nest_lock, omp_set_nest_lock_;
-    test_nestable: omp_test_nest_lock, omp_test_nest_lock_;
-    unset: GOMP_critical_name_end, omp_unset_lock, omp_unset_lock_, omp_unset_nest_lock, omp_unset_nest_lock_;
-    nothing: omp_init_lock, omp_init_lock_, omp_init_lock_with_hint, omp_init_lock_with_hint_,
+    set: GOMP_critical_name_start;
+    unset: GOMP_critical_name_end;
+}
+
+exports! {
+    also in ranks where |_| true;
+    begin_atomic, ranks::begin_atomic: GOMP_atomic_start;
+    end_atomic, ranks::end_atomic: GOMP_atomic_end;
+}
+
+exports! {
+    also in ranks where runtime::is_shared;
+    set, ranks::set: omp_set_lock, omp_set_lock_;
+    test, ranks::test: omp_test_lock, omp_test_lock_;
+    set_nestable, ranks::set_nestable: omp_set_nest_lock, omp_set_nest_lock_;
+    test_nestable, ranks::test_nestable: omp_test_nest_lock, omp_test_nest_lock_;
+    unset, ranks::unset: omp_unset_lock, omp_unset_lock_, omp_unset_nest_lock, omp_unset_nest_lock_;
+    nothing, nothing: omp_init_lock, omp_init_lock_, omp_init_lock_with_hint, omp_init_lock_with_hint_,
         omp_init_nest_lock, omp_init_nest_lock_, omp_init_nest_lock_with_hint, omp_init_nest_lock_with_hint_,
         omp_destroy_lock, omp_destroy_lock_, omp_destroy_nest_lock, omp_destroy_nest_lock_;
 }

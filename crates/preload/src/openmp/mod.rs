@@ -17,6 +17,7 @@ mod ordered;
 mod parallel;
 mod pool;
 mod queries;
+mod ranks;
 mod refusals;
 mod region;
 mod schedule;

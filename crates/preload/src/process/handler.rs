@@ -20,28 +20,22 @@ use crate::services::output::{self, write_output};
 use crate::services::{mappings, settings, streams};
 use crate::stdlib::clocks;
 use crate::synchronisation;
-use crate::trap::dispatch::is_watched;
+use crate::trap::dispatch::{SYS_USER_DISPATCH, is_watched, trapped_call};
 use crate::trap::sequel::Sequel;
 use crate::trap::{
     attachments, channels, confinement, delivery, first_thread, forward, numbers, pointers, record_locks,
-    strays,
+    shelter, strays,
 };
-use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, ucontext_t};
+use libc::{REG_RAX, REG_RIP, c_int, ucontext_t};
 use lockclock::runtime;
 use lockclock_sys::clock;
-
-const SYS_USER_DISPATCH: c_int = 2;
 
 pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t) {
     if info.si_code != SYS_USER_DISPATCH {
         return;
     }
-    let registers = context.uc_mcontext.gregs;
-    let arguments =
-        [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|name| registers[name as usize] as usize);
-    let (number, site) = (registers[REG_RAX as usize], registers[REG_RIP as usize]);
-    // SAFETY: the program was about to make it.
-    let call = unsafe { SystemCall::new(number, arguments) };
+    let (registers, call) = (context.uc_mcontext.gregs, trapped_call(context));
+    let (number, site) = (call.number, registers[REG_RIP as usize]);
     effects::note_call(number, registers[libc::REG_RSP as usize] as usize);
     if in_program() && !is_child() && number != libc::SYS_rt_sigreturn {
         termination::keep_watch();
@@ -53,7 +47,10 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
         _ if is_rank() => masks::keep_open(call, context)
             .or_else(|| call.with_timers_span(|| Some(clock::kernels()), SystemCall::make_staged))
             .or_else(|| masks::with_open_set(call, SystemCall::make_staged))
-            .or_else(|| rank::consider(call)),
+            .or_else(|| {
+                let make = |call| shelter::is_needed_for(call).then(|| SystemCall::make_staged(call));
+                shelter::whole(call, |call| rank::consider(call).or_else(|| make(call)))
+            }),
         true => files::concerns(call).then(|| call.make()),
         false => masks::keep_open(call, context)
             .or_else(|| loader::steer(call, site as usize))

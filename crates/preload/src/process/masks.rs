@@ -5,7 +5,7 @@ use crate::base::context::is_rank;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::restart;
-use crate::trap::delivery;
+use crate::trap::{delivery, shelter};
 use libc::{REG_RSP, c_int, ucontext_t};
 use lockclock::runtime;
 use lockclock_sys::process::JOB_ENDED;
@@ -97,7 +97,7 @@ fn change(call: SystemCall, context: &mut ucontext_t) -> Result<usize, Errno> {
     };
     // The signal for a halt is blocked only while the runtime has put it off.
     let after = opened(asked) | asked & before & Signals(0).with(JOB_ENDED).0;
-    *mask_of(context) = after;
+    *mask_of(context) = if is_rank() { shelter::reopened(Signals(after), call).0 } else { after };
     delivery::note_mask(Signals(after));
     if after != before {
         delivery::await_only(Signals(0));
@@ -109,7 +109,7 @@ fn change(call: SystemCall, context: &mut ucontext_t) -> Result<usize, Errno> {
     Ok(0)
 }
 
-fn mask_of(context: &mut ucontext_t) -> &mut u64 {
+pub(super) fn mask_of(context: &mut ucontext_t) -> &mut u64 {
     // SAFETY: the first word of libc's set is the kernel's whole set, and the frame has no room for the rest.
     unsafe { &mut *(&raw mut context.uc_sigmask).cast() }
 }

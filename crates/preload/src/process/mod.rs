@@ -12,6 +12,7 @@ pub mod handler;
 mod inheritance;
 pub mod lifecycle;
 pub mod masks;
+pub mod rank_calls;
 pub mod start;
 pub mod stubs;
 mod timers;

@@ -9,6 +9,7 @@ use crate::base::patience::Patience;
 use crate::base::stop;
 use crate::synchronisation;
 use crate::synchronisation::{synchronise, synchronise_until};
+use crate::trap::shelter;
 use libc::{c_int, c_void, clockid_t, pthread_t, timespec};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
@@ -130,7 +131,8 @@ fn cancel(thread: pthread_t) -> c_int {
 
 interposers! {
     fn [pthread_detach](thread: pthread_t) -> c_int where in_program() => detach(thread);
-    fn [pthread_cancel](thread: pthread_t) -> c_int where in_program() => cancel(thread);
+    fn [pthread_cancel](thread: pthread_t) -> c_int as real
+        => if in_program() { cancel(thread) } else { shelter::cancelling(thread, || real(thread)) };
     fn [pthread_join](thread: pthread_t, result: *mut *mut c_void) -> c_int where in_program()
         => join(thread, result, Patience::Endless);
     fn [pthread_tryjoin_np](thread: pthread_t, result: *mut *mut c_void) -> c_int where in_program()

@@ -40,12 +40,24 @@ fn is_meeting(call: SystemCall) -> bool {
 
 /// Whether a call could last for as long as another thread, or the user, does nothing.
 pub fn may_wait(call: SystemCall) -> bool {
-    let (descriptor, command) = (call.arguments[0] as c_int, call.arguments[1] as c_int);
+    let descriptor = call.arguments[0] as c_int;
+    waits_on_any_file(call) || is_transfer(call) && descriptor >= 0 && regular(descriptor).is_none()
+}
+
+/// Whether a signal could cut a call short or fail it, on some kind of file.
+pub fn may_be_cut_short(call: SystemCall) -> bool {
+    waits_on_any_file(call) || is_transfer(call) || [SYS_open, SYS_openat, SYS_ioctl].contains(&call.number)
+}
+
+fn is_transfer(call: SystemCall) -> bool {
+    [&READS[..], &TELLS, &AT_OFFSETS].iter().any(|kinds| kinds.contains(&call.number))
+}
+
+fn waits_on_any_file(call: SystemCall) -> bool {
     let is = |kinds: &[i64]| kinds.contains(&call.number);
-    let is_no_file = || descriptor >= 0 && regular(descriptor).is_none();
-    let is_transfer = is(&READS) || is(&TELLS) || is(&AT_OFFSETS);
-    let locks_file = call.number == SYS_fcntl && [F_SETLKW, F_OFD_SETLKW].contains(&command);
-    call.sleeps() || is(&WAITS) || is(&MEETINGS) || is(&LONG) || locks_file || is_transfer && is_no_file()
+    let locks_file =
+        call.number == SYS_fcntl && [F_SETLKW, F_OFD_SETLKW].contains(&(call.arguments[1] as c_int));
+    call.sleeps() || is(&WAITS) || is(&MEETINGS) || is(&LONG) || locks_file
 }
 
 /// Whether a thread that is found asleep in such a call is likely to stay there.

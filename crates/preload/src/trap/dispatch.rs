@@ -5,13 +5,15 @@ use crate::base::image;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::SystemCall;
 use crate::restart::is_active;
-use libc::{c_int, siginfo_t, ucontext_t};
+use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RSI, c_int, siginfo_t, ucontext_t};
 use std::cell::Cell;
 use std::io;
 use std::sync::OnceLock;
 
 const PR_SET_SYSCALL_USER_DISPATCH: usize = 59;
 const PR_SYS_DISPATCH_ON: usize = 1;
+/// The `si_code` of such a signal.
+pub const SYS_USER_DISPATCH: c_int = 2;
 
 type Handler = extern "C" fn(c_int, &siginfo_t, &mut ucontext_t);
 
@@ -34,6 +36,15 @@ pub fn start() -> io::Result<()> {
     let arguments = [PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, own_code.start, own_code.len()];
     // SAFETY: the handler is in place.
     Ok(unsafe { SystemCall::new(libc::SYS_prctl, arguments).make() }.map(drop)?)
+}
+
+/// For the handler: the call that has been trapped.
+pub fn trapped_call(context: &ucontext_t) -> SystemCall {
+    let registers = &context.uc_mcontext.gregs;
+    let arguments =
+        [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|name| registers[name as usize] as usize);
+    // SAFETY: the program was about to make it.
+    unsafe { SystemCall::new(registers[REG_RAX as usize], arguments) }
 }
 
 /// Lets the calling thread's system calls through again.

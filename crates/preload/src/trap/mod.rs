@@ -16,5 +16,6 @@ pub mod pointers;
 mod polling;
 pub mod record_locks;
 pub mod sequel;
+pub mod shelter;
 pub mod strays;
 pub mod wrappers;

@@ -4,6 +4,7 @@
 //! Why it is safe. Unless the kernel would be given shared memory, a stand-in jumps to libc's function and leaves no frame.
 
 use super::pointers::may_be_shared;
+use super::shelter;
 use crate::base::patience::deadline;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
@@ -188,7 +189,7 @@ pub fn all() -> impl Iterator<Item = (&'static CStr, StandIn)> {
 
 /// Makes a system call, if it is given shared memory. The arguments that are left out are zero.
 fn make(number: i64, given: &[usize]) -> Emulated {
-    make_by(number, given, SystemCall::make)
+    make_by(number, given, |call| shelter::whole(call, SystemCall::make))
 }
 
 /// The same for libc's function `real`, whose first `count` arguments are the call's. A call that waits is left to that
@@ -196,7 +197,7 @@ fn make(number: i64, given: &[usize]) -> Emulated {
 fn make_as(real: usize, number: i64, frame: &Frame, count: usize) -> Emulated {
     make_by(number, &frame[..count], |call| {
         if !CANCELLED.contains(&number) {
-            return call.make();
+            return shelter::whole(call, SystemCall::make);
         }
         let argument = |index| if index < count { call.arguments[index] } else { frame[index] };
         // SAFETY: they are the arguments that the program gave it, or copies.
@@ -254,6 +255,7 @@ fn futex(call: SystemCall) -> Result<usize, Errno> {
         end => end,
     };
     let signals = runtime::signals_relayed();
+    runtime::ordering::show();
     let has_changed = || {
         runtime::call(Call::Alive(runtime::welcome().worker)).expect("it is never refused");
         // SAFETY: the word is the caller's.

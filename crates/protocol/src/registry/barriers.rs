@@ -108,8 +108,11 @@ impl Registry {
         some.values().chain([all]).all(is_sound) && busy.iter().all(|barrier| some.contains_key(barrier))
     }
 
+    /// A rank's barrier may have the name of an old one, if its memory has been cleared. And a rank that sets one up together with
+    /// others may find them waiting already.
     pub(super) fn set_up(&mut self, barrier: Barrier) {
-        if barrier != Barrier::All && !self.barriers.some.contains_key(&barrier) {
+        if barrier != Barrier::All && self.barriers.some.get(&barrier).is_none_or(|it| it.waiting.is_empty())
+        {
             self.barriers.forget_earlier(barrier);
             self.barriers
                 .some

@@ -52,6 +52,18 @@ pub enum Call {
         /// False for the runtime's own waits, which must not turn their mutex into a publishing one.
         publishes: bool,
     },
+    /// The first part of the program's [`Call::Wait`]: joins the queue, and unlocks. The worker may then make other calls, but must
+    /// not join another queue until one of the next two has ended this wait.
+    Enqueue {
+        /// What to wait on.
+        cond: CondId,
+        /// The mutex, which is held.
+        lock: LockId,
+    },
+    /// The second part: waits for a signal or a deadline, and leaves the queue.
+    Sleep,
+    /// The same if the worker has been woken. Otherwise it stays in the queue, and gets [`Refusal::Busy`].
+    Doze,
     /// Wakes waiters.
     Signal {
         /// Whose.

@@ -72,6 +72,12 @@ impl Worker {
         !self.keeps_stores_private || self.exclusive.is_exempt || self.exclusive.pages.contains(page)
     }
 
+    /// Lets it store as if its stores were not ordered, until it is to [keep them private](Self::keep_stores_private) again. It has ceded.
+    pub fn stop_keeping_private(&mut self, memory: &mut impl Memory) {
+        self.keeps_stores_private = false;
+        self.copies.iter().for_each(|page| memory.guard(page, false));
+    }
+
     /// Asks for the page of a store, and for twice as many beyond it as the worker has just below it.
     pub(super) fn ask_exclusively(&mut self, at: Address) -> Request {
         let page = at.page();

@@ -60,6 +60,8 @@ pub struct Worker {
     has_cache_limit: bool,
     /// Whether a section must stay whole even when an inner publishing mutex is unlocked.
     sections_stay_whole: bool,
+    /// Whether it is a rank with several threads. What one stores with no lock is bound to the locks that another then holds.
+    has_bystanders: bool,
     /// Whether it stores only to private copies, outside sections too.
     #[getset(get_copy = "pub")]
     keeps_stores_private: bool,
@@ -143,6 +145,11 @@ impl Worker {
         }
         self.outcome = Some(self.plan(call).map(|()| Answer::Done));
         self.advance(memory);
+    }
+
+    /// Learns that several threads are this one worker.
+    pub fn expect_bystanders(&mut self) {
+        self.has_bystanders = true;
     }
 
     /// Takes the node's next reply.
@@ -336,6 +343,10 @@ impl Worker {
             Step::AwaitTeam(_) => return Some(Request::AwaitTeam { oldest: self.writes.oldest() }),
             Step::HasPassed => self.outcome = Some(Ok(Answer::Passed { serial: false })),
             Step::Sleep => return Some(Request::Sleep),
+            Step::Doze => {
+                self.requests.push_back(Request::Sleep);
+                return Some(Request::Adjourn);
+            }
             Step::Ask(ref question) => {
                 if let Question::Spawn { .. } = question {
                     self.note_publication(Used::None, memory);

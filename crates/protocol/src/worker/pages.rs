@@ -40,11 +40,13 @@ impl Worker {
             self.steps.push_front(Step::Exclusive(at));
             return None;
         }
-        if self.copies.has(page) {
-            memory.guard(page, false);
+        let is_watched = self.is_watched(page);
+        let is_only_guarded = is_watched && self.may_load_freely(page);
+        if self.copies.has(page) && !(is_only_guarded && access == Access::Write) {
+            memory.guard(page, is_only_guarded);
             return None;
         }
-        if self.is_watched(page) {
+        if is_watched && (!is_only_guarded || access == Access::Write) {
             self.outcome = Some(Ok(Answer::Watched));
             return None;
         }
@@ -58,6 +60,11 @@ impl Worker {
             return Some(Request::Fetch { address: at, access });
         }
         self.shed_if_crowded(memory);
+        if is_watched {
+            self.make_copies(page, &mut [memory.image().busy_page(page)], access, memory);
+            memory.guard(page, true);
+            return None;
+        }
         if needs_copy && self.expected.contains(page) {
             self.copy(page.block(), self.expected.of(page.block()), Access::Write, memory);
             return None;

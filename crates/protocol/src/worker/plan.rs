@@ -61,6 +61,8 @@ pub(super) enum Step {
     /// The answer to the last barrier was for this one too.
     HasPassed,
     Sleep,
+    /// A sleep that is adjourned at once, unless the worker has been woken.
+    Doze,
     Ask(Question),
     /// Forgets the open sections, with their writes.
     Abandon,
@@ -132,9 +134,22 @@ impl Worker {
             Call::Unlock(lock) | Call::UnlockOwn(lock) => {
                 let publishing = self.writes.section(lock).ok_or(Refusal::NotHeld)?.publishing;
                 self.just_unlocked = (!publishing && call == Call::Unlock(lock)).then_some(lock);
+                let publishing =
+                    publishing || call == Call::Unlock(lock) && self.must_pass_on_locked_writes();
                 self.plan_unlock(lock, publishing, call == Call::Unlock(lock));
             }
-            Call::Wait { cond, lock, publishes } => self.plan_wait(cond, lock, publishes)?,
+            Call::Wait { cond, lock, publishes } => {
+                self.plan_enqueuing(cond, lock, publishes)?;
+                self.then(Step::Sleep);
+                // What a handler has stored meanwhile must not reach the image unshown.
+                if !self.keeps_stores_private {
+                    self.plan_comparison();
+                }
+                self.then(Step::Acquire { lock, wait: true, timed: false });
+            }
+            Call::Enqueue { cond, lock } => self.plan_enqueuing(cond, lock, true)?,
+            Call::Sleep => self.then(Step::Sleep),
+            Call::Doze => self.then(Step::Doze),
             Call::Signal { cond, all, publishes } => self.plan_signal(cond, all, publishes),
             Call::Publish => self.plan_publication(Step::Publish(None)),
             Call::PublishAroundSections => {
@@ -172,6 +187,14 @@ impl Worker {
         self.steps.extend([Step::PassOnTeam, Step::Acquire { lock, wait: true, timed: true }]);
     }
 
+    /// Under `auto` an unlock passes on unlocked writes, and those of a rank's threads may be bound to any lock. Where sections stay
+    /// whole, the threads' never nest, and an inner unlock would only hold its own thread's bytes back.
+    fn must_pass_on_locked_writes(&self) -> bool {
+        self.has_bystanders
+            && self.consistency == Consistency::Auto
+            && (self.writes.sections.len() == 1 || !self.sections_stay_whole)
+    }
+
     /// The runtime's own locks hand over nothing of the program's, so they leave its sections alone.
     fn plan_unlock(&mut self, lock: LockId, publishing: bool, is_programs: bool) {
         self.steps.extend([Step::StoreSection, Step::Compare, Step::AgeCopies]);
@@ -186,7 +209,7 @@ impl Worker {
     }
 
     /// The worker joins the queue while it still holds the mutex, so no wake-up can be lost.
-    fn plan_wait(&mut self, cond: CondId, lock: LockId, publishes: bool) -> Result<(), Refusal> {
+    fn plan_enqueuing(&mut self, cond: CondId, lock: LockId, publishes: bool) -> Result<(), Refusal> {
         let section = self.writes.section(lock).ok_or(Refusal::NotHeld)?;
         let begins = publishes && self.consistency == Consistency::Auto && !section.publishing;
         let publishing = begins || section.publishing;
@@ -195,12 +218,6 @@ impl Worker {
         }
         self.then(Step::Send(Request::Enqueue(cond).into()));
         self.plan_unlock(lock, publishing, publishes);
-        self.then(Step::Sleep);
-        // What a handler has stored meanwhile must not reach the image unshown.
-        if !self.keeps_stores_private {
-            self.plan_comparison();
-        }
-        self.then(Step::Acquire { lock, wait: true, timed: false });
         Ok(())
     }
 

@@ -8,7 +8,8 @@
 //!   not: the holder may be waiting for this worker.
 //! - This worker is in an inner section, and has unsaved bytes there from before it took that lock. The inner unlock must
 //!   save all that the inner section stores and no more. Comparing cannot tell a store that leaves some of a counter's
-//!   bytes as they were from one to the counter's neighbour.
+//!   bytes as they were from one to the counter's neighbour. Once that has gone on for long, the page is a copy that is guarded
+//!   against stores, and loads cost nothing.
 //!
 //! A store over held-back bytes need not wait either. They may be what returned calls have left in a buffer that is now lent. It is
 //! stamped later than they are, whatever its value, so they lose at their release, and their worker [sifts](super::renewal) them out.
@@ -35,6 +36,16 @@ impl Worker {
     pub(super) fn is_watched(&self, page: Page) -> bool {
         (self.watch.held_back.contains(&page) || self.writes.wants_stores_to(page))
             && !self.watch.passing.contains(&page)
+    }
+
+    /// Whether only the stores to a watched page matter.
+    pub(super) fn may_load_freely(&self, page: Page) -> bool {
+        self.writes.is_long() && !self.has_held_back_bytes(page)
+    }
+
+    /// How many instructions of its innermost section have been watched for the outer ones' sake.
+    pub fn watched_in_section(&self) -> u64 {
+        self.writes.watched()
     }
 
     /// Whether another worker may hold bytes of this page back.
@@ -150,21 +161,23 @@ impl Worker {
     }
 
     /// Lets an instruction use its pages.
-    pub(super) fn pass(&mut self, uses: &[(Range<Address>, Access)], memory: &impl Memory) {
+    pub(super) fn pass(&mut self, uses: &[(Range<Address>, Access)], memory: &mut impl Memory) {
         self.time = self.time.next(self.id.0);
         for (range, _) in uses.iter().filter(|(_, access)| *access == Access::Write) {
             self.writes.note_store(range, self.time);
-            // Dead frames lie beside almost every local variable.
-            if !memory.stack().contains(&range.start.page()) {
-                self.writes.watch_on_beside(range);
+            if self.copies.has(range.start.page()) {
+                memory.guard(range.start.page(), false);
             }
         }
         self.watch.passing = uses.iter().map(|(range, _)| range.start.page()).collect();
-        self.writes.count_watched();
+        self.writes.count_watched(memory.stack());
     }
 
     pub(super) fn end_pass(&mut self, memory: &mut impl Memory) {
-        let passed = std::mem::take(&mut self.watch.passing);
+        let mut passed = std::mem::take(&mut self.watch.passing);
+        let may_stay =
+            |page: &mut Page| self.is_watched(*page) && self.may_load_freely(*page) && self.copies.has(*page);
+        passed.extract_if(.., may_stay).for_each(|page| memory.guard(page, true));
         self.hide_watched(passed, memory);
     }
 

@@ -7,15 +7,15 @@
 
 use crate::LockId;
 use crate::types::shared::{Shared, are_same, change_all};
-use lockclock_memory::{Address, Changes, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp};
+use lockclock_memory::{Address, Changes, Page, PageBytes, PageDiff, Stamp};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// The most instructions that are [watched](super::watch) in one inner section, so that a loop there loses a few tens of
-/// milliseconds and no more. After that its release takes whole words. They are counted afresh from each store to a word in
-/// which that would save an outer section's byte.
-const MOST_WATCHED: u32 = 2048;
+/// After so many [watched](super::watch) instructions in one inner section, only its stores are watched, and none on the worker's
+/// stack. There its release then takes whole words: dead frames lie beside almost every local variable.
+const MOST_WATCHED: u64 = 2048;
+const ALL_PAGES: Range<Page> = Page(0)..Page(u64::MAX);
 
 /// A lock that is held.
 pub(super) struct Section {
@@ -25,10 +25,10 @@ pub(super) struct Section {
     has_unsaved: bool,
     /// Something was written while it was held.
     pub has_written: bool,
-    /// How many more instructions may be watched while it is the innermost.
-    watches_left: u32,
-    /// It may have stored to other sections' bytes without changing them, and without being watched.
-    has_unseen_stores: bool,
+    /// How many instructions have been watched while it was the innermost.
+    watched: u64,
+    /// The pages on which it may have stored to other sections' bytes without changing them, and without being watched.
+    unseen: Range<Page>,
     pages: Pages,
 }
 
@@ -65,27 +65,39 @@ impl Writes {
 
     /// Begins a section. If it `is_watched`, its release will have none of the others' bytes but those that it stores to.
     pub fn enter(&mut self, lock: LockId, publishing: bool, is_watched: bool) {
-        let (watches_left, has_unseen_stores) = if is_watched { (MOST_WATCHED, false) } else { (0, true) };
+        let unseen = if is_watched { Page(0)..Page(0) } else { ALL_PAGES };
         let pages = Pages::new();
         self.sections.push(Section {
             lock,
             publishing,
             has_unsaved: false,
             has_written: false,
-            watches_left,
-            has_unseen_stores,
+            watched: 0,
+            unseen,
             pages,
         });
     }
 
     pub fn wants_stores(&self) -> bool {
-        matches!(&self.sections[..], [_, .., innermost] if innermost.watches_left > 0)
+        matches!(&self.sections[..], [_, .., innermost] if innermost.unseen != ALL_PAGES)
             && !self.unreleased.is_empty()
     }
 
     /// Whether each store to a page must be [noted](Self::note_store).
     pub fn wants_stores_to(&self, page: Page) -> bool {
-        self.wants_stores() && self.outside(self.sections.last(), page).is_some()
+        self.wants_stores()
+            && self.sections.last().is_some_and(|it| it.watched < MOST_WATCHED || !it.unseen.contains(&page))
+            && self.outside(self.sections.last(), page).is_some()
+    }
+
+    /// How many instructions of the innermost section have been watched.
+    pub fn watched(&self) -> u64 {
+        self.sections.last().map_or(0, |innermost| innermost.watched)
+    }
+
+    /// Whether that has gone on for so long that its loads are no longer watched.
+    pub fn is_long(&self) -> bool {
+        self.watched() >= MOST_WATCHED
     }
 
     /// An instruction will store to these bytes of a page. Those that outer sections have written are now the innermost's too.
@@ -101,29 +113,13 @@ impl Writes {
         }
     }
 
-    /// Keeps the innermost section watched, if these bytes, which it stores to, share a word with an outer one's.
-    pub fn watch_on_beside(&mut self, range: &Range<Address>) {
-        let stored = PageDiff::written(
-            range.start.offset(),
-            &[0; PAGE_SIZE][..(range.end.0 - range.start.0) as usize],
-            Stamp::ZERO,
-        );
-        let outer = self.outside(self.sections.last(), range.start.page());
-        if self.wants_stores()
-            && outer.is_some_and(|outer| !outer.in_words_of(&stored).is_empty())
-            && let Some(innermost) = self.sections.last_mut()
-        {
-            innermost.watches_left = MOST_WATCHED;
-        }
-    }
-
-    pub fn count_watched(&mut self) {
+    pub fn count_watched(&mut self, stack: Range<Page>) {
         if self.wants_stores()
             && let Some(innermost) = self.sections.last_mut()
         {
-            innermost.watches_left -= 1;
-            if innermost.watches_left == 0 {
-                self.sections.iter_mut().for_each(|section| section.has_unseen_stores = true);
+            innermost.watched += 1;
+            if innermost.watched == MOST_WATCHED {
+                self.sections.iter_mut().for_each(|section| section.unseen = stack.clone());
             }
         }
     }
@@ -216,9 +212,9 @@ impl Writes {
             within.has_unsaved = false;
         }
         let section = self.section(lock).expect("the lock is held");
-        let (pages, takes_words) = (std::mem::take(&mut section.pages), section.has_unseen_stores);
+        let (pages, unseen) = (std::mem::take(&mut section.pages), section.unseen.clone());
         let opened = pages.keys().copied().collect();
-        let completions = if takes_words { self.completions(&pages) } else { Changes::default() };
+        let completions = self.completions(&pages, unseen);
         let is_repeated = |(_, diff): &(&Page, &Shared<PageDiff>)| {
             diff.as_ref().is_some_and(|diff| Arc::strong_count(diff) > 1)
         };
@@ -255,10 +251,10 @@ impl Writes {
         }
     }
 
-    fn completions(&self, pages: &Pages) -> Changes {
+    fn completions(&self, pages: &Pages, unseen: Range<Page>) -> Changes {
         let mut completions = Changes::default();
         for other in self.sections.iter().filter(|other| !other.pages.is_empty()) {
-            for (&page, diff) in pages {
+            for (&page, diff) in pages.range(unseen.clone()) {
                 if let (Some(diff), Some(Some(outer))) = (diff, other.pages.get(&page))
                     && !Arc::ptr_eq(diff, outer)
                 {

@@ -4,7 +4,7 @@
 //! thread's handler runs before its program can see anything that the node does afterwards. No signal is sent while one
 //! is pending, so a thread that sleeps through many interrupts has only one to handle.
 
-use crate::futex::Ticket;
+use crate::futex::{Event, Ticket};
 use rustix::thread::futex;
 use std::sync::atomic::{AtomicI32, AtomicU32, Ordering::SeqCst};
 
@@ -20,6 +20,8 @@ pub struct Interrupt {
     is_pending: AtomicU32,
     is_held: AtomicU32,
     is_reminded: AtomicU32,
+    /// Woken by each interrupt, also while an earlier one is pending.
+    sent: Event,
 }
 
 impl Interrupt {
@@ -37,6 +39,28 @@ impl Interrupt {
     /// For the worker: whether there has been an interrupt since it last asked.
     pub fn take(&self) -> bool {
         self.is_pending.swap(0, SeqCst) != 0
+    }
+
+    /// For another of its threads: the right to sleep until the next interrupt.
+    pub fn ticket(&self) -> Ticket<'_> {
+        self.sent.ticket()
+    }
+
+    /// For that thread: whether the one that takes the signal has yet to.
+    pub fn is_pending(&self) -> bool {
+        self.is_pending.load(SeqCst) != 0
+    }
+
+    /// For the worker: sends the signal of a pending interrupt once more. Unlike libc's, it does not come by `tgkill`.
+    pub fn signal_again(&self) {
+        // SAFETY: all zeroes is valid information.
+        let mut info: libc::siginfo_t = unsafe { std::mem::zeroed() };
+        (info.si_signo, info.si_code) = (INTERRUPT_SIGNAL, libc::SI_QUEUE);
+        let (thread, process) = (self.thread.load(SeqCst), self.process.load(SeqCst));
+        if self.is_pending() {
+            // SAFETY: the information is whole. It fails only if the thread has ended.
+            unsafe { libc::syscall(libc::SYS_rt_tgsigqueueinfo, process, thread, INTERRUPT_SIGNAL, &info) };
+        }
     }
 
     /// For the worker: sleeps for as long as it is to stand still. It must give up its stale pages afterwards.
@@ -65,6 +89,7 @@ impl Interrupt {
     pub(super) fn send(&self, is_held: bool) {
         let was_held = self.is_held.swap(is_held.into(), SeqCst) != 0;
         self.signal();
+        self.sent.wake();
         if was_held && !is_held {
             futex::wake(&self.is_held, futex::Flags::empty(), 1).expect("the word is mapped");
         }

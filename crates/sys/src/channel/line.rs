@@ -94,6 +94,10 @@ impl Line {
     pub fn show(&self, hints: Hints) {
         self.wires.has_deadline.store(hints.has_deadline.into(), Relaxed);
         self.wires.site.store(hints.site as u32, Relaxed);
+    }
+
+    /// Says that the process goes on after all.
+    pub fn forget_parting(&self) {
         self.wires.is_parting.store(0, Relaxed);
     }
 

@@ -6,8 +6,11 @@
 //!
 //! A rank's other threads may touch a page at any moment. So none is ever accessible to them with other bytes than its own.
 
+mod changes;
 mod runs;
 mod userfault;
+
+pub use changes::Changes;
 
 use lockclock_memory::{Block, PAGE_SIZE, Page, PageBytes, PageMap, PageSet};
 use runs::{Kind, Runs};

@@ -14,20 +14,41 @@ use std::os::fd::OwnedFd;
 
 const API: u64 = 0xAA;
 const REGISTER_MISSING: u64 = 1 << 0;
+const REGISTER_PROTECTED: u64 = 1 << 1;
 const COPY_DONT_WAKE: u64 = 1 << 0;
 
 pub(super) struct Userfault(OwnedFd);
 
 impl Userfault {
     pub fn new() -> io::Result<Self> {
+        let this = Self(out_of_the_way(Self::open(kernel::UFFD_FEATURE_SIGBUS)?.0));
+        this.rehearse()?;
+        Ok(this)
+    }
+
+    /// One by which the kernel only notes the writes to these pages, and nothing faults.
+    pub fn noting_writes(pages: &Range<usize>) -> io::Result<Self> {
+        let this = Self::open(kernel::UFFD_FEATURE_WP_ASYNC | kernel::UFFD_FEATURE_WP_UNPOPULATED)?;
+        let range = kernel::uffdio_range { start: pages.start as u64, len: pages.len() as u64 };
+        // SAFETY: the argument is this request's.
+        unsafe {
+            this.request::<UFFDIO_REGISTER, _>(kernel::uffdio_register {
+                range,
+                mode: REGISTER_PROTECTED,
+                ioctls: 0,
+            })
+        }?;
+        Ok(Self(out_of_the_way(this.0)))
+    }
+
+    fn open(features: u32) -> io::Result<Self> {
         let flags =
             UserfaultfdFlags::CLOEXEC | UserfaultfdFlags::from_bits_retain(kernel::UFFD_USER_MODE_ONLY);
         // SAFETY: it has no effect until a range is registered.
-        let this = Self(out_of_the_way(unsafe { userfaultfd(flags) }?));
-        let features = u64::from(kernel::UFFD_FEATURE_SIGBUS);
+        let this = Self(unsafe { userfaultfd(flags) }?);
+        let features = u64::from(features);
         // SAFETY: the argument is this request's.
         unsafe { this.request::<UFFDIO_API, _>(kernel::uffdio_api { api: API, features, ioctls: 0 }) }?;
-        this.rehearse()?;
         Ok(this)
     }
 

@@ -144,6 +144,10 @@ impl Driver {
         self.worker.keep_stores_private(&mut self.memory);
     }
 
+    pub fn stop_keeping_private(&mut self) {
+        self.worker.stop_keeping_private(&mut self.memory);
+    }
+
     pub fn guard_copies(&mut self) {
         if self.worker.keeps_stores_private() {
             self.worker.guard_copies(&mut self.memory);
@@ -227,6 +231,7 @@ impl Driver {
                     if !census::are_several()
                         && self.worker.touch_while_blocked(address, access, &mut self.memory) =>
                 {
+                    self.memory.unseal_all();
                     return Progress::Done(Ok(Answer::Done));
                 }
                 // That may have asked for the call to be adjourned.
@@ -258,6 +263,18 @@ impl Driver {
                 }
             }
         }
+    }
+
+    /// Makes a call that the node answers at once, without letting go of the driver. False if another is in progress.
+    pub fn call_between_others(&mut self, call: Call) -> bool {
+        if self.is_in_call() {
+            return false;
+        }
+        let mut turn = Turn::Waiting(call, None);
+        while let Progress::Sleep(ticket, deadline) = self.advance(&mut turn) {
+            ticket.wait(deadline);
+        }
+        true
     }
 
     /// A handler's call must wait for the one that it interrupted. That may depend on what the handler is about to
@@ -318,6 +335,10 @@ impl Driver {
             marks.begin(&call, &mut self.line);
         }
         self.line.show(Hints { has_deadline: deadline.is_some(), site: hints::take_site() });
+        // An interrupt may come at any moment.
+        if !matches!(call, Call::Alive(_)) {
+            self.line.forget_parting();
+        }
         self.current = Some(Current {
             number: self.begun,
             is_programs: inside::IS_INTERRUPTIBLE.get(),
@@ -329,6 +350,9 @@ impl Driver {
             complaint: None,
             impatience: None,
         });
+        if census::are_several() {
+            self.worker.expect_bystanders();
+        }
         self.worker.set_exempt(inside::is_exempt() && matches!(call, Call::Touch { .. }));
         self.worker.begin(call, &mut self.memory);
     }

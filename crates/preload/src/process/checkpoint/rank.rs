@@ -10,7 +10,7 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{signals, stop};
 use crate::restart::{effects, files};
 use crate::services::output;
-use crate::trap::dispatch;
+use crate::trap::{dispatch, shelter};
 use libc::*;
 use lockclock::runtime::{self, Deadline, pause};
 use lockclock_sys::descendants::numbered;
@@ -102,6 +102,7 @@ pub fn create_thread(
         unsafe { routine(argument) }
     }
     let work = Box::into_raw(Box::new((routine, argument)));
+    shelter::before_thread();
     IS_CREATING.set(true);
     let error = create(enter, work.cast());
     IS_CREATING.set(false);

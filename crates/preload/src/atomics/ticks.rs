@@ -1,0 +1,23 @@
+//! A timer that sends a thread the signal of interrupts now and then.
+
+use libc::c_int;
+use lockclock::runtime;
+use lockclock_sys::channel::INTERRUPT_SIGNAL;
+
+/// The timer counts the thread's processor time, so it never ends a sleep.
+const TICK_NANOSECONDS: i64 = 4_000_000;
+
+/// Starts the calling thread's. False if there is none to be had.
+pub(super) fn start() -> bool {
+    let period = libc::timespec { tv_sec: 0, tv_nsec: TICK_NANOSECONDS };
+    let mut timer: c_int = 0;
+    // SAFETY: all zeroes is an event, and each pointer is to what the kernel expects.
+    runtime::privately(|| unsafe {
+        let mut event: libc::sigevent = std::mem::zeroed();
+        (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, INTERRUPT_SIGNAL);
+        event.sigev_notify_thread_id = rustix::thread::gettid().as_raw_pid();
+        let times = libc::itimerspec { it_interval: period, it_value: period };
+        libc::syscall(libc::SYS_timer_create, libc::CLOCK_THREAD_CPUTIME_ID, &event, &mut timer) == 0
+            && libc::syscall(libc::SYS_timer_settime, timer, 0, &times, 0usize) == 0
+    })
+}

@@ -1,0 +1,118 @@
+/* Ranks that hand data over by release stores, and wait for those in loops. No instruction here changes a word atomically but a spin lock's. */
+#include "check.h"
+#include <sched.h>
+
+enum { WORDS = 4096, ROUNDS = 10 };
+
+static struct {
+    long flag, taken, lock, count;
+    _Alignas(PAGE) long wants[2][PAGE / sizeof(long)];
+    char apart[MEGABYTE];
+    volatile long data[WORDS];
+} *shared;
+
+#define LOAD(word) __atomic_load_n(&shared->word, __ATOMIC_ACQUIRE)
+#define STORE(word, value) __atomic_store_n(&shared->word, value, __ATOMIC_RELEASE)
+
+static void check_data(long round) {
+    for (int i = 0; i < WORDS; i++) EQUAL(shared->data[i], round);
+}
+
+static void fill_data(long round) {
+    for (int i = 0; i < WORDS; i++) shared->data[i] = round;
+}
+
+static void begin(void) {
+    shared = region("shared", sizeof *shared);
+    check_data(0);
+    BARRIER();
+}
+
+/* By turns the two spin, yield and sleep as they wait. */
+static void hand_data_to_and_fro(void) {
+    begin();
+    for (long round = 1; round <= ROUNDS; round++) {
+        if (round % 2 == rank) {
+            fill_data(round), STORE(flag, round);
+            continue;
+        }
+        if (round % 3 == 0) while (LOAD(flag) < round) {}
+        if (round % 3 == 1) while (LOAD(flag) < round) sched_yield();
+        if (round % 3 == 2) while (LOAD(flag) < round) usleep(1000);
+        check_data(round);
+    }
+}
+
+/* The reader looks just once, when a file tells it that the flag has been stored. Its writer then waits in a system call. */
+static void are_seen_only_after_their_data(void) {
+    begin();
+    if (rank == 0) fill_data(1), STORE(flag, 1), fclose(fopen("stored", "w"));
+    while (access(rank == 0 ? "seen" : "stored", F_OK)) usleep(1000);
+    if (LOAD(flag)) check_data(1);
+    fclose(fopen("seen", "w"));
+}
+
+static void give_a_spin_lock_back(void) {
+    begin();
+    for (int i = 0; i < ROUNDS; i++) {
+        while (__atomic_exchange_n(&shared->lock, 1, __ATOMIC_ACQUIRE))
+            while (LOAD(lock)) sched_yield();
+        check_data(shared->count), fill_data(++shared->count);
+        STORE(lock, 0);
+    }
+    BARRIER();
+    EQUAL(shared->count, ROUNDS * ranks);
+}
+
+static void come_before_a_load_that_follows_a_fence(void) {
+    begin();
+    for (long round = 1; round <= ROUNDS; round++) {
+        CHECK(LOAD(wants[!rank][0]) < round);
+        BARRIER();
+        STORE(wants[rank][0], round);
+        __atomic_thread_fence(__ATOMIC_SEQ_CST);
+        long has_seen = LOAD(wants[!rank][0]) == round;
+        BARRIER();
+        shared->data[rank] = has_seen;
+        BARRIER();
+        CHECK(shared->data[0] || shared->data[1]);
+    }
+}
+
+static void *add(void *unused) {
+    OK(pthread_mutex_lock((pthread_mutex_t *)shared->apart)), shared->count++, OK(pthread_mutex_unlock((pthread_mutex_t *)shared->apart));
+    return unused;
+}
+
+static void are_not_lost_when_a_thread_begins(void) {
+    pthread_t thread;
+    begin();
+    shared->data[rank] = 1;
+    OK(pthread_create(&thread, NULL, add, NULL));
+    shared->data[rank]++;
+    OK(pthread_join(thread, NULL));
+    BARRIER();
+    EQUAL(shared->count, ranks);
+    for (int other = 0; other < ranks; other++) EQUAL(shared->data[other], 2);
+}
+
+static void show_what_a_section_has_written(void) {
+    begin();
+    pthread_mutex_t *mutex = (pthread_mutex_t *)shared->apart;
+    if (rank == 0) OK(pthread_mutex_lock(mutex)), fill_data(1), OK(pthread_mutex_unlock(mutex)), STORE(flag, 1);
+    while (!LOAD(flag)) usleep(1000);
+    check_data(1);
+}
+
+static void save_no_part_of_a_section(void) {
+    begin();
+    pthread_mutex_t *mutex = (pthread_mutex_t *)shared->apart;
+    if (rank == 1) BARRIER();
+    OK(pthread_mutex_lock(mutex));
+    if (rank == 0) fill_data(1), usleep(1000);
+    else check_data(0);
+}
+
+MAIN(CASE(show_what_a_section_has_written), CASE(save_no_part_of_a_section),
+     CASE(hand_data_to_and_fro), CASE(are_seen_only_after_their_data), CASE(give_a_spin_lock_back),
+     CASE(come_before_a_load_that_follows_a_fence), CASE(are_not_lost_when_a_thread_begins))

@@ -1,0 +1,232 @@
+/* Each atomic instruction on a region interrupts the other ranks. Their programs must see nothing of that but the news. */
+#include "check.h"
+#include <poll.h>
+#include <semaphore.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+
+enum { MILLISECONDS = 30 };
+
+static struct {
+    long count, is_over;
+    char apart[MEGABYTE], buffer[MEGABYTE];
+} *shared;
+
+static long load(long *word) { return __atomic_load_n(word, __ATOMIC_ACQUIRE); }
+
+/* Rank 0 does its work, while the others count. */
+static void beside_atomics(void (*work)(void)) {
+    shared = region("shared", sizeof *shared);
+    BARRIER();
+    if (rank == 0) work(), __atomic_exchange_n(&shared->is_over, 1, __ATOMIC_SEQ_CST);
+    while (!load(&shared->is_over)) __atomic_fetch_add(&shared->count, 1, __ATOMIC_SEQ_CST);
+}
+
+static void await_count(void) {
+    for (long first = load(&shared->count); load(&shared->count) < first + 3;) {}
+}
+
+static void reap(pid_t child) {
+    int status;
+    EQUAL(waitpid(child, &status, 0), child);
+    OK(status);
+}
+
+static void write_to_slow_reader(int by_number) {
+    int ends[2];
+    OK(pipe(ends));
+    pid_t child = fork();
+    if (child == 0) {
+        char buffer[65536];
+        close(ends[1]);
+        while (read(ends[0], buffer, sizeof buffer) > 0) usleep(2000);
+        _exit(0);
+    }
+    EQUAL(by_number ? syscall(SYS_write, ends[1], shared->buffer, MEGABYTE) : write(ends[1], shared->buffer, MEGABYTE), MEGABYTE);
+    close(ends[0]), close(ends[1]);
+    reap(child);
+}
+
+static void read_with_timeout(void) {
+    int ends[2];
+    char line[8];
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    OK(setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){.tv_sec = 3600}, sizeof(struct timeval)));
+    pid_t child = fork();
+    if (child == 0) usleep(MILLISECONDS * 1000), _exit(write(ends[1], "line\n", 5) != 5);
+    FILE *stream = fdopen(ends[0], "r");
+    CHECK(fgets(line, sizeof line, stream));
+    fclose(stream), close(ends[1]);
+    reap(child);
+}
+
+static void sleep_in_all_ways(void) {
+    const struct timespec span = {.tv_nsec = MILLISECONDS * 1000000};
+    struct epoll_event event;
+    sigset_t none, unsent;
+    sem_t semaphore;
+    int watcher = epoll_create1(0);
+    sigemptyset(&none), sigemptyset(&unsent), sigaddset(&unsent, SIGUSR2);
+    OK(nanosleep(&span, NULL));
+    OK(poll(NULL, 0, MILLISECONDS));
+    OK(ppoll(NULL, 0, &span, &none));
+    OK(pselect(0, NULL, NULL, NULL, &span, &none));
+    OK(epoll_pwait(watcher, &event, 1, MILLISECONDS, &none));
+    CHECK(sigtimedwait(&unsent, NULL, &span) < 0 && errno == EAGAIN);
+    OK(sem_init(&semaphore, 0, 0));
+    struct timespec deadline = from_now(CLOCK_REALTIME, MILLISECONDS);
+    CHECK(sem_timedwait(&semaphore, &deadline) < 0 && errno == ETIMEDOUT);
+    close(watcher);
+}
+
+static void make_calls(void) {
+    for (long first = load(&shared->count); load(&shared->count) < first + 20;)
+        write_to_slow_reader(0), write_to_slow_reader(1), read_with_timeout(), sleep_in_all_ways();
+}
+
+static void calls_stay_whole(void) { beside_atomics(make_calls); }
+
+static void *idle(void *unused) {
+    for (;;) pause();
+    return unused;
+}
+
+static void calls_stay_whole_beside_a_thread(void) {
+    pthread_t thread;
+    OK(pthread_create(&thread, NULL, idle, NULL));
+    beside_atomics(make_calls);
+}
+
+static void *count_and_tell(void *file) {
+    await_count();
+    EQUAL(write(*(int *)file, "", 1), 1);
+    return NULL;
+}
+
+static void wait_for_counting_thread(void) {
+    pthread_t thread;
+    int ends[2];
+    char byte;
+    OK(pipe(ends));
+    await_count();
+    OK(pthread_create(&thread, NULL, count_and_tell, &ends[1]));
+    EQUAL(read(ends[0], &byte, 1), 1);
+    OK(pthread_join(thread, NULL));
+    /* This needs an answer of every thread. */
+    OK(setgid(getgid()));
+}
+
+static void a_thread_sees_a_flag_while_the_first_waits(void) { beside_atomics(wait_for_counting_thread); }
+
+static jmp_buf out;
+
+static void count_and_jump(int number) { await_count(), _longjmp(out, number); }
+
+static void jump_out_of_wait(void) {
+    sigset_t others;
+    struct sigaction action = {.sa_handler = count_and_jump};
+    sigfillset(&action.sa_mask), sigfillset(&others), sigdelset(&others, SIGUSR1);
+    OK(sigaction(SIGUSR1, &action, NULL));
+    OK(sigprocmask(SIG_BLOCK, &action.sa_mask, NULL));
+    OK(raise(SIGUSR1));
+    if (!_setjmp(out)) sigsuspend(&others), CHECK(0);
+    await_count();
+}
+
+static void a_handler_sees_a_flag_and_may_jump_out_of_a_wait(void) { beside_atomics(jump_out_of_wait); }
+
+static pthread_t first;
+static volatile int has_cleaned_up;
+
+static void clean_up(void *unused) { (void)unused, has_cleaned_up = 1; }
+
+static void *cancel_first(void *unused) {
+    void *result;
+    usleep(MILLISECONDS * 1000);
+    OK(pthread_cancel(first));
+    OK(pthread_join(first, &result));
+    CHECK(result == PTHREAD_CANCELED && has_cleaned_up);
+    puts("ok");
+    return unused;
+}
+
+static void cancel_another(void) {
+    pthread_t thread;
+    OK(pthread_create(&thread, NULL, idle, NULL));
+    usleep(MILLISECONDS * 1000);
+    OK(pthread_cancel(thread));
+    OK(pthread_join(thread, NULL));
+    await_count();
+}
+
+static void threads_are_still_cancelled(void) {
+    pthread_t thread;
+    beside_atomics(cancel_another);
+    first = pthread_self();
+    OK(pthread_create(&thread, NULL, cancel_first, NULL));
+    pthread_cleanup_push(clean_up, NULL);
+    idle(NULL);
+    pthread_cleanup_pop(0);
+}
+
+static void *outlive_first(void *unused) {
+    OK(pthread_join(first, NULL));
+    puts("ok");
+    return unused;
+}
+
+static void the_last_thread_ends_the_rank(void) {
+    pthread_t thread;
+    beside_atomics(await_count);
+    first = pthread_self();
+    OK(pthread_create(&thread, NULL, outlive_first, NULL));
+    pthread_exit(NULL);
+}
+
+static volatile int taken;
+
+static void take(int number) { taken += number == SIGSYS && getppid() > 0; }
+
+static void use_signals_and_children(void) {
+    sigset_t all, before;
+    for (int number = 1; number < 32; number++) signal(number, SIG_DFL);
+    CHECK(signal(SIGSYS, take) == SIG_DFL);
+    OK(raise(SIGSYS));
+    EQUAL(taken, 1);
+    sigfillset(&all);
+    OK(sigprocmask(SIG_BLOCK, &all, &before));
+    OK(system("true"));
+    OK(sigprocmask(SIG_SETMASK, &before, NULL));
+    /* A child begins with no signal blocked. */
+    OK(system("exec grep -q 'SigBlk:.0*$' /proc/self/status"));
+    pid_t child = vfork();
+    if (child == 0) _exit(0);
+    reap(child);
+    CHECK(syscall(SYS_rt_sigprocmask, -1, 8, 0, 8) < 0 && errno == EFAULT);
+    await_count();
+}
+
+static void signals_and_children_are_still_the_programs(void) { beside_atomics(use_signals_and_children); }
+
+/* The new program waits until the other rank has made an atomic that came after the `exec`. */
+static void a_program_that_replaces_a_rank_is_not_killed(void) {
+    shared = region("shared", sizeof *shared);
+    BARRIER();
+    if (rank == 0) {
+        CHECK(execl("/nowhere", "nothing", NULL) < 0);
+        await_count();
+        execlp("sh", "sh", "-c", ": >replaced; until [ -e counted ]; do sleep 0.01; done; echo ok", NULL);
+    }
+    for (int is_replaced = 0; !is_replaced; __atomic_fetch_add(&shared->count, 1, __ATOMIC_SEQ_CST)) is_replaced = !access("replaced", F_OK);
+    fclose(fopen("counted", "w"));
+}
+
+MAIN(CASE(a_program_that_replaces_a_rank_is_not_killed),
+     CASE(calls_stay_whole), CASE(calls_stay_whole_beside_a_thread), CASE(a_thread_sees_a_flag_while_the_first_waits),
+     CASE(a_handler_sees_a_flag_and_may_jump_out_of_a_wait), CASE(threads_are_still_cancelled), CASE(the_last_thread_ends_the_rank),
+     CASE(signals_and_children_are_still_the_programs))
