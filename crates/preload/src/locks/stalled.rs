@@ -59,6 +59,8 @@ pub fn note_held() {
     for &(lock, is_robust) in &held {
         let fate = if me() == MAIN {
             "that lock is granted again"
+        } else if runtime::ordering::is_on() {
+            "that lock is granted again, and its next holder may see part of the section"
         } else {
             "what it wrote under that lock is discarded"
         };
