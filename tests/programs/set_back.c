@@ -476,6 +476,8 @@ static void read_inherited(int is_whole) {
     CHECK(printf("%zd more\n", read(3, &byte, 1)) > 0);
 }
 
+static void new_result(void) { add("old/result", "once\n"), be_killed(); }
+
 static void begun_pipe(void) { read_inherited(0); }
 
 static void ended_pipe(void) { read_inherited(1); }
@@ -642,6 +644,7 @@ static void shuffle(void) {
 int main(int count, char **arguments) {
 #define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     SCENE(timeouts);
+    SCENE(new_result);
     SCENE(private_folder);
     SCENE(begun_pipe);
     SCENE(ended_pipe);

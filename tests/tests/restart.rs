@@ -547,6 +547,14 @@ fn nor_is_an_inherited_pipe_read_again_by_a_job_that_is_resumed() {
 }
 
 #[test]
+fn a_folder_that_has_been_moved_behind_a_link_is_not_passed_over() {
+    let (setup, meddling) = ("mkdir old", "cd cluster; mv old larger; ln -s larger old");
+    let said =
+        set_back_after(&Sandbox::new(), NO_CHECKPOINTS, setup, "new_result", meddling).finish().failure();
+    assert!(said.contains("old has become a link"), "{said}");
+}
+
+#[test]
 fn what_is_set_aside_is_closed_to_other_users() {
     let sandbox = Sandbox::new();
     set_back(&sandbox, &format!("{NO_CHECKPOINTS} --rerun-children"), ":", "private_folder")

@@ -93,3 +93,15 @@ fn a_library_that_is_cut_short_is_refused() {
     let said = Sandbox::new().shell(script).finish().failure();
     assert!(said.contains("is cut short"), "{said}");
 }
+
+#[test]
+fn a_site_that_kills_a_step_at_a_failure_is_warned_of() {
+    let (_network, host) = own_addresses(1);
+    let script = format!(
+        "printf '#!/bin/sh\n[ $2 = config ] && echo KillOnBadExit = 1 || echo {host}\n' > scontrol; chmod +x scontrol
+        export PATH=$PWD:$PATH SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_STEP_NODELIST=one SLURM_NODEID=0 SLURM_LOCALID=0
+        ./lockclock run --copies 1 --on-failure restart -- true"
+    );
+    let finished = Sandbox::new().shell(&script).finish();
+    assert!(finished.stderr.contains("give srun --kill-on-bad-exit=0"), "{finished:?}");
+}

@@ -38,6 +38,14 @@ fn field<'a>(record: &'a str, name: &str) -> Option<&'a str> {
     record.split_whitespace().find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
 }
 
+/// Whether the site has `KillOnBadExit`. If Slurm will not say, there is nothing to warn of.
+fn kills_by_default() -> bool {
+    let settings = scontrol(&["show", "config"]).unwrap_or_default();
+    settings.lines().any(|line| {
+        matches!(Vec::from_iter(line.split_whitespace())[..], ["KillOnBadExit", "=", "1" | "yes" | "Yes"])
+    })
+}
+
 /// Whether this command may have been typed at a shell. A step that is started from one has its variables too, but not its terminal.
 fn is_typed() -> bool {
     let parent = fs::read_to_string(format!("/proc/{}/comm", std::os::unix::process::parent_id()));
@@ -95,9 +103,17 @@ impl Step {
                     && !word.ends_with('0')
             })
         };
+        let is_overruled = || {
+            env::var_os("SLURM_KILL_BAD_EXIT").is_some()
+                || options().any(|it| it.starts_with("-K") || it.starts_with("--kill-on-bad-exit"))
+        };
         if has("-K", "--kill-on-bad-exit") || is_set("SLURM_KILL_BAD_EXIT") {
             Some(
                 "warning: Slurm may end the whole job if one machine dies; run srun without --kill-on-bad-exit",
+            )
+        } else if kills_by_default() && !is_overruled() {
+            Some(
+                "warning: this site's Slurm ends the whole job if one machine dies; give srun --kill-on-bad-exit=0",
             )
         } else if has("-k", "--no-kill") || is_set("SLURM_NO_KILL") {
             None

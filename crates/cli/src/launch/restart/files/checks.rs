@@ -44,9 +44,29 @@ fn describe_lack(path: &Path, now: Option<u64>, then: u64) -> String {
 
 /// Fails unless going back can give each file all its old bytes, and takes away none but the job's.
 pub fn verify(duty: &Duty) -> Result<(), String> {
+    check_nothing_has_moved(duty)?;
     check_nothing_lacks(duty)?;
     check_nothing_is_delivered(duty)?;
     if duty.has_spawned() { Ok(()) } else { check_nothing_is_added(duty) }
+}
+
+/// No logged name led through a link. One that another program has made since would stay, and lead to files that are not put back.
+fn check_nothing_has_moved(duty: &Duty) -> Result<(), String> {
+    let (earliest, children) = (duty.earliest(), ChildTimes::of(&duty.records));
+    for path in earliest.keys() {
+        let link = path.ancestors().skip(1).filter(|it| it.is_symlink()).last();
+        let is_foreign = |link: &&Path| {
+            !link.ancestors().any(|it| earliest.contains_key(it))
+                && link.symlink_metadata().is_ok_and(|it| !children.may_have_made(&it))
+        };
+        if let Some(link) = link.filter(is_foreign).filter(|_| path.symlink_metadata().is_ok()) {
+            return Err(format!(
+                "{} has become a link, so its files cannot be put back; put the folder itself there, or mount it there",
+                link.display()
+            ));
+        }
+    }
+    Ok(())
 }
 
 fn check_nothing_lacks(duty: &Duty) -> Result<(), String> {

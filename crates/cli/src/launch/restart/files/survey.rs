@@ -79,11 +79,11 @@ impl Survey {
         me: Peer,
         is_resuming: bool,
     ) -> Self {
-        let places = undo.places();
+        let (places, family) = (undo.places(), format!(".lockclock-{:x}-", incarnation.origin));
         let mut survey = Self {
             me,
             members: incarnation.members.clone(),
-            prefix: format!(".lockclock-{:x}-{}", incarnation.founder.boot, incarnation.number),
+            prefix: format!("{family}{:x}-{}-", incarnation.founder.boot, incarnation.number),
             logged: places.iter().map(|it| it.path().into()).collect(),
             anchors: BTreeMap::new(),
             markers: Vec::new(),
@@ -103,11 +103,24 @@ impl Survey {
             }
         }
         if survey.members.iter().find(|it| it.disks == me.disks) == Some(&me) {
+            survey.remove_earlier(&family);
             let markers = survey.anchors.keys().map(|anchor| survey.marker(anchor, me));
             // `owner` allows for one that could not be made.
             survey.markers = markers.filter(|marker| File::create_new(marker).is_ok()).collect();
         }
         survey
+    }
+
+    /// Removes the markers of this job's machines that died while it went back.
+    fn remove_earlier(&self, family: &str) {
+        // No marker can have been made where nothing can be listed.
+        for entry in self.anchors.keys().flat_map(fs::read_dir).flatten().flatten() {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if name.starts_with(family) && !name.starts_with(&self.prefix) {
+                fs::remove_file(entry.path())
+                    .unwrap_or_else(|error| debug!(name, "another may have removed it: {error}"));
+            }
+        }
     }
 
     /// The highest logged name on the way to this one. The directory above that has not changed.
@@ -116,7 +129,7 @@ impl Survey {
     }
 
     fn marker(&self, anchor: &Path, member: Peer) -> PathBuf {
-        anchor.join(format!("{}-{:x}", self.prefix, member.disks))
+        anchor.join(format!("{}{:x}", self.prefix, member.disks))
     }
 
     fn first_with(&self, place: &Place) -> Option<Peer> {
@@ -200,6 +213,22 @@ impl Drop for Survey {
 mod tests {
     use super::*;
     use lockclock_protocol::restart::{CheckpointId, Length, Traits};
+
+    #[test]
+    fn the_marker_of_a_machine_that_died_is_removed_by_the_next_survey() {
+        let folder = tempfile::tempdir().unwrap();
+        let peers = [0, 1].map(|machine| Peer { machine, boot: 0, disks: machine.into() });
+        let made = |disks| {
+            Record::Name(Place { disks: Some(disks), path: folder.path().join("log").into() }, Was::Nothing)
+        };
+        let (mut heritage, mut incarnation) = (Heritage::default(), Incarnation::first(peers.into()));
+        heritage.undo.add(CheckpointId::default(), vec![made(0), made(1)]);
+        std::mem::forget(Survey::begin(&heritage, &incarnation, peers[1], false));
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+        incarnation.number += 1;
+        drop(Survey::begin(&heritage, &incarnation, peers[0], false));
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+    }
 
     #[test]
     fn a_file_that_another_machine_is_to_put_back_need_not_have_its_old_length_yet() {
