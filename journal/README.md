@@ -286,6 +286,9 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Planted bugs that seeds find slowly](800-planted-bugs-that-seeds-find-slowly.md)
 - [What libc keeps for a process](830-libcs-state.md)
 - [What a child inherits](840-what-a-child-inherits.md)
+- [The program's own allocator](940-the-programs-allocator.md)
+- [Between `fork` and `exec`](941-between-fork-and-exec.md)
+- [Turns at the generator](942-turns-at-the-generator.md)
 - [Overlapping mappings stay apart](841-overlapping-mappings-stay-apart.md)
 - [Signals, flags and futexes between threads](831-signals-flags-and-futexes.md)
 - [Strings beside held-back bytes](795-strings-beside-held-back-bytes.md)

@@ -30,6 +30,11 @@ fn pythons_own_threads_work() {
 }
 
 #[test]
+fn a_child_runs_python_before_its_exec() {
+    compare("/usr/bin/python3", "tests/programs/python/children.py", &[]);
+}
+
+#[test]
 fn the_devito_example_draws_the_same_wave() {
     compare(&devito(), "examples/devito/shot.py", &["48", "80"]);
 }

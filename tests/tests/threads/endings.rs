@@ -143,7 +143,7 @@ fn a_threads_child_inherits_mains_descriptors() {
 fn a_thread_may_have_many_children_under_the_usual_limit_on_descriptors() {
     let sandbox = Program::new("heirs.c").sandbox;
     let job = sandbox.shell("ulimit -n 1024; ./lockclock run --nodes 3 -- ./heirs many </dev/null").finish();
-    assert!(!job.stderr.contains("lacks main's descriptors"), "{job:?}");
+    assert!(!job.stderr.contains("lacks the descriptors"), "{job:?}");
     job.success();
 }
 

@@ -156,3 +156,56 @@ fn a_file_works_from_all_threads_though_malloc_is_wrapped() {
 fn a_wide_stream_converts_by_its_locale_in_every_thread() {
     Program::new("locales.cpp").compare("", "wide").success();
 }
+
+#[test]
+fn wrappers_of_malloc_may_count_in_a_global_and_keep_a_header() {
+    for flags in
+        [&["-fno-builtin"][..], &["-fno-builtin", "-DLOCKED"], &["-fno-builtin", "-no-pie", "-fno-pie"]]
+    {
+        Program::with_flags("tracked_malloc.c", flags).compare_under(&["auto", "release"], "");
+    }
+}
+
+#[test]
+fn a_child_may_make_a_thread_before_exec_but_not_wait_for_it() {
+    let program = Program::new("before_exec.c");
+    program.compare_under(&["auto", "release"], "helper");
+    program.is_stopped("awaited_helper", "its child waited for something");
+}
+
+#[test]
+fn a_child_can_use_a_locale_that_its_thread_never_has() {
+    Program::new("before_exec.c").compare_under(&["auto", "release"], "locale");
+}
+
+#[test]
+fn a_child_can_have_libc_read_its_files() {
+    Program::new("before_exec.c").compare_under(&["auto", "release"], "reads");
+}
+
+#[test]
+fn a_program_that_polls_knows_its_place_in_standard_output() {
+    let program = Program::new("sized_records.c");
+    let run = |launcher: &str| {
+        program.sandbox.shell(&format!("{launcher} ./{} > file && cat file", program.name)).finish().success()
+    };
+    assert_eq!(run("./lockclock run --nodes 3 --"), run(""));
+}
+
+#[test]
+fn a_child_can_use_locks_whose_memory_was_not_cleared() {
+    Program::new("before_exec.c").compare_under(&["auto", "release"], "locks");
+}
+
+#[test]
+fn a_child_inherits_the_files_of_every_thread() {
+    let program = Program::new("before_exec.c");
+    program.compare_under(&["auto", "release"], "files");
+    program.is_stopped("pipe", "could not inherit");
+}
+
+/// Every system that has `grep` has that library.
+#[test]
+fn a_pattern_that_is_to_be_machine_code_works_in_every_thread() {
+    Program::with_flags("patterns.c", &["-l:libpcre2-8.so.0"]).compare("", "").success();
+}

@@ -16,7 +16,7 @@ use libc::{c_char, c_int};
 use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;
 use rustc_hash::FxBuildHasher;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString};
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -70,6 +70,8 @@ struct Listing {
 static LISTINGS: Record<List<Listing, MAX_LOCALES>> = unsafe { Record::at(Place::Locales) };
 /// The replicas that this process has built.
 static BUILT: Solo<BTreeMap<Vec<CString>, usize>> = Solo::new();
+/// The start of each. Two threads that make one locale at once may each have listed it.
+static BUILT_AT: Solo<BTreeSet<usize>> = Solo::new();
 
 fn categories() -> impl Iterator<Item = usize> {
     (0..CATEGORIES).filter(|&category| category != libc::LC_ALL as usize)
@@ -158,6 +160,7 @@ impl Locale {
             }
         }
         BUILT.with(|built| built.insert(self.all_names(), start));
+        BUILT_AT.with(|starts| starts.insert(start));
     }
 }
 
@@ -195,22 +198,46 @@ pub fn build_at(address: usize) -> bool {
     let Some(listing) = ATTACHMENTS.contains(&address).then(|| LISTINGS.with(find)).flatten() else {
         return false;
     };
-    let add = |base, category: usize| {
-        let real = next!(fn newlocale(c_int, *const c_char, *mut Locale) -> *mut Locale);
-        // SAFETY: the name is a C string, and the base is null or libc's own.
-        Some(unsafe { real(1 << category, name_in(&listing.names, category).as_ptr(), base) })
-            .filter(|it| !it.is_null())
-    };
-    runtime::privately(|| {
-        // SAFETY: libc has just made it.
-        match categories().try_fold(null_mut(), add).map(|own| unsafe { &*own }) {
-            Some(own) if own.contents() == listing.contents => own.build(&listing),
-            _ => stop(format_args!(
-                "used a locale that its machine lacks, or has in another version; install the same locales on every machine"
-            )),
+    if !listing.build() {
+        stop(format_args!(
+            "used a locale that its machine lacks, or has in another version; install the same locales on every machine"
+        ));
+    }
+    true
+}
+
+/// Builds the replicas that this process lacks, since its child could not. One that cannot be built here is left for whoever uses it.
+pub fn before_fork() {
+    /// How many listings have been seen to.
+    static SEEN: Solo<usize> = Solo::new();
+    let seen = SEEN.with(|seen| *seen);
+    if LISTINGS.glance_at(|listings| listings.len()) <= seen {
+        return;
+    }
+    runtime::holding_handlers(|| {
+        let new = LISTINGS.with(|listings| listings[seen..].to_vec());
+        SEEN.with(|seen| *seen += new.len());
+        for listing in new.iter().filter(|it| !BUILT_AT.with(|starts| starts.contains(&it.start))) {
+            listing.build();
         }
     });
-    true
+}
+
+impl Listing {
+    /// False if this machine does not have those very files.
+    fn build(&self) -> bool {
+        let add = |base, category: usize| {
+            let real = next!(fn newlocale(c_int, *const c_char, *mut Locale) -> *mut Locale);
+            // SAFETY: the name is a C string, and the base is null or libc's own.
+            Some(unsafe { real(1 << category, name_in(&self.names, category).as_ptr(), base) })
+                .filter(|it| !it.is_null())
+        };
+        runtime::privately(|| {
+            // SAFETY: libc has just made it.
+            let own = categories().try_fold(null_mut(), add).map(|own| unsafe { &*own });
+            own.filter(|own| own.contents() == self.contents).map(|own| own.build(self)).is_some()
+        })
+    }
 }
 
 interposers! {

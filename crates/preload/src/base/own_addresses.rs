@@ -46,6 +46,13 @@ pub fn borrowed_at(start: usize) -> Option<usize> {
     ATTACHMENTS.contains(&start).then(|| POOL.with(move |pool| pool.taken.get(&start).copied()))?
 }
 
+/// The borrowed range that holds this address, if there is one.
+pub fn borrowed_around(address: usize) -> Option<Range<usize>> {
+    let last = POOL
+        .with(move |pool| pool.taken.range(..=address).next_back().map(|(&start, size)| start..start + size));
+    last.filter(|range| range.contains(&address))
+}
+
 /// Takes back the range that starts here, in which nothing is mapped any more.
 pub fn give_back(start: usize) {
     POOL.with(move |pool| pool.spare.extend(pool.taken.remove(&start).map(|size| (size, start))));

@@ -104,6 +104,12 @@ pub fn size_of(block: usize) -> usize {
     }
 }
 
+/// How many bytes of its block there are from an address on. A wrapper of `malloc` may have kept the first for itself.
+pub fn bytes_from(address: usize) -> usize {
+    let within_arena = || size_of(address) - address % size_of(address);
+    own_addresses::borrowed_around(address).map_or_else(within_arena, |block| block.end - address)
+}
+
 /// Takes back a block that libc has freed, or a page that it has not used. Another worker's stays with that worker.
 pub fn free(block: usize) {
     if arenas::own().libc_area().contains(&block) {

@@ -1,6 +1,6 @@
 //! `malloc` and its relatives. Who calls them decides which heap serves, and an address tells which heap it is of.
 
-use super::{ALIGNMENT, handed, libcs};
+use super::{ALIGNMENT, handed, libcs, sealed};
 use crate::base::context::{Flag, in_program, is_child, is_deputy};
 use crate::base::image;
 use crate::base::interposers::with_caller;
@@ -32,6 +32,8 @@ enum Heap {
     Libcs,
     /// The one that the process would have without us.
     Native,
+    /// The same, for what has passed the executable's wrappers by.
+    Sealed,
 }
 
 /// Whose allocations are not the program's.
@@ -44,6 +46,13 @@ static CALLERS: OnceLock<Callers> = OnceLock::new();
 static IS_UNSHARED: Flag = Flag::new();
 /// Whether this process is a child of `fork` that has allocated memory, which its parent cannot have.
 pub static HAS_CHILD_ALLOCATED: Flag = Flag::new();
+/// Whether the executable has [wrappers](super::wrappers) of these functions.
+pub static IS_WRAPPED: Flag = Flag::new();
+
+thread_local! {
+    /// Whether libc has called a wrapper, and that has yet to call ours. What it allocates would be taken for the program's otherwise.
+    pub static IS_FOR_LIBC: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Runs a function of a library's so that what it allocates is private to the process.
 pub fn unshared<R>(work: impl FnOnce() -> R) -> R {
@@ -58,49 +67,6 @@ pub fn start() {
     });
 }
 
-/// The executable's `malloc`, `calloc` and `realloc`, if it has any. They come before ours.
-static WRAPPERS: OnceLock<[Option<usize>; 3]> = OnceLock::new();
-
-thread_local! {
-    /// Whether libc has called one of those, and that has yet to call ours.
-    static IS_FOR_LIBC: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Has libc call those by way of [`for_libc`], or what it allocates would be taken for the program's. The process must have only this thread.
-pub fn mark_calls_of_wrappers() {
-    const NAMES: [&CStr; 3] = [c"malloc", c"calloc", c"realloc"];
-    let files = image::objects();
-    let wrappers = NAMES.map(|name| files[0].symbol(name));
-    if wrappers.iter().all(Option::is_none) {
-        return;
-    }
-    WRAPPERS.get_or_init(|| wrappers);
-    let stubs = [for_libc::<0> as *const (), for_libc::<1> as _, for_libc::<2> as _];
-    let find = |name| {
-        NAMES
-            .iter()
-            .position(|&it| it == name)
-            .filter(|&it| wrappers[it].is_some())
-            .map(|it| stubs[it].addr())
-    };
-    // SAFETY: each stub calls the function that libc would have called.
-    files
-        .iter()
-        .filter(|file| file.link_name() == b"libc.so.6")
-        .for_each(|libc| unsafe { libc.rebind(find) });
-}
-
-unsafe extern "C" fn for_libc<const INDEX: usize>(first: usize, second: usize) -> Block {
-    let wrapper = WRAPPERS.get().and_then(|all| all[INDEX]).expect("it is bound only then");
-    IS_FOR_LIBC.set(true);
-    // SAFETY: it takes one or both of these arguments, as libc has passed them.
-    let block = unsafe {
-        std::mem::transmute::<usize, unsafe extern "C" fn(usize, usize) -> Block>(wrapper)(first, second)
-    };
-    IS_FOR_LIBC.set(false);
-    block
-}
-
 /// Whether code is libc's or the loader's. Until the heap has started, all is.
 pub fn is_libcs_code(address: usize) -> bool {
     CALLERS.get().is_none_or(|callers| callers.libc.contains(&address) || callers.loader.contains(&address))
@@ -109,9 +75,7 @@ pub fn is_libcs_code(address: usize) -> bool {
 impl Heap {
     fn for_caller(caller: usize) -> Self {
         let caller = match CALLERS.get() {
-            Some(callers)
-                if WRAPPERS.get().is_some() && !callers.loader.contains(&caller) && IS_FOR_LIBC.take() =>
-            {
+            Some(callers) if IS_WRAPPED.get() && !callers.loader.contains(&caller) && IS_FOR_LIBC.take() => {
                 callers.libc.start
             }
             _ => caller,
@@ -135,6 +99,7 @@ impl Heap {
 
     fn of(block: Block) -> Self {
         match layout::arena_use(block.addr()) {
+            _ if IS_WRAPPED.get() && sealed::size_of(block).is_some() => Self::Sealed,
             _ if CALLERS.get().is_none() => Self::Native,
             _ if layout::is_heap(block.addr()) => Self::Shared,
             Some(Arena::Libc) => Self::Libcs,
@@ -149,7 +114,7 @@ impl Heap {
                 return super::allocate(size, alignment, zeroed).map_or_else(exhausted, |block| block as _);
             }
             Self::Libcs => libcs::allocate(size.max(alignment)),
-            Self::Native => None,
+            Self::Native | Self::Sealed => None,
         };
         match ours {
             Some(block) if zeroed => {
@@ -227,17 +192,17 @@ unsafe extern "C" fn resize(block: Block, size: usize, caller: usize) -> Block {
         } else if from == Heap::Native && to != Heap::Shared {
             return __libc_realloc(block, size);
         } else if size == 0 {
-            free(block);
+            release(block);
             return null_mut();
         }
-        let room = malloc_usable_size(block);
+        let room = usable_size(block);
         if from == to && (room / 2..=room).contains(&size) {
             return block;
         }
         let moved = to.allocate(size, ALIGNMENT, false);
         if !moved.is_null() {
             moved.copy_from_nonoverlapping(block, room.min(size));
-            free(block);
+            release(block);
         }
         moved
     }
@@ -245,7 +210,18 @@ unsafe extern "C" fn resize(block: Block, size: usize, caller: usize) -> Block {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn free(block: Block) {
+    // SAFETY: it asks the same of its caller.
+    unsafe { release(block) }
+}
+
+/// Our `free`. A call by that name would go to the executable's, if it has one.
+///
+/// # Safety
+/// The block must be null or good.
+pub unsafe fn release(block: Block) {
     match Heap::of(block) {
+        // SAFETY: the caller's promise.
+        Heap::Sealed => unsafe { sealed::free(block) },
         // SAFETY: the caller's block is null or good.
         Heap::Native => unsafe { __libc_free(block) },
         Heap::Shared if in_program() => super::free(block.addr()),
@@ -257,7 +233,17 @@ unsafe extern "C" fn free(block: Block) {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn malloc_usable_size(block: Block) -> usize {
+    // SAFETY: it asks the same of its caller.
+    unsafe { usable_size(block) }
+}
+
+/// Likewise our `malloc_usable_size`.
+///
+/// # Safety
+/// The block must be null or good.
+pub unsafe fn usable_size(block: Block) -> usize {
     match Heap::of(block) {
+        Heap::Sealed => sealed::size_of(block).unwrap_or(0),
         Heap::Shared => super::block_around(block.addr()).map_or(0, |block| block.len()),
         Heap::Libcs => libcs::size_of(block.addr()),
         // SAFETY: the caller's block is null or good.
@@ -278,22 +264,7 @@ fn natives_usable_size() -> unsafe extern "C" fn(Block) -> usize {
     unsafe { std::mem::transmute::<Block, unsafe extern "C" fn(Block) -> usize>(address) }
 }
 
-/// Moves a block that libc has allocated for the program to the shared heap. It stays where it is if there is no room.
-///
-/// # Safety
-/// It must be null or a block, to which the caller has the only pointer.
-pub unsafe fn share<T>(place: *mut *mut T) {
-    // SAFETY: the caller's promise.
-    unsafe {
-        let block: Block = place.read().cast();
-        if block.is_null() || Heap::of(block) != Heap::Libcs {
-            return;
-        }
-        let size = malloc_usable_size(block);
-        if let Some(moved) = super::allocate(size, ALIGNMENT, false) {
-            block.copy_to_nonoverlapping(moved as _, size);
-            place.write(moved as _);
-            free(block);
-        }
-    }
+/// Whether a block lies in our heap for libc's use.
+pub fn is_libcs(block: Block) -> bool {
+    Heap::of(block) == Heap::Libcs
 }

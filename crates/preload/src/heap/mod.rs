@@ -10,6 +10,8 @@ pub mod malloc;
 pub mod pages;
 pub mod results;
 pub mod scratch;
+mod sealed;
+pub mod wrappers;
 
 use crate::base::context::Solo;
 use crate::base::{layout, stop};

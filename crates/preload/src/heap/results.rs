@@ -1,6 +1,6 @@
 //! The functions of libc that allocate both for the program and for themselves. Their results are moved to the shared heap afterwards.
 
-use super::malloc::share;
+use super::{libcs, malloc, wrappers};
 use crate::base::context::{ProcessWide, in_program};
 use crate::base::interposers::{interposers, variadic};
 use libc::{FILE, c_char, c_int, c_void};
@@ -45,6 +45,27 @@ impl Values {
                 Some(later) => *self.on_stack.add(later),
                 None => *self.saved.add(used + index),
             }
+        }
+    }
+}
+
+/// Moves a block that libc has allocated for the program to the shared heap. It stays where it is if there is no room.
+///
+/// # Safety
+/// It must be null or a block, to which the caller has the only pointer.
+unsafe fn share<T>(place: *mut *mut T) {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let block: *mut c_void = place.read().cast();
+        if block.is_null() || !malloc::is_libcs(block) {
+            return;
+        }
+        let size = libcs::bytes_from(block.addr());
+        let moved = wrappers::allocate_for_program(size);
+        if !moved.is_null() {
+            block.copy_to_nonoverlapping(moved, size);
+            place.write(moved.cast());
+            wrappers::free(block);
         }
     }
 }

@@ -11,16 +11,17 @@
 mod bypasses;
 mod calls;
 mod catalogue;
+mod compilers;
 pub mod loader;
 pub mod startup;
 mod statics;
 mod thread_data;
 
-use crate::atomics;
 use crate::base::context::{IS_PROGRAMS, Solo, is_alone, is_child};
 use crate::base::image::{self, Object};
 use crate::base::{cores, iostreams, layout, stack, stop};
 use crate::services::settings;
+use crate::{atomics, heap};
 use catalogue::Load;
 use libc::{c_int, c_void};
 use lockclock::runtime;
@@ -102,6 +103,7 @@ pub fn refuse_private_routine(routine: usize) {
 /// Nothing in this process may have used them yet.
 unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> bool, is_first: bool) {
     bypasses::bind_aliases(object);
+    compilers::set_aside(object);
     for globals in object.globals(is_shared_variable) {
         let start = globals.pages.start;
         let kept = start..if is_first { globals.initialised_end.max(start) } else { start };
@@ -134,6 +136,7 @@ fn take_in(arrivals: &[loader::Arrival], mode: c_int, is_first: bool) {
             thread_data::set_apart(&arrival.object);
         }
     }
+    arrivals.iter().filter(|it| it.constructors.is_none()).for_each(|it| heap::wrappers::bind(&it.object));
     cores::undo_binding();
     if iostreams::start() {
         settings::note_cxx();

@@ -9,6 +9,7 @@ use crate::base::context::{MAIN, me};
 use crate::base::image::{self, Constructor, Object, Withheld};
 use crate::base::program::{Strings, environ, program, strings};
 use crate::base::{guards, stop};
+use crate::heap;
 use libc::c_int;
 use lockclock_sys::process::{GUARD_VARIABLE, THREADS_VARIABLE};
 use lockclock_sys::warden;
@@ -36,6 +37,10 @@ unsafe extern "C" fn withhold(_: c_int, _: Strings, environment: Strings) {
         return;
     }
     let libraries = shareable(value("LD_PRELOAD").unwrap_or_default());
+    if value(THREADS_VARIABLE).is_some() {
+        let is_shared = |file: &Object| libraries.iter().any(|it| it.base == file.base);
+        heap::wrappers::start(image::objects().iter().skip(1).filter(|file| !is_shared(file)));
+    }
     if !is_late {
         // SAFETY: nothing of libc's has run.
         value(GUARD_VARIABLE).inspect(|text| unsafe { guards::adopt_pointer_guard(text) });

@@ -5,6 +5,7 @@
 
 use crate::base::context::{Solo, in_program};
 use crate::base::interposers::interposers;
+use crate::base::stop;
 use crate::heap;
 use libc::{addrinfo, c_char, c_double, c_int, c_long, group, hostent, lconv, passwd, time_t, tm};
 use lockclock::runtime;
@@ -176,8 +177,11 @@ unsafe fn copied_addresses(list: *const addrinfo) -> *mut addrinfo {
     // SAFETY: the caller's promise.
     unsafe {
         let Some(&entry) = list.as_ref() else { return std::ptr::null_mut() };
-        let words = (size_of::<addrinfo>() + entry.ai_addrlen as usize).div_ceil(size_of::<u64>());
-        let copy = heap::copy_of(&vec![0_u64; words]).cast::<addrinfo>();
+        let bytes = size_of::<addrinfo>() + entry.ai_addrlen as usize;
+        let copy = heap::wrappers::allocate_for_program(bytes).cast::<addrinfo>();
+        if copy.is_null() {
+            stop(format_args!("has run out of shared memory; raise --memory"));
+        }
         let ai_addr = copy.add(1).cast::<libc::sockaddr>();
         ai_addr.cast::<u8>().copy_from(entry.ai_addr.cast(), entry.ai_addrlen as usize);
         let ai_canonname =

@@ -1,5 +1,6 @@
 //! `pthread_cond_t` in shared memory. It is named by its address, and its bytes hold only its clock.
 
+use super::inherited::by_libc;
 use super::mutex::{after_lock, pthread_mutex_lock, pthread_mutex_unlock};
 use super::{any_lock, is_shared, name_of};
 use crate::base::errors::status;
@@ -82,9 +83,11 @@ interposers! {
         settle(clock_of(cond), clock);
         0
     };
-    fn [pthread_cond_destroy](cond: Cond) -> c_int where is_shared(cond) => 0;
-    fn [pthread_cond_signal](cond: Cond) -> c_int where is_shared(cond) => signal(name_of(cond), false);
-    fn [pthread_cond_broadcast](cond: Cond) -> c_int where is_shared(cond) => signal(name_of(cond), true);
+    fn [pthread_cond_destroy](cond: Cond) -> c_int as real => if is_shared(cond) { 0 } else { by_libc(cond, || real(cond)) };
+    fn [pthread_cond_signal](cond: Cond) -> c_int as real
+        => if is_shared(cond) { signal(name_of(cond), false) } else { by_libc(cond, || real(cond)) };
+    fn [pthread_cond_broadcast](cond: Cond) -> c_int as real
+        => if is_shared(cond) { signal(name_of(cond), true) } else { by_libc(cond, || real(cond)) };
     fn [pthread_cond_wait](cond: Cond, mutex: Mutex) -> c_int as real where is_seen(cond, mutex) => {
         if !is_shared(cond) && !is_shared(mutex) {
             return owners::waiting(mutex, || real(cond, mutex));

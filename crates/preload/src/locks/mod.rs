@@ -4,6 +4,7 @@ mod any_lock;
 mod barrier;
 mod c11;
 mod cond;
+mod inherited;
 mod mutex;
 pub mod once;
 mod private_guard;
@@ -52,7 +53,8 @@ macro_rules! waits {
             fn [$name](object: *mut $type, $($parameter: $kind),*) -> c_int as real => match is_shared(object) {
                 true => $wait(name_of(object), $patience).err().unwrap_or(0),
                 false => {
-                    let result = $crate::restart::owners::taking($knows_holder(object), || real(object, $($parameter),*));
+                    let take = || super::inherited::by_libc(object, || real(object, $($parameter),*));
+                    let result = $crate::restart::owners::taking($knows_holder(object), take);
                     if super::is_named(object) {
                         $crate::synchronisation::refresh();
                     }

@@ -3,6 +3,7 @@
 //! A mutex is named by its address. Reading its bytes could fetch a page, so its type is looked at only
 //! when it matters: when its holder locks it again.
 
+use super::inherited::by_libc;
 use super::{any_lock, is_shared, name_of, stalled, waits};
 use crate::base::context::{ProcessWide, in_program};
 use crate::base::errors::{errno, status};
@@ -136,7 +137,9 @@ unsafe extern "C" fn lock_from(mutex: *mut pthread_mutex_t, caller: usize) -> c_
     if !is_shared(mutex) {
         // SAFETY: our caller has promised what libc's function asks.
         return unsafe {
-            taking(knows_holder(mutex), || next!(fn pthread_mutex_lock(*mut pthread_mutex_t) -> c_int)(mutex))
+            taking(knows_holder(mutex), || {
+                by_libc(mutex, || next!(fn pthread_mutex_lock(*mut pthread_mutex_t) -> c_int)(mutex))
+            })
         };
     }
     runtime::called_from(caller);
@@ -170,8 +173,10 @@ interposers! {
     };
     fn [pthread_mutex_consistent](mutex: *mut pthread_mutex_t) -> c_int where is_shared(mutex)
         => stalled::make_consistent(LockId(name_of(mutex)));
-    fn [pthread_mutex_destroy](mutex: *mut pthread_mutex_t) -> c_int where is_shared(mutex)
-        => if holds(LockId(name_of(mutex))) { libc::EBUSY } else { 0 };
+    fn [pthread_mutex_destroy](mutex: *mut pthread_mutex_t) -> c_int as real => match is_shared(mutex) {
+        true => if holds(LockId(name_of(mutex))) { libc::EBUSY } else { 0 },
+        false => by_libc(mutex, || real(mutex)),
+    };
     fn [pthread_mutex_unlock](mutex: *mut pthread_mutex_t) -> c_int as real
         => if is_shared(mutex) { unlock(LockId(name_of(mutex))) } else { leaving(knows_holder(mutex), || real(mutex)) };
 }

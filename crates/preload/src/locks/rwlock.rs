@@ -5,6 +5,7 @@
 //! and it has seen what readers wrote, which it publishes. Since all of these are ordinary locks, a dead worker's are re-granted,
 //! and its writes discarded. The lock's own bytes hold its kind, and the numbers of its seats and of its writers.
 
+use super::inherited::by_libc;
 use super::mutex::acquire;
 use super::{any_lock, is_shared, name_of, waits};
 use crate::base::context::ProcessWide;
@@ -236,5 +237,5 @@ interposers! {
     };
     fn [pthread_rwlock_destroy](lock: *mut Lock) -> c_int where is_shared(lock) => 0;
     fn [pthread_rwlock_unlock](lock: *mut Lock) -> c_int as real
-        => if is_shared(lock) { unlock(name_of(lock)) } else { leaving(true, || real(lock)) };
+        => if is_shared(lock) { unlock(name_of(lock)) } else { leaving(true, || by_libc(lock, || real(lock))) };
 }

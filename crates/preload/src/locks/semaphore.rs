@@ -1,5 +1,6 @@
 //! Unnamed semaphores in shared memory: a count, under a lock and a condition variable at its own address.
 
+use super::inherited::by_libc;
 use super::{is_named, is_shared, name_of, waits};
 use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
@@ -96,7 +97,7 @@ interposers! {
         if is_named(semaphore) {
             synchronisation::publish_in_passing();
         }
-        real(semaphore)
+        by_libc(semaphore, || real(semaphore))
     };
     fn [sem_getvalue](semaphore: *mut sem_t, value: *mut c_uint) -> c_int where is_shared(semaphore) => {
         value.write(with_count(name_of(semaphore), |count| count.read_volatile()));

@@ -36,6 +36,9 @@ const REQUEST_BYTES: usize = 16;
 /// As long as a job waits before it reports any other deadlock.
 const LONGEST_SLEEP: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
 
+/// No real thread has so high a number.
+const UNSTARTED_THREAD: libc::pid_t = 1 << 29;
+
 /// What a child says to its parent, over a socket that keeps messages apart.
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -44,6 +47,8 @@ enum Request {
     /// It is about to pass this descriptor on, which must be its parent's.
     Descriptor(c_int),
     Exec,
+    /// It has made a thread, which has not been started.
+    Thread,
     /// Followed by the page at this address as it was, and as it is. It says too whether the child has allocated.
     Changed(usize, bool),
     /// It has work of its own, and ends.
@@ -53,7 +58,7 @@ enum Request {
 struct Child {
     parent: OwnedFd,
     shared: Vec<Range<usize>>,
-    /// The inode of what it has for the descriptors of `main`'s that it may not use.
+    /// The inode of what it has for the descriptors of other threads that it may not use.
     stand_in: Option<u64>,
     latest: AtomicPtr<Twin>,
 }
@@ -109,12 +114,21 @@ pub fn begin(Birth { parent, shared, frames, inheritance }: Birth) {
 }
 
 fn inode_of(descriptor: c_int) -> Option<u64> {
+    status_of(descriptor).map(|status| status.st_ino)
+}
+
+/// Whether a read of it waits for nobody, as libc's of a locale or of the list of users. A stand-in has no name.
+fn is_named_file(descriptor: c_int) -> bool {
+    status_of(descriptor).is_some_and(|it| it.st_mode & libc::S_IFMT == libc::S_IFREG && it.st_nlink > 0)
+}
+
+fn status_of(descriptor: c_int) -> Option<libc::stat> {
     // It is made in a handler, on the program's stack. No page is ever taken from a child, so touching that is enough.
     let mut status = std::hint::black_box(MaybeUninit::<libc::stat>::zeroed());
     // SAFETY: there is room for the answer, and zeroes are a status.
     unsafe {
         let arguments = [descriptor as usize, std::hint::black_box(status.as_mut_ptr()).expose_provenance()];
-        SystemCall::new(libc::SYS_fstat, arguments).make_raw().ok().map(|_| status.assume_init().st_ino)
+        SystemCall::new(libc::SYS_fstat, arguments).make_raw().ok().map(|_| status.assume_init())
     }
 }
 
@@ -131,7 +145,8 @@ pub fn serve(child: &OwnedFd, process: libc::pid_t) -> Vec<Change> {
         let mut page = Box::new([0; PAGE_SIZE]);
         (retry_on_intr(|| rustix::io::read(child, &mut *page)) == Ok(PAGE_SIZE)).then_some(page)
     };
-    while let Ok(length @ 1..) = await_request(child, process, &mut message) {
+    let mut may_spin = false;
+    while let Ok(length @ 1..) = await_request(child, process, may_spin, &mut message) {
         match postcard::from_bytes(&message[..length]).expect("the same library wrote it") {
             Request::Page(address) => {
                 // SAFETY: the child asks only for shared pages, which can always be read.
@@ -140,6 +155,7 @@ pub fn serve(child: &OwnedFd, process: libc::pid_t) -> Vec<Change> {
             }
             Request::Descriptor(number) => descriptors::refuse_others(number, "gave a child"),
             Request::Exec => tried_exec = true,
+            Request::Thread => may_spin = true,
             Request::Changed(address, may_dangle) => {
                 let pages = receive_page().zip(receive_page());
                 changes.extend(pages.map(|(before, after)| Change { address, may_dangle, before, after }));
@@ -154,12 +170,18 @@ pub fn serve(child: &OwnedFd, process: libc::pid_t) -> Vec<Change> {
 }
 
 /// A child that sleeps for long, as in opening a named pipe or filling a pipe, may be waiting for its parent to return from `fork`.
-fn await_request(child: &OwnedFd, process: libc::pid_t, message: &mut [u8]) -> rustix::io::Result<usize> {
+/// One that has made a thread `may_spin` for that.
+fn await_request(
+    child: &OwnedFd,
+    process: libc::pid_t,
+    may_spin: bool,
+    message: &mut [u8],
+) -> rustix::io::Result<usize> {
     let is_asleep = || {
         std::fs::read_to_string(format!("/proc/{process}/status")).is_ok_and(|it| it.contains("State:\tS"))
     };
     while retry_on_intr(|| poll(&mut [PollFd::new(child, PollFlags::IN)], Some(&LONGEST_SLEEP)))? == 0 {
-        if is_asleep() {
+        if may_spin || is_asleep() {
             refuse_fork();
         }
     }
@@ -265,6 +287,26 @@ impl Child {
         }
     }
 
+    /// `clone`, for a thread that is never given a turn. Natively too the child may call `exec` before that, as it does when a library's
+    /// fork handler has started a helper again. If it waits for the thread, the job stops.
+    fn feign_thread(&self, call: SystemCall, flags: c_int) -> Result<usize, Errno> {
+        /// The index of `parent_tid` among the words of `clone3`'s arguments.
+        const PLACE_OF_NUMBER: usize = 3;
+        // SAFETY: the call's pointers are good.
+        unsafe {
+            let place = match call.number {
+                libc::SYS_clone3 => (call.arguments[0] as *const usize).add(PLACE_OF_NUMBER).read(),
+                _ => call.arguments[2],
+            };
+            // A join would take a thread that has no number for one that has ended.
+            if flags & libc::CLONE_PARENT_SETTID != 0 {
+                (place as *mut libc::pid_t).write(UNSTARTED_THREAD);
+            }
+        }
+        self.tell(Request::Thread);
+        Ok(UNSTARTED_THREAD as usize)
+    }
+
     /// `close_range`, which must spare the socket to the parent.
     fn close_around(&self, call: SystemCall) -> Result<usize, Errno> {
         let ([first, last, ..], spared) =
@@ -283,6 +325,9 @@ impl Child {
 pub fn watch(call: SystemCall) -> Emulated {
     use libc::*;
     let (child, first) = (CHILD.get()?, call.arguments[0] as c_int);
+    if let Some(flags) = call.clone_flags().filter(|flags| flags & CLONE_THREAD != 0) {
+        return Some(child.feign_thread(call, flags));
+    }
     match call.number {
         SYS_close if first == child.parent.as_raw_fd() => return Some(Ok(0)),
         SYS_rt_sigaction if first == SIGSEGV => return Some(Ok(0)),
@@ -300,6 +345,7 @@ pub fn watch(call: SystemCall) -> Emulated {
         }
         SYS_exit | SYS_exit_group => child.send_changes(),
         SYS_futex if call.arguments[1] as c_int & FUTEX_CMD_MASK == FUTEX_WAKE => {}
+        SYS_read if is_named_file(first) => {}
         SYS_read | SYS_clock_nanosleep | SYS_nanosleep | SYS_pause | SYS_rt_sigsuspend | SYS_wait4
         | SYS_poll | SYS_pselect6 | SYS_accept | SYS_recvfrom | SYS_futex | SYS_sched_yield | SYS_clone
         | SYS_clone3 | SYS_fork | SYS_vfork => {

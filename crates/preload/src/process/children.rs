@@ -10,7 +10,7 @@ use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::base::{layout, signals, stack};
+use crate::base::{layout, locales, signals, stack};
 use crate::remote::descriptors;
 use crate::remote::handover::lift;
 use crate::services::{mappings, output, random, settings};
@@ -68,6 +68,7 @@ fn fork_for_program(frames: Option<usize>) -> pid_t {
     settings::stop_if_astray();
     mappings::transfers::before_spawn();
     random::give_back();
+    locales::before_fork();
     output::flush_streams();
     output::before_spawn();
     let (own, private_from) = stack::own();

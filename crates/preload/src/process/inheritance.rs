@@ -1,20 +1,21 @@
-//! A thread's child inherits `main`'s descriptors, which are in another process.
+//! A thread's child inherits the descriptors of `main` and of all other threads, which are in other processes.
 //!
-//! On `main`'s machine it is [handed](crate::remote::handover) the files themselves. Elsewhere it has
+//! On their owner's machine it is [handed](crate::remote::handover) the files themselves. Elsewhere it has
 //! [stand-ins](crate::services::output::stand_ins), and so it has anywhere for pipes and sockets beyond the standard three:
-//! `main` may have those open only on its way to a child of its own, and would wait for ever for their end.
+//! the owner may have those open only on its way to a child of its own, and would wait for ever for their end.
 //!
 //! The child puts all in place itself. A copy in its parent's process would drop that one's record locks as it was closed.
 
-use crate::base::context::{MAIN, me};
+use crate::base::context::{MAIN, is_alone, me};
 use crate::base::system_call::{SystemCall, borrow};
 use crate::remote;
-use crate::remote::descriptors::{is_channel, own_numbers};
+use crate::remote::descriptors::{self, is_channel, own_numbers};
 use crate::remote::handover::{Inbox, Name, Parcel, lift};
 use crate::services::output;
 use crate::services::output::stand_ins::{self, Role};
 use libc::{STDERR_FILENO, STDIN_FILENO, STDOUT_FILENO, c_int};
 use lockclock::runtime;
+use lockclock_protocol::WorkerId;
 use lockclock_sys::descriptor::FIRST_PRIVATE;
 use rustix::fs::{FileType, Mode, OFlags, fstat};
 use rustix::io::{Errno, FdFlags, fcntl_getfd};
@@ -31,7 +32,7 @@ const DEV_NULL: libc::dev_t = libc::makedev(1, 3);
 static BEQUEATHED: AtomicPtr<Inheritance> = AtomicPtr::new(null_mut());
 static SITE: AtomicU64 = AtomicU64::new(0);
 
-/// What a child is to have under one of `main`'s numbers.
+/// What a child is to have under one of another thread's numbers.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Bequest {
     Handed,
@@ -44,13 +45,13 @@ enum Bequest {
 /// What a child must do to have them.
 #[derive(Default)]
 pub struct Inheritance {
-    parcel: Option<Parcel>,
+    parcels: Vec<Parcel>,
     /// Descriptors of this process, and the numbers that each is to have.
     copies: Vec<(Bequest, OwnedFd, Vec<c_int>)>,
     closed: Vec<c_int>,
 }
 
-/// In `main`'s process: each descriptor that outlasts an `exec`, with its device and inode.
+/// In their owner's process: each descriptor that outlasts an `exec`, with its device and inode.
 fn bequeath(inbox: Option<Name>) -> Vec<(c_int, Bequest, (u64, u64))> {
     let (parcel, streams) = (inbox.and_then(|inbox| Parcel::to(inbox).ok()), output::jobs_inodes());
     let describe = |number: c_int| {
@@ -78,35 +79,51 @@ fn bequeath(inbox: Option<Name>) -> Vec<(c_int, Bequest, (u64, u64))> {
         };
         Some((number, bequest, (status.st_dev, status.st_ino)))
     };
-    own_numbers().filter(|&number| number < FIRST_PRIVATE).filter_map(describe).collect()
+    own_numbers()
+        .filter(|&number| number < FIRST_PRIVATE && descriptors::is_own(number))
+        .filter_map(describe)
+        .collect()
 }
 
 impl Inheritance {
-    /// For a child that this thread is about to start. `None` in `main`.
+    /// For a child that this thread is about to start. `None` if no other thread can have a descriptor.
     pub fn prepare() -> Option<Self> {
+        if is_alone() {
+            return None;
+        }
         let gather = || {
-            Self::gather().inspect_err(|error| {
-                runtime::warn(format_args!("a thread's child lacks main's descriptors ({error})"))
-            })
+            // A handler cannot take the lock of the leases.
+            let mut owners = if runtime::in_handler() { [MAIN].into() } else { descriptors::owners() };
+            owners.remove(&me());
+            let mut all = (!owners.is_empty()).then(Self::default)?;
+            for owner in owners {
+                if let Err(error) = all.gather(owner) {
+                    let owner = runtime::welcome().job.name_of(owner);
+                    runtime::warn(format_args!("a child lacks the descriptors of {owner} ({error})"));
+                }
+            }
+            Some(all)
         };
-        (me() != MAIN).then(|| runtime::on_private_stack(move || runtime::privately(gather)).ok())?
+        runtime::on_private_stack(move || runtime::privately(gather))
     }
 
-    fn gather() -> Result<Self, Errno> {
+    fn gather(&mut self, owner: WorkerId) -> Result<(), Errno> {
         let (inbox, name) = match Inbox::open() {
             Err(Errno::PERM) => (None, None),
             opened => Some(opened?).unzip(),
         };
-        let mut all = Self::default();
-        // If `main` has gone, so has the job.
-        let Some(bequests) = remote::try_ask(MAIN, bequeath, name) else { return Ok(all) };
+        // A process that has gone has no descriptors.
+        let Some(bequests) = remote::try_ask(owner, bequeath, name) else { return Ok(()) };
         let is_any_handed = bequests.iter().any(|it| it.1 == Bequest::Handed);
-        all.parcel = inbox.filter(|_| is_any_handed).map(Inbox::collect).transpose()?;
-        all.closed = (0..=STDERR_FILENO).filter(|&number| bequests.iter().all(|it| it.0 != number)).collect();
+        self.parcels.extend(inbox.filter(|_| is_any_handed).map(Inbox::collect).transpose()?);
+        if owner == MAIN {
+            self.closed =
+                (0..=STDERR_FILENO).filter(|&number| bequests.iter().all(|it| it.0 != number)).collect();
+        }
         for (number, bequest, identity) in bequests {
             // Every worker has what the job's command was given on its machine.
             let is_here = || fstat(borrow(number)).is_ok_and(|it| (it.st_dev, it.st_ino) == identity);
-            if let Some((.., numbers)) = all.copies.iter_mut().find(|it| it.0 == bequest && !is_here()) {
+            if let Some((.., numbers)) = self.copies.iter_mut().find(|it| it.0 == bequest && !is_here()) {
                 numbers.push(number);
                 continue;
             }
@@ -120,9 +137,9 @@ impl Inheritance {
                 }
                 Bequest::StandIn(role) => stand_ins::make(role)?,
             };
-            all.copies.push((bequest, file, vec![number]));
+            self.copies.push((bequest, file, vec![number]));
         }
-        Ok(all)
+        Ok(())
     }
 
     /// The stand-in that the child may not use, if it has one.
@@ -139,7 +156,7 @@ impl Inheritance {
         for (_, file, numbers) in &self.copies {
             numbers.iter().for_each(|&number| make(libc::SYS_dup2, [file.as_raw_fd(), number, 0]));
         }
-        while let Some((file, number)) = self.parcel.as_ref().and_then(Parcel::take) {
+        while let Some((file, number)) = self.parcels.iter().find_map(Parcel::take) {
             let file = file.into_raw_fd();
             if file == number {
                 make(libc::SYS_fcntl, [file, libc::F_SETFD, 0]);

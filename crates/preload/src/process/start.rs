@@ -43,7 +43,6 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
         runtime::warn(format_args!("{report}"));
     }));
     image::bypass_stubs();
-    heap::malloc::mark_calls_of_wrappers();
     checkpoint::greet();
     let welcome = runtime::welcome();
     let launch = if me() == MAIN {

@@ -6,16 +6,20 @@
 //! Why it is safe. The record names the one borrower, and whoever takes its lock first has that borrower's deputy end the
 //! loan and send the state. So there is one state at any time, and no number is passed over or drawn twice. A borrower that dies
 //! takes with it only draws since it last synchronised, of which nothing was saved.
+//!
+//! A recall takes several round trips, in which nobody draws. So a thread that has lost the generator in the midst of its draws leaves it
+//! with the others for a while, as long as they go on drawing. That changes only when it asks, and it holds no lock of ours meanwhile.
 
 use crate::base::commons::{Place, Record};
 use crate::base::context::{ProcessWide, Solo, in_program, is_alone, is_child, me};
 use crate::base::interposers::interposers;
 use crate::remote::{self, Carried};
 use libc::{c_char, c_double, c_int, c_long, c_uint, c_ushort};
-use lockclock::runtime;
+use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
 use lockclock_sys::clock;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -23,6 +27,10 @@ use std::time::Duration;
 /// A thread borrows a generator once it has drawn so many numbers since it last synchronised.
 const SINGLE_DRAWS: usize = 2;
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A thread's wait for its turn grows by this factor with each recall that finds it drawing.
+const TURNS_GROWTH: u32 = 4;
+/// It is at most this many times what getting the loan has taken, and at most this long.
+const LONGEST_TURN: (u32, Duration) = (64, Duration::from_secs(2));
 /// POSIX's linear congruential generator.
 const MULTIPLIER: u64 = 0x5_DEEC_E66D;
 const INCREMENT: u64 = 0xB;
@@ -205,7 +213,12 @@ struct Lendable<T> {
 /// It stays once it is over, since the thread that has recalled it may die before it has saved the state.
 struct Loan<C> {
     state: C,
-    is_over: bool,
+    draws: u64,
+    /// When it was recalled, and by whom.
+    end: Option<(Duration, WorkerId)>,
+    /// How long it took to get, and how long this thread was ready to wait before it asked.
+    cost: Duration,
+    turn: Duration,
 }
 
 impl<T: Generator> Sequence<T> {
@@ -223,11 +236,13 @@ impl<T: Generator> Sequence<T> {
         }
         self.with_loan(T::step_copy).unwrap_or_else(|| {
             let began = clock::now();
+            let turn = self.await_turn();
+            let asked = clock::now();
             let number = self.with_record(|Lendable { state, borrower }| {
                 let number = state.step();
                 if self.draws.fetch_add(1, Relaxed) >= SINGLE_DRAWS && !is_child() {
-                    let state = state.copy();
-                    self.loan.with(move |loan| *loan = Some(Loan { state, is_over: false }));
+                    let (state, cost) = (state.copy(), clock::now().saturating_sub(asked));
+                    self.loan.with(move |loan| *loan = Some(Loan { state, draws: 0, end: None, cost, turn }));
                     *borrower = me().0 + 1;
                 }
                 number
@@ -242,7 +257,43 @@ impl<T: Generator> Sequence<T> {
     }
 
     fn with_loan<R>(&self, work: impl FnOnce(&mut T::Copy) -> R) -> Option<R> {
-        self.loan.with(move |loan| loan.as_mut().filter(|it| !it.is_over).map(|it| work(&mut it.state)))
+        self.loan.with(move |loan| {
+            let loan = loan.as_mut().filter(|it| it.end.is_none())?;
+            loan.draws += 1;
+            Some(work(&mut loan.state))
+        })
+    }
+
+    /// Waits while others draw, if this thread is back for more in less time than a loan takes to get. Gives how long it was ready to.
+    fn await_turn(&'static self) -> Duration {
+        if self.draws.load(Relaxed) <= SINGLE_DRAWS || is_child() || runtime::in_handler() {
+            return Duration::ZERO;
+        }
+        let (now, address) = (clock::now(), std::ptr::from_ref(self).expose_provenance());
+        let last = self.loan.with(|loan| loan.as_ref().and_then(|it| Some((it.end?, it.cost, it.turn))));
+        let Some(((_, mut borrower), cost, turn)) = last.filter(|&((end, _), cost, _)| now < end + cost)
+        else {
+            return Duration::ZERO;
+        };
+        let turn = (turn.max(cost) * TURNS_GROWTH).min(cost * LONGEST_TURN.0).min(LONGEST_TURN.1);
+        let mut seen = BTreeMap::new();
+        while borrower != me() && clock::now() + cost < now + turn {
+            Deadline::after(cost).sleep();
+            match remote::try_ask(borrower, Self::progress, address).flatten() {
+                Some((draws, heir)) if seen.insert(borrower, draws) != Some(draws) => {
+                    borrower = heir.unwrap_or(borrower)
+                }
+                _ => break,
+            }
+        }
+        turn
+    }
+
+    /// For the borrower's deputy: how many numbers its latest loan has given, and who has recalled that.
+    fn progress(address: usize) -> Option<(u64, Option<WorkerId>)> {
+        // SAFETY: it is a static of this library, which lies at one address in every worker.
+        let loan = unsafe { &(*(address as *const Self)).loan };
+        loan.with(|loan| loan.as_ref().map(|it| (it.draws, it.end.map(|(_, heir)| heir))))
     }
 
     /// Runs `work` on the record, once any loan has been recalled.
@@ -252,7 +303,7 @@ impl<T: Generator> Sequence<T> {
             let address = std::ptr::from_ref(self).expose_provenance();
             // A child's parent has given its own loan back, and no other can be recalled from there.
             let borrower = borrower.filter(|_| !is_child());
-            if let Some(state) = borrower.and_then(|it| remote::ask(it, Self::end_loan, address)?) {
+            if let Some(state) = borrower.and_then(|it| remote::ask(it, Self::end_loan, (address, me()))?) {
                 record.state.restore(state);
             }
             work(record)
@@ -260,11 +311,11 @@ impl<T: Generator> Sequence<T> {
     }
 
     /// For the borrower's deputy.
-    fn end_loan(address: usize) -> Option<T::Copy> {
+    fn end_loan((address, heir): (usize, WorkerId)) -> Option<T::Copy> {
         // SAFETY: it is a static of this library, which lies at one address in every worker.
         unsafe { &*(address as *const Self) }.loan.with(|loan| {
             let loan = loan.as_mut()?;
-            loan.is_over = true;
+            loan.end = Some((clock::now(), heir));
             Some(loan.state.clone())
         })
     }

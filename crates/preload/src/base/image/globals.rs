@@ -79,6 +79,24 @@ impl Object {
         self.unsealed(|| changes.into_iter().for_each(change));
     }
 
+    /// Changes each word of its variables that holds an address of `old` to the one at that index of `new`.
+    ///
+    /// # Safety
+    /// What is there must serve as well, and nothing may be using those words.
+    pub unsafe fn replace_pointers(&self, old: &[usize], new: &[usize]) {
+        let writable = self.segments(libc::PT_LOAD).filter(|(header, _)| header.p_flags & libc::PF_W != 0);
+        let words = writable.flat_map(|(_, range)| {
+            (range.start.next_multiple_of(WORD)..range.end / WORD * WORD).step_by(WORD)
+        });
+        // SAFETY: the words are loaded, and the rest is the caller's promise.
+        let replace = |word: *mut usize| unsafe {
+            old.iter()
+                .position(|&it| it == word.read_volatile())
+                .inspect(|&index| word.write_volatile(new[index]));
+        };
+        self.unsealed(|| words.for_each(|word| replace(word as _)));
+    }
+
     /// The symbol whose address the loader puts in this word, now or at its first call.
     pub fn name_in_slot(&self, slot: usize) -> Option<&'static CStr> {
         let mut slots = self.named_places(R_X86_64_JUMP_SLOT).chain(self.named_places(R_X86_64_GLOB_DAT));

@@ -300,7 +300,11 @@ fn take_finished(buffered: &[u8]) {
         line.add(buffered);
         line.finished = line.len();
         // SAFETY: the standard streams last as long as the process, and libc is not using this one.
-        unsafe { __fpurge(streams().files[0] as _) };
+        unsafe {
+            __fpurge(streams().files[0] as _);
+            // The offset that it remembers after a seek would not count these bytes.
+            fields(streams().files[0]).offset = UNKNOWN_OFFSET;
+        }
         line.len() >= libc::BUFSIZ as usize && line.is_due(&[])
     });
     if is_full {

@@ -1,4 +1,4 @@
-//! What a thread's child has in the place of those of `main`'s files that cannot be handed to it.
+//! What a thread's child has in the place of those of other threads' files that cannot be handed to it.
 //!
 //! Each is an empty file in memory, which shows how it has been used. What is written in the place of the redirected output is
 //! carried to `main`, when the child is waited for and whenever its thread synchronises. Any other use stops the job then.
@@ -122,7 +122,7 @@ fn next_use((): ()) -> Option<(Role, ByteBuf)> {
 
 /// Acts on what the children of a worker have done with their stand-ins.
 pub fn attend_to(parent: WorkerId) {
-    if parent == MAIN || parent == me() && !HAS_ANY.get() {
+    if parent == me() && !HAS_ANY.get() {
         return;
     }
     let next = move || runtime::on_private_stack(move || remote::try_ask(parent, next_use, ()).flatten());
@@ -131,8 +131,8 @@ pub fn attend_to(parent: WorkerId) {
             Role::Output(index, inode) => carry(index, inode, bytes),
             Role::Input => refuse_input(),
             Role::Others => stop(format_args!(
-                "found that a thread's child has used a descriptor of main's that it could not inherit: a pipe, a socket, or \
-                 a file on another machine. Start that child in main, or give it the file's name"
+                "found that a child has used a descriptor of another thread's that it could not inherit: a pipe, a socket, or \
+                 a file on another machine. Start that child in the thread that has opened it, or give it the file's name"
             )),
         }
     }
