@@ -10,10 +10,16 @@ fn program() -> Program {
 
 /// A program that is linked with a library of the same source.
 fn with_library(source: &str) -> Program {
+    with_library_and_flags(source, &[])
+}
+
+/// The same, with flags for both.
+fn with_library_and_flags(source: &str, flags: &[&str]) -> Program {
     let (sandbox, path) = (Sandbox::new(), format!("tests/programs/threads/{source}"));
-    let library = sandbox.compile(&path, &["-DLIBRARY", "-shared", "-fPIC"]);
+    let library = sandbox.compile(&path, &[&["-DLIBRARY", "-shared", "-fPIC"], flags].concat());
     fs::rename(library, sandbox.path("libown.so")).unwrap();
-    let program = sandbox.compile(&path, &["-Wl,--no-as-needed", "-lown", "-Wl,-rpath,$ORIGIN"]);
+    let program =
+        sandbox.compile(&path, &[&["-Wl,--no-as-needed", "-lown", "-Wl,-rpath,$ORIGIN"], flags].concat());
     Program { sandbox, name: program.file_name().unwrap().to_str().unwrap().to_owned() }
 }
 
@@ -208,4 +214,15 @@ fn a_child_inherits_the_files_of_every_thread() {
 #[test]
 fn a_pattern_that_is_to_be_machine_code_works_in_every_thread() {
     Program::with_flags("patterns.c", &["-l:libpcre2-8.so.0"]).compare("", "").success();
+}
+
+#[test]
+fn a_file_may_have_code_after_its_variables() {
+    with_library_and_flags("split_code.c", &["-Wl,--section-start=.hot=0x200000"])
+        .compare_under(&["auto", "release"], "");
+}
+
+#[test]
+fn a_call_that_prints_to_a_full_disk_fails() {
+    Program::new("full_output.c").compare_under(&["auto", "release"], "");
 }

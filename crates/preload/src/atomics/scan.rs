@@ -32,7 +32,7 @@ pub fn atomics_in(object: &Object, mut visit: impl FnMut(&[Instruction])) -> Vec
         found.extend(atomics_among(code));
         visit(code);
     };
-    for (_, code) in object.segments(libc::PT_LOAD).filter(|(header, _)| header.p_flags & libc::PF_X != 0) {
+    for code in object.code() {
         let code = without_constants(code, object, &functions);
         let (mut stretches, mut leads) =
             (RangeSet::new(), Vec::from_iter(object.entries_to_code().map(Lead::Sure)));

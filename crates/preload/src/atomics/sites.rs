@@ -151,17 +151,20 @@ fn search(object: &Object) -> (Vec<(usize, Kind)>, bool) {
 }
 
 fn set_traps(file: Found, found: &[(usize, Kind)]) {
-    let code = file.code.clone();
-    let traps = found.iter().map(|&(site, kind)| (site, (decode(site..code.end), kind)));
+    // The file's variables may lie between two segments of code, or nothing at all.
+    let segments =
+        runtime::privately(|| Vec::from_iter(image::around(file.code.start).iter().flat_map(Object::code)));
+    let end_of = |site| segments.iter().find(|code| code.contains(&site)).expect("it was found in one").end;
+    let traps = found.iter().map(|&(site, kind)| (site, (decode(site..end_of(site)), kind)));
     FILES.with(|files| {
         TRAPS.write().expect("never poisoned").extend(traps);
         files.push(file);
     });
     if !found.is_empty() {
-        protect(&code, MprotectFlags::WRITE);
+        segments.iter().for_each(|code| protect(code, MprotectFlags::WRITE));
         // SAFETY: each site is the first byte of an instruction that is now in the table.
         found.iter().for_each(|&(site, _)| unsafe { (site as *mut u8).write_volatile(HLT) });
-        protect(&code, MprotectFlags::empty());
+        segments.iter().for_each(|code| protect(code, MprotectFlags::empty()));
     }
 }
 

@@ -91,7 +91,7 @@ fn ret_near(caller: usize) -> usize {
     let object = image::around(caller).unwrap_or_else(|| image::objects().swap_remove(0));
     // SAFETY: code can be read.
     let is_ret = |&address: &usize| unsafe { *(address as *const u8) } == RET;
-    object.span(libc::PF_X).find(is_ret).expect("all code returns somewhere")
+    object.code().flatten().find(is_ret).expect("all code returns somewhere")
 }
 
 /// Calls `function` so that it returns by way of the `ret` at `way_back`, and takes that file for its caller.

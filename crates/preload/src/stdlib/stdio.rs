@@ -95,7 +95,8 @@ interposers! {
     };
     fn [fwrite, fwrite_unlocked](buffer: *mut c_void, size: usize, count: usize, stream: Stream) -> usize as real => {
         let write = || transfer(real, Use::Reads, buffer, size, count, stream);
-        if streams::is_foreign(stream) { write() } else { on_own(stream, write) }
+        let written = if streams::is_foreign(stream) { write() } else { on_own(stream, write) };
+        if written > 0 && output::has_lost(stream) { 0 } else { written }
     };
 
     fn [fflush, fflush_unlocked](stream: Stream) -> c_int as real => output::with_owed(stream, streams::flush(stream, || real(stream)));

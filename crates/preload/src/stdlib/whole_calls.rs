@@ -33,7 +33,11 @@ fn while_locked<R>(stream: *mut FILE, work: impl FnOnce() -> R) -> R {
 
 /// The same for a call that prints, and gives -1 if it fails.
 fn printing(stream: *mut FILE, call: impl FnOnce() -> c_int) -> c_int {
-    if is_foreign(stream) { streams::gathering(stream, call) } else { on_own(stream, call) }
+    if is_foreign(stream) {
+        return streams::gathering(stream, call);
+    }
+    let result = on_own(stream, call);
+    if output::has_lost(stream) { -1 } else { result }
 }
 
 /// Runs a call on one of this thread's own streams. Its end is a safe place to halt, if the program is ending.

@@ -142,6 +142,13 @@ impl Object {
         chosen.map(|(_, range)| range).reduce(|first, last| first.start..last.end).unwrap_or_default()
     }
 
+    /// Its segments of code.
+    pub fn code(&self) -> impl Iterator<Item = Range<usize>> {
+        self.segments(libc::PT_LOAD)
+            .filter(|(header, _)| header.p_flags & libc::PF_X != 0)
+            .map(|(_, range)| range)
+    }
+
     /// From its first byte to its last.
     pub fn extent(&self) -> Range<usize> {
         self.span(0)

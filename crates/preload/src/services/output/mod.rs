@@ -8,7 +8,7 @@
 //! In a program that polls, any plain store may let another thread go on. So there nothing stays in libc's buffer beyond its call.
 //!
 //! What is held back is sent however the program ends. If it cannot be written, no call is there to fail, so the error
-//! is *owed*: it marks the stream, and the program's next `fflush` or `fclose` gives it.
+//! is *owed*: it marks the stream, and the program's next `fflush` or `fclose` gives it. So does the next call that prints and has yet to return.
 //!
 //! A rank in a job that restarts holds back its unfinished line too, so that it is part of the checkpoint.
 
@@ -69,6 +69,8 @@ static PRINTS_UNLOCKED: Flag = Flag::new();
 static IS_PAST_MAIN: Flag = Flag::new();
 /// The error that is owed on each stream, or 0.
 static OWED: [AtomicI32; 2] = [const { AtomicI32::new(0) }; 2];
+/// The same, until a call that prints has given it.
+static UNTOLD: [AtomicI32; 2] = [const { AtomicI32::new(0) }; 2];
 /// How many calls on each stream this thread is in, and how many of those are `flockfile`s.
 static CALLS: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
 static LOCKINGS: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
@@ -215,6 +217,7 @@ fn flush_stream(index: usize) {
 fn owe(index: usize, error: c_int) {
     let note = |(index, error): (usize, c_int)| {
         OWED[index].store(error, Relaxed);
+        UNTOLD[index].store(error, Relaxed);
         mark_failed(index);
     };
     note((index, error));
@@ -235,7 +238,14 @@ pub fn with_owed(stream: *mut FILE, result: c_int) -> c_int {
         send_finished();
     }
     let meant = (0..2).filter(|&index| [0, streams.files[index]].contains(&stream.addr()));
+    meant.clone().for_each(|index| UNTOLD[index].store(0, Relaxed));
     meant.map(|index| OWED[index].swap(0, Relaxed)).max().filter(|&error| error != 0).map_or(result, fail)
+}
+
+/// Whether a call that has just printed to this stream is to fail, since its bytes or earlier ones were lost. That sets `errno`.
+pub fn has_lost(stream: *mut FILE) -> bool {
+    let Some(untold) = shared_index(stream).map(|index| &UNTOLD[index]) else { return false };
+    untold.load(Relaxed) != 0 && fail(untold.swap(0, Relaxed)) < 0
 }
 
 /// Which of the two a stream is, if other threads may be writing to theirs.
