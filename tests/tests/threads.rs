@@ -382,10 +382,10 @@ fn no_two_threads_have_the_same_descriptor() {
 #[test]
 fn what_cannot_be_done_in_the_owners_process_stops_the_job() {
     let program = Program::new("descriptors.c");
-    for usage in ["write", "close", "chown", "select"] {
+    for usage in ["write", "close", "chown", "select", "fork"] {
         program.compare("", usage).success();
     }
-    for misuse in ["replace", "spawn", "fork"] {
+    for misuse in ["replace", "spawn"] {
         program.is_stopped(misuse, "belongs to thread 1");
     }
     program.is_stopped("semaphore", "named semaphore");

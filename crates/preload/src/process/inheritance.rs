@@ -120,7 +120,16 @@ impl Inheritance {
             self.closed =
                 (0..=STDERR_FILENO).filter(|&number| bequests.iter().all(|it| it.0 != number)).collect();
         }
+        let is_replaced = |stream: c_int| {
+            me() == MAIN
+                && fstat(borrow(stream)).ok().map(|it| it.st_ino)
+                    != output::jobs_inodes()[stream as usize - 1]
+        };
         for (number, bequest, identity) in bequests {
+            let bequest = match bequest {
+                Bequest::Stream(stream) if is_replaced(stream) => Bequest::StandIn(Role::Others),
+                _ => bequest,
+            };
             // Every worker has what the job's command was given on its machine.
             let is_here = || fstat(borrow(number)).is_ok_and(|it| (it.st_dev, it.st_ino) == identity);
             if let Some((.., numbers)) = self.copies.iter_mut().find(|it| it.0 == bequest && !is_here()) {
