@@ -109,7 +109,7 @@ fn see_to(call: SystemCall) -> Emulated {
     }
     call.with_timers_span(|| timers::kernels_clock_for(call), make_now)
         .or_else(|| masks::with_open_set(call, make_now))
-        .or_else(|| output::by_name::open(call, make_now))
+        .or_else(|| output::by_name::open(call, streams::is_opening(), make_now))
         .or_else(|| make_for_program(call))
 }
 

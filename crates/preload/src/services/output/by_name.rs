@@ -5,7 +5,6 @@ use crate::base::context::{MAIN, in_program, me};
 use crate::base::errors::last_error;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::descriptors::number_by_name;
-use crate::services::streams;
 use libc::{FILE, c_char, c_int};
 use rustix::io::Errno;
 use std::ffi::CStr;
@@ -16,8 +15,12 @@ fn duplication(path: &CStr, flags: c_int) -> Option<(c_int, c_int)> {
     Some((number, if flags & libc::O_CLOEXEC == 0 { libc::F_DUPFD } else { libc::F_DUPFD_CLOEXEC }))
 }
 
-/// Has a threads program's call made, if it opens such a name.
-pub fn open(call: SystemCall, make: impl Fn(SystemCall) -> Result<usize, Errno>) -> Emulated {
+/// Has a threads program's call made, if it opens such a name. It `is_for_stream` if libc is opening one.
+pub fn open(
+    call: SystemCall,
+    is_for_stream: bool,
+    make: impl Fn(SystemCall) -> Result<usize, Errno>,
+) -> Emulated {
     let (path, flags) = match call.number {
         libc::SYS_open => (0, call.arguments[1] as c_int),
         libc::SYS_openat => (1, call.arguments[2] as c_int),
@@ -27,7 +30,7 @@ pub fn open(call: SystemCall, make: impl Fn(SystemCall) -> Result<usize, Errno>)
     let (number, command) = duplication(call.text(path)?, flags)?;
     Some(match make(call) {
         // libc's own stream cannot have another thread's descriptor.
-        Err(Errno::NXIO) if me() == MAIN || !streams::is_opening() => {
+        Err(Errno::NXIO) if me() == MAIN || !is_for_stream => {
             // SAFETY: it takes no pointer.
             make(unsafe { SystemCall::new(libc::SYS_fcntl, [number as usize, command as usize, 0]) })
         }
