@@ -8,6 +8,8 @@ mod endings;
 mod failures;
 #[path = "threads/files.rs"]
 mod files;
+#[path = "threads/kept_pages.rs"]
+mod kept_pages;
 #[path = "threads/libcs_state.rs"]
 mod libcs_state;
 #[path = "threads/memory.rs"]

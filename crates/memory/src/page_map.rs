@@ -37,6 +37,12 @@ impl PageMap {
         self.of(page.block()).contains(page)
     }
 
+    /// Whether it has any of those.
+    pub fn meets(&self, other: &Self) -> bool {
+        let (few, many) = if self.0.len() < other.0.len() { (self, other) } else { (other, self) };
+        few.blocks().any(|(block, pages)| !(many.of(block) & pages).is_empty())
+    }
+
     /// Removes some pages of each block.
     pub fn remove(&mut self, blocks: impl IntoIterator<Item = (Block, PageSet)>) {
         for (block, pages) in blocks {

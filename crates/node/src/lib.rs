@@ -10,7 +10,6 @@ mod daemon;
 mod disk;
 pub mod emulation;
 pub mod figures;
-mod holds;
 mod keepalive;
 mod launcher;
 pub mod net;

@@ -3,7 +3,6 @@
 use crate::activity::{Activity, Tally};
 use crate::clock;
 use crate::figures::Figures;
-use crate::holds::Holds;
 use crate::program::{NICENESS, Program};
 use crate::room::{Computing, CoreShare};
 use crate::snapshot::{LockUse, WorkerState};
@@ -13,7 +12,6 @@ use crate::wrapped::Wrapped;
 use lockclock_protocol::job::{Exit, Welcome};
 use lockclock_protocol::node::Traffic;
 use lockclock_protocol::request::{Done, Reply, Request};
-use lockclock_protocol::wire::Interruption;
 use lockclock_protocol::worker::Seat;
 use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::channel::{Garbled, LineId, Plug, State, Switchboard, Taker, Wanted};
@@ -51,6 +49,8 @@ struct Worker {
     wrapped: Wrapped,
     /// Its process is a script that the node has killed, since the program had died.
     is_given_up: bool,
+    /// It has been told to stand still.
+    is_held: bool,
 }
 
 impl Worker {
@@ -106,7 +106,6 @@ pub struct Workers {
     /// The workers that wait for an answer, and when the last request came.
     waiting: FxHashSet<WorkerId>,
     last_heard: Time,
-    holds: Holds,
     computing: Computing,
     /// The team that was last ranked, and how many turns come before its own.
     last_ranked: Option<(Seat, usize)>,
@@ -158,7 +157,6 @@ impl Workers {
             started,
             room,
             awaited: Vec::new(),
-            holds: Holds::default(),
             waiting: FxHashSet::default(),
             last_heard: Time(0),
             computing: Computing::default(),
@@ -200,9 +198,6 @@ impl Workers {
     /// Begins to start a worker. [`Self::poll_started`] tells the outcome.
     pub fn start(&mut self, welcome: &Welcome) -> io::Result<()> {
         let (line, plug) = self.switchboard.connect(welcome)?;
-        if self.holds.note(welcome.worker, &Done::default()) && self.stopping.is_none() {
-            self.switchboard.interrupt(line, true);
-        }
         self.lines.insert(line, welcome.worker);
         self.recorder.iter_mut().for_each(|recorder| recorder.mark(welcome.worker, State::Starting));
         self.workers.insert(
@@ -214,6 +209,7 @@ impl Workers {
                 is_ranked: false,
                 wrapped: Wrapped::default(),
                 is_given_up: false,
+                is_held: false,
             },
         );
         self.switchboard.set_manner(self.room.manner(self.workers.len()));
@@ -285,7 +281,6 @@ impl Workers {
     fn remove(&mut self, id: WorkerId) -> (Worker, Vec<Request>) {
         let worker = self.workers.remove(&id).expect("a worker is removed once");
         self.lines.remove(&worker.line);
-        self.holds.forget(id);
         self.waiting.remove(&id);
         self.switchboard.set_manner(self.room.manner(self.workers.len()));
         self.tally.handle_exit(&worker.activity, clock::now());
@@ -327,25 +322,17 @@ impl Workers {
         self.workers.get(&id).inspect(|worker| self.switchboard.look_at(worker.line));
     }
 
-    /// Has the other workers whom it concerns ask for their stale pages before their programs go on.
-    pub fn interrupt_all_but(&mut self, sender: WorkerId, kind: Interruption) {
-        let concerned = match kind {
-            Interruption::Refresh => self.workers.keys().copied().collect(),
-            Interruption::Hold(pages) => self.holds.begin(sender, pages),
-            // The answer to one that waits may have a page that was asked for before the publication.
-            Interruption::Resume => &self.holds.end(sender) | &self.waiting,
-        };
-        concerned.into_iter().filter(|&id| id != sender).for_each(|id| self.interrupt(id));
-    }
-
-    fn interrupt(&self, id: WorkerId) {
-        let is_held = self.stopping.is_none() && self.holds.is_held(id);
-        self.workers.get(&id).inspect(|worker| self.switchboard.interrupt(worker.line, is_held));
+    /// Has a worker ask for its stale pages before its program goes on, and perhaps stand still first.
+    pub fn interrupt(&mut self, id: WorkerId, is_held: bool) {
+        if let Some(worker) = self.workers.get_mut(&id) {
+            worker.is_held = is_held && self.stopping.is_none();
+            self.switchboard.interrupt(worker.line, worker.is_held);
+        }
     }
 
     /// Tells a worker that another waits for one of its pages.
-    pub fn remind(&self, id: WorkerId) {
-        self.workers.get(&id).inspect(|worker| self.switchboard.remind(worker.line));
+    pub fn remind(&self, id: WorkerId, is_urgent: bool) {
+        self.workers.get(&id).inspect(|worker| self.switchboard.remind(worker.line, is_urgent));
     }
 
     /// Queues a reply until [`Self::flush`].
@@ -355,12 +342,6 @@ impl Workers {
             && let Some(&(_, seat)) = seats.first()
         {
             self.rank_team(id, seat);
-        }
-        if let Reply::Done(done) = reply
-            && self.workers.contains_key(&id)
-            && self.holds.note(id, done)
-        {
-            self.interrupt(id);
         }
         let Some(worker) = self.workers.get_mut(&id) else { return };
         if matches!(reply, Reply::Next) && !self.room.fits(2) {
@@ -477,8 +458,8 @@ impl Workers {
     pub fn stop(&mut self, how: Stop) {
         self.stopping = Some(how);
         // A holder may have died, and those that stand still for it have yet to flush.
-        for holder in self.holds.holders() {
-            self.interrupt_all_but(holder, Interruption::Resume);
+        for id in Vec::from_iter(self.workers.iter().filter(|(_, it)| it.is_held).map(|(&id, _)| id)) {
+            self.interrupt(id, false);
         }
         self.workers.values().for_each(|worker| worker.stop(how));
     }

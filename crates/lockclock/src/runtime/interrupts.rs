@@ -23,7 +23,7 @@ const FIRST_LOOK: Duration = Duration::from_micros(50);
 const LAST_LOOK: Duration = Duration::from_millis(10);
 
 static SERVE: OnceLock<fn()> = OnceLock::new();
-static ON_REMINDER: OnceLock<fn()> = OnceLock::new();
+static ON_REMINDER: OnceLock<fn(bool)> = OnceLock::new();
 
 thread_local! {
     static IS_HOLDING: Cell<bool> = const { Cell::new(false) };
@@ -71,11 +71,12 @@ pub fn stand_in() -> ! {
 pub fn handle() {
     INTERRUPT.set(Some(take_chance));
     take_chance();
-    ON_REMINDER.get().inspect(|give_way| give_way());
+    ON_REMINDER.get().inspect(|give_way| give_way(false));
 }
 
-/// Has `give_way` run after each of those signals, since a reminder that a page is wanted comes in the same way.
-pub(super) fn on_reminder(give_way: fn()) {
+/// Has `give_way` run after each of those signals, since a reminder that a page is wanted comes in the same way. It is told whether the
+/// thread is standing still, and must then cede.
+pub(super) fn on_reminder(give_way: fn(bool)) {
     ON_REMINDER.get_or_init(|| give_way);
 }
 
@@ -101,11 +102,17 @@ pub fn holding_others(publish: impl FnOnce()) {
 pub(super) fn holding_readers(pages: impl FnOnce() -> Option<PageMap>, publish: impl FnOnce()) {
     pause::forbidden(|| {
         unstoppably(|| {
-            exchange(Interruption::Hold(pages()));
+            let pages = pages();
+            let has_readers = pages.as_ref().is_none_or(|pages| !pages.is_empty());
+            if has_readers {
+                exchange(Interruption::Hold(pages));
+            }
             IS_HOLDING.set(true);
             exempt::during(publish);
             IS_HOLDING.set(false);
-            exchange(Interruption::Resume);
+            if has_readers {
+                mail::post(Request::Interrupt(Interruption::Resume));
+            }
         })
     });
 }
@@ -150,7 +157,10 @@ fn serve_one() {
     pause::forbidden(|| {
         let interrupt = on_private_stack(|| with_driver(|driver| driver.interrupt()));
         if interrupt.take() | IS_WANTED.replace(false) {
-            privately(|| interrupt.await_leave());
+            // Whoever it stands still for may be standing still for it.
+            while !privately(|| interrupt.await_leave()) {
+                ON_REMINDER.get().expect("only a worker whose stores are ordered has pages")(true);
+            }
             SERVE.get().inspect(|serve| serve());
         }
     });

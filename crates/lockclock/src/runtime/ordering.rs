@@ -1,14 +1,16 @@
 //! Ordered stores: no other worker sees a store of this one's before those that came ahead of it, and none is torn.
 //!
-//! A release store is a plain move, and cannot be found. So once this has [begun](begin), every store goes to a private copy
-//! of its page, and the copies are [shown](show) before each call, while all that may read those pages stand still. A worker has each
-//! page that it stores to exclusively until then, and shows its stores early if another waits for one.
+//! A release store is a plain move, and cannot be found. So once this has [begun](begin), a store goes to a private copy of its page, and
+//! the copies are [shown](show) before each call, while all that may read those pages stand still. A worker has each page that it stores
+//! to exclusively until then, and shows its stores early if another waits for one. If no other may read a page, the worker has it *alone*
+//! and stores to it in the image. Whoever comes to read it stands still, and *presses* the worker to show its stores.
 //!
-//! Why it is safe. No store reaches the node's image, and so no neighbour or borrower, but in such a publication. Each has all
-//! the stores since the last. When the others go on it is complete, and they first give up their stale pages. So what any worker
-//! sees of this one's stores is all of them up to some point, and every worker sees the same.
+//! Why it is safe. No other worker can see a store but after such a publication. Each has all the stores since the last. When the others
+//! go on it is complete, and they first give up their stale pages. So what any worker sees of this one's stores is all of them up to some
+//! point, and every worker sees the same.
 //!
-//! Nobody waits for ever for a page. Its holder runs the program, where a reminder reaches it, or else has [stood aside](aside).
+//! Nobody waits for ever for a page. Its holder runs the program or stands still, and a reminder reaches it. Or it waits for a page, and
+//! its node refuses that if need be. Or else it has [stood aside](aside).
 //!
 //! A program that scatters its stores comes back to the pages that it has ceded, and would fault at nearly every store. So each page that
 //! is *regained* earns room for more copies, and a *grace* in which neither the timer nor a reminder has the stores shown. That ends, since a
@@ -18,7 +20,7 @@ use super::driver::Driver;
 use super::inside::{BENEATH_HANDLER, EXEMPTION, Exemption, IS_INTERRUPTIBLE, holding_handlers, is_exempt};
 use super::state::{joined, may_fault, on_private_stack, runtime, with_driver};
 use super::{exempt, interrupts, mail, pause};
-use lockclock_protocol::call::Call;
+use lockclock_protocol::call::{Call, Question};
 use lockclock_sys::channel::Mark;
 use lockclock_sys::warden::Standing;
 use std::cell::Cell;
@@ -33,19 +35,22 @@ const MOST_SCATTERED_COPIES: usize = 65_536;
 /// The grace for such a page, as a multiple of the time that its fault took.
 const GRACE_PER_FAULT: u64 = 4;
 /// A worker may keep a page that another wants for so many times as long as it last took to show its stores. Otherwise
-/// two that store to one page would do little but pass it back and forth.
+/// two that store to one page would do little but pass it back and forth. That counts from its latest fault, up to the longest turn.
 const TURN_PER_SHOWING: u64 = 2;
+const SHORTEST_TURN_NANOSECONDS: u64 = 1_000_000;
 const LONGEST_TURN_NANOSECONDS: u64 = 200_000_000;
 
 static BEFORE_SHOWING: OnceLock<fn(bool)> = OnceLock::new();
 static IS_ON: AtomicBool = AtomicBool::new(false);
-/// Whether the image may have stores from before that.
+static IS_SUSPENDED: AtomicBool = AtomicBool::new(false);
+/// Whether the image may have stores from before they were ordered.
 static HAS_EARLIER: AtomicBool = AtomicBool::new(false);
 /// Whether a rank's stores will be ordered again once it holds no lock, and whether it has held one since it last showed them.
 static IS_IN_SECTION: AtomicBool = AtomicBool::new(false);
 static HAS_HAD_SECTION: AtomicBool = AtomicBool::new(false);
-/// How long the worker may keep its pages, and when that ends. Zero if it has none.
+/// How long the worker may keep its pages, when it got the first, and when that ends. The last is zero if it has none.
 static TURN_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
+static TURN_BEGAN: AtomicU64 = AtomicU64::new(0);
 static TURN_ENDS: AtomicU64 = AtomicU64::new(0);
 static GRACE_ENDS: AtomicU64 = AtomicU64::new(0);
 /// How many pages it had regained at its last fault.
@@ -63,14 +68,42 @@ thread_local! {
 pub fn begin() {
     if !IS_ON.swap(true, Relaxed) {
         HAS_EARLIER.store(true, Relaxed);
-        interrupts::on_reminder(give_way);
+        interrupts::on_reminder(|must| if must { show_at_all_costs() } else { give_way() });
         on_private_stack(|| with_driver(|driver| driver.keep_stores_private()));
     }
 }
 
-/// Whether they are.
-pub fn is_on() -> bool {
+/// Whether that has been done.
+pub fn has_begun() -> bool {
     IS_ON.load(Relaxed)
+}
+
+/// Whether they are ordered now.
+pub fn is_on() -> bool {
+    has_begun() && !IS_SUSPENDED.load(Relaxed)
+}
+
+/// Leaves them unordered until the worker's next barrier or thread, before which no other worker may run the program. Those then see
+/// all of them, as after any barrier.
+pub fn suspend() {
+    if is_on() {
+        undisturbed(|| {
+            cede(false);
+            with_driver(|driver| driver.stop_keeping_private());
+            IS_SUSPENDED.store(true, Relaxed);
+        });
+    }
+}
+
+fn resume() {
+    undisturbed(|| {
+        IS_SUSPENDED.store(false, Relaxed);
+        with_driver(|driver| driver.keep_stores_private());
+    });
+}
+
+fn undisturbed(work: impl FnOnce()) {
+    on_private_stack(|| holding_handlers(|| pause::forbidden(work)));
 }
 
 /// Whether the worker has stores in private copies that it has not passed on. In a section, those are all its stores.
@@ -88,16 +121,17 @@ pub fn show() {
     // Only a publication drops copies, and stores that change nothing make them too.
     let is_due = || {
         with_driver(|driver| {
-            let has_too_many = driver.worker().copies() >= MOST_COPIES;
+            let has_too_many = driver.worker().has_many_copies();
             !driver.is_in_call() && (has_too_many || HAS_EARLIER.load(Relaxed) || driver.has_private_stores())
         })
     };
     let may_be_of_any_page = || HAS_EARLIER.swap(false, Relaxed) | HAS_HAD_SECTION.swap(false, Relaxed);
     let pages = || (!may_be_of_any_page()).then(|| with_driver(|it| it.privately_stored()));
-    let publish = || _ = super::call(Call::Publish).expect("a publication is never refused");
+    let publish = || _ = super::call(Call::Show).expect("a publication is never refused");
     on_private_stack(|| {
         exempt::during(|| {
             finish_fault();
+            with_driver(|driver| driver.close_alone());
             let has_stores = |driver: &Driver| HAS_EARLIER.load(Relaxed) || driver.has_private_stores();
             if BENEATH_HANDLER.get() > 0 && with_driver(|driver| driver.is_in_call() && has_stores(driver)) {
                 end_interrupted_call();
@@ -141,6 +175,11 @@ pub fn stop_withholding() {
     if IS_WITHHOLDING.replace(false) {
         show();
     }
+}
+
+fn show_at_all_costs() {
+    IS_WITHHOLDING.set(false);
+    show();
 }
 
 /// Shows this worker's stores, and then runs `work`, which may sleep until another worker has done something.
@@ -197,9 +236,13 @@ fn cede(is_retiring: bool) {
 /// Shows this worker's stores if another waits for one of their pages, and its turn is over. A signal's handler may call it.
 pub fn give_way() {
     let is_over = || (1..=Mark::clock()).contains(&TURN_ENDS.load(Relaxed));
-    let is_wanted = || on_private_stack(|| with_driver(|driver| driver.interrupt().is_reminded()));
-    if is_in_program() && is_over() && !has_grace() && is_wanted() {
-        show();
+    let may_show =
+        is_on() && IS_INTERRUPTIBLE.get() && EXEMPTION.get() != Exemption::Runtime && !pause::is_busy();
+    if may_show {
+        let interrupt = on_private_stack(|| with_driver(|driver| driver.interrupt()));
+        if interrupt.is_pressed() || interrupt.is_reminded() && !is_exempt() && is_over() && !has_grace() {
+            show();
+        }
     }
 }
 
@@ -233,9 +276,15 @@ pub(super) fn after_fault(began: u64) {
     }
     let (has_pages, regained) = with_driver(|it| (it.worker().has_exclusive_pages(), it.worker().regained()));
     let has_regained = REGAINED.swap(regained, Relaxed) < regained;
-    if has_pages && TURN_ENDS.load(Relaxed) == 0 {
-        TURN_ENDS.store(Mark::clock() + TURN_NANOSECONDS.load(Relaxed), Relaxed);
-    } else if has_regained {
+    let (now, is_first) = (Mark::clock(), TURN_ENDS.load(Relaxed) == 0);
+    if is_first {
+        TURN_BEGAN.store(now, Relaxed);
+    }
+    if has_pages {
+        let ends = now + TURN_NANOSECONDS.load(Relaxed).max(SHORTEST_TURN_NANOSECONDS);
+        TURN_ENDS.store(ends.min(TURN_BEGAN.load(Relaxed) + LONGEST_TURN_NANOSECONDS), Relaxed);
+    }
+    if has_regained && !is_first {
         let earned = GRACE_PER_FAULT * Mark::clock().saturating_sub(began);
         GRACE_ENDS.store(GRACE_ENDS.load(Relaxed).max(began) + earned, Relaxed);
     }
@@ -251,6 +300,12 @@ fn most_copies() -> usize {
 /// Has `make` make a call, after showing the worker's stores. Those that pass no store on, and wait for nobody, need nothing.
 pub(super) fn around<T>(call: Call, make: impl FnOnce(Call) -> T) -> T {
     match call {
+        Call::Ask(Question::Barrier(_) | Question::Spawn { .. }) if IS_SUSPENDED.load(Relaxed) => {
+            exempt::during(|| {
+                resume();
+                make(call)
+            })
+        }
         _ if !is_on() => make(call),
         Call::Alive(_) | Call::Stay => make(call),
         Call::Touch { .. } => {

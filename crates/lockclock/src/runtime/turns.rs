@@ -173,8 +173,8 @@ pub(super) fn in_turn(call: Call, deadline: Option<Deadline>, make: Maker) -> Ou
         }
         Call::Lock(lock) if is_guest() => await_lock(me, lock, deadline, make),
         Call::Lock(lock) => with_turn(me, deadline, || await_lock(me, lock, deadline, make)),
-        Call::Publish if is_guest() => make(call, deadline),
-        Call::Publish => with_turn(me, deadline, || make(call, deadline)),
+        Call::Publish | Call::Show if is_guest() => make(call, deadline),
+        Call::Publish | Call::Show => with_turn(me, deadline, || make(call, deadline)),
         Call::Ask(Question::Barrier(_)) => {
             with_turn(me, deadline, || once_alone(me, None, || make(call.clone(), deadline), || None))
         }

@@ -366,11 +366,9 @@ impl<'a> Daemon<'a> {
                 self.workers.send(worker, &reply, time);
             }
             Event::Collect(worker) => self.workers.collect(worker),
-            Event::Remind(worker) => self.workers.remind(worker),
-            Event::Interrupt(sender, kind) => {
-                self.workers.interrupt_all_but(sender.worker, kind);
-                self.node.handle_interrupted(sender, now());
-            }
+            Event::Remind { worker, is_urgent } => self.workers.remind(worker, is_urgent),
+            Event::Interrupt { worker, is_held } => self.workers.interrupt(worker, is_held),
+            Event::Interrupted(sender) => self.node.handle_interrupted(sender, now()),
             Event::Start { worker, start } if self.phase == Phase::Running => {
                 let job = self.node.job().clone();
                 if let Err(error) = self.workers.start(&Welcome { worker, job, start }) {

@@ -232,9 +232,10 @@ fn perform_on_shared(
 }
 
 /// Makes the calls that pass a store on while all other threads stand still. Otherwise two that read two words by plain loads could
-/// see their stores in opposite orders. False if it has made none, since the job could outlive the caller.
+/// see their stores in opposite orders. False if it has made none: the job could outlive the caller, or its stores are ordered, and so any call does that.
 fn show_at_once(calls: &[Call]) -> bool {
-    let may_hold = !runtime::welcome().job.outlives_workers();
+    let is_ordered = runtime::ordering::is_on() && !runtime::in_handler();
+    let may_hold = !runtime::welcome().job.outlives_workers() && !is_ordered;
     if may_hold {
         calls.iter().for_each(heap::before);
         let make = |call: &Call| _ = runtime::call(call.clone()).expect("the word's lock is held");

@@ -42,7 +42,7 @@ pub fn choose(may_poll: bool) -> Stores {
             other => stop(format_args!("has {VARIABLE}={other}; set it to ordered or unordered")),
         });
     }
-    match (ordering::is_on(), IS_RULED_OUT.get()) {
+    match (ordering::has_begun(), IS_RULED_OUT.get()) {
         (true, _) => Stores::Ordered,
         (_, false) => Stores::UnorderedSoFar,
         (_, true) => Stores::Unordered,
@@ -70,7 +70,7 @@ pub fn adopt(stores: Stores) {
 }
 
 fn is_undecided() -> bool {
-    !ordering::is_on() && !IS_RULED_OUT.get() && !is_alone()
+    !ordering::has_begun() && !IS_RULED_OUT.get() && !is_alone()
 }
 
 /// To be told when this thread is found polling. The publication that follows interrupts all others.

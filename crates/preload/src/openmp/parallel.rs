@@ -47,6 +47,9 @@ impl Region {
                 self.take_part(0, false);
             })
         });
+        if single_thread::is_single() && !runtime::in_handler() {
+            runtime::ordering::suspend();
+        }
         runtime::note(Note::RegionEnd);
     }
 }

@@ -71,6 +71,12 @@ pub struct Counters {
     pub blocks_forgotten: u64,
     /// Locks whose entries it forgot.
     pub locks_forgotten: u64,
+    /// Its workers' interrupts that went to other nodes.
+    pub interrupts_sent: u64,
+    /// Their wishes to have a page exclusively.
+    pub wishes: u64,
+    /// Those that it passed on to the arbiter.
+    pub wishes_sent: u64,
     /// Barrier rounds that it took part in.
     pub rounds: u64,
     /// Barriers that were passed on meshes whose first node it is.

@@ -20,10 +20,22 @@ pub enum Event {
     },
     /// Take in the releases that this worker has posted. Until then, or its next other request, they may lie on its line.
     Collect(WorkerId),
-    /// Interrupt every worker but the sender, and then call [`Node::handle_interrupted`](crate::node::Node::handle_interrupted).
-    Interrupt(Peer, crate::wire::Interruption),
+    /// Have a worker give up its stale pages before its program goes on.
+    Interrupt {
+        /// The worker.
+        worker: WorkerId,
+        /// It must first stand still, until an interrupt says otherwise.
+        is_held: bool,
+    },
+    /// Call [`Node::handle_interrupted`](crate::node::Node::handle_interrupted), now that the interrupts for this sender have been made.
+    Interrupted(Peer),
     /// Tell a worker, though its program is running, that another waits for a page which it has exclusively.
-    Remind(WorkerId),
+    Remind {
+        /// The worker.
+        worker: WorkerId,
+        /// The other stands still meanwhile, and may have pages too.
+        is_urgent: bool,
+    },
     /// Start a worker.
     Start {
         /// Its name.

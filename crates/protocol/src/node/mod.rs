@@ -174,7 +174,7 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
         self.serve_workers();
     }
 
-    /// Learns that an [`Event::Interrupt`] has been carried out.
+    /// Learns that an [`Event::Interrupted`] has been reached.
     pub fn handle_interrupted(&mut self, sender: Peer, now: Time) {
         self.now = now;
         if let Some(service) = &mut self.service {
@@ -396,8 +396,9 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
         match event {
             Event::Reply { .. }
             | Event::Collect(_)
-            | Event::Interrupt(..)
-            | Event::Remind(_)
+            | Event::Interrupt { .. }
+            | Event::Interrupted(_)
+            | Event::Remind { .. }
             | Event::Start { .. } => self.to_workers.push_back(event),
             Event::Ended(ending) => self.end(ending),
             Event::Finished => self.dismiss(),

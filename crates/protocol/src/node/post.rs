@@ -1,15 +1,14 @@
-//! Carries mail between workers, and the interrupts that one sends to all.
+//! Carries mail between workers.
 //!
 //! Why it is safe. Mail changes no state that a failure could make wrong, so it holds in any epoch, and links neither
 //! lose, repeat nor reorder it while both nodes live. Each node remembers whom its workers have had mail with. When
 //! either of such a pair ends, or its node leaves the view, the other is told [`Mail::Gone`]. So nobody waits for ever.
-//! An interrupt changes no state either, and its sender waits only for nodes that are in the view.
 
 use crate::context::{Context, Event};
 use crate::wire::request::Reply;
-use crate::wire::{Interruption, Mail, Message, Peer};
+use crate::wire::{Mail, Message, Peer};
 use crate::{NodeId, WorkerId};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// How far one of this node's workers has come.
 #[derive(Clone, Copy)]
@@ -26,8 +25,6 @@ pub(crate) struct Post {
     contacts: BTreeMap<(WorkerId, WorkerId), NodeId>,
     /// Mail for workers that are [`Presence::Expected`]. Each sender soon waits for a response, which keeps this short.
     early: Vec<(Peer, WorkerId, Mail)>,
-    /// For a worker of this node that is interrupting all others, the nodes that have yet to do so.
-    interrupting: BTreeMap<WorkerId, BTreeSet<NodeId>>,
 }
 
 impl Post {
@@ -59,25 +56,6 @@ impl Post {
         }
     }
 
-    /// Has every node interrupt its workers. Once all have, the sender gets an empty response in its own name.
-    pub fn interrupt(&mut self, sender: WorkerId, kind: Interruption, cx: &mut Context) {
-        self.interrupting.insert(sender, cx.view.nodes().collect());
-        cx.broadcast(&Message::Interrupt(sender, kind));
-    }
-
-    pub fn handle_interrupted(&mut self, node: NodeId, sender: WorkerId, cx: &mut Context) {
-        if let Some(awaited) = self.interrupting.get_mut(&sender) {
-            awaited.remove(&node);
-        }
-        self.finish_interrupts(cx);
-    }
-
-    fn finish_interrupts(&mut self, cx: &mut Context) {
-        for (worker, _) in self.interrupting.extract_if(.., |_, awaited| awaited.is_empty()) {
-            deliver(Peer { worker, node: cx.me }, worker, Mail::Response(Default::default()), cx);
-        }
-    }
-
     /// Tries the early mail again, since workers may have started.
     pub fn handle_facts(&mut self, presence: impl Fn(WorkerId) -> Presence, cx: &mut Context) {
         for (from, to, mail) in std::mem::take(&mut self.early) {
@@ -86,7 +64,6 @@ impl Post {
     }
 
     pub fn handle_exit(&mut self, worker: WorkerId, cx: &mut Context) {
-        self.interrupting.remove(&worker);
         let its = (worker, WorkerId(0))..=(worker, WorkerId(u32::MAX));
         for ((from, to), node) in self.contacts.extract_if(its, |_, _| true) {
             cx.send(node, Message::Mail { from, to, mail: Mail::Gone });
@@ -100,8 +77,6 @@ impl Post {
         for ((own, worker), node) in lost {
             deliver(Peer { worker, node }, own, Mail::Gone, cx);
         }
-        self.interrupting.values_mut().for_each(|awaited| awaited.retain(|&node| cx.view.has(node)));
-        self.finish_interrupts(cx);
     }
 }
 

@@ -8,9 +8,14 @@ use crate::wire::{Message, ToPageUser};
 use crate::{Epoch, NodeId, Slot, Time};
 use lockclock_memory::Stamp;
 use rustc_hash::FxHashMap;
+use std::time::Duration;
 
 /// The encoding buffer is kept for the next message, unless it has grown beyond this.
 const KEPT_BUFFER: usize = 1 << 20;
+/// A recall is put off for about as long as two moves of its page take, within these bounds.
+const TRIPS_PER_RECALL: u32 = 20;
+const SHORTEST_DELAY: Duration = Duration::from_millis(2);
+const LONGEST_DELAY: Duration = Duration::from_millis(100);
 
 pub struct Service {
     pub me: NodeId,
@@ -19,6 +24,7 @@ pub struct Service {
     pub engine: Engine,
     pub links: Links,
     tick_at: Option<Time>,
+    recalls_at: Option<Time>,
     buffer: Vec<u8>,
     /// The Lamport time that each member has last been sent.
     told: FxHashMap<NodeId, Stamp>,
@@ -35,6 +41,7 @@ impl Service {
             engine,
             links,
             tick_at: None,
+            recalls_at: None,
             buffer: Vec::new(),
             told: FxHashMap::default(),
         }
@@ -60,13 +67,16 @@ impl Service {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        Time::earlier(self.tick_at, self.links.poll_timeout())
+        Time::earlier(Time::earlier(self.tick_at, self.recalls_at), self.links.poll_timeout())
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
         self.links.handle_timeout(now);
         if self.tick_at.take_if(|at| *at <= now).is_some() {
             self.engine.handle_tick();
+        }
+        if self.recalls_at.take_if(|at| *at <= now).is_some() {
+            self.engine.take_up_recalls();
         }
     }
 
@@ -92,5 +102,8 @@ impl Service {
         if self.tick_at.is_none() && self.engine.wants_tick() {
             self.tick_at = Some(now + TICK);
         }
+        let delay = || (self.links.round_trip() * TRIPS_PER_RECALL).clamp(SHORTEST_DELAY, LONGEST_DELAY);
+        self.recalls_at =
+            self.engine.has_put_off_recalls().then(|| self.recalls_at.unwrap_or_else(|| now + delay()));
     }
 }

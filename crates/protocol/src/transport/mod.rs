@@ -381,6 +381,11 @@ impl Links {
         }
     }
 
+    /// How long a round trip has lately taken.
+    pub fn round_trip(&self) -> Duration {
+        self.rtt.round_trip()
+    }
+
     /// Whether every message has been acknowledged.
     pub fn are_drained(&self) -> bool {
         self.by_slot.iter().flatten().all(|link| link.sender.is_drained())

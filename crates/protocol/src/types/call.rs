@@ -76,7 +76,9 @@ pub enum Call {
     /// Passes on all that the worker wrote or was shown. Its open sections are saved so far, unless the job
     /// [outlives](super::job::Job::outlives) it: then their writes are held back, and whoever uses those waits.
     Publish,
-    /// For the runtime's own ends: the same, but it hands over nothing that is written in the open sections.
+    /// For a worker that holds the readers of its ordered stores: the same, but the node may put off what none of them needs.
+    Show,
+    /// For the runtime's own ends: a [`Self::Publish`], but it hands over nothing that is written in the open sections.
     PublishAroundSections,
     /// Saves what an unlock of this lock would, and publishes that too. The lock stays held.
     PublishSection(LockId),

@@ -104,4 +104,6 @@ impl Sub for Time {
 impl WorkerId {
     /// Not a worker of the program's: each node's own, by which it saves and loads pages for a checkpoint.
     pub const CHECKPOINTER: Self = Self(u32::MAX);
+    /// Nor this, in whose name a node makes the write-backs that it has put off.
+    pub(crate) const SETTLER: Self = Self(u32::MAX - 1);
 }

@@ -1,9 +1,9 @@
 //! Whether a message makes sense in itself: no sum with its numbers overflows, and its parts agree.
 
 use super::{
-    Discarding, Fetched, FromCoordinator, HoldingBack, LockUpdate, Message, Op, Piece, ReleaseBatch, Seq,
-    ToArbiter, ToCoordinator, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer, ToWriter,
-    Wish,
+    Discarding, Fetched, FromCoordinator, HoldingBack, LockUpdate, Message, Op, Piece, ReleaseBatch,
+    Reservation, Seq, ToArbiter, ToCoordinator, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser,
+    ToSharer, ToWriter, Want,
 };
 use crate::registry::Ask;
 use crate::types::call::Question;
@@ -36,9 +36,17 @@ impl WellFormed for Message {
                         && held.written.as_ref().is_none_or(|it| it.latest().is_well_formed())
                 })
             }
-            Self::Arbiter(_, ToArbiter::Want(wish)) => wish.is_well_formed(),
-            Self::Arbiter(_, ToArbiter::Holding(runs)) => runs.iter().all(is_one_grant),
-            Self::Writer(_, ToWriter::Granted(pages)) => is_one_grant(pages),
+            Self::Arbiter(ToArbiter::Want(want)) | Self::Writer(ToWriter::Recall(want)) => {
+                want.is_well_formed()
+            }
+            Self::Arbiter(ToArbiter::Holding(pages) | ToArbiter::Return(pages))
+            | Self::Writer(ToWriter::Granted(pages))
+            | Self::Reservation(
+                Reservation::Ask(_, pages)
+                | Reservation::Made(_, pages)
+                | Reservation::Assumed(pages)
+                | Reservation::Cancel(_, pages),
+            ) => pages.is_well_formed(),
             Self::Time(time) => time.is_well_formed(),
             Self::Witness { release, .. } => release.is_well_formed(),
             Self::Copy(_, message) => message.is_well_formed(),
@@ -51,16 +59,14 @@ impl WellFormed for Message {
     }
 }
 
-impl WellFormed for Wish {
+impl WellFormed for Want {
     fn is_well_formed(&self) -> bool {
-        let Range { start, end } = self.needed;
-        end <= Page::END && matches!(end.0.checked_sub(start.0), Some(1 | 2))
+        let Self { wish, taken, .. } = self;
+        wish.page < Page::END
+            && taken.contains(&wish.page)
+            && taken.end <= Page::END
+            && taken.end.0 - taken.start.0 <= 256
     }
-}
-
-/// Whether one [`Wish`] could have brought these.
-fn is_one_grant(pages: &Range<Page>) -> bool {
-    pages.start < Page::END && pages.end.0.checked_sub(pages.start.0).is_some_and(|count| count <= 2 + 255)
 }
 
 impl WellFormed for ToLockHome {

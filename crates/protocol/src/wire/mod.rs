@@ -10,6 +10,7 @@ mod form;
 mod lock;
 mod mail;
 mod mesh;
+mod ordering;
 mod page;
 mod purpose;
 pub mod request;
@@ -23,6 +24,7 @@ pub(crate) use form::WellFormed;
 pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 pub use mail::{Interruption, Mail, Peer};
 pub use mesh::{Founding, MeshId, News, ToMesh};
+pub use ordering::{Rank, Reservation, ToArbiter, ToWriter, Want, Wish};
 pub use page::{
     Borrowing, Claim, Claimed, Discarding, Fetched, Lent, Pin, Resume, Sharer, Surrender, ToPageHome,
     ToPageUser, ToSharer, Update,
@@ -91,7 +93,7 @@ pub enum Message {
     },
     /// Interrupt all your workers but this one, which has asked for it.
     Interrupt(WorkerId, Interruption),
-    /// That is done.
+    /// That is done. The end of a hold is not answered.
     Interrupted(WorkerId),
     /// About the data folders.
     Disk(DiskMessage),
@@ -111,39 +113,12 @@ pub enum Message {
     Time(Stamp),
     /// About the bytes that this worker holds back.
     HeldBack(WorkerId, HoldingBack),
-    /// To the registry's primary, about the pages that this worker has exclusively.
-    Arbiter(WorkerId, ToArbiter),
-    /// From there to that worker's node.
-    Writer(WorkerId, ToWriter),
-}
-
-/// The pages that a worker wants to have exclusively.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Wish {
-    /// One or two, which it gets together or not at all.
-    pub needed: Range<Page>,
-    /// So many more may follow those, as far as they are free.
-    pub ahead: u8,
-}
-
-/// What a node tells the arbiter of one of its workers.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ToArbiter {
-    /// Answered by [`ToWriter::Granted`].
-    Want(Wish),
-    /// It has these from an earlier epoch.
-    Holding(Vec<Range<Page>>),
-    /// It gives up all that it has, and wants nothing.
-    Cede,
-}
-
-/// What the arbiter tells a worker's node.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ToWriter {
-    /// It now has these too. None, if it must cede the others before it may wait.
-    Granted(Range<Page>),
-    /// Another waits for one of its pages.
-    Wanted,
+    /// To the registry's primary, about the pages that the sender's workers may write where stores are ordered.
+    Arbiter(ToArbiter),
+    /// From there.
+    Writer(ToWriter),
+    /// About the pages that one node's workers will not read without the other's knowledge.
+    Reservation(Reservation),
 }
 
 /// How every node learns which bytes a worker has handed over while they are still in its open sections.
@@ -283,6 +258,7 @@ impl Message {
             Self::Mail { .. }
                 | Self::Interrupt(..)
                 | Self::Interrupted(_)
+                | Self::Reservation(_)
                 | Self::Mesh(..)
                 | Self::PageUser(_, ToPageUser::WriteNotice { .. } | ToPageUser::Sharing(_))
                 | Self::PageHome(_, ToPageHome::Noticed { .. })
@@ -296,7 +272,7 @@ impl Message {
                 !matches!(message, ToLockHome::Submit(_) | ToLockHome::Holding { .. })
             }
             Self::PageHome(..) => !self.is_timeless(),
-            Self::Arbiter(_, message) => !matches!(message, ToArbiter::Holding(_)),
+            Self::Arbiter(message) => !matches!(message, ToArbiter::Holding(_)),
             Self::WriteBack(..)
             | Self::Discard(_, Discarding::Freeze(_))
             | Self::Coordinator(_)

@@ -52,7 +52,7 @@ impl Message {
             Self::WriteBack(..) | Self::Done(_) | Self::Interrupt(..) | Self::Interrupted(_) => {
                 Purpose::Publications
             }
-            Self::Arbiter(..) | Self::Writer(..) => Purpose::Publications,
+            Self::Arbiter(_) | Self::Writer(_) | Self::Reservation(_) => Purpose::Publications,
             Self::Mail { .. } => Purpose::Files,
             Self::Cond(..) | Self::Wake(_) => Purpose::Conditions,
             Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_)) => {

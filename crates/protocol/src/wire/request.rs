@@ -115,7 +115,7 @@ pub enum Request {
     },
     /// Tell me at once what others have handed over in this aligned word, and hold back.
     Handed(Address),
-    /// Let no other worker whose stores are ordered write these pages. If I have some already, refuse me rather than wait.
+    /// Let no other worker whose stores are ordered write these pages. If I have some already, I may be refused.
     Exclusive(Wish),
     /// Not answered: I give up all those.
     Cede,
@@ -200,7 +200,7 @@ impl Request {
                 start.page() < Page::END && start < end && *end <= start.page().next().start()
             }),
             Self::Handed(word) => word.page() < Page::END && word.offset().is_multiple_of(Handed::BYTES),
-            Self::Exclusive(wish) => super::WellFormed::is_well_formed(wish),
+            Self::Exclusive(wish) => wish.page < Page::END,
             Self::Store(pages) => super::WellFormed::is_well_formed(pages),
             Self::Acquire { written, .. } => written.iter().all(|&(block, _)| block < Page::END.block()),
             Self::Release(Release { changes, opened, stack, time, .. }) => {
@@ -290,6 +290,8 @@ impl Within {
 pub enum WriteBack {
     /// None.
     Nothing,
+    /// All that the worker has used, but only if other nodes stand still for it. The worker takes it to be none.
+    IfRead,
     /// Those that the worker has used since the last time.
     Used {
         /// The publishing mutex being unlocked, which carries its own bytes.
@@ -335,6 +337,8 @@ pub struct Done {
     pub granted: Vec<Grant>,
     /// The answer to [`Request::Exclusive`].
     pub exclusive: PageMap,
+    /// Those of them that no other worker can read before this one has ceded.
+    pub alone: PageMap,
     /// The answer to [`Request::Sift`], unless it must be asked again. Only the stamps count.
     pub later: Option<Box<(Page, PageDiff)>>,
     /// Blocks that were costly to compare. The worker should close them when it publishes, and so learn if it writes there.

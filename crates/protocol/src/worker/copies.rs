@@ -144,6 +144,10 @@ impl Copies {
         self.copies.get(&page).map(|copy| &*copy.twin)
     }
 
+    pub fn has_changed(&self, page: Page, memory: &impl Memory) -> bool {
+        self.twin(page).is_some_and(|twin| twin != memory.bytes(page))
+    }
+
     /// What comparing each copy would give.
     pub fn changes(&self, memory: &impl Memory) -> impl Iterator<Item = (Page, PageDiff)> {
         let changes = |page, copy: &Copy| PageDiff::diff(&copy.twin, memory.bytes(page), Stamp::ZERO);

@@ -6,27 +6,37 @@
 //! Why it is safe. A copy is *guarded* against stores unless the worker has its page exclusively. A worker cedes its pages only once it
 //! has shown its stores to all, and the answer that grants a page brings it up to date. So each store is made on top of all earlier
 //! ones to its page, and no two diffs of a page are ever concurrent. The exception is a store that the runtime calls *exempt*.
+//!
+//! A page that it has *alone* can be read by no other worker until then either, so outside sections it stores to that in the image.
 
 use super::Worker;
 use crate::types::call::{Call, Memory, Refusal};
 use crate::wire::Wish;
 use crate::wire::request::{Done, Request};
-use lockclock_memory::{Address, PAGE_SIZE, Page, PageMap};
+use lockclock_memory::{Address, Block, Page, PageMap, PageSet};
 
 /// The most pages that are asked for beyond those that are needed.
 const MOST_AHEAD: u64 = 255;
-/// The widest store.
-const WIDEST: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Exclusive {
     pages: PageMap,
+    /// Those of them that it has alone, and whether it has opened any since it last published.
+    alone: PageMap,
+    pub has_opened: bool,
     /// The page of the last store for which it asked.
     latest: Option<Page>,
     is_exempt: bool,
     /// The pages that it has ceded since the program last synchronised.
     ceded: PageMap,
     regained: usize,
+}
+
+impl Exclusive {
+    /// The pages of a block that the worker may store to in the image.
+    pub fn may_open(&self, is_ordered: bool, block: Block) -> PageSet {
+        if is_ordered { self.alone.of(block) } else { PageSet::ALL }
+    }
 }
 
 impl Worker {
@@ -41,8 +51,10 @@ impl Worker {
     }
 
     pub(super) fn note_call(&mut self, call: &Call) {
-        if !matches!(call, Call::Touch { .. } | Call::Alive(_) | Call::Publish | Call::PublishAroundSections)
-        {
+        if !matches!(
+            call,
+            Call::Touch { .. } | Call::Alive(_) | Call::Publish | Call::Show | Call::PublishAroundSections
+        ) {
             self.exclusive.ceded = PageMap::default();
         }
     }
@@ -62,6 +74,7 @@ impl Worker {
     pub fn cede(&mut self, is_retiring: bool, memory: &mut impl Memory) -> Request {
         self.exclusive.ceded.add(std::mem::take(&mut self.exclusive.pages).blocks());
         self.exclusive.regained = 0;
+        self.close_alone(memory);
         if !is_retiring {
             self.guard_copies(memory);
         }
@@ -78,29 +91,55 @@ impl Worker {
         self.copies.iter().for_each(|page| memory.guard(page, false));
     }
 
+    /// Whether it has more copies than outlast a publication. Stores that change nothing make those too.
+    pub fn has_many_copies(&self) -> bool {
+        self.copies.len() > 2 * self.limits.kept_copies
+    }
+
+    /// The pages that a publication would change. With many copies it names all that it has exclusively, so that it can come to have them alone.
+    pub fn privately_stored(&self, memory: &impl Memory) -> PageMap {
+        let is_many = self.has_many_copies();
+        let is_named = |&page: &Page| {
+            is_many && self.exclusive.pages.contains(page) || self.copies.has_changed(page, memory)
+        };
+        self.copies.iter().filter(is_named).chain(self.writes.pages()).collect()
+    }
+
+    /// Has all further stores go to copies, so that the next publication leaves none in the image.
+    pub fn close_alone(&mut self, memory: &mut impl Memory) {
+        if !std::mem::take(&mut self.exclusive.alone).is_empty() {
+            self.close(memory);
+        }
+    }
+
     /// Asks for the page of a store, and for twice as many beyond it as the worker has just below it.
     pub(super) fn ask_exclusively(&mut self, at: Address) -> Request {
-        let page = at.page();
-        // One store may reach into two pages. Two workers that each got one of those at a time could swap them for ever.
-        let needed = match self.exclusive.latest.replace(page) {
-            Some(below) if below.next() == page && at.offset() < WIDEST => below..page.next(),
-            Some(above) if above == page.next() && at.offset() > PAGE_SIZE - WIDEST => page..above.next(),
-            _ => page..page.next(),
-        };
+        let page = *self.exclusive.latest.insert(at.page());
         let below = (0..page.0).rev().take_while(|&other| self.exclusive.pages.contains(Page(other)));
         let ahead = (2 * below.take(MOST_AHEAD as usize).count() as u64).min(MOST_AHEAD);
-        Request::Exclusive(Wish { needed, ahead: ahead as u8 })
+        Request::Exclusive(Wish { page, ahead: ahead as u8 })
     }
 
     /// Takes the answer to that. After a refusal the worker must cede what it has, and touch the page again.
     pub(super) fn take_exclusive(&mut self, done: &Done, memory: &mut impl Memory) {
         if done.outcome == Err(Refusal::Busy) {
             self.steps.clear();
+            // A neighbour may have had it alone meanwhile.
+            self.exclusive
+                .latest
+                .filter(|&page| self.copies.has(page))
+                .inspect(|&page| self.refresh_copy(page, memory));
         } else if self.exclusive.latest.is_some_and(|page| self.exclusive.ceded.contains(page)) {
             self.exclusive.regained += 1;
         }
         self.exclusive.pages.add(done.exclusive.blocks());
-        for page in Vec::from_iter(done.exclusive.pages().filter(|&page| self.copies.has(page))) {
+        self.exclusive.alone.add(done.alone.blocks());
+        if !done.alone.is_empty() {
+            self.mappings.open_widely();
+        }
+        let copies =
+            done.exclusive.blocks().flat_map(|(block, it)| block.pages(it & self.copies.in_block(block)));
+        for page in Vec::from_iter(copies) {
             memory.guard(page, false);
             self.refresh_copy(page, memory);
         }

@@ -131,6 +131,11 @@ impl Mappings {
         self.change(run, |sets, pages| (sets.mapped, sets.open) = (sets.mapped | pages, sets.open | pages));
     }
 
+    /// Has the next fault open all that it can.
+    pub fn open_widely(&mut self) {
+        self.openings = u64::BITS;
+    }
+
     pub fn note_written(&mut self, block: Block) {
         self.unpublished.insert(block);
     }

@@ -233,15 +233,11 @@ impl Worker {
         self.guard_copies(memory);
     }
 
-    /// Whether it has stores in private copies that no call has passed on.
+    /// Whether it may have stores that no call has passed on, in private copies or on pages that it has alone.
     pub fn has_private_stores(&self, memory: &impl Memory) -> bool {
-        self.writes.are_any() || self.copies.changes(memory).any(|(_, diff)| !diff.is_empty())
-    }
-
-    /// The pages of those stores.
-    pub fn privately_stored(&self, memory: &impl Memory) -> PageMap {
-        let changed = self.copies.changes(memory).filter(|(_, diff)| !diff.is_empty());
-        changed.map(|(page, _)| page).chain(self.writes.pages()).collect()
+        self.writes.are_any()
+            || self.exclusive.has_opened
+            || self.copies.iter().any(|page| self.copies.has_changed(page, memory))
     }
 
     /// How many private copies it has.
@@ -326,6 +322,7 @@ impl Worker {
             }
             Step::PassOnTeam => {}
             Step::Publish(except) => return self.publish(WriteBack::Used { except }, memory),
+            Step::Show => return self.publish(WriteBack::IfRead, memory),
             Step::Meet(barrier) => self.meet(barrier, memory),
             Step::LeaveSeat(barrier) => return self.leave_seat(barrier, memory),
             Step::Arrive(barrier) => {
@@ -504,10 +501,10 @@ impl Worker {
     /// Asks for a publication, unless there is nothing to pass on.
     fn publish(&mut self, write_back: WriteBack, memory: &mut impl Memory) -> Option<Request> {
         let left = match write_back {
-            WriteBack::Nothing => self.used,
+            WriteBack::Nothing | WriteBack::IfRead => self.used,
             WriteBack::Used { except } => except.map_or(Used::None, Used::One),
         };
-        let writes_back = self.used != Used::None && self.used != left;
+        let writes_back = self.used != Used::None && (self.used != left || write_back == WriteBack::IfRead);
         let is_needed = writes_back || self.has_written || self.meetings.must_publish;
         let within = self.note_publication(left, memory);
         is_needed.then_some(Request::Publish { write_back, within })
@@ -523,6 +520,7 @@ impl Worker {
         self.written.clear();
         self.renewed.clear();
         self.copies.note_publication();
+        self.exclusive.has_opened &= self.mappings.has_open();
         (self.used, self.has_written, self.meetings.must_publish) = (left, self.mappings.has_open(), false);
         within
     }

@@ -92,9 +92,13 @@ impl Worker {
         };
         match access {
             Access::Read => self.mappings.map(page, eligible, memory),
-            Access::Write => self.mappings.open(page, eligible, memory),
+            Access::Write => {
+                let may_open = |block| self.exclusive.may_open(self.keeps_stores_private, block);
+                self.mappings.open(page, |block| eligible(block) & may_open(block), memory)
+            }
         }
         if access == Access::Write {
+            self.exclusive.has_opened = self.keeps_stores_private;
             self.has_written = true;
             self.copies.note_fault(false);
         }
@@ -111,9 +115,11 @@ impl Worker {
         // A section could store to any copy. In a job that outlives its workers, its node must then send that page home.
         let is_between_sections =
             || !self.sections_stay_whole && self.copies.suit_unlocked_store(&self.limits);
+        let is_shared = || !self.exclusive.may_open(true, page.block()).contains(page);
         self.writes.lies_on(page)
             || memory.unshareable().any(|unshareable| unshareable == page)
-            || access == Access::Write && (self.keeps_stores_private || is_between_sections())
+            || access == Access::Write
+                && if self.keeps_stores_private { is_shared() } else { is_between_sections() }
             || self.writes.in_section()
                 && (access == Access::Write || self.expected.contains(page) || may_write())
     }

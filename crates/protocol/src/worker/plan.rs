@@ -52,6 +52,7 @@ pub(super) enum Step {
     PassOnTeam,
     /// With the publishing mutex that is being unlocked, if any.
     Publish(Option<LockId>),
+    Show,
     /// Turns into one of the next two.
     Meet(Barrier),
     LeaveSeat(Barrier),
@@ -152,6 +153,7 @@ impl Worker {
             Call::Doze => self.then(Step::Doze),
             Call::Signal { cond, all, publishes } => self.plan_signal(cond, all, publishes),
             Call::Publish => self.plan_publication(Step::Publish(None)),
+            Call::Show => self.plan_publication(Step::Show),
             Call::PublishAroundSections => {
                 self.plan_comparison();
                 self.then(Step::Publish(None));

@@ -150,10 +150,9 @@ impl World {
         match event {
             node::Event::Reply { worker, reply } => self.reply(worker, &reply),
             node::Event::Collect(worker) => self.collect(worker),
-            node::Event::Interrupt(sender, _) => {
-                self.input(slot, |node, now| node.handle_interrupted(sender, now))
+            node::Event::Interrupt { .. } | node::Event::Interrupted(_) | node::Event::Remind { .. } => {
+                unreachable!("no simulated worker interrupts others, or has its stores ordered")
             }
-            node::Event::Remind(_) => unreachable!("no simulated worker has its stores ordered"),
             node::Event::Start { worker, .. } => self.spawn(worker, slot),
             node::Event::Died(death) => {
                 assert!(self.oracle().may_be_dead(death.worker), "the user was wrongly told of {death:?}")

@@ -11,6 +11,9 @@ use std::sync::atomic::{AtomicI32, AtomicU32, Ordering::SeqCst};
 /// glibc keeps this signal for `pthread_cancel`, so no program can block, await or handle it.
 pub const INTERRUPT_SIGNAL: i32 = 32;
 
+const REMINDED: u32 = 1;
+const PRESSED: u32 = 2;
+
 /// Lies in a worker's line.
 #[repr(C)]
 pub struct Interrupt {
@@ -63,11 +66,22 @@ impl Interrupt {
         }
     }
 
-    /// For the worker: sleeps for as long as it is to stand still. It must give up its stale pages afterwards.
-    pub fn await_leave(&self) {
+    /// For the worker: sleeps for as long as it is to stand still. It must give up its stale pages afterwards. Gives false sooner if it
+    /// [is pressed](Self::is_pressed).
+    pub fn await_leave(&self) -> bool {
         while self.is_held.load(SeqCst) != 0 {
+            if self.is_pressed() {
+                return false;
+            }
+            // A reminder that comes just now is repeated.
             Ticket::on(&self.is_held, 1).wait(None);
         }
+        true
+    }
+
+    /// For the worker: whether another stands still until it has ceded its pages.
+    pub fn is_pressed(&self) -> bool {
+        self.is_reminded.load(SeqCst) & PRESSED != 0
     }
 
     /// For the worker: whether another waits for a page that it has exclusively.
@@ -80,9 +94,16 @@ impl Interrupt {
         self.is_reminded.store(0, SeqCst);
     }
 
-    pub(super) fn remind(&self) {
-        self.is_reminded.store(1, SeqCst);
+    pub(super) fn remind(&self, is_urgent: bool) {
+        self.is_reminded.fetch_or(if is_urgent { PRESSED } else { REMINDED }, SeqCst);
         self.signal();
+        if is_urgent {
+            self.wake();
+        }
+    }
+
+    fn wake(&self) {
+        futex::wake(&self.is_held, futex::Flags::empty(), 1).expect("the word is mapped");
     }
 
     /// For the node.
@@ -91,7 +112,7 @@ impl Interrupt {
         self.signal();
         self.sent.wake();
         if was_held && !is_held {
-            futex::wake(&self.is_held, futex::Flags::empty(), 1).expect("the word is mapped");
+            self.wake();
         }
     }
 

@@ -214,8 +214,8 @@ impl Switchboard {
     }
 
     /// Interrupts it to say that another worker waits for one of its pages.
-    pub fn remind(&self, line: LineId) {
-        self.lines[line.0].iter().for_each(|end| end.wires.interrupt.remind());
+    pub fn remind(&self, line: LineId, is_urgent: bool) {
+        self.lines[line.0].iter().for_each(|end| end.wires.interrupt.remind(is_urgent));
     }
 
     /// Hands over what was sent, and wakes each receiver once. What does not fit follows in later flushes.

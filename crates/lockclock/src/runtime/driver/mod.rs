@@ -154,6 +154,10 @@ impl Driver {
         }
     }
 
+    pub fn close_alone(&mut self) {
+        self.worker.close_alone(&mut self.memory);
+    }
+
     /// Gives up the worker's exclusive pages, if it has any and is in no call. The request must be posted.
     pub fn cede(&mut self, is_retiring: bool) -> Option<Request> {
         self.line.interrupt().forget_reminder();

@@ -45,6 +45,18 @@ impl LockUser {
         self.write_back_through(worker, seen, cx);
     }
 
+    /// Writes back some of this node's releases. A lock that it has forgotten since has been written back already.
+    pub fn write_back_released(
+        &mut self,
+        worker: WorkerId,
+        mut locks: BTreeMap<LockId, Clock>,
+        cx: &mut Context,
+    ) {
+        locks.retain(|lock, _| self.tokens.contains_key(lock));
+        locks.keys().for_each(|&lock| _ = self.token(lock).releases.flush(lock, cx));
+        self.write_back_through(worker, locks.into_iter().collect(), cx);
+    }
+
     /// Writes back every lock that this node knows. `gaps` has the clocks through which it lacks some locks' bytes.
     pub fn write_back_all(&mut self, worker: WorkerId, mut gaps: BTreeMap<LockId, Clock>, cx: &mut Context) {
         for (&lock, token) in &self.tokens {

@@ -8,7 +8,7 @@ use crate::registry::Ask;
 use crate::types::call::{Barrier, Outcome, Question, Refusal};
 use crate::types::job::Exit;
 use crate::wire::RequestId;
-use crate::wire::request::{Release, Request, Within, WriteBack};
+use crate::wire::request::{Done, Release, Request, Within, WriteBack};
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Address, Block, Changes, Clock, Page, PageMap, Stamp};
 use std::collections::{BTreeSet, VecDeque};
@@ -21,6 +21,8 @@ pub(crate) enum Task {
     #[default]
     Idle,
     Fault(Fault),
+    /// For another node to write back what it has shown on the pages that this answer to a fault grants.
+    Unsettled(Box<Done>),
     /// For the page at the start of the bytes that are left.
     Rewrite {
         range: Range<Address>,
@@ -35,7 +37,7 @@ pub(crate) enum Task {
     /// For no other worker to hold any of these bytes back.
     AwaitBytes(Vec<(Range<Address>, Stamp)>),
     Acquire(LockId),
-    /// For the arbiter's answer.
+    /// For a page that it may be the only one to write.
     Exclusive,
     /// For those of the pages that a large section will store to that are still being claimed or fetched.
     Store(PageMap),

@@ -156,7 +156,9 @@ impl Agent {
     /// Makes a worker's release, lets the next worker in, and gives the clock that must be saved.
     pub(super) fn commit(&mut self, worker: WorkerId, release: Release, cx: &mut Context) -> Clock {
         let Release { lock, keep, .. } = release;
+        let unread = self.ordering.shows_only_here(worker).then(|| release.changes.pages().collect());
         let clock = self.locks.commit(worker, release, &mut merge_into(&mut self.pages), cx);
+        unread.inspect(|pages| self.ordering.put_off(lock, clock, pages));
         if !keep {
             self.advance_lock(lock, cx);
         }

@@ -5,8 +5,7 @@ use super::client::Task;
 use crate::context::Context;
 use crate::node::home::Home;
 use crate::registry::Fact;
-use crate::types::call::{Answer, Refusal};
-use crate::wire::{FromCoordinator, HoldingBack, Message, Peer, RequestId, ToCondHome};
+use crate::wire::{FromCoordinator, HoldingBack, Message, RequestId, ToCondHome};
 use crate::{NodeId, WorkerId};
 
 impl Agent {
@@ -49,17 +48,11 @@ impl Agent {
                 }
             }
             Message::HeldBack(worker, message) => self.handle_held_back(from, worker, message, cx),
-            Message::Arbiter(worker, message) => {
-                self.arbiter.handle(Peer { worker, node: from }, message, cx)
-            }
-            Message::Writer(worker, message) => {
-                if let Some(pages) = self.writers.handle(worker, message, cx) {
-                    let outcome = if pages.is_empty() { Err(Refusal::Busy) } else { Ok(Answer::Done) };
-                    let mut done = self.pages.take_back(worker, true, cx);
-                    done.exclusive.add_run(pages);
-                    self.reply(worker, outcome, done, cx);
-                }
-            }
+            Message::Arbiter(_)
+            | Message::Writer(_)
+            | Message::Interrupt(..)
+            | Message::Interrupted(_)
+            | Message::Reservation(_) => self.handle_ordering(from, message, cx),
             Message::Wake(worker) => {
                 self.clients.of(worker).waiter.handle_wake();
                 self.advance(worker, cx);
@@ -88,6 +81,12 @@ impl Agent {
 
     fn handle_done(&mut self, request_id: RequestId, cx: &mut Context) {
         let (worker, request) = cx.pending.finish(request_id);
+        if worker == WorkerId::SETTLER {
+            if cx.pending.count(worker) == 0 {
+                self.locks.finish_write_backs(worker);
+            }
+            return;
+        }
         if let Message::Cond(_, cond, ToCondHome::Enqueue(_)) = request {
             self.clients.of(worker).waiter.handle_enqueued(cond);
         }

@@ -12,10 +12,10 @@ mod adjournments;
 mod client;
 mod clients;
 mod discards;
-mod exclusive;
 mod held_back;
 mod locks;
 mod messages;
+mod ordering;
 mod pages;
 mod questions;
 mod requests;
@@ -45,8 +45,7 @@ pub(crate) struct Agent {
     pub pages: PageUser,
     discards: discards::Discards,
     held_back: held_back::HeldBack,
-    writers: exclusive::Writers,
-    arbiter: exclusive::Arbiter,
+    pub ordering: ordering::Ordering,
     arrivals: Arrivals,
     seating: Seating,
     pub meshes: Meshes,
@@ -92,7 +91,7 @@ impl Agent {
     pub fn wants_tick(&self) -> bool {
         self.locks.wants_tick()
             || self.meshes.wants_tick()
-            || self.arbiter.wants_tick()
+            || self.ordering.has_waiters()
             || self.clients.has_new_sleepers()
     }
 
@@ -100,17 +99,13 @@ impl Agent {
         self.locks.submit_held_back(cx);
         self.meshes.handle_tick(cx);
         self.clients.count_sleep(cx);
-        self.arbiter.handle_tick(cx);
-    }
-
-    /// A worker gives up the pages that it has exclusively.
-    pub fn cede(&mut self, worker: WorkerId, cx: &mut Context) {
-        self.writers.cede(worker, cx);
+        self.ordering.remind(true, cx);
     }
 
     /// Does what an input has left to be done, before anything that follows from it leaves the node.
     pub fn finish_input(&mut self, cx: &mut Context) {
         self.advance_meshes(cx);
+        self.advance_ordering(cx);
         loop {
             if let Some((lock, refused)) = self.locks.take_unbiased() {
                 self.refuse(refused, cx);
@@ -148,7 +143,7 @@ impl Agent {
         self.clients.of(worker).waiter.dequeue(worker, cx);
         self.seating.handle_exit(worker, &*cx.image);
         self.arrivals.forget(worker);
-        self.writers.cede(worker, cx);
+        self.ordering.forget(worker, cx);
         self.meshes.release(worker);
         // If the job ends with this worker, it must not wait for a page that may never come.
         if exit != Exit::Status(0) && cx.job.death_ends_job(worker) {
@@ -171,8 +166,7 @@ impl Agent {
         }
         self.discards.enter(cx);
         self.held_back.enter(cx);
-        self.arbiter = exclusive::Arbiter::default();
-        self.writers.enter(cx);
+        self.ordering.enter(cx);
         cx.resend_requests();
         self.meshes.enter(cx);
         self.clients.ask_again(|worker| !self.arrivals.is_unsent(worker), cx);
@@ -220,9 +214,18 @@ impl Agent {
         }
         let (outcome, done) = match task {
             Task::Fault(ref fault) => match self.pages.fault(worker, fault, cx) {
-                Some(done) => (Ok(Answer::Done), done),
+                Some(done) => {
+                    self.ordering.note_answer(worker, &done, cx);
+                    if self.ordering.is_unsettled(&done) {
+                        return Break(Some(Task::Unsettled(Box::new(done))));
+                    }
+                    (Ok(Answer::Done), done)
+                }
                 None => return Break(Some(task)),
             },
+            Task::Unsettled(done) if !self.ordering.is_unsettled(&done) => {
+                (Ok(Answer::Done), self.complete_settled(worker, *done, cx))
+            }
             Task::Store(ref mut left) => {
                 let stored = &mut self.clients.of(worker).stored;
                 stored.add(self.pages.open_large(worker, left, cx).blocks());
@@ -389,6 +392,7 @@ impl Agent {
             let mut held_back = Vec::from_iter(std::mem::take(&mut client.held_back));
             held_back.retain(|&page| self.held_back.from(worker, page).next().is_some());
             let done = Done { outcome, time: cx.time, held_back, has_orphans: self.has_orphans, ..done };
+            self.ordering.note_answer(worker, &done, cx);
             cx.emit(Event::Reply { worker, reply: Reply::Done(done) });
         }
         self.pages.make_room(cx);

@@ -55,8 +55,12 @@ impl Agent {
             // They then travel beside the arrival, and not after its round has begun.
             self.locks.submit_held_back(cx);
         }
-        if let WriteBack::Used { except } = publication.write_back {
-            self.locks.write_back_used(worker, except, cx);
+        match publication.write_back {
+            WriteBack::Used { except } => self.locks.write_back_used(worker, except, cx),
+            WriteBack::IfRead if self.ordering.shows_elsewhere(worker) => {
+                self.locks.write_back_used(worker, None, cx)
+            }
+            WriteBack::IfRead | WriteBack::Nothing => {}
         }
     }
 

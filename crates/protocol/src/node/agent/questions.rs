@@ -230,6 +230,7 @@ impl Agent {
         self.clients.add(worker, Task::Wake(None), cx);
         self.clients.of(worker).held_back.extend(self.held_back.pages());
         cx.emit(Event::Start { worker, start });
+        self.ordering.add(worker, cx);
         self.advance(worker, cx);
     }
 

@@ -60,12 +60,21 @@ impl Agent {
                 } else {
                     Need::Unlocked(access)
                 };
-                client.task = Task::Fault(Fault { address, need, sifts_after: None });
+                let exclusive = self
+                    .ordering
+                    .exclusive_around(worker, address.page())
+                    .filter(|_| access == Access::Write);
+                client.task = Task::Fault(Fault { address, need, sifts_after: None, exclusive });
                 self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
             }
             Request::Sift(page, after) => {
                 let need = Need::InSection(Access::Read);
-                client.task = Task::Fault(Fault { address: page.start(), need, sifts_after: Some(after) });
+                client.task = Task::Fault(Fault {
+                    address: page.start(),
+                    need,
+                    sifts_after: Some(after),
+                    exclusive: None,
+                });
             }
             Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after },
             Request::Discard(pages) => client.task = Task::Discard(pages, self.pages.in_flight.last()),
@@ -106,6 +115,9 @@ impl Agent {
                 client.task = Task::Publish(Publication { occasion, write_back, within, sequel });
             }
             Request::Ask { question, oldest } => {
+                if let Question::Join(_) = question {
+                    self.ordering.note_join(worker);
+                }
                 let used = WriteBack::Used { except: None };
                 (client.oldest, client.task) = match question {
                     Question::Spawn { .. } => {
@@ -125,11 +137,12 @@ impl Agent {
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Done), pages, cx);
             }
-            Request::Mail(..) | Request::Interrupt(_) => unreachable!("the engine gives it to the post"),
-            Request::Cede => unreachable!("the engine takes it out of turn"),
+            Request::Mail(..) => unreachable!("the engine gives it to the post"),
+            Request::Interrupt(_) | Request::Cede => unreachable!("the engine takes it out of turn"),
             Request::Exclusive(wish) => {
+                cx.counters.wishes += 1;
                 client.task = Task::Exclusive;
-                self.writers.ask(worker, wish, cx);
+                self.ordering.ask(worker, wish, self.locks.held_by(worker).last());
             }
             Request::Cancel => self.cancel(worker, cx),
             Request::Adjourn => self.adjourn(worker, cx),

@@ -89,15 +89,15 @@ impl Engine {
         if !self.halted {
             match request {
                 Request::Mail(to, mail) => self.post.send(worker, to, mail, &mut self.cx),
-                Request::Interrupt(kind) => self.post.interrupt(worker, kind, &mut self.cx),
-                Request::Cede => self.agent.cede(worker, &mut self.cx),
+                Request::Interrupt(kind) => self.agent.ordering.interrupt(worker, kind, &mut self.cx),
+                Request::Cede => self.agent.ordering.cede(worker, &mut self.cx),
                 request => self.agent.handle_request(worker, request, &mut self.cx),
             }
             self.run();
         }
     }
 
-    /// Learns that an [`Event::Interrupt`] has been carried out.
+    /// Learns that an [`Event::Interrupted`] has been reached.
     pub fn handle_interrupted(&mut self, sender: Peer) {
         if !self.halted && self.cx.view.has(sender.node) {
             self.cx.send(sender.node, Message::Interrupted(sender.worker));
@@ -172,6 +172,18 @@ impl Engine {
             self.agent.handle_tick(&mut self.cx);
             self.home.handle_tick(&mut self.cx);
             self.cx.tell_observers();
+            self.run();
+        }
+    }
+
+    /// Whether [`Self::take_up_recalls`] should be called within some round trips.
+    pub(super) fn has_put_off_recalls(&self) -> bool {
+        !self.halted && self.agent.ordering.has_put_off_recalls()
+    }
+
+    pub(super) fn take_up_recalls(&mut self) {
+        if !self.halted {
+            self.agent.ordering.take_up_recalls();
             self.run();
         }
     }
@@ -354,8 +366,6 @@ impl Engine {
             Message::Mail { from: worker, to, mail } => {
                 self.post.receive(Peer { worker, node: from }, to, mail, agent.clients.presence(to), cx)
             }
-            Message::Interrupt(worker, kind) => cx.emit(Event::Interrupt(Peer { worker, node: from }, kind)),
-            Message::Interrupted(worker) => self.post.handle_interrupted(from, worker, cx),
             Message::FromCoordinator(message) => self.handle_from_coordinator(message),
             message => {
                 if let Some(message) = home.handle_message(from, message, cx) {

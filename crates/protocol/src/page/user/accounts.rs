@@ -81,13 +81,17 @@ impl Accounts {
     /// Has every worker that has some of these pages look at their block when it next synchronises.
     pub(super) fn outdate(&mut self, block: Block, cached: &mut CachedBlock, pages: PageSet) {
         for reader in cached.readers.iter_mut().filter(|reader| !(reader.granted & pages).is_empty()) {
-            if !std::mem::replace(&mut reader.is_outdated, true) {
-                let outdated = &mut self.accounts.entry(reader.worker).or_default().outdated;
-                if outdated.is_empty() {
-                    self.newly_outdated.push(reader.worker);
-                }
-                outdated.push(block);
+            self.outdate_for(block, reader);
+        }
+    }
+
+    fn outdate_for(&mut self, block: Block, reader: &mut Reader) {
+        if !std::mem::replace(&mut reader.is_outdated, true) {
+            let outdated = &mut self.accounts.entry(reader.worker).or_default().outdated;
+            if outdated.is_empty() {
+                self.newly_outdated.push(reader.worker);
             }
+            outdated.push(block);
         }
     }
 
@@ -185,6 +189,20 @@ impl PageUser {
         }
     }
 
+    /// Has a worker give up these pages when it next synchronises. It was granted many that it never asked for.
+    pub fn doubt(&mut self, worker: WorkerId, pages: &PageMap) {
+        for (block, pages) in pages.blocks() {
+            let Some(cached) = self.blocks.get_mut(&block) else { continue };
+            let Some(reader) = cached.readers.iter_mut().find(|reader| reader.worker == worker) else {
+                continue;
+            };
+            reader.doubted |= pages & reader.granted;
+            if !reader.doubted.is_empty() {
+                self.accounts.outdate_for(block, reader);
+            }
+        }
+    }
+
     /// Lets a worker store to pages that are ready, until its next request.
     pub(super) fn let_store_once(
         &mut self,
@@ -238,6 +256,7 @@ impl PageUser {
         let blank = cached.reader(worker).blank;
         let kept = if blank.is_empty() { kept } else { kept & (!blank | cached.blank()) };
         let reader = cached.reader(worker);
+        let kept = kept & !std::mem::take(&mut reader.doubted);
         let stale = reader.granted & !kept;
         reader.blank &= kept;
         (reader.granted, reader.lingering) = (reader.granted & kept, reader.lingering | stale);

@@ -59,6 +59,8 @@ pub(super) struct Reader {
     /// Pages that it has been told to give up, and may have yet; and those among them that it may be writing yet.
     pub lingering: PageSet,
     pub retiring: PageSet,
+    /// Granted pages that it is to give up as if they were stale, to see whether it uses them.
+    pub doubted: PageSet,
     /// Its account lists this block as having stale pages.
     pub is_outdated: bool,
     /// The pages that it could write before its last publication.
@@ -92,8 +94,8 @@ impl Reader {
     }
 
     pub fn forget(&mut self, pages: PageSet) {
-        let Self { granted, blank, writable, retiring, long_writable, .. } = self;
-        for had in [granted, blank, writable, retiring, long_writable] {
+        let Self { granted, blank, writable, retiring, long_writable, doubted, .. } = self;
+        for had in [granted, blank, writable, retiring, long_writable, doubted] {
             *had &= !pages;
         }
     }

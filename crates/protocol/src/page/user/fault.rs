@@ -25,6 +25,8 @@ pub(crate) struct Fault {
     pub need: Need,
     /// The worker has bytes there that are as old as this, and may be of the page's earlier life.
     pub sifts_after: Option<Stamp>,
+    /// For an ordered store: the pages nearby that the worker has exclusively. It could not store to the others.
+    pub exclusive: Option<PageMap>,
 }
 
 /// What a node remembers of the page that a worker has faulted on.
@@ -211,7 +213,7 @@ impl PageUser {
             Access::Read => owned | (cached.whole() & cached.imaged) | subscription.pages(),
         };
         let pages = ((window | free) & !doubtful) | (window & block.part_of(&forecast.trusted));
-        let pages = pages & cached.ready();
+        let pages = pages & cached.ready() & fault.exclusive.as_ref().map_or(PageSet::ALL, |it| it.of(block));
         if let Need::Unlocked(_) = fault.need {
             let theirs = !owned | cached.ownership.sharers.writable();
             cached.subscription.note_use(pages & theirs, &cx.job.limits);
