@@ -15,3 +15,5 @@ Both were release builds, on four emulated nodes with `--link 2ms,200M`. Every r
 
 So on a slow link the default is at least 7 to 25 times slower than it was. Whether those four jobs would have ended is not known. Two teams of two that meet at barriers on two nodes take about 45 s, and half a second unordered.
 A numerical job that uses no release stores should be given `--consistency auto`, or `LOCKCLOCK_STORES=unordered`.
+
+[900](900-pages-that-nodes-keep.md) has since removed much of this cost.

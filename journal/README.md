@@ -206,6 +206,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [What handlers still lack](911-what-handlers-still-lack.md)
 - [Scattered stores](812-scattered-stores.md)
 - [813](813-what-the-ordered-default-costs.md) What the ordered default costs
+- [Pages that nodes keep](900-pages-that-nodes-keep.md)
 - [Regions and rounds on a mesh](170-regions-and-rounds-on-a-mesh.md)
 - [The barriers of a fine-grained program](171-barriers-of-a-fine-grained-program.md)
 
