@@ -24,7 +24,7 @@ use std::ops::Range;
 const SCATTERED_MISSES: u32 = 32;
 /// The pages that it may have [alone](super::readers) are granted by aligned runs of so many blocks.
 const ALONE_BLOCKS: u64 = 8;
-/// A worker keeps coming back to a page if two of so many wishes that it last made in sections were for that.
+/// A worker keeps coming back to a page if three of so many wishes that it last made in sections were for that.
 const RECENT_WISHES: usize = 8;
 
 #[derive(Default)]
@@ -43,7 +43,9 @@ impl Writer {
     fn keeps_coming_back(&self, want: &Want) -> bool {
         let locks = || self.recent.iter().filter(|(page, _)| *page == want.wish.page).map(|&(_, lock)| lock);
         let is_other = want.lock.is_some_and(|wanters| locks().all(|lock| lock != wanters));
-        is_other && locks().count() > 1 && self.had.contains(want.wish.page)
+        // One that goes from lock to lock will soon need the one that the wanter holds.
+        let changes = locks().zip(locks().skip(1)).filter(|(later, earlier)| later != earlier).count();
+        is_other && locks().count() > 2 && changes <= 1 && self.had.contains(want.wish.page)
     }
 }
 
