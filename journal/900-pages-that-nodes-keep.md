@@ -23,7 +23,7 @@ What is promised has not changed: a page has one writer at a time, and nobody se
 
 ## What it costs now
 
-These are single runs of a `quick` build on a machine that ran nothing else, in seconds. The jobs are those of `benchmarks/costs.sh`, and all gave the same digests. The column "before" is from 813, of a release build.
+These are single runs of a `quick` build on a machine that ran nothing else, in seconds. The jobs are those of `benchmarks/costs.sh`, and all gave the same digests. The column "before" is mostly from earlier entries.
 
 | Job | Link | Unordered | Ordered, before | Ordered, now |
 |---|---|---|---|---|
@@ -37,6 +37,7 @@ These are single runs of a `quick` build on a machine that ran nothing else, in 
 | Two teams of two that meet at barriers | none | 0.6 | 45 | 5.3 |
 | `zstd -T2 -19` of 3 MB | none | 2.3 | 40, under load | 2.7 |
 | Two threads scatter over 400 MB each | none | 4.3 | no result | 5.7 |
+| `tests/programs/unwary.c`, 50 steps | none | | 5.8 | 5.0 |
 | `sort --parallel=4` of 270,000 lines | none | crashed | 70, under load | 16 |
 
 The aim was twice the unordered time, and the benchmarks miss it: they take three to six times as long. Nearly all that is left is pages with several writers. Each of those has a page in turn, and a move between machines takes about ten
