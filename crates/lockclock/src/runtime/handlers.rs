@@ -27,6 +27,7 @@ const LONGEST_REST_NANOSECONDS: u64 = 200_000_000;
 
 static UNBLOCK_INTERRUPTS: OnceLock<fn()> = OnceLock::new();
 static PUBLISHES: AtomicBool = AtomicBool::new(false);
+static IS_TOLD: AtomicBool = AtomicBool::new(false);
 static REST_ENDS: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
@@ -42,6 +43,12 @@ pub fn begin(unblock: fn()) {
 /// that will look for them without synchronising.
 pub fn always_publish() {
     PUBLISHES.store(true, Relaxed);
+}
+
+/// Has the next handler give up its stale pages first. Another thread is sending a signal, and unless stores are ordered, no interrupt
+/// need have followed what that has published.
+pub fn expect_news() {
+    IS_TOLD.store(true, Relaxed);
 }
 
 /// Whether the calling handler can make a call without waiting for the one that it has interrupted.
@@ -77,6 +84,9 @@ pub(super) fn run(handler: &dyn Fn()) {
     pause::over_call(|is_over_call| {
         let call = is_over_call.then(|| on_private_stack(|| with_driver(|it| it.current_call()))).flatten();
         UNBLOCK_INTERRUPTS.get().inspect(|unblock| unblock());
+        if !ordering::is_on() && IS_TOLD.swap(false, Relaxed) {
+            interrupts::serve_soon();
+        }
         serve_interrupts();
         handler();
         IS_WAITING.set(was_waiting);

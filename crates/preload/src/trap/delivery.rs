@@ -83,6 +83,7 @@ fn deliver(thread: WorkerId, sent: Sent) {
 
 pub(super) fn deliver_here((sent, disposition): (Sent, Disposition)) {
     disposition.adopt();
+    runtime::handlers::expect_news();
     // A deputy may be the one to read the `signalfd`, and sees only what is pending for the whole process.
     sent.deliver(if is_read_here(sent.signal) { None } else { Some(programs_thread()) });
 }
@@ -109,6 +110,7 @@ fn mask_in(text: &str, label: &str) -> Option<Signals> {
 /// In `main`'s process: makes a signal pending for the program. True if it still is, and `main` will not take it.
 fn make_pending((sent, disposition): (Sent, Disposition)) -> bool {
     disposition.adopt();
+    runtime::handlers::expect_news();
     sent.deliver(None);
     Signals::pending().has(sent.signal) && !accepts(sent.signal)
 }
