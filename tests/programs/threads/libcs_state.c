@@ -283,6 +283,13 @@ static void memory_limit(void) {
     apart(use_memory, NULL);
 }
 
+// As libc ends a thread of the runtime's that begins just after the limit is set.
+static void exhaustion(void) {
+    CHECK(setrlimit(RLIMIT_AS, &(struct rlimit){1L << 46, 1L << 46}) == 0);
+    errno = ENOMEM;
+    abort();
+}
+
 static char *place;
 static volatile sig_atomic_t signals;
 
@@ -331,5 +338,5 @@ int main(int count, char **arguments) {
     CHECK(count == 2 && pthread_barrier_init(&barrier, NULL, 2) == 0);
     STORY(ids), STORY(draws), STORY(coroutines), STORY(results), STORY(conversions), STORY(locales);
     STORY(registrations), STORY(fork_handlers), STORY(affinity), STORY(childs_state), STORY(futex_wakes);
-    STORY(futex_deadlock), STORY(memory_limit), STORY(identities);
+    STORY(futex_deadlock), STORY(memory_limit), STORY(exhaustion), STORY(identities);
 }

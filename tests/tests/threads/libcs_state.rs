@@ -104,6 +104,11 @@ fn a_limit_on_address_space_is_named_when_it_strikes() {
 }
 
 #[test]
+fn an_abort_for_want_of_memory_names_the_programs_limit() {
+    program().is_stopped("exhaustion", "own limit on address space");
+}
+
+#[test]
 fn a_library_that_awaits_faults_stops_the_job() {
     let program = with_library("tracker.c");
     program.is_stopped("", "has a handler for SIGSEGV");

@@ -15,6 +15,15 @@ pub fn fatal(reason: Arguments) -> ! {
     privately(|| at_once(FATAL_STATUS))
 }
 
+/// The same for a worker that can allocate nothing. `line` is written as it is.
+pub fn fatal_without_memory(line: &'static str) -> ! {
+    privately(|| {
+        // There is nowhere else to say it.
+        let _ = rustix::io::write(std::io::stderr(), line.as_bytes());
+        at_once(FATAL_STATUS)
+    })
+}
+
 /// Writes one line on standard error, without the locks and buffers of libc.
 pub fn warn(message: Arguments) {
     let mut line = privately(|| Vec::with_capacity(PAGE_SIZE));

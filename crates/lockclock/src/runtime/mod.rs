@@ -49,7 +49,7 @@ mod waiting;
 pub use census::may_be_several;
 pub(crate) use exit::hand_in;
 pub use exit::{at_exit, give_up_call, is_in_call, on_end, part};
-pub use fatal::{at_once, fatal, warn};
+pub use fatal::{at_once, fatal, fatal_without_memory, warn};
 pub use fault::{on_real_fault, on_trap, time_without_faults};
 pub use freeze::freeze;
 pub use hints::called_from;
@@ -59,8 +59,8 @@ pub use lockclock_sys::futex::Deadline;
 pub use notes::note;
 pub use signals::{
     action_of, adopt_thread, deferred_fatal, die, divert_termination, in_handler, is_in_handler, keep_sigsys,
-    may_be_in_handler, note_programs_stack, on_crash, on_own_crash, pass_on_sigsys, reserve_signal,
-    signals_relayed, take_handled,
+    may_be_in_handler, note_programs_stack, on_crash, on_exhaustion, on_own_crash, pass_on_sigsys,
+    reserve_signal, signals_relayed, take_handled,
 };
 pub use site::{note_allocation, note_region};
 pub use space::{is_shared, overlaps_shared, shared_ranges};

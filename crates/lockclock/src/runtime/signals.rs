@@ -46,6 +46,7 @@ static RUNNER: OnceLock<Runner> = OnceLock::new();
 /// A bit for each signal whose handler has begun lately.
 static HANDLED: AtomicU64 = AtomicU64::new(0);
 static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
+static ON_EXHAUSTION: OnceLock<fn()> = OnceLock::new();
 /// Whether the kernel's action for `SIGSYS` stays as it is, whatever the program asks for.
 static KEEPS_SIGSYS: AtomicBool = AtomicBool::new(false);
 
@@ -175,6 +176,11 @@ pub fn on_crash(last_words: fn()) {
 /// The same, but only for faults and the other signals that a thread brings on itself.
 pub fn on_own_crash(last_words: fn()) {
     set_last_words(last_words, &[]);
+}
+
+/// Has `explain` run first if a thread aborts for want of memory, as libc and Rust's allocator do. It takes effect with [`on_crash`].
+pub fn on_exhaustion(explain: fn()) {
+    ON_EXHAUSTION.get_or_init(|| explain);
 }
 
 fn set_last_words(last_words: fn(), others: &'static [c_int]) {
@@ -324,6 +330,9 @@ pub fn divert_termination(divert: fn(&siginfo_t) -> bool) {
 }
 
 extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    if signal == libc::SIGABRT && std::io::Error::last_os_error().raw_os_error() == Some(libc::ENOMEM) {
+        ON_EXHAUSTION.get().inspect(|explain| explain());
+    }
     // SAFETY: the kernel passes it to a handler with `SA_SIGINFO`.
     if alarm::has_sent(unsafe { &*info }) {
         return answer_alarm();

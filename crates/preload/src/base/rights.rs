@@ -16,6 +16,7 @@ const MAX_GROUPS: usize = 1024;
 const KERNELS_MAX_GROUPS: usize = 1 << 16;
 /// A thread's descriptors have high numbers however few they are, so it follows a limit on those no lower than this.
 const LEAST_DESCRIPTORS: u64 = 1024;
+const LIMITS_ON_MEMORY: [usize; 2] = [libc::RLIMIT_AS as usize, libc::RLIMIT_DATA as usize];
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rights {
@@ -56,19 +57,19 @@ pub fn make(call: SystemCall) -> Emulated {
         number if may_change(number) => None,
         _ => return None,
     };
+    let resource = resource.map(|resource| resource as c_int as usize);
+    resource.into_iter().for_each(note_limit);
     Some(call.make_staged().inspect(|_| {
-        CHANGED.with(|changed| match resource.map(|resource| resource as c_int as usize) {
-            Some(resource) => {
-                note_limit(resource, limit(resource));
-                changed.limits.insert(resource, limit(resource));
-            }
+        CHANGED.with(|changed| match resource {
+            Some(resource) => _ = changed.limits.insert(resource, limit(resource)),
             None => changed.ids = Some(Ids::own()),
         })
     }))
 }
 
-fn note_limit(resource: usize, [soft, _]: [u64; 2]) {
-    if [libc::RLIMIT_AS, libc::RLIMIT_DATA].contains(&(resource as _)) && soft != libc::RLIM_INFINITY {
+/// To be called before the limit is set, since one of the runtime's threads may run into it at once.
+fn note_limit(resource: usize) {
+    if LIMITS_ON_MEMORY.contains(&resource) {
         HAS_LIMITED_MEMORY.set(true);
     }
 }
@@ -146,7 +147,7 @@ impl Rights {
         for (&resource, wanted) in &self.limits {
             let least =
                 if resource == libc::RLIMIT_NOFILE as usize && me() != MAIN { LEAST_DESCRIPTORS } else { 0 };
-            note_limit(resource, *wanted);
+            note_limit(resource);
             let wanted = &wanted.map(|wanted| wanted.max(least));
             let allowed = wanted.map(|wanted| wanted.min(limit(resource)[1]));
             let set = |limit: &[u64; 2]| {
@@ -196,10 +197,11 @@ interposers! {
 
 /// Ends the worker if the program has set a limit that counts the runtime's reserved addresses. For a call of the runtime's that has found no memory.
 pub fn blame_limit_on_memory() {
-    if HAS_LIMITED_MEMORY.get() {
-        runtime::fatal(format_args!(
-            "the program has run into its own limit on address space or data, which counts all that lockclock has reserved; \
-             leave that setrlimit out, and use --memory"
-        ));
+    let is_limited = |resource| limit(resource)[0] != libc::RLIM_INFINITY;
+    if HAS_LIMITED_MEMORY.get() && runtime::privately(|| LIMITS_ON_MEMORY.into_iter().any(is_limited)) {
+        runtime::fatal_without_memory(
+            "lockclock: the program has run into its own limit on address space or data, which counts all that lockclock has \
+             reserved; leave that setrlimit out, and use --memory\n",
+        );
     }
 }

@@ -5,6 +5,7 @@
 //! the requests and deals them out.
 
 use crate::base::context::{IS_DEPUTY, MAIN, me};
+use crate::base::rights;
 use crate::remote::pieces::{Kind, Line};
 use crate::remote::{self, INTERRUPT, descriptors};
 use crate::trap::{dispatch, strays};
@@ -48,6 +49,7 @@ fn spawn(work: impl FnOnce() + Send + 'static) {
         runtime::privately(work);
     };
     if let Err(error) = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(run) {
+        rights::blame_limit_on_memory();
         runtime::fatal(format_args!("cannot start a thread: {error}"));
     }
 }

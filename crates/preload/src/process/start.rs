@@ -42,6 +42,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
         }
         runtime::warn(format_args!("{report}"));
     }));
+    runtime::on_exhaustion(rights::blame_limit_on_memory);
     image::bypass_stubs();
     checkpoint::greet();
     let welcome = runtime::welcome();
