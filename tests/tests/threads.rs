@@ -358,10 +358,12 @@ fn msync_saves_no_part_of_a_section_whose_thread_then_dies() {
 #[test]
 fn two_mappings_of_one_file_agree_or_earn_a_warning() {
     let program = Program::new("mapped_files.c");
-    let job = program.compare("", "views");
-    assert_eq!(job.stderr, "");
-    job.success();
-    for story in ["overlap", "one-page"] {
+    for story in ["views", "head", "halos"] {
+        let job = program.compare("", story);
+        assert_eq!(job.stderr, "", "{story}");
+        job.success();
+    }
+    for story in ["grown", "one-page"] {
         assert!(program.compare("", story).stderr.contains("two mappings of one file overlap"));
     }
 }

@@ -51,6 +51,43 @@ static void *pass_through_own_mapping(void *number) {
     return NULL;
 }
 
+static volatile char *window(int file, long first, long slices) {
+    char *memory = mmap(NULL, slices * SLICE, WRITABLE, MAP_SHARED, file, first * SLICE);
+    CHECK(memory != MAP_FAILED);
+    return memory;
+}
+
+/* Each thread's window overlaps the next one's by a slice, as a halo does. They are made in turn. */
+static void *pass_through_halo(void *number) {
+    long me = (long)number, has_next = me + 1 < TEAM;
+    volatile char *own = NULL;
+    for (long turn = 0; turn < TEAM; turn++) {
+        if (turn == me) own = window(open("mapped.bin", O_RDWR), me, 1 + has_next);
+        pthread_barrier_wait(&barrier);
+    }
+    for (char letter = 'a'; letter <= 'e'; letter++) {
+        own[0] = letter + me;
+        pthread_barrier_wait(&barrier);
+        CHECK(!has_next || own[SLICE] == letter + me + 1);
+        pthread_barrier_wait(&barrier);
+    }
+    CHECK(munmap((char *)own, (1 + has_next) * SLICE) == 0);
+    return NULL;
+}
+
+/* A header is mapped before the whole file, and a part that has been unmapped comes back with what the file has by then. */
+static void map_head_and_whole(int file) {
+    CHECK(pwrite(file, "P", 1, 2 * SLICE) == 1);
+    volatile char *head = window(file, 0, 1), *whole = window(file, 0, TEAM);
+    head[0] = 'H', whole[1] = 'W', whole[3 * SLICE] = 'X';
+    CHECK(whole[0] == 'H' && head[1] == 'W' && whole[2 * SLICE] == 'P');
+    CHECK(munmap((char *)whole, SIZE) == 0 && head[0] == 'H' && pwrite(file, "Q", 1, 2 * SLICE) == 1);
+    volatile char *tail = window(file, 2, 2);
+    CHECK(tail[0] == 'Q' && tail[SLICE] == 'X');
+    tail[SLICE] = 'Y';
+    CHECK(munmap((char *)head, SLICE) == 0 && munmap((char *)tail, 2 * SLICE) == 0);
+}
+
 /* Each thread syncs the whole mapping while the others store to it, and must find its own store in the file. */
 static void *store_and_sync(void *number) {
     int file = open("mapped.bin", O_RDONLY);
@@ -99,8 +136,13 @@ int main(int argc, char **argv) {
         char *view = mmap(NULL, SLICE, PROT_READ, MAP_SHARED, file, SLICE);
         *(volatile char *)&mapping[SLICE] = 'V';
         CHECK(*(volatile char *)view == 'V' && view[1] == 'E' && munmap(mapping, SIZE) == 0 && view[0] == 'V');
-    } else if (!strcmp(argv[1], "overlap")) {
-        CHECK(mmap(NULL, SLICE, WRITABLE, MAP_SHARED, file, 0) != MAP_FAILED && map(file, WRITABLE));
+    } else if (!strcmp(argv[1], "halos")) {
+        pthread_barrier_init(&barrier, NULL, TEAM);
+        team(pass_through_halo);
+    } else if (!strcmp(argv[1], "head")) {
+        map_head_and_whole(file);
+    } else if (!strcmp(argv[1], "grown")) {
+        CHECK(ftruncate(file, SLICE) == 0 && window(file, 0, 1) && ftruncate(file, SIZE) == 0 && map(file, WRITABLE));
     } else if (!strcmp(argv[1], "one-page")) {
         CHECK(mmap(NULL, 1, PROT_READ, MAP_SHARED, open("mapped.bin", O_RDONLY), 0) != MAP_FAILED && map(file, WRITABLE));
     } else if (!strcmp(argv[1], "unsynced")) {

@@ -17,6 +17,8 @@ pub struct Mapped {
     pub is_writable: bool,
     /// Whether the program has placed it within another mapping.
     pub is_placed: bool,
+    /// Whether its block has room for more of the file than it was made for.
+    pub has_margins: bool,
     /// Whether it is writable and its contents have been published, so that later mappings can share its memory.
     pub is_joinable: bool,
 }

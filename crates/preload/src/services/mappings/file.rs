@@ -98,10 +98,9 @@ impl Header {
     /// Makes a new mapping, into which the file has been read, a view of that file.
     pub fn tie_to(&mut self, file: File, offset: u64) -> Result<(), Errno> {
         (self.file.offset, self.file.identity, self.file.opener) = (offset, file.identity()?, me());
-        let Some(twin) = self.twin_of(self.range()) else { return self.file.note_trail(file) };
-        let within_file = file.facts()?.size.saturating_sub(offset).min(twin.len() as u64) as usize;
-        // SAFETY: both are the mapping's.
-        unsafe { copy_changed(&bytes(self.range())[..within_file], bytes(twin)) };
+        if self.twin_of(0..0).is_none() {
+            return self.file.note_trail(file);
+        }
         // One may be left from an earlier mapping here, which another thread has released.
         KEPT.with(|kept| kept.remove(&self.name())).into_iter().for_each(parked::close);
         match file {
@@ -292,7 +291,7 @@ impl Header {
         let step = if self.is_placed() { PAGE_SIZE } else { PIECE_BYTES };
         for next in (part.start / PAGE_SIZE * PAGE_SIZE..part.end).step_by(step) {
             let (start, end) = (next.max(part.start), part.end.min(next + step));
-            if start == end || self.is_placed() && !self.is_mapped(start) {
+            if !self.is_any_mapped(start..end) {
                 continue;
             }
             let piece = start..end;
@@ -313,7 +312,19 @@ impl Header {
         Ok(())
     }
 
-    /// The same for a part that another mapping has written back, if this thread can reach the file.
+    /// Maps a part of a writable mapping's block once more, and has it show the file. The mapping must be locked.
+    pub fn map_again(&mut self, part: Range<usize>, file: File) -> Result<(), Errno> {
+        for start in part.clone().step_by(PAGE_SIZE).filter(|&page| !self.is_mapped(page)) {
+            let page = start..start + PAGE_SIZE;
+            let twin = self.twin_of(page.clone()).expect("it is writable");
+            // SAFETY: both are the mapping's. They differ by what was once stored beyond the file's end.
+            unsafe { copy_changed(bytes(twin), bytes(page)) };
+        }
+        self.recount(part.clone(), |count| count + 1);
+        self.catch_up(part.clone(), file).inspect_err(|_| _ = self.recount(part, |count| count - 1))
+    }
+
+    /// Catches up with a part that another mapping has written back, if this thread can reach the file.
     pub fn catch_up_with_rival(&mut self, offsets: &Range<u64>) {
         if !self.showing(offsets).is_empty() {
             self.read_again(|header, file| header.catch_up(header.showing(offsets), file));

@@ -37,6 +37,8 @@ pub struct Header {
     unmapped_pages: usize,
     /// Where its contents lie, if the program has placed them within another mapping. Otherwise 0.
     placed_at: usize,
+    /// What is added to each page's count. It is -1 if the block has margins, whose counts then need no writing.
+    bias: Count,
     pub kind: Kind,
     pub file: SharedFile,
 }
@@ -101,6 +103,17 @@ impl Header {
         Ok(header)
     }
 
+    /// For a writable mapping of a file with [margins](super::margins). None of its pages is mapped yet.
+    pub fn make_unmapped(length: usize) -> Result<&'static mut Self, Errno> {
+        let header = Self::make(length, Kind::SharedFile { is_writable: true })?;
+        (header.bias, header.unmapped_pages) = (-1, header.length / PAGE_SIZE);
+        Ok(header)
+    }
+
+    pub fn has_margins(&self) -> bool {
+        self.bias < 0
+    }
+
     /// Takes back the freed block that holds `address`, as a mapping of which no page is mapped.
     pub fn make_again(address: usize, kind: Kind) -> Option<&'static mut Self> {
         let block = heap::allocate_again(address)?;
@@ -163,18 +176,31 @@ impl Header {
 
     pub fn is_mapped(&self, address: usize) -> bool {
         // SAFETY: the counts are in the block.
-        unsafe { *self.count_of(address) >= 0 }
+        unsafe { *self.count_of(address) + self.bias >= 0 }
+    }
+
+    pub fn is_any_mapped(&self, part: Range<usize>) -> bool {
+        !part.is_empty()
+            && (part.start / PAGE_SIZE..part.end.div_ceil(PAGE_SIZE))
+                .any(|page| self.is_mapped(page * PAGE_SIZE))
+    }
+
+    /// Whether none of it is mapped, so that its block is about to be freed.
+    pub fn is_spent(&self) -> bool {
+        self.unmapped_pages == self.length / PAGE_SIZE
     }
 
     /// Changes the count of each page of a part. True if that leaves none of the whole mapped.
     pub fn recount(&mut self, part: Range<usize>, change: impl Fn(Count) -> Count) -> bool {
         for page in self.clamp(part).step_by(PAGE_SIZE) {
             // SAFETY: the counts are in the block.
-            let count = unsafe { &mut *self.count_of(page) };
-            let before = std::mem::replace(count, change(*count).max(-1));
-            self.unmapped_pages = self.unmapped_pages + usize::from(*count < 0) - usize::from(before < 0);
+            let stored = unsafe { &mut *self.count_of(page) };
+            let before = *stored + self.bias;
+            let after = change(before).max(-1);
+            *stored = after - self.bias;
+            self.unmapped_pages = self.unmapped_pages + usize::from(after < 0) - usize::from(before < 0);
         }
-        self.unmapped_pages == self.length / PAGE_SIZE
+        self.is_spent()
     }
 
     pub fn release(&mut self) {

@@ -1,6 +1,6 @@
 //! The program's own mappings. Each is a block of the shared heap.
 //!
-//! A file is read in when it is mapped. To map a part that a writable mapping already shows gives that same memory.
+//! A file is read in when it is mapped. To map a part that a writable mapping already shows, or has [room](margins) for, gives that same memory.
 //!
 //! The rule for a shared mapping has two halves, and any thread may apply either.
 //! - The file is given the stores before anything can look at it: a system call on those bytes, another mapping of them, a
@@ -15,6 +15,7 @@ mod copies;
 pub mod deferred;
 mod file;
 mod header;
+mod margins;
 pub mod private;
 pub mod transfers;
 pub mod unsaved;
@@ -122,18 +123,40 @@ fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno
         publish_contents();
         return Ok(start);
     }
-    let header = Header::make(length, kind)?;
+    let (header, part) = make_block(length, kind, source)?;
     if let Some(source) = source {
-        fill(header, source).inspect_err(|_| release(header))?;
+        fill(header, part.clone(), source).inspect_err(|_| release(header))?;
     }
-    let start = header.range().start;
     // Another thread may have mapped the same part meanwhile.
     let earlier = shared.and_then(|source| transfers::join_earlier(source, length, Some(header)));
     if earlier.is_some() {
         release(header);
         publish_contents();
     }
-    Ok(earlier.unwrap_or(start))
+    Ok(earlier.unwrap_or(part.start))
+}
+
+/// Gives a new block, and the part of it that is mapped.
+fn make_block(
+    length: usize,
+    kind: Kind,
+    source: Option<Source>,
+) -> Result<(&'static mut Header, Range<usize>), Errno> {
+    let with_margins = |(file, offset): Source| {
+        let length = length.checked_next_multiple_of(PAGE_SIZE)?;
+        let room = margins::around(&(offset..offset.checked_add(length as u64)?), file.facts().ok()?.size)?;
+        let header = Header::make_unmapped((room.end - room.start) as usize).ok()?;
+        let start = header.range().start + (offset - room.start) as usize;
+        header.recount(start..start + length, |_| 0);
+        Some((header, start..start + length))
+    };
+    let plain = || {
+        let header = Header::make(length, kind)?;
+        let part = header.range();
+        Ok((header, part))
+    };
+    let is_writable = kind == Kind::SharedFile { is_writable: true };
+    source.filter(|_| is_writable).and_then(with_margins).map_or_else(plain, Ok)
 }
 
 /// The program did not write what a mapping has from its file, so it cannot know that this needs passing on. Within a section
@@ -144,18 +167,22 @@ fn publish_contents() {
     }
 }
 
-fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
+/// Reads the file into the `part` of a new block that is mapped.
+fn fill(header: &mut Header, part: Range<usize>, (file, offset): Source) -> Result<(), Errno> {
     if header.kind != Kind::PrivateFile {
         header.file.changed = file.facts()?.changed;
     }
     // SAFETY: the range is new.
-    read_in(file, offset, unsafe { bytes(header.range()) })?;
+    let count = read_in(file, offset, unsafe { bytes(part.clone()) })?;
+    if let Some(twin) = header.twin_of(part.clone()) {
+        // SAFETY: likewise.
+        unsafe { copy_changed(&bytes(part.clone())[..count], bytes(twin)) };
+    }
+    header.tie_to(file, offset - (part.start - header.range().start) as u64)?;
     if header.kind == Kind::PrivateFile {
-        header.tie_to(file, offset)?;
         publish_contents();
         return Ok(());
     }
-    header.tie_to(file, offset)?;
     // Other threads can find the block in the list.
     heap::before(&Call::Publish);
     publish_contents();
@@ -205,7 +232,7 @@ fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int
     match (kind, source) {
         (Kind::SharedFile { .. }, Some(source)) if is_alone() || commons::may_publish() => {
             let placed = Header::make_placed(range.clone())?;
-            fill(placed, source).inspect_err(|_| release(placed))?;
+            fill(placed, range.clone(), source).inspect_err(|_| release(placed))?;
         }
         (Kind::SharedFile { .. }, _) => refuse_section(),
         (_, Some((file, offset))) => _ = read_in(file, offset, contents)?,

@@ -5,7 +5,7 @@ use super::access::File;
 use super::file::Occasion;
 use super::header::Header;
 use super::{Source, copies, writers};
-use crate::base::context::{Flag, Solo, is_alone};
+use crate::base::context::{Flag, Solo, is_alone, me};
 use crate::base::spans::{Span, TO_END};
 use crate::base::system_call::{SystemCall, borrow};
 use crate::base::{commons, stop};
@@ -41,6 +41,7 @@ pub fn list(header: &Header) -> Result<(), Errno> {
         start,
         is_writable,
         is_placed: header.is_placed(),
+        has_margins: header.has_margins(),
         is_joinable: false,
     };
     MAPPED.with(|list| list.try_push(mapped)).or(Err(Errno::NOMEM))
@@ -50,35 +51,54 @@ pub fn unlist(header: &Header) {
     MAPPED.with(|list| list.retain(|mapped| mapped.start != header.name()));
 }
 
-/// Maps a part of a file once more, in an earlier mapping that has all of it, and gives its address there. If there is
+/// Maps a part of a file once more, in an earlier mapping that has room for all of it, and gives its address there. If there is
 /// none, `own` becomes such a mapping.
 pub fn join_earlier((file, offset): Source, length: usize, own: Option<&Header>) -> Option<usize> {
     let (identity, length) = (file.identity().ok()?, length.checked_next_multiple_of(PAGE_SIZE)?);
     let (offsets, may_offer) =
         (offset..offset.checked_add(length as u64)?, is_alone() || commons::may_publish());
-    let join = |header: &mut Header| {
+    let join = |header: &mut Header, suits: Suits| {
         let part = header.showing(&offsets);
-        let is_whole =
-            part.len() == length && part.clone().step_by(PAGE_SIZE).all(|page| header.is_mapped(page));
-        (is_whole && header.catch_up(part.clone(), file).is_ok()).then(|| {
-            header.recount(part.clone(), |count| count + 1);
-            part.start
-        })
+        let fits = part.len() == length && !header.is_spent() && suits(header, part.clone());
+        (fits && header.map_again(part.clone(), file).is_ok()).then(|| (header.name(), part.start))
     };
     MAPPED.with(|list| {
-        let mut joinable = list.iter().filter(|mapped| mapped.file == identity && mapped.is_joinable);
-        let earlier = joinable.find_map(|mapped| Header::around(mapped.start)?.locked(join));
-        if let (Some(own), None) = (own, earlier) {
-            let (start, is_writable) = (own.range().start, own.twin_of(0..0).is_some());
-            let mut others = list.iter().filter(|mapped| mapped.file == identity && mapped.start != start);
-            if others.any(|other| is_rival(other, &offsets, is_writable)) {
-                warn_of_rivals();
-            }
-            let listed = list.iter_mut().filter(|mapped| mapped.start == start);
+        let find = |suits| {
+            let mut joinable = list.iter().filter(|mapped| mapped.file == identity && mapped.is_joinable);
+            joinable.find_map(|mapped| Header::around(mapped.start)?.locked(|header| join(header, suits)))
+        };
+        if let Some((_, start)) = find(shows_all) {
+            return Some(start);
+        }
+        let earlier = find(may_show_more);
+        let (name, is_writable) = match (earlier, own) {
+            (Some((name, _)), _) => (name, true),
+            (None, Some(own)) => (own.name(), own.twin_of(0..0).is_some()),
+            (None, None) => return None,
+        };
+        let mut others = list.iter().filter(|mapped| mapped.file == identity && mapped.start != name);
+        if others.any(|other| is_rival(other, &offsets, is_writable)) {
+            warn_of_rivals();
+        }
+        if earlier.is_none() {
+            let listed = list.iter_mut().filter(|mapped| mapped.start == name);
             listed.for_each(|mapped| mapped.is_joinable = is_writable && may_offer);
         }
-        earlier
+        earlier.map(|(_, start)| start)
     })
+}
+
+/// Whether this part of a mapping's block will do for a new mapping.
+type Suits = fn(&mut Header, Range<usize>) -> bool;
+
+fn shows_all(header: &mut Header, part: Range<usize>) -> bool {
+    part.step_by(PAGE_SIZE).all(|page| header.is_mapped(page))
+}
+
+/// Only a mapping's opener has its descriptor. So another thread joins only if it must, and can write the file back by its name.
+fn may_show_more(header: &mut Header, part: Range<usize>) -> bool {
+    header.file.opener == me()
+        || header.is_any_mapped(part) && header.with_file(OFlags::RDWR, |_, _| ()).is_some()
 }
 
 /// Whether stores to one of two mappings would be missing from the other. A mapping that is still being made does not
@@ -86,7 +106,7 @@ pub fn join_earlier((file, offset): Source, length: usize, own: Option<&Header>)
 fn is_rival(other: &Mapped, offsets: &Range<u64>, is_writable: bool) -> bool {
     Header::around(other.start).is_some_and(|header| {
         let is_at_odds = other.is_joinable || is_writable && header.twin_of(0..0).is_none();
-        is_at_odds && header.showing(offsets).step_by(PAGE_SIZE).any(|page| header.is_mapped(page))
+        is_at_odds && header.is_any_mapped(header.showing(offsets))
     })
 }
 
