@@ -389,7 +389,7 @@ fn what_cannot_be_done_in_the_owners_process_stops_the_job() {
     for usage in ["write", "close", "chown", "select", "fork"] {
         program.compare("", usage).success();
     }
-    for misuse in ["replace", "spawn"] {
+    for misuse in ["replace", "spawn", "fork-pipe"] {
         program.is_stopped(misuse, "belongs to thread 1");
     }
     program.is_stopped("semaphore", "named semaphore");

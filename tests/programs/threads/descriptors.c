@@ -43,8 +43,10 @@ static void *use_own(void *unused) {
     return unused;
 }
 
+static int owned_pipe[2];
+
 static void *open_and_stay(void *unused) {
-    CHECK((ends[1] = open("/dev/null", O_WRONLY)) >= 0);
+    CHECK((ends[1] = open("/dev/null", O_WRONLY)) >= 0 && pipe(owned_pipe) == 0);
     pthread_barrier_wait(&barrier);
     return pause(), unused;
 }
@@ -63,6 +65,7 @@ static void *misuse(void *how) {
     if (!strcmp(how, "replace")) dup2(open("/dev/null", O_RDONLY), ends[1]);
     if (!strcmp(how, "spawn")) posix_spawn_file_actions_adddup2(&actions, ends[1], 1);
     if (!strcmp(how, "fork")) fork() ? wait(NULL) : (dup2(ends[1], 1), execl("/bin/true", "true", NULL));
+    if (!strcmp(how, "fork-pipe")) fork() ? wait(NULL) : (dup2(owned_pipe[1], 1), execl("/bin/true", "true", NULL));
     if (!strcmp(how, "semaphore")) sem_wait(named);
     if (!strcmp(how, "segment")) segment[0] = 1;
     return NULL;

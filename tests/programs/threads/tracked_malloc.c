@@ -1,5 +1,5 @@
 /* A program that keeps each block's size in a header, and a count of its blocks in a global. It finds the next functions by name.
-   With -DLOCKED a mutex guards the count. */
+   With -DLOCKED a mutex guards the count, and with -DCOPYING `realloc` always moves a block. */
 #include "common.h"
 #include <dlfcn.h>
 #include <netdb.h>
@@ -37,6 +37,12 @@ static struct header *header_of(void *block) {
 void *realloc(void *block, size_t size) {
     static _Thread_local struct header *(*next)(void *, size_t);
     if (!next) next = dlsym(RTLD_NEXT, "realloc");
+#ifdef COPYING
+    if (block) {
+        void *moved = memcpy(malloc(size), block, size < header_of(block)->size ? size : header_of(block)->size);
+        return free(block), moved;
+    }
+#endif
     if (!block) count(1);
     struct header *header = next(header_of(block), sizeof *header + size);
     *header = (struct header){size, MARK};
@@ -85,6 +91,7 @@ static void *print_to_memory(void *unused) {
 }
 
 static void *grow(void *unused) { return realloc(realloc(strdup("grown"), 100000), 10); }
+static void *grow_array(void *unused) { return reallocarray(strcpy(reallocarray(NULL, 3, 4), "an array"), 1000, 4); }
 
 static void *look_up(void *unused) {
     struct addrinfo *found, hints = {.ai_flags = AI_NUMERICHOST};
@@ -112,13 +119,13 @@ static void show(void *(*make)(void *)) {
 static void *allocate(void *unused) { return malloc(10); }
 
 int main(void) {
-    CHECK((file = fopen("lines", "w")) && fputs("first\n", file) >= 0);
+    CHECK((file = fopen("lines", "w")) && fprintf(file, "first\n%300s\n", "a long line") > 0);
     team(print_lines);
     show(print_lines);
     printf("%ld bytes\n", ftell(file));
     finish(start(close_file, NULL));
     CHECK(file = fopen("lines", "r"));
-    show(read_line), show(scan_word), show(print_to_memory), show(grow), show(look_up), show(run_child);
+    show(read_line), show(read_line), show(scan_word), show(print_to_memory), show(grow), show(grow_array), show(look_up), show(run_child);
     CHECK(fclose(file) == 0);
 
     /* Only the program's own blocks are sure to be counted alike. */

@@ -178,6 +178,11 @@ fn wrappers_of_malloc_may_count_in_a_global_and_keep_a_header() {
 }
 
 #[test]
+fn a_line_stays_shared_though_the_programs_realloc_copies_it() {
+    Program::with_flags("tracked_malloc.c", &["-fno-builtin", "-DCOPYING"]).compare("", "").success();
+}
+
+#[test]
 fn a_child_may_make_a_thread_before_exec_but_not_wait_for_it() {
     let program = Program::new("before_exec.c");
     program.compare_under(&["auto", "release"], "helper");

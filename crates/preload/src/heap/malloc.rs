@@ -1,6 +1,6 @@
 //! `malloc` and its relatives. Who calls them decides which heap serves, and an address tells which heap it is of.
 
-use super::{ALIGNMENT, handed, libcs, sealed};
+use super::{ALIGNMENT, handed, libcs, sealed, wrappers};
 use crate::base::context::{Flag, in_program, is_child, is_deputy};
 use crate::base::image;
 use crate::base::interposers::with_caller;
@@ -176,9 +176,13 @@ unsafe extern "C" fn allocate_into(place: *mut Block, alignment: usize, size: us
     0
 }
 
+/// libc's calls `realloc` by its name, so an executable that wraps that need not wrap this.
 unsafe extern "C" fn resize_array(block: Block, count: usize, size: usize, caller: usize) -> Block {
-    // SAFETY: it asks the same of its caller.
-    unsafe { resize(block, count.saturating_mul(size), caller) }
+    let Some(size) = count.checked_mul(size) else { return exhausted() };
+    // SAFETY: they ask the same of their caller.
+    unsafe {
+        if IS_WRAPPED.get() { wrappers::resize_for_program(block, size) } else { resize(block, size, caller) }
+    }
 }
 
 /// A shared block stays shared, and one that the program resizes becomes so.

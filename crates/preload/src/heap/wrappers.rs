@@ -11,6 +11,7 @@ use super::malloc::{self, IS_FOR_LIBC, IS_WRAPPED};
 use super::{pages, sealed};
 use crate::base::context::{Flag, ProcessWide, in_program, is_child};
 use crate::base::image::{self, Object};
+use crate::base::layout;
 use libc::c_void;
 use lockclock::runtime;
 use std::ffi::CStr;
@@ -124,7 +125,13 @@ unsafe extern "C" fn resize<const CALLER: u8>(block: Block, size: usize) -> Bloc
     // SAFETY: the caller's block is null or good, and the new one is at least `size` long.
     unsafe {
         if !block.is_null() && !has_passed_by(block) {
-            return call::<CALLER>(|it| (it.realloc)(block, size));
+            let resize = |it: &Functions| (it.realloc)(block, size);
+            // A shared block stays shared, also if the wrapper moves it by `malloc`.
+            return if layout::is_heap(block.addr()) {
+                call::<OTHER>(resize)
+            } else {
+                call::<CALLER>(resize)
+            };
         }
         let from_nothing = || call::<CALLER>(|it| (it.realloc)(std::ptr::null_mut(), size));
         let moved = pass_by::<CALLER>(size).unwrap_or_else(from_nothing);
@@ -134,6 +141,15 @@ unsafe extern "C" fn resize<const CALLER: u8>(block: Block, size: usize) -> Bloc
         }
         moved
     }
+}
+
+/// `realloc`, as a library of the program's would call it. There must be wrappers.
+///
+/// # Safety
+/// The block must be null or good.
+pub unsafe fn resize_for_program(block: Block, size: usize) -> Block {
+    // SAFETY: the caller's promise.
+    unsafe { resize::<OTHER>(block, size) }
 }
 
 /// `free`, as the program would call it.
