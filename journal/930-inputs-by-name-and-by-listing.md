@@ -13,7 +13,7 @@
 **Hashing.** A file of up to 32 MB is hashed as it is opened, 128 MB between two checkpoints. Others, up to 4 GB, are hashed by a thread that rests three quarters of the time. A warden remembers its hashes.
 A file that is not hashed yet must keep its time, so a large model that is touched now stops a job that goes back, where samples had let it pass. Nothing cheaper tells that from a local edit.
 
-**Folders.** Stopping for a new entry would stop most Python programs, which list their own folder. So the listing is given again as it was, which is right for a program that lists its inputs once, and harmless for Python.
+**Folders** (since removed: see [970](970-a-listing-shows-what-is-there.md)). Stopping for a new entry would stop most Python programs, which list their own folder. So the listing is given again as it was, which is right for a program that lists its inputs once, and harmless for Python.
 It would be wrong for one that knows of the new files in another way, as when it waits for `done` and then lists. So a worker's fifth listing of a folder ends the pretence, and so does a look at any file that is newer than the listing.
 A job that is resumed sees everything, since its user may have added a missing file on purpose.
 

@@ -309,3 +309,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Interrupts and a rank's system calls](920-interrupts-and-a-ranks-system-calls.md)
 - [A rank's threads, and long inner sections](921-a-ranks-threads-and-long-sections.md)
 - [Release stores between ranks](922-release-stores-between-ranks.md)
+- [A listing shows what is there](970-a-listing-shows-what-is-there.md)

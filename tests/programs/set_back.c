@@ -447,12 +447,10 @@ static int count_shots(void) {
     return scandir("shots", &entries, NULL, alphasort) - 2;
 }
 
-// Another program adds to `shots` when this has listed it. A later listing shows that.
-static void listed_shots(void) {
+// It knows that they are complete by a file that has gone.
+static void produced_shots(void) {
+    if (!access("producing", F_OK)) count_shots(), add("log", "waiting\n"), be_killed();
     CHECK(printf("%d shots\n", count_shots()) > 0);
-    add("log", "begun\n");
-    be_killed();
-    CHECK(access("../delivered", F_OK) || count_shots() > 2);
 }
 
 // It lists them while it waits for them to be complete, and then once more.
@@ -651,7 +649,7 @@ int main(int count, char **arguments) {
     SCENE(parameters_beside_a_child);
     SCENE(parameters_beside_a_link);
     SCENE(relinked_parameters);
-    SCENE(listed_shots);
+    SCENE(produced_shots);
     SCENE(awaited_shots);
     SCENE(undumpable);
     SCENE(add_to_inherited);

@@ -791,18 +791,18 @@ fn a_link_to_an_input_is_excused_only_if_the_job_or_a_child_has_changed_that_lin
 }
 
 #[test]
-fn a_folder_is_listed_again_without_what_has_been_added() {
-    let (setup, delivery) =
-        ("mkdir shots; touch shots/a shots/b", "touch delivered; cd cluster/shots; seq 3000 | xargs touch");
+fn a_folder_is_listed_again_as_it_is_now() {
+    let setup = "mkdir shots; touch shots/a shots/b.part producing";
+    let delivery = "cd cluster; mv shots/b.part shots/b; touch shots/c; rm producing";
     for options in [NO_CHECKPOINTS.into(), format!("{NO_CHECKPOINTS} --ranks 1")] {
         let sandbox = Sandbox::new();
-        set_back_after(&sandbox, &options, setup, "listed_shots", delivery).finish().success();
-        assert_eq!(fs::read_to_string(sandbox.path("cluster/output")).unwrap(), "2 shots\n");
+        set_back_after(&sandbox, &options, setup, "produced_shots", delivery).finish().success();
+        assert_eq!(fs::read_to_string(sandbox.path("cluster/output")).unwrap(), "3 shots\n");
     }
 }
 
 #[test]
-fn but_with_it_if_the_program_has_heard_that_more_has_come() {
+fn so_it_is_if_the_program_has_heard_that_more_has_come() {
     let (sandbox, delivery) = (Sandbox::new(), "touch cluster/shots/b complete");
     set_back_after(&sandbox, NO_CHECKPOINTS, "mkdir shots; touch shots/a", "awaited_shots", delivery)
         .finish()

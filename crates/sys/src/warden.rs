@@ -23,8 +23,7 @@ pub const ADJOURNS_VARIABLE: &str = "LOCKCLOCK_ADJOURNS";
 /// The same for workers that one `lockclock run` has started, and that so share what they inherit from it. Only its first
 /// word stays the same when the job is resumed.
 pub const COMMAND_VARIABLE: &str = "LOCKCLOCK_COMMAND";
-/// Set if going back has had to leave something which the program is not to find. Workers then tell of each [`Change::Look`],
-/// and of each [`FromWorker::Listing`].
+/// Set if going back has had to leave a directory which the program is not to find. Workers then tell of each [`Change::Look`].
 pub const HIDES_VARIABLE: &str = "LOCKCLOCK_HIDES";
 /// Asks a worker to stand still. Linux never raises this one, and several that are pending count as one.
 pub const PAUSE_SIGNAL: c_int = libc::SIGSTKFLT;
@@ -62,8 +61,6 @@ pub enum FromWorker {
     Hello,
     /// It is about to do this, once it has a [`ToWorker::Lease`].
     Change(Change),
-    /// It is about to read entries of this folder, and says whether those are its first. Answered by [`ToWorker::Omit`].
-    Listing(RawFd, bool),
     /// Its lease has run out before it could make its change. Answered by another.
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
@@ -103,8 +100,6 @@ pub enum ToWorker {
     Made,
     /// The name is such a directory, which the program has yet to make again, or is in one. Tell it that nothing is there.
     Hidden,
-    /// Leave these names out, which are sorted. They have been added since the listing was first made, before the job went back.
-    Omit(Vec<OsString>),
     /// The files that going back has made anew, each with its old inode and its new.
     Copies(Vec<(OsString, [u64; 2])>),
     /// Take whatever answer has come for your call, and say again where you stand.

@@ -49,7 +49,7 @@ const LIBCS_SERVICES: [&str; 5] =
 
 /// Whether the process has been confined in a way that its copy would not be.
 static IS_CONFINED: Flag = Flag::new();
-/// Whether the warden has something to hide: a directory that going back could not remove, or new entries of a folder.
+/// Whether the warden has a directory to hide, which going back could not remove.
 pub static HIDES: Flag = Flag::new();
 /// The threads that have announced a child, and may have yet to start it.
 static SPAWNERS: AtomicUsize = AtomicUsize::new(0);

@@ -3,7 +3,7 @@
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
 use super::{REQUESTS, ask, close_untrapped, connect, effects, inherited, is_active, or_wait};
-use super::{listing, producers, reaping, termination};
+use super::{producers, reaping, termination};
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::spans::{Span, TO_END};
@@ -62,7 +62,6 @@ pub fn concerns(call: SystemCall) -> bool {
             || may_be_extra()
             || producers::concerns(call)
             || reaping::concerns(call)
-            || listing::concerns(call)
             || effects::is_cut_short_by_signals(call))
         && !is_child()
 }
@@ -93,8 +92,6 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         return outlast_pauses(call, |call| Some(termination::sleep(call))).expect("it is made here");
     } else if reaping::concerns(call) {
         return reaping::wait(call, tell_warden);
-    } else if listing::concerns(call) {
-        return listing::read(call, ask_what_to_omit);
     } else if !effects::may_matter(call)
         && !effects::is_cut_short_by_signals(call)
         && runtime::privately(|| use_of_extras(call).next().is_none())
@@ -207,16 +204,6 @@ pub fn before(change: Change) {
 fn tell_warden(message: &FromWorker) {
     let tell = || pause::forbidden(|| runtime::privately(|| _ = ask_for_lease(message)));
     Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, tell);
-}
-
-/// Must be called within the runtime, with no pause or handler meanwhile.
-fn ask_what_to_omit(folder: RawFd, is_start: bool) -> Vec<OsString> {
-    let mut names = Vec::new();
-    with_socket(|socket| match ask(socket, &encode(&FromWorker::Listing(folder, is_start))) {
-        ToWorker::Omit(all) => names = all,
-        _ => unreachable!("there is no other answer"),
-    });
-    names
 }
 
 /// The files that going back has made anew, each with its old inode and its new.

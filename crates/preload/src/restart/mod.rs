@@ -5,7 +5,6 @@ pub mod aliases;
 pub mod effects;
 pub mod files;
 pub mod inherited;
-mod listing;
 pub mod owners;
 mod producers;
 mod reaping;

@@ -4,7 +4,6 @@
 //! need never have been made. Of the records since the files were last as at the checkpoint, the earliest is the one that counts.
 
 use super::CheckpointId;
-use crate::WorkerId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::{BTreeMap, BTreeSet};
@@ -104,19 +103,6 @@ pub struct Reading {
     pub version: Version,
 }
 
-/// A folder that a worker has begun to list.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Listing {
-    /// Which worker.
-    pub worker: WorkerId,
-    /// Which folder.
-    pub place: Place,
-    /// When.
-    pub time: SystemTime,
-    /// Hashes of the names in it. There are none if the worker keeps listing it, or if they are too many.
-    pub entries: Option<Vec<u64>>,
-}
-
 /// One entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
@@ -152,8 +138,6 @@ pub enum Record {
     Filled(OsString),
     /// It would read this again.
     Read(Reading),
-    /// It would list this again.
-    Listed(Listing),
     /// The program has started a child that may be run again, and that may write to its files unseen. Its parent is
     /// given by its machine's disks and its process id.
     Spawned((u64, u32), SystemTime),
@@ -200,7 +184,7 @@ impl Record {
             Self::Spawned(..) | Self::Reaped(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => {
                 None
             }
-            Self::Listed(_) | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
+            Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
             Self::PutBack | Self::Spared(_) | Self::Remade(..) => None,
         }
     }
@@ -268,13 +252,6 @@ impl UndoLog {
     /// All of them, the earliest first.
     pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
         self.0.iter().map(|(_, record)| record)
-    }
-
-    /// The listings of folders, each with the attempt that it follows.
-    pub fn listings(&self) -> impl Iterator<Item = (CheckpointId, &Listing)> {
-        self.0
-            .iter()
-            .filter_map(|it| if let (id, Record::Listed(listing)) = it { Some((*id, listing)) } else { None })
     }
 
     /// Those of the changes that have not been undone, the earliest first.

@@ -1,7 +1,7 @@
 //! This machine's nodes, workers and files, as a member's orders reach them.
 
 use super::budget::{self, Budget};
-use super::files::{self, Aside, Duty, Listings, Recorder, Survey};
+use super::files::{self, Aside, Duty, Recorder, Survey};
 use super::nodes::Running;
 use super::process;
 use super::run::{Phase, Run, Worker};
@@ -289,13 +289,8 @@ impl Host for Machine<'_> {
         let (interval, setting, disks) =
             (term.incarnation.attempt(0), &term.warden.setting, term.warden.me.disks);
         let reruns_children = setting.checkpoints.is_some_and(|it| it.reruns_children);
-        let mut recorder = Recorder::new(interval, disks, &setting.ends.outputs(), reruns_children);
-        let with_listings = |it: &&Heritage| it.undo.listings().next().is_some();
-        let log =
-            term.with(|state| state.logic.heritage.as_ref().filter(with_listings).map(|it| it.undo.clone()))?;
-        recorder.listings = log.map(|log| Listings::new(&log, interval.founder, disks)).unwrap_or_default();
+        let recorder = Recorder::new(interval, disks, &setting.ends.outputs(), reruns_children);
         term.with(|state| {
-            state.run.workers.omits_entries = recorder.listings.omits_any();
             state.run.workers.recorder = Arc::new(recorder.into());
             for share in shares.into_iter().map(Arc::new) {
                 let unborn = || Worker { phase: Phase::Unborn(share.clone()), line: None, thread: None };

@@ -68,10 +68,8 @@ impl Running {
         environment
             .extend(term.warden.folder.as_ref().map(|_| (warden::ADJOURNS_VARIABLE.into(), "1".into())));
         let command = if term.warden.streams == Streams::Own { term.warden.me.machine } else { 0 };
-        let hides = term.warden.with(|state| {
-            state.run.workers.omits_entries
-                || state.logic.heritage.iter().any(|it| it.undo.any_spared().is_some())
-        });
+        let hides =
+            term.warden.with(|state| state.logic.heritage.iter().any(|it| it.undo.any_spared().is_some()));
         environment.extend(hides.then(|| (warden::HIDES_VARIABLE.into(), "1".into())));
         environment.push((
             warden::COMMAND_VARIABLE.into(),

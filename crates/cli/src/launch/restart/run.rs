@@ -128,8 +128,6 @@ pub struct WorkerState {
     /// What those that have left since the last attempt at a checkpoint had written.
     pub written: PageMap,
     pub feed: Feed,
-    /// Whether some listing of a folder is to be as it was before the job went back.
-    pub omits_entries: bool,
     pub recorder: Arc<Mutex<Recorder>>,
     pub watch: Arc<Mutex<Watch>>,
 }

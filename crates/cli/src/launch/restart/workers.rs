@@ -14,10 +14,7 @@ use lockclock_sys::warden::{self, Backing, Change, FromWorker, Name, ToWorker, e
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::Pid;
-use std::collections::BTreeSet;
-use std::ffi::OsString;
 use std::io;
-use std::os::fd::RawFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::Path;
@@ -98,13 +95,6 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 }
                 let is_settled = record(term, |recorder| recorder.prepare(pid, change))?;
                 grant()?;
-                if !is_settled && !has_more_to_say(socket) {
-                    record(term, Recorder::settle)?;
-                }
-            }
-            FromWorker::Listing(folder, is_start) => {
-                let (late, is_settled) = note_listing(term, id, pid, folder, is_start)?;
-                warden::send(socket, &encode(&ToWorker::Omit(late))).map_err(|_| Over)?;
                 if !is_settled && !has_more_to_say(socket) {
                     record(term, Recorder::settle)?;
                 }
@@ -209,33 +199,6 @@ fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Resu
     complete(term.log(recorder.interval, records))?;
     recorder.note_logged();
     Ok(recorder.is_settled())
-}
-
-/// Gives the names that a worker is not to see in a folder, and whether the recorder is settled.
-fn note_listing(
-    term: &Term,
-    id: WorkerId,
-    pid: u32,
-    folder: RawFd,
-    is_start: bool,
-) -> Result<(Vec<OsString>, bool), Over> {
-    let (path, mut late) = (std::fs::read_link(format!("/proc/{pid}/fd/{folder}")), Vec::new());
-    let is_settled = record(term, |recorder| {
-        let Some(path) = path.as_ref().ok().filter(|it| !warden::is_systems(it)) else { return Vec::new() };
-        let (records, names) = recorder.note_listing(id, path, is_start);
-        late.extend(names.into_iter().map(|name| (path.join(&name), name)));
-        records
-    })?;
-    if !late.is_empty() {
-        // A thread on any machine may have taken such a name for the job meanwhile.
-        term.with(|state| {
-            let places =
-                state.logic.heritage.iter().flat_map(|it| it.undo.records()).filter_map(Record::place);
-            let own = BTreeSet::from_iter(places.map(|it| it.path()));
-            late.retain(|(path, _)| !own.contains(&**path));
-        })?;
-    }
-    Ok((late.into_iter().map(|(_, name)| name).collect(), is_settled))
 }
 
 /// Hashes the large files that the job reads, until the incarnation is over.

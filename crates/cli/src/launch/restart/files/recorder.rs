@@ -2,10 +2,8 @@
 
 use super::appends::{Account, FLOOD_GAP};
 use super::inputs::{self, MAX_LINKS};
-use super::listings::{self, Listings};
 use super::{sight, traits, versions};
-use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{CheckpointId, Listing, Place, Reading, Record, Version, Was};
+use lockclock_protocol::restart::{CheckpointId, Place, Reading, Record, Version, Was};
 use lockclock_sys::descriptor::{FIRST_PRIVATE, passed_on};
 use lockclock_sys::warden::{Change, Name, is_systems};
 use rustix::fs::{Mode, OFlags, fstat, tell};
@@ -71,9 +69,6 @@ pub struct Recorder {
     /// Those that have yet to be hashed whole, and how much has been hashed while the program waited.
     unhashed: VecDeque<Reading>,
     promptly_hashed: u64,
-    /// This outlasts the interval.
-    pub listings: Listings,
-    listed_entries: usize,
     /// The names under which the log says that the job may put something.
     filled: BTreeSet<PathBuf>,
     bytes: u64,
@@ -103,8 +98,7 @@ impl Recorder {
 
     /// Begins the next interval. It must have been settled.
     pub fn begin(&mut self, interval: CheckpointId) {
-        let listings = std::mem::take(&mut self.listings);
-        *self = Self { listings, ..Self::new(interval, self.disks, &self.outputs, self.reruns_children) };
+        *self = Self::new(interval, self.disks, &self.outputs, self.reruns_children);
     }
 
     /// The records of the large files that these processes have open only for reading, as an interval begins.
@@ -144,26 +138,6 @@ impl Recorder {
             None => {}
         }
         Vec::new()
-    }
-
-    /// For a worker that reads entries of a folder. Gives the records that are due, and the names that it is not to see.
-    pub fn note_listing(
-        &mut self,
-        worker: WorkerId,
-        folder: &Path,
-        is_start: bool,
-    ) -> (Vec<Record>, Vec<OsString>) {
-        if is_start
-            && let Some(is_rare) = self.listings.note_start(worker, folder).filter(|_| !self.has_given_up)
-        {
-            let (time, room) = (SystemTime::now(), listings::MAX_ENTRIES - self.listed_entries);
-            let mut entries = if is_rare && room > 0 { listings::entries_of(folder, room) } else { None };
-            self.listed_entries += entries.as_ref().map_or(0, Vec::len);
-            let late = self.listings.late_hashes(worker, folder);
-            entries.iter_mut().for_each(|entries| entries.retain(|it| !late.contains(it)));
-            self.send_soon(Record::Listed(Listing { worker, place: self.place_of(folder), time, entries }));
-        }
-        (self.take_records(), self.listings.late(worker, folder).into())
     }
 
     /// Whether files may have been written in this interval whose names it does not know.
@@ -243,14 +217,8 @@ impl Recorder {
         let existing = |name: &Name| any(name).filter(|path| !is_free(path));
         let link = |file: RawFd| format!("/proc/{pid}/fd/{file}");
         match change {
-            Change::Look(name) if self.listings.omits_any() => {
-                any(&name).iter().for_each(|path| self.note_look(path))
-            }
             Change::Look(_) => {}
-            Change::Read(name) => any(&name).iter().for_each(|path| {
-                self.note_look(path);
-                self.note_read(pid, &name, path);
-            }),
+            Change::Read(name) => any(&name).iter().for_each(|path| self.note_read(pid, &name, path)),
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
             Change::Spawn => {
@@ -356,12 +324,6 @@ impl Recorder {
 
     fn is_jobs(&self, path: &Path) -> bool {
         self.known.contains_key(path) || self.outputs.iter().any(|output| output == path)
-    }
-
-    fn note_look(&mut self, path: &Path) {
-        if self.listings.omits_any() && !self.is_jobs(path) && !is_systems(path) {
-            self.listings.note_look(path);
-        }
     }
 
     /// The program need not wait for such a record. It goes with the next others, or when it has waited for a while.
