@@ -1,5 +1,6 @@
 /* What lock calls give in their rarer uses. The argument names one. */
 #include "common.h"
+#include <semaphore.h>
 
 static pthread_mutex_t mutex;
 static pthread_rwlock_t settings = PTHREAD_RWLOCK_INITIALIZER;
@@ -163,10 +164,82 @@ static void new_after_stalled(void) {
     }
 }
 
+static pthread_spinlock_t spin;
+static pthread_cond_t changed = PTHREAD_COND_INITIALIZER;
+static sem_t begun;
+static volatile long from = 100, to;
+
+/* Takes all three kinds of lock, and ends in the middle of a transfer. After the post that cannot be discarded in any job that ends with it. */
+static void *end_half_way(void *unused) {
+    CHECK(pthread_mutex_lock(&mutex) == 0 && pthread_rwlock_wrlock(&settings) == 0 && pthread_spin_lock(&spin) == 0);
+    from -= 30;
+    pthread_cond_signal(&changed);
+    sem_post(&begun);
+    return unused;
+}
+
+static void *audit(void *way) {
+    if (way == &mutex) pthread_mutex_lock(&mutex);
+    if (way == &settings) pthread_rwlock_rdlock(&settings);
+    if (way == &spin) pthread_spin_lock(&spin);
+    if (way == &changed) {
+        pthread_mutex_lock(&mutex);
+        sem_post(&begun);
+        while (from == 100) pthread_cond_wait(&changed, &mutex);
+    }
+    CHECK(from + to == 100);
+    if (way == &settings) pthread_rwlock_unlock(&settings);
+    else if (way == &spin) pthread_spin_unlock(&spin);
+    else pthread_mutex_unlock(&mutex);
+    return NULL;
+}
+
+static void half_way(void) {
+    pthread_spin_init(&spin, PTHREAD_PROCESS_PRIVATE);
+    sem_init(&begun, 0, 0);
+    pthread_t waiter = start(audit, &changed);
+    sem_wait(&begun);
+    finish(start(end_half_way, NULL));
+    pthread_t auditors[] = {waiter, start(audit, &mutex), start(audit, (void *)&spin)};
+    struct timespec soon = after_ms(CLOCK_REALTIME, 500);
+    CHECK(pthread_mutex_timedlock(&mutex, &soon) == ETIMEDOUT && pthread_mutex_trylock(&mutex) == EBUSY);
+    CHECK(pthread_rwlock_timedrdlock(&settings, &soon) == ETIMEDOUT && pthread_rwlock_tryrdlock(&settings) == EBUSY);
+    CHECK(pthread_rwlock_trywrlock(&settings) == EBUSY && pthread_spin_trylock(&spin) == EBUSY);
+
+    to += 30;
+    CHECK(pthread_mutex_unlock(&mutex) == 0 && pthread_spin_unlock(&spin) == 0);
+    for (int i = 0; i < 3; i++) finish(auditors[i]);
+    settings = (pthread_rwlock_t)PTHREAD_RWLOCK_INITIALIZER;
+    finish(start(audit, &settings));
+
+    finish(start(end_half_way, NULL));
+    to += 30;
+    pthread_mutex_init(&mutex, NULL), pthread_rwlock_init(&settings, NULL), pthread_spin_init(&spin, PTHREAD_PROCESS_PRIVATE);
+    audit(&mutex), audit(&settings), audit((void *)&spin);
+}
+
+static void *try_after_main(void *main_thread) {
+    pthread_join(*(pthread_t *)main_thread, NULL);
+    struct timespec soon = after_ms(CLOCK_REALTIME, 100);
+    CHECK(pthread_mutex_timedlock(&mutex, &soon) == ETIMEDOUT);
+    return NULL;
+}
+
+static void main_half_way(void) {
+    static pthread_t self;
+    self = pthread_self();
+    end_holding(NULL);
+    start(try_after_main, &self);
+    pthread_exit(NULL);
+}
+
 int main(int count, char **arguments) {
     CHECK(count == 2);
     if (!strcmp(arguments[1], "robust")) robust();
     if (!strcmp(arguments[1], "main-ends")) main_ends();
+    if (!strcmp(arguments[1], "half-way")) half_way();
+    if (!strcmp(arguments[1], "main-half-way")) main_half_way();
+    if (!strcmp(arguments[1], "never-unlocked")) finish(start(end_holding, NULL)), end_holding(NULL);
     if (!strcmp(arguments[1], "tries")) tries();
     if (!strcmp(arguments[1], "preferred-writer")) preferred_writer();
     if (!strcmp(arguments[1], "same-address")) same_address();

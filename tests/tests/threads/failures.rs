@@ -22,6 +22,23 @@ fn a_mutex_that_main_holds_at_its_end_is_granted_again() {
 }
 
 #[test]
+fn a_lock_stays_locked_if_its_holder_has_ended_with_part_of_the_section_saved() {
+    for options in ["", "--consistency entry", "--on-failure restart"] {
+        gives_native_result(options, "half-way");
+        gives_native_result(options, "main-half-way");
+    }
+}
+
+#[test]
+fn a_wait_for_such_a_lock_is_named_as_a_deadlock() {
+    let complaint = Program::new("lock_results.c").run("--consistency release", "never-unlocked").failure();
+    assert!(
+        complaint.contains("stays locked") && complaint.contains("every worker is blocked"),
+        "{complaint}"
+    );
+}
+
+#[test]
 fn a_try_to_read_fails_only_for_a_writer() {
     gives_native_result("--link 20ms", "tries");
 }

@@ -2,10 +2,11 @@
 
 use super::inherited::by_libc;
 use super::mutex::{after_lock, pthread_mutex_lock, pthread_mutex_unlock};
+use super::stalled::{self, Kind};
 use super::{any_lock, is_shared, name_of};
 use crate::base::errors::status;
 use crate::base::interposers::interposers;
-use crate::base::patience::deadline;
+use crate::base::patience::{Patience, deadline};
 use crate::base::stores::settle;
 use crate::restart::{self, owners};
 use crate::synchronisation::{synchronise, synchronise_until};
@@ -36,7 +37,10 @@ unsafe fn wait(cond: Address, mutex: Mutex, deadline: Option<Deadline>) -> c_int
         let lock = LockId(name_of(mutex));
         return match wait(lock, true) {
             libc::EPERM => libc::EPERM,
-            outcome => after_lock(lock).err().unwrap_or(outcome),
+            outcome => stalled::admit(lock, Kind::Mutex, Patience::Endless)
+                .and_then(|()| after_lock(lock))
+                .err()
+                .unwrap_or(outcome),
         };
     }
     // A private mutex keeps no other worker out, so the variable's own address stands in as the lock.

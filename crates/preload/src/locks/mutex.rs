@@ -4,6 +4,7 @@
 //! when it matters: when its holder locks it again.
 
 use super::inherited::by_libc;
+use super::stalled::Kind;
 use super::{any_lock, is_shared, name_of, stalled, waits};
 use crate::base::context::{ProcessWide, in_program};
 use crate::base::errors::{errno, status};
@@ -46,6 +47,11 @@ pub(crate) fn acquire(lock: LockId, patience: Patience) -> Result<(), c_int> {
     outcome.map(drop)
 }
 
+/// The same for one that an ended thread may have left [barred](stalled).
+pub(super) fn acquire_as(kind: Kind, lock: LockId, patience: Patience) -> Result<(), c_int> {
+    acquire(lock, patience).and_then(|()| stalled::admit(lock, kind, patience))
+}
+
 fn lock(address: Address, patience: Patience) -> Result<(), c_int> {
     let lock = LockId(address);
     match patience {
@@ -53,7 +59,7 @@ fn lock(address: Address, patience: Patience) -> Result<(), c_int> {
         _ if holds(lock) && has_lost_mark(lock) => DEPTHS.with(move |depths| _ = depths.remove(&lock)),
         _ if holds(lock) => return lock_again(lock, patience),
         Patience::None if stalled::is_stalled(lock) => return Err(libc::EBUSY),
-        _ => acquire(lock, patience)?,
+        _ => acquire_as(Kind::Mutex, lock, patience)?,
     }
     any_lock::note_lock(lock);
     mark(lock, HELD);

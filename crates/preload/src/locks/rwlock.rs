@@ -6,7 +6,8 @@
 //! and its writes discarded. The lock's own bytes hold its kind, and the numbers of its seats and of its writers.
 
 use super::inherited::by_libc;
-use super::mutex::acquire;
+use super::mutex::{acquire, acquire_as};
+use super::stalled::{self, Kind};
 use super::{any_lock, is_shared, name_of, waits};
 use crate::base::context::ProcessWide;
 use crate::base::errors::status;
@@ -81,7 +82,7 @@ fn count_writers(lock: Address, change: i32) -> u32 {
 /// Takes the gate for a reader that is not to block, unless there is a writer.
 fn pass_readers(lock: Address) -> Result<(), c_int> {
     let mut wait = READERS_PASSING;
-    while acquire(LockId(lock), Patience::Until(Deadline::after(wait))).is_err() {
+    while acquire_as(Kind::Writer, LockId(lock), Patience::Until(Deadline::after(wait))).is_err() {
         if count_writers(lock, 0) > 0 {
             return Err(libc::EBUSY);
         }
@@ -118,7 +119,7 @@ fn read(lock: Address, patience: Patience) -> Result<(), c_int> {
     } else if is_writing(lock) {
         return Err(own_way(patience));
     }
-    acquire(LockId(lock), patience).or_else(|error| match patience {
+    acquire_as(Kind::Writer, LockId(lock), patience).or_else(|error| match patience {
         Patience::None if !runtime::is_another_threads_turn() => pass_readers(lock),
         _ => Err(error),
     })?;
@@ -164,9 +165,10 @@ fn write(lock: Address, patience: Patience) -> Result<(), c_int> {
 fn drive_readers_out(lock: Address, patience: Patience) -> Result<(), c_int> {
     let mut turn = WRITERS_TURN;
     loop {
-        acquire(LockId(lock), patience)?;
+        acquire_as(Kind::Writer, LockId(lock), patience)?;
         let Some(occupied) = first_occupied(lock, patience, turn) else {
             pass_on_seats(lock);
+            stalled::note_kind(LockId(lock), Some(Kind::Writer));
             return Ok(());
         };
         leave(LockId(lock));
@@ -217,6 +219,7 @@ fn unlock(lock: Address) -> c_int {
     any_lock::note_unlock(LockId(lock));
     // Once the gate is given up, its next holder may free the lock's memory.
     if given_up == Some(LockId(lock)) && is_writing(lock) {
+        stalled::note_kind(LockId(lock), None);
         count_writers(lock, -1);
     }
     given_up.map_or(0, |lock| status(synchronise(Call::Unlock(lock))))
@@ -229,6 +232,7 @@ waits!(Lock, |_| true => write, [pthread_rwlock_wrlock], pthread_rwlock_trywrloc
 
 interposers! {
     fn [pthread_rwlock_init](lock: *mut Lock, attributes: *const pthread_rwlockattr_t) -> c_int where is_shared(lock) => {
+        stalled::revive(LockId(name_of(lock)));
         settle(seats(name_of(lock)), 0);
         settle(writers(name_of(lock)), 0);
         // glibc's attributes begin with the kind.

@@ -1,17 +1,22 @@
-//! Mutexes whose holder ended without unlocking them.
+//! Locks whose holder ended without unlocking them.
 //!
-//! A robust one is unlocked for it, and its next holder gets `EOWNERDEAD`. With any other the job does as at a death: the
-//! section is discarded, and the lock is granted again. In one process that mutex would stay locked, and a program can tell
+//! A robust mutex is unlocked for it, and its next holder gets `EOWNERDEAD`. With any other the job does as at a death if it
+//! can: the section is discarded, and the lock is granted again. In one process that mutex would stay locked, and a program can tell
 //! so without hanging: by trying it, or unlocking it.
+//!
+//! A section that has been saved in part, as any is where stores are ordered, cannot be discarded. Nobody may then be granted
+//! its lock, which is *barred*: whoever takes it gives it up again and waits, until it is unlocked or set up anew.
 
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{MAIN, Solo, in_program, me};
+use crate::base::patience::Patience;
 use crate::base::{stack, stop};
+use crate::synchronisation::{self, synchronise_until};
 use libc::c_int;
 use lockclock::runtime;
-use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
-use std::collections::BTreeSet;
+use lockclock_protocol::{CondId, LockId};
+use std::collections::BTreeMap;
 
 const MAX_STALLED: usize = 1 << 24;
 /// What a robust mutex has in its first word. The first word of a lock of any other kind is a count.
@@ -20,19 +25,33 @@ pub const ROBUST: u32 = 0xF0B5_7001;
 const ADDRESS_END: u64 = 1 << 47;
 /// The words of a mutex that are zero once it has been set up by assignment. The third has its kind.
 const BLANK_WORDS: [usize; 4] = [4, 3, 1, 0];
+/// The same of a read-write lock. The first has its counts.
+const BLANK_WORDS_OF_RWLOCK: [usize; 3] = [4, 3, 1];
 const LEFT_LOCKED: u64 = 0x1EF7_10C4_ED00_0001;
 
 /// One of those words, and what it holds in a mutex that stays locked. So another mutex in its place can be told from it.
 #[derive(Clone, Copy, PartialEq)]
 struct Mark(usize, u64);
 
-/// The locks that this thread holds as POSIX mutexes. Other kinds have no room for a mark.
-static MUTEXES: Solo<BTreeSet<LockId>> = Solo::new();
+/// What a lock is to the program.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Mutex,
+    /// A read-write lock that is held for writing.
+    Writer,
+    /// A spin lock, or one of OpenMP's. It has no room for a mark, and is only ever set up by a call.
+    Small,
+}
+
+/// The locks that this thread holds as one of those.
+static KINDS: Solo<BTreeMap<LockId, Kind>> = Solo::new();
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     /// It has no mark if it is of another kind, or its memory has gone with its thread.
     Locked(Option<Mark>),
+    /// It has no mark if it is [small](Kind::Small).
+    Barred(Option<Mark>),
     OwnerDead,
     /// It was unlocked before it had been made consistent.
     Unrecoverable,
@@ -56,32 +75,47 @@ pub fn note_held() {
     }
     let call = |call| _ = runtime::call(call).expect("it holds the lock, and the others are never refused");
     let held = Vec::from_iter(held.into_iter().rev().map(|lock| (lock, is_robust(lock))));
-    for &(lock, is_robust) in &held {
-        let fate = if me() == MAIN {
-            "that lock is granted again"
-        } else if runtime::ordering::is_on() {
-            "that lock is granted again, and its next holder may see part of the section"
-        } else {
-            "what it wrote under that lock is discarded"
-        };
+    call(Call::PublishAroundSections);
+    // The unlock of one lock saves what was written under the others too.
+    let are_saved = me() == MAIN
+        || held.iter().any(|&(_, is_robust)| is_robust)
+        || runtime::inspect(|worker| worker.has_partly_saved_section());
+    // What `main` wrote while it was alone is in no section.
+    let has_written = |lock| me() == MAIN || runtime::inspect(move |worker| worker.has_written_under(lock));
+    let held = held.into_iter().map(|(lock, is_robust)| (lock, is_robust, are_saved && has_written(lock)));
+    let mut unlocked = Vec::new();
+    for (lock, is_robust, is_saved) in Vec::from_iter(held) {
+        let kind =
+            KINDS.with(|kinds| kinds.get(&lock).copied()).filter(|_| !stack::is_own(lock.0.0 as usize));
+        let is_barred = is_saved && kind.is_some();
         if !is_robust {
+            let fate = match (is_barred, are_saved) {
+                (true, _) => "that stays locked",
+                (_, true) => "that lock is granted again",
+                _ => "what it wrote under that lock is discarded",
+            };
             let name = runtime::welcome().job.name_of(me());
             runtime::warn(format_args!(
                 "{name} ended while it held the lock at {:#x}, so {fate}; unlock it first",
                 lock.0.0
             ));
         }
-        let is_mutex = MUTEXES.with(|mutexes| mutexes.contains(&lock)) && !stack::is_own(lock.0.0 as usize);
         // A mark is saved with the list, though the section around that is discarded.
         set_with(lock, move || {
-            Some(if is_robust { State::OwnerDead } else { State::Locked(is_mutex.then(|| mark(lock))) })
+            Some(match kind {
+                _ if is_robust => State::OwnerDead,
+                Some(Kind::Mutex) if is_barred => State::Barred(Some(mark(lock, &BLANK_WORDS))),
+                Some(Kind::Writer) if is_barred => State::Barred(Some(mark(lock, &BLANK_WORDS_OF_RWLOCK))),
+                Some(Kind::Small) if is_barred => State::Barred(None),
+                Some(Kind::Mutex) => State::Locked(Some(mark(lock, &BLANK_WORDS))),
+                _ => State::Locked(None),
+            })
         });
+        unlocked.extend((is_robust || is_barred || me() == MAIN).then_some(lock));
     }
     call(Call::PublishAroundSections);
     call(Call::Ask(Question::Orphan));
-    held.into_iter()
-        .filter(|&(_, is_robust)| is_robust || me() == MAIN)
-        .for_each(|(lock, _)| call(Call::Unlock(lock)));
+    unlocked.into_iter().for_each(|lock| call(Call::Unlock(lock)));
 }
 
 fn word_of(LockId(address): LockId, index: usize) -> *mut u64 {
@@ -89,15 +123,24 @@ fn word_of(LockId(address): LockId, index: usize) -> *mut u64 {
 }
 
 /// Anything but zero will do. So nothing is overwritten, should the memory have been put to another use.
-fn mark(mutex: LockId) -> Mark {
+fn mark(lock: LockId, words: &[usize]) -> Mark {
     // SAFETY: as in `is_robust`.
-    let mut found =
-        BLANK_WORDS.map(|index| Mark(index, unsafe { word_of(mutex, index).read_volatile() })).into_iter();
+    let mut found = words.iter().map(|&index| Mark(index, unsafe { word_of(lock, index).read_volatile() }));
     found.find(|&Mark(_, value)| value != 0).unwrap_or_else(|| {
         // SAFETY: as above.
-        unsafe { word_of(mutex, BLANK_WORDS[0]).write_volatile(LEFT_LOCKED) };
-        Mark(BLANK_WORDS[0], LEFT_LOCKED)
+        unsafe { word_of(lock, words[0]).write_volatile(LEFT_LOCKED) };
+        Mark(words[0], LEFT_LOCKED)
     })
+}
+
+/// Whether a lock of this kind is still the one that was marked, and no other in its place.
+fn has_mark(lock: LockId, kind: Kind, mark: Option<Mark>) -> bool {
+    match (kind, mark) {
+        (Kind::Small, mark) => mark.is_none(),
+        // SAFETY: the caller has been given it as a lock that is large enough.
+        (_, Some(Mark(index, value))) => unsafe { word_of(lock, index).read_volatile() == value },
+        (_, None) => false,
+    }
 }
 
 fn set(lock: LockId, state: Option<State>) {
@@ -127,24 +170,72 @@ fn state_of(lock: LockId) -> Option<State> {
 
 /// Whether a mutex was left locked, and has not been replaced by another.
 pub fn is_stalled(lock: LockId) -> bool {
-    let Some(State::Locked(Some(Mark(index, value)))) = state_of(lock) else { return false };
-    // SAFETY: the caller has been given it as a mutex.
-    unsafe { word_of(lock, index).read_volatile() == value }
+    matches!(state_of(lock), Some(State::Locked(mark) | State::Barred(mark)) if has_mark(lock, Kind::Mutex, mark))
 }
 
-/// Makes a mutex an ordinary one again. False if it was one already.
+/// Whether a lock of this kind is barred.
+pub fn is_barred(lock: LockId, kind: Kind) -> bool {
+    matches!(state_of(lock), Some(State::Barred(mark)) if has_mark(lock, kind, mark))
+}
+
+/// Makes a lock an ordinary one again. False if it was one already.
 pub fn revive(lock: LockId) -> bool {
-    state_of(lock).inspect(|_| set(lock, None)).is_some()
+    match state_of(lock) {
+        None => return false,
+        // Its waiters look at the list while they hold it, so none misses this.
+        Some(State::Barred(_)) => synchronisation::locked(lock, || {
+            set(lock, None);
+            synchronisation::signal(CondId(lock.0), true);
+        }),
+        Some(_) => set(lock, None),
+    }
+    true
+}
+
+/// For a thread that has just taken a lock: waits for as long as that is barred. After an error it no longer holds it.
+pub fn admit(lock: LockId, kind: Kind, patience: Patience) -> Result<(), c_int> {
+    while is_barred(lock, kind) {
+        let wait = |deadline| {
+            synchronise_until(Call::Wait { cond: CondId(lock.0), lock, publishes: false }, deadline)
+        };
+        let error = match patience {
+            Patience::None => libc::EBUSY,
+            Patience::Invalid => libc::EINVAL,
+            Patience::Until(deadline) if deadline.has_passed() => libc::ETIMEDOUT,
+            Patience::Until(deadline) => {
+                _ = wait(Some(deadline));
+                continue;
+            }
+            Patience::Endless => {
+                _ = wait(None);
+                continue;
+            }
+        };
+        synchronisation::insist(Call::UnlockOwn(lock));
+        return Err(error);
+    }
+    if let Some(State::Barred(_)) = state_of(lock) {
+        set(lock, None);
+    }
+    Ok(())
+}
+
+/// To be told when the program has taken a lock, and with no kind when it gives that up.
+pub fn note_kind(lock: LockId, kind: Option<Kind>) {
+    if in_program() {
+        KINDS.with(|kinds| match kind {
+            Some(kind) => kinds.insert(lock, kind),
+            None => kinds.remove(&lock),
+        });
+    }
 }
 
 /// What to tell a thread that has just taken this mutex.
 pub fn after_lock(lock: LockId) -> Result<(), c_int> {
-    if in_program() {
-        MUTEXES.with(|mutexes| mutexes.insert(lock));
-    }
+    note_kind(lock, Some(Kind::Mutex));
     match state_of(lock) {
         None => {}
-        Some(State::Locked(_)) => set(lock, None),
+        Some(State::Locked(_) | State::Barred(_)) => set(lock, None),
         // The memory has been used again, for a mutex that was set up by assignment.
         Some(_) if !is_robust(lock) => set(lock, None),
         Some(State::OwnerDead) => return Err(libc::EOWNERDEAD),
@@ -155,9 +246,7 @@ pub fn after_lock(lock: LockId) -> Result<(), c_int> {
 
 /// Its holder is about to unlock this mutex.
 pub fn before_unlock(lock: LockId) {
-    if in_program() {
-        MUTEXES.with(|mutexes| mutexes.remove(&lock));
-    }
+    note_kind(lock, None);
     if state_of(lock) == Some(State::OwnerDead) && runtime::inspect(move |worker| worker.holds(lock)) {
         set(lock, Some(State::Unrecoverable));
     }

@@ -7,7 +7,9 @@
 use super::exports::{call_site, exports, nothing};
 use super::{ranks, with_task};
 use crate::base::context::Solo;
+use crate::base::patience::Patience;
 use crate::base::stop;
+use crate::locks::stalled::{self, Kind};
 use crate::synchronisation::{insist, synchronise};
 use libc::{c_int, c_void};
 use lockclock::runtime;
@@ -34,8 +36,10 @@ fn named<T>(place: *const T) -> LockId {
 fn acquire(lock: LockId, how: fn(LockId) -> Call) -> bool {
     insist(Call::Publish);
     runtime::called_from(call_site());
-    let taken = synchronise(how(lock)).is_ok();
+    let patience = if how(lock) == Call::Lock(lock) { Patience::Endless } else { Patience::None };
+    let taken = synchronise(how(lock)).is_ok() && stalled::admit(lock, Kind::Small, patience).is_ok();
     if taken {
+        stalled::note_kind(lock, Some(Kind::Small));
         let owner = with_task(|task| task.serial);
         HELD.with(|held| {
             held.iter_mut().for_each(|outer| outer.has_had_inner = true);
@@ -90,8 +94,13 @@ extern "C" fn unset(place: *const c_void) {
         if has_had_inner {
             insist(Call::Publish);
         }
+        stalled::note_kind(lock, None);
         insist(Call::UnlockOwn(lock));
     }
+}
+
+extern "C" fn set_up(lock: *const c_void) {
+    stalled::revive(named(lock));
 }
 
 extern "C" fn begin_critical() {
@@ -112,7 +121,7 @@ extern "C" fn end_atomic() {
     unset((&raw const UNNAMED[1]).cast());
 }
 
-// Nothing sets up or destroys a lock, since its bytes are never looked at.
+// A lock's bytes are never looked at.
 exports! {
     begin_critical: GOMP_critical_start;
     end_critical: GOMP_critical_end;
@@ -133,7 +142,7 @@ exports! {
     set_nestable, ranks::set_nestable: omp_set_nest_lock, omp_set_nest_lock_;
     test_nestable, ranks::test_nestable: omp_test_nest_lock, omp_test_nest_lock_;
     unset, ranks::unset: omp_unset_lock, omp_unset_lock_, omp_unset_nest_lock, omp_unset_nest_lock_;
-    nothing, nothing: omp_init_lock, omp_init_lock_, omp_init_lock_with_hint, omp_init_lock_with_hint_,
-        omp_init_nest_lock, omp_init_nest_lock_, omp_init_nest_lock_with_hint, omp_init_nest_lock_with_hint_,
-        omp_destroy_lock, omp_destroy_lock_, omp_destroy_nest_lock, omp_destroy_nest_lock_;
+    set_up, nothing: omp_init_lock, omp_init_lock_, omp_init_lock_with_hint, omp_init_lock_with_hint_,
+        omp_init_nest_lock, omp_init_nest_lock_, omp_init_nest_lock_with_hint, omp_init_nest_lock_with_hint_;
+    nothing, nothing: omp_destroy_lock, omp_destroy_lock_, omp_destroy_nest_lock, omp_destroy_nest_lock_;
 }

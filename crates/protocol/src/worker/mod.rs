@@ -255,6 +255,16 @@ impl Worker {
         self.writes.sections.iter().map(|section| section.lock)
     }
 
+    /// Whether the section of this lock had written anything at the worker's last lock call or publication.
+    pub fn has_written_under(&self, lock: LockId) -> bool {
+        self.writes.sections.iter().any(|section| section.lock == lock && section.has_written)
+    }
+
+    /// Whether an open section has been saved so far, and so can no longer be discarded whole.
+    pub fn has_partly_saved_section(&self) -> bool {
+        self.writes.sections.iter().any(|section| section.is_partly_saved)
+    }
+
     /// The bytes of a page that its open sections had written at its last lock call, and that no release has saved.
     pub fn unsaved(&self, page: Page) -> Option<&PageDiff> {
         self.writes.unreleased(page)
@@ -442,6 +452,9 @@ impl Worker {
         let (changes, opened) = self.writes.take_section(lock);
         if !changes.is_empty() {
             self.generation += 1;
+        }
+        if keep && !changes.is_empty() && !self.is_outlived {
+            self.writes.sections.iter_mut().for_each(|it| it.is_partly_saved |= it.has_written);
         }
         self.let_go_of_released();
         if self.writes.would_repeat(self.limits.repeated_bytes) {

@@ -25,6 +25,8 @@ pub(super) struct Section {
     has_unsaved: bool,
     /// Something was written while it was held.
     pub has_written: bool,
+    /// Some of that has been saved before its end, and can no longer be discarded.
+    pub is_partly_saved: bool,
     /// How many instructions have been watched while it was the innermost.
     watched: u64,
     /// The pages on which it may have stored to other sections' bytes without changing them, and without being watched.
@@ -72,6 +74,7 @@ impl Writes {
             publishing,
             has_unsaved: false,
             has_written: false,
+            is_partly_saved: false,
             watched: 0,
             unseen,
             pages,
