@@ -220,6 +220,23 @@ fn ranks_that_share_a_node_see_two_atomic_stores_in_one_order() {
 }
 
 #[test]
+fn so_they_do_in_a_job_that_outlives_them() {
+    for mode in ["--on-failure continue", "--data saved"] {
+        let options = format!("--ranks 4 --workers-per-node 2 {mode} --failure-timeout 1h");
+        let job =
+            run("threads_and_atomics", "all_see_two_atomic_stores_in_one_order", &options, MECHANISMS[0]);
+        assert_eq!(job.success(), "ok\n".repeat(4));
+    }
+}
+
+#[test]
+fn ranks_that_die_within_their_atomics_hold_nobody_up() {
+    let options = "--ranks 7 --link 10ms --on-failure continue --failure-timeout 1h";
+    let job = run("threads_and_atomics", "the_others_are_killed_as_they_count", options, MECHANISMS[0]);
+    assert_eq!(job.success(), "ok\n");
+}
+
+#[test]
 fn the_locks_and_wide_atomics_of_openmp_keep_other_ranks_out() {
     let sandbox = Sandbox::new();
     for flags in [&["-fopenmp", "-llockclock"][..], &["-fopenmp", "-O0", "-lgomp", "-llockclock"]] {

@@ -529,6 +529,23 @@ static void all_see_two_atomic_stores_in_one_order(void) {
     for (int round = 1; round <= ROUNDS; round++) CHECK(!sides[0].missed[round] || !sides[1].missed[round]);
 }
 
+/* On a slow link the others stand still for much of each addition. */
+static void the_others_are_killed_as_they_count(void) {
+    _Atomic long *count = region("count", sizeof *count);
+    BARRIER();
+    if (rank > 0) {
+        timer_t timer;
+        ++*count;
+        OK(timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGKILL}, &timer));
+        OK(timer_settime(timer, 0, &(struct itimerspec){.it_value = {rank / 2, 1 + rank * 137000000L % 1000000000}}, NULL));
+        for (;;) ++*count;
+    }
+    for (int other = 1; other < ranks; other++)
+        while (lockclock_alive(other)) current = *count, usleep(10000);
+    long seen = *count;
+    CHECK(seen >= ranks - 1 && (*count)++ == seen);
+}
+
 static void *count_until_told(void *word) {
     long made = 0;
     for (current = 1; current == 1; made++) ++*(volatile long *)word;
@@ -629,6 +646,7 @@ static void an_exit_during_anothers_atomic_holds_no_rank_up(void) {
 MAIN(CASE(an_exit_during_anothers_atomic_holds_no_rank_up), CASE(an_exit_leaves_no_part_of_anothers_section),
      CASE(a_thread_that_has_never_faulted_loses_no_store), CASE(a_thread_loses_no_store_at_anothers_large_unlock),
      CASE(a_thread_that_has_tried_and_needs_the_mutex_wakes_no_waiter), CASE(all_see_two_atomic_stores_in_one_order),
+     CASE(the_others_are_killed_as_they_count),
      CASE(an_exit_keeps_what_was_stored_during_anothers_section), CASE(a_mutex_passes_on_what_was_stored_during_anothers_section),
      CASE(a_flag_is_seen_after_the_thread_that_got_its_region_has_ended),
      CASE(threads_that_try_keep_nobody_from_a_barrier), CASE(another_threads_try_wakes_no_waiter),

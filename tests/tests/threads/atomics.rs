@@ -237,6 +237,16 @@ fn all_readers_see_sequentially_consistent_stores_in_one_order() {
     sandbox.shell("LOCKCLOCK_STORES=unordered ./lockclock run --nodes 4 -- ./two_readers").finish().success();
 }
 
+#[test]
+fn so_they_do_any_atomic_change_though_each_shares_a_node_with_a_writer() {
+    let Program { sandbox, .. } = Program::new("atomics/two_readers.c");
+    for (mode, manner) in [("stop", "add"), ("stop", "swap"), ("continue", "store"), ("continue", "add")] {
+        let options = format!("--nodes 3 --workers-per-node 2 --on-failure {mode} --failure-timeout 1h");
+        let job = format!("LOCKCLOCK_STORES=unordered ./lockclock run {options} -- ./two_readers {manner}");
+        sandbox.shell(&job).finish().success();
+    }
+}
+
 /// Runs a story of a program that gives no sign of needing its stores ordered.
 fn run_unpolled(options: &str, story: &str) {
     let Program { sandbox, .. } = Program::new("atomics/unpolled.c");

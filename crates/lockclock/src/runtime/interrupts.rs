@@ -86,6 +86,17 @@ pub fn serve_soon() {
     handle();
 }
 
+/// Runs `work`, which shows the program nothing that another's hold hides, and only then stands still for any. So workers that
+/// queue for one word's lock do not each wait for the whole publication of the one before.
+pub fn after<T>(work: impl FnOnce() -> T) -> T {
+    let was = IS_SERVING.replace(true);
+    compiler_fence(SeqCst);
+    let result = work();
+    IS_SERVING.set(was);
+    take_chance();
+    result
+}
+
 /// Returns when no other worker's program can take another step before it has served an interrupt.
 pub fn send() {
     // A checkpoint has no mail in it.
@@ -93,7 +104,7 @@ pub fn send() {
 }
 
 /// Runs `publish` while no other worker's program can take a step, so that each sees all of it or none. It must not wait for
-/// anything that one of those programs holds, and the job must end if the caller dies.
+/// anything that one of those programs holds. If the caller dies, they go on once that is announced.
 pub fn holding_others(publish: impl FnOnce()) {
     holding_readers(|| None, publish);
 }

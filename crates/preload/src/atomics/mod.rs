@@ -9,7 +9,8 @@
 //! Why it is safe. The lock puts the changes of a word in one order, and shows each its predecessor's result. Before
 //! the change, the thread publishes and then interrupts all others, which give up their stale pages. So whoever sees the
 //! new value sees all that came before, even by a plain load.
-//! The publication after it means that the thread goes on only when the new value is there for all, and that it sees what
+//! All others stand still while the change is published, so they agree on the order of the changes of different words too.
+//! That publication also means that the thread goes on only when the new value is there for all, and that it sees what
 //! others published until then. So each such instruction is a full fence, as it is on one x86-64 machine.
 
 pub mod asymmetric;
@@ -41,7 +42,7 @@ use crate::heap;
 use crate::services::{output, thread_locals};
 use crate::synchronisation::{self, insist, locked};
 use execute::{Effect, Registers};
-use iced_x86::{Instruction, Mnemonic, Register};
+use iced_x86::{Instruction, Register};
 use libc::{REG_RIP, ucontext_t};
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -101,9 +102,7 @@ fn store(instruction: &Instruction, context: &mut ucontext_t) {
         order_writes();
         insist(Call::Lock(lock_of(word)));
         store();
-        if !show_at_once(&[Call::UnlockOwn(lock_of(word)), Call::Publish]) {
-            insist(Call::UnlockOwn(lock_of(word)));
-        }
+        unlock(lock_of(word), true);
     });
 }
 
@@ -116,7 +115,11 @@ fn perform(instruction: &Instruction, kind: Kind, registers: &mut Registers) {
         return;
     }
     if is_jobs(word) && !single_thread::is_single() {
-        let perform = || runtime::holding_handlers(|| perform_on_shared(instruction, kind, registers, word));
+        let mut perform = || perform_on_shared(instruction, kind, registers, word);
+        // Where stores are ordered, the holder of a page must be able to cede it.
+        let perform =
+            || if runtime::ordering::has_begun() { perform() } else { runtime::interrupts::after(perform) };
+        let perform = || runtime::holding_handlers(perform);
         return crawling::time(instruction.ip() as usize, perform);
     }
     // SAFETY: the program was about to do just this.
@@ -192,11 +195,21 @@ fn perform_on_shared(
         insist(Call::Lock(lock));
     }
 
+    if claims_a_slot {
+        insist(Call::Lock(lock_of(word)));
+    }
     // SAFETY: the program was about to do just this.
-    let mut execute = || unsafe { registers.execute(instruction, word) };
-    let effect = if claims_a_slot { locked(lock_of(word), execute) } else { execute() };
+    let (effect, mut is_unshown) = unsafe {
+        let before = execute::value_of(instruction, word);
+        (registers.execute(instruction, word), execute::value_of(instruction, word) != before)
+    };
+    if claims_a_slot {
+        unlock(lock_of(word), std::mem::take(&mut is_unshown));
+    }
+    if is_in_run && is_unshown && must_hold() {
+        runs::go_on();
+    }
     let has_spun = spinning::has_tried_in_vain(instruction.ip(), word, effect);
-    let is_store = instruction.mnemonic() == Mnemonic::Xchg && effect != Effect::Unchanged;
     let is_worth_keeping = match effect {
         // A thread that keeps failing is waiting for another to change the word.
         Effect::Failed => previous != Some(Effect::Failed),
@@ -206,18 +219,17 @@ fn perform_on_shared(
     };
     if is_worth_keeping && spinning::is_watched() && kept::is_possible() {
         if effect == Effect::Seized && !is_in_run {
-            if is_store {
-                show_at_once(&[Call::Publish]);
+            if is_unshown && must_hold() {
+                let is_outlived = runtime::welcome().job.outlives(me());
+                show_at_once(&[if is_outlived { Call::PublishSection(lock) } else { Call::Publish }]);
             }
             publish();
         }
         kept::keep(lock, effect);
     } else {
         runs::time_ending(|| {
-            if !(runs::end_if_unordered()
-                || is_store && show_at_once(&[Call::UnlockOwn(lock), Call::Publish]))
-            {
-                insist(Call::UnlockOwn(lock));
+            if !runs::end_if_unordered() {
+                unlock(lock, is_unshown);
             }
             publish();
         });
@@ -231,17 +243,26 @@ fn perform_on_shared(
     effect
 }
 
-/// Makes the calls that pass a store on while all other threads stand still. Otherwise two that read two words by plain loads could
-/// see their stores in opposite orders. False if it has made none: the job could outlive the caller, or its stores are ordered, and so any call does that.
-fn show_at_once(calls: &[Call]) -> bool {
-    let is_ordered = runtime::ordering::is_on() && !runtime::in_handler();
-    let may_hold = !runtime::welcome().job.outlives_workers() && !is_ordered;
-    if may_hold {
-        calls.iter().for_each(heap::before);
-        let make = |call: &Call| _ = runtime::call(call.clone()).expect("the word's lock is held");
-        runtime::interrupts::holding_others(|| calls.iter().for_each(make));
+/// Gives up the lock of a word, which `has_changed` or not.
+fn unlock(lock: LockId, has_changed: bool) {
+    if has_changed && must_hold() {
+        show_at_once(&[Call::UnlockOwn(lock), Call::Publish]);
+    } else {
+        insist(Call::UnlockOwn(lock));
     }
-    may_hold
+}
+
+/// Whether a change must be [shown at once](show_at_once). Where stores are ordered, any call does that.
+fn must_hold() -> bool {
+    !runtime::ordering::is_on() || runtime::in_handler()
+}
+
+/// Makes the calls that pass a change on while all other threads stand still. Otherwise two that read two words by plain loads could
+/// see their changes in opposite orders.
+fn show_at_once(calls: &[Call]) {
+    calls.iter().for_each(heap::before);
+    let make = |call: &Call| _ = runtime::call(call.clone()).expect("the word's lock is held");
+    runtime::interrupts::holding_others(|| calls.iter().for_each(make));
 }
 
 /// Publishes, and runs `work` under the lock of a shared word. Handlers use atomics too, so none runs meanwhile.

@@ -11,7 +11,7 @@ use crate::base::{actions, signals, stop};
 use crate::synchronisation::{insist, locked};
 use libc::{REG_RIP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime;
-use lockclock_protocol::call::Call;
+use lockclock_protocol::call::{Call, Question};
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
 use std::cell::Cell;
 use std::sync::atomic::AtomicUsize;
@@ -141,23 +141,23 @@ fn pass_on() {
 
 /// Does something to an object in a region as one step, in order with all the rank's other accesses.
 ///
-/// The other ranks stand still while the change is published, or two of them could see two changes in opposite orders. A rank whose
-/// death the job outlives would hold them for ever.
+/// The other ranks stand still while the change is published, or two of them could see two changes in opposite orders.
 pub(super) fn atomically<T>(object: usize, work: impl FnOnce() -> T) -> T {
-    let (lock, may_hold) = (lock_of(object), !runtime::welcome().job.outlives_workers());
+    static HAS_TOLD: Flag = Flag::new();
+    let lock = lock_of(object);
     runtime::holding_handlers(|| {
+        // They go on at this rank's death, which so must not be announced before all that it has saved is written back.
+        if runtime::welcome().job.outlives_workers() && !HAS_TOLD.get() {
+            insist(Call::Ask(Question::HoldsBack));
+            HAS_TOLD.set(true);
+        }
         pass_on();
         let result = locked(lock, || {
             let result = work();
             // The lock keeps the rank's turn, so no other thread's call can wait for one that stands still.
-            if may_hold {
-                SENDING.with(|()| runtime::interrupts::holding_others(|| insist(Call::PublishSection(lock))));
-            }
+            SENDING.with(|()| runtime::interrupts::holding_others(|| insist(Call::PublishSection(lock))));
             result
         });
-        if !may_hold {
-            pass_on();
-        }
         refresh();
         result
     })

@@ -167,7 +167,7 @@ pub enum Question {
     Allocated(u64),
     /// Answered after a round, so that the worker is shown every write that had been saved, under any lock.
     Round,
-    /// Says that others may wait for this worker's writes without its locks. The page logic asks this by itself.
+    /// Says that others may wait for this worker's writes without its locks, so that its death is announced only after a round.
     HoldsBack,
     /// Says that the join of this worker which follows has a deadline, so that the asker may yet come to a barrier.
     TimesJoin(WorkerId),

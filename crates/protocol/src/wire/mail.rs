@@ -30,7 +30,7 @@ pub enum Mail {
 pub enum Interruption {
     /// Give up their stale pages, and go on.
     Refresh,
-    /// Stand still, so that they see no part of what the sender is about to publish. Only for jobs that end if it dies.
+    /// Stand still, so that they see no part of what the sender is about to publish. Its death ends that too.
     /// If it names the pages, only those stand still that may read one.
     Hold(Option<PageMap>),
     /// End that, and give up their stale pages.

@@ -196,6 +196,7 @@ impl Agent {
             Fact::Spawned(..) => {}
             Fact::Left(worker, value) => {
                 self.clients.retire(worker, Some(value));
+                self.end_hold(worker, cx);
                 self.forget_departed(cx);
                 if self.held_back.forget(worker) {
                     self.advance_all(cx);
@@ -204,6 +205,7 @@ impl Agent {
             Fact::Died(death) => {
                 cx.emit(Event::Died(death));
                 self.clients.retire(death.worker, None);
+                self.end_hold(death.worker, cx);
                 self.held_back.forget(death.worker);
                 self.has_orphans = true;
                 self.forget_departed(cx);

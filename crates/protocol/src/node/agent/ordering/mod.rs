@@ -120,6 +120,11 @@ impl Agent {
                 writers.handle(message)
             }
             Message::Interrupt(worker, kind) => {
+                // Nothing would end a hold that the news of its worker's death has overtaken.
+                let kind = match kind {
+                    Interruption::Hold(_) if self.clients.has_retired(worker) => Interruption::Refresh,
+                    kind => kind,
+                };
                 if let Interruption::Hold(Some(pages)) = &kind {
                     readers
                         .doubt(worker, pages)
@@ -137,6 +142,14 @@ impl Agent {
                 }
             }
             _ => unreachable!("the agent gives the others to its other parts"),
+        }
+    }
+
+    /// Lets those go on who stand still for a worker that has retired.
+    pub(super) fn end_hold(&mut self, worker: WorkerId, cx: &mut Context) {
+        if self.ordering.readers.is_showing(worker) {
+            let waiting = self.clients.select(|client| !matches!(client.task, Task::Idle));
+            self.ordering.readers.resume(worker, &waiting, cx);
         }
     }
 

@@ -11,6 +11,8 @@
 //!
 //! A reservation lapses when its page is returned to the arbiter. So the node that is granted the page need not cancel its own. None of these
 //! messages belongs to an epoch, and nobody waits for a node that has left the view.
+//!
+//! The hold of a worker that dies ends when its death is announced. By then what it had saved or begun to publish is in its pages.
 
 use super::arrears::Arrears;
 use super::holds::{Cause, Holds};
@@ -280,14 +282,22 @@ impl Readers {
                     others.filter(|(_, reader)| pages.as_ref().is_none_or(|it| it.meets(&reader.pages)));
                 concerned.for_each(|(&worker, _)| self.holds.hold(cause, worker, cx));
             }
-            Interruption::Resume => {
-                // The answer to one that waits may have a page that was asked for before the publication.
-                let waiting = others.filter(|(worker, _)| waiting.contains(worker));
-                waiting.for_each(|(&worker, _)| self.holds.interrupt(worker, cx));
-                return self.end(cause, cx);
-            }
+            Interruption::Resume => return self.resume(sender.worker, waiting, cx),
         }
         cx.emit(Event::Interrupted(sender));
+    }
+
+    /// Whether a worker, here or elsewhere, has a hold.
+    pub fn is_showing(&self, worker: WorkerId) -> bool {
+        self.holds.iter().any(|(cause, ..)| cause == Cause::Showing(worker))
+    }
+
+    /// Ends that.
+    pub fn resume(&mut self, sender: WorkerId, waiting: &[WorkerId], cx: &mut Context) {
+        // The answer to one that waits may have a page that was asked for before the publication.
+        let waiting = self.readers.keys().filter(|&&worker| worker != sender && waiting.contains(&worker));
+        waiting.for_each(|&worker| self.holds.interrupt(worker, cx));
+        self.end(Cause::Showing(sender), cx);
     }
 
     pub fn handle_interrupted(&mut self, node: NodeId, sender: WorkerId, cx: &mut Context) {
