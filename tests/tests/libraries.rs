@@ -52,6 +52,18 @@ fn loading_a_changed_library_again_stops_the_job() {
     assert!(complaint.contains("loaded twice") && complaint.contains("after it had changed"), "{complaint}");
 }
 
+#[test]
+fn a_library_that_is_closed_and_loaded_again_begins_anew() {
+    let sandbox = Sandbox::new();
+    let library = sandbox.compile("tests/programs/libraries/renewed.c", &["-shared", "-fPIC", "-DLIBRARY"]);
+    fs::rename(library, sandbox.path("librenewed.so")).unwrap();
+    sandbox.compile("tests/programs/libraries/renewed.c", &["-ldl"]);
+    for (options, story) in [("", ""), ("", "kept"), ("--on-failure continue", "")] {
+        let native = sandbox.shell(&format!("./renewed {story}")).finish().success();
+        assert_eq!(sandbox.run(&format!("run {options} -- ./renewed {story}")).success(), native);
+    }
+}
+
 /// `own_data`, and the library that it loads.
 fn with_own_data() -> Sandbox {
     let sandbox = Sandbox::new();

@@ -101,6 +101,16 @@ fn a_writer_that_is_preferred_gets_in_between_long_readers() {
 }
 
 #[test]
+fn a_timed_read_lock_does_not_time_out_among_readers() {
+    Program::new("mere_readers.c").compare("--link 4ms", "").success();
+}
+
+#[test]
+fn a_writer_that_has_died_keeps_no_reader_out() {
+    Program::new("mere_readers.c").run("--on-failure continue --link 20ms", "death").success();
+}
+
+#[test]
 fn a_new_mutex_is_free_though_the_last_at_its_address_was_left_locked() {
     gives_native_result("", "same-address");
 }

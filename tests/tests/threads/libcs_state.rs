@@ -183,6 +183,20 @@ fn a_line_stays_shared_though_the_programs_realloc_copies_it() {
 }
 
 #[test]
+fn the_time_of_any_threads_children_is_counted() {
+    Program::new("childrens_time.c").compare("", "").success();
+}
+
+#[test]
+fn a_program_with_a_sanitizer_of_memory_or_threads_is_refused() {
+    for kind in ["address", "thread", "leak"] {
+        Program::with_flags("childrens_time.c", &[&format!("-fsanitize={kind}")])
+            .is_stopped("", &format!("without -fsanitize={kind}"));
+    }
+    Program::with_flags("childrens_time.c", &["-fsanitize=undefined"]).compare("", "").success();
+}
+
+#[test]
 fn a_child_may_make_a_thread_before_exec_but_not_wait_for_it() {
     let program = Program::new("before_exec.c");
     program.compare_under(&["auto", "release"], "helper");

@@ -22,6 +22,8 @@ const FOREIGN_OPENMP: [(&str, &str); 3] = [
     ),
     ("GOMP_parallel_end", "has OpenMP that was compiled before GCC 4.9; build it with a newer one"),
 ];
+/// How the symbols of the sanitizers begin that take over `malloc`, `mmap` and threads, as lockclock does, with the name of each.
+const SANITIZERS: [(&str, &str); 3] = [("__asan_", "address"), ("__tsan_", "thread"), ("__lsan_", "leak")];
 const C11_IMPORTS: [&str; 3] = ["thrd_create", "mtx_lock", "call_once"];
 
 type Program<'a> = ElfFile64<'a>;
@@ -54,6 +56,11 @@ pub fn inspect(path: &Path, on_failure: OnFailure) -> anyhow::Result<()> {
     if let Some(reason) = objection_to_openmp(&program, on_failure) {
         bail!("{name} {reason}");
     }
+    if let Some(kind) = sanitizer_of(&program) {
+        bail!(
+            "{name} is built with the {kind} sanitizer, whose memory cannot be shared; build it without -fsanitize={kind}"
+        );
+    }
     ensure!(
         !imports(&program).any(|import| C11_IMPORTS.contains(&import)),
         "{name} uses <threads.h>, which libc serves by itself; use the same functions of <pthread.h>"
@@ -79,6 +86,16 @@ fn objection_to_openmp(program: &Program, on_failure: OnFailure) -> Option<&'sta
         ),
         None => None,
     }
+}
+
+/// A weak symbol does not count: libraries use those to tell a sanitizer of their memory, if there is one.
+fn sanitizer_of(program: &Program) -> Option<&'static str> {
+    let has = |start: &str| {
+        let mut symbols = program.dynamic_symbols().chain(program.symbols());
+        symbols
+            .any(|it| !it.is_weak() && it.name().is_ok_and(|name| name.strip_prefix(start) == Some("init")))
+    };
+    SANITIZERS.into_iter().find(|&(start, _)| has(start)).map(|(_, kind)| kind)
 }
 
 fn imports<'a>(program: &'a Program) -> impl Iterator<Item = &'a str> {

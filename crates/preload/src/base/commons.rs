@@ -61,6 +61,7 @@ pub enum Place {
     ForkHandlers,
     ThreadNames,
     FutexWaiters,
+    RenewableLoads,
     /// Only a lock, like the next.
     StandardOutput,
     StandardError,

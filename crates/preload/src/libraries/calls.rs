@@ -1,15 +1,14 @@
 //! `dlopen` and its relatives. A handle names a load of the catalogue, so any thread can use it.
 //!
-//! A library stays until the job ends, as POSIX allows: nobody could tell when every thread had done with it.
+//! A library stays mapped until the job ends, but one that has been closed [begins anew](super::renewal).
 
 use super::catalogue::{self, Load, Request};
 use super::loader::{self, Arrival, DLOPEN, original};
-use super::{HANDLES, bypasses, handle_of, is_programs, load_all, load_each, take_in};
+use super::{HANDLES, bypasses, construct, handle_of, is_programs, load_all, load_each, renewal, take_in};
 use crate::base::commons::Place;
 use crate::base::context::{in_program, me};
-use crate::base::image::Definition;
+use crate::base::image::{Constructor, Definition};
 use crate::base::interposers::{interposers, routed};
-use crate::base::program::{environ, program};
 use crate::base::{image, layout, single_thread};
 use crate::synchronisation;
 use libc::{c_char, c_int, c_void};
@@ -74,13 +73,17 @@ unsafe extern "C" fn interposer(_: usize, name: *const c_char) -> usize {
 unsafe extern "C" fn open(name: *const c_char, mode: c_int) -> *mut c_void {
     // SAFETY: the caller's name is null or good.
     let name = (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) }.into());
-    let (request, lock) = (Request { name, mode, caller: CALLER.load(Relaxed) }, Place::Loading.lock());
-    let load = || {
+    let request = Request { name, mode, caller: CALLER.load(Relaxed) };
+    let index = as_only_loader(|| {
         load_all();
         loader::open(&request, Vec::new()).map(|(handle, arrivals)| list(request, handle, arrivals))
-    };
-    let index = if single_thread::holds(lock) { load() } else { synchronisation::locked(lock, load) };
+    });
     index.map_or(null_mut(), |index| (layout::HANDLES.start + index) as _)
+}
+
+fn as_only_loader<R>(work: impl FnOnce() -> R) -> R {
+    let lock = Place::Loading.lock();
+    if single_thread::holds(lock) { work() } else { synchronisation::locked(lock, work) }
 }
 
 /// Enters a load in the catalogue, unless it has changed nothing. Gives the first load that had this handle.
@@ -93,6 +96,12 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize 
     if let Some(index) = earlier
         && request.mode & libc::RTLD_GLOBAL == 0
     {
+        if request.mode & libc::RTLD_NODELETE == 0 {
+            renewal::open_again(index)
+        } else {
+            renewal::keep(index)
+        }
+        synchronisation::publish_with(Place::Loading.lock());
         return index;
     }
     take_in(&arrivals, request.mode, true);
@@ -108,9 +117,11 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize 
     });
     needs.extend(earlier);
     let files = arrivals.iter().filter_map(|arrival| arrival.new_file.clone()).collect();
-    let index = catalogue::add(&Load { request, maker: me(), files, needs });
+    let (load, constructors) = (Load { request, maker: me(), files, needs }, constructors_of(&arrivals));
+    let index = catalogue::add(&load);
     HANDLES.with(|handles| handles.insert(index, handle));
-    construct(&arrivals);
+    renewal::note_load(index, &load, &arrivals, &constructors);
+    construct(&constructors);
     synchronisation::publish_with(Place::Loading.lock());
     earlier.unwrap_or(index)
 }
@@ -130,14 +141,10 @@ fn rivals_of(arrivals: &[Arrival], mode: c_int) -> Vec<usize> {
     image::objects().iter().filter(|file| is_rival(file)).map(|file| file.extent().start).collect()
 }
 
-fn construct(arrivals: &[Arrival]) {
+fn constructors_of(arrivals: &[Arrival]) -> Vec<Constructor> {
     let withheld =
         arrivals.iter().filter_map(|arrival| Some((&arrival.object, arrival.constructors.as_ref()?)));
-    let (count, arguments) = program().arguments;
-    for construct in image::constructors_in_order(withheld.collect()) {
-        // SAFETY: the loader would have made this call.
-        unsafe { construct(count, arguments as _, environ) };
-    }
+    image::constructors_in_order(withheld.collect())
 }
 
 /// Calls one of libc's functions with this process's own handle for a load.
@@ -173,7 +180,13 @@ unsafe extern "C" fn information(handle: usize, request: usize, answer: usize) -
     unsafe { call_on(handle, &DLINFO, request, answer) }
 }
 
-extern "C" fn close(_: usize) -> c_int {
+extern "C" fn close(handle: usize) -> c_int {
+    if in_program() {
+        as_only_loader(|| {
+            renewal::close(handle - layout::HANDLES.start);
+            synchronisation::publish_with(Place::Loading.lock());
+        });
+    }
     0
 }
 

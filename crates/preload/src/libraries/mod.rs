@@ -13,12 +13,14 @@ mod calls;
 mod catalogue;
 mod compilers;
 pub mod loader;
+pub mod renewal;
 pub mod startup;
 mod statics;
 mod thread_data;
 
 use crate::base::context::{IS_PROGRAMS, Solo, is_alone, is_child};
-use crate::base::image::{self, Object};
+use crate::base::image::{self, Constructor, Object};
+use crate::base::program::{environ, program};
 use crate::base::{cores, iostreams, layout, stack, stop};
 use crate::services::settings;
 use crate::{atomics, heap};
@@ -144,6 +146,12 @@ fn take_in(arrivals: &[loader::Arrival], mode: c_int, is_first: bool) {
     if !is_alone() {
         atomics::watch();
     }
+}
+
+fn construct(constructors: &[Constructor]) {
+    let (count, arguments) = program().arguments;
+    // SAFETY: the loader would have made these calls.
+    constructors.iter().for_each(|construct| unsafe { construct(count, arguments as _, environ) });
 }
 
 /// With `RTLD_DEEPBIND` the loader looks among a library's own needs first, and so finds libc's functions ahead of ours.

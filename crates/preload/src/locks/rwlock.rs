@@ -3,7 +3,7 @@
 //! Why it is safe. A reader takes a seat while it holds the gate, and so has seen what writers wrote. A writer
 //! holds the gate for its whole section, and begins by taking and leaving each seat: so no reader is left,
 //! and it has seen what readers wrote, which it publishes. Since all of these are ordinary locks, a dead worker's are re-granted,
-//! and its writes discarded. The lock's own bytes hold its kind, and the numbers of its seats and of its writers.
+//! and its writes discarded. The lock's own bytes hold its kind, the number of its seats, and its [`Writers`].
 
 use super::inherited::by_libc;
 use super::mutex::{acquire, acquire_as};
@@ -20,9 +20,9 @@ use crate::synchronisation::{self, synchronise};
 use libc::{c_int, pthread_rwlock_t, pthread_rwlockattr_t};
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;
-use lockclock_protocol::LockId;
-use lockclock_protocol::call::Call;
+use lockclock_protocol::call::{Answer, Call};
 use lockclock_protocol::job::Consistency;
+use lockclock_protocol::{LockId, WorkerId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ const WRITERS_TURN: Duration = Duration::from_millis(100);
 /// Where glibc keeps a lock's kind, and the kind whose writers keep new readers out for as long as they wait.
 const KIND_OFFSET: u64 = 48;
 const PREFERS_WRITERS: u32 = 2;
+/// As many as fit before the kind.
+const NAMED_WRITERS: usize = 10;
 /// How long a reader that is not to block waits at the gate, where other readers pass, before it asks whether there is a writer.
 const READERS_PASSING: Duration = Duration::from_millis(50);
 
@@ -61,29 +63,78 @@ fn kind(lock: Address) -> *mut u32 {
     (lock.0 + KIND_OFFSET) as *mut u32
 }
 
-fn writers(lock: Address) -> *mut u32 {
-    seats(lock).wrapping_add(1)
+/// The threads that hold a lock for writing, or wait to.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+struct Writers {
+    /// Those for whom there was no place below. One of these that dies stays counted.
+    unnamed: u32,
+    /// Each is a worker's number plus one, or 0.
+    named: [u32; NAMED_WRITERS],
 }
 
-/// Changes the number of writers that hold the lock or wait for it, and gives that. A writer that dies stays counted.
-fn count_writers(lock: Address, change: i32) -> u32 {
+const _: () = assert!(size_of::<u32>() + size_of::<Writers>() <= KIND_OFFSET as usize);
+
+fn writers(lock: Address) -> *mut Writers {
+    seats(lock).wrapping_add(1).cast()
+}
+
+fn with_writers<R>(lock: Address, work: impl FnOnce(&mut Writers) -> R) -> R {
     // The name is that of a seat which no reader takes. Nobody waits while holding it.
     let name = seat(lock, MAX_SEATS - 1);
     runtime::holding_handlers(|| {
-        // SAFETY: the count is in the caller's lock.
+        // SAFETY: they are in the caller's lock.
         synchronisation::locked(name, || unsafe {
-            let count = writers(lock).read_volatile().saturating_add_signed(change);
-            settle(writers(lock), count);
-            count
+            let mut now = writers(lock).read_volatile();
+            let result = work(&mut now);
+            settle_writers(lock, now);
+            result
         })
     })
+}
+
+/// # Safety
+/// The lock must be the caller's.
+unsafe fn settle_writers(lock: Address, Writers { unnamed, named }: Writers) {
+    for (index, word) in std::iter::once(unnamed).chain(named).enumerate() {
+        // SAFETY: the caller's promise.
+        unsafe { settle(writers(lock).cast::<u32>().add(index), word) };
+    }
+}
+
+fn own_name() -> u32 {
+    runtime::welcome().worker.0 + 1
+}
+
+fn add_writer(lock: Address) {
+    with_writers(lock, |writers| match writers.named.iter_mut().find(|name| **name == 0) {
+        Some(free) => *free = own_name(),
+        None => writers.unnamed += 1,
+    });
+}
+
+fn remove_writer(lock: Address) {
+    with_writers(lock, |writers| match writers.named.iter_mut().find(|name| **name == own_name()) {
+        Some(own) => *own = 0,
+        None => writers.unnamed = writers.unnamed.saturating_sub(1),
+    });
+}
+
+/// Whether there is one that has not died.
+fn has_writer(lock: Address) -> bool {
+    let Writers { unnamed, named } = with_writers(lock, |writers| *writers);
+    let lives = |name: u32| {
+        !runtime::welcome().job.outlives_workers()
+            || runtime::call(Call::Alive(WorkerId(name - 1))) != Ok(Answer::Alive(false))
+    };
+    unnamed > 0 || named.into_iter().any(|name| name != 0 && lives(name))
 }
 
 /// Takes the gate for a reader that is not to block, unless there is a writer.
 fn pass_readers(lock: Address) -> Result<(), c_int> {
     let mut wait = READERS_PASSING;
     while acquire_as(Kind::Writer, LockId(lock), Patience::Until(Deadline::after(wait))).is_err() {
-        if count_writers(lock, 0) > 0 {
+        if has_writer(lock) {
             return Err(libc::EBUSY);
         }
         wait *= 2;
@@ -120,7 +171,10 @@ fn read(lock: Address, patience: Patience) -> Result<(), c_int> {
         return Err(own_way(patience));
     }
     acquire_as(Kind::Writer, LockId(lock), patience).or_else(|error| match patience {
-        Patience::None if !runtime::is_another_threads_turn() => pass_readers(lock),
+        _ if runtime::is_another_threads_turn() => Err(error),
+        Patience::None => pass_readers(lock),
+        // A deadline counts only if the lock cannot be had at once, and other readers do not stand in the way of that.
+        Patience::Until(_) | Patience::Invalid if !has_writer(lock) => pass_readers(lock).or(Err(error)),
         _ => Err(error),
     })?;
     let number = find_seat(lock);
@@ -155,10 +209,10 @@ fn write(lock: Address, patience: Patience) -> Result<(), c_int> {
     }
     // A try that fails never counts as a writer that waits.
     if let Patience::None | Patience::Invalid = patience {
-        return drive_readers_out(lock, patience).inspect(|()| _ = count_writers(lock, 1));
+        return drive_readers_out(lock, patience).inspect(|()| add_writer(lock));
     }
-    count_writers(lock, 1);
-    drive_readers_out(lock, patience).inspect_err(|_| _ = count_writers(lock, -1))
+    add_writer(lock);
+    drive_readers_out(lock, patience).inspect_err(|_| remove_writer(lock))
 }
 
 /// Takes the gate, at a moment when no seat is occupied.
@@ -220,7 +274,7 @@ fn unlock(lock: Address) -> c_int {
     // Once the gate is given up, its next holder may free the lock's memory.
     if given_up == Some(LockId(lock)) && is_writing(lock) {
         stalled::note_kind(LockId(lock), None);
-        count_writers(lock, -1);
+        remove_writer(lock);
     }
     given_up.map_or(0, |lock| status(synchronise(Call::Unlock(lock))))
 }
@@ -234,7 +288,7 @@ interposers! {
     fn [pthread_rwlock_init](lock: *mut Lock, attributes: *const pthread_rwlockattr_t) -> c_int where is_shared(lock) => {
         stalled::revive(LockId(name_of(lock)));
         settle(seats(name_of(lock)), 0);
-        settle(writers(name_of(lock)), 0);
+        settle_writers(name_of(lock), Writers::default());
         // glibc's attributes begin with the kind.
         settle(kind(name_of(lock)), if attributes.is_null() { 0 } else { attributes.cast::<u32>().read() });
         0

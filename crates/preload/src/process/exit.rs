@@ -121,6 +121,7 @@ unsafe extern "C" fn run_handlers(status: c_int, _: *mut c_void) {
     IS_EXITING.set(true);
     // The loader runs the destructors of those libraries that it knows.
     libraries::load_all();
+    libraries::renewal::before_exit();
     fortran::keep_units_open();
     run_each(status, |Handlers { early, all }| if all.len() > *early { all.pop() } else { None });
     // Many programs leave `std::cout` with the buffer of a variable of `main`'s, and get away with that.

@@ -16,14 +16,14 @@ const KEPT_FOR: u32 = 20;
 const MICROSECONDS: u64 = 1_000_000;
 const MICROSECONDS_PER_TICK: u64 = 10_000;
 
-/// Microseconds in the program, and in the kernel.
-pub type Times = [u64; 2];
+/// Microseconds in the program and in the kernel, and the same for the children that have been waited for.
+pub type Times = [u64; 4];
 
 /// In `main`'s process: what the threads that have ended had used.
-static ENDED: ProcessWide<Times> = ProcessWide::new([0; 2]);
+static ENDED: ProcessWide<Times> = ProcessWide::new([0; 4]);
 static HAS_ENDED: Flag = Flag::new();
 /// What this process had used when the checkpoint was taken of which it is a copy.
-static EARLIER: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+static EARLIER: [AtomicU64; 4] = [const { AtomicU64::new(0) }; 4];
 
 /// What the other threads have used, as of when this one last asked.
 #[derive(Default)]
@@ -35,19 +35,20 @@ struct Others {
 static OTHERS: Solo<Others> = Solo::new();
 
 fn add(first: Times, second: Times) -> Times {
-    [first[0] + second[0], first[1] + second[1]]
+    std::array::from_fn(|it| first[it] + second[it])
 }
 
 /// What this process has used, in all its lives.
 pub fn own() -> Times {
     // SAFETY: zeroes are a valid value, which the kernel fills.
-    let usage = unsafe {
+    let [own, children] = [libc::RUSAGE_SELF, libc::RUSAGE_CHILDREN].map(|whose| unsafe {
         let mut usage: rusage = std::mem::zeroed();
-        let arguments = [libc::RUSAGE_SELF as usize, (&raw mut usage).expose_provenance()];
+        let arguments = [whose as usize, (&raw mut usage).expose_provenance()];
         SystemCall::new(libc::SYS_getrusage, arguments).make_raw().expect("its arguments are good");
         usage
-    };
-    let now = [usage.ru_utime, usage.ru_stime].map(|it| it.tv_sec as u64 * MICROSECONDS + it.tv_usec as u64);
+    });
+    let now = [own.ru_utime, own.ru_stime, children.ru_utime, children.ru_stime]
+        .map(|it| it.tv_sec as u64 * MICROSECONDS + it.tv_usec as u64);
     add(now, EARLIER.each_ref().map(|time| time.load(Relaxed)))
 }
 
@@ -62,12 +63,13 @@ pub fn before_leaving() {
     remote::try_ask(MAIN, |used| ENDED.with(|ended| *ended = add(*ended, used)), own());
 }
 
-/// It never shrinks, though a thread that is just ending may be missed.
-fn of_others() -> Times {
+/// It never shrinks, though a thread that is just ending may be missed. A child's time comes all at once, so a sum that is to
+/// have it `must_be_new`.
+fn of_others(must_be_new: bool) -> Times {
     if is_alone() || runtime::in_handler() {
         return OTHERS.with(|others| others.all);
     }
-    if !OTHERS.with(|others| others.good_until.is_some_and(|it| !it.has_passed())) {
+    if must_be_new || !OTHERS.with(|others| others.good_until.is_some_and(|it| !it.has_passed())) {
         let began = clock::now();
         let ended = remote::try_ask(MAIN, |()| ENDED.with(|ended| *ended), ()).unwrap_or_default();
         let if_living = |(): ()| if HAS_ENDED.get() { Times::default() } else { own() };
@@ -75,7 +77,7 @@ fn of_others() -> Times {
         let sum = living.filter_map(|thread| remote::try_ask(thread, if_living, ())).fold(ended, add);
         let good_until = Some(Deadline::after(clock::now().saturating_sub(began) * KEPT_FOR));
         OTHERS.with(|others| {
-            *others = Others { all: [0, 1].map(|it| sum[it].max(others.all[it])), good_until }
+            *others = Others { all: std::array::from_fn(|it| sum[it].max(others.all[it])), good_until }
         });
     }
     OTHERS.with(|others| others.all)
@@ -87,13 +89,15 @@ pub fn emulate(call: SystemCall) -> Emulated {
         (call.arguments[0] as c_int, call.arguments[usize::from(call.number != libc::SYS_times)]);
     let asks = match call.number {
         libc::SYS_clock_gettime => kind == libc::CLOCK_PROCESS_CPUTIME_ID,
-        libc::SYS_getrusage => kind == libc::RUSAGE_SELF,
+        libc::SYS_getrusage => [libc::RUSAGE_SELF, libc::RUSAGE_CHILDREN].contains(&kind),
         number => number == libc::SYS_times,
     };
     if !asks || place == 0 || is_alone() && clock::moves() == 0 {
         return None;
     }
-    let [program, kernel] = add(of_others(), own());
+    let is_for_children = call.number == libc::SYS_getrusage && kind == libc::RUSAGE_CHILDREN;
+    let [program, kernel, childrens @ ..] = add(of_others(is_for_children), own());
+    let [program, kernel] = if is_for_children { childrens } else { [program, kernel] };
     let split = |time: u64| ((time / MICROSECONDS) as i64, (time % MICROSECONDS) as i64);
     let result = call.make_staged();
     // SAFETY: the call has just filled what is there.
@@ -111,8 +115,9 @@ pub fn emulate(call: SystemCall) -> Emulated {
             }
             _ => {
                 let times = &mut *(place as *mut tms);
-                [times.tms_utime, times.tms_stime] =
-                    [program, kernel].map(|time| (time / MICROSECONDS_PER_TICK) as i64);
+                let ticks = |time| (time / MICROSECONDS_PER_TICK) as i64;
+                [times.tms_utime, times.tms_stime] = [program, kernel].map(ticks);
+                [times.tms_cutime, times.tms_cstime] = childrens.map(ticks);
             }
         }
     }

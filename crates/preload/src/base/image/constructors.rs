@@ -3,7 +3,9 @@
 use super::{Object, WORD};
 use libc::{c_char, c_int};
 use lockclock_memory::PAGE_SIZE;
-use object::elf::{DT_FINI_ARRAY, DT_FINI_ARRAYSZ, DT_INIT, DT_INIT_ARRAY, DT_INIT_ARRAYSZ};
+use object::elf::{
+    DF_1_NODELETE, DT_FINI_ARRAY, DT_FINI_ARRAYSZ, DT_FLAGS_1, DT_INIT, DT_INIT_ARRAY, DT_INIT_ARRAYSZ,
+};
 use rustix::mm::{MprotectFlags, mprotect};
 
 /// It is given the arguments of `main`.
@@ -21,9 +23,19 @@ impl Object {
         self.constructors_of(&self.declared())
     }
 
-    /// Gives its destructor functions, in order, and keeps the loader from calling them.
+    /// Its destructor functions, in order.
+    pub fn destructors(&self) -> Vec<unsafe extern "C" fn()> {
+        self.table(DT_FINI_ARRAY, DT_FINI_ARRAYSZ).iter().rev().copied().collect()
+    }
+
+    /// Whether it was linked with `-z nodelete`.
+    pub fn is_never_unloaded(&self) -> bool {
+        self.entry(DT_FLAGS_1).is_some_and(|flags| flags & DF_1_NODELETE as usize != 0)
+    }
+
+    /// Gives its destructor functions, and keeps the loader from calling them.
     pub fn withhold_destructors(&self) -> Vec<unsafe extern "C" fn()> {
-        let destructors = self.table(DT_FINI_ARRAY, DT_FINI_ARRAYSZ).iter().rev().copied().collect();
+        let destructors = self.destructors();
         // SAFETY: the seal is lifted.
         self.unsealed(|| unsafe { self.set_entry(DT_FINI_ARRAYSZ, 0) });
         destructors
