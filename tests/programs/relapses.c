@@ -18,6 +18,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/un.h>
@@ -297,6 +298,23 @@ static void flood(void) {
     }
 }
 
+// Takes a task unless another program has, in one of the usual ways.
+static void claims(int (*claim)(void)) {
+    gate("one");
+    puts(claim() ? "lost" : "won");
+    gate("two");
+}
+
+static int by_creation(void) { return open("claim", O_WRONLY | O_CREAT | O_EXCL, 0644) < 0; }
+static int by_folder(void) { return mkdir("claim", 0755); }
+static int by_rename(void) { return rename("task", "mine"); }
+static int by_removal(void) { return unlink("task"); }
+
+static void claim_file(void) { claims(by_creation); }
+static void claim_folder(void) { claims(by_folder); }
+static void claim_rename(void) { claims(by_rename); }
+static void claim_removal(void) { claims(by_removal); }
+
 static void reader(void) {
     fputs("at one\n", stderr);
     while (getchar() != EOF) {}
@@ -313,7 +331,7 @@ int main(int argc, char **argv) {
         SCENE(signal_thread), SCENE(pending_signal), SCENE(sealed_mapping), SCENE(vast_mappings),
         SCENE(raised_stack), SCENE(reader), SCENE(locked_folder), SCENE(descriptors), SCENE(processor_time),
         SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood), SCENE(errands), SCENE(late_fork),
-        SCENE(fork_after_jump),
+        SCENE(fork_after_jump), SCENE(claim_file), SCENE(claim_folder), SCENE(claim_rename), SCENE(claim_removal),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

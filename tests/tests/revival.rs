@@ -357,3 +357,49 @@ fn fortran_finds_the_unit_of_a_file_that_has_come_back_as_a_copy() {
     play.open("two");
     assert_eq!(play.job.finish().success(), "17\n");
 }
+
+/// The job's claim waits for a warden that is stopped, and another program takes the task meanwhile. `fail` is given that
+/// warden, and has the job go back.
+fn loses_a_claim(fail: fn(&Play, u32)) {
+    for (scene, rival) in [
+        ("file", "touch claim"),
+        ("folder", "mkdir claim"),
+        ("rename", "mv task its"),
+        ("removal", "rm task"),
+    ] {
+        let sandbox = stage();
+        sandbox.shell("echo work > task").finish().success();
+        let options = format!("--nodes 4 --data data --failure-timeout 5s {NEVER}");
+        let run = format!("run --name {} --on-failure restart {options}", sandbox.job_name());
+        let play = Play { job: sandbox.start(&format!("{run} -- ./relapses claim_{scene}")), sandbox };
+        await_words(&play.job, "at one");
+        let stopped = warden(&await_restart_status(&play.sandbox, |_| true), 1);
+        signal(stopped, Signal::STOP);
+        play.open("one");
+        let is_logged = "grep -qrE \"$PWD/(claim|task)\" data/machine-0";
+        eventually("the claim's record", || {
+            play.sandbox.shell(is_logged).finish().status.success().then_some(())
+        });
+        play.sandbox.shell(rival).finish().success();
+        fail(&play, stopped);
+        play.open("two");
+        assert_eq!(play.job.finish().success(), "lost\nright\n", "{scene}");
+    }
+}
+
+#[test]
+fn a_claim_that_another_program_has_won_is_not_undone() {
+    loses_a_claim(|play, warden| {
+        signal(warden, Signal::CONT);
+        await_words(&play.job, "at two");
+        play.go_back();
+    });
+}
+
+#[test]
+fn nor_is_one_that_it_has_made_while_the_job_waited_for_a_dead_machine() {
+    loses_a_claim(|play, warden| {
+        signal(warden, Signal::KILL);
+        await_words(&play.job, "restart 1:");
+    });
+}

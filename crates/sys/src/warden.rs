@@ -61,6 +61,12 @@ pub enum FromWorker {
     Hello,
     /// It is about to do this, once it has a [`ToWorker::Lease`].
     Change(Change),
+    /// The same for a call that fails if another program takes or frees the name first, with a number of its own.
+    Attempt(u64, Change),
+    /// Not answered: that call has been made, and stands.
+    Kept(u64),
+    /// Or else it has been refused, and has changed nothing. Answered by a lease.
+    Refused(u64),
     /// Its lease has run out before it could make its change. Answered by another.
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
@@ -176,6 +182,16 @@ pub enum Change {
     Reaped,
     /// Something that cannot be put back. The text follows "the program".
     Irreversible(String),
+}
+
+impl Change {
+    /// Whether it is to be told of as a [`FromWorker::Attempt`].
+    pub fn is_contestable(&self) -> bool {
+        match self {
+            Self::Creation(name) | Self::Directory(name) | Self::Removal(name) => !name.follows,
+            other => matches!(other, Self::Move(..)),
+        }
+    }
 }
 
 /// A path as a system call takes it.

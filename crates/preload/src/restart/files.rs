@@ -32,6 +32,9 @@ static SOCKET: Mutex<RawFd> = Mutex::new(-1);
 /// The end of the last lease that came on it, in nanoseconds since boot.
 static LEASE_END: AtomicU64 = AtomicU64::new(0);
 
+/// The number of the next [`FromWorker::Attempt`].
+static ATTEMPTS: AtomicU64 = AtomicU64::new(0);
+
 /// The threads that are reading standard input.
 static READERS: AtomicU64 = AtomicU64::new(0);
 
@@ -111,6 +114,13 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         }
         let read = || is_programs.then(|| reading(call)).flatten();
         let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
+        let mut attempt = None;
+        let announce = |change: Change| match change.is_contestable() {
+            true => {
+                ask_for_lease(&FromWorker::Attempt(*attempt.insert(ATTEMPTS.fetch_add(1, Relaxed)), change))
+            }
+            false => announce(change),
+        };
         match runtime::privately(|| changes().map(announce).last()) {
             None => return make_plainly(call),
             Some(Verdict::IsMade) => return Ok(0),
@@ -118,12 +128,24 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             Some(Verdict::MayBeMade) => hold_lease(),
         }
         let result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
+        if let Some(number) = attempt {
+            runtime::privately(|| conclude(number, result));
+        }
         if let (Some(file), Ok(count)) = (source_of(call), result) {
             runtime::privately(|| inherited::note_read(file, count == 0));
         }
         result
     };
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
+}
+
+/// Tells the warden whether another program may have come before an attempt.
+fn conclude(number: u64, result: Result<usize, Errno>) {
+    if let Err(Errno::EXIST | Errno::NOENT | Errno::NOTEMPTY | Errno::ADDRINUSE) = result {
+        ask_for_lease(&FromWorker::Refused(number));
+    } else {
+        with_socket(|socket| or_wait(warden::send(borrow(socket), &encode(&FromWorker::Kept(number)))));
+    }
 }
 
 /// Makes a call, and tells the warden if it finds the end of another program's pipe or socket.

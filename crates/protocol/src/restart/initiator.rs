@@ -113,12 +113,12 @@ impl<D: Driver> Initiator<'_, D> {
             _ => term.stop(format!("{cause}, and the job cannot go back to its checkpoint: {what}")),
         };
         incarnation.obstacle.clone().map_or(Ok(()), |what| Err(stop(what)))?;
-        self.ask(Order::Inspect).await?.map_err(stop)?;
+        let unmade = self.ask(Order::Inspect).await?.map_err(stop)?.into_iter().flat_map(|it| it.unmade);
         self.manifest = term.until(|state| Some(state.heritage.as_ref()?.manifest.clone())).await?;
         if self.manifest.id.founder != incarnation.founder.boot && !self.has_same_input().await? {
             return Err(stop("--data holds a job that had another standard input".into()));
         }
-        self.ask(Order::Verify).await?.map_err(stop)?;
+        self.ask(Order::Verify(unmade.collect())).await?.map_err(stop)?;
         let reports = self.ask(Order::Recover).await?.map_err(stop)?;
         if incarnation.number > 0 {
             if self.manifest.ending.is_none() {

@@ -4,7 +4,9 @@
 //! page is read until every node has published, and nobody drops the last checkpoint until all have stored the next.
 
 use super::shares::FIRST_PARCEL;
-use super::{CheckpointId, Chore, Deal, Driver, Entry, Failure, Heritage, Host, Manifest, Note, Order, Over};
+use super::{
+    Attempt, CheckpointId, Chore, Deal, Driver, Entry, Failure, Heritage, Host, Manifest, Note, Order, Over,
+};
 use super::{HAS_ENDED, LocalCheckpoint, Peer, Piece, Report, Share, ShareId, State, Which};
 use crate::NodeId;
 use crate::call::Access;
@@ -45,8 +47,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     async fn obey(&mut self) -> Result<(), Over> {
         let mut report = Report::default();
         let outcome = match self.term.until(|state| state.run.orders.pop_front()).await? {
-            Order::Inspect => self.inspect().await,
-            Order::Verify => self.host.verify(&self.heritage(Heritage::clone).await?),
+            Order::Inspect => self.inspect(&mut report).await,
+            Order::Verify(unmade) => self.verify(&unmade).await,
             Order::Recover => self.recover(&mut report).await,
             Order::Launch => self.launch().await,
             Order::Revive => self.host.revive().await,
@@ -82,12 +84,21 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.term.until(|state| state.heritage.as_ref().map(&look)).await
     }
 
-    async fn inspect(&mut self) -> Result<(), Failure> {
+    async fn inspect(&mut self, report: &mut Report) -> Result<(), Failure> {
         let (incarnation, heritage) = (self.term.incarnation(), self.heritage(Heritage::clone).await?);
         if incarnation.heirs[0] == self.term.me() && incarnation.number > 0 {
             self.term.broadcast(|| Note::Heritage(Box::new(heritage.clone())))?;
         }
+        report.unmade = self.term.change(|state| state.unmade.iter().copied().collect())?;
         self.host.inspect(&heritage)
+    }
+
+    async fn verify(&mut self, unmade: &[Attempt]) -> Result<(), Failure> {
+        self.term.change(|state| {
+            let undo = &mut state.heritage.as_mut().expect("it has been inspected").undo;
+            unmade.iter().for_each(|&attempt| undo.withdraw(attempt));
+        })?;
+        self.host.verify(&self.heritage(Heritage::clone).await?)
     }
 
     async fn recover(&mut self, report: &mut Report) -> Result<(), Failure> {
@@ -121,6 +132,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     async fn launch(&mut self) -> Result<(), Failure> {
+        self.term.change(|state| state.unmade.clear())?;
         let passing = self.take_own_shares()?;
         let (roster, input_read) =
             self.heritage(|it| (self.relocate(&it.manifest), it.manifest.input_read)).await?;

@@ -1,7 +1,8 @@
 //! What the members of one incarnation say to each other, in order and without loss.
 
 use super::{
-    Census, CheckpointId, Deal, Digest, Lengths, Masters, Peer, Piece, Place, Record, Rest, Source, UndoLog,
+    Attempt, Census, CheckpointId, Deal, Digest, Lengths, Masters, Peer, Piece, Place, Record, Rest, Source,
+    UndoLog,
 };
 use crate::WorkerId;
 use crate::job::Ending;
@@ -46,8 +47,8 @@ pub enum Note {
 pub enum Order {
     /// Learn which checkpoint it is, and see that your folder is not another job's. Change nothing yet.
     Inspect,
-    /// See that your files can be put back. Change nothing yet.
-    Verify,
+    /// Withdraw the records of these calls, and see that your files can be put back. Change none yet.
+    Verify(Vec<Attempt>),
     /// Get what you must hold of the checkpoint, and put your files back.
     Recover,
     /// Start your nodes, and load the checkpoint's pages.
@@ -93,6 +94,8 @@ pub struct Report {
     pub room: u64,
     /// Those of the files that the job has written for which it answers.
     pub files: Lengths,
+    /// As in [`State::unmade`](super::State::unmade).
+    pub unmade: Vec<Attempt>,
     /// The directories that it could not remove in going back.
     pub spared: Vec<Place>,
     /// The files that came back as copies, each with its old inode and its new.

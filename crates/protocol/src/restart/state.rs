@@ -4,7 +4,7 @@
 //! over. From then on it takes no note of that incarnation, and neither its initiator nor its member gets to change anything.
 
 use super::{Agreement, Heritage, Holding, Incarnation, Input, Manifest, Note, Order, Peer, Report};
-use super::{CheckpointId, Record, ShareId, Shares};
+use super::{Attempt, CheckpointId, Record, ShareId, Shares};
 use crate::job::{Ending, Job};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -26,6 +26,9 @@ pub struct State {
     pub(super) kept: BTreeSet<ShareId>,
     /// The job's standard input.
     pub input: Input,
+    /// The calls of this machine's workers that are known to have changed nothing, though the log may have their records.
+    /// When another machine dies, those are the calls that were waiting for it.
+    pub unmade: BTreeSet<Attempt>,
     /// What lasts for one incarnation.
     pub run: Run,
 }
@@ -85,9 +88,9 @@ impl State {
     /// A warden that has just started, at time zero.
     pub fn new(me: Peer, job: &Job, saved: Option<Saved>) -> Self {
         let agreement = Agreement::new(me, job.machines, job.copies.into(), job.failure_timeout);
-        let (disk, reserve, shares, kept, input, run) = Default::default();
+        let (disk, reserve, shares, kept, input, unmade, run) = Default::default();
         let heritage = Some(Heritage::default());
-        let mut state = Self { me, agreement, heritage, disk, reserve, shares, kept, input, run };
+        let mut state = Self { me, agreement, heritage, disk, reserve, shares, kept, input, unmade, run };
         saved.into_iter().for_each(|saved| state.adopt(saved));
         state
     }

@@ -2,6 +2,9 @@
 //!
 //! It holds states and not operations, so going back can be interrupted and begun again, and a change that was recorded
 //! need never have been made. Of the records since the files were last as at the checkpoint, the earliest is the one that counts.
+//!
+//! But another program may change a name between the record and the call, as when two jobs claim one task. Going back must not
+//! undo that, so the records of an [`Attempt`] are withdrawn if its call has failed or was never made.
 
 use super::CheckpointId;
 use serde::{Deserialize, Serialize};
@@ -103,6 +106,15 @@ pub struct Reading {
     pub version: Version,
 }
 
+/// A call that takes a name or frees one, and that fails if another program does so first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Tells the connection of its worker from all others.
+    pub connection: u64,
+    /// Its number on that.
+    pub number: u64,
+}
+
 /// One entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
@@ -158,6 +170,10 @@ pub enum Record {
     Remade(Place, u16),
     /// Going back has made this file anew. Its inode was the first of these, and is the second.
     Copied(Place, [u64; 2]),
+    /// A record on which only this call relies. The log gives it out without this wrapping.
+    Tentative(Attempt, Box<Record>),
+    /// That call has changed nothing. This also takes the place of each of its records, so that no log ever gets shorter.
+    Withdrawn(Attempt),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -186,14 +202,33 @@ impl Record {
             }
             Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
             Self::PutBack | Self::Spared(_) | Self::Remade(..) => None,
+            Self::Tentative(_, record) => record.place(),
+            Self::Withdrawn(_) => None,
         }
+    }
+
+    fn unwrapped(&self) -> &Self {
+        if let Self::Tentative(_, record) = self { record } else { self }
     }
 }
 
 impl UndoLog {
     /// Adds the records of changes that follow an attempt at a checkpoint.
     pub fn add(&mut self, interval: CheckpointId, records: Vec<Record>) {
-        self.0.extend(records.into_iter().map(|record| (interval, record)));
+        for record in records {
+            if let Record::Withdrawn(attempt) = record {
+                self.withdraw(attempt);
+            }
+            self.0.push((interval, record));
+        }
+    }
+
+    pub(super) fn withdraw(&mut self, attempt: Attempt) {
+        for (_, record) in &mut self.0 {
+            if matches!(record, Record::Tentative(its, _) if *its == attempt) {
+                *record = Record::Withdrawn(attempt);
+            }
+        }
     }
 
     pub(super) fn forget_before(&mut self, checkpoint: CheckpointId) {
@@ -251,13 +286,13 @@ impl UndoLog {
 
     /// All of them, the earliest first.
     pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
-        self.0.iter().map(|(_, record)| record)
+        self.0.iter().map(|(_, record)| record.unwrapped())
     }
 
     /// Those of the changes that have not been undone, the earliest first.
     pub fn outstanding(&self) -> impl DoubleEndedIterator<Item = &Record> {
         let mark = self.0.iter().rposition(|(_, record)| matches!(record, Record::PutBack));
-        self.0[mark.map_or(0, |it| it + 1)..].iter().map(|(_, record)| record)
+        self.0[mark.map_or(0, |it| it + 1)..].iter().map(|(_, record)| record.unwrapped())
     }
 
     /// What the program has done that cannot be undone.

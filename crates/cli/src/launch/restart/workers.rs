@@ -8,7 +8,7 @@ use super::state::{Term, complete};
 use super::vdso;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Driver, Over, Record, Was};
+use lockclock_protocol::restart::{Attempt, Driver, Over, Record, Was};
 use lockclock_sys::descendants::{children, children_of};
 use lockclock_sys::warden::{self, Backing, Change, FromWorker, Name, ToWorker, encode};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -77,14 +77,20 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
     let enter =
         |phase| term.with(|state| state.run.workers.all.get_mut(&id).map(|it| it.phase = phase)).map(drop);
     let hides = term.with(|state| state.logic.heritage.iter().any(|it| it.undo.any_spared().is_some()))?;
-    let mut is_watching = false;
+    let settle = |is_settled: bool| match is_settled || has_more_to_say(socket) {
+        true => Ok(()),
+        false => record(term, Recorder::settle).map(drop),
+    };
+    let (mut is_watching, connection) = (false, u64::from_le_bytes(random()));
     loop {
         match warden::receive(socket).map_err(|_| Over)? {
             FromWorker::Hello => greet(term, id, pid, socket)?,
-            FromWorker::Change(change) if hides && is_hidden(term, pid, &change)? => {
+            FromWorker::Change(change) | FromWorker::Attempt(_, change)
+                if hides && is_hidden(term, pid, &change)? =>
+            {
                 warden::send(socket, &encode(&ToWorker::Hidden)).map_err(|_| Over)?
             }
-            FromWorker::Change(Change::Directory(name)) if hides && remake(term, pid, &name)? => {
+            FromWorker::Attempt(_, Change::Directory(name)) if hides && remake(term, pid, &name)? => {
                 warden::send(socket, &encode(&ToWorker::Made)).map_err(|_| Over)?
             }
             FromWorker::Change(Change::Reaped) if has_orphans(term)? => grant()?,
@@ -95,9 +101,19 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 }
                 let is_settled = record(term, |recorder| recorder.prepare(pid, change))?;
                 grant()?;
-                if !is_settled && !has_more_to_say(socket) {
-                    record(term, Recorder::settle)?;
-                }
+                settle(is_settled)?;
+            }
+            FromWorker::Attempt(number, change) => {
+                let attempt = Attempt { connection, number };
+                while_unmade(term, attempt, |recorder| recorder.prepare_attempt(attempt, pid, change))
+                    .and_then(|(_, lease)| warden::send(socket, &encode(&lease)).map_err(|_| Over))?
+            }
+            FromWorker::Kept(number) => settle(record(term, |it| it.keep(Attempt { connection, number }))?)?,
+            FromWorker::Refused(number) => {
+                let attempt = Attempt { connection, number };
+                let (is_settled, lease) = while_unmade(term, attempt, |recorder| recorder.withdraw(attempt))?;
+                warden::send(socket, &encode(&lease)).map_err(|_| Over)?;
+                settle(is_settled)?;
             }
             FromWorker::Signalled(time) => term.with(|state| state.note_sigterm(time)).and_then(|()| go())?,
             FromWorker::Doubted(time) => {
@@ -199,6 +215,19 @@ fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Resu
     complete(term.log(recorder.interval, records))?;
     recorder.note_logged();
     Ok(recorder.is_settled())
+}
+
+/// The same for an attempt that has changed nothing so far, and gives its worker's lease too. If the incarnation ends
+/// first, the next is told of that attempt.
+fn while_unmade(
+    term: &Term,
+    attempt: Attempt,
+    finds: impl FnOnce(&mut Recorder) -> Vec<Record>,
+) -> Result<(bool, ToWorker), Over> {
+    term.warden.with(|state| state.logic.unmade.insert(attempt));
+    let (is_settled, lease) = (record(term, finds)?, await_lease(term)?);
+    term.with(|state| state.logic.unmade.remove(&attempt))?;
+    Ok((is_settled, ToWorker::Lease(lease)))
 }
 
 /// Hashes the large files that the job reads, until the incarnation is over.

@@ -3,7 +3,7 @@
 use super::appends::{Account, FLOOD_GAP};
 use super::inputs::{self, MAX_LINKS};
 use super::{sight, traits, versions};
-use lockclock_protocol::restart::{CheckpointId, Place, Reading, Record, Version, Was};
+use lockclock_protocol::restart::{Attempt, CheckpointId, Place, Reading, Record, Version, Was};
 use lockclock_sys::descriptor::{FIRST_PRIVATE, passed_on};
 use lockclock_sys::warden::{Change, Name, is_systems};
 use rustix::fs::{Mode, OFlags, fstat, tell};
@@ -71,6 +71,8 @@ pub struct Recorder {
     promptly_hashed: u64,
     /// The names under which the log says that the job may put something.
     filled: BTreeSet<PathBuf>,
+    /// The attempts that have records, and whose outcomes are not yet known.
+    pending: BTreeMap<Attempt, Pending>,
     bytes: u64,
     has_spawned: bool,
     /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
@@ -86,6 +88,13 @@ struct Known {
     pieces: BTreeSet<u64>,
     may_grow: bool,
     appends: Account,
+}
+
+/// What has been recorded for one attempt alone. Other calls record it anew, since it may yet be withdrawn.
+#[derive(Default)]
+struct Pending {
+    known: BTreeMap<PathBuf, Known>,
+    bytes: u64,
 }
 
 impl Recorder {
@@ -154,6 +163,41 @@ impl Recorder {
         }
         self.record(pid, change);
         self.take_records()
+    }
+
+    /// The same for an attempt, which is then to be [kept](Self::keep) or [withdrawn](Self::withdraw).
+    pub fn prepare_attempt(&mut self, attempt: Attempt, pid: u32, change: Change) -> Vec<Record> {
+        let (mut pending, mut is_any_tentative) = (Pending::default(), false);
+        let mut records = self.prepare(pid, change);
+        for record in &mut records {
+            match &*record {
+                Record::Name(place, _) => pending.known.extend(self.known.remove_entry(place.path())),
+                Record::Bytes(place, _, bytes) if pending.known.contains_key(place.path()) => {
+                    pending.bytes += bytes.len() as u64
+                }
+                Record::Grown(place) if pending.known.contains_key(place.path()) => {}
+                Record::Vacated { .. } | Record::Moved(..) => {}
+                _ => continue,
+            }
+            *record = Record::Tentative(attempt, Box::new(record.clone()));
+            is_any_tentative = true;
+        }
+        if is_any_tentative {
+            self.pending.insert(attempt, pending);
+        }
+        records
+    }
+
+    pub fn keep(&mut self, attempt: Attempt) -> Vec<Record> {
+        let Pending { known, .. } = self.pending.remove(&attempt).unwrap_or_default();
+        known.into_iter().for_each(|(path, known)| _ = self.known.entry(path).or_insert(known));
+        Vec::new()
+    }
+
+    pub fn withdraw(&mut self, attempt: Attempt) -> Vec<Record> {
+        let Some(pending) = self.pending.remove(&attempt) else { return Vec::new() };
+        self.bytes -= pending.bytes;
+        vec![Record::Withdrawn(attempt)]
     }
 
     fn take_records(&mut self) -> Vec<Record> {
