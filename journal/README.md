@@ -307,6 +307,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Inputs, by name and by listing](930-inputs-by-name-and-by-listing.md)
 - [What is left of stopping and going back](931-what-is-left-of-restart.md)
 - [Claims that another program wins](960-claims.md)
+- [What was left of stopping and going back](961-what-was-left-of-restart.md)
 - [Interrupts and a rank's system calls](920-interrupts-and-a-ranks-system-calls.md)
 - [A rank's threads, and long inner sections](921-a-ranks-threads-and-long-sections.md)
 - [Release stores between ranks](922-release-stores-between-ranks.md)

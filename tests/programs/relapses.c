@@ -315,6 +315,20 @@ static void claim_folder(void) { claims(by_folder); }
 static void claim_rename(void) { claims(by_rename); }
 static void claim_removal(void) { claims(by_removal); }
 
+// It keeps a copy of the name, as Python does.
+static void status(void) {
+    struct sockaddr_un address = {AF_UNIX};
+    size_t length = stpcpy(address.sun_path + 1, getenv("LOCKCLOCK_STATUS")) - (char *)&address;
+    gate("one");
+    char first;
+    int asker = socket(AF_UNIX, SOCK_STREAM, 0);
+    CHECK(connect(asker, (struct sockaddr *)&address, length) == 0 && read(asker, &first, 1) == 1 && first == '{');
+}
+
+static void chatter(void) {
+    for (int step = 0;; step++) printf("%d\n", step), fflush(stdout), usleep(1000);
+}
+
 static void reader(void) {
     fputs("at one\n", stderr);
     while (getchar() != EOF) {}
@@ -332,6 +346,7 @@ int main(int argc, char **argv) {
         SCENE(raised_stack), SCENE(reader), SCENE(locked_folder), SCENE(descriptors), SCENE(processor_time),
         SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood), SCENE(errands), SCENE(late_fork),
         SCENE(fork_after_jump), SCENE(claim_file), SCENE(claim_folder), SCENE(claim_rename), SCENE(claim_removal),
+        SCENE(status), SCENE(chatter),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

@@ -44,8 +44,10 @@ static void leave_soon(int signal) { is_told_to_leave = signal; }
 
 // The handler runs only when `../sent` exists, and while a child does.
 static void hold_sigterm_beside_a_child(void) {
+    static const char BUSY[] =
+        "(until [ -e ../over ]; do sleep 0.01; : >../reaped; done) & cat; : >../over; wait";
     sigset_t term;
-    FILE *child = popen(has("late_handler") ? "exec cat" : "/bin/true; : >../reaped; exec cat", "w");
+    FILE *child = popen(has("late_handler") ? "exec cat" : has("late_beside_loop") ? BUSY : "/bin/true; : >../reaped; exec cat", "w");
     while (!has("late_handler") && access("../reaped", F_OK)) usleep(10000);
     usleep(200000);
     signal(SIGTERM, leave_soon);
@@ -58,7 +60,7 @@ static void hold_sigterm_beside_a_child(void) {
 static void rest(void) {
     pthread_t thread;
     if (has("question")) CHECK(system("exit 1") != 0);
-    if ((has("late_handler") || has("late_beside_script")) && access("../go", F_OK)) hold_sigterm_beside_a_child();
+    if ((has("late_handler") || has("late_beside_script") || has("late_beside_loop")) && access("../go", F_OK)) hold_sigterm_beside_a_child();
     fputs("resting\n", stderr);
     if (has("slow_child")) run_slow_child(NULL);
     if (has("threads_child")) CHECK(pthread_create(&thread, NULL, run_slow_child, NULL) == 0 && pthread_join(thread, NULL) == 0);
@@ -156,7 +158,19 @@ int main(int count, char **arguments) {
         while (!is_told_to_leave) usleep(1000);
         is_told_to_leave = 0;
     }
+    if (has("background_timer")) {
+        sigset_t term;
+        signal(SIGTERM, leave_soon);
+        CHECK(sigemptyset(&term) == 0 && sigaddset(&term, SIGTERM) == 0 && sigprocmask(SIG_BLOCK, &term, NULL) == 0);
+        FILE *script = popen("/bin/true; ( (until [ -e calm ]; do sleep 0.05; done; /bin/kill $PPID; rm calm) & ); exec cat", "w");
+        for (int look = 0; look < 50; look++) usleep(10000);
+        CHECK(script && close(creat("calm", 0644)) == 0);
+        while (!access("calm", F_OK)) usleep(10000);
+        CHECK(sigprocmask(SIG_UNBLOCK, &term, NULL) == 0 && is_told_to_leave && pclose(script) == 0);
+        is_told_to_leave = 0;
+    }
     if (has("first_child")) CHECK(system("true") == 0);
+    if (has("scribbler")) CHECK(system("for disk in other*/; do echo image > \"$disk\"image || :; done 2>&-") == 0);
     if (has("tmpfile")) CHECK((scratch = tmpfile()));
     CHECK((traces = fopen("traces", "w")) && pthread_barrier_init(&barrier, NULL, THREADS) == 0);
     has("blocked") ? sigfillset(&all) : sigemptyset(&all);

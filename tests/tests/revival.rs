@@ -1,6 +1,6 @@
 //! `--on-failure restart`: what a process has when it is brought back, and what it has done that cannot be taken back.
 
-use lockclock_tests::{Running, Sandbox, Signal, eventually, signal};
+use lockclock_tests::{Running, Sandbox, Signal, eventually, is_alive, signal};
 use lockclock_workloads::chaos::Network;
 use serde_json::Value;
 use std::fs;
@@ -358,30 +358,38 @@ fn fortran_finds_the_unit_of_a_file_that_has_come_back_as_a_copy() {
     assert_eq!(play.job.finish().success(), "17\n");
 }
 
-/// The job's claim waits for a warden that is stopped, and another program takes the task meanwhile. `fail` is given that
-/// warden, and has the job go back.
-fn loses_a_claim(fail: fn(&Play, u32)) {
-    for (scene, rival) in [
+fn has_only_stopped_threads(pid: u32) -> bool {
+    let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    threads.all(|it| fs::read_to_string(it.path().join("stat")).is_ok_and(|stat| stat.contains(") T ")))
+}
+
+/// The job's claim waits for a warden that is stopped, and another program takes the task meanwhile. `fail` is given the
+/// job's status, has that warden go on, and has the job go back.
+fn loses_a_claim(fail: fn(&Play, &Value)) {
+    let rivals = [
         ("file", "touch claim"),
         ("folder", "mkdir claim"),
         ("rename", "mv task its"),
         ("removal", "rm task"),
-    ] {
+    ];
+    for (scene, rival) in rivals {
         let sandbox = stage();
         sandbox.shell("echo work > task").finish().success();
-        let options = format!("--nodes 4 --data data --failure-timeout 5s {NEVER}");
-        let run = format!("run --name {} --on-failure restart {options}", sandbox.job_name());
-        let play = Play { job: sandbox.start(&format!("{run} -- ./relapses claim_{scene}")), sandbox };
+        let options = format!("--on-failure restart --failure-timeout 200s --data data {NEVER}");
+        let run = format!("run --name {} {options} -- ./relapses claim_{scene}", sandbox.job_name());
+        let play = Play { job: sandbox.start(&run), sandbox };
         await_words(&play.job, "at one");
-        let stopped = warden(&await_restart_status(&play.sandbox, |_| true), 1);
-        signal(stopped, Signal::STOP);
+        let has_all =
+            |status: &Value| status["nodes"][2]["pid"].is_u64() && status["nodes"][1]["pid"].is_u64();
+        let status = eventually("the job's status", || play.sandbox.status().filter(has_all));
+        signal(warden(&status, 1), Signal::STOP);
+        eventually("the warden to stop", || has_only_stopped_threads(warden(&status, 1)).then_some(()));
         play.open("one");
-        let is_logged = "grep -qrE \"$PWD/(claim|task)\" data/machine-0";
-        eventually("the claim's record", || {
-            play.sandbox.shell(is_logged).finish().status.success().then_some(())
-        });
+        let is_logged =
+            || play.sandbox.shell("grep -qrE \"$PWD/(claim|task)\" data/machine-0").finish().status;
+        eventually("the claim's record", || is_logged().success().then_some(()));
         play.sandbox.shell(rival).finish().success();
-        fail(&play, stopped);
+        fail(&play, &status);
         play.open("two");
         assert_eq!(play.job.finish().success(), "lost\nright\n", "{scene}");
     }
@@ -389,17 +397,31 @@ fn loses_a_claim(fail: fn(&Play, u32)) {
 
 #[test]
 fn a_claim_that_another_program_has_won_is_not_undone() {
-    loses_a_claim(|play, warden| {
-        signal(warden, Signal::CONT);
+    loses_a_claim(|play, status| {
+        signal(warden(status, 1), Signal::CONT);
         await_words(&play.job, "at two");
         play.go_back();
     });
 }
 
 #[test]
-fn nor_is_one_that_it_has_made_while_the_job_waited_for_a_dead_machine() {
-    loses_a_claim(|play, warden| {
-        signal(warden, Signal::KILL);
+fn nor_is_one_that_the_job_was_about_to_make_when_it_failed() {
+    loses_a_claim(|play, status| {
+        let (stopped, node) =
+            (warden(status, 1), |slot: usize| status["nodes"][slot]["pid"].as_u64().unwrap() as u32);
+        signal(node(2), Signal::KILL);
+        eventually("main's node to be ended", || (!is_alive(node(0))).then_some(()));
+        signal(stopped, Signal::CONT);
         await_words(&play.job, "restart 1:");
     });
+}
+
+#[test]
+fn a_worker_finds_the_jobs_status_after_resume() {
+    let options = format!("{NEVER} --data data");
+    let Play { job, sandbox } = Play::start(&options, "status");
+    signal(job.pid(), Signal::TERM);
+    assert_eq!(job.finish().status.code(), Some(143));
+    let job = sandbox.start(&format!("run {RESTART} {options} --resume -- ./relapses status"));
+    Play { job, sandbox }.assert_right();
 }

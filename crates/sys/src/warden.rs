@@ -73,6 +73,10 @@ pub enum FromWorker {
     Signalled(Duration),
     /// The program was given a SIGTERM at this time, though it may have come from outside. Answered by a lease.
     Doubted(Duration),
+    /// With `--data`: this thread is about to start a child. Answered by a lease.
+    Spawning(i32),
+    /// The process with this id has sent SIGTERM, and is gone. Answered by [`ToWorker::Descends`].
+    AskDescent(u32),
     /// At this time a child has failed, or another program's pipe has ended, and the program sees that.
     /// Answered by a lease.
     ChildFailed(Suspicion, Duration),
@@ -108,6 +112,8 @@ pub enum ToWorker {
     Hidden,
     /// The files that going back has made anew, each with its old inode and its new.
     Copies(Vec<(OsString, [u64; 2])>),
+    /// Whether it has descended from the program, if that is known.
+    Descends(Option<bool>),
     /// Take whatever answer has come for your call, and say again where you stand.
     LookAgain,
     /// Put into your memory all that the kernel knows of you, and start a new [`Tally`].

@@ -225,3 +225,42 @@ fn a_child_that_does_not_read_the_input_is_left_and_finds_no_false_end() {
         }
     });
 }
+
+/// Sends SIGTERM to the wardens of some machines, and their nodes, in a job that has `--data`.
+fn shut_down(sandbox: &Sandbox, options: &str, machines: &[usize]) -> Running {
+    sandbox.compile("tests/programs/patient.c", &[]);
+    let restart = "--on-failure restart --failure-timeout 3s --checkpoint-every 1h --data data";
+    let run = format!(
+        "exec ./lockclock run {REMOTE} --name {} {restart} {options} -- ./patient",
+        sandbox.job_name()
+    );
+    let job = remote_shell(sandbox, &run);
+    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    let status = await_workers(sandbox, 1);
+    let nodes = machines.iter().map(|&machine| node_pid(&status, machine));
+    let processes = Vec::from_iter(nodes.flat_map(|node| [parent(node), node]));
+    processes.into_iter().for_each(|pid| signal(pid, Signal::TERM));
+    job
+}
+
+#[test]
+fn a_job_with_data_goes_on_when_one_machine_shuts_down() {
+    for machine in [0, 2] {
+        let sandbox = Sandbox::new();
+        let job = shut_down(&sandbox, "", &[machine]);
+        eventually("the job's verdict", || job.stderr().contains(" checkpoint 1").then_some(()));
+        stop(&sandbox);
+        let finished = job.finish();
+        assert!(finished.stderr.contains("was lost; going back to checkpoint 1"), "{finished:?}");
+        assert_eq!(finished.success(), "begun\ndone\n");
+    }
+}
+
+#[test]
+fn but_stops_if_it_cannot_do_without_those_that_do() {
+    for (options, machines) in [("", &[0, 1, 2][..]), ("--copies 1", &[1])] {
+        let sandbox = Sandbox::new();
+        let finished = shut_down(&sandbox, options, machines).finish();
+        assert_eq!(finished.status.code(), Some(143), "{finished:?}");
+    }
+}

@@ -323,6 +323,29 @@ fn so_it_is_if_that_child_has_had_children_before() {
     keeps_an_outsiders_sigterm("20 late_beside_script");
 }
 
+/// Whether a user may follow its own processes with `perf_event_open`.
+fn may_follow() -> bool {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/may_follow.c", &[]);
+    sandbox.shell("./may_follow").finish().status.success()
+}
+
+#[test]
+fn or_keeps_running_commands() {
+    if may_follow() {
+        keeps_an_outsiders_sigterm("20 late_beside_loop");
+    }
+}
+
+#[test]
+fn a_sigterm_from_the_programs_own_timer_in_the_background_reaches_its_handler() {
+    if may_follow() {
+        let job = Stoppable::new("20 background_timer");
+        job.shell("touch go");
+        job.start(NO_CHECKPOINTS).finish().success();
+    }
+}
+
 fn keeps_an_outsiders_sigterm(arguments: &str) {
     let job = Stoppable::new(arguments);
     let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} --rerun-children"));
@@ -331,7 +354,10 @@ fn keeps_an_outsiders_sigterm(arguments: &str) {
         is_worker(pid) && family(*pid).iter().any(is_cat)
     };
     let main = eventually("the child to run", || family(running.pid()).into_iter().find(parent_of_cat));
-    job.shell(&format!("sh -c 'kill {main}'; touch sent"));
+    // A script that keeps running commands is to finish one after the signal.
+    let pause =
+        if arguments.contains("loop") { "rm reaped; until [ -e reaped ]; do sleep 0.01; done" } else { ":" };
+    job.shell(&format!("sh -c 'kill {main}'; {pause}; touch sent"));
     let stopped = running.finish();
     assert_eq!(stopped.status.code(), Some(143), "{stopped:?}");
     job.assert_resumes("--rerun-children");
@@ -656,7 +682,8 @@ fn a_file_that_cannot_be_synced_stops_the_job_and_leaves_the_checkpoint_before()
 
 /// The job has a mount namespace of its own, with a file system that it is not seen to use, and that cannot be synced.
 fn run_beside_a_bad_disk(options: &str, arguments: &str, variables: &str) -> Finished {
-    let job = Stoppable::new(&format!("20 first_child {arguments}"));
+    let habit = if arguments == "scribbler" { "" } else { "first_child" };
+    let job = Stoppable::new(&format!("20 {habit} {arguments}"));
     let strace = "strace -f --seccomp-bpf -o /dev/null -e trace=syncfs -e inject=syncfs:error=EIO -P \"$PWD/other disk\"";
     let script = format!("mount -t tmpfs none other*; {variables} {strace} {}", job.command(options));
     let folders = "touch go; cd cluster; mkdir 'other disk'; ln -s 'other disk' images";
@@ -679,6 +706,14 @@ fn the_fault_of_a_disk_that_nothing_names_gets_one_warning() {
         let finished = run_beside_a_bad_disk(NO_CHECKPOINTS, "", "");
         assert_eq!(finished.stderr.matches("other disk cannot be synced").count(), 1, "{finished:?}");
         finished.success();
+    }
+}
+
+#[test]
+fn but_it_stops_the_job_if_a_child_has_written_there() {
+    if installed(&["strace"]) {
+        let said = run_beside_a_bad_disk(NO_CHECKPOINTS, "scribbler", "").failure();
+        assert!(said.contains("other disk cannot be synced"), "{said}");
     }
 }
 
@@ -734,5 +769,53 @@ fn jobs_that_are_stopped_at_random_moments_end_as_natively() {
         );
         let compared = job.sandbox.shell(&script).finish();
         assert!(compared.status.success(), "{compared:?} {story:#?}");
+    }
+}
+
+#[test]
+fn a_job_is_not_resumed_into_the_output_file_that_the_shell_has_emptied() {
+    let job = Stoppable::new("20");
+    let start =
+        |options: &str| job.sandbox.shell(&format!("cd cluster; exec {} > output", job.command(options)));
+    let running = start(NO_CHECKPOINTS);
+    job.await_rest(&running);
+    signal(running.pid(), Signal::TERM);
+    assert!(running.finish().failure().contains("with >>"));
+    job.shell("cp cluster/output kept; touch go");
+    assert!(start("--resume").finish().failure().contains("has been emptied"));
+    job.shell("cp kept cluster/output");
+    job.assert_resumes("");
+}
+
+#[test]
+fn a_program_whose_name_is_not_utf_8_is_saved_and_resumed() {
+    let job = Stoppable::new("20");
+    let start = |options: &str| {
+        let command = job.command(options).replace("../stoppable", "../$'\\xe9'/stoppable");
+        job.sandbox.shell(&format!("cd cluster; exec {command} >> output"))
+    };
+    job.shell("mkdir $'\\xe9'; cp stoppable $'\\xe9'");
+    let running = start(NO_CHECKPOINTS);
+    job.await_rest(&running);
+    signal(running.pid(), Signal::TERM);
+    assert_stopped_at(running.finish(), 1);
+    job.shell("touch go");
+    start("--resume").finish().success();
+    job.shell("diff -r native cluster");
+}
+
+/// Checkpoints follow each other so closely that the signal nearly always comes during one.
+#[test]
+fn a_last_checkpoint_is_taken_though_the_output_of_the_one_before_is_kept_back() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/relapses.c", &["-lrt"]);
+    for turn in 0..8 {
+        let options = format!("--failure-timeout 60s --checkpoint-every 1ms --data data{turn}");
+        let command = format!("./lockclock run --on-failure restart {options} -- ./relapses chatter");
+        let step = "ENVIRONMENT=BATCH SLURM_JOB_ID=7 SLURM_STEP_ID=4294967290";
+        let running = sandbox.shell(&format!("{step} exec {command}"));
+        running.await_output("20\n");
+        signal(running.pid(), Signal::TERM);
+        assert_eq!(running.finish().status.code(), Some(143));
     }
 }

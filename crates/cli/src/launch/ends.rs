@@ -18,6 +18,10 @@ pub struct Ends {
     pub is_typed: bool,
     /// The names of what takes its output and its errors.
     outputs: Vec<OsString>,
+    /// The name of the file that takes its output, if it is one.
+    pub output_file: Option<OsString>,
+    /// That file was empty and not open for appending, as the shell's `>` leaves it.
+    pub is_emptied: bool,
     /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
     pub is_terminal: bool,
     /// Its output goes to Slurm, and from there to an `srun` that is killed with its batch script. Slurm goes on taking
@@ -34,7 +38,12 @@ impl Ends {
             .flat_map(fs::read_link)
             .map(Into::into)
             .collect();
+        let file = fs::metadata("/proc/self/fd/1").ok().filter(fs::Metadata::is_file);
+        let appends =
+            rustix::fs::fcntl_getfl(io::stdout()).is_ok_and(|it| it.contains(rustix::fs::OFlags::APPEND));
         Self {
+            output_file: file.as_ref().and_then(|_| fs::read_link("/proc/self/fd/1").ok()).map(Into::into),
+            is_emptied: file.is_some_and(|it| it.len() == 0) && !appends,
             input: InputFile::own(),
             is_write_only: super::stdin::is_write_only(),
             is_typed: io::stdin().is_terminal(),

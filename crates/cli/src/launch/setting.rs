@@ -42,6 +42,8 @@ pub struct Setting {
     /// With `--on-failure restart`.
     pub checkpoints: Option<Checkpoints>,
     pub tags_output: bool,
+    /// Whether a signal can reach one machine's processes and not the command that the user has given.
+    pub is_remote: bool,
     /// In a job that restarts: where the command's own streams lead.
     pub ends: Ends,
     /// What workers get, if not this process's own.
@@ -101,6 +103,7 @@ impl Setting {
                 reruns_children: options.rerun_children,
             }),
             tags_output: options.tag_output,
+            is_remote: matches!(cluster.role, Role::Head | Role::Task(_)),
             ends: Ends::default(),
             environment: None,
             incarnation: None,

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -37,6 +38,54 @@ pub fn listen(job: &str, accept: impl Fn(UnixStream) + Send + 'static) -> io::Re
     let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
     thread::spawn(move || listener.incoming().flatten().filter(may_ask).for_each(accept));
     Ok(name)
+}
+
+/// The socket at which the workers of a job that restarts ask. They may keep its name for as long as the job lives, so that
+/// is the same on every machine, and after `--resume`. Dropping this closes it.
+pub struct Lasting {
+    pub name: String,
+    listener: Arc<Mutex<Option<UnixListener>>>,
+}
+
+impl Lasting {
+    /// Where one computer stands for several machines, one of them has the name, and the others keep trying for it.
+    /// It fails if another user has it.
+    pub fn listen(origin: u64, accept: impl Fn(UnixStream) + Send + 'static) -> io::Result<Self> {
+        const RETRY_GAP: Duration = Duration::from_millis(250);
+        let name = format!("lockclock-job/{}/{}", geteuid().as_raw(), label(&origin.to_string()));
+        let address = SocketAddr::from_abstract_name(&name)?;
+        let mut bound = UnixListener::bind_addr(&address).ok();
+        if bound.is_none() && is_strangers(&name) {
+            return Err(io::Error::other(format!("another user has taken the name {name}")));
+        }
+        let listener = Arc::new(Mutex::new(bound.as_ref().map(UnixListener::try_clone).transpose()?));
+        let place = Arc::downgrade(&listener);
+        thread::spawn(move || {
+            while bound.is_none() {
+                thread::sleep(RETRY_GAP);
+                let place = place.upgrade()?;
+                bound = UnixListener::bind_addr(&address).ok();
+                *place.lock().expect("a panic aborts") = bound.as_ref().and_then(|it| it.try_clone().ok());
+            }
+            let is_open =
+                |it: &io::Result<_>| !it.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::InvalidInput);
+            bound?.incoming().take_while(is_open).flatten().filter(may_ask).for_each(accept);
+            Some(())
+        });
+        Ok(Self { name, listener })
+    }
+}
+
+impl Drop for Lasting {
+    fn drop(&mut self) {
+        if let Some(listener) = self.listener.lock().expect("a panic aborts").take() {
+            rustix::net::shutdown(listener, rustix::net::Shutdown::Both).expect("it is a local socket");
+        }
+    }
+}
+
+fn is_strangers(name: &str) -> bool {
+    connect_to(name).is_some_and(|stream| socket_peercred(&stream).is_ok_and(|peer| peer.uid != geteuid()))
 }
 
 /// Sends the picture to each asker, without waiting for any.
@@ -78,13 +127,18 @@ pub fn owner(name: &str) -> Option<u32> {
     name.split('/').nth(1)?.parse().ok()
 }
 
-/// The picture from one socket, unless its launcher is gone, stopped, still starting, or not its owner's.
-pub fn ask(name: &str) -> Option<Picture> {
+fn connect_to(name: &str) -> Option<UnixStream> {
     let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None).ok()?;
     let stream = UnixStream::from(socket);
     // This bounds the connecting too, which waits while the listener's queue is full.
     stream.set_write_timeout(Some(PATIENCE)).ok()?;
     connect(&stream, &SocketAddrUnix::new_abstract_name(name.as_bytes()).ok()?).ok()?;
+    Some(stream)
+}
+
+/// The picture from one socket, unless its launcher is gone, stopped, still starting, or not its owner's.
+pub fn ask(name: &str) -> Option<Picture> {
+    let stream = connect_to(name)?;
     if socket_peercred(&stream).ok()?.uid.as_raw() != owner(name)? {
         return None;
     }

@@ -213,6 +213,9 @@ pub fn before(change: Change) {
     if is_active() {
         if matches!(change, Change::Spawn) {
             effects::note_spawning();
+            if termination::adjourns() {
+                tell_warden(&FromWorker::Spawning(crate::base::signals::own_thread()));
+            }
             if termination::misses_ends() {
                 tell_warden(&FromWorker::UnwatchedChild);
             }

@@ -4,14 +4,14 @@
 //! the course that a resumed job must follow. So a worker passes the signal to its warden and not to the program, and
 //! tells it of each child's failure that the signal may have caused. The warden then refuses the checkpoint.
 
-use super::{CONTROL, REQUESTS, ask_control, close_untrapped};
+use super::{CONTROL, DOOR, REQUESTS, ask_control, close_untrapped};
 use crate::base::context::Flag;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{SystemCall, borrow};
 use crate::base::{actions, signals};
 use libc::{SIGTERM, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime;
-use lockclock_sys::warden::{self, FromWorker, PAUSE_SIGNAL, Suspicion};
+use lockclock_sys::warden::{self, FromWorker, PAUSE_SIGNAL, Suspicion, ToWorker};
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
@@ -109,8 +109,8 @@ fn divert(info: &siginfo_t) -> bool {
 
 /// Whether the sender descends from this worker's node.
 ///
-/// One that is gone has been reaped. It is taken to descend only if it was a child, or if a descendant has reaped some
-/// process since it began. That may be wrong, so the warden is told, and refuses a checkpoint if the job has had the signal too.
+/// One that is gone has been reaped. Unless the warden knows, it is taken to descend only if it was a child, or if a descendant
+/// has reaped some process since it began. That may be wrong, so the warden is told, and refuses a checkpoint if the job has had the signal too.
 fn is_descendant(info: &siginfo_t) -> bool {
     let (node, sender) = (process::getppid().map(|it| it.as_raw_pid()), sender(info));
     let ancestors = std::iter::successors(Some(sender), |&pid| parent_of(pid));
@@ -130,12 +130,40 @@ fn is_descendant(info: &siginfo_t) -> bool {
             && second() - when <= REAPED_SECONDS
             && last.wrapping_sub(child) as u32 <= latest.wrapping_sub(child) as u32
     };
-    let may_be =
-        reapings().is_some_and(|now| !has_been_calm_since(last, now)) || REAPED.iter().any(is_within);
+    let may_be = ask_descent(last).unwrap_or_else(|| {
+        reapings().is_some_and(|now| !has_been_calm_since(last, now)) || REAPED.iter().any(is_within)
+    });
     if may_be {
         DOUBTED_AT.store(now(), Relaxed);
     }
     may_be
+}
+
+/// Asks the warden whether a process has descended from the program.
+///
+/// A handler may have interrupted any other talk with the warden, so this has a connection of its own. It allocates nothing.
+fn ask_descent(pid: c_int) -> Option<bool> {
+    let address = net::SocketAddrUnix::new_abstract_name(DOOR.try_lock().ok()?.as_bytes()).ok()?;
+    let socket =
+        net::socket_with(net::AddressFamily::UNIX, net::SocketType::STREAM, net::SocketFlags::CLOEXEC, None)
+            .ok()?;
+    let ask = || {
+        let mut bytes = [0; 16];
+        let (length, body) = bytes.split_first_chunk_mut::<4>()?;
+        let count = postcard::to_slice(&FromWorker::AskDescent(pid as u32), body).ok()?.len();
+        *length = (count as u32).to_le_bytes();
+        rustix::io::retry_on_intr(|| net::connect(&socket, &address)).ok()?;
+        warden::send(&socket, &bytes[..4 + count]).ok()?;
+        // So short an answer comes whole.
+        let count = rustix::io::retry_on_intr(|| rustix::io::read(&socket, &mut bytes)).ok()?;
+        match postcard::from_bytes(bytes.get(4..count)?).ok()? {
+            ToWorker::Descends(answer) => answer,
+            _ => None,
+        }
+    };
+    let answer = ask();
+    close_untrapped(socket);
+    answer
 }
 
 /// To be called at each of the program's system calls. Looks now and then at what its descendants have reaped.

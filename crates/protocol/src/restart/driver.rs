@@ -7,6 +7,7 @@ use super::{Census, CheckpointId, Chore, Cost, Findings, Heritage, Incarnation, 
 use super::{LocalCheckpoint, Record, Report, Share, ShareId, State};
 use crate::job::{Ending, Job};
 use lockclock_memory::PageMap;
+use std::ffi::OsStr;
 use std::time::{Duration, SystemTime};
 
 /// The incarnation has ended, or this machine's part in it has.
@@ -59,6 +60,10 @@ pub struct Rules<'a> {
     pub has_head: bool,
     /// Whether the SIGTERM that stops the job may cut its output off further on, where no write would fail.
     pub is_output_relayed: bool,
+    /// The file that takes its output, if one does.
+    pub output_file: Option<&'a OsStr>,
+    /// Whether the same command would empty that file.
+    pub empties_output: bool,
 }
 
 /// What the initiator tells the user.

@@ -10,7 +10,9 @@
 
 use super::cut::{deal_pages, is_consistent};
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
-use super::{Failure, HAS_ENDED, HAS_SEEN_SIGTERM, IS_TOO_LARGE, Lengths, Place, Record, Was};
+use super::{
+    Failure, HAS_ENDED, HAS_SEEN_SIGTERM, IS_TOO_LARGE, Lengths, Peer, Place, Record, Termination, Was,
+};
 use crate::job::Ending;
 use lockclock_memory::PAGE_SIZE;
 use std::collections::{BTreeMap, BTreeSet};
@@ -142,7 +144,7 @@ impl<D: Driver> Initiator<'_, D> {
             let (ending, is_last) = self.news()?;
             // No worker has run yet, so a SIGTERM has come from outside.
             if is_last || term.rules().has_data && ending.as_ref().is_some_and(is_terminated) {
-                return self.adjourn();
+                return self.adjourn().await;
             }
             let reason = ending.map(|it| it.reason.unwrap_or("a worker could not be brought back".into()));
             return Err(stop(reason.unwrap_or(what)));
@@ -153,7 +155,7 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// How the program has ended, if it has, and whether the job has been asked to stop at a checkpoint.
     fn news(&self) -> Result<(Option<Ending>, bool), Over> {
-        self.term.change(|state| (state.run.ending.clone(), state.run.is_adjourning))
+        self.term.change(|state| (state.run.ending.clone(), state.run.is_adjourning()))
     }
 
     /// Whether the job has been given the standard input of the one that took the checkpoint. That may take as long to
@@ -161,7 +163,7 @@ impl<D: Driver> Initiator<'_, D> {
     async fn has_same_input(&self) -> Result<bool, Over> {
         let (term, incarnation) = (self.term, self.term.incarnation());
         let verdict = |state: &mut State| match state.input.matches(self.manifest.input) {
-            None => state.run.is_adjourning.then_some(None),
+            None => state.run.is_adjourning().then_some(None),
             is_same => Some(is_same),
         };
         let is_same = match term.watch(INPUT_REMARK, verdict).await? {
@@ -174,7 +176,10 @@ impl<D: Driver> Initiator<'_, D> {
                 term.until(verdict).await?
             }
         };
-        is_same.map_or_else(|| self.adjourn().and(Err(Over)), Ok)
+        match is_same {
+            Some(is_same) => Ok(is_same),
+            None => self.adjourn().await.and(Err(Over)),
+        }
     }
 
     fn announce(&self, cause: &str) -> Result<(), Over> {
@@ -204,7 +209,7 @@ impl<D: Driver> Initiator<'_, D> {
             let start = term.now();
             let is_due = |state: &mut State| {
                 let is_full = state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
-                (is_full || state.run.is_adjourning || state.run.ending.is_some()).then_some(())
+                (is_full || state.run.is_adjourning() || state.run.ending.is_some()).then_some(())
             };
             let is_urgent = term.watch(interval, is_due).await?.is_some();
             term.until(|state| if state.run.is_still { is_due(state) } else { Some(()) }).await?;
@@ -244,7 +249,7 @@ impl<D: Driver> Initiator<'_, D> {
                 break;
             }
         }
-        self.adjourn()
+        self.adjourn().await
     }
 
     /// What the first checkpoint would cost now.
@@ -293,7 +298,9 @@ impl<D: Driver> Initiator<'_, D> {
         self.term.change(|state| kept.extend(state.run.output.drain(..output)))?;
         let output = std::sync::Arc::new(kept.into());
         let input = self.term.change(|state| state.input.digest(manifest.input_read))?;
-        self.manifest = Manifest { input, output, output_offset: self.manifest.output_offset, ..manifest };
+        let (output_offset, output_file) =
+            (self.manifest.output_offset, self.term.rules().output_file.map(Into::into));
+        self.manifest = Manifest { input, output, output_offset, output_file, ..manifest };
         let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
         planted::bug!(OutputLetOutEarly => self.let_out().await?);
         self.ask(Order::Commit).await?.map_err(|what| self.term.stop(what))?;
@@ -309,10 +316,32 @@ impl<D: Driver> Initiator<'_, D> {
         })
     }
 
-    /// Ends the job at its last checkpoint. What the program has done or printed since then is void.
-    fn adjourn(&self) -> Result<(), Over> {
-        let count = self.manifest.cost.count;
-        let (obstacle, shown) = (self.close_log()?, self.term.change(|state| state.agreement.shown())?);
+    /// The members that are shutting down, if no other has had SIGTERM by the time that it would, and the job can do without them.
+    async fn leavers(&self) -> Result<Vec<Peer>, Over> {
+        let (members, copies) = (self.term.incarnation().members.len(), self.term.rules().job.copies);
+        let must_stop = |state: &mut State| {
+            let all = &state.run.terminations;
+            let are_too_many = 2 * all.len() >= members || all.len() >= copies.into();
+            (are_too_many || all.values().any(|&it| it == Termination::Command)).then_some(())
+        };
+        let must_stop = self.term.watch(SIGNALLING_TIME, must_stop).await?.is_some();
+        let all = self.term.change(|state| state.run.terminations.clone())?;
+        let goes_on = !must_stop && all.values().all(|&it| it == Termination::Machine);
+        Ok(all.into_keys().filter(|_| goes_on).collect())
+    }
+
+    /// Ends the job at its last checkpoint, or has it go back to that without the machines that are shutting down. What
+    /// the program has done or printed since then is void.
+    async fn adjourn(&self) -> Result<(), Over> {
+        let (count, obstacle) = (self.manifest.cost.count, self.close_log()?);
+        if obstacle.is_none()
+            && let leavers @ [_, ..] = &self.leavers().await?[..]
+        {
+            // Their silence ends the incarnation.
+            leavers.iter().try_for_each(|&leaver| self.term.send(leaver, Note::Leave))?;
+            return self.term.until(|_| None).await;
+        }
+        let shown = self.term.change(|state| state.agreement.shown())?;
         let kept = unshown(&self.manifest.output, self.manifest.output_offset, shown).len() as u64;
         if kept > 0 && obstacle.is_none() {
             self.term.say(Remark::KeepsOutput(kept));
@@ -321,7 +350,8 @@ impl<D: Driver> Initiator<'_, D> {
             None => Ending {
                 status: TERMINATED,
                 reason: Some(format!(
-                    "stopped at checkpoint {count}; run the same command with --resume to go on"
+                    "stopped at checkpoint {count}; run the same command with --resume to go on{}",
+                    if self.term.rules().empties_output { ", but send its output on with >>" } else { "" }
                 )),
             },
             Some(what) => Ending::failed(format!(
@@ -344,11 +374,11 @@ impl<D: Driver> Initiator<'_, D> {
         })?;
         let is_resumable = term.rules().has_data && self.close_log()?.is_none();
         if is_resumable && is_terminated(&ending) {
-            term.watch(SIGNALLING_TIME, |state| state.run.is_adjourning.then_some(())).await?;
+            term.watch(SIGNALLING_TIME, |state| state.run.is_adjourning().then_some(())).await?;
         }
         // Even an exit with 0 may be the program's answer to the signal.
         if is_resumable && self.news()?.1 {
-            return self.adjourn();
+            return self.adjourn().await;
         }
         if is_resumable && is_imposed(&ending) {
             let reason = ending.reason.map(|it| format!("{it}; --resume goes on from checkpoint {count}"));

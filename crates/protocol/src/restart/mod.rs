@@ -41,7 +41,7 @@ pub use initiator::{conduct, unshown};
 pub use input::{Digest, Input, Rest, Source};
 pub use local_checkpoint::LocalCheckpoint;
 pub use member::serve;
-pub use notes::{Cost, Heritage, Manifest, Note, Order, Report};
+pub use notes::{Cost, Heritage, Manifest, Note, Order, Report, Termination};
 pub use shares::{Contents, Piece, Share, Shares, Size};
 pub use state::{Run, Saved, State};
 pub use succession::{CheckpointId, Holding, Incarnation, Peer, ShareId};

@@ -11,6 +11,7 @@ use lockclock_memory::PageMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -37,8 +38,21 @@ pub enum Note {
     Piece(Piece),
     /// Your `Piece` has come.
     Taken,
-    /// For the initiator: take a last checkpoint, and end the job.
-    Adjourn,
+    /// For the initiator: take a last checkpoint, for this reason.
+    Adjourn(Termination),
+    /// Your machine is shutting down, and the job is to go on without it.
+    Leave,
+}
+
+/// What a warden knows of a SIGTERM.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Termination {
+    /// It has reached the job's command, and so ends the job.
+    Command,
+    /// So far it has reached only workers here. If it stays so, it ends the job too.
+    Workers,
+    /// It has reached lockclock's own processes here, as when the machine shuts down.
+    Machine,
 }
 
 /// What the initiator has every member do.
@@ -125,6 +139,8 @@ pub struct Manifest {
     pub output_offset: u64,
     /// The rest of standard output so far. Every member is sent it, so its copies share it.
     pub output: Arc<ByteBuf>,
+    /// The file that took it, if one did.
+    pub output_file: Option<OsString>,
     /// Bytes of standard input that had been read.
     pub input_read: usize,
     /// Of all that had come, whether or not it had been read.

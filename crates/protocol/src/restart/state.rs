@@ -4,11 +4,13 @@
 //! over. From then on it takes no note of that incarnation, and neither its initiator nor its member gets to change anything.
 
 use super::{Agreement, Heritage, Holding, Incarnation, Input, Manifest, Note, Order, Peer, Report};
-use super::{Attempt, CheckpointId, Record, ShareId, Shares};
+use super::{Attempt, CheckpointId, Record, ShareId, Shares, Termination};
 use crate::job::{Ending, Job};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+
+const IS_SHUTTING_DOWN: &str = "one machine has had SIGTERM and the others have not, so it leaves the job";
 
 /// One warden's.
 pub struct State {
@@ -49,6 +51,8 @@ pub struct Run {
     pub ending: Option<Ending>,
     /// At the initiator: every worker seems to be blocked for good. The nodes must stay quiet until that is certain.
     pub is_still: bool,
+    /// The initiator wants all that the workers have written, for the next commit. After SIGTERM it may not have shown the last.
+    pub is_output_wanted: bool,
     /// How many members have kept this one's last [`Note::Undo`].
     pub(super) noted: usize,
     pub(super) pieces_on_their_way: usize,
@@ -61,12 +65,19 @@ pub struct Run {
     /// At the initiator: the answers to its last order, by the member's place, and the output that it holds back.
     pub(super) reports: BTreeMap<usize, Report>,
     pub(super) output: Vec<u8>,
-    pub(super) is_adjourning: bool,
+    /// At the initiator: the members that have asked for a last checkpoint, each with its latest reason.
+    pub(super) terminations: BTreeMap<Peer, Termination>,
     /// At the initiator: no more changes to files are logged, and so none is made.
     pub(super) is_log_closed: bool,
     /// The last admitted record of something that cannot be undone, which may still be on its way to the disk.
     pub(super) irreversible: Option<(CheckpointId, String)>,
     outbox: VecDeque<(Peer, Note)>,
+}
+
+impl Run {
+    pub(super) fn is_adjourning(&self) -> bool {
+        !self.terminations.is_empty()
+    }
 }
 
 /// What a warden that resumes has read from its disk.
@@ -215,7 +226,14 @@ impl State {
     pub fn handle_note(&mut self, from: Peer, note: Note) {
         let incarnation = self.run.incarnation.clone().expect("it works for one");
         match note {
-            Note::Order(order) => self.run.orders.push_back(order),
+            Note::Order(order) => {
+                match order {
+                    Order::Pause | Order::Finish => self.run.is_output_wanted = true,
+                    Order::Commit => self.run.is_output_wanted = false,
+                    _ => {}
+                }
+                self.run.orders.push_back(order)
+            }
             Note::Report(report) => {
                 self.run.reports.extend(incarnation.place_of(from).map(|it| (it, report)))
             }
@@ -231,7 +249,10 @@ impl State {
                 heritage.undo.add(interval, records);
                 self.post(origin, Note::Noted);
             }
-            Note::Adjourn => self.run.is_adjourning = true,
+            Note::Adjourn(termination) => _ = self.run.terminations.insert(from, termination),
+            Note::Leave => {
+                self.agreement.give_up(Ending { status: 0, reason: Some(IS_SHUTTING_DOWN.into()) })
+            }
             Note::Noted => self.run.noted += 1,
             Note::Heritage(heritage) => _ = self.heritage.get_or_insert(*heritage),
             Note::Piece(piece) => {

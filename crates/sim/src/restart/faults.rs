@@ -7,7 +7,7 @@ use super::Twist;
 use super::fleet::{Event, Fleet, Input};
 use crate::{Dice, trace};
 use lockclock_protocol::Machine;
-use lockclock_protocol::restart::{Note, Order, Peer};
+use lockclock_protocol::restart::{Note, Order, Peer, Termination};
 
 /// The blows that are yet to fall. Each seed leaves out some moments and some harms, so that the others go deeper.
 pub struct Aim {
@@ -205,7 +205,9 @@ impl Fleet {
             Harm::Adjournment => self.with(me, |state, _| {
                 tracing::info!("m{machine} is told to adjourn");
                 let incarnation = state.run.incarnation.clone().filter(|it| state.works_for(it));
-                incarnation.into_iter().for_each(|it| state.post(it.members[0], Note::Adjourn));
+                incarnation
+                    .into_iter()
+                    .for_each(|it| state.post(it.members[0], Note::Adjourn(Termination::Command)));
             }),
         }
     }

@@ -96,6 +96,8 @@ impl Driver for Term {
     fn rules(&self) -> Rules<'_> {
         let Plan { ref setup, every, has_data, has_head, .. } = *self.plan;
         Rules {
+            output_file: None,
+            empties_output: false,
             job: &setup.job,
             every: Some(every),
             has_data,

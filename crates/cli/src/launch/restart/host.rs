@@ -56,6 +56,7 @@ pub fn serve(term: Term, status: &str) -> Option<Picture> {
         thread::spawn(move || super::input::spread(&term));
     }
     if term.place() == 0 {
+        super::dismissals::announce(&term);
         let term = term.clone();
         thread::spawn(move || complete(restart::conduct(&term)));
     }
@@ -153,7 +154,7 @@ impl Machine<'_> {
         let (term, durable) = (&self.term, self.term.warden.folder.is_some());
         let recorder = term.with(|state| state.run.workers.recorder.clone())?;
         let mut recorder = recorder.lock().expect("a panic aborts");
-        let may_lack_names = recorder.may_lack_names();
+        let lacks_names_since = recorder.lacks_names_since();
         if let Some(next) = next {
             complete(term.log(recorder.interval, recorder.settle()))?;
             recorder.begin(next);
@@ -166,8 +167,8 @@ impl Machine<'_> {
         places.retain(|place| place.disks.is_none_or(|disks| disks == term.me().disks));
         let unsynced = places.iter().filter(|place| durable || place.disks.is_none());
         files::sync(unsynced.map(Place::path), durable).map_err(Failure::Obstacle)?;
-        if durable && may_lack_names {
-            files::sync_all_disks(&self.known_paths(&places)?).map_err(Failure::Obstacle)?;
+        if let Some(since) = lacks_names_since.filter(|_| durable) {
+            files::sync_all_disks(&self.known_paths(&places)?, since).map_err(Failure::Obstacle)?;
         }
         Ok(places)
     }
@@ -187,6 +188,20 @@ impl Machine<'_> {
             paths.extend(changed.iter().chain(earlier).map(|it| it.path().to_owned()));
         })?;
         Ok(paths)
+    }
+
+    /// For a job that resumes: fails if the shell has just emptied the file that had its output so far.
+    fn check_output(&self, Heritage { manifest, .. }: &Heritage) -> Result<(), String> {
+        let (ends, shown) =
+            (&self.term.warden.setting.ends, self.term.warden.with(|it| it.logic.agreement.shown()));
+        let is_lost = ends.is_emptied && self.term.place() == 0 && shown.max(manifest.output_offset) > 0;
+        match manifest.output_file.as_ref().filter(|_| is_lost && manifest.output_file == ends.output_file) {
+            Some(name) => Err(format!(
+                "{} had the job's output so far, and has been emptied; put it back, or do without, and resume with >> in place of >",
+                name.display()
+            )),
+            None => Ok(()),
+        }
     }
 
     /// Sees to what going back has set aside, given the names that the job has `changed` since the last checkpoint.
@@ -243,6 +258,7 @@ impl Host for Machine<'_> {
             let is_trusted = self.term.warden.setting.variable(files::TRUST_VARIABLE).is_some();
             if heritage.manifest.id.founder != incarnation.founder.boot && !is_trusted {
                 files::check_written(&duty)?;
+                self.check_output(heritage)?;
             }
             if !is_trusted {
                 files::check_inputs(&heritage.undo, self.term.me(), &incarnation.members)?;

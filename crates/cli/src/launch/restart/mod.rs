@@ -9,17 +9,21 @@
 //! | `network` | the connections to other wardens |
 //! | `host`, `nodes`, `workers` | the running of this machine's nodes, and the talk with their workers |
 //! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
+//! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
+//! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
 //! | `vdso` | the bringing back of a worker under another kernel |
 //! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |
 //! | `folder`, `label`, `writes` | with `--data`, this machine's part of the checkpoint on disk, which job's that is, and whether the disk hangs |
 
 mod budget;
+mod dismissals;
 mod files;
 mod folder;
 pub mod head;
 mod host;
 mod input;
 mod label;
+mod lineage;
 mod network;
 mod nodes;
 mod process;

@@ -21,6 +21,7 @@ use crate::launch::supervisor::{Finding, Supervisor};
 use crate::launch::trace::Group;
 use crate::status::picture::{Picture, Restarts};
 use crate::status::socket;
+use crate::terminal::say;
 use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::{Exit, Mode};
@@ -43,6 +44,7 @@ pub struct Running {
     events: Sender<Event>,
     supervisor: Option<JoinHandle<Option<Picture>>>,
     _door: Door,
+    _status: Option<socket::Lasting>,
 }
 
 /// Has `status` answered by the supervisor of the moment, and gives the socket's name.
@@ -61,6 +63,13 @@ impl Running {
     pub fn start(term: &Term, status: &str, input_read: usize) -> anyhow::Result<Self> {
         let setting = term.warden.setting.for_incarnation(&term.incarnation, term.place())?;
         let (door, (sender, events)) = (Door::open(term)?, mpsc::channel());
+        let asked = term.warden.clone();
+        let lasting = socket::Lasting::listen(term.incarnation.origin, move |asker| {
+            asked.with(|state| pass_query(state, asker))
+        })
+        .inspect_err(|error| say(format_args!("workers may be unable to read the job's status: {error}")))
+        .ok();
+        let status = lasting.as_ref().map_or(status, |it| &it.name);
         let mut environment = nodes::environment(&term.warden.setting);
         environment.extend(
             [(socket::VARIABLE, status), (warden::VARIABLE, &door.name)].map(|it| (it.0.into(), it.1.into())),
@@ -101,7 +110,15 @@ impl Running {
             });
             picture
         }));
-        Ok(Self { term: term.clone(), setting, local, events: sender, supervisor, _door: door })
+        Ok(Self {
+            term: term.clone(),
+            setting,
+            local,
+            events: sender,
+            supervisor,
+            _door: door,
+            _status: lasting,
+        })
     }
 
     pub fn slots(&self) -> impl Iterator<Item = Slot> + use<> {
@@ -226,13 +243,13 @@ struct Tap {
 
 impl Tap {
     /// Has the initiator hold output back until its checkpoint. While the last one's is waiting for its reader, the program
-    /// must wait too, as it would natively. No checkpoint is begun meanwhile, so none can wait for this.
+    /// must wait too, as it would natively. The next checkpoint must not.
     fn hold(&self, bytes: &[u8]) -> Result<(), Over> {
         self.term.wait(|state| {
             let manifest =
                 state.logic.heritage.as_ref().map(|it| &it.manifest).filter(|it| !it.output.is_empty());
             let end = manifest.map_or(0, |it| it.output_offset + it.output.len() as u64);
-            (state.logic.agreement.shown() >= end).then_some(())
+            (state.logic.agreement.shown() >= end || state.logic.run.is_output_wanted).then_some(())
         })?;
         self.term.send(self.term.initiator(), Note::Output(bytes.to_vec().into()))
     }

@@ -9,10 +9,11 @@ use lockclock_protocol::restart::{LocalCheckpoint, Share};
 use lockclock_sys::warden::{Backing, Blueprint, Mapping, NODES_FILES};
 use rustix::mm::ProtFlags;
 use std::collections::BTreeMap;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Mutex;
 
@@ -80,22 +81,34 @@ struct Area {
     offset: usize,
     /// The device and the inode of its file.
     file: String,
+    /// As it can be shown, and as it is.
     name: String,
+    path: OsString,
 }
 
 impl Area {
     /// All of a process's, but for the page of old system calls, which is outside its address space.
     fn all_of(pid: u32) -> io::Result<Vec<Self>> {
-        let parse = |line: &str| {
+        let parse = |bytes: &[u8]| {
+            let line = String::from_utf8_lossy(bytes);
+            let path = bytes.splitn(6, |&byte| byte == b' ').nth(5).unwrap_or_default().trim_ascii_start();
             let fields: Vec<&str> = line.splitn(6, ' ').map(str::trim).collect();
             let number = |text: &str| usize::from_str_radix(text, 16).map_err(io::Error::other);
             let (start, end) = fields[0].split_once('-').ok_or(io::ErrorKind::InvalidData)?;
             let (access, name) = (fields[1].into(), fields.get(5).copied().unwrap_or_default().into());
             let (range, file) = (number(start)?..number(end)?, fields[3..5].join(" "));
-            Ok(Self { range, access, offset: number(fields[2])?, file, name })
+            Ok(Self {
+                range,
+                access,
+                offset: number(fields[2])?,
+                file,
+                name,
+                path: OsStr::from_bytes(path).into(),
+            })
         };
-        let maps = fs::read_to_string(format!("/proc/{pid}/maps"))?;
-        maps.lines().filter(|line| !line.ends_with("[vsyscall]")).map(parse).collect()
+        let maps = fs::read(format!("/proc/{pid}/maps"))?;
+        let lines = maps.split(|&byte| byte == b'\n');
+        lines.filter(|line| !line.is_empty() && !line.ends_with(b"[vsyscall]")).map(parse).collect()
     }
 
     fn is_kernels(&self) -> bool {
@@ -127,19 +140,19 @@ impl Area {
     /// very same. A program or a library may be installed again while a job runs.
     fn hash_at(
         &self,
-        path: &str,
+        path: &OsStr,
         pid: u32,
         part: &Range<usize>,
         memory: &File,
     ) -> io::Result<Option<[u8; 32]>> {
         /// For each part of a file that has been mapped, the hash that it was last known to have.
         static MAPPED: Mutex<BTreeMap<(String, u64, usize), [u8; 32]>> = Mutex::new(BTreeMap::new());
-        let is_replaced = path != self.name;
+        let is_replaced = path != self.path;
         if is_replaced && !self.has_build_of(path, pid, memory) {
             return Ok(None);
         }
         let offset = self.offset_of(part.start);
-        let hash = hash_of_part(path.as_ref(), offset, part.len())?;
+        let hash = hash_of_part(path, offset, part.len())?;
         let (mut mapped, key) =
             (MAPPED.lock().expect("a panic aborts"), (self.file.clone(), offset, part.len()));
         let is_same = match mapped.get(&key) {
@@ -157,7 +170,7 @@ impl Area {
 
     /// Whether it is of a program or a library with the build ID of the one at `path`. That lies in the first page, which
     /// is mapped as it is in the file.
-    fn has_build_of(&self, path: &str, pid: u32, memory: &File) -> bool {
+    fn has_build_of(&self, path: &OsStr, pid: u32, memory: &File) -> bool {
         let compare = || {
             let first = Self::all_of(pid)?.into_iter().find(|it| it.file == self.file && it.offset == 0);
             let start = first.ok_or(io::ErrorKind::NotFound)?.range.start;
@@ -171,7 +184,7 @@ impl Area {
     }
 
     /// Whether each page of this part that would come back from `path` would come back as it is. A patch keeps the build ID.
-    fn has_bytes_of(&self, path: &str, pid: u32, part: &Range<usize>, memory: &File) -> io::Result<bool> {
+    fn has_bytes_of(&self, path: &OsStr, pid: u32, part: &Range<usize>, memory: &File) -> io::Result<bool> {
         let file = File::open(path)?;
         let (size, saved) =
             (file.metadata()?.len(), written(part, &File::open(format!("/proc/{pid}/pagemap"))?, None)?);
@@ -201,7 +214,8 @@ impl Area {
             _ if name.starts_with(MEMORY_FILES) && access.contains('p') => Ok(Backing::Nothing),
             "/dev/zero" if access.contains('p') => Ok(Backing::Nothing),
             _ if name.starts_with('/') => {
-                let path = name.strip_suffix(" (deleted)").unwrap_or(name);
+                let path =
+                    self.path.as_bytes().strip_suffix(b" (deleted)").map_or(&*self.path, OsStr::from_bytes);
                 let Some(hash) = self.hash_at(path, pid, part, memory)? else {
                     return refusal("has been replaced or removed");
                 };
@@ -226,9 +240,9 @@ pub fn kernels_ranges(pid: u32) -> io::Result<Vec<Range<usize>>> {
 }
 
 /// The program and the libraries that a process has loaded.
-pub fn code_of(pid: u32) -> io::Result<Vec<std::ffi::OsString>> {
+pub fn code_of(pid: u32) -> io::Result<Vec<OsString>> {
     let is_code = |area: &Area| area.access.contains('x') && area.name.starts_with('/');
-    Ok(Area::all_of(pid)?.into_iter().filter(is_code).map(|area| area.name.into()).collect())
+    Ok(Area::all_of(pid)?.into_iter().filter(is_code).map(|area| area.path).collect())
 }
 
 /// Adds a worker's process to a share. Its `shared` ranges are left out.
@@ -353,7 +367,7 @@ mod tests {
         fs::write(&new, bytes).and_then(|()| fs::rename(&new, &path)).unwrap();
         let (area, memory) =
             (if is_early { early } else { code() }, File::open(format!("/proc/{pid}/mem")).unwrap());
-        let hash = area.hash_at(name, pid, &area.range, &memory).unwrap();
+        let hash = area.hash_at(name.as_ref(), pid, &area.range, &memory).unwrap();
         cat.wait().unwrap();
         hash.is_some()
     }

@@ -1,6 +1,7 @@
 //! What a warden knows of its machine's processes and connections in one incarnation. The next begins with none of it.
 
 use super::files::{Recorder, Watch};
+use super::lineage::Lineage;
 use crate::launch::event::Event;
 use lockclock_memory::PageMap;
 use lockclock_protocol::restart::{Census, Findings, Note, Peer, Share};
@@ -130,6 +131,7 @@ pub struct WorkerState {
     pub feed: Feed,
     pub recorder: Arc<Mutex<Recorder>>,
     pub watch: Arc<Mutex<Watch>>,
+    pub lineage: Lineage,
 }
 
 impl Worker {

@@ -55,6 +55,8 @@ pub struct State {
     signalled: Option<Duration>,
     /// When the head said that it has had one, likewise.
     pub asked_to_stop: Option<Duration>,
+    /// Whether any that has reached this warden was not passed on by a worker.
+    pub is_machine_signalled: bool,
 }
 
 impl State {
@@ -100,6 +102,7 @@ impl Warden {
             leftovers: None,
             signalled: None,
             asked_to_stop: None,
+            is_machine_signalled: false,
         });
         let changed = Condvar::new();
         Self {
@@ -283,6 +286,8 @@ impl Driver for Term {
             is_resuming: setting.data.as_ref().is_some_and(|data| data.resume),
             has_head: self.warden.streams == Streams::Heads,
             is_output_relayed: setting.ends.is_relayed,
+            output_file: setting.ends.output_file.as_deref(),
+            empties_output: setting.ends.is_emptied,
         }
     }
 

@@ -7,7 +7,7 @@ use super::label::Label;
 use super::network::{Message, Network};
 use super::state::{Reporter, State, Term, Warden};
 use super::streams::{Down, Streams, Up, tell};
-use super::{budget, host, input, nodes};
+use super::{budget, dismissals, files, host, input, nodes};
 use crate::launch::cluster::Role;
 use crate::launch::nodes::leftovers::Leftovers;
 use crate::launch::nodes::ssh;
@@ -21,11 +21,12 @@ use anyhow::Context;
 use lockclock_node::control;
 use lockclock_node::seal::{fingerprint, random};
 use lockclock_protocol::job::Ending;
-use lockclock_protocol::restart::{Beat, Driver, Note, Peer};
+use lockclock_protocol::restart::{Beat, Driver, Note, Peer, Termination};
 use lockclock_sys::descendants::end_descendants;
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGTERM;
-use signal_hook::iterator::Signals;
+use signal_hook::iterator::SignalsInfo;
+use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use std::collections::BTreeSet;
 use std::io::{self, Read};
 use std::os::unix::net::UnixStream;
@@ -62,7 +63,7 @@ pub fn run(
     let (mut served, mut picture) = (None, None);
     let status = nodes::listen_for_status(&warden)?;
     warden.read_folder();
-    let ending = loop {
+    let mut ending = loop {
         let next = warden.wait(Duration::MAX, |state| match state.logic.agreement.ending() {
             None => (state.logic.number() != served).then_some(None),
             ending => Some(ending.cloned()),
@@ -92,6 +93,12 @@ pub fn run(
         warden.end_leftovers();
     }
     let has_left = warden.with(|state| state.logic.agreement.has_given_up());
+    if has_left && ending.status != 0 && dismissals::is_dismissed(&warden) {
+        ending = Ending {
+            status: 0,
+            reason: ending.reason.map(|it| format!("{it}; the job has gone on without this machine")),
+        };
+    }
     // A head tells the others itself. They may be going on without a warden that has given up, so that is no end to tell.
     if streams == Streams::Own {
         warden
@@ -107,7 +114,8 @@ pub fn run(
 
 fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result<Arc<Warden>> {
     let machine = setting.cluster.own_machine().expect("a warden is one machine's");
-    let terminations = setting.data.as_ref().map(|_| Signals::new([SIGTERM])).transpose()?;
+    let terminations =
+        setting.data.as_ref().map(|_| SignalsInfo::<WithRawSiginfo>::new([SIGTERM])).transpose()?;
     let plan = setting.plan()?;
     let (addresses, timeout) = (setting.wardens_addresses()?, setting.job.failure_timeout);
     let address = addresses[usize::from(machine)];
@@ -116,7 +124,7 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     let me =
         Peer { machine, boot: u64::from_le_bytes(random()), disks: name_of_disks(setting.data.is_some()) };
     let folder = setting.data.as_ref().map(|data| Folder::open(&data.path, machine, Label::of(&setting)));
-    let folder = folder.transpose()?;
+    let folder = folder.transpose()?.inspect(|_| files::note_sound_disks());
     let link = plan.link.map(|link| link.interface(machine)).transpose().context("cannot set up --link")?;
     let warden = Arc::new(Warden::new(
         setting,
@@ -144,8 +152,13 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     if let Some(mut signals) = terminations {
         let warden = warden.clone();
         thread::spawn(move || {
-            for _ in signals.forever() {
-                warden.with(|state| state.note_sigterm(lockclock_sys::warden::since_boot()));
+            for signal in signals.forever() {
+                // SAFETY: this signal always has a sender.
+                let sender = unsafe { signal.si_pid() } as u32;
+                warden.with(|state| {
+                    state.note_sigterm(lockclock_sys::warden::since_boot());
+                    state.is_machine_signalled |= !state.run.nodes.workers.contains_key(&sender);
+                });
                 adjourn(&warden);
             }
         });
@@ -173,7 +186,12 @@ fn adjourn(warden: &Arc<Warden>) {
     let warden = warden.clone();
     thread::spawn(move || {
         loop {
-            let _ = warden.term().map(|term| term.send(term.initiator(), Note::Adjourn));
+            let termination = warden.with(|state| match state.is_machine_signalled {
+                _ if state.asked_to_stop.is_some() || !warden.setting.is_remote => Termination::Command,
+                true => Termination::Machine,
+                false => Termination::Workers,
+            });
+            let _ = warden.term().map(|term| term.send(term.initiator(), Note::Adjourn(termination)));
             thread::sleep(MAX_BEAT_GAP);
         }
     });

@@ -136,6 +136,14 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 })?;
                 warden::send(socket, &encode(&ToWorker::Copies(copies))).map_err(|_| Over)?
             }
+            FromWorker::Spawning(thread) => {
+                term.with(|state| state.run.workers.lineage.clone())?.follow(thread);
+                grant()?
+            }
+            FromWorker::AskDescent(sender) => {
+                let descends = term.with(|state| state.run.workers.lineage.clone())?.descends(sender);
+                warden::send(socket, &encode(&ToWorker::Descends(descends))).map_err(|_| Over)?
+            }
             FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
             FromWorker::Paused(standing) => term.with(|state| {

@@ -3,6 +3,7 @@
 //! A sync that has failed is never tried again: the kernel reports that once, and the second would succeed.
 
 use super::look;
+use super::traces::has_traces;
 use crate::terminal::say;
 use lockclock_node::claim;
 use lockclock_protocol::restart::{Length, Lengths, Place};
@@ -15,7 +16,8 @@ use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
+use std::time::SystemTime;
 
 /// Kinds of file system whose servers have all of a file once it is closed, and the one that only mounts others. Looking
 /// at one that the job never uses could take for ever.
@@ -23,6 +25,25 @@ const LEFT_ALONE: [&str; 6] = ["nfs", "nfs4", "cifs", "smb3", "fuse", "autofs"];
 
 /// The mount points whose faults have been told of.
 static WARNED_OF: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
+/// Those that could be listed when this warden began. No child of its can have written to one that had failed by then.
+static SOUND: LazyLock<BTreeSet<PathBuf>> = LazyLock::new(|| {
+    let can_be_listed = |top: &PathBuf| top.read_dir().is_ok_and(|mut it| it.next().transpose().is_ok());
+    // If they cannot be listed, neither can they be synced.
+    let mounts = std::fs::read(MOUNTS).unwrap_or_default();
+    mounts
+        .split(|&byte| byte == b'\n')
+        .filter_map(writable_mount)
+        .map(|it| it.1)
+        .filter(can_be_listed)
+        .collect()
+});
+const MOUNTS: &str = "/proc/self/mountinfo";
+
+/// To be called as a job with `--data` begins. It does not wait for a disk that hangs.
+pub fn note_sound_disks() {
+    std::thread::spawn(|| LazyLock::force(&SOUND).len());
+}
 
 /// Flushes what is under these names. If it must be `durable`, their directories are synced too.
 pub fn sync<'a>(paths: impl Iterator<Item = &'a Path>, durable: bool) -> Result<(), String> {
@@ -54,14 +75,13 @@ fn sync_file_system(directory: &Path) -> io::Result<()> {
 
 /// For what has been written unseen, as by a child: syncs every file system that may have it.
 ///
-/// The fault of one is an error if it has any of the paths that the job is `known` to use. Any other may be none of the
-/// job's, and gets a warning.
-pub fn sync_all_disks(known: &[PathBuf]) -> Result<(), String> {
+/// The fault of one is an error if it has any of the paths that the job is `known` to use, or may have been written `since`
+/// the first such write. Any other is none of the job's, and gets a warning.
+pub fn sync_all_disks(known: &[PathBuf], since: SystemTime) -> Result<(), String> {
     std::env::current_dir()
         .and_then(|directory| sync_file_system(&directory))
         .map_err(|error| format!("the disk of the working directory cannot be synced: {error}"))?;
-    let mounts = std::fs::read("/proc/self/mountinfo")
-        .map_err(|error| format!("the disks cannot be listed: {error}"))?;
+    let mounts = std::fs::read(MOUNTS).map_err(|error| format!("the disks cannot be listed: {error}"))?;
     let (mut synced, mut has_missed) = (BTreeSet::new(), false);
     for (device, path) in mounts.split(|&byte| byte == b'\n').filter_map(writable_mount) {
         if synced.contains(device) {
@@ -71,13 +91,13 @@ pub fn sync_all_disks(known: &[PathBuf]) -> Result<(), String> {
             Ok(top) => {
                 if let Err(error) = rustix::fs::syncfs(top) {
                     let fault = format!("the disk of {} cannot be synced: {error}", path.display());
-                    if known.iter().any(|it| may_lie_on(it, &path)) {
+                    if known.iter().any(|it| may_lie_on(it, &path))
+                        || has_traces(&path, since).unwrap_or_else(|_| SOUND.contains(&path))
+                    {
                         return Err(fault);
                     }
                     if WARNED_OF.lock().expect("a panic aborts").insert(path) {
-                        say(format_args!(
-                            "{fault}; the job is not known to use it and goes on, but what its children write there may be lost"
-                        ));
+                        say(format_args!("{fault}; the job has written nothing there, and goes on"));
                     }
                 }
                 synced.insert(device);
@@ -118,6 +138,11 @@ pub fn paths_in(words: impl Iterator<Item = OsString>) -> Vec<PathBuf> {
         paths.push(word.into());
     }
     paths
+}
+
+pub(super) fn mount_points() -> io::Result<BTreeSet<PathBuf>> {
+    let point = |line: &[u8]| line.split(|&byte| byte == b' ').nth(4).map(unescape);
+    Ok(std::fs::read(MOUNTS)?.split(|&byte| byte == b'\n').filter_map(point).collect())
 }
 
 /// The device and the mount point in a line of `mountinfo`, unless nothing there can need a sync.

@@ -11,13 +11,14 @@ mod inputs;
 mod recorder;
 mod sight;
 mod survey;
+mod traces;
 mod traits;
 mod undoing;
 mod versions;
 
 pub use aside::{Aside, Watch};
 pub use checks::{TRUST_VARIABLE, check_code, check_written, verify};
-pub use durable::{lengths, paths_in, sync, sync_all_disks};
+pub use durable::{lengths, note_sound_disks, paths_in, sync, sync_all_disks};
 pub use inputs::check_inputs;
 pub use recorder::{Recorder, resolve};
 pub use survey::{Duty, Survey};

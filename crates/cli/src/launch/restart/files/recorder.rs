@@ -75,6 +75,7 @@ pub struct Recorder {
     pending: BTreeMap<Attempt, Pending>,
     bytes: u64,
     has_spawned: bool,
+    lacks_names_since: Option<SystemTime>,
     /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
     has_given_up: bool,
     records: Vec<Record>,
@@ -149,9 +150,9 @@ impl Recorder {
         Vec::new()
     }
 
-    /// Whether files may have been written in this interval whose names it does not know.
-    pub fn may_lack_names(&self) -> bool {
-        self.has_spawned || self.has_given_up
+    /// Since when files may have been written in this interval whose names it does not know.
+    pub fn lacks_names_since(&self) -> Option<SystemTime> {
+        self.lacks_names_since
     }
 
     /// The records that a change by this process needs.
@@ -246,6 +247,7 @@ impl Recorder {
     }
 
     fn give_up(&mut self, what: String) {
+        self.lacks_names_since.get_or_insert_with(SystemTime::now);
         if !std::mem::replace(&mut self.has_given_up, true) {
             self.records.retain(|record| matches!(record, Record::Name(..)));
             self.records.push(Record::Irreversible(what));
@@ -267,6 +269,7 @@ impl Recorder {
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
             Change::Spawn => {
                 self.has_spawned = true;
+                self.lacks_names_since.get_or_insert_with(SystemTime::now);
                 self.records.push(Record::Spawned((self.disks, pid), SystemTime::now()));
             }
             Change::Reaped if self.has_spawned && self.reruns_children => {

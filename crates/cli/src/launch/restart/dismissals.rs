@@ -1,0 +1,61 @@
+//! How a task of Slurm's that is cut off learns that the job has gone on without it.
+//!
+//! `srun` exits with the worst status of its tasks, so such a task must give 0. But if every task that has lost the majority
+//! did, the failure of all would pass for success. So whoever goes on leaves a note in the home directory, where the key is too.
+//!
+//! Why it is safe. A note is left only by a member of a later incarnation. Those of the last find none, and give its status.
+
+use super::state::{Term, Warden};
+use crate::launch::cluster::Role;
+use lockclock_protocol::restart::Peer;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{env, fs, io, thread};
+use tracing::debug;
+
+const FOLDER: &str = ".config/lockclock/dismissed";
+/// A machine that has died never reads its note, so the next to be written removes those of this age.
+const MAX_AGE: Duration = Duration::from_secs(24 * 3600);
+
+/// Only a task has one.
+fn note_for(warden: &Warden, peer: Peer) -> Option<PathBuf> {
+    let home = env::home_dir().filter(|_| matches!(warden.setting.cluster.role, Role::Task(_)))?;
+    Some(home.join(FOLDER).join(format!("{:016x}", peer.boot)))
+}
+
+/// For the first member of an incarnation. It does not wait for the file server.
+pub fn announce(term: &Term) {
+    let number = term.incarnation.number;
+    for note in term.incarnation.silent.iter().filter_map(|&peer| note_for(&term.warden, peer)) {
+        thread::spawn(move || {
+            write(&note, number)
+                .unwrap_or_else(|error| debug!(?note, "that task will fail the step: {error}"))
+        });
+    }
+}
+
+fn write(note: &std::path::Path, number: u32) -> io::Result<()> {
+    let folder = note.parent().expect("it has one");
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    fs::write(note, number.to_string())?;
+    for entry in fs::read_dir(folder)?.flatten() {
+        if entry.metadata()?.modified()?.elapsed().is_ok_and(|age| age > MAX_AGE) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether an incarnation has begun without this warden, after the last that it knows of. The cut may hide the file server too.
+pub fn is_dismissed(warden: &Warden) -> bool {
+    let Some(note) = note_for(warden, warden.me) else { return false };
+    let (sender, found) = mpsc::channel();
+    thread::spawn(move || {
+        let number = fs::read_to_string(&note).ok().and_then(|text| text.parse::<u32>().ok());
+        fs::remove_file(&note).unwrap_or_else(|error| debug!(?note, "it is not removed: {error}"));
+        sender.send(number)
+    });
+    found.recv_timeout(warden.network.timeout).ok().flatten() > warden.with(|state| state.logic.number())
+}
