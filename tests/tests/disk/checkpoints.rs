@@ -819,3 +819,26 @@ fn a_last_checkpoint_is_taken_though_the_output_of_the_one_before_is_kept_back()
         assert_eq!(running.finish().status.code(), Some(143));
     }
 }
+
+#[test]
+fn output_whose_reader_sigterm_has_ended_is_kept_for_the_next_job() {
+    let job = Stoppable::new("20");
+    let command = job.command(NO_CHECKPOINTS);
+    let running =
+        job.sandbox.shell(&format!("cd cluster; exec {command} > >(exec >&- 2>&- <&-; touch ../gone)"));
+    job.await_rest(&running);
+    eventually("the reader to go", || job.sandbox.path("gone").exists().then_some(()));
+    signal(running.pid(), Signal::TERM);
+    assert_stopped_at(running.finish(), 1);
+    job.assert_resumes("");
+}
+
+/// A machine that has become the first since the backup has a count of bytes shown, which the backup does not overwrite.
+#[test]
+fn a_later_count_of_output_is_not_taken_for_that_of_a_backup() {
+    let job = Stoppable::stopped("20");
+    job.shell("mkdir backup; cp -a data cluster backup");
+    job.assert_resumes("");
+    job.shell("mv data/machine-0/shown .; rm -r data cluster; cp -a backup/* .; mv shown data/machine-1");
+    job.assert_resumes("");
+}

@@ -41,8 +41,9 @@ const MAX_HELD_OUTPUT: usize = 64 << 20;
 const ADJOURNING_PATIENCE: Duration = Duration::from_secs(10);
 const ADJOURNING_GAP: Duration = Duration::from_millis(20);
 
-/// The status of a process that SIGTERM has killed.
+/// The status of a process that SIGTERM has killed, and of one that SIGPIPE has.
 const TERMINATED: i32 = 128 + 15;
+const BROKEN_PIPE: i32 = 128 + 13;
 /// The signals by which users and schedulers end a process: HUP, INT, QUIT, KILL, USR1, USR2 and XCPU. A SIGTERM that no
 /// warden has had is the program's own.
 const STOPPING_SIGNALS: [i32; 7] = [1, 2, 3, 9, 10, 12, 24];
@@ -263,15 +264,19 @@ impl<D: Driver> Initiator<'_, D> {
         Ok(Duration::from_secs_f64(bytes as f64 / GUESSED_RATE))
     }
 
-    /// Shows what is left of the manifest's output, and gives its end once it is known to be out.
-    async fn let_out(&self) -> Result<u64, Over> {
+    /// Shows what is left of the manifest's output, and gives its end once it is known to be out, unless its reader has gone.
+    async fn let_out(&self) -> Result<Option<u64>, Over> {
         let (term, Manifest { output, output_offset, .. }) = (self.term, &self.manifest);
         // The count on disk may have been lost with the machine that showed what came before.
         term.change(|state| state.agreement.note_shown(*output_offset))?;
         let rest = unshown(output, *output_offset, term.change(|state| state.agreement.shown())?);
         let end = output_offset + output.len() as u64;
         term.show(end - rest.len() as u64, rest);
-        term.until(|state| (state.agreement.shown() >= end).then_some(end)).await
+        term.until(|state| match state.agreement.shown() >= end {
+            true => Some(Some(end)),
+            false => state.is_output_cut.then_some(None),
+        })
+        .await
     }
 
     /// Shows the last checkpoint's output, and ends the job if that was the program's end.
@@ -280,7 +285,15 @@ impl<D: Driver> Initiator<'_, D> {
         if self.term.rules().is_output_relayed && self.manifest.ending.is_none() && self.news()?.1 {
             return Ok(());
         }
-        let (term, end) = (self.term, self.let_out().await?);
+        let term = self.term;
+        let end = match self.let_out().await? {
+            Some(end) => end,
+            None if self.manifest.ending.is_none() => return Ok(()),
+            None => {
+                let ending = Ending { status: BROKEN_PIPE, reason: None };
+                return term.change(|state| state.agreement.end(ending)).and(Err(Over));
+            }
+        };
         term.keep(Entry::Shown(end)).map_err(|what| term.stop(what))?;
         (self.manifest.output_offset, self.manifest.output) = (end, Default::default());
         let Some(ending) = self.manifest.ending.clone() else { return Ok(()) };

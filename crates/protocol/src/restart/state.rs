@@ -26,6 +26,8 @@ pub struct State {
     pub(super) shares: Shares,
     /// Those that are known to be on its disk too.
     pub(super) kept: BTreeSet<ShareId>,
+    /// The reader of the job's output has gone since SIGTERM came, so the rest is kept for the job that resumes.
+    pub is_output_cut: bool,
     /// The job's standard input.
     pub input: Input,
     /// The calls of this machine's workers that are known to have changed nothing, though the log may have their records.
@@ -101,7 +103,19 @@ impl State {
         let agreement = Agreement::new(me, job.machines, job.copies.into(), job.failure_timeout);
         let (disk, reserve, shares, kept, input, unmade, run) = Default::default();
         let heritage = Some(Heritage::default());
-        let mut state = Self { me, agreement, heritage, disk, reserve, shares, kept, input, unmade, run };
+        let mut state = Self {
+            me,
+            agreement,
+            heritage,
+            disk,
+            reserve,
+            shares,
+            kept,
+            input,
+            unmade,
+            run,
+            is_output_cut: false,
+        };
         saved.into_iter().for_each(|saved| state.adopt(saved));
         state
     }

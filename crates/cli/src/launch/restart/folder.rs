@@ -183,7 +183,11 @@ impl Folder {
         let heritage = claims().filter_map(|claim| self.heritage(claim)).max_by_key(progress);
         let mut shares = Shares::default();
         claims().for_each(|claim| self.read_shares(claim, &mut shares));
-        let shown = claims().filter_map(|claim| self.read(claim, SHOWN, next)).max().unwrap_or(0);
+        // A count beyond the checkpoint's output is left from a later one, over which a backup has been unpacked.
+        let end =
+            heritage.as_ref().map(|(_, it)| it.manifest.output_offset + it.manifest.output.len() as u64);
+        let counts = claims().filter_map(|claim| self.read(claim, SHOWN, next));
+        let shown = counts.filter(|&shown| end.is_none_or(|end| shown <= end)).max().unwrap_or(0);
         Saved { heritage, origin: self.origin.get().cloned(), shares, shown, is_adopted: !adopted.is_empty() }
     }
 

@@ -232,7 +232,10 @@ impl<'a> Head<'a> {
             Event::Up(_, Up::Output(offset, bytes)) => {
                 let rest = unshown(&bytes, offset, self.shown);
                 if !write_output(rest) {
-                    return Ok(Some(SIGPIPE));
+                    if self.is_adjourning {
+                        tell_all(&self.wardens, &Down::OutputCut);
+                    }
+                    return Ok((!self.is_adjourning).then_some(SIGPIPE));
                 }
                 self.shown = self.shown.max(offset + bytes.len() as u64);
                 match if self.setting.data.is_some() && !rest.is_empty() { sync_output() } else { Ok(()) } {

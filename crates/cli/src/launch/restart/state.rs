@@ -360,6 +360,9 @@ impl Driver for Term {
         let note =
             |count: usize| self.warden.with(|state| state.logic.agreement.note_shown(start + count as u64));
         let outcome = match write_output_in_steps(rest, note) {
+            false if self.warden.with(|state| state.signalled.is_some()) => {
+                return self.warden.with(|state| state.logic.is_output_cut = true);
+            }
             false => Err(Ending { status: Interrupted(SIGPIPE).status(), reason: None }),
             true if self.warden.folder.is_some() && !rest.is_empty() => sync_output().map_err(Ending::failed),
             true => Ok(()),

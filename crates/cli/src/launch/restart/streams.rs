@@ -28,6 +28,8 @@ pub enum Down {
     Input(usize, ByteBuf, Rest),
     Shown(u64),
     Adjourn,
+    /// Since then, the output's reader has gone.
+    OutputCut,
     /// Another warden has reported this end.
     End(Ending),
     /// The connection to this machine is lost, so the job must do without it.

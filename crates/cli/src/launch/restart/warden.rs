@@ -211,6 +211,7 @@ fn obey_head(warden: &Arc<Warden>) {
                     state.asked_to_stop.get_or_insert(lockclock_sys::warden::since_boot());
                     adjourn(&warden)
                 }
+                Down::OutputCut => state.logic.is_output_cut = true,
                 Down::Beat => {}
                 Down::Query => describe(state),
                 Down::Shun(machine) => _ = state.shunned.insert(machine),
