@@ -375,6 +375,93 @@ fn a_mapping_shows_whatever_has_changed_its_file() {
 }
 
 #[test]
+fn a_mapping_agrees_with_threads_that_write_one_descriptor_at_once() {
+    let program = Program::new("mapped_in_step.c");
+    for options in ["", "--consistency auto"] {
+        program.agrees(options, &["appends", "pwrite-appends", "writes"]);
+    }
+}
+
+#[test]
+fn threads_that_read_one_descriptor_at_once_find_the_stores_to_its_mapping() {
+    let program = Program::new("mapped_in_step.c");
+    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["reads"]));
+}
+
+#[test]
+fn a_mapping_shows_a_stream_that_its_own_thread_has_not_flushed() {
+    Program::new("mapped_in_step.c").agrees("", &["thread-ends", "flushes-all"]);
+}
+
+#[test]
+fn a_threads_mapping_for_reading_follows_its_file_under_any_name() {
+    Program::new("mapped_in_step.c").agrees("", &["thread-maps"]);
+}
+
+#[test]
+fn a_mapping_forgets_what_a_child_has_cut_off_its_file() {
+    Program::new("mapped_in_step.c").agrees("", &["shortened"]);
+}
+
+#[test]
+fn a_mapping_shows_what_a_child_has_stored_to_its_own() {
+    Program::new("mapped_in_step.c").agrees("", &["child-stores"]);
+}
+
+#[test]
+fn a_mapping_leaves_alone_what_has_been_mapped_over_it() {
+    Program::new("mapped_in_step.c").agrees("", &["patched"]);
+}
+
+#[test]
+fn a_private_mapping_shows_writes_to_its_file_until_it_may_be_stored_to() {
+    Program::new("mapped_in_step.c").agrees("", &["private"]);
+}
+
+#[test]
+fn a_program_and_its_running_child_take_turns_at_a_mapping() {
+    let program = Program::new("mapped_in_step.c");
+    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["pipes", "semaphores"]));
+}
+
+#[test]
+fn stores_reach_a_file_without_a_name_at_exit() {
+    let program = Program::new("mapped_in_step.c");
+    let run = format!("./lockclock run --nodes 2 -- ./{} inherited", program.name);
+    let script = format!("printf stale >result; exec 3<>result; rm result; {run} && cat <&3");
+    assert_eq!(program.sandbox.shell(&script).finish().stdout, "fresh");
+}
+
+#[test]
+fn flushed_text_comes_before_a_write_to_a_duplicate_of_the_output() {
+    Program::new("mapped_in_step.c").agrees("", &["duplicate"]);
+}
+
+#[test]
+fn a_threads_unfinished_lines_keep_their_order_in_a_log_that_has_both_streams() {
+    Program::new("mapped_in_step.c").agrees("", &["one-log"]);
+}
+
+#[test]
+fn stores_reach_a_file_that_is_given_its_name_after_its_mapper_has_ended() {
+    let program = Program::new("mapped_in_step.c");
+    ["", "--on-failure restart"].iter().for_each(|options| program.agrees(options, &["named-later"]));
+}
+
+#[test]
+fn a_name_leads_through_another_threads_descriptor_of_a_folder() {
+    Program::new("mapped_in_step.c").agrees("", &["folder"]);
+}
+
+#[test]
+fn asynchronous_io_that_cannot_reach_its_buffer_stops_the_job() {
+    let program = Program::new("mapped_in_step.c");
+    let ((output, _), complaints) =
+        program.observe("./lockclock run --nodes 4 --count-main --", "asynchronous");
+    assert!(output == "status 70\n" && complaints.contains("io_submit"), "{output} {complaints}");
+}
+
+#[test]
 fn an_unmapped_range_can_be_mapped_again_and_has_no_block_of_mallocs() {
     let program = Program::new("mapped_again.c");
     ["", "--on-failure continue"].iter().for_each(|options| program.agrees(options, &["sizes"]));

@@ -62,6 +62,7 @@ pub enum Place {
     ThreadNames,
     FutexWaiters,
     RenewableLoads,
+    FileOffsets,
     /// Only a lock, like the next.
     StandardOutput,
     StandardError,

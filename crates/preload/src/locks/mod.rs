@@ -18,6 +18,7 @@ pub use barrier::new_instance;
 use crate::base::context::in_program;
 use crate::base::layout;
 use crate::libraries::reach;
+use crate::services::mappings::outsiders;
 use lockclock::runtime;
 use lockclock_memory::Address;
 
@@ -30,6 +31,14 @@ fn is_shared<T>(object: *const T) -> bool {
 /// Whether a private one lies where named semaphores do, which other threads on this machine may have opened too.
 fn is_named<T>(object: *const T) -> bool {
     layout::ATTACHMENTS.contains(&object.addr()) && in_program()
+}
+
+/// Whoever has let such a wait end may be another thread, or a child.
+fn after_named_wait(result: libc::c_int) {
+    crate::synchronisation::refresh();
+    if result == 0 && outsiders::may_share() {
+        outsiders::after_hearing();
+    }
 }
 
 /// A shared object's name in the job.
@@ -56,7 +65,7 @@ macro_rules! waits {
                     let take = || super::inherited::by_libc(object, || real(object, $($parameter),*));
                     let result = $crate::restart::owners::taking($knows_holder(object), take);
                     if super::is_named(object) {
-                        $crate::synchronisation::refresh();
+                        super::after_named_wait(result);
                     }
                     result
                 }

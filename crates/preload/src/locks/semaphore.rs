@@ -6,6 +6,7 @@ use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
 use crate::base::signals;
 use crate::base::stores::rewrite;
+use crate::services::mappings::outsiders;
 use crate::synchronisation;
 use crate::synchronisation::synchronise_until;
 use libc::{c_int, c_uint, sem_t};
@@ -96,6 +97,9 @@ interposers! {
     } else {
         if is_named(semaphore) {
             synchronisation::publish_in_passing();
+            if outsiders::may_share() {
+                outsiders::before_telling();
+            }
         }
         by_libc(semaphore, || real(semaphore))
     };

@@ -180,6 +180,11 @@ pub fn are_left() -> bool {
     waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok()
 }
 
+/// The same, or another thread has ever had one.
+pub fn may_be_running() -> bool {
+    runtime::on_private_stack(are_left) || latest(|&(_, parent)| parent != me()).is_some()
+}
+
 /// Does a `kill` of another thread's child, in that thread's process.
 pub fn signal(call: SystemCall) -> Emulated {
     let child = call.arguments[0] as pid_t;

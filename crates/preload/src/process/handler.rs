@@ -114,6 +114,10 @@ fn see_to(call: SystemCall) -> Emulated {
 }
 
 fn make_for_program(call: SystemCall) -> Emulated {
+    channels::with_children(call, make_anywhere)
+}
+
+fn make_anywhere(call: SystemCall) -> Emulated {
     first_thread::emulate(call)
         .or_else(|| emulate(call))
         .or_else(|| timers::emulate(call))
@@ -251,6 +255,7 @@ fn emulate(call: SystemCall) -> Emulated {
             spinning::rest();
             None
         }
+        SYS_io_getevents | channels::SYS_IO_PGETEVENTS => Some(pointers::take_completions(call)),
         SYS_mlockall => Some(Ok(0)),
         SYS_mprotect | SYS_madvise | SYS_mlock | SYS_mlock2 | SYS_munlock | SYS_msync
             if runtime::is_shared(first) =>

@@ -99,9 +99,14 @@ pub fn owner_of(number: c_int) -> Option<WorkerId> {
     Some(owner)
 }
 
-/// The same for the descriptor that a path such as `/dev/stdin` or `/proc/self/fd/7` names, if it names one.
+/// The same for the descriptor that a path such as `/dev/stdin` or `/proc/self/fd/7` names, or for the folder that it leads through.
 pub fn owner_by_name(path: &CStr) -> Option<WorkerId> {
-    owner_of(number_by_name(path)?)
+    let folder = || {
+        let rest =
+            path.to_bytes().strip_prefix(b"/dev/fd/").or(path.to_bytes().strip_prefix(b"/proc/self/fd/"))?;
+        str::from_utf8(rest.split(|&byte| byte == b'/').next()?).ok()?.parse().ok()
+    };
+    owner_of(number_by_name(path).or_else(folder)?)
 }
 
 /// The descriptor that such a path names.

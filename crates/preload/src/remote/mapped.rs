@@ -15,6 +15,8 @@ pub struct Mapped {
     pub file: Identity,
     pub start: usize,
     pub is_writable: bool,
+    /// POSIX leaves open what such a one shows, so it is never a reason to stop.
+    pub is_private: bool,
     /// Whether the program has placed it within another mapping.
     pub is_placed: bool,
     /// Whether its block has room for more of the file than it was made for.
@@ -52,7 +54,7 @@ pub fn foreign(descriptor: c_int) -> Option<Opened> {
 /// A deputy cannot look at the mapping.
 pub fn refuse_deputy(descriptor: c_int, may_write: bool, what: &str) {
     let is_at_odds = |opened: Opened| {
-        let is_its = |mapped: &Mapped| mapped.file.inode == opened.trail.identity.inode;
+        let is_its = |mapped: &Mapped| !mapped.is_private && mapped.file.inode == opened.trail.identity.inode;
         MAPPED.glance_at(|list| list.iter().any(|mapped| is_its(mapped) && (may_write || mapped.is_writable)))
     };
     if foreign(descriptor).is_some_and(is_at_odds) {

@@ -29,6 +29,7 @@ pub struct Trail {
 pub struct Opened {
     pub trail: Trail,
     pub offset: u64,
+    pub appends: bool,
     mode: u32,
     holder: Holder,
 }
@@ -84,10 +85,11 @@ impl Opened {
     fn here(descriptor: c_int) -> Option<Self> {
         descriptors::regular(descriptor)?;
         let file = borrow(descriptor);
-        let mode = (fcntl_getfl(file).ok()? & OFlags::RWMODE).bits();
+        let flags = fcntl_getfl(file).ok()?;
+        let (mode, appends) = ((flags & OFlags::RWMODE).bits(), flags.contains(OFlags::APPEND));
         let trail = Trail::of(file).ok()?;
         let holder = Holder { worker: me(), descriptor, identity: trail.identity };
-        Some(Self { trail, offset: tell(file).ok()?, mode, holder })
+        Some(Self { trail, offset: tell(file).ok()?, appends, mode, holder })
     }
 
     /// Gives who has it open instead, if the program may have given up the right to open it.
@@ -106,8 +108,9 @@ impl Opened {
 
 impl Trail {
     pub fn of(file: BorrowedFd) -> Result<Self, Errno> {
-        let link = CString::new(format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()))
-            .expect("it has no zero");
+        // On the program's thread, libc's `getpid` gives `main`'s.
+        let process = rustix::process::getpid().as_raw_pid();
+        let link = CString::new(format!("/proc/{process}/fd/{}", file.as_raw_fd())).expect("it has no zero");
         let path = runtime::on_private_stack(|| readlink(&link, Vec::new())).unwrap_or_default();
         Ok(Self { identity: Identity::of(file)?, link, path })
     }

@@ -2,8 +2,10 @@
 //! what tells another thread something publishes first, and what may have been told something then looks for news.
 
 use crate::base::context::is_alone;
-use crate::base::system_call::SystemCall;
-use crate::remote::descriptors::{is_channel, regular};
+use crate::base::system_call::{Emulated, SystemCall};
+use crate::remote;
+use crate::remote::descriptors::{is_channel, owner_of, regular};
+use crate::services::mappings::outsiders;
 use crate::synchronisation::publish_in_passing;
 use libc::*;
 
@@ -28,7 +30,7 @@ const LONG: [i64; 10] = [
     SYS_IO_PGETEVENTS,
     SYS_io_uring_enter,
 ];
-const SYS_IO_PGETEVENTS: i64 = 333;
+pub const SYS_IO_PGETEVENTS: i64 = 333;
 /// And these, unless it is on a regular file.
 const AT_OFFSETS: [i64; 6] = [SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2];
 
@@ -81,4 +83,36 @@ pub fn before_foreign(call: SystemCall) {
     if TELLS.contains(&call.number) && call.arguments[0] as c_int > STDERR_FILENO || is_meeting(call) {
         publish_in_passing();
     }
+}
+
+/// Has `make` make a call, and keeps mappings in step if a child may be at its other end.
+pub fn with_children(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
+    let [descriptor, command, ..] = call.arguments.map(|argument| argument as c_int);
+    let meets = is_meeting(call) || call.number == SYS_fcntl && [F_SETLK, F_SETLKW].contains(&command);
+    let (writes, reads) = (TELLS.contains(&call.number), READS.contains(&call.number));
+    let tells = meets || writes || call.number == SYS_kill;
+    let hears = meets || reads || call.awaits_event();
+    let is_on_channel = || match owner_of(descriptor) {
+        Some(owner) => remote::try_ask(owner, is_channel, descriptor) == Some(true),
+        None => is_channel(descriptor),
+    };
+    let is_transfer = writes || reads;
+    if !(tells || hears)
+        || is_transfer && descriptor <= STDERR_FILENO
+        || !outsiders::may_share()
+        || is_transfer && !is_on_channel()
+    {
+        return make(call);
+    }
+    if tells {
+        outsiders::before_telling();
+    }
+    if !hears {
+        return make(call);
+    }
+    let result = make(call).unwrap_or_else(|| call.make_staged());
+    if result.is_ok() {
+        outsiders::after_hearing();
+    }
+    Some(result)
 }

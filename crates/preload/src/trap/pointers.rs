@@ -47,6 +47,24 @@ fn probe(address: usize) {
     }
 }
 
+/// Makes an `io_getevents`. The buffers of `io_submit` are used long after that call, so they have no copies. One that the kernel
+/// could not reach stops the job.
+pub fn take_completions(call: SystemCall) -> Result<usize, Errno> {
+    /// The words of an `io_event`, and which is its result.
+    const WORDS: usize = 4;
+    const RESULT: usize = 2;
+    let (count, events) = (call.make_staged()?, call.arguments[3] as *const i64);
+    // SAFETY: the kernel has just written that many.
+    let result_of = |index| unsafe { events.add(index * WORDS + RESULT).read_unaligned() };
+    if (0..count).any(|index| result_of(index) == -i64::from(libc::EFAULT)) {
+        stop(format_args!(
+            "gave io_submit a buffer that the kernel could not reach, as it cannot reach shared memory; use pread and \
+             pwrite, or a thread-local buffer"
+        ));
+    }
+    Ok(count)
+}
+
 impl SystemCall {
     /// Makes it, once, with private copies of any shared memory that it uses.
     pub fn make_staged(self) -> Result<usize, Errno> {

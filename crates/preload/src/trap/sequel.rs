@@ -6,32 +6,30 @@ use crate::base::context::me;
 use crate::base::system_call::SystemCall;
 use crate::remote::renumbering::renumber;
 use crate::remote::vacancies;
-use crate::services::mappings::transfers::{self, Target};
+use crate::services::mappings::transfers::{self, Transfer};
 use libc::c_int;
 use lockclock_protocol::WorkerId;
 use rustix::io::Errno;
 
 pub struct Sequel {
     opens: Option<Opens>,
-    target: Option<Target>,
+    transfer: Transfer,
 }
 
 impl Sequel {
     /// To be called just before the call.
     pub fn of(call: SystemCall) -> Self {
-        Self { opens: Opens::of(call), target: transfers::before(call) }
+        Self { opens: Opens::of(call), transfer: transfers::before(call) }
     }
 
     pub fn is_needed(&self) -> bool {
-        self.opens.is_some() || self.target.is_some()
+        self.opens.is_some() || self.transfer.is_needed()
     }
 
     /// Takes the result that the call had in `owner`'s process, and gives the one that the program is to see.
     pub fn follow(self, owner: WorkerId, result: Result<usize, Errno>) -> Result<usize, Errno> {
         let result = result?;
-        if let Some(target) = self.target {
-            target.show(result);
-        }
+        self.transfer.show(result);
         if owner == me() && matches!(self.opens, Some(Opens::Result(0) | Opens::Pair(_))) {
             vacancies::note_opened_here();
         }

@@ -20,10 +20,6 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
-use std::time::{Duration, SystemTime};
-
-/// A file's time of change is coarse, so a write this soon after the last may leave it as it is.
-const CLOCK_GRAIN: Duration = Duration::from_secs(1);
 
 /// The descriptors that this process keeps for other threads' mappings, by number.
 static LENT: ProcessWide<BTreeMap<c_int, OwnedFd>> = ProcessWide::new(BTreeMap::new());
@@ -38,8 +34,6 @@ pub enum File<'a> {
 pub struct Facts {
     pub size: u64,
     pub is_linked: bool,
-    /// When it was last changed, or 0 if a later change might bear the same time.
-    pub changed: i64,
     mode: u32,
 }
 
@@ -49,12 +43,9 @@ pub type Stores = (u64, Vec<(u16, u8)>);
 impl Facts {
     fn of(file: BorrowedFd) -> Result<Self, Errno> {
         let status = status(file)?;
-        let time = Duration::new(status.st_ctime as u64, status.st_ctime_nsec as u32);
-        let is_settled = (SystemTime::UNIX_EPOCH + time).elapsed().is_ok_and(|age| age > CLOCK_GRAIN);
         Ok(Self {
             size: status.st_size as u64,
             is_linked: status.st_nlink > 0,
-            changed: if is_settled { time.as_nanos() as i64 } else { 0 },
             mode: (fcntl_getfl(file)? & OFlags::RWMODE).bits(),
         })
     }
@@ -130,13 +121,7 @@ impl File<'_> {
 
     /// Has the process with the descriptor keep a copy of that, until it is [given back](give_back). Gives its number.
     pub fn lend(self) -> Result<c_int, Errno> {
-        let lend = |file: BorrowedFd, ()| {
-            let copy = duplicate(file)?;
-            let number = copy.as_raw_fd();
-            LENT.with(|lent| lent.insert(number, copy));
-            Ok(number)
-        };
-        self.run(lend, ())
+        self.run(|file, ()| duplicate(file).map(keep_for_others), ())
     }
 
     /// Runs `work` where the descriptor is. It fails with `ENOENT` if that has been closed, or its process has ended.
@@ -163,6 +148,13 @@ type Work<A, R> = fn(BorrowedFd, A) -> Result<R, Errno>;
 pub fn duplicate(file: BorrowedFd) -> Result<OwnedFd, Errno> {
     let copy = || fcntl_dupfd_cloexec(file, FIRST_PRIVATE).or_else(|_| fcntl_dupfd_cloexec(file, 0));
     parked::take(Identity::of(file)?, OFlags::RDWR).map_or_else(copy, Ok)
+}
+
+/// Keeps a descriptor, and with it this process, until it is [given back](give_back). Gives its number.
+pub fn keep_for_others(file: OwnedFd) -> c_int {
+    let number = file.as_raw_fd();
+    LENT.with(|lent| lent.insert(number, file));
+    number
 }
 
 pub fn give_back(holder: Holder) {

@@ -8,14 +8,15 @@
 //! A store that its thread has not synced may reach the file early, through a neighbour on its node, and go back to the
 //! last synced value, through a worker that lacks it. So every call that uses those bytes of the file syncs them first.
 
-use super::access::{self, Facts, File};
-use super::header::{Header, SharedFile};
+use super::access::{self, File};
+use super::header::{Header, Kind, SharedFile};
 use super::unsaved::{self, Foreign};
-use super::{PIECE_BYTES, bytes, copy_changed, read_in};
+use super::{PIECE_BYTES, bytes, copy_changed, pins, read_in, transfers};
 use crate::base::context::{Solo, is_alone, me};
 use crate::base::system_call::borrow;
 use crate::base::{commons, rights, stop};
 use crate::remote::identity::status;
+use crate::remote::mapped::Mapped;
 use crate::remote::opened::{Holder, Trail};
 use crate::remote::parked;
 use crate::restart;
@@ -45,7 +46,7 @@ pub enum Occasion {
     Reading,
     /// The program wants it on the disk.
     Syncing,
-    /// Nobody will use the mapping again, nor the file, unless it has a name.
+    /// Nobody will use the mapping again. Even a file without a name may be open in another program.
     Exiting,
 }
 
@@ -80,13 +81,16 @@ unsafe fn differs(piece: Range<usize>, twin: &[u8]) -> bool {
 
 impl SharedFile {
     fn note_trail(&mut self, kept: File) -> Result<(), Errno> {
-        let mut trail = kept.run(|kept, ()| Trail::of(kept), ())?;
+        self.set_trail(kept.run(|kept, ()| Trail::of(kept), ())?);
+        self.is_linked = kept.facts()?.is_linked;
+        Ok(())
+    }
+
+    fn set_trail(&mut self, mut trail: Trail) {
         // A path for which there is no room is left out.
         while postcard::to_slice(&trail, &mut self.trail).is_err() {
             trail.path = Default::default();
         }
-        self.is_linked = kept.facts()?.is_linked;
-        Ok(())
     }
 
     pub(super) fn trail(&self) -> Trail {
@@ -99,6 +103,9 @@ impl Header {
     pub fn tie_to(&mut self, file: File, offset: u64) -> Result<(), Errno> {
         (self.file.offset, self.file.identity, self.file.opener) = (offset, file.identity()?, me());
         if self.twin_of(0..0).is_none() {
+            if let (Kind::SharedFile { .. }, File::Here(file)) = (self.kind, file) {
+                self.file.is_pinned = pins::pin(self.name(), file);
+            }
             return self.file.note_trail(file);
         }
         // One may be left from an earlier mapping here, which another thread has released.
@@ -124,7 +131,29 @@ impl Header {
         KEPT.with(|kept| kept.remove(&self.name())).into_iter().for_each(parked::close);
         if self.file.is_lent {
             access::give_back(self.file.kept);
+        } else if self.file.is_pinned {
+            pins::unpin(self.file.opener, self.name());
         }
+    }
+
+    fn lend_if_nameless(&mut self) {
+        if self.file.opener == me()
+            && !self.file.is_linked
+            && let Some(kept) = KEPT.with(|kept| kept.remove(&self.name()))
+        {
+            access::keep_for_others(kept);
+            self.file.is_lent = true;
+        }
+    }
+
+    /// Asks the pin for the file's present name. True if that is another. The mapping must be locked.
+    fn follow_rename(&mut self) -> bool {
+        let mut trail = self.file.trail();
+        let path = self.file.is_pinned.then(|| pins::path(self.file.opener, self.name())).flatten();
+        let Some(path) = path.filter(|path| *path != trail.path) else { return false };
+        trail.path = path;
+        self.file.set_trail(trail);
+        true
     }
 
     /// Runs `work` with the file. `None` if this thread cannot reach that.
@@ -133,7 +162,11 @@ impl Header {
         let kept = KEPT.with(|kept| kept.get(&self.name()).map(AsRawFd::as_raw_fd));
         if let Some(kept) = kept.filter(|_| self.file.opener == me() && is_kept) {
             return Some(work(self, File::Here(borrow(kept))));
-        } else if let Some(file) = self.file.trail().follow(access) {
+        }
+        let found = self.file.trail().follow(access);
+        if let Some(file) =
+            found.or_else(|| self.follow_rename().then(|| self.file.trail().follow(access))?)
+        {
             return Some((work(self, File::Here(file.as_fd())), parked::close(file)).0);
         }
         let kept = File::There(self.file.kept);
@@ -156,6 +189,12 @@ impl Header {
 
     fn offset_of(&self, address: usize) -> u64 {
         self.file.offset + (address - self.range().start) as u64
+    }
+
+    fn extend_to(&mut self, offset: u64) {
+        if offset > self.file.extent {
+            self.file.extent = offset;
+        }
     }
 
     /// The pieces of `part`, each within one page, that hold stores which the file lacks.
@@ -186,10 +225,6 @@ impl Header {
                 return Ok(());
             }
             let write = |header: &mut Self, file: File| {
-                // It may have been given a name, or lost its last, since it was mapped.
-                if occasion == Occasion::Exiting && !file.facts()?.is_linked {
-                    return Ok(());
-                }
                 runtime::pause::forbidden(|| {
                     let File::Here(file) = file else {
                         return header.send_stores(&changed, &foreign, file, keeps_twin);
@@ -203,13 +238,20 @@ impl Header {
                     }
                     header.store(&changed, &foreign, file, keeps_twin)
                 })?;
+                if let Some(last) = changed.last() {
+                    header.extend_to(header.offset_of(last.end));
+                }
                 if occasion == Occasion::Syncing { file.sync() } else { Ok(()) }
             };
-            let is_needed = !changed.is_empty() && (header.file.is_linked || occasion != Occasion::Exiting);
-            header.with_file(OFlags::RDWR, write).unwrap_or(if is_needed {
-                Err(Errno::NOENT)
-            } else {
-                Ok(())
+            header.with_file(OFlags::RDWR, write).unwrap_or_else(|| {
+                let kept = File::There(header.file.kept);
+                match occasion {
+                    _ if changed.is_empty() => Ok(()),
+                    Occasion::Exiting if !header.file.is_linked => {
+                        kept.facts().map_or(Ok(()), |_| write(header, kept))
+                    }
+                    _ => Err(Errno::NOENT),
+                }
             })
         });
         if let Err(error) = written {
@@ -287,16 +329,17 @@ impl Header {
     /// Makes `part` show the bytes that have changed in the file. It stores no others, since threads may be using them.
     /// The mapping must be locked.
     pub fn catch_up(&mut self, part: Range<usize>, file: File) -> Result<(), Errno> {
-        // Where a placed mapping has been unmapped, something else may lie.
-        let step = if self.is_placed() { PAGE_SIZE } else { PIECE_BYTES };
+        let step = if self.has_gaps() { PAGE_SIZE } else { PIECE_BYTES };
         for next in (part.start / PAGE_SIZE * PAGE_SIZE..part.end).step_by(step) {
             let (start, end) = (next.max(part.start), part.end.min(next + step));
-            if !self.is_any_mapped(start..end) {
+            if !self.is_any_mapped(start..end) || self.is_patch(start) {
                 continue;
             }
             let piece = start..end;
             let mut now = vec![0; piece.len()];
-            read_in(file, self.offset_of(start), &mut now)?;
+            if let count @ 1.. = read_in(file, self.offset_of(start), &mut now)? {
+                self.extend_to(self.offset_of(start + count));
+            }
             // SAFETY: both are the mapping's.
             let (twin, contents) =
                 unsafe { (self.twin_of(piece.clone()).map(|twin| bytes(twin)), bytes(piece)) };
@@ -331,15 +374,12 @@ impl Header {
         }
     }
 
-    /// The same for the whole mapping, if another program may have written to its file.
+    /// The same for the whole mapping, if another program may have written to its file. The file's times cannot tell, since a store
+    /// to that program's own mapping need not move them.
     pub fn catch_up_with_outside(&mut self) {
         self.read_again(|header, file| {
-            let Facts { size, changed, .. } = file.facts()?;
-            if changed == 0 || changed != header.file.changed {
-                header.catch_up(header.showing(&(0..size)), file)?;
-                header.file.changed = changed;
-            }
-            Ok(())
+            let end = file.facts()?.size.max(header.file.extent);
+            header.catch_up(header.showing(&(0..end)), file)
         });
     }
 
@@ -356,8 +396,19 @@ pub fn note_names() {
 }
 
 /// A thread that ends takes its descriptors with it. So it writes back what it can, and leaves the files' latest names.
+/// Nothing else leads to a file that has no name, so its process stays for that.
 pub fn before_leaving() {
     for_each_kept(|header| header.write_back(header.range(), Occasion::Reading));
+    let kept = KEPT.with(|kept| kept.keys().copied().collect::<Vec<_>>());
+    if !kept.is_empty() {
+        let is_kept = |mapped: &Mapped| mapped.is_writable && kept.binary_search(&mapped.start).is_ok();
+        transfers::for_each(is_kept, |header| header.locked(Header::lend_if_nameless));
+    }
+    let pinned = pins::own();
+    if !pinned.is_empty() {
+        let is_pinned = |mapped: &Mapped| pinned.binary_search(&mapped.start).is_ok();
+        transfers::for_each(is_pinned, |header| _ = header.locked(Header::follow_rename));
+    }
 }
 
 fn for_each_kept(first: impl Fn(&mut Header)) {

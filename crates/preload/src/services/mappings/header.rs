@@ -39,6 +39,8 @@ pub struct Header {
     placed_at: usize,
     /// What is added to each page's count. It is -1 if the block has margins, whose counts then need no writing.
     bias: Count,
+    /// Whether something else has been mapped over a part of it.
+    is_patched: bool,
     pub kind: Kind,
     pub file: SharedFile,
 }
@@ -50,13 +52,17 @@ pub struct SharedFile {
     pub identity: Identity,
     /// The worker that made the mapping.
     pub opener: WorkerId,
-    /// The descriptor that is kept for a writable one, and whether that is in another process than the opener's.
+    /// The descriptor that is kept for a writable one, and whether that is kept for others than the opener.
     pub kept: Holder,
     pub is_lent: bool,
     /// Whether the file had a name, when the opener last looked.
     pub is_linked: bool,
-    /// The file's time of change, in nanoseconds, when the whole mapping last caught up with it. 0 if that tells nothing.
-    pub changed: i64,
+    /// Whether it is a private mapping to which the program may not store, and which so shows what the program writes to the file.
+    pub is_followed: bool,
+    /// Whether the opener's process has a [pin](super::pins) on it.
+    pub is_pinned: bool,
+    /// The offset beyond which the mapping has no byte from its file. That may have become shorter since.
+    pub extent: u64,
     /// Its [`Trail`](crate::remote::opened::Trail) then, encoded.
     pub trail: [u8; PAGE_SIZE - 128],
 }
@@ -65,6 +71,10 @@ const _: () = assert!(size_of::<Header>() <= PAGE_SIZE);
 
 /// How many times a page is mapped, less one, so that a new block needs no writing.
 type Count = i32;
+
+/// The count of a page over which something else has been mapped. Only a mapping without a twin can have one, and none of its
+/// pages is ever mapped twice.
+const PATCHED: Count = 1;
 
 fn counts_bytes(length: usize) -> usize {
     (length / PAGE_SIZE * size_of::<Count>()).next_multiple_of(PAGE_SIZE)
@@ -179,10 +189,30 @@ impl Header {
         unsafe { *self.count_of(address) + self.bias >= 0 }
     }
 
+    /// Notes that something else is mapped over a part.
+    pub fn patch(&mut self, part: Range<usize>) {
+        self.recount(part, |_| PATCHED);
+        self.is_patched = true;
+    }
+
+    /// Whether some of its pages may be another mapping's.
+    pub fn has_gaps(&self) -> bool {
+        self.is_patched || self.is_placed()
+    }
+
+    pub fn is_patch(&self, address: usize) -> bool {
+        // SAFETY: the counts are in the block.
+        self.is_patched && unsafe { *self.count_of(address) } == PATCHED
+    }
+
     pub fn is_any_mapped(&self, part: Range<usize>) -> bool {
         !part.is_empty()
             && (part.start / PAGE_SIZE..part.end.div_ceil(PAGE_SIZE))
                 .any(|page| self.is_mapped(page * PAGE_SIZE))
+    }
+
+    pub fn mapped_bytes(&self) -> usize {
+        self.length - self.unmapped_pages * PAGE_SIZE
     }
 
     /// Whether none of it is mapped, so that its block is about to be freed.

@@ -8,6 +8,9 @@
 //!   store, and the others those that their thread has been shown.
 //! - Every mapping is given the file's bytes after anything has changed them, and that is published: after a system call
 //!   by descriptor or by name, another mapping's write-back, the wait for a child, or `MS_INVALIDATE`.
+//!
+//! A child that [still runs](outsiders) is kept in step too. A private mapping shows the program's own writes to its file, until
+//! the program may store to it.
 
 mod access;
 mod advice;
@@ -16,6 +19,9 @@ pub mod deferred;
 mod file;
 mod header;
 mod margins;
+mod offsets;
+pub mod outsiders;
+mod pins;
 pub mod private;
 pub mod transfers;
 pub mod unsaved;
@@ -114,7 +120,7 @@ fn refuse_section() -> ! {
     ))
 }
 
-fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno> {
+fn map(length: usize, kind: Kind, source: Option<Source>, may_store: bool) -> Result<usize, Errno> {
     let shared = if let Kind::SharedFile { .. } = kind { source } else { None };
     if shared.is_some() && !is_alone() && !commons::may_publish() {
         refuse_section();
@@ -125,6 +131,8 @@ fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno
     }
     let (header, part) = make_block(length, kind, source)?;
     if let Some(source) = source {
+        header.file.is_followed =
+            kind == Kind::PrivateFile && !may_store && (is_alone() || commons::may_publish());
         fill(header, part.clone(), source).inspect_err(|_| release(header))?;
     }
     // Another thread may have mapped the same part meanwhile.
@@ -169,17 +177,15 @@ fn publish_contents() {
 
 /// Reads the file into the `part` of a new block that is mapped.
 fn fill(header: &mut Header, part: Range<usize>, (file, offset): Source) -> Result<(), Errno> {
-    if header.kind != Kind::PrivateFile {
-        header.file.changed = file.facts()?.changed;
-    }
     // SAFETY: the range is new.
     let count = read_in(file, offset, unsafe { bytes(part.clone()) })?;
+    header.file.extent = offset + count as u64;
     if let Some(twin) = header.twin_of(part.clone()) {
         // SAFETY: likewise.
         unsafe { copy_changed(&bytes(part.clone())[..count], bytes(twin)) };
     }
     header.tie_to(file, offset - (part.start - header.range().start) as u64)?;
-    if header.kind == Kind::PrivateFile {
+    if header.kind == Kind::PrivateFile && !header.file.is_followed {
         publish_contents();
         return Ok(());
     }
@@ -215,7 +221,7 @@ fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int
     let take = |header: &mut Header| {
         let is_free = may_replace || range.clone().step_by(PAGE_SIZE).all(|page| !header.is_mapped(page));
         if is_free {
-            header.recount(range.clone(), |_| 0);
+            header.patch(range.clone());
             if header.kind == Kind::PrivateFile {
                 header.kind = Kind::Patchwork;
             }
@@ -270,8 +276,10 @@ fn unmap(address: usize, part: Range<usize>) {
 
 fn unmap_now(address: usize, part: Range<usize>) {
     let Some(header) = Header::around(address) else { return };
-    let is_all = header.twin_of(0..0).is_none() && header.clamp(part.clone()) == header.range();
-    if is_all || header.locked(|header| header.recount(part, |count| count - 1)) {
+    let is_counted = header.twin_of(0..0).is_some();
+    let is_all = !is_counted && header.clamp(part.clone()) == header.range();
+    if is_all || header.locked(|header| header.recount(part, |count| if is_counted { count - 1 } else { -1 }))
+    {
         release(header);
     }
 }
@@ -281,6 +289,8 @@ fn release(header: &mut Header) {
         transfers::unlist(header);
         unsaved::forget(header.range());
         header.untie();
+    } else if header.file.is_followed {
+        transfers::unlist(header);
     }
     header.release();
 }
@@ -323,7 +333,11 @@ fn map_for_program(
         earlier.write_back(offset as u64..(offset as u64).saturating_add(length as u64));
     }
     Some(kind_of(file, access, flags).and_then(|kind| {
-        if is_fixed { replace(pages(place, length), kind, file, flags) } else { map(length, kind, file) }
+        if is_fixed {
+            replace(pages(place, length), kind, file, flags)
+        } else {
+            map(length, kind, file, access & libc::PROT_WRITE != 0)
+        }
     }))
 }
 
@@ -356,7 +370,7 @@ unsafe fn resize(start: *mut c_void, old: usize, new: usize, flags: c_int) -> Re
     } else if flags == 0 {
         return Err(Errno::NOMEM);
     }
-    let moved = map(new, kind, None)?;
+    let moved = map(new, kind, None, true)?;
     // SAFETY: the old mapping is the caller's, and the new one is longer.
     unsafe { start.copy_to_nonoverlapping(moved as _, before.len()) };
     unmap(start.addr(), before);
@@ -436,6 +450,11 @@ pub fn advise(call: SystemCall) {
     let mapping = || Header::around(range.start);
     match call.number {
         libc::SYS_mprotect if advice & libc::PROT_WRITE == 0 => refuse_awaited_faults(advice),
+        libc::SYS_mprotect => {
+            if let Some(header) = mapping().filter(|header| header.file.is_followed) {
+                transfers::unlist(header);
+            }
+        }
         libc::SYS_msync => {
             let occasion = if advice & libc::MS_SYNC == 0 { Occasion::Reading } else { Occasion::Syncing };
             if let Some(header) = mapping() {

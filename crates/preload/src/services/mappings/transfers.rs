@@ -4,6 +4,7 @@
 use super::access::File;
 use super::file::Occasion;
 use super::header::Header;
+use super::offsets::{UnderWay, passed};
 use super::{Source, copies, writers};
 use crate::base::context::{Flag, Solo, is_alone, me};
 use crate::base::spans::{Span, TO_END};
@@ -12,7 +13,7 @@ use crate::base::{commons, stop};
 use crate::remote::descriptors;
 use crate::remote::descriptors::regular;
 use crate::remote::identity::Identity;
-use crate::remote::mapped::{MAPPED, Mapped, are_any, foreign, seems_mapped, with_list_locked};
+use crate::remote::mapped::{MAPPED, Mapped, are_any, foreign, seems_mapped};
 use crate::remote::opened::{Opened, Reopened};
 use crate::remote::{self, parked};
 use crate::restart;
@@ -21,7 +22,7 @@ use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Call, Question};
-use rustix::fs::{Mode, OFlags, tell};
+use rustix::fs::{Mode, OFlags, fcntl_getfl, tell};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
 use std::ffi::CStr;
@@ -40,6 +41,7 @@ pub fn list(header: &Header) -> Result<(), Errno> {
         file: header.file.identity,
         start,
         is_writable,
+        is_private: header.file.is_followed,
         is_placed: header.is_placed(),
         has_margins: header.has_margins(),
         is_joinable: false,
@@ -105,7 +107,8 @@ fn may_show_more(header: &mut Header, part: Range<usize>) -> bool {
 /// count, since it may yet join this one.
 fn is_rival(other: &Mapped, offsets: &Range<u64>, is_writable: bool) -> bool {
     Header::around(other.start).is_some_and(|header| {
-        let is_at_odds = other.is_joinable || is_writable && header.twin_of(0..0).is_none();
+        let is_at_odds =
+            other.is_joinable || is_writable && !other.is_private && header.twin_of(0..0).is_none();
         is_at_odds && header.is_any_mapped(header.showing(offsets))
     })
 }
@@ -121,7 +124,7 @@ fn warn_of_rivals() {
 }
 
 /// Runs `work` on each listed mapping that is `wanted`. Holding the list's lock keeps it from being released meanwhile.
-fn for_each(wanted: impl Fn(&Mapped) -> bool, work: impl Fn(&mut Header)) {
+pub(super) fn for_each(wanted: impl Fn(&Mapped) -> bool, work: impl Fn(&mut Header)) {
     MAPPED.with(|list| {
         let starts = list.iter().filter(|mapped| wanted(mapped)).map(|mapped| mapped.start);
         starts.filter_map(Header::around).for_each(&work);
@@ -151,14 +154,14 @@ fn show_to_rivals(file: Identity, offsets: &Range<u64>, writer: usize) {
 pub fn catch_up_with_outside() {
     copies::adopt();
     if are_any() && !runtime::in_handler() {
-        for_each(|_| true, Header::catch_up_with_outside);
+        for_each(|mapped| !mapped.is_private, Header::catch_up_with_outside);
         publish_quietly();
     }
 }
 
 /// What a mapping has caught up with was stored under the runtime's locks, so no mutex of the program's would pass it on.
 /// The thread may be in the middle of a function on a stream.
-fn publish_quietly() {
+pub(super) fn publish_quietly() {
     runtime::privately(super::publish_contents);
 }
 
@@ -272,8 +275,12 @@ impl MappedFile {
     }
 
     /// Where the program's descriptor is in the file now.
-    fn offset(&self, descriptor: c_int) -> Option<u64> {
-        if self.is_foreign { Some(Opened::of(descriptor)?.offset) } else { tell(borrow(descriptor)).ok() }
+    fn position(&self, descriptor: c_int) -> Option<Position> {
+        if self.is_foreign {
+            return Opened::of(descriptor).map(|Opened { offset, appends, .. }| Position { offset, appends });
+        }
+        let file = borrow(descriptor);
+        Some(Position { offset: tell(file).ok()?, appends: fcntl_getfl(file).ok()?.contains(OFlags::APPEND) })
     }
 
     /// Has the file hold what was stored to its mappings at these offsets.
@@ -322,84 +329,144 @@ fn folder_at(folder: c_int) -> BorrowedFd<'static> {
     if folder == libc::AT_FDCWD { rustix::fs::CWD } else { borrow(folder) }
 }
 
+#[derive(Clone, Copy)]
+struct Position {
+    offset: u64,
+    appends: bool,
+}
+
+/// A mapped file that has been written back for a call.
+struct Prepared {
+    mapped: MappedFile,
+    /// Where the descriptor was, if the call names no offset.
+    position: Option<Position>,
+    under_way: Option<UnderWay>,
+}
+
 /// What a call writes to, with that file if it is known to be mapped.
-pub struct Target {
+struct Target {
     span: Span,
-    mapped: Option<MappedFile>,
-    truncates: bool,
+    prepared: Option<Prepared>,
+}
+
+/// What is to be done for mappings after a call. It must be kept until that has been made.
+pub struct Transfer {
+    reading: Option<UnderWay>,
+    target: Option<Target>,
+}
+
+impl Transfer {
+    pub fn is_needed(&self) -> bool {
+        self.reading.is_some() || self.target.is_some()
+    }
+
+    /// Has the mappings show what the call has written, given its result.
+    pub fn show(self, result: usize) {
+        self.target.into_iter().for_each(|target| target.show(result as u64));
+    }
 }
 
 /// Writes back what a call is about to read, or to overwrite: another thread could write those stores back just after it.
-/// Gives its target, if that is a file that is mapped, or may be by then.
-pub fn before(call: SystemCall) -> Option<Target> {
+pub fn before(call: SystemCall) -> Transfer {
     // By a rename or a removal, the name may come to mean another file.
     if restart::effects::may_matter(call) {
         copies::adopt();
     }
     if let Some((folder, path, length)) = call.named_truncation() {
+        return Transfer { reading: None, target: Target::named(folder, path, length) };
+    }
+    let dated = call.named_dating().filter(|_| !runtime::in_handler() && are_any());
+    if let Some(mapped) = dated.and_then(|(folder, path)| MappedFile::named(folder, path)) {
+        // A later write-back would give it another date.
+        mapped.write_back(0..u64::MAX);
+    }
+    let syncs = [libc::SYS_fsync, libc::SYS_fdatasync].contains(&call.number);
+    if syncs && MappedFile::of(call.arguments[0] as c_int).is_some() {
+        gather_saved_stores();
+    }
+    let reading = call.source().and_then(prepare).and_then(|prepared| prepared.under_way);
+    Transfer { reading, target: call.target().and_then(Target::of) }
+}
+
+/// Runs `work`, which writes anywhere to these descriptors where no trap sees it.
+pub fn around_unseen_writes<R>(descriptors: &[c_int], work: impl FnOnce() -> R) -> R {
+    let all_of = |&descriptor| Target::of(Span { descriptor, offset: Some(0), length: TO_END });
+    let targets: Vec<_> = descriptors.iter().filter_map(all_of).collect();
+    let result = work();
+    targets.into_iter().for_each(|target| target.show(0));
+    result
+}
+
+/// Gives the file, if it is mapped.
+fn prepare(Span { descriptor, offset, length }: Span) -> Option<Prepared> {
+    let mapped = MappedFile::of(descriptor)?;
+    if let Some(start) = offset {
+        mapped.write_back(start..start.saturating_add(length));
+        return Some(Prepared { mapped, position: None, under_way: None });
+    }
+    let write_back = |length: u64| {
+        mapped
+            .position(descriptor)
+            .inspect(|it| mapped.write_back(it.offset..it.offset.saturating_add(length)))
+    };
+    let is_writable = |it: &Mapped| it.file == mapped.identity && it.is_writable;
+    if is_alone() || runtime::in_handler() || !MAPPED.glance_at(|list| list.iter().any(is_writable)) {
+        return Some(Prepared { position: write_back(length), mapped, under_way: None });
+    }
+    // The thread that writes back for this call may be another.
+    publish_quietly();
+    let (under_way, position) = UnderWay::begin(mapped.identity, length, write_back);
+    Some(Prepared { mapped, position, under_way: Some(under_way) })
+}
+
+impl Target {
+    /// `None` unless it is a file that is mapped, or may be once it has been written.
+    fn of(span @ Span { descriptor, .. }: Span) -> Option<Self> {
+        let is_watched =
+            writers::may_enrol() && (!descriptors::is_own(descriptor) || regular(descriptor).is_some());
+        if is_watched {
+            writers::enrol();
+        }
+        let prepared = prepare(span);
+        if prepared.is_none() && runtime::in_handler() && !is_alone() {
+            note_handlers_write(descriptor);
+        }
+        (is_watched || prepared.is_some()).then_some(Self { span, prepared })
+    }
+
+    /// The same for a file that is cut short by name.
+    fn named(folder: c_int, path: &CStr, length: u64) -> Option<Self> {
         writers::enrol();
         let mapped = (!runtime::in_handler() && are_any()).then(|| MappedFile::named(folder, path))??;
         mapped.write_back(length..u64::MAX);
         let span =
             Span { descriptor: mapped.reopened.as_ref()?.number(), offset: Some(length), length: TO_END };
-        return Some(Target { span, mapped: Some(mapped), truncates: true });
+        Some(Self { span, prepared: Some(Prepared { mapped, position: None, under_way: None }) })
     }
-    if let Some((folder, path)) = call.named_dating().filter(|_| !runtime::in_handler() && are_any()) {
-        // A later write-back would give it another date.
-        MappedFile::named(folder, path)?.write_back(0..u64::MAX);
-    }
-    let (source, target) = (call.source(), call.target());
-    let syncs = [libc::SYS_fsync, libc::SYS_fdatasync].contains(&call.number);
-    if syncs && MappedFile::of(call.arguments[0] as c_int).is_some() {
-        gather_saved_stores();
-    }
-    source.and_then(write_back);
-    let span @ Span { descriptor, .. } = target?;
-    let is_watched =
-        writers::may_enrol() && (!descriptors::is_own(descriptor) || regular(descriptor).is_some());
-    if is_watched {
-        writers::enrol();
-    }
-    let mapped = write_back(span);
-    if mapped.is_none() && runtime::in_handler() && !is_alone() {
-        note_handlers_write(descriptor);
-    }
-    let truncates = call.number == libc::SYS_ftruncate;
-    if is_watched || mapped.is_some() { Some(Target { span, mapped, truncates }) } else { None }
-}
 
-/// Gives the file, if it is mapped.
-fn write_back(Span { descriptor, offset, length }: Span) -> Option<MappedFile> {
-    let mapped = MappedFile::of(descriptor)?;
-    let start = offset.or_else(|| mapped.offset(descriptor))?;
-    mapped.write_back(start..start.saturating_add(length));
-    Some(mapped)
-}
-
-impl Target {
-    /// Has the mappings show what the call has written, given its result.
-    pub fn show(self, result: usize) {
+    fn show(self, count: u64) {
         let Span { descriptor, offset, length } = self.span;
-        // Its size before the call is not known then.
-        let mapped_meanwhile = || Some(MappedFile { size: u64::MAX, ..MappedFile::of(descriptor)? });
-        let Some(mapped) = self.mapped.or_else(|| if writers::enrol() { mapped_meanwhile() } else { None })
-        else {
+        let Some(Prepared { mapped, position, .. }) = self.prepared else {
+            // Of a file that has been mapped meanwhile, nothing is known from before the call.
+            if let Some(mapped) = writers::enrol().then(|| MappedFile::of(descriptor)).flatten() {
+                mapped.catch_up(0..u64::MAX);
+            }
             return;
         };
-        match offset {
-            Some(start) if self.truncates => mapped.catch_up(start..mapped.size.max(start)),
-            Some(start) => {
-                mapped.catch_up(start..start.saturating_add(length));
-                // With `O_APPEND`, Linux writes at the end whatever the offset.
-                let size = mapped.file.facts().map_or(0, |facts| facts.size);
-                if size > mapped.size && size != start.saturating_add(result as u64) {
-                    mapped.catch_up(size.saturating_sub(result as u64)..size);
-                }
-            }
-            None => mapped
-                .offset(descriptor)
-                .into_iter()
-                .for_each(|end| mapped.catch_up(end.saturating_sub(result as u64)..end)),
+        let size = mapped.file.facts().map_or(u64::MAX, |facts| facts.size);
+        let written = match (offset, position) {
+            (Some(start), _) => start..start.saturating_add(length),
+            (None, Some(Position { appends: true, .. })) => passed(mapped.size, size, count),
+            (None, before) => before
+                .zip(mapped.position(descriptor))
+                .map_or(0..u64::MAX, |(before, after)| passed(before.offset, after.offset, count)),
+        };
+        let end = written.end.min(size.max(mapped.size)).max(written.start);
+        mapped.catch_up(written.start..end);
+        // With `O_APPEND` or `RWF_APPEND`, Linux writes at the end whatever the offset.
+        let may_have_appended = count > 0 && size >= mapped.size.saturating_add(count);
+        if may_have_appended && (mapped.size < written.start || end < size) {
+            mapped.catch_up(mapped.size..size);
         }
     }
 }
@@ -421,7 +488,8 @@ pub fn refuse_handlers_writes() {
     if runtime::in_handler() || HANDLERS_FILES.with(|files| files.is_empty()) {
         return;
     }
-    if with_list_locked(|| HANDLERS_FILES.with(std::mem::take).into_iter().any(seems_mapped)) {
+    let files = HANDLERS_FILES.with(std::mem::take);
+    if MAPPED.with(|list| list.iter().any(|it| !it.is_private && files.contains(&it.file.inode))) {
         stop(format_args!(
             "wrote to a mapped file in a signal handler, and the mapping may not show that; write outside the handler"
         ));

@@ -286,7 +286,8 @@ pub fn begin_call(index: usize) {
 pub fn end_call(index: usize) {
     // SAFETY: the standard streams last as long as the process, and libc is not using this one.
     let buffered = unsafe { buffered(streams().files[index] as _) };
-    let is_due = |line: &Held| line.len() > 0 && (index == 0 && sends_lines() || line.is_due(buffered));
+    let sends_all = || index == 0 && sends_lines() || ARE_REDIRECTED[index].get();
+    let is_due = |line: &Held| line.len() > 0 && (sends_all() || line.is_due(buffered));
     if CALLS[index].load(Relaxed) == 1 {
         if POLLS.get() && index == 0 && !sends_lines() && !may_wait_for_a_thread() {
             take_finished(buffered);
@@ -415,11 +416,15 @@ pub fn before_other_write(call: SystemCall) {
     {
         return;
     }
-    // It may be a duplicate.
-    let inode = status(borrow(descriptor as c_int)).ok().map(|status| status.st_ino);
-    if inode.is_some() && runtime::on_private_stack(|| runtime::privately(inodes)).contains(&inode) {
+    if is_duplicate(descriptor as c_int) {
         flush_own();
     }
+}
+
+/// Whether a descriptor of this process leads where its standard output or error does.
+pub fn is_duplicate(descriptor: c_int) -> bool {
+    let inode = status(borrow(descriptor)).ok().map(|status| status.st_ino);
+    inode.is_some() && runtime::on_private_stack(|| runtime::privately(inodes)).contains(&inode)
 }
 
 /// To be called before another program is started.

@@ -9,6 +9,7 @@ use crate::base::stop;
 use crate::heap::{libcs, pages};
 use crate::remote;
 use crate::remote::{descriptors, vacancies};
+use crate::services::mappings::transfers;
 use libc::{FILE, c_char, c_int};
 use lockclock::interpose::fail;
 use lockclock::runtime;
@@ -225,7 +226,11 @@ pub fn flush(stream: *mut FILE, flush_own: impl FnOnce() -> c_int) -> c_int {
     };
     let others = descriptors::owners().into_iter().filter(|&owner| owner != me());
     // A process that is gone has closed its streams, or else its death is the program's news.
-    let results: Vec<_> = others.filter_map(|owner| remote::try_ask(owner, flush_there, ())).collect();
+    let flush_in = |owner| {
+        let files = remote::try_ask(owner, |()| retired::unflushed_files(), ())?;
+        transfers::around_unseen_writes(&files, || remote::try_ask(owner, flush_there, ()))
+    };
+    let results: Vec<_> = others.filter_map(flush_in).collect();
     let own = flush_own();
     results.into_iter().find_map(Result::err).map_or(own, fail)
 }

@@ -5,6 +5,7 @@ use super::*;
 use crate::base::context::{Flag, MAIN, Solo, in_program, me};
 use crate::base::{arenas, layout, signals, stop};
 use crate::remote::mapped;
+use crate::services::output;
 use crate::{remote, synchronisation};
 use libc::{c_char, c_void, off_t};
 use lockclock::interpose::fail;
@@ -219,6 +220,9 @@ impl Proxy {
 
     fn exchange(&mut self, written: &[u8], operation: Operation) -> (Report, Vec<u8>) {
         let reads = matches!(operation, Operation::Read(_) | Operation::ReadAhead);
+        if self.real.is_output && !reads {
+            output::flush_own();
+        }
         if self.real.is_channel && !reads {
             synchronisation::publish_in_passing();
         }

@@ -3,6 +3,8 @@
 use super::*;
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::errors::last_error;
+use crate::remote::descriptors::regular;
+use crate::services::mappings::transfers;
 use std::collections::BTreeMap;
 
 static IS_RETIRED: Flag = Flag::new();
@@ -12,7 +14,20 @@ static OWED: ProcessWide<BTreeMap<usize, c_int>> = ProcessWide::new(BTreeMap::ne
 /// To be called as this process's thread ends.
 pub fn retire() {
     IS_RETIRED.set(true);
-    flush_own(owe);
+    transfers::around_unseen_writes(&unflushed_files(), || flush_own(owe));
+}
+
+/// The descriptors of the regular files for which this process's streams have output. No trap sees [`flush_own`] write that.
+pub(super) fn unflushed_files() -> Vec<c_int> {
+    let mut files = Vec::new();
+    pages::for_each(|stream| {
+        // SAFETY: it is open for as long as it has its page, and these words are only read.
+        let (descriptor, pending) = unsafe { (fields(stream.addr()).descriptor, __fpending(stream)) };
+        if pending > 0 && descriptor >= 0 && regular(descriptor).is_some() {
+            files.push(descriptor);
+        }
+    });
+    files
 }
 
 /// Flushes the streams that this process has opened, but for those that some thread is using.

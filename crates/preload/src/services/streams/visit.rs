@@ -5,6 +5,7 @@ use crate::base::errors::last_error;
 use crate::base::iostreams;
 use crate::remote;
 use crate::remote::descriptors;
+use crate::services::output;
 use lockclock::interpose::fail;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -71,6 +72,8 @@ pub struct Description {
     pub descriptor: c_int,
     pub orientation: c_int,
     pub is_channel: bool,
+    /// Whether it leads where the standard output or error does.
+    pub is_output: bool,
     pub is_read_ahead_by_cin: bool,
 }
 
@@ -99,7 +102,8 @@ pub fn describe(stream: usize) -> Option<Description> {
         exists(stream).then(|| unsafe { fields(stream) })?;
     let is_read_ahead_by_cin = stream == standard_input() && iostreams::is_input_private();
     let is_channel = descriptors::is_channel(descriptor);
-    Some(Description { flags, descriptor, orientation, is_channel, is_read_ahead_by_cin })
+    let is_output = output::is_duplicate(descriptor);
+    Some(Description { flags, descriptor, orientation, is_channel, is_output, is_read_ahead_by_cin })
 }
 
 /// `fdopen`. `None` if the descriptor is not this worker's.

@@ -1,0 +1,58 @@
+//! A child that still runs may share a mapped file. So mappings are written back before the program may tell it something, and
+//! catch up after it may have been told something.
+//!
+//! That costs each such call a pass over those mappings. So it is done only for objects of shared memory, which have no other
+//! purpose, and for a few small files.
+
+use super::file::Occasion;
+use super::header::Header;
+use super::transfers::{for_each, publish_quietly};
+use crate::base::commons;
+use crate::base::context::{in_program, is_alone};
+use crate::process::children;
+use crate::remote::mapped::MAPPED;
+use lockclock::runtime;
+use rustix::fs::OFlags;
+use std::cell::Cell;
+
+/// The most that is kept in step of other files, in all.
+const MAX_BYTES: usize = 1 << 20;
+
+/// Whether a child may be sharing a mapping. A section that must stay whole tells nobody anything.
+pub fn may_share() -> bool {
+    let may_sync = || is_alone() || commons::may_publish();
+    let are_any = || MAPPED.glance_at(|list| list.iter().any(|mapped| !mapped.is_private));
+    in_program() && !runtime::in_handler() && are_any() && children::may_be_running() && may_sync()
+}
+
+fn for_each_shared(work: impl Fn(&mut Header)) {
+    let room = Cell::new(MAX_BYTES);
+    let is_meant = |header: &mut Header| {
+        let path = header.file.trail().path;
+        let is_memory = [&b"/dev/shm/"[..], b"/memfd:"].iter().any(|it| path.to_bytes().starts_with(it));
+        is_memory || room.get().checked_sub(header.mapped_bytes()).map(|rest| room.set(rest)).is_some()
+    };
+    for_each(
+        |mapped| !mapped.is_private,
+        |header| {
+            if header.locked(is_meant) {
+                work(header);
+            }
+        },
+    );
+}
+
+/// A file that this thread cannot reach is passed over, since the program has not asked for it.
+pub fn before_telling() {
+    for_each_shared(|header| {
+        let is_writable = header.twin_of(0..0).is_some();
+        if is_writable && header.locked(|header| header.with_file(OFlags::RDWR, |_, _| ()).is_some()) {
+            header.write_back(header.range(), Occasion::Reading);
+        }
+    });
+}
+
+pub fn after_hearing() {
+    for_each_shared(Header::catch_up_with_outside);
+    publish_quietly();
+}

@@ -1,0 +1,239 @@
+/* A mapping and its file agree, whoever uses the file and by whatever way. */
+#include "stories.h"
+#include <linux/aio_abi.h>
+#include <semaphore.h>
+#include <spawn.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+enum { PAGE = 4096, RECORD = 64, EACH = 60, BYTES = TEAM * EACH * RECORD, TURNS = 10 };
+static int file;
+static volatile char *mapping;
+static FILE *duplicate;
+static char self[PAGE];
+static pthread_barrier_t barrier;
+
+static char *map(int file, size_t bytes, int access, int flags) {
+    char *start = mmap(NULL, bytes, access, flags, file, 0);
+    CHECK(start != MAP_FAILED);
+    return start;
+}
+
+static int count(const volatile char *bytes, int length, char wanted) {
+    int found = 0;
+    for (int i = 0; i < length; i++) found += bytes[i] == wanted;
+    return found;
+}
+
+static void *write_records(void *unused) {
+    char record[RECORD];
+    memset(record, 'w', RECORD);
+    pthread_barrier_wait(&barrier);
+    for (int i = 0; i < EACH; i++) CHECK((is("pwrite-appends") ? pwrite(file, record, RECORD, 0) : write(file, record, RECORD)) == RECORD);
+    return unused;
+}
+
+static void *read_records(void *unused) {
+    char record[RECORD];
+    pthread_barrier_wait(&barrier);
+    while (read(file, record, RECORD) == RECORD)
+        if (count(record, RECORD, 's') != RECORD) puts("a record lacks its stores");
+    return unused;
+}
+
+static void *leave_buffered(void *name) {
+    FILE *stream = fopen(name, "w+");
+    CHECK(stream && fputs("aaaa", stream) >= 0 && fflush(stream) == 0);
+    mapping = map(fileno(stream), PAGE, PROT_READ, MAP_SHARED);
+    fputs("bbbb", stream);
+    return NULL;
+}
+
+static void *flush_all(void *unused) { return fflush(NULL), unused; }
+
+static void *map_for_reading(void *unused) {
+    CHECK(system("printf a >draft") == 0);
+    int reading = open("draft", O_RDONLY);
+    mapping = map(reading, 1, PROT_READ, MAP_SHARED);
+    char *own = map(reading, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE);
+    CHECK(close(reading) == 0 && system("printf b 1<>draft") == 0);
+    *own = 'x';
+    CHECK(madvise(own, 1, MADV_DONTNEED) == 0);
+    printf("%c %c\n", *mapping, *own);
+    CHECK(rename("draft", "table") == 0 && system("printf c 1<>table") == 0);
+    printf("%c\n", *mapping);
+    CHECK(rename("table", "final") == 0);
+    return unused;
+}
+
+static void *print_both_ways(void *unused) {
+    printf("sum: "), fflush(stdout);
+    fputs("42\n", duplicate), fflush(duplicate);
+    return unused;
+}
+
+static void *print_to_both(void *unused) {
+    for (int shot = 0; shot < 3; shot++) fprintf(stderr, "shot %d: ", shot), fflush(stderr), printf("%d;", 40 + shot), fflush(stdout);
+    return unused;
+}
+
+static void *map_nameless(void *unused) {
+    CHECK((file = open(".", O_RDWR | O_TMPFILE, 0600)) >= 0 && ftruncate(file, 5) == 0);
+    mapping = map(file, 5, PROT_READ | PROT_WRITE, MAP_SHARED);
+    return unused;
+}
+
+static void *make_in_folder(void *unused) {
+    char path[64];
+    snprintf(path, sizeof path, "/proc/self/fd/%d/made", file);
+    FILE *made = fopen(path, "w");
+    CHECK(made && fputs("text", made) >= 0 && fclose(made) == 0 && access(path, F_OK) == 0);
+    return unused;
+}
+
+static void *fill(void *unused) { return memset((char *)mapping, 'x', 256 * PAGE), unused; }
+
+static pid_t start_helper(char *story, char *argument, int input, int output) {
+    pid_t helper;
+    posix_spawn_file_actions_t actions;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawn_file_actions_adddup2(&actions, input, 0), posix_spawn_file_actions_adddup2(&actions, output, 1);
+    CHECK(posix_spawn(&helper, self, &actions, NULL, (char *[]){self, "helper", story, argument, NULL}, environ) == 0);
+    return helper;
+}
+
+static sem_t *semaphore(const char *name, const char *end) {
+    char whole[64];
+    snprintf(whole, sizeof whole, "%s-%s", name, end);
+    return sem_open(whole, O_CREAT, 0600, 0);
+}
+
+static int help(const char *how, const char *name) {
+    char turn;
+    mapping = map(name[0] == '/' ? shm_open(name, O_RDWR, 0) : open(name, O_RDWR), PAGE, PROT_READ | PROT_WRITE, MAP_SHARED);
+    if (strcmp(how, "once") == 0) return mapping[0] += 7, 0;
+    if (strcmp(how, "pipes") == 0) {
+        while (read(0, &turn, 1) == 1) {
+            mapping[0]++;
+            CHECK(write(1, &turn, 1) == 1);
+        }
+        return 0;
+    }
+    sem_t *there = semaphore(name, "there"), *back = semaphore(name, "back");
+    for (int i = 0; i < TURNS; i++) sem_wait(there), mapping[0]++, sem_post(back);
+    return 0;
+}
+
+static int there[2], back[2];
+
+static void *take_turns(void *unused) {
+    char turn;
+    for (int i = 0; i < TURNS; i++) {
+        mapping[0]++;
+        CHECK(write(there[1], "t", 1) == 1 && read(back[0], &turn, 1) == 1);
+    }
+    return unused;
+}
+
+static void share_memory(void) {
+    char name[64], whole[80];
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    snprintf(name, sizeof name, "/in-step-%d-%ld", getpid(), now.tv_nsec);
+    CHECK((file = shm_open(name, O_RDWR | O_CREAT | O_EXCL, 0600)) >= 0 && ftruncate(file, 1024 * PAGE) == 0);
+    /* By then a time of change is old enough to be trusted. */
+    if (is("child-stores")) sleep(2);
+    mapping = map(file, 1024 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED);
+    pid_t helper = start_helper(is("child-stores") ? "once" : "semaphores", name, 0, 1);
+    sem_t *there = semaphore(name, "there"), *back = semaphore(name, "back");
+    for (int i = 0; i < TURNS && is("semaphores"); i++) mapping[0]++, sem_post(there), sem_wait(back);
+    CHECK(waitpid(helper, NULL, 0) == helper && shm_unlink(name) == 0);
+    for (int i = 0; i < 2; i++) snprintf(whole, sizeof whole, "%s-%s", name, i ? "there" : "back"), sem_unlink(whole);
+    printf("%d\n", mapping[0]);
+}
+
+int main(int argc, char **argv) {
+    if (argc == 4) return help(argv[2], argv[3]);
+    if (strcmp(argv[1], "inherited") == 0) return memcpy(map(3, 5, PROT_READ | PROT_WRITE, MAP_SHARED), "fresh", 5), 0;
+    CHECK(realpath(argv[0], self));
+    begin(argc, argv);
+    pthread_barrier_init(&barrier, NULL, TEAM);
+    int appends = is("appends") || is("pwrite-appends");
+    file = open("data", O_RDWR | O_CREAT | (appends ? O_APPEND : 0), 0644);
+    CHECK(appends || ftruncate(file, BYTES) == 0);
+    if (appends) {
+        mapping = map(file, BYTES, PROT_READ, MAP_SHARED);
+        team(write_records);
+        printf("%d\n", count(mapping, BYTES, 'w'));
+    } else if (is("reads") || is("writes")) {
+        mapping = memset(map(file, BYTES, PROT_READ | PROT_WRITE, MAP_SHARED), 's', BYTES);
+        team(is("reads") ? read_records : write_records);
+        printf("%d\n", count(mapping, BYTES, 'w'));
+    } else if (is("thread-ends") || is("flushes-all")) {
+        if (is("thread-ends")) finish(start(leave_buffered, "text")), flush_all(NULL);
+        else leave_buffered("text"), in_thread(flush_all);
+        puts((char *)mapping);
+    } else if (is("thread-maps")) {
+        in_thread(map_for_reading);
+        CHECK(system("printf d 1<>final") == 0);
+        printf("%c\n", *mapping);
+    } else if (is("shortened")) {
+        mapping = memset(map(file, BYTES, PROT_READ | PROT_WRITE, MAP_SHARED), 's', BYTES);
+        CHECK(system("printf short >data") == 0 && ftruncate(file, BYTES) == 0);
+        printf("%d\n", count(mapping, BYTES, 0));
+        memset((char *)mapping, 's', BYTES);
+    } else if (is("patched")) {
+        mapping = map(open("data", O_RDONLY), 2 * PAGE, PROT_READ, MAP_SHARED);
+        CHECK(mmap((char *)mapping + PAGE, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != MAP_FAILED);
+        mapping[PAGE] = 'p';
+        CHECK(pwrite(file, "ww", 2, PAGE - 1) == 2 && system("true") == 0);
+        printf("%c %c\n", mapping[PAGE - 1], mapping[PAGE]);
+    } else if (is("private")) {
+        mapping = map(open("data", O_RDONLY), PAGE, PROT_READ, MAP_PRIVATE);
+        CHECK(pwrite(file, "a", 1, 0) == 1);
+        printf("%d\n", mapping[0]);
+        CHECK(mprotect((char *)mapping, PAGE, PROT_READ | PROT_WRITE) == 0);
+        mapping[0] = 's';
+        CHECK(pwrite(file, "b", 1, 0) == 1 && system("true") == 0);
+        printf("%d\n", mapping[0]);
+        CHECK(munmap((char *)mapping, PAGE) == 0 && pwrite(file, "c", 1, 0) == 1);
+    } else if (is("child-stores") || is("semaphores")) {
+        share_memory();
+    } else if (is("pipes")) {
+        mapping = map(file, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED);
+        CHECK(pipe2(there, O_CLOEXEC) == 0 && pipe2(back, O_CLOEXEC) == 0);
+        pid_t helper = start_helper("pipes", "data", there[0], back[1]);
+        take_turns(NULL), in_thread(take_turns);
+        CHECK(close(there[1]) == 0 && waitpid(helper, NULL, 0) == helper);
+        printf("%d\n", mapping[0]);
+    } else if (is("duplicate")) {
+        duplicate = fdopen(dup(1), "w");
+        in_thread(print_both_ways);
+    } else if (is("one-log")) {
+        CHECK(dup2(creat("log", 0644), 1) == 1 && dup2(1, 2) == 2);
+        in_thread(print_to_both);
+    } else if (is("named-later")) {
+        char path[64];
+        in_thread(map_nameless);
+        memcpy((char *)mapping, "fresh", 5);
+        snprintf(path, sizeof path, "/proc/self/fd/%d", file);
+        CHECK(linkat(AT_FDCWD, path, AT_FDCWD, "result", AT_SYMLINK_FOLLOW) == 0 && close(file) == 0);
+        /* The thread's process has time to end, if it is going to. */
+        usleep(200000);
+    } else if (is("folder")) {
+        file = open(".", O_RDONLY);
+        in_thread(make_in_folder);
+    } else if (is("asynchronous")) {
+        mapping = aligned_alloc(PAGE, 256 * PAGE);
+        in_thread(fill);
+        aio_context_t context = 0;
+        struct iocb request = {.aio_fildes = file, .aio_lio_opcode = IOCB_CMD_PWRITE, .aio_buf = (uintptr_t)mapping, .aio_nbytes = 256 * PAGE}, *list = &request;
+        struct io_event event;
+        CHECK(syscall(SYS_io_setup, 8, &context) == 0 && syscall(SYS_io_submit, context, 1, &list) == 1);
+        CHECK(syscall(SYS_io_getevents, context, 1, 1, &event, 0) == 1);
+        printf("%lld\n", (long long)event.res);
+    } else {
+        CHECK(!"a story");
+    }
+    return 0;
+}
