@@ -230,6 +230,32 @@ fn so_they_do_in_a_job_that_outlives_them() {
 }
 
 #[test]
+fn release_stores_hand_data_over_in_a_job_that_outlives_its_ranks() {
+    for mode in ["--on-failure continue", "--data saved"] {
+        let options = format!("--ranks 2 {mode} --failure-timeout 1h");
+        for case in [
+            "hand_data_to_and_fro",
+            "are_seen_only_after_their_data",
+            "give_a_spin_lock_back",
+            "come_before_a_load_that_follows_a_fence",
+            "show_what_a_section_has_written",
+            "save_no_part_of_a_section",
+        ] {
+            assert_eq!(run("flags", case, &options, MECHANISMS[0]).success(), "ok\nok\n", "{case} {mode}");
+        }
+    }
+}
+
+#[test]
+fn a_rank_that_dies_as_it_stores_keeps_no_page_from_the_others() {
+    let options = "--ranks 7 --link 10ms --on-failure continue --failure-timeout 1h";
+    assert_eq!(
+        run("flags", "go_on_after_their_writers_deaths", options, MECHANISMS[0]).success(),
+        "ok\nok\n"
+    );
+}
+
+#[test]
 fn ranks_that_die_within_their_atomics_hold_nobody_up() {
     let options = "--ranks 7 --link 10ms --on-failure continue --failure-timeout 1h";
     let job = run("threads_and_atomics", "the_others_are_killed_as_they_count", options, MECHANISMS[0]);

@@ -1,6 +1,7 @@
 /* Ranks that hand data over by release stores, and wait for those in loops. No instruction here changes a word atomically but a spin lock's. */
 #include "check.h"
 #include <sched.h>
+#include <signal.h>
 
 enum { WORDS = 4096, ROUNDS = 10 };
 
@@ -113,6 +114,22 @@ static void save_no_part_of_a_section(void) {
     else check_data(0);
 }
 
-MAIN(CASE(show_what_a_section_has_written), CASE(save_no_part_of_a_section),
+/* All but two ranks store to the flag's page until they are killed. Some then have that page, and some hold the others. */
+static void go_on_after_their_writers_deaths(void) {
+    begin();
+    if (rank > 1) {
+        timer_t timer;
+        OK(timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGKILL}, &timer));
+        OK(timer_settime(timer, 0, &(struct itimerspec){.it_value = {rank / 3, 1 + rank * 137000000L % 1000000000}}, NULL));
+        for (long turn = 0;; turn++) STORE(count, turn), usleep(1000);
+    }
+    for (int other = 2; other < ranks; other++)
+        while (lockclock_alive(other)) STORE(taken, LOAD(count)), usleep(10000);
+    if (rank == 0) fill_data(1), STORE(flag, 1);
+    while (!LOAD(flag)) usleep(1000);
+    check_data(1);
+}
+
+MAIN(CASE(go_on_after_their_writers_deaths), CASE(show_what_a_section_has_written), CASE(save_no_part_of_a_section),
      CASE(hand_data_to_and_fro), CASE(are_seen_only_after_their_data), CASE(give_a_spin_lock_back),
      CASE(come_before_a_load_that_follows_a_fence), CASE(are_not_lost_when_a_thread_begins))

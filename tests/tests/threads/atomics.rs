@@ -206,6 +206,15 @@ fn a_program_that_polls_has_its_stores_seen_in_order() {
 }
 
 #[test]
+fn so_it_has_under_continue() {
+    let program = Program::new("atomics/released.c");
+    for story in ["flag", "spin-lock"] {
+        program.compare("--on-failure continue --failure-timeout 1h", story).success();
+    }
+    run_unpolled("--nodes 3 --count-main --on-failure continue --failure-timeout 1h", "look");
+}
+
+#[test]
 fn a_move_that_a_fence_follows_is_seen_after_earlier_stores_though_others_are_not_ordered() {
     let Program { sandbox, .. } = Program::new("atomics/released.c");
     let job =

@@ -41,7 +41,7 @@ pub(super) fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
     let make = |call| {
         turns::in_turn(call, deadline, |call, deadline| make_from(site::origin_of(&call), call, deadline))
     };
-    let outcome = if turns::enrol().is_some() { ordering::between_sections(call, make) } else { make(call) };
+    let outcome = ordering::between_sections(call, make);
     if let Ok(Answer::Address(start)) = outcome {
         FRONTIER.fetch_max(start.0 + size, Relaxed);
         site::note_allocation(start.0 as usize..(start.0 + size) as usize);

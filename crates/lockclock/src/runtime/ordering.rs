@@ -20,7 +20,9 @@ use super::driver::Driver;
 use super::inside::{BENEATH_HANDLER, EXEMPTION, Exemption, IS_INTERRUPTIBLE, holding_handlers, is_exempt};
 use super::state::{joined, may_fault, on_private_stack, runtime, with_driver};
 use super::{exempt, interrupts, mail, pause};
+use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Mark;
 use lockclock_sys::warden::Standing;
 use std::cell::Cell;
@@ -41,11 +43,12 @@ const SHORTEST_TURN_NANOSECONDS: u64 = 1_000_000;
 const LONGEST_TURN_NANOSECONDS: u64 = 200_000_000;
 
 static BEFORE_SHOWING: OnceLock<fn(bool)> = OnceLock::new();
+static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
 static IS_ON: AtomicBool = AtomicBool::new(false);
 static IS_SUSPENDED: AtomicBool = AtomicBool::new(false);
 /// Whether the image may have stores from before they were ordered.
 static HAS_EARLIER: AtomicBool = AtomicBool::new(false);
-/// Whether a rank's stores will be ordered again once it holds no lock, and whether it has held one since it last showed them.
+/// Whether the stores will be ordered again once it holds no lock, and whether it has held one since it last showed them.
 static IS_IN_SECTION: AtomicBool = AtomicBool::new(false);
 static HAS_HAD_SECTION: AtomicBool = AtomicBool::new(false);
 /// How long the worker may keep its pages, when it got the first, and when that ends. The last is zero if it has none.
@@ -64,23 +67,31 @@ thread_local! {
     static IS_WITHHOLDING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Orders this worker's stores from now on. The job must end if the worker dies, since sections are saved in parts.
+/// Orders this worker's stores from now on, or [once it holds no lock](between_sections).
 pub fn begin() {
-    if !IS_ON.swap(true, Relaxed) {
+    if !HAS_BEGUN.swap(true, Relaxed) {
         HAS_EARLIER.store(true, Relaxed);
         interrupts::on_reminder(|must| if must { show_at_all_costs() } else { give_way() });
-        on_private_stack(|| with_driver(|driver| driver.keep_stores_private()));
+        let begin = |driver: &mut Driver| {
+            if spares_sections() && driver.worker().held().any(leaves_order_off) {
+                IS_IN_SECTION.store(true, Relaxed);
+            } else {
+                IS_ON.store(true, Relaxed);
+                driver.keep_stores_private();
+            }
+        };
+        on_private_stack(|| with_driver(begin));
     }
 }
 
 /// Whether that has been done.
 pub fn has_begun() -> bool {
-    IS_ON.load(Relaxed)
+    HAS_BEGUN.load(Relaxed)
 }
 
 /// Whether they are ordered now.
 pub fn is_on() -> bool {
-    has_begun() && !IS_SUSPENDED.load(Relaxed)
+    IS_ON.load(Relaxed) && !IS_SUSPENDED.load(Relaxed)
 }
 
 /// Leaves them unordered until the worker's next barrier or thread, before which no other worker may run the program. Those then see
@@ -324,10 +335,10 @@ pub fn end() {
     IS_IN_SECTION.store(false, Relaxed);
 }
 
-/// False if they were not ordered, or must stay so since a handler has interrupted a call.
+/// False if they were not ordered, or must stay so since they cannot be shown now.
 fn leave_off() -> bool {
     let stop = || {
-        let is_free = with_driver(|driver| !driver.is_in_call());
+        let is_free = with_driver(|driver| !driver.is_in_call() && !driver.worker().has_exclusive_pages());
         if is_free {
             with_driver(|driver| driver.stop_keeping_private());
             IS_ON.store(false, Relaxed);
@@ -337,12 +348,29 @@ fn leave_off() -> bool {
     is_on() && holding_handlers(|| aside(|| pause::forbidden(stop)))
 }
 
-/// Has `make` make a rank's call. Its stores are not ordered within its program's sections, which so stay whole and cost no more.
-/// The next showing passes their bytes on too, and so holds all workers. The names of the runtime's own locks are odd.
+/// A showing in a section would save a part of it, or else hold its bytes back.
+fn spares_sections() -> bool {
+    let job = &runtime().welcome.job;
+    job.mode != Mode::Threads || job.outlives_workers()
+}
+
+/// The locks of atomic words have odd names.
+fn leaves_order_off(lock: LockId) -> bool {
+    lock.0.0.is_multiple_of(2)
+}
+
+/// Has `make` make a call. In a rank, and in a job that outlives its workers, stores are not ordered within sections, which so stay whole
+/// and cost no more. The next showing passes their bytes on too, and so holds all workers.
 pub(super) fn between_sections<T>(call: Call, make: impl FnOnce(Call) -> T) -> T {
+    if !spares_sections() {
+        return make(call);
+    }
     let may_end_section =
         matches!(call, Call::Lock(_) | Call::TryLock(_) | Call::Unlock(_) | Call::UnlockOwn(_));
-    if matches!(call, Call::Lock(lock) | Call::TryLock(lock) if lock.0.0.is_multiple_of(2)) && leave_off() {
+    if matches!(call, Call::Lock(lock) | Call::TryLock(lock) if leaves_order_off(lock))
+        && is_on()
+        && on_private_stack(leave_off)
+    {
         IS_IN_SECTION.store(true, Relaxed);
     }
     let outcome = make(call);
@@ -357,7 +385,7 @@ pub(super) fn between_sections<T>(call: Call, make: impl FnOnce(Call) -> T) -> T
         }
     };
     if may_end_section && IS_IN_SECTION.load(Relaxed) {
-        with_driver(resume);
+        on_private_stack(|| with_driver(resume));
     }
     outcome
 }

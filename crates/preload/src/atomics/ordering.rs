@@ -33,8 +33,6 @@ pub fn choose(may_poll: bool) -> Stores {
     if is_alone() {
         let choice = runtime::privately(|| std::env::var(VARIABLE).unwrap_or_default());
         adopt(match choice.as_str() {
-            // There a section must stay whole, and a worker that died would hold the others for ever.
-            _ if runtime::welcome().job.outlives_workers() => Stores::Unordered,
             "unordered" => Stores::Unordered,
             "ordered" => Stores::Ordered,
             "" if may_poll || runtime::welcome().job.consistency == Consistency::Release => Stores::Ordered,
@@ -53,7 +51,6 @@ pub fn choose(may_poll: bool) -> Stores {
 pub(super) fn is_chosen(may_poll: bool) -> bool {
     let choice = runtime::privately(|| std::env::var(VARIABLE).unwrap_or_default());
     match choice.as_str() {
-        _ if runtime::welcome().job.outlives_workers() => false,
         "unordered" => false,
         "ordered" => true,
         "" => may_poll,

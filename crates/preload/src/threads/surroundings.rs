@@ -26,10 +26,8 @@ pub struct Surroundings {
     stores: atomics::ordering::Stores,
 }
 
-/// Under `continue` stores are not ordered, so a plain store hands nothing over.
 fn note_polls(files: &[atomics::Found]) {
-    let may_poll = files.iter().any(|file| file.may_poll);
-    output::POLLS.set(may_poll && !lockclock::runtime::welcome().job.outlives_workers());
+    output::POLLS.set(files.iter().any(|file| file.may_poll));
 }
 
 impl Surroundings {
