@@ -77,6 +77,7 @@ cases! {
     }
     flags {
         hand_data_to_and_fro on 3, 2;
+        are_shown_by_a_handler_that_returns_into_a_read on 3, 2;
         are_seen_only_after_their_data on 3, 2;
         show_what_a_section_has_written on 3, 2;
         save_no_part_of_a_section on 3, 2;
@@ -86,6 +87,8 @@ cases! {
     }
     interrupted {
         calls_stay_whole on 3, 3;
+        news_still_comes_after_handlers_have_jumped on 3, 2;
+        news_comes_while_the_first_thread_waits_for_a_rank on 3, 2;
         calls_stay_whole_beside_a_thread on 2, 2;
         a_thread_sees_a_flag_while_the_first_waits on 2, 2;
         a_handler_sees_a_flag_and_may_jump_out_of_a_wait on 2, 2;
@@ -253,6 +256,16 @@ fn a_rank_that_dies_as_it_stores_keeps_no_page_from_the_others() {
         run("flags", "go_on_after_their_writers_deaths", options, MECHANISMS[0]).success(),
         "ok\nok\n"
     );
+}
+
+#[test]
+fn a_second_thread_hears_of_an_atomic_while_the_first_waits_for_a_rank() {
+    passes("interrupted", "news_comes_while_the_first_thread_waits_for_a_rank 1", 3, 2);
+}
+
+#[test]
+fn a_locked_instruction_on_a_local_variable_is_a_fence() {
+    passes("flags", "come_before_a_load_that_follows_a_fence 90", 3, 2);
 }
 
 #[test]

@@ -104,6 +104,19 @@ fn a_command_in_the_background_puts_checkpoints_off() {
 }
 
 #[test]
+fn ranks_whose_stores_are_ordered_go_back_to_their_checkpoints() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/flags.c");
+    let options = format!("--name {} {RESTART} {OFTEN} --nodes 4 --ranks 2", sandbox.job_name());
+    let job = sandbox.start(&format!("run {options} -- ./flags go_on_taking_turns"));
+    let play = Play { job, sandbox }.go_back_to_a_checkpoint();
+    await_checkpoint(&play.sandbox);
+    assert!(play.job.stderr().contains("going back to checkpoint"), "{}", play.job.stderr());
+    play.open("enough");
+    assert_eq!(play.job.finish().success(), "ok\nok\n");
+}
+
+#[test]
 fn a_ranks_libraries_are_constructed_once() {
     let sandbox = Sandbox::new();
     let source = r#"#include <stdio.h>

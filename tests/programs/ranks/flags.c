@@ -1,7 +1,9 @@
 /* Ranks that hand data over by release stores, and wait for those in loops. No instruction here changes a word atomically but a spin lock's. */
 #include "check.h"
 #include <sched.h>
+#include <fcntl.h>
 #include <signal.h>
+#include <sys/stat.h>
 
 enum { WORDS = 4096, ROUNDS = 10 };
 
@@ -65,13 +67,16 @@ static void give_a_spin_lock_back(void) {
     EQUAL(shared->count, ROUNDS * ranks);
 }
 
+/* With a size it makes so many more rounds, and the fence is a locked instruction on a local variable. */
 static void come_before_a_load_that_follows_a_fence(void) {
     begin();
-    for (long round = 1; round <= ROUNDS; round++) {
+    for (long round = 1; round <= ROUNDS + size; round++) {
         CHECK(LOAD(wants[!rank][0]) < round);
         BARRIER();
         STORE(wants[rank][0], round);
-        __atomic_thread_fence(__ATOMIC_SEQ_CST);
+        unsigned char unused = 0;
+        if (size) __asm__ volatile("lock notb %0" : "+m"(unused) : : "memory");
+        else __atomic_thread_fence(__ATOMIC_SEQ_CST);
         long has_seen = LOAD(wants[!rank][0]) == round;
         BARRIER();
         shared->data[rank] = has_seen;
@@ -114,6 +119,32 @@ static void save_no_part_of_a_section(void) {
     else check_data(0);
 }
 
+static void raise_flag(int number) { STORE(flag, number); }
+
+static void are_shown_by_a_handler_that_returns_into_a_read(void) {
+    char byte = 0;
+    mkfifo("answers", 0600);
+    int answers = open("answers", O_RDWR);
+    begin();
+    if (rank == 0) signal(SIGALRM, raise_flag), ualarm(300000, 0), EQUAL(read(answers, &byte, 1), 1);
+    while (!LOAD(flag)) usleep(1000);
+    if (rank == 1) EQUAL(write(answers, &byte, 1), 1);
+}
+
+/* It goes on until there is a file called "enough". */
+static void go_on_taking_turns(void) {
+    begin();
+    for (long round = 1; !LOAD(taken); round++) {
+        if (round % 2 == rank) {
+            if (!access("enough", F_OK)) STORE(taken, 1);
+            fill_data(round), STORE(flag, round);
+        } else {
+            while (LOAD(flag) < round && !LOAD(taken)) usleep(1000);
+            if (!LOAD(taken)) check_data(round);
+        }
+    }
+}
+
 /* All but two ranks store to the flag's page until they are killed. Some then have that page, and some hold the others. */
 static void go_on_after_their_writers_deaths(void) {
     begin();
@@ -130,6 +161,7 @@ static void go_on_after_their_writers_deaths(void) {
     check_data(1);
 }
 
-MAIN(CASE(go_on_after_their_writers_deaths), CASE(show_what_a_section_has_written), CASE(save_no_part_of_a_section),
+MAIN(CASE(are_shown_by_a_handler_that_returns_into_a_read), CASE(go_on_taking_turns),
+     CASE(go_on_after_their_writers_deaths), CASE(show_what_a_section_has_written), CASE(save_no_part_of_a_section),
      CASE(hand_data_to_and_fro), CASE(are_seen_only_after_their_data), CASE(give_a_spin_lock_back),
      CASE(come_before_a_load_that_follows_a_fence), CASE(are_not_lost_when_a_thread_begins))

@@ -1,5 +1,6 @@
 /* Each atomic instruction on a region interrupts the other ranks. Their programs must see nothing of that but the news. */
 #include "check.h"
+#include <fcntl.h>
 #include <poll.h>
 #include <semaphore.h>
 #include <setjmp.h>
@@ -140,6 +141,58 @@ static void jump_out_of_wait(void) {
 
 static void a_handler_sees_a_flag_and_may_jump_out_of_a_wait(void) { beside_atomics(jump_out_of_wait); }
 
+static sigjmp_buf timeout;
+
+static void time_out(int number) { siglongjmp(timeout, number); }
+
+static void work_in_slices(void) {
+    signal(SIGALRM, time_out);
+    for (volatile int slice = 0; slice < 1000; slice++)
+        if (!sigsetjmp(timeout, 1))
+            for (ualarm(1000, 0);;) continue;
+    await_count();
+}
+
+static void news_still_comes_after_handlers_have_jumped(void) { beside_atomics(work_in_slices); }
+
+static void look(int number) {
+    (void)number;
+    if (load(&shared->is_over)) EQUAL(shared->buffer[0], 1), close(creat("seen", 0600));
+}
+
+static void *keep_looking(void *unused) {
+    while (!load(&shared->is_over)) usleep(1000);
+    close(creat("seen", 0600));
+    return unused;
+}
+
+/* Rank 1 waits for a mutex, and then at a barrier, until its handler has seen a flag. With a size it is a second thread that must see it. */
+static void news_comes_while_the_first_thread_waits_for_a_rank(void) {
+    pthread_mutex_t *mutex = region("mutex", sizeof *mutex);
+    pthread_t thread;
+    for (int at_barrier = 0; at_barrier < 2; at_barrier++) {
+        shared = region(at_barrier ? "second" : "first", sizeof *shared);
+        if (rank == 0) unlink("seen"), OK(pthread_mutex_lock(mutex));
+        BARRIER();
+        CHECK(!load(&shared->is_over) && !shared->buffer[0]);
+        BARRIER();
+        if (rank == 0) {
+            usleep(10 * MILLISECONDS * 1000);
+            shared->buffer[0] = 1, __atomic_exchange_n(&shared->is_over, 1, __ATOMIC_SEQ_CST);
+            while (access("seen", F_OK)) usleep(1000);
+            OK(pthread_mutex_unlock(mutex));
+        } else {
+            if (size) OK(pthread_create(&thread, NULL, keep_looking, NULL));
+            else signal(SIGALRM, look), ualarm(5000, 5000);
+            if (!at_barrier) OK(pthread_mutex_lock(mutex)), OK(pthread_mutex_unlock(mutex));
+        }
+        BARRIER();
+        if (rank == 1 && size) OK(pthread_join(thread, NULL));
+        ualarm(0, 0);
+        BARRIER();
+    }
+}
+
 static pthread_t first;
 static volatile int has_cleaned_up;
 
@@ -227,6 +280,7 @@ static void a_program_that_replaces_a_rank_is_not_killed(void) {
 }
 
 MAIN(CASE(a_program_that_replaces_a_rank_is_not_killed),
+     CASE(news_still_comes_after_handlers_have_jumped), CASE(news_comes_while_the_first_thread_waits_for_a_rank),
      CASE(calls_stay_whole), CASE(calls_stay_whole_beside_a_thread), CASE(a_thread_sees_a_flag_while_the_first_waits),
      CASE(a_handler_sees_a_flag_and_may_jump_out_of_a_wait), CASE(threads_are_still_cancelled), CASE(the_last_thread_ends_the_rank),
      CASE(signals_and_children_are_still_the_programs))

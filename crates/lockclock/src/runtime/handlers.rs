@@ -1,4 +1,4 @@
-//! The signal handlers of a threads program, which run as ordinary code of its thread even while that waits.
+//! The signal handlers of a threads program, or of a rank that takes interrupts, which run as ordinary code of its thread even while that waits.
 //!
 //! A handler takes [interrupts], so it sees what any running thread would. Its first call, be that for an interrupt, a fault or a store,
 //! adjourns the call that it has interrupted, which is taken up again when it returns. A thread that waits would not show what its
@@ -14,6 +14,7 @@ use super::inside::{IS_INTERRUPTIBLE, putting_off, serve_interrupts};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime, with_driver};
 use super::{alarm, interrupts, ordering, pause};
 use lockclock_protocol::call::Call;
+use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Mark;
 use std::cell::Cell;
 use std::sync::OnceLock;
@@ -113,7 +114,12 @@ fn pass_on_soon(is_waiting: bool) {
     let rest =
         REST_ENDS.load(Relaxed).checked_sub(Mark::clock()).filter(|&it| it <= LONGEST_REST_NANOSECONDS);
     let rest = rest.unwrap_or(0);
-    if !may_call() {
+    if runtime().welcome.job.mode != Mode::Threads {
+        // A rank has no signal for an alarm. What a rest leaves goes with its next handler or call.
+        if rest == 0 && may_call() {
+            pass_on();
+        }
+    } else if !may_call() {
         alarm::set(Duration::from_nanos(rest.max(SHORTEST_REST_NANOSECONDS)));
     } else if rest == 0 || !alarm::set(Duration::from_nanos(rest)) {
         alarm::clear();

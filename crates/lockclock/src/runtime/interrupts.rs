@@ -8,6 +8,7 @@ use super::state::{forbid_faults, on_private_stack, runtime, with_driver};
 use super::{exempt, holding_handlers, mail, pause, privately, turns};
 use lockclock_memory::PageMap;
 use lockclock_protocol::call::Call;
+use lockclock_protocol::job::Mode;
 use lockclock_protocol::request::Request;
 use lockclock_protocol::wire::Interruption;
 use lockclock_sys::futex::Deadline;
@@ -52,14 +53,16 @@ pub fn signal_again() {
 }
 
 /// For a thread of the runtime's in a rank that has several. It gives up the stale pages for all of them, while the one that takes
-/// the signal has that blocked. No other thread ever finds its call in progress.
+/// the signal has that blocked or is in a call. No other thread ever finds its call in progress.
 pub fn stand_in() -> ! {
     forbid_faults();
     let interrupt = with_driver(|driver| driver.interrupt());
     let refresh = || with_driver(|driver| driver.call_between_others(Call::Alive(runtime().welcome.worker)));
+    // The thread that has taken the signal may be waiting behind another's call.
+    let is_owed = || interrupt.is_pending() || with_driver(|driver| driver.is_blocked());
     loop {
         let (ticket, mut rest) = (interrupt.ticket(), FIRST_LOOK);
-        while interrupt.is_pending() && !refresh() {
+        while is_owed() && !refresh() {
             Deadline::after(rest).sleep();
             rest = LAST_LOOK.min(2 * rest);
         }
@@ -142,12 +145,13 @@ fn exchange(kind: Interruption) {
     IS_EXCHANGING.set(false);
 }
 
-/// Has the program's handlers wait. A process's first thread runs none of those, and must hear that the job has ended.
+/// Has the program's handlers wait. In a threads program a process's first thread runs none of those, and must hear that the job has ended.
 fn undisturbed(work: impl FnOnce()) {
-    if gettid() == getpid() { work() } else { holding_handlers(work) }
+    let runs_none = runtime().welcome.job.mode == Mode::Threads && gettid() == getpid();
+    if runs_none { work() } else { holding_handlers(work) }
 }
 
-/// The same while other workers stand still. A rank's first thread does run handlers, and its exit must wait too.
+/// The same while other workers stand still. A rank's exit must wait too.
 fn unstoppably(work: impl FnOnce()) {
     if turns::enrol().is_some() { holding_handlers(|| turns::to_its_end(work)) } else { undisturbed(work) }
 }

@@ -376,6 +376,7 @@ pub(super) fn between_sections<T>(call: Call, make: impl FnOnce(Call) -> T) -> T
     let outcome = make(call);
     let resume = |driver: &mut Driver| {
         if !driver.is_in_call()
+            && !driver.has_set_aside()
             && driver.worker().held().next().is_none()
             && IS_IN_SECTION.swap(false, Relaxed)
         {

@@ -20,6 +20,7 @@ const TICKS_PER_SHOWING: u32 = 16;
 /// The code of the loops that poll.
 static LOOPS: ProcessWide<Vec<Range<usize>>> = ProcessWide::new(Vec::new());
 static IS_WANTED: Flag = Flag::new();
+static HAS_TIMER: Flag = Flag::new();
 
 /// To be told of the executable's loops. Tells whether stores are to be ordered.
 pub(super) fn choose(loops: Vec<Range<usize>>) -> bool {
@@ -32,16 +33,26 @@ pub(super) fn are_wanted() -> bool {
     IS_WANTED.get()
 }
 
+/// Whether the rank has a timer of the runtime's, which a checkpoint need not keep.
+pub fn has_timer() -> bool {
+    HAS_TIMER.get()
+}
+
+fn start_timer() -> bool {
+    HAS_TIMER.set(IS_WANTED.get() && !runtime::may_be_several() && ticks::start());
+    HAS_TIMER.get()
+}
+
 /// For the thread that takes the interrupts, once its system calls are trapped.
 pub fn begin() {
-    if IS_WANTED.get() && !runtime::may_be_several() && ticks::start() {
+    if start_timer() {
         ordering::begin();
     }
 }
 
 /// For a copy of the process.
 pub(super) fn restart() {
-    if IS_WANTED.get() && !runtime::may_be_several() && !ticks::start() {
+    if HAS_TIMER.get() && !start_timer() {
         ordering::end();
     }
 }

@@ -5,8 +5,9 @@
 
 use super::execute::Registers;
 use super::scan::Kind;
-use super::{flags, lock_of, sites};
+use super::{flags, is_handwritten_fence, lock_of, sites};
 use crate::base::context::{Flag, ProcessWide};
+use crate::base::signal_set::Signals;
 use crate::base::{actions, signals, stop};
 use crate::synchronisation::{insist, locked};
 use libc::{REG_RIP, c_int, siginfo_t, ucontext_t};
@@ -73,6 +74,8 @@ pub fn restart() {
 fn listen() {
     IS_LISTENER.set(true);
     take_signal();
+    // A sheltered call has the signal blocked, but any handler reopens that.
+    runtime::handlers::begin(|| {});
     runtime::interrupts::accept(refresh);
 }
 
@@ -104,6 +107,8 @@ fn take_signal() -> bool {
         if is_libcs {
             LIBCS.store(before, SeqCst);
             actions::keep_signal(INTERRUPT_SIGNAL, interrupted, libc::SA_RESTART);
+            // A handler of the program's that began on top of this one could jump out of it.
+            actions::change_action(INTERRUPT_SIGNAL, |it| it.blocked = Signals::ALL_BUT_TRAPS.0);
         }
         is_libcs
     };
@@ -166,10 +171,13 @@ pub(super) fn atomically<T>(object: usize, work: impl FnOnce() -> T) -> T {
 fn serve(context: &mut ucontext_t) -> bool {
     let address = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
     let Some((instruction, kind)) = sites::instruction_at(address) else { return false };
-    if kind == Kind::Fence {
+    let fence = || {
         if is_listener() && runtime::joined() {
             runtime::ordering::show();
         }
+    };
+    if kind == Kind::Fence {
+        fence();
         context.uc_mcontext.gregs[REG_RIP as usize] = instruction.next_ip() as i64;
         return true;
     }
@@ -181,6 +189,9 @@ fn serve(context: &mut ucontext_t) -> bool {
         atomically(word, execute);
     } else {
         execute();
+        if is_handwritten_fence(&instruction, &registers, word) {
+            fence();
+        }
     }
     context.uc_mcontext.gregs[REG_RIP as usize] = instruction.next_ip() as i64;
     true

@@ -101,7 +101,8 @@ pub fn whole<R>(call: SystemCall, make: impl FnOnce(SystemCall) -> R) -> R {
     if is_cancelled {
         INTERRUPTS.change_mask(SIG_UNBLOCK);
     }
-    let result = with_own_mask(call, if may_block && !is_cancelled { INTERRUPTS } else { Signals(0) }, make);
+    let more = if may_block && !is_cancelled { INTERRUPTS } else { Signals(0) };
+    let result = runtime::handlers::waiting(|| with_own_mask(call, more, make));
     if has_blocked {
         INTERRUPTS.change_mask(SIG_UNBLOCK);
     }

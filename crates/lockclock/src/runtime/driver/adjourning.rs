@@ -53,10 +53,9 @@ impl Driver {
         self.set_aside.iter().all(|it| it.rest.admits(call))
     }
 
-    /// Whether the caller is a handler that has interrupted the call in progress, and need not wait for that.
+    /// Whether the caller is a handler that has interrupted the call in progress, or a rank's stand-in, and need not wait for that.
     pub(super) fn may_adjourn_for(&self, call: &Call) -> bool {
-        BENEATH_HANDLER.get() > 0
-            && self.current.as_ref().is_some_and(|it| it.is_programs)
-            && self.admits(call)
+        let is_handler = BENEATH_HANDLER.get() > 0 && self.current.as_ref().is_some_and(|it| it.is_programs);
+        (is_handler || self.is_between_others) && self.admits(call)
     }
 }

@@ -61,6 +61,7 @@ pub(super) struct Driver {
     /// As in a [`Tally`](lockclock_sys::warden::Tally).
     passes: BTreeMap<BarrierName, u32>,
     has_complained: bool,
+    is_between_others: bool,
     /// When the last lock was asked for with handlers held back.
     asked_for_lock: Option<Instant>,
     spinner: Spinner,
@@ -121,6 +122,7 @@ impl Driver {
             finished: Vec::new(),
             passes: BTreeMap::new(),
             has_complained: false,
+            is_between_others: false,
             asked_for_lock: None,
             spinner: Spinner::default(),
             marks,
@@ -269,14 +271,22 @@ impl Driver {
         }
     }
 
-    /// Makes a call that the node answers at once, without letting go of the driver. False if another is in progress.
+    /// Makes a call that the node answers at once, without letting go of the driver. One that waits for another worker is adjourned
+    /// meanwhile. False if any other is in progress.
     pub fn call_between_others(&mut self, call: Call) -> bool {
-        if self.is_in_call() {
+        if self.is_in_call() && !self.is_blocked() {
             return false;
         }
-        let mut turn = Turn::Waiting(call, None);
+        let (waiting, mut turn) = (self.current_call(), Turn::Waiting(call, None));
+        self.is_between_others = true;
         while let Progress::Sleep(ticket, deadline) = self.advance(&mut turn) {
             ticket.wait(deadline);
+        }
+        self.is_between_others = false;
+        if let Some(number) = waiting {
+            self.take_up(number);
+            // Its thread may be asleep for an answer that has been taken.
+            self.line.news().wake();
         }
         true
     }
@@ -284,7 +294,7 @@ impl Driver {
     /// A handler's call must wait for the one that it interrupted. That may depend on what the handler is about to
     /// do, and then nothing but a warning would explain the hang.
     fn wait_behind(&mut self) {
-        let Some(current) = &mut self.current else { return };
+        let Some(current) = self.current.as_mut().filter(|_| !self.is_between_others) else { return };
         current.hasten();
         if !self.has_complained
             && current.complaint.get_or_insert_with(|| Deadline::after(HANDLER_PATIENCE)).has_passed()
