@@ -312,3 +312,5 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A rank's threads, and long inner sections](921-a-ranks-threads-and-long-sections.md)
 - [Release stores between ranks](922-release-stores-between-ranks.md)
 - [A listing shows what is there](970-a-listing-shows-what-is-there.md)
+- [Holds that end with their worker](950-holds-that-end-with-their-worker.md)
+- [Ordered stores that outlive their writers](951-ordered-stores-that-outlive-their-writers.md)
