@@ -16,7 +16,7 @@ use super::marks::Marks;
 use super::memory::SharedMemory;
 use super::{census, hints, inside};
 use lockclock_memory::PageMap;
-use lockclock_protocol::call::{Answer, Call, Outcome, Question};
+use lockclock_protocol::call::{Access, Answer, Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
 use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::restart;
@@ -75,6 +75,8 @@ struct Current {
     is_programs: bool,
     deadline: Option<Deadline>,
     is_barrier: bool,
+    /// A stand-in has given up pages during it, which other threads may need again.
+    has_lost_pages: bool,
     is_passing: bool,
     barrier: Option<BarrierName>,
     /// The earliest moment at which it may be given up for a signal's handler, if it may be at all.
@@ -233,6 +235,9 @@ impl Driver {
                     }
                     self.wait_behind();
                 }
+                Turn::Waiting(Call::Touch { address, access }, _) if self.may_interpose(access) => {
+                    return Progress::Done(self.interpose(Call::Touch { address, access }));
+                }
                 Turn::Waiting(Call::Touch { address, access }, _)
                     if !census::are_several()
                         && self.worker.touch_while_blocked(address, access, &mut self.memory) =>
@@ -274,21 +279,40 @@ impl Driver {
     /// Makes a call that the node answers at once, without letting go of the driver. One that waits for another worker is adjourned
     /// meanwhile. False if any other is in progress.
     pub fn call_between_others(&mut self, call: Call) -> bool {
-        if self.is_in_call() && !self.is_blocked() {
-            return false;
+        let may_call = !self.is_in_call() || self.is_blocked();
+        if may_call {
+            self.interpose(call).expect("it is never refused");
         }
-        let (waiting, mut turn) = (self.current_call(), Turn::Waiting(call, None));
+        may_call
+    }
+
+    fn interpose(&mut self, call: Call) -> Outcome {
+        let waiting = self.current.as_mut().map(|current| {
+            current.has_lost_pages = true;
+            current.number
+        });
+        let mut turn = Turn::Waiting(call, None);
         self.is_between_others = true;
-        while let Progress::Sleep(ticket, deadline) = self.advance(&mut turn) {
-            ticket.wait(deadline);
-        }
+        let outcome = loop {
+            match self.advance(&mut turn) {
+                Progress::Sleep(ticket, deadline) => ticket.wait(deadline),
+                Progress::Done(outcome) => break outcome,
+            }
+        };
         self.is_between_others = false;
         if let Some(number) = waiting {
             self.take_up(number);
             // Its thread may be asleep for an answer that has been taken.
             self.line.news().wake();
         }
-        true
+        outcome
+    }
+
+    /// Whether another thread's fault is served during the wait in progress. A store must not be during one for a lock, since to ask
+    /// for that again closes its page.
+    fn may_interpose(&self, access: Access) -> bool {
+        let allows = |it: &Current| it.has_lost_pages && (access == Access::Read || it.is_barrier);
+        self.current.as_ref().is_some_and(allows) && self.is_blocked() && !self.is_between_others
     }
 
     /// A handler's call must wait for the one that it interrupted. That may depend on what the handler is about to
@@ -358,6 +382,7 @@ impl Driver {
             is_programs: inside::IS_INTERRUPTIBLE.get(),
             deadline,
             is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),
+            has_lost_pages: false,
             is_passing: matches!(call, Call::Touch { .. } | Call::Alive(_)),
             barrier: if self.memory.is_tallied() { restart::barrier_of(&call) } else { None },
             yields_from: self.least_wait(&call).map(Deadline::after),
