@@ -302,6 +302,23 @@ static void attributes(void) {
     CHECK(stat("new/data", &after) == 0 && before.st_ino == after.st_ino);
 }
 
+// SQLite does this to each journal, as root.
+static void same_owner(void) {
+    struct stat status;
+    add("journal", "first\n");
+    int file = open("journal", O_RDONLY);
+    CHECK(fstat(file, &status) == 0 && fchown(file, status.st_uid, status.st_gid) == 0 && close(file) == 0);
+    CHECK(chown("journal", -1, status.st_gid) == 0 && fchownat(AT_FDCWD, "journal", status.st_uid, -1, 0) == 0);
+    be_killed();
+}
+
+// Only root may, but the attempt counts.
+static void other_owner(void) {
+    add("journal", "first\n");
+    (void)!chown("journal", getuid() + 1, -1);
+    be_killed();
+}
+
 // `snapshot` is a hard link to `data`, and `old/inner` exists.
 static void modes(void) {
     struct stat file, folder;
@@ -679,6 +696,8 @@ int main(int count, char **arguments) {
     SCENE(read_only);
     SCENE(attributes);
     SCENE(modes);
+    SCENE(same_owner);
+    SCENE(other_owner);
     SCENE(mapped_and_rotated);
     SCENE(other_kind);
     SCENE(common_folder);

@@ -881,6 +881,12 @@ fn results_that_are_read_only_are_put_back_and_opened_again() {
 }
 
 #[test]
+fn only_a_real_change_of_owner_keeps_a_job_from_going_back() {
+    ends_as_natively(NO_CHECKPOINTS, ":", "same_owner");
+    is_stopped(NO_CHECKPOINTS, ":", "other_owner", "changed a file's owner");
+}
+
+#[test]
 fn files_keep_their_attributes_and_a_renamed_directory_its_files() {
     ends_as_natively(CHECKPOINTS, "mkdir old; echo 1 > old/data; echo 2 > other", "attributes");
 }

@@ -122,13 +122,13 @@ fn kind(number: i64) -> Kind {
         | SYS_mknodat | SYS_symlink | SYS_symlinkat | SYS_chmod | SYS_fchmod | SYS_fchmodat | SYS_utime | SYS_utimes
         | SYS_utimensat | SYS_futimesat | SYS_fchmodat2 => Kind::Undone,
 
-        SYS_socket | SYS_bind | SYS_connect | SYS_sendto | SYS_ioctl | SYS_kill | SYS_rt_sigqueueinfo => Kind::Judged,
+        SYS_socket | SYS_bind | SYS_connect | SYS_sendto | SYS_ioctl | SYS_kill | SYS_rt_sigqueueinfo
+        | SYS_chown | SYS_fchown | SYS_lchown | SYS_fchownat => Kind::Judged,
 
         SYS_chroot | SYS_unshare | SYS_setns | SYS_seccomp | SYS_capset | SYS_setgroups | SYS_setfsuid | SYS_setfsgid
         | SYS_pkey_mprotect | SYS_landlock_restrict_self => Kind::Confining,
 
         SYS_link | SYS_linkat => Kind::Irreversible("made a hard link"),
-        SYS_chown | SYS_fchown | SYS_lchown | SYS_fchownat => Kind::Irreversible("changed a file's owner"),
         SYS_setxattr | SYS_fsetxattr | SYS_lsetxattr | SYS_removexattr | SYS_fremovexattr | SYS_lremovexattr => {
             Kind::Irreversible("changed a file's extended attributes")
         }
@@ -205,9 +205,35 @@ fn judge(call: SystemCall) -> Option<Change> {
             let is_change = (kind.is_file() || kind.is_dir()) && second & IOCTL_WRITES != 0;
             if is_change { irreversible("cloned a file, or changed it by ioctl") } else { None }
         }
+        SYS_chown | SYS_fchown | SYS_lchown | SYS_fchownat => {
+            if changes_owner(call)? {
+                irreversible("changed a file's owner")
+            } else {
+                None
+            }
+        }
         _ if second as c_int == 0 || is_own(first as pid_t) => None,
         _ => irreversible("signalled another program"),
     }
+}
+
+/// Whether a `chown` can do anything. As root, SQLite gives each journal the owner that it has already. `None` if there is no such file.
+fn changes_owner(call: SystemCall) -> Option<bool> {
+    let [first, second, third, fourth, fifth, _] = call.arguments;
+    let folder = || if first as c_int == AT_FDCWD { rustix::fs::CWD } else { borrow(first as RawFd) };
+    let (status, user, group) = match call.number {
+        SYS_fchown if (first as c_int) < 0 => return None,
+        SYS_fchown => (fstat(borrow(first as RawFd)), second, third),
+        SYS_chown => (statat(rustix::fs::CWD, call.text(0)?, AtFlags::empty()), second, third),
+        SYS_lchown => (statat(rustix::fs::CWD, call.text(0)?, AtFlags::SYMLINK_NOFOLLOW), second, third),
+        _ if first as c_int == -1 => return Some(true),
+        _ => (statat(folder(), call.text(1)?, AtFlags::from_bits_retain(fifth as u32)), third, fourth),
+    };
+    let status = status.ok()?;
+    let differs = |wanted: usize, now| ![uid_t::MAX, now].contains(&(wanted as uid_t));
+    let has_bits_to_lose =
+        status.st_mode & (S_ISUID | S_ISGID) != 0 && !FileType::from_raw_mode(status.st_mode).is_dir();
+    Some(differs(user, status.st_uid) || differs(group, status.st_gid) || has_bits_to_lose)
 }
 
 /// The name in an address, if that is of a socket on this machine.

@@ -256,8 +256,14 @@ impl Host for Machine<'_> {
             let duty = survey.conclude(heritage)?;
             files::verify(&duty)?;
             let is_trusted = self.term.warden.setting.variable(files::TRUST_VARIABLE).is_some();
-            if heritage.manifest.id.founder != incarnation.founder.boot && !is_trusted {
-                files::check_written(&duty)?;
+            let is_resumed = heritage.manifest.id.founder != incarnation.founder.boot;
+            // A machine that has been started again has the old name for its disks, but perhaps not the old files.
+            let mut neighbours = incarnation.members.iter().filter(|it| it.disks == self.term.me().disks);
+            let has_new_disks = !neighbours.any(|it| heritage.manifest.savers.contains(it));
+            if !is_trusted {
+                files::check_written(&duty, |place| is_resumed || has_new_disks && place.disks.is_some())?;
+            }
+            if is_resumed && !is_trusted {
                 self.check_output(heritage)?;
             }
             if !is_trusted {

@@ -5,7 +5,7 @@ use super::recorder::PIECE_BYTES;
 use super::survey::Duty;
 use super::{birth_of, look};
 use crate::launch::restart::process::hash_of;
-use lockclock_protocol::restart::{Peer, Record, UndoLog, Was};
+use lockclock_protocol::restart::{Peer, Place, Record, UndoLog, Was};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
@@ -200,11 +200,12 @@ fn check_nothing_is_added(duty: &Duty) -> Result<(), String> {
     Ok(())
 }
 
-/// For a job that resumes: fails if a file that it had written is gone or shorter, as after a purge of scratch space. Or
+/// For disks that nobody has watched: fails if a file that the job had written there is gone or shorter, as after a purge of scratch space. Or
 /// if one of its own is longer, as when the checkpoint is a backup from which the job has gone on before.
-pub fn check_written(duty: &Duty) -> Result<(), String> {
+pub fn check_written(duty: &Duty, is_unwatched: impl Fn(&Place) -> bool) -> Result<(), String> {
     let logged = duty.earliest();
-    for (place, length) in duty.written.iter().filter(|(place, _)| !logged.contains_key(place.path())) {
+    let is_doubtful = |place: &Place| is_unwatched(place) && !logged.contains_key(place.path());
+    for (place, length) in duty.written.iter().filter(|(place, _)| is_doubtful(place)) {
         let (path, then) = (place.path(), length.bytes);
         let now = match length_of(path)? {
             Length::Is(now) if now < then || now > then && length.is_own && !duty.has_spawned() => Some(now),
