@@ -87,6 +87,7 @@ cases! {
     }
     interrupted {
         calls_stay_whole on 3, 3;
+        a_second_thread_sees_no_flag_before_its_data on 3, 2;
         news_still_comes_after_handlers_have_jumped on 3, 2;
         news_comes_while_the_first_thread_waits_for_a_rank on 3, 2;
         calls_stay_whole_beside_a_thread on 2, 2;

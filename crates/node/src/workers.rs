@@ -330,6 +330,18 @@ impl Workers {
         }
     }
 
+    /// The interrupts that stand-ins have yet to serve, by worker and number.
+    pub fn owed_interrupts(&self) -> Vec<(WorkerId, u32)> {
+        let ranks = self.workers.iter().filter(|_| self.has_ranks);
+        let latest = ranks.map(|(&id, it)| (id, self.switchboard.latest_interrupt(it.line)));
+        latest.filter(|&owed| self.is_owed(owed)).collect()
+    }
+
+    /// Whether one of those still is.
+    pub fn is_owed(&self, (id, number): (WorkerId, u32)) -> bool {
+        self.workers.get(&id).is_some_and(|worker| self.switchboard.owes_interrupt(worker.line, number))
+    }
+
     /// Tells a worker that another waits for one of its pages.
     pub fn remind(&self, id: WorkerId, is_urgent: bool) {
         self.workers.get(&id).inspect(|worker| self.switchboard.remind(worker.line, is_urgent));

@@ -1,5 +1,6 @@
 /* Each atomic instruction on a region interrupts the other ranks. Their programs must see nothing of that but the news. */
 #include "check.h"
+#include <dirent.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <semaphore.h>
@@ -193,6 +194,44 @@ static void news_comes_while_the_first_thread_waits_for_a_rank(void) {
     }
 }
 
+enum { STEPS = 1000, STRIDE = 1 << 16, SECONDS = 4 };
+static volatile long *steps;
+static long *flag;
+
+/* The rank's other threads get the core late, as on a busy machine. */
+static void *follow_steps(void *unused) {
+    cpu_set_t core;
+    CPU_ZERO(&core);
+    CPU_SET(sched_getcpu(), &core);
+    DIR *threads = opendir("/proc/self/task");
+    for (struct dirent *entry; (entry = readdir(threads));) {
+        int thread = atoi(entry->d_name);
+        if (thread) sched_setaffinity(thread, sizeof core, &core);
+        if (thread && thread != gettid()) sched_setscheduler(thread, SCHED_IDLE, &(struct sched_param){0});
+    }
+    for (long step, last = 0; (step = load(flag)) >= 0;) {
+        if (step == last) continue;
+        EQUAL(steps[step * STRIDE], step);
+        EQUAL(steps[(step + 1) * STRIDE], -1);
+        __atomic_exchange_n(&shared->count, last = step, __ATOMIC_SEQ_CST);
+    }
+    return unused;
+}
+
+static void a_second_thread_sees_no_flag_before_its_data(void) {
+    pthread_t thread;
+    shared = region("shared", sizeof *shared), steps = region("steps", (STEPS + 2) * STRIDE * sizeof *steps);
+    flag = region("flag", MEGABYTE);
+    BARRIER();
+    if (rank == 1) OK(pthread_create(&thread, NULL, follow_steps, NULL)), OK(pthread_join(thread, NULL));
+    for (long step = 1, end = time(NULL) + SECONDS; rank == 0 && step <= STEPS && time(NULL) < end; step++) {
+        steps[step * STRIDE] = step, steps[(step + 1) * STRIDE] = -1;
+        __atomic_exchange_n(flag, step, __ATOMIC_SEQ_CST);
+        while (load(&shared->count) != step) usleep(100);
+    }
+    if (rank == 0) __atomic_exchange_n(flag, -1, __ATOMIC_SEQ_CST);
+}
+
 static pthread_t first;
 static volatile int has_cleaned_up;
 
@@ -281,6 +320,7 @@ static void a_program_that_replaces_a_rank_is_not_killed(void) {
 
 MAIN(CASE(a_program_that_replaces_a_rank_is_not_killed),
      CASE(news_still_comes_after_handlers_have_jumped), CASE(news_comes_while_the_first_thread_waits_for_a_rank),
+     CASE(a_second_thread_sees_no_flag_before_its_data),
      CASE(calls_stay_whole), CASE(calls_stay_whole_beside_a_thread), CASE(a_thread_sees_a_flag_while_the_first_waits),
      CASE(a_handler_sees_a_flag_and_may_jump_out_of_a_wait), CASE(threads_are_still_cancelled), CASE(the_last_thread_ends_the_rank),
      CASE(signals_and_children_are_still_the_programs))

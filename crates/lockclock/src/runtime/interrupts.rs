@@ -52,22 +52,25 @@ pub fn signal_again() {
     with_driver(|driver| driver.interrupt().signal_again());
 }
 
-/// For a thread of the runtime's in a rank that has several. It gives up the stale pages for all of them, while the one that takes
-/// the signal has that blocked or is in a call. No other thread ever finds its call in progress.
+/// For a thread of the runtime's in a rank that has several. It gives up the stale pages for all of them, since only one takes
+/// the signal. No other thread ever finds its call in progress.
 pub fn stand_in() -> ! {
     forbid_faults();
     let interrupt = with_driver(|driver| driver.interrupt());
-    let refresh = || with_driver(|driver| driver.call_between_others(Call::Alive(runtime().welcome.worker)));
-    // The thread that has taken the signal may be waiting behind another's call.
-    let is_owed = || interrupt.is_pending() || with_driver(|driver| driver.is_blocked());
+    let refresh = || with_driver(|driver| driver.serve_for_others(Call::Alive(runtime().welcome.worker)));
     loop {
         let (ticket, mut rest) = (interrupt.ticket(), FIRST_LOOK);
-        while is_owed() && !refresh() {
+        while !refresh() {
             Deadline::after(rest).sleep();
             rest = LAST_LOOK.min(2 * rest);
         }
         ticket.wait(None);
     }
+}
+
+/// Says whether the rank has such a thread, for which the senders of interrupts then wait. Gives what was said before.
+pub fn set_stand_in(has_one: bool) -> bool {
+    with_driver(|driver| driver.interrupt().set_stand_in(has_one))
 }
 
 /// For the signal's handler.

@@ -21,6 +21,7 @@ use lockclock_protocol::job::{Exit, Mode, Welcome};
 use lockclock_protocol::node::{Event, Node};
 use lockclock_protocol::request::{Done, Reply, Request};
 use lockclock_protocol::restart::{Chore, Chores, Findings};
+use lockclock_protocol::wire::Peer;
 use lockclock_protocol::{Slot, Time, WorkerId};
 use lockclock_sys::image::ImageFile;
 use lockclock_sys::spin::Spinner;
@@ -80,6 +81,8 @@ pub struct Daemon<'a> {
     gauge: Gauge,
     /// When a worker last passed a barrier.
     stepped: Time,
+    /// The workers whose interrupts some ranks' stand-ins have yet to serve. Each sends one at a time.
+    interrupts: Vec<(Peer, Vec<(WorkerId, u32)>)>,
     /// Where the launcher can open the image.
     image_path: PathBuf,
     /// One that waits for this node to be a member.
@@ -123,6 +126,7 @@ impl<'a> Daemon<'a> {
             is_programs_end: false,
             spinner: Spinner::default(),
             stepped: Time(0),
+            interrupts: Vec::new(),
             image_path,
             chore: None,
             chores: Chores::default(),
@@ -163,6 +167,7 @@ impl<'a> Daemon<'a> {
             }
             self.receive_packets();
             self.receive_requests();
+            self.answer_interrupts();
             turned = now();
             if self.workers.sweep_if_due(turned) {
                 self.bury_orphans();
@@ -172,6 +177,14 @@ impl<'a> Daemon<'a> {
             if self.node.poll_timeout().is_some_and(|due| due <= turned) {
                 self.node.handle_timeout(turned);
             }
+        }
+    }
+
+    /// Tells the senders whose interrupts have reached every thread here.
+    fn answer_interrupts(&mut self) {
+        let is_served = |(_, owed): &mut (_, Vec<_>)| !owed.iter().any(|&it| self.workers.is_owed(it));
+        for (sender, _) in self.interrupts.extract_if(.., is_served) {
+            self.node.handle_interrupted(sender, now());
         }
     }
 
@@ -368,7 +381,10 @@ impl<'a> Daemon<'a> {
             Event::Collect(worker) => self.workers.collect(worker),
             Event::Remind { worker, is_urgent } => self.workers.remind(worker, is_urgent),
             Event::Interrupt { worker, is_held } => self.workers.interrupt(worker, is_held),
-            Event::Interrupted(sender) => self.node.handle_interrupted(sender, now()),
+            Event::Interrupted(sender) => {
+                self.interrupts.push((sender, self.workers.owed_interrupts()));
+                self.answer_interrupts();
+            }
             Event::Start { worker, start } if self.phase == Phase::Running => {
                 let job = self.node.job().clone();
                 if let Err(error) = self.workers.start(&Welcome { worker, job, start }) {

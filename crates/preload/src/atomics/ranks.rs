@@ -85,7 +85,9 @@ pub fn ignoring_interrupts<T>(exec: impl FnOnce() -> T) -> T {
     let mut swap =
         || actions::change_action(INTERRUPT_SIGNAL, |it| std::mem::swap(&mut it.handler, &mut handler));
     swap();
+    let has_stand_in = runtime::interrupts::set_stand_in(false);
     let failure = exec();
+    runtime::interrupts::set_stand_in(has_stand_in);
     swap();
     runtime::interrupts::signal_again();
     failure

@@ -75,6 +75,7 @@ fn start_stand_in() {
     // It begins with its creator's mask.
     if runtime::privately(|| Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, create)) == 0 {
         count.fetch_sub(1, SeqCst);
+        runtime::interrupts::set_stand_in(true);
     } else {
         HAS_STAND_IN.set(false);
     }

@@ -9,6 +9,7 @@ use super::plan::Step;
 use crate::LockId;
 use crate::types::call::{Call, Memory, Question};
 use crate::wire::request::Pass;
+use crate::wire::request::Request;
 use lockclock_memory::{Changes, Page, PageDiff};
 
 /// How far a worker's call has come.
@@ -69,6 +70,21 @@ impl Worker {
                 blocked(Call::Ask(Question::Join(thread)), true)
             }
             _ => Stance::Busy,
+        }
+    }
+
+    /// Whether its call may not end until another worker's program has done something.
+    pub fn may_await_another(&self) -> bool {
+        match &self.awaited {
+            Some(Step::Sleep | Step::Send(_) | Step::Acquire { timed: true, .. }) if self.deadline_passed => {
+                false
+            }
+            Some(Step::Send(request)) => matches!(**request, Request::AwaitBytes { .. }),
+            Some(Step::Acquire { wait, .. }) => *wait,
+            Some(Step::Sleep | Step::Arrive(_) | Step::AwaitTeam(_) | Step::Exclusive(_)) => true,
+            Some(Step::Ask(question)) => matches!(question, Question::Join(_)),
+            Some(_) => false,
+            None => self.meetings.waiting.is_some(),
         }
     }
 

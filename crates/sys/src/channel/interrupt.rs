@@ -3,6 +3,8 @@
 //! Why it is safe. By the time that `tgkill` returns, the kernel has interrupted the core that the thread runs on. So the
 //! thread's handler runs before its program can see anything that the node does afterwards. No signal is sent while one
 //! is pending, so a thread that sleeps through many interrupts has only one to handle.
+//!
+//! The other threads of a rank run on. So its node waits until a *stand-in* has given up the stale pages for them.
 
 use crate::futex::{Event, Ticket};
 use rustix::thread::futex;
@@ -25,6 +27,10 @@ pub struct Interrupt {
     is_reminded: AtomicU32,
     /// Woken by each interrupt, also while an earlier one is pending.
     sent: Event,
+    has_stand_in: AtomicU32,
+    /// The number of the latest interrupt, and of the latest that the stand-in has served. They wrap round.
+    latest: AtomicU32,
+    served: AtomicU32,
 }
 
 impl Interrupt {
@@ -49,7 +55,26 @@ impl Interrupt {
         self.sent.ticket()
     }
 
-    /// For that thread: whether the one that takes the signal has yet to.
+    /// For the worker: says whether it has such a thread.
+    pub fn set_stand_in(&self, has_one: bool) -> bool {
+        self.has_stand_in.swap(has_one.into(), SeqCst) != 0
+    }
+
+    /// The number of the latest interrupt.
+    pub fn latest(&self) -> u32 {
+        self.latest.load(SeqCst)
+    }
+
+    pub(super) fn note_served(&self, number: u32) {
+        self.served.store(number, SeqCst);
+    }
+
+    /// For the node: whether a stand-in has yet to serve the interrupt with this number.
+    pub(super) fn is_owed(&self, number: u32) -> bool {
+        self.has_stand_in.load(SeqCst) != 0 && (number.wrapping_sub(self.served.load(SeqCst)) as i32) > 0
+    }
+
+    /// Whether the thread that takes the signal has yet to.
     pub fn is_pending(&self) -> bool {
         self.is_pending.load(SeqCst) != 0
     }
@@ -109,6 +134,7 @@ impl Interrupt {
     /// For the node.
     pub(super) fn send(&self, is_held: bool) {
         let was_held = self.is_held.swap(is_held.into(), SeqCst) != 0;
+        self.latest.fetch_add(1, SeqCst);
         self.signal();
         self.sent.wake();
         if was_held && !is_held {

@@ -74,6 +74,12 @@ impl Line {
         &self.wires.interrupt
     }
 
+    /// Tells the node that a stand-in has served the interrupts up to this one.
+    pub fn note_served(&self, number: u32) {
+        self.wires.interrupt.note_served(number);
+        self.call_node();
+    }
+
     /// The descriptor by which the node is woken.
     pub fn bell(&self) -> std::os::fd::RawFd {
         std::os::fd::AsRawFd::as_raw_fd(&self.bell)

@@ -213,6 +213,18 @@ impl Switchboard {
         self.lines[line.0].iter().for_each(|end| end.wires.interrupt.send(is_held));
     }
 
+    /// The number of a worker's latest interrupt.
+    pub fn latest_interrupt(&self, line: LineId) -> u32 {
+        self.lines[line.0].as_ref().map_or(0, |end| end.wires.interrupt.latest())
+    }
+
+    /// Whether its stand-in has yet to serve that. One whose process is being replaced never will.
+    pub fn owes_interrupt(&self, line: LineId, number: u32) -> bool {
+        self.lines[line.0]
+            .iter()
+            .any(|end| end.wires.interrupt.is_owed(number) && end.wires.is_parting.load(SeqCst) == 0)
+    }
+
     /// Interrupts it to say that another worker waits for one of its pages.
     pub fn remind(&self, line: LineId, is_urgent: bool) {
         self.lines[line.0].iter().for_each(|end| end.wires.interrupt.remind(is_urgent));

@@ -236,7 +236,10 @@ impl Driver {
                     self.wait_behind();
                 }
                 Turn::Waiting(Call::Touch { address, access }, _) if self.may_interpose(access) => {
-                    return Progress::Done(self.interpose(Call::Touch { address, access }));
+                    match self.interpose(Call::Touch { address, access }) {
+                        Some(outcome) => return Progress::Done(outcome),
+                        None => continue,
+                    }
                 }
                 Turn::Waiting(Call::Touch { address, access }, _)
                     if !census::are_several()
@@ -276,17 +279,18 @@ impl Driver {
         }
     }
 
-    /// Makes a call that the node answers at once, without letting go of the driver. One that waits for another worker is adjourned
-    /// meanwhile. False if any other is in progress.
-    pub fn call_between_others(&mut self, call: Call) -> bool {
-        let may_call = !self.is_in_call() || self.is_blocked();
-        if may_call {
-            self.interpose(call).expect("it is never refused");
-        }
-        may_call
+    /// For a stand-in: gives up the stale pages, and tells the node. False if it cannot yet. The node is told even so, since the call that is
+    /// in the way may be waiting for the interrupt's sender.
+    pub fn serve_for_others(&mut self, refresh: Call) -> bool {
+        let number = self.interrupt().latest();
+        let has_served = self.interpose(refresh).is_some();
+        self.line.note_served(number);
+        has_served
     }
 
-    fn interpose(&mut self, call: Call) -> Outcome {
+    /// Makes a call that waits for no other worker, without letting go of the driver. One in progress is finished first, or adjourned
+    /// meanwhile. `None` if neither can be.
+    fn interpose(&mut self, call: Call) -> Option<Outcome> {
         let waiting = self.current.as_mut().map(|current| {
             current.has_lost_pages = true;
             current.number
@@ -295,8 +299,15 @@ impl Driver {
         self.is_between_others = true;
         let outcome = loop {
             match self.advance(&mut turn) {
+                Progress::Sleep(..)
+                    if matches!(turn, Turn::Waiting(..))
+                        && self.worker.may_await_another()
+                        && !self.is_blocked() =>
+                {
+                    break None;
+                }
                 Progress::Sleep(ticket, deadline) => ticket.wait(deadline),
-                Progress::Done(outcome) => break outcome,
+                Progress::Done(outcome) => break Some(outcome),
             }
         };
         self.is_between_others = false;
