@@ -204,6 +204,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [What a flag hands over, and handlers that need a page](811-what-a-flag-hands-over.md)
 - [Waits that are adjourned for a handler](910-waits-that-are-adjourned.md)
 - [What handlers still lack](911-what-handlers-still-lack.md)
+- [What a handler may interrupt](980-what-a-handler-may-interrupt.md)
 - [Scattered stores](812-scattered-stores.md)
 - [813](813-what-the-ordered-default-costs.md) What the ordered default costs
 - [Pages that nodes keep](900-pages-that-nodes-keep.md)

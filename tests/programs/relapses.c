@@ -64,6 +64,19 @@ static void fork_after_jump(void) {
     gate("one");
 }
 
+static void *await_gate(void *unused) {
+    while (access("one", F_OK) != 0) usleep(10000);
+    return NULL;
+}
+
+static void left_join(void) {
+    pthread_t thread;
+    signal(SIGALRM, jump);
+    CHECK(pthread_create(&thread, NULL, await_gate, NULL) == 0);
+    if (!sigsetjmp(way_out, 1)) ualarm(300000, 0), pthread_join(thread, NULL);
+    gate("one");
+}
+
 static void listener(void) {
     struct sockaddr_un address = {AF_UNIX, "steering"};
     int file = socket(AF_UNIX, SOCK_STREAM, 0);
@@ -242,6 +255,22 @@ static void alarms(void) {
     CHECK(pthread_join(thread, NULL) == 0 && tallies[0] == LAST_TALLY);
 }
 
+static volatile sig_atomic_t beats;
+
+static void beat(int signal) { beats++; }
+
+// A repeating timer has no time left while its signal is pending.
+static void expired_timer(void) {
+    sigset_t alarms, pending;
+    sigemptyset(&alarms), sigaddset(&alarms, SIGALRM), sigprocmask(SIG_BLOCK, &alarms, NULL), signal(SIGALRM, beat);
+    struct itimerval times = {{0, 20000}, {0, 20000}};
+    CHECK(setitimer(ITIMER_REAL, &times, NULL) == 0);
+    while (sigpending(&pending), !sigismember(&pending, SIGALRM)) usleep(1000);
+    gate("one");
+    CHECK(getitimer(ITIMER_REAL, &times) == 0 && times.it_interval.tv_usec == 20000);
+    for (sigprocmask(SIG_UNBLOCK, &alarms, NULL); beats < 3;) usleep(1000);
+}
+
 static pthread_mutex_t checked = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;
 static pthread_cond_t woken = PTHREAD_COND_INITIALIZER;
 
@@ -346,7 +375,7 @@ int main(int argc, char **argv) {
         SCENE(raised_stack), SCENE(reader), SCENE(locked_folder), SCENE(descriptors), SCENE(processor_time),
         SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood), SCENE(errands), SCENE(late_fork),
         SCENE(fork_after_jump), SCENE(claim_file), SCENE(claim_folder), SCENE(claim_rename), SCENE(claim_removal),
-        SCENE(status), SCENE(chatter),
+        SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

@@ -385,3 +385,12 @@ fn a_section_may_wait_for_a_later_one() {
 fn the_leaders_own_data_is_read_afresh_after_a_pipe() {
     Program::new("neighbours.c").compare("", "pipe").success();
 }
+
+#[test]
+fn an_idle_threads_handler_sees_what_main_has_stored_since_the_last_region() {
+    let program = Program::new("idle_handlers.c");
+    for story in ["sent", "forwarded", "blocked_in_loop", "blocked_in_sleep", "threads_timer"] {
+        program.compare("--consistency release", story).success();
+    }
+    program.compare("--consistency auto", "sent").success();
+}

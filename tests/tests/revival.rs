@@ -304,6 +304,16 @@ fn processor_time_and_the_present_core_are_right_after_a_restart() {
 }
 
 #[test]
+fn a_repeating_timer_that_has_just_run_out_goes_on_after_a_restart() {
+    Play::start(OFTEN, "expired_timer").go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
+fn a_thread_that_has_jumped_out_of_a_join_is_still_saved() {
+    Play::start(OFTEN, "left_join").go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
 fn no_handler_runs_while_a_rank_is_saved() {
     Play::start(RANK, "alarms").go_back_to_a_checkpoint().go_back_to_a_checkpoint().assert_right();
 }

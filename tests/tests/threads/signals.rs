@@ -117,3 +117,57 @@ fn a_signal_that_its_thread_blocks_for_good_reaches_a_main_that_waits() {
         program.compare_under(&["auto", "release"], story);
     }
 }
+
+#[test]
+fn a_thread_that_is_given_a_timers_signal_sees_what_was_stored_before_that_was_set() {
+    Program::new("ordinary_handlers.c").compare("--consistency release", "armed").success();
+}
+
+#[test]
+fn a_repeating_timer_that_has_just_run_out_can_be_moved_to_another_thread() {
+    Program::new("ordinary_handlers.c").compare("", "moved").success();
+}
+
+#[test]
+fn code_after_a_jump_out_of_a_handler_is_ordinary_code() {
+    Program::new("ordinary_handlers.c").compare_under(&["auto", "release"], "jumped");
+}
+
+#[test]
+fn no_jump_out_of_a_handler_leaves_an_interrupt_unserved() {
+    Program::new("ordinary_handlers.c").compare("--consistency release --link 1ms", "slices").success();
+}
+
+#[test]
+fn a_handler_in_a_join_sees_no_flag_before_its_data() {
+    let program = Program::new("ordinary_handlers.c");
+    let job =
+        program.sandbox.run(&format!("run --nodes 3 --consistency release -- ./{} watched", program.name));
+    assert_eq!(job.success(), "done\n");
+}
+
+#[test]
+fn a_timer_whose_handler_posts_leaves_its_thread_time_to_run() {
+    let program = Program::new("ordinary_handlers.c");
+    for story in ["posts", "made_posts"] {
+        program.compare("--link 2ms", story).success();
+    }
+}
+
+#[test]
+fn a_handler_that_spins_sees_and_is_seen_above_a_read_of_another_threads_pipe() {
+    Program::new("ordinary_handlers.c").compare("--consistency release", "spins").success();
+}
+
+#[test]
+fn a_condition_wait_that_is_woken_beneath_a_handler_leaves_the_mutex_free() {
+    let program = Program::new("ordinary_handlers.c");
+    for story in ["woken_after_post", "woken_first"] {
+        program.compare_under(&["auto", "release"], story);
+    }
+}
+
+#[test]
+fn a_mapping_shows_what_a_child_wrote_however_that_is_reaped() {
+    Program::new("ordinary_handlers.c").compare("", "reaped").success();
+}

@@ -52,6 +52,8 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     if unsafe { (*info).si_code > 0 && signals::leave_programs_stack(&mut *context.cast()) } {
         return;
     }
+    // SAFETY: as above.
+    signals::note_programs_stack(registers(unsafe { &*context.cast() }).1);
     // SAFETY: the kernel passes both.
     if unsafe {
         (*info).si_code == libc::SI_KERNEL && ON_TRAP.get().is_some_and(|serve| serve(&mut *context.cast()))

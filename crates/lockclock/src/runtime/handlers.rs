@@ -8,7 +8,8 @@
 //! showing before a call until that waits for another worker, or is over. What is left of a call after its wait passes none on.
 //!
 //! Why nobody waits for ever. To show stores can take longer than a timer's period, and one handler would then follow another for good. So
-//! after each time there is a *rest*, in which they are only owed. The [`alarm`] ends that, or else the wait's own end.
+//! after each time there is a *rest*, in which they are only owed. The [`alarm`] ends that, or else the wait's own end. A timer whose
+//! handler is slow by its own calls is [postponed](super::overruns).
 
 use super::inside::{IS_INTERRUPTIBLE, putting_off, serve_interrupts};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime, with_driver};
@@ -101,6 +102,28 @@ pub(super) fn run(handler: &dyn Fn()) {
             }
         }
     });
+}
+
+/// For a thread that has left its handlers by a jump, and so the fault or the join beneath them too. It would count as busy for good,
+/// and neither show its stores in passing nor pause. A longer wait may not be left so, and stays as if the handler were still running.
+pub(super) fn after_jump() {
+    if !pause::was_interrupted() {
+        return;
+    }
+    if with_driver(|driver| driver.is_in_passing_call() || driver.is_joining()) {
+        super::call(Call::Alive(runtime().welcome.worker)).expect("it is never refused");
+    }
+    if with_driver(|driver| !driver.is_in_call() && !driver.has_set_aside()) {
+        pause::forget_interrupted();
+    }
+}
+
+/// For a timer's handler that has interrupted one of the program's: passes that one's stores on, and shows it the news.
+pub fn catch_up() {
+    if may_call() {
+        pass_on();
+        interrupts::serve_soon();
+    }
 }
 
 fn pass_on_soon(is_waiting: bool) {

@@ -68,6 +68,16 @@ pub fn holding_handlers<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Runs a handler of the runtime's own. The signals that were deferred before it are left to the code that it has interrupted, since its
+/// return would block them again for good.
+pub fn leaving_deferred(handler: impl FnOnce()) {
+    let was = HOLDS_HANDLERS.replace(HOLDS_HANDLERS.get() || DEFERRED.get() != 0);
+    compiler_fence(SeqCst);
+    handler();
+    compiler_fence(SeqCst);
+    HOLDS_HANDLERS.set(was);
+}
+
 /// Runs `work` with the program's handlers put off, or with that ended. Unlike [`holding_handlers`], this hastens no call, and lets a
 /// signal end the process.
 pub(super) fn putting_off<T>(puts_off: bool, work: impl FnOnce() -> T) -> T {

@@ -106,7 +106,7 @@ pub fn after<T>(work: impl FnOnce() -> T) -> T {
 /// Returns when no other worker's program can take another step before it has served an interrupt.
 pub fn send() {
     // A checkpoint has no mail in it.
-    pause::forbidden(|| undisturbed(|| exchange(Interruption::Refresh)));
+    undisturbed(|| pause::forbidden(|| exchange(Interruption::Refresh)));
 }
 
 /// Runs `publish` while no other worker's program can take a step, so that each sees all of it or none. It must not wait for
@@ -117,8 +117,8 @@ pub fn holding_others(publish: impl FnOnce()) {
 
 /// The same, but if `pages` can tell which it will change, only the workers that may read those stand still.
 pub(super) fn holding_readers(pages: impl FnOnce() -> Option<PageMap>, publish: impl FnOnce()) {
-    pause::forbidden(|| {
-        unstoppably(|| {
+    unstoppably(|| {
+        pause::forbidden(|| {
             let pages = pages();
             let has_readers = pages.as_ref().is_none_or(|pages| !pages.is_empty());
             if has_readers {
@@ -149,7 +149,7 @@ fn exchange(kind: Interruption) {
 }
 
 /// Has the program's handlers wait. In a threads program a process's first thread runs none of those, and must hear that the job has ended.
-fn undisturbed(work: impl FnOnce()) {
+pub(super) fn undisturbed(work: impl FnOnce()) {
     let runs_none = runtime().welcome.job.mode == Mode::Threads && gettid() == getpid();
     if runs_none { work() } else { holding_handlers(work) }
 }

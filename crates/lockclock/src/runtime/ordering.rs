@@ -106,7 +106,15 @@ pub fn suspend() {
     }
 }
 
-fn resume() {
+/// Ends that sooner. The next showing has all the stores that were made meanwhile.
+pub fn resume() {
+    if IS_SUSPENDED.load(Relaxed) {
+        HAS_EARLIER.store(true, Relaxed);
+        order_again();
+    }
+}
+
+fn order_again() {
     undisturbed(|| {
         IS_SUSPENDED.store(false, Relaxed);
         with_driver(|driver| driver.keep_stores_private());
@@ -241,7 +249,9 @@ fn cede(is_retiring: bool) {
     TURN_ENDS.store(0, Relaxed);
     GRACE_ENDS.store(0, Relaxed);
     REGAINED.store(0, Relaxed);
-    pause::forbidden(|| with_driver(|driver| driver.cede(is_retiring)).into_iter().for_each(mail::post));
+    interrupts::undisturbed(|| {
+        pause::forbidden(|| with_driver(|driver| driver.cede(is_retiring)).into_iter().for_each(mail::post))
+    });
 }
 
 /// Shows this worker's stores if another waits for one of their pages, and its turn is over. A signal's handler may call it.
@@ -313,7 +323,7 @@ pub(super) fn around<T>(call: Call, make: impl FnOnce(Call) -> T) -> T {
     match call {
         Call::Ask(Question::Barrier(_) | Question::Spawn { .. }) if IS_SUSPENDED.load(Relaxed) => {
             exempt::during(|| {
-                resume();
+                order_again();
                 make(call)
             })
         }

@@ -25,6 +25,8 @@ thread_local! {
     static IS_WANTED: Cell<bool> = const { Cell::new(false) };
     /// The calls that this thread is in, and two for each thing that a pause must not cut in two.
     static DEPTH: Cell<u32> = const { Cell::new(0) };
+    /// What that was when the innermost handler began which has not returned.
+    static AT_HANDLER: Cell<u32> = const { Cell::new(0) };
 }
 
 /// Has `stand_still` called for each pause, on a private stack, by the thread that was asked.
@@ -71,6 +73,29 @@ pub(super) fn over_call(handler: impl FnOnce(bool)) {
     BENEATH_HANDLER.set(beneath);
 }
 
+/// Runs any of the program's handlers, which may jump out of all that it has interrupted.
+pub(super) fn noting_depth(handler: impl FnOnce()) {
+    let outer = AT_HANDLER.replace(DEPTH.get());
+    handler();
+    AT_HANDLER.set(outer);
+}
+
+/// Whether the thread has begun something of the runtime's since that handler began.
+pub(super) fn has_gone_deeper() -> bool {
+    DEPTH.get() > AT_HANDLER.get() || inside()
+}
+
+/// Whether that handler had interrupted anything of the runtime's.
+pub(super) fn was_interrupted() -> bool {
+    AT_HANDLER.get() > 0
+}
+
+/// Forgets what it had interrupted, to which the thread will never return.
+pub(super) fn forget_interrupted() {
+    DEPTH.set(DEPTH.get().saturating_sub(AT_HANDLER.take()));
+    BENEATH_HANDLER.set(0);
+}
+
 /// Runs `work` with no pause in it.
 pub fn forbidden<T>(work: impl FnOnce() -> T) -> T {
     within(2, work)
@@ -81,7 +106,7 @@ pub(super) fn within<T>(depth: u32, work: impl FnOnce() -> T) -> T {
     compiler_fence(SeqCst);
     let result = work();
     compiler_fence(SeqCst);
-    DEPTH.set(DEPTH.get() - depth);
+    DEPTH.set(DEPTH.get().saturating_sub(depth));
     serve_interrupts();
     result
 }

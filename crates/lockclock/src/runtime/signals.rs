@@ -6,10 +6,10 @@
 
 use super::fatal::{FATAL_STATUS, at_once, fatal};
 use super::fork_safe::ForkSafe;
-use super::inside::{defer, holds_handlers, inside, privately, put_off, puts_off_handlers};
+use super::inside::{defer, holding_handlers, holds_handlers, inside, privately, put_off, puts_off_handlers};
 use super::mask::{FAULTS, SIGNALS, change_mask};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime};
-use super::{alarm, exempt};
+use super::{alarm, exempt, overruns, pause};
 use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::stack::{self, Stack};
@@ -43,6 +43,8 @@ static INTERRUPTS_CALLS: AtomicBool = AtomicBool::new(false);
 /// A signal that the runtime sends too, and what takes it first.
 static RESERVED: OnceLock<(c_int, Taker)> = OnceLock::new();
 static RUNNER: OnceLock<Runner> = OnceLock::new();
+/// What tidies up once a thread is found to have jumped out of those.
+static AFTER_JUMP: OnceLock<fn()> = OnceLock::new();
 /// A bit for each signal whose handler has begun lately.
 static HANDLED: AtomicU64 = AtomicU64::new(0);
 static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
@@ -123,7 +125,8 @@ pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> bool {
 }
 
 /// Puts the runtime in front of the handlers that the process has so far.
-pub(super) fn take_over(on_fault: Handler, runner: Runner) -> io::Result<()> {
+pub(super) fn take_over(on_fault: Handler, runner: Runner, after_jump: fn()) -> io::Result<()> {
+    AFTER_JUMP.get_or_init(|| after_jump);
     RUNNER.get_or_init(|| runner);
     ON_FAULT.get_or_init(|| on_fault);
     adopt_thread()?;
@@ -425,12 +428,14 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     }
     // SAFETY: the program installed it as a handler. One that takes only the signal ignores the rest, as
     // it does when the kernel calls it.
-    run(&|| unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) });
+    let handler = || unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) };
+    // SAFETY: the kernel passes it.
+    overruns::watch(unsafe { *info }, || run(&handler));
     true
 }
 
 fn run(handler: &dyn Fn()) {
-    as_handler(|| RUNNER.get().map_or_else(handler, |runner| runner(handler)));
+    pause::noting_depth(|| as_handler(|| RUNNER.get().map_or_else(handler, |runner| runner(handler))));
 }
 
 /// The runtime's own alarm counts as a signal whose handler does nothing, but the program is never told of it.
@@ -447,11 +452,16 @@ pub fn may_be_in_handler() -> bool {
     IN_HANDLER.get()
 }
 
-/// For a timer's handler that has interrupted the program's own code, with this stack pointer. If that is not on the handlers'
-/// stack, the thread has left any handler by a jump.
+/// For a trap, a fault or a tick that has interrupted the program's code, with this stack pointer. If that is not on the handlers'
+/// stack, the thread has left any handler by a jump. The runtime's own handlers run on that stack, and could not tell later.
 pub fn note_programs_stack(stack_pointer: usize) {
-    if !is_on_handlers_stack(stack_pointer) && IN_HANDLER.replace(false) {
-        exempt::leave_handler();
+    let has_left = IN_HANDLER.get() && OWN_STACK.get() != 0 && !is_on_handlers_stack(stack_pointer);
+    if has_left && !pause::has_gone_deeper() && joined() && !is_child_of_vfork() {
+        holding_handlers(|| {
+            IN_HANDLER.set(false);
+            AFTER_JUMP.get().inspect(|tidy_up| tidy_up());
+            exempt::leave_handler();
+        });
     }
 }
 

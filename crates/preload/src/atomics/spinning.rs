@@ -11,6 +11,7 @@
 //! The timer shares its signal with the [interrupts](runtime::interrupts) of other threads' atomics.
 
 use super::execute::Effect;
+use super::unblocking::SIGSETXID;
 use super::{is_worker, kept, ordering, refresh, runs, sites, ticks};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::signal_set::Signals;
@@ -21,7 +22,9 @@ use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::Call;
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
+use lockclock_sys::process::JOB_ENDED;
 use lockclock_sys::source::Lines;
+use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 use std::sync::atomic::Ordering::Relaxed;
@@ -55,6 +58,8 @@ static IS_POLLING: Flag = Flag::new();
 static SAME_FENCES: AtomicU32 = AtomicU32::new(0);
 /// The ticks since it last synchronised, or passed on its writes.
 static QUIET_TICKS: AtomicU32 = AtomicU32::new(0);
+/// The ticks in a row that have found it in a handler, since that last passed its stores on.
+static HANDLERS_TICKS: AtomicU32 = AtomicU32::new(0);
 /// How often a tick has ever found it getting nowhere. Once may be chance.
 static STANDSTILLS: AtomicU32 = AtomicU32::new(0);
 static STATE_AT_FENCE: AtomicU64 = AtomicU64::new(0);
@@ -73,7 +78,11 @@ static WATCH: Solo<Watch> = Solo::new();
 
 /// Starts the calling thread's timer. If there is none to be had, the thread goes unwatched.
 pub fn start() {
-    actions::keep_signal(TICK, tick, libc::SA_RESTART);
+    actions::keep_signal(TICK, take_signal, libc::SA_RESTART);
+    // A handler of the program's that began on top of this one would find an interrupt taken and not served, or jump out of it.
+    let programs = Signals::ALL_BUT_TRAPS.without(JOB_ENDED).without(SIGSETXID);
+    let programs = if restart::is_active() { programs.without(PAUSE_SIGNAL) } else { programs };
+    actions::change_action(TICK, |action| action.blocked = programs.0);
     // It would cut system calls short, and close the pages that they use.
     actions::hold_off(TICK, libc::SIGSYS);
     runtime::ordering::before_showing(output::before_showing);
@@ -180,7 +189,11 @@ fn pass_on_stores() {
     }
 }
 
-extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
+extern "C" fn take_signal(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
+    runtime::leaving_deferred(|| tick(info, context));
+}
+
+fn tick(info: &siginfo_t, context: &mut ucontext_t) {
     restart::REQUESTS.fetch_add(1, Relaxed);
     if info.si_code != libc::SI_TIMER {
         return runtime::interrupts::handle();
@@ -192,9 +205,12 @@ extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
         }
         runtime::ordering::give_way();
     }
-    if !in_program() || runtime::in_handler() || runtime::deferred().next().is_some() {
+    if !in_program() || runtime::deferred().next().is_some() {
         return;
+    } else if runtime::in_handler() {
+        return tick_in_handler(site);
     }
+    HANDLERS_TICKS.store(0, Relaxed);
     let quiet_ticks = QUIET_TICKS.fetch_add(1, Relaxed).wrapping_add(1);
     if quiet_ticks.is_multiple_of(TICKS_PER_REFRESH) && is_worker() && !single_thread::is_single() {
         runtime::interrupts::serve_soon();
@@ -205,6 +221,7 @@ extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
         return;
     }
     kept::tick();
+    single_thread::end_if_deaf(|| context.uc_sigmask.into());
     if quiet_ticks >= TICKS_PER_PUBLICATION
         && !runtime::ordering::has_grace()
         && is_worker()
@@ -221,6 +238,15 @@ extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
         if STANDSTILLS.fetch_add(1, Relaxed) > 0 {
             ordering::note_polling();
         }
+    }
+}
+
+/// A handler that runs for long may be waiting for the answer to a store of its own.
+fn tick_in_handler(site: usize) {
+    let is_due = HANDLERS_TICKS.fetch_add(1, Relaxed) >= TICKS_PER_REFRESH;
+    if is_due && sites::is_programs_code(site) && is_worker() && !single_thread::is_single() {
+        HANDLERS_TICKS.store(0, Relaxed);
+        runtime::handlers::catch_up();
     }
 }
 

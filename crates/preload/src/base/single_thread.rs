@@ -7,9 +7,12 @@
 //! leaves a region with a lock held [says so](before_idling), and nothing is elided after that. If `main` dies
 //! the job ends, so no section of its need be saved or discarded. But its pages may move to a machine that the job can
 //! do without, so the registry is told that any of them may have a saved write.
+//!
+//! An idle thread can run a signal's handler. So all this [ends](end_for_handlers) before a signal can reach one.
 
 use super::commons::{self, Place, Record};
-use super::context::{Flag, MAIN, Solo, in_program, me};
+use super::context::{Flag, MAIN, Solo, in_program, is_alone, me};
+use super::signal_set::{SIGNALS, Signals};
 use lockclock::runtime;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question};
@@ -19,6 +22,8 @@ use lockclock_protocol::job::Regime;
 static HAS_OWN_THREADS: Record<bool> = unsafe { Record::at(Place::OwnThreads) };
 /// Whether this worker is leading a region, or has learnt that the program has threads of its own.
 static IN_COMPANY: Flag = Flag::new();
+/// In `main`'s process: whether an idle thread may be given a signal.
+static HAS_IDLE_HANDLERS: Flag = Flag::new();
 /// The locks that `main` holds without the job's knowledge.
 static ELIDED: Solo<Vec<LockId>> = Solo::new();
 
@@ -31,7 +36,7 @@ pub fn is_single() -> bool {
     if IN_COMPANY.get() || !in_program() {
         return false;
     }
-    let is_single = me() == MAIN && !HAS_OWN_THREADS.glance_at(|&has| has);
+    let is_single = me() == MAIN && !HAS_IDLE_HANDLERS.get() && !HAS_OWN_THREADS.glance_at(|&has| has);
     IN_COMPANY.set(!is_single);
     is_single
 }
@@ -41,6 +46,40 @@ pub fn end() {
     if !HAS_OWN_THREADS.glance_at(|&has| has) {
         HAS_OWN_THREADS.announce(|has| *has = true);
     }
+}
+
+/// To be called before a signal is sent to another thread, or a thread other than `main` asks for one.
+pub fn end_for_handlers() {
+    if is_alone() || !in_program() || runtime::in_handler() && !runtime::handlers::may_call() {
+        return;
+    } else if me() != MAIN {
+        return end();
+    }
+    runtime::holding_handlers(|| {
+        if is_single() {
+            runtime::ordering::resume();
+            runtime::call(Call::PublishAroundSections).expect("a publication is never refused");
+        }
+        HAS_IDLE_HANDLERS.set(true);
+        IN_COMPANY.set(true);
+    });
+}
+
+/// Ends it if `main` has `blocked` a signal that the program handles, since another thread is to take that. libc blocks all for moments,
+/// so it is asked only where the mask may last.
+pub fn end_if_deaf(blocked: impl FnOnce() -> Signals) {
+    if !is_alone() && !runtime::in_handler() && is_single() {
+        let blocked = blocked();
+        if SIGNALS.filter(|&it| blocked.has(it)).any(|it| runtime::action_of(it).sa_sigaction > libc::SIG_IGN)
+        {
+            end_for_handlers();
+        }
+    }
+}
+
+/// For any thread of `main`'s process: whether another worker may now run a handler.
+pub fn allows_handlers() -> bool {
+    IN_COMPANY.get()
 }
 
 /// For a thread of a team, before the last barrier of a region, which passes the news on.

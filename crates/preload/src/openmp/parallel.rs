@@ -10,6 +10,7 @@ use super::{Body, Function, Task, pool, thread_locals, with_task};
 use crate::base::context::MAIN;
 use crate::base::single_thread;
 use crate::libraries::refuse_private_routine;
+use crate::trap::delivery;
 use libc::c_void;
 use lockclock::runtime::{self, Note};
 use lockclock_memory::PAGE_SIZE;
@@ -47,9 +48,12 @@ impl Region {
                 self.take_part(0, false);
             })
         });
-        if single_thread::is_single() && !runtime::in_handler() {
-            runtime::ordering::suspend();
-        }
+        single_thread::end_if_deaf(delivery::usual_mask);
+        runtime::holding_handlers(|| {
+            if single_thread::is_single() && !runtime::in_handler() {
+                runtime::ordering::suspend();
+            }
+        });
         runtime::note(Note::RegionEnd);
     }
 }

@@ -204,7 +204,8 @@ pub fn wait(call: SystemCall) -> Emulated {
     if runtime::in_handler() {
         // It may be unable to read the list of children.
         let others = if is_alone() { Vec::new() } else { strays::parents() };
-        return (!others.is_empty()).then(|| wait_among(call, options, || others.iter().copied().collect()));
+        let among_others = || wait_among(call, options, || others.iter().copied().collect());
+        return Some(if others.is_empty() { call.make_staged() } else { among_others() });
     } else if !is_for_one && latest(|&(_, parent)| parent != me()).is_some() {
         let parents = || PARENTS.glance_at(|children| children.iter().map(|&(_, parent)| parent).collect());
         return Some(wait_among(call, options, parents));

@@ -12,7 +12,7 @@ use crate::atomics::{self, spinning};
 use crate::base::context::{MAIN, in_program, is_alone, is_child, is_rank, me};
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::base::{rights, stop};
+use crate::base::{rights, single_thread, stop};
 use crate::libraries::loader;
 use crate::remote::vacancies;
 use crate::restart::{effects, files, termination};
@@ -36,6 +36,9 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     }
     let (registers, call) = (context.uc_mcontext.gregs, trapped_call(context));
     let (number, site) = (call.number, registers[REG_RIP as usize]);
+    if in_program() && !is_child() {
+        runtime::note_programs_stack(registers[libc::REG_RSP as usize] as usize);
+    }
     effects::note_call(number, registers[libc::REG_RSP as usize] as usize);
     if in_program() && !is_child() && number != libc::SYS_rt_sigreturn {
         termination::keep_watch();
@@ -93,6 +96,9 @@ fn consider(call: SystemCall) -> Emulated {
         return runtime::ordering::withholding(|| see_to(call));
     }
     settings::follow_after_interrupt();
+    if channels::lasts(call) {
+        single_thread::end_if_deaf(|| Signals(0).change_mask(libc::SIG_BLOCK));
+    }
     // The call may wait for a thread that is polling for one of this one's stores, or that needs its page.
     runtime::handlers::waiting(|| runtime::ordering::aside(|| see_to(call)))
 }
@@ -143,17 +149,19 @@ fn only_allocates(call: SystemCall) -> bool {
 
 /// None of these waits. Timers' handlers make them, and to show the thread's stores first could take longer than a period. So does
 /// the handler of faults, where clocks take a system call, and it would cede the page that it has just got.
+///
+/// Other code that sets a timer does show its stores, since the signal may go to another thread.
 fn is_quick(call: SystemCall) -> bool {
     use libc::*;
+    if matches!(call.number, SYS_alarm | SYS_setitimer | SYS_timer_settime) {
+        return runtime::in_handler();
+    }
     matches!(call.number, SYS_rt_sigreturn | SYS_rt_sigpending | SYS_clock_getres | SYS_time | SYS_getcpu)
         || matches!(
             call.number,
             SYS_getpid | SYS_gettid | SYS_getppid | SYS_rt_sigaction | SYS_rt_sigprocmask
         )
-        || matches!(
-            call.number,
-            SYS_alarm | SYS_setitimer | SYS_getitimer | SYS_timer_settime | SYS_timer_gettime
-        )
+        || matches!(call.number, SYS_getitimer | SYS_timer_gettime)
         || matches!(
             call.number,
             SYS_timer_getoverrun | SYS_clock_gettime | SYS_gettimeofday | SYS_times | SYS_getrusage
@@ -246,8 +254,15 @@ fn emulate(call: SystemCall) -> Emulated {
         SYS_rt_sigtimedwait => delivery::wait_in_main(call),
         SYS_wait4 | SYS_waitid => children::wait(call).inspect(|&result| {
             output::stand_ins::attend_to(me());
-            // The child may have written to a mapped file. A `wait4` that finds none ended gives 0.
-            if result.is_ok_and(|child| child > 0 || call.number == SYS_waitid) {
+            // The child may have written to a mapped file. A `wait4` that finds none ended gives 0, and one for a child
+            // whose end is ignored gives `ECHILD`.
+            let is_ignored = || {
+                runtime::action_of(SIGCHLD).sa_sigaction == SIG_IGN
+                    || runtime::action_of(SIGCHLD).sa_flags & SA_NOCLDWAIT != 0
+            };
+            if result.is_ok_and(|child| child > 0 || call.number == SYS_waitid)
+                || result == Err(rustix::io::Errno::CHILD) && is_ignored()
+            {
                 mappings::transfers::catch_up_with_outside();
             }
         }),

@@ -22,7 +22,7 @@ const MAX_TIMERS: usize = 1 << 24;
 const REAL: usize = libc::ITIMER_REAL as usize;
 
 /// An `itimerval`: the seconds and microseconds of a period, and of the time that is left.
-type Times = [u64; 4];
+type Times = [usize; 4];
 
 // SAFETY: zero is `main`.
 static KEEPER: Record<WorkerId> = unsafe { Record::at(Place::IntervalTimer) };
@@ -66,10 +66,19 @@ fn swap(times: Times) -> Times {
     old
 }
 
+/// What to set so that a timer which reads as `times` goes on. Linux winds a repeating one up again only when its signal is taken, and
+/// until then it has no time left. To set that would call it off.
+pub fn to_set_again(times: Times) -> Times {
+    match times {
+        [seconds, microseconds, 0, 0] => [seconds, microseconds, seconds, microseconds],
+        _ => times,
+    }
+}
+
 fn give_up((): ()) -> Times {
     HAS_TAKEN.set(false);
     HAS_LOST.set(true);
-    swap(Times::default())
+    to_set_again(swap(Times::default()))
 }
 
 fn receive(times: Times) {

@@ -127,7 +127,7 @@ fn exchange<R: Carried>(
         Some((result, bulk))
     };
     // A checkpoint has no mail in it.
-    runtime::ordering::aside(|| runtime::pause::forbidden(|| runtime::privately(exchange)))
+    runtime::ordering::aside(|| runtime::privately(|| runtime::pause::forbidden(exchange)))
 }
 
 /// Its handler does nothing unless the kernel has trapped a call, and the program can neither take nor block it.

@@ -106,7 +106,15 @@ interposers! {
         }
         results::closing(stream, || output::with_owed(stream, streams::close(stream, false, || real(stream))))
     };
-    fn [pclose](stream: Stream) -> c_int as real => streams::close(stream, true, || real(stream));
+    fn [pclose](stream: Stream) -> c_int as real => {
+        let is_foreign = streams::is_foreign(stream);
+        let status = streams::close(stream, true, || real(stream));
+        if is_foreign {
+            // A deputy has waited for the child, which may have written to a mapped file.
+            crate::services::mappings::transfers::catch_up_with_outside();
+        }
+        status
+    };
 
     /// A stream's buffer must be private. C lets the library use one of its own instead of the one offered.
     fn [setvbuf](stream: Stream, buffer: *mut c_char, mode: c_int, size: usize) -> c_int as real => {

@@ -11,6 +11,7 @@ use crate::base::context::{Flag, MAIN, in_program, is_alone, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::signals::{self, Sent, mains_process, own_process, own_thread, programs_thread, raise};
+use crate::base::single_thread;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::{remote, restart, synchronisation};
 use libc::{c_int, pid_t};
@@ -44,7 +45,7 @@ pub fn note_mask(blocked: Signals) {
     USUAL_MASK.store(blocked.0, Relaxed);
 }
 
-pub(super) fn usual_mask() -> Signals {
+pub fn usual_mask() -> Signals {
     Signals(USUAL_MASK.load(Relaxed))
 }
 
@@ -72,6 +73,7 @@ pub fn make_on_own_process(call: SystemCall) -> Emulated {
 /// `pthread_kill`. A thread that has ended takes no signal, and that is no error.
 pub fn send_to(thread: WorkerId, sent: Sent) {
     if thread != me() {
+        single_thread::end_for_handlers();
         synchronisation::publish_in_passing();
     }
     deliver(thread, sent);
@@ -167,6 +169,7 @@ pub fn send_to_program(call: SystemCall) -> Emulated {
         sent.deliver(Some(own_thread()));
         return Some(Ok(0));
     }
+    single_thread::end_for_handlers();
     synchronisation::publish_in_passing();
     look_again_for(Signals(0).with(signal));
     if remote::try_ask(MAIN, make_pending, (sent, Disposition::of(signal))) == Some(true)

@@ -111,10 +111,7 @@ fn make_for_program(owner: WorkerId, call: SystemCall) -> Option<Result<usize, E
     }
     channels::before_foreign(call);
     let sequel = Sequel::of(call);
-    let result = runtime::pause::forbidden(|| {
-        place::tell_before(call, owner);
-        make_in(owner, call)
-    })?;
+    let result = make_after(|| place::tell_before(call, owner), owner, call)?;
     if call.number == libc::SYS_close && (0..=libc::STDERR_FILENO as usize).contains(&call.arguments[0]) {
         vacancies::note_closed();
     }
@@ -130,10 +127,18 @@ fn make_for_program(owner: WorkerId, call: SystemCall) -> Option<Result<usize, E
 
 /// Makes a call in another worker's process. A signal's handler interrupts it, as if it were made here.
 pub fn make_in(worker: WorkerId, call: SystemCall) -> Option<Result<usize, Errno>> {
-    loop {
+    make_after(|| {}, worker, call)
+}
+
+/// No pause comes between `prepare` and the call. Handlers run between the attempts, where they can take interrupts.
+fn make_after(prepare: impl Fn(), worker: WorkerId, call: SystemCall) -> Option<Result<usize, Errno>> {
+    let attempt = || {
+        prepare();
         let rpc = Forwarded::pack(call, call.descriptors().collect());
-        let (result, is_restarted) =
-            runtime::privately(|| Some((rpc.send(worker, signals::is_signalled)?, signals::is_restarted())))?;
+        runtime::privately(|| Some((rpc.send(worker, signals::is_signalled)?, signals::is_restarted())))
+    };
+    loop {
+        let (result, is_restarted) = runtime::holding_handlers(|| runtime::pause::forbidden(attempt))?;
         if result != Err(Errno::INTR) || !is_restarted || call.awaits_event() {
             return Some(result);
         }

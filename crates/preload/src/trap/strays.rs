@@ -7,6 +7,8 @@
 //! are ordered. Otherwise a handler's stores must be published, which cannot be done for a section's. So there the signal goes only to
 //! a thread that asks for it, or is [at ease](is_at_ease). Any other gets it only while `main` waits for other threads, or has ended.
 //!
+//! Nothing is offered while `main` takes itself to be [single](single_thread), since its stores are then neither ordered nor published.
+//!
 //! The signal of a thread's timer or child is pending in that thread's process. One that stays there, blocked, is offered to `main`'s
 //! by the same rule. If `main` has blocked it too, it waits there for whoever comes first.
 //!
@@ -17,6 +19,7 @@ use crate::base::context::{Flag, MAIN, ProcessWide, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::signals::{Sent, programs_thread};
+use crate::base::single_thread;
 use crate::base::system_call::SystemCall;
 use crate::remote;
 use crate::remote::pieces::Kind;
@@ -107,6 +110,9 @@ pub fn note_reader(signals: Signals) {
 
 /// To be told when the kernel has been asked to send this process a signal.
 pub fn expect(signal: c_int) {
+    if me() != MAIN && (signal != libc::SIGCHLD || runtime::action_of(signal).sa_sigaction > libc::SIG_IGN) {
+        single_thread::end_for_handlers();
+    }
     if me() != MAIN && SIGNALS.contains(&signal) && EXPECTED.fetch_or(Signals(0).with(signal).0, Relaxed) == 0
     {
         runtime::privately(|| send_to_main(&Note::HasSources));
@@ -281,6 +287,8 @@ pub fn watch() -> ! {
         PUT_OFF.fetch_and(pending.0 | !put_off, Relaxed);
         // Handlers are slower here. A fast timer's next signal would often find `main` in one, and go to another thread.
         let pending = Signals(pending.0 & !runtime::take_handled());
+        let may_offer = single_thread::allows_handlers() || HAS_THREAD_ENDED.get();
+        let pending = if may_offer { pending } else { Signals(0) };
         let for_any = Signals(if looks_away >= LOOKS_AWAY { !put_off } else { 0 });
         let (read, news) = READ.with(|(all, news)| (*all, std::mem::replace(news, Signals(0))));
         for (signal, age) in SIGNALS.zip(&mut ages) {

@@ -112,12 +112,16 @@ impl Worker {
     pub(super) fn finish_or_adjourn(&mut self, step: Step, done: Done, memory: &mut impl Memory) {
         let (address, adjourning) = (self.adjourns_for.take(), self.adjourning.take());
         let is_refused = done.outcome == Err(Refusal::Busy) && (address.is_some() || adjourning.is_some());
-        if !is_refused && adjourning != Some(Adjourning::OutOfQueue) {
-            return self.finish(&step, done, memory);
-        }
+        let is_cut_short = is_refused || adjourning == Some(Adjourning::OutOfQueue);
+        // One that has been woken just now must not get its mutex while the handler runs.
+        let is_woken = adjourning.is_some() && matches!(step, Step::Sleep);
         let outcome = self.outcome;
         self.finish(&step, done, memory);
-        self.outcome = outcome;
+        if is_cut_short {
+            self.outcome = outcome;
+        } else if !is_woken || self.steps.is_empty() {
+            return;
+        }
         if is_refused {
             self.steps.push_front(if let Step::Arrive(barrier) = step {
                 Step::AwaitTeam(barrier)

@@ -24,6 +24,14 @@ impl Driver {
 
     /// Goes on with this call, if it has been set aside and no other is in progress. Tells whether it has.
     pub fn take_up(&mut self, number: u64) -> bool {
+        let has = self.make_current(number);
+        if has {
+            or_abort(self.exchange());
+        }
+        has
+    }
+
+    fn make_current(&mut self, number: u64) -> bool {
         let index = self.set_aside.iter().position(|it| it.call.number == number);
         let Some(index) = index.filter(|_| self.current.is_none()) else { return false };
         let SetAside { call, rest, mark } = self.set_aside.remove(index);
@@ -34,12 +42,12 @@ impl Driver {
         self.current = Some(Current { complaint: None, ..call });
         self.worker.set_exempt(false);
         self.worker.take_up(rest, &mut self.memory);
-        or_abort(self.exchange());
         true
     }
 
+    /// Nothing is sent yet, so it can be adjourned in another way before its node answers.
     pub(super) fn take_up_last(&mut self) {
-        self.set_aside.last().map(|it| it.call.number).map(|number| self.take_up(number));
+        self.set_aside.last().map(|it| it.call.number).map(|number| self.make_current(number));
     }
 
     pub(super) fn set_aside(&mut self, rest: Adjourned) {

@@ -78,6 +78,7 @@ struct Current {
     /// A stand-in has given up pages during it, which other threads may need again.
     has_lost_pages: bool,
     is_passing: bool,
+    is_join: bool,
     barrier: Option<BarrierName>,
     /// The earliest moment at which it may be given up for a signal's handler, if it may be at all.
     yields_from: Option<Deadline>,
@@ -174,6 +175,10 @@ impl Driver {
         self.current.as_ref().is_some_and(|call| call.is_passing)
     }
 
+    pub fn is_joining(&self) -> bool {
+        self.current.as_ref().is_some_and(|call| call.is_join)
+    }
+
     /// Whether the call in progress waits for another worker.
     pub fn is_blocked(&self) -> bool {
         matches!(self.worker.stance(), Stance::Blocked { .. })
@@ -218,6 +223,13 @@ impl Driver {
         // The ticket comes last, so that the node makes no system call for a worker that is awake.
         let mut ticket = None;
         loop {
+            // A wake-up that has come must not take the call beneath a handler on to its mutex.
+            if let Turn::Waiting(ref call, _) = *turn
+                && self.may_adjourn_for(call)
+                && self.is_blocked()
+            {
+                self.worker.adjourn(call, &mut self.memory);
+            }
             let flushed = or_abort(self.exchange());
             match *turn {
                 Turn::Waiting(ref call, _) if self.current.is_none() => {
@@ -395,6 +407,7 @@ impl Driver {
             is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),
             has_lost_pages: false,
             is_passing: matches!(call, Call::Touch { .. } | Call::Alive(_)),
+            is_join: matches!(call, Call::Ask(Question::Join(_))),
             barrier: if self.memory.is_tallied() { restart::barrier_of(&call) } else { None },
             yields_from: self.least_wait(&call).map(Deadline::after),
             complaint: None,

@@ -6,6 +6,7 @@ use crate::base::context::is_rank;
 use crate::base::signal_set::Signals;
 use crate::base::signals;
 use crate::base::system_call::SystemCall;
+use crate::process::timers::to_set_again;
 use crate::process::usage;
 use crate::restart::effects;
 use crate::services::settings;
@@ -74,7 +75,8 @@ impl Surroundings {
     pub fn capture(may_ignore_termination: bool) -> Result<Self, String> {
         let timers = fs::read_to_string("/proc/self/timers").unwrap_or_default().matches("ID:").count();
         // These come first, so that one which runs out meanwhile is seen to have left its signal.
-        let intervals = std::array::from_fn(|kind| read(|old| call(SYS_getitimer, [kind, old, 0, 0])));
+        let mut intervals = std::array::from_fn(|kind| read(|old| call(SYS_getitimer, [kind, old, 0, 0])));
+        intervals[ITIMER_REAL as usize] = to_set_again(intervals[ITIMER_REAL as usize]);
         // The runtime's own threads have no signals of the program's, and are not yet halted.
         let pending = Signals(threads::own_pending() | if is_rank() { threads::pending() } else { 0 });
         let pending = if may_ignore_termination { pending.without(SIGTERM) } else { pending };

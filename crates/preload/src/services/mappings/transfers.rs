@@ -153,7 +153,8 @@ fn show_to_rivals(file: Identity, offsets: &Range<u64>, writer: usize) {
 /// Has all mappings show what other programs have written to their files.
 pub fn catch_up_with_outside() {
     copies::adopt();
-    if are_any() && !runtime::in_handler() {
+    // No handler runs while the thread holds the list's lock, or a mapping's.
+    if (!runtime::in_handler() || is_alone() || runtime::handlers::may_call()) && are_any() {
         for_each(|mapped| !mapped.is_private, Header::catch_up_with_outside);
         publish_quietly();
     }

@@ -1,0 +1,111 @@
+//! Repeating timers whose handlers take as long as their periods.
+//!
+//! A post or an atomic takes several round trips here. The next signal is then pending at each return, and the thread would never run
+//! again. So after a few such *overruns* in a row the timer is postponed, and the thread has as much time as they took. On one machine too,
+//! the ticks that come while a handler is slow merge into one.
+
+use super::inside::privately;
+use super::state::joined;
+use libc::{c_int, c_long, siginfo_t};
+use lockclock_sys::channel::Mark;
+use std::cell::Cell;
+
+const OVERRUNS_IN_A_ROW: u32 = 3;
+/// The timer of a quicker handler is not looked at.
+const LEAST_OVERRUN_NANOSECONDS: u64 = 20_000;
+const LONGEST_REST_NANOSECONDS: u64 = 1_000_000_000;
+const SECOND: u64 = 1_000_000_000;
+
+thread_local! {
+    /// By signal: how many there have been in a row, and how long they took.
+    static OVERRUNS: [Cell<(u32, u64)>; 64] = const { [const { Cell::new((0, 0)) }; 64] };
+}
+
+/// A timer of this process's.
+#[derive(Clone, Copy)]
+enum Timer {
+    Interval(c_int),
+    Made(c_int),
+}
+
+/// A timer's period and the time that it has left, in nanoseconds.
+type Times = [u64; 2];
+
+/// Runs the `handler` of the signal that `info` describes.
+pub(super) fn watch(info: siginfo_t, handler: impl FnOnce()) {
+    let Some(timer) = Timer::of(&info).filter(|_| joined()) else { return handler() };
+    let began = privately(Mark::clock);
+    handler();
+    privately(|| {
+        let took = Mark::clock().saturating_sub(began);
+        let times = (took >= LEAST_OVERRUN_NANOSECONDS).then(|| timer.read()).flatten();
+        // The signal's delivery and return take their part of the period too.
+        let period = times.map(|[period, _]| period).filter(|&it| it > 0 && took >= it - it / 16);
+        OVERRUNS.with(|overruns| {
+            let overruns = &overruns[info.si_signo as usize - 1];
+            let (count, total) = overruns.take();
+            match period {
+                // The signal that is pending already will use up some of it.
+                Some(period) if count + 1 >= OVERRUNS_IN_A_ROW => {
+                    timer.postpone(period, took + (total + took).min(LONGEST_REST_NANOSECONDS))
+                }
+                Some(_) => overruns.set((count + 1, total + took)),
+                None => {}
+            }
+        });
+    });
+}
+
+impl Timer {
+    fn of(info: &siginfo_t) -> Option<Self> {
+        match (info.si_code, info.si_signo) {
+            (libc::SI_KERNEL, libc::SIGALRM) => Some(Self::Interval(libc::ITIMER_REAL)),
+            // SAFETY: the timer's number lies where a sender's would.
+            (libc::SI_TIMER, _) => Some(Self::Made(unsafe { info.si_pid() })),
+            _ => None,
+        }
+    }
+
+    /// The nanoseconds in a unit of its times.
+    fn unit(self) -> u64 {
+        if let Self::Interval(_) = self { 1000 } else { 1 }
+    }
+
+    fn decode(self, words: [u64; 4]) -> Times {
+        [0, 2].map(|at| words[at].saturating_mul(SECOND).saturating_add(words[at + 1] * self.unit()))
+    }
+
+    fn read(self) -> Option<Times> {
+        let mut words = [0; 4];
+        let (number, timer): (c_long, _) = match self {
+            Self::Interval(kind) => (libc::SYS_getitimer, kind),
+            Self::Made(timer) => (libc::SYS_timer_gettime, timer),
+        };
+        // SAFETY: the kernel writes four words.
+        (unsafe { libc::syscall(number, timer, &raw mut words) } == 0).then(|| self.decode(words))
+    }
+
+    /// Sets it, and gives what it was.
+    fn swap(self, times: Times) -> Times {
+        let (new, mut old) = (times.map(|it| [it / SECOND, it % SECOND / self.unit()]), [0; 4]);
+        // SAFETY: the kernel reads four words, and writes as many.
+        unsafe {
+            match self {
+                Self::Interval(kind) => libc::syscall(libc::SYS_setitimer, kind, &new, &raw mut old),
+                Self::Made(timer) => libc::syscall(libc::SYS_timer_settime, timer, 0, &new, &raw mut old),
+            }
+        };
+        self.decode(old)
+    }
+
+    /// Has it skip its ticks for about so long. A deputy may have set it for another thread meanwhile, and that holds.
+    fn postpone(self, period: u64, rest: u64) {
+        let Some([_, left]) = self.read().filter(|&[now, left]| now == period && left <= period) else {
+            return;
+        };
+        let old @ [old_period, _] = self.swap([period, left + rest.next_multiple_of(period)]);
+        if old_period != period {
+            self.swap(old);
+        }
+    }
+}
