@@ -358,6 +358,25 @@ static void chatter(void) {
     for (int step = 0;; step++) printf("%d\n", step), fflush(stdout), usleep(1000);
 }
 
+static void *finish_volume(void *volume) {
+    char start[2];
+    ((char *)volume)[1] = 'b';
+    CHECK(read(open("volume", O_RDONLY), start, 2) == 2 && memcmp(start, "ab", 2) == 0);
+    ((char *)volume)[2] = 'c';
+    CHECK(munmap(volume, 3) == 0);
+    return NULL;
+}
+
+static void mapped_volume(void) {
+    pthread_t thread;
+    int file = open("volume", O_RDWR | O_CREAT, 0644);
+    CHECK(ftruncate(file, 3) == 0);
+    char *volume = mmap(NULL, 3, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    volume[0] = 'a';
+    gate("one");
+    CHECK(pthread_create(&thread, NULL, finish_volume, volume) == 0 && pthread_join(thread, NULL) == 0);
+}
+
 static void reader(void) {
     fputs("at one\n", stderr);
     while (getchar() != EOF) {}
@@ -375,7 +394,7 @@ int main(int argc, char **argv) {
         SCENE(raised_stack), SCENE(reader), SCENE(locked_folder), SCENE(descriptors), SCENE(processor_time),
         SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood), SCENE(errands), SCENE(late_fork),
         SCENE(fork_after_jump), SCENE(claim_file), SCENE(claim_folder), SCENE(claim_rename), SCENE(claim_removal),
-        SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join),
+        SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join), SCENE(mapped_volume),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

@@ -448,3 +448,17 @@ fn a_worker_finds_the_jobs_status_after_resume() {
     let job = sandbox.start(&format!("run {RESTART} {options} --resume -- ./relapses status"));
     Play { job, sandbox }.assert_right();
 }
+
+#[test]
+fn a_mapped_file_may_come_from_a_backup_that_has_its_time() {
+    let options = format!("{NEVER} --data data");
+    let Play { job, sandbox } = Play::start(&options, "mapped_volume");
+    signal(job.pid(), Signal::TERM);
+    assert_eq!(job.finish().status.code(), Some(143));
+    let resume = format!("run {RESTART} {options} --resume -- ./relapses mapped_volume");
+    sandbox.shell("mv volume old; cp old volume; touch -d yesterday volume").finish().success();
+    assert!(sandbox.run(&resume).failure().contains("is not the same file"));
+    sandbox.shell("touch -r old volume").finish().success();
+    let sandbox = Play { job: sandbox.start(&resume), sandbox }.assert_right();
+    assert_eq!(fs::read_to_string(sandbox.path("volume")).unwrap(), "abc");
+}

@@ -82,6 +82,8 @@ pub enum FromWorker {
     ChildFailed(Suspicion, Duration),
     /// With `--data`: it is about to start a child whose status the kernel will drop. Answered by a lease.
     UnwatchedChild,
+    /// It is being brought back, and has found copies in the place of these mapped files. Answered by [`ToWorker::Go`].
+    Copies(Vec<(OsString, [u64; 2])>),
     /// Answered by [`ToWorker::Copies`].
     AskCopies,
     /// Not answered: it is about to wait for standard input.

@@ -62,6 +62,11 @@ pub fn note() {
     *EXTRAS.lock().expect("never poisoned") = extras;
 }
 
+/// Whether this command has resumed the job of the one that is known.
+pub fn is_resumed_by(command: &str) -> bool {
+    COMMAND.lock().expect("never poisoned").split(' ').nth(1) != command.split(' ').nth(1)
+}
+
 /// Notes which command has started the process, and tells whether that has the place of the one of which it is a copy.
 pub fn note_command(command: String) -> bool {
     let mut known = COMMAND.lock().expect("never poisoned");

@@ -168,7 +168,7 @@ pub enum Record {
     Spared(Place),
     /// A worker of this machine is about to be told so, if this is the first such record.
     Remade(Place, u16),
-    /// Going back has made this file anew. Its inode was the first of these, and is the second.
+    /// Going back, or a backup, has made this file anew. Its inode was the first of these, and is the second.
     Copied(Place, [u64; 2]),
     /// A record on which only this call relies. The log gives it out without this wrapping.
     Tentative(Attempt, Box<Record>),

@@ -8,7 +8,7 @@ use super::state::{Term, complete};
 use super::vdso;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Attempt, Driver, Over, Record, Was};
+use lockclock_protocol::restart::{Attempt, Driver, Over, Place, Record, Was};
 use lockclock_sys::descendants::{children, children_of};
 use lockclock_sys::warden::{self, Backing, Change, FromWorker, Name, ToWorker, encode};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -128,6 +128,11 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                     thread::spawn(move || watch_children(&term, peer.pid, || socket.strong_count() > 0));
                 }
                 term.with(|state| state.run.failures.note_look(pid, true)).and_then(|()| grant())?
+            }
+            FromWorker::Copies(copies) => {
+                let disks = Some(term.me().disks);
+                let describe = |(path, inodes)| Record::Copied(Place { disks, path }, inodes);
+                record(term, |_| copies.into_iter().map(describe).collect()).and_then(|_| go())?
             }
             FromWorker::AskCopies => {
                 let copies = term.with(|state| {

@@ -15,7 +15,7 @@ use rustix::fs::{Dir, FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat
 use rustix::io::{DupFlags, Errno, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
 use rustix::process::{Pid, getpid, getppid};
 use std::collections::BTreeMap;
-use std::ffi::{CStr, CString, OsStr};
+use std::ffi::{CStr, CString, OsStr, OsString};
 use std::hash::BuildHasher;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
@@ -55,8 +55,9 @@ enum Proof {
         modified: (i64, u64),
         sample: u64,
     },
-    /// A mapping knows its file by this, and keeps a descriptor of it.
-    Identity(Identity),
+    /// A mapping knows its file by this, and keeps a descriptor of it. For a job that resumes, a copy with this length and
+    /// this second of modification will do.
+    Identity(Identity, (i64, i64)),
     /// A hash of the names that a directory has yet to give. Those that were put back may have other places.
     Entries(u64),
 }
@@ -158,8 +159,14 @@ impl Descriptors {
     }
 
     /// Opens them all. The runtime's `own` descriptors are moved out of their way. What the original had inherited, the copy
-    /// inherits too if it `is_same_command` that has started it.
-    pub fn restore(&self, own: &mut [RawFd], is_same_command: bool) -> io::Result<()> {
+    /// inherits too if it `is_same_command` that has started it. Gives the mapped files that are copies, each with its old
+    /// inode and its new.
+    pub fn restore(
+        &self,
+        own: &mut [RawFd],
+        is_same_command: bool,
+        is_resumed: bool,
+    ) -> io::Result<Vec<(OsString, [u64; 2])>> {
         inherited::note();
         let above = self.0.iter().map(|it| it.0).max().unwrap_or(0).max(FIRST_PRIVATE) + 1;
         // SAFETY: these were left for this process, and nothing else owns them.
@@ -173,7 +180,7 @@ impl Descriptors {
         let extras: BTreeMap<_, _> = extras.collect::<io::Result<_>>()?;
         // The program's standard error may not be open yet.
         let complain = |why: String| (rustix::stdio::dup2_stderr(&streams[2]), io::Error::other(why)).1;
-        let mut renumbered = Vec::new();
+        let (mut renumbered, mut copies) = (Vec::new(), Vec::new());
         for (number, flags, source) in &self.0 {
             let file = match source {
                 Source::Inherited(original, flags) => {
@@ -193,8 +200,13 @@ impl Descriptors {
                 Source::Path { path, flags, offset, proof, numbers, given } => {
                     let explain = |error| complain(format!("{}: {error}", path.to_string_lossy()));
                     let given = given.and_then(|number| extras.get(&number));
-                    let file = reopen(path, *flags, *offset, proof, given).map_err(explain)?;
+                    let file = reopen(path, *flags, *offset, proof, given, is_resumed).map_err(explain)?;
                     let now = fstat(&file)?;
+                    if let Proof::Identity(old, _) = proof
+                        && Identity::of(file.as_fd())? != *old
+                    {
+                        copies.push((OsStr::from_bytes(path.to_bytes()).into(), [old.inode, now.st_ino]));
+                    }
                     renumbered.extend(numbers.map(|then| ((now.st_dev, now.st_ino), then)));
                     fcntl_dupfd_cloexec(file, above)?
                 }
@@ -208,7 +220,7 @@ impl Descriptors {
             dup3(file, &mut ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(*number) }), flags)?;
         }
         aliases::replace(&renumbered);
-        Ok(())
+        Ok(copies)
     }
 }
 
@@ -236,7 +248,8 @@ impl Proof {
     fn of(number: RawFd, status: &Stat, path: &CStr) -> Self {
         match (FileType::from_raw_mode(status.st_mode), tell(borrow(number))) {
             (FileType::RegularFile, _) if is_mappings(number) => {
-                Identity::of(borrow(number)).map_or(Self::Length(status.st_size), Self::Identity)
+                let proof = |identity| Self::Identity(identity, (status.st_size, status.st_mtime));
+                Identity::of(borrow(number)).map_or(Self::Length(status.st_size), proof)
             }
             (FileType::RegularFile, _) if is_input(number, path) => Self::Input {
                 length: status.st_size,
@@ -302,6 +315,7 @@ fn reopen(
     offset: u64,
     proof: &Proof,
     given: Option<&OwnedFd>,
+    is_resumed: bool,
 ) -> io::Result<OwnedFd> {
     let is_same = |given: &&OwnedFd| {
         let [its, wanted] = [fstat(given), rustix::fs::stat(path)].map(|it| it.map(|it| identity(&it)));
@@ -326,9 +340,11 @@ fn reopen(
         {
             return refusal("it was being read, and has been changed or replaced since");
         }
-        Proof::Identity(identity) if Identity::of(file.as_fd())? != identity => {
+        Proof::Identity(_, likeness) if is_resumed && (now.st_size, now.st_mtime) == likeness => {}
+        Proof::Identity(identity, _) if Identity::of(file.as_fd())? != identity => {
             return refusal(
-                "it is mapped, and is not the same file: it has been removed or replaced since, or is on each machine's own disk",
+                "it is mapped, and is not the same file: it has been removed or replaced since, is on each machine's own disk, \
+                 or has been copied without its time",
             );
         }
         Proof::Entries(hash) if entries_from(path, offset)? != hash => {

@@ -157,16 +157,20 @@ fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
     let (control, door, line, command, hides): (RawFd, String, String, String, bool) =
         script::take_handover();
     crate::restart::effects::HIDES.set(hides);
+    let is_resumed = inherited::is_resumed_by(&command);
     let is_same_command = inherited::note_command(command);
     let mut numbers: Vec<RawFd> = line.split(',').filter_map(|it| it.parse().ok()).chain([control]).collect();
     // The first number in a line's description is no descriptor.
-    let restored =
-        descriptors.restore(&mut numbers[1..], is_same_command).and_then(|()| surroundings.restore());
-    if let Err(error) = restored {
-        runtime::fatal(format_args!("a worker of the checkpoint cannot go on: {error}"));
-    }
+    let restored = descriptors.restore(&mut numbers[1..], is_same_command, is_resumed);
+    let copies =
+        restored.and_then(|copies| surroundings.restore().map(|()| copies)).unwrap_or_else(|error| {
+            runtime::fatal(format_args!("a worker of the checkpoint cannot go on: {error}"))
+        });
     *DOOR.lock().expect("never poisoned") = door;
     CONTROL.store(numbers.pop().expect("it was added"), Relaxed);
+    if !copies.is_empty() {
+        ask_control(&FromWorker::Copies(copies));
+    }
     files::forget_socket();
     crate::restart::KNOWS_COPIES.set(false);
     termination::forget();

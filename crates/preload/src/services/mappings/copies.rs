@@ -1,7 +1,7 @@
-//! Mappings whose files were removed after a checkpoint, and have come back as copies.
+//! Mappings whose files were removed after a checkpoint and have come back as copies, or have been restored from a backup.
 //!
 //! A mapping knows its file by its identity, which a copy lacks. No lock can be taken while workers are brought back, so
-//! each sees to this before it next uses a mapped file. A writable mapping of such a file has stopped the job by then.
+//! each sees to this before it next uses a mapped file. A writable mapping has the copy open by then, or has stopped the job.
 
 use super::access::File;
 use super::header::Header;
@@ -25,8 +25,7 @@ pub fn adopt() {
     restart::KNOWS_COPIES.set(true);
     let copies = files::copies();
     if !copies.is_empty() {
-        MAPPED
-            .with(|list| list.iter_mut().filter(|it| !it.is_writable).for_each(|it| _ = retie(it, &copies)));
+        MAPPED.with(|list| list.iter_mut().for_each(|it| _ = retie(it, &copies)));
     }
 }
 
@@ -40,7 +39,10 @@ fn retie(mapped: &mut Mapped, copies: &[(OsString, [u64; 2])]) -> Option<()> {
         let open = move || rustix::fs::open(&path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
         let copy = runtime::on_private_stack(open).ok()?;
         let is_copy = status(copy.as_fd()).is_ok_and(|now| inodes.iter().any(|[_, new]| *new == now.st_ino));
-        let outcome = is_copy.then(|| header.tie_to(File::Here(copy.as_fd()), header.file.offset));
+        let outcome = is_copy.then(|| match mapped.is_writable {
+            true => header.file.note_copy(File::Here(copy.as_fd())),
+            false => header.tie_to(File::Here(copy.as_fd()), header.file.offset),
+        });
         parked::close(copy);
         mapped.file = header.file.identity;
         outcome?.ok()

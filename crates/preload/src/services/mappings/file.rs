@@ -93,6 +93,13 @@ impl SharedFile {
         }
     }
 
+    /// For a writable mapping, whose descriptor has been opened again and has found this copy of its file.
+    pub(super) fn note_copy(&mut self, copy: File) -> Result<(), Errno> {
+        self.identity = copy.identity()?;
+        self.kept.identity = self.identity;
+        self.note_trail(copy)
+    }
+
     pub(super) fn trail(&self) -> Trail {
         postcard::from_bytes(&self.trail).expect("the same library wrote it")
     }

@@ -266,6 +266,7 @@ pub fn take_back_the_deads() {
 
 /// Unmaps a part of the mapping around `address`. Its block is freed once all of it has been, at once or piece by piece.
 fn unmap(address: usize, part: Range<usize>) {
+    copies::adopt();
     transfers::vacate(&part).into_iter().for_each(release);
     let Some(header) = Header::around(address).filter(|_| !part.is_empty()) else { return };
     transfers::write_back_part(header, part.clone(), Occasion::Reading);
@@ -308,6 +309,7 @@ fn map_for_program(
     descriptor: c_int,
     offset: off_t,
 ) -> Option<Result<usize, Errno>> {
+    copies::adopt();
     let is_anonymous = flags & libc::MAP_ANONYMOUS != 0;
     let foreign = if is_anonymous { None } else { Opened::of(descriptor).map(File::reach) };
     let mut file = foreign.as_ref().map(|&(file, _)| (file, offset as u64));
@@ -445,6 +447,7 @@ fn refuse_awaited_faults(access: c_int) {
 
 /// Does what a system call asks of shared pages. Their protection and their residence are the runtime's.
 pub fn advise(call: SystemCall) {
+    copies::adopt();
     let [start, length, advice, ..] = call.arguments;
     let (range, advice) = (pages(start as _, length), advice as c_int);
     let mapping = || Header::around(range.start);

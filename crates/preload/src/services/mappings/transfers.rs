@@ -370,7 +370,11 @@ impl Transfer {
 /// Writes back what a call is about to read, or to overwrite: another thread could write those stores back just after it.
 pub fn before(call: SystemCall) -> Transfer {
     // By a rename or a removal, the name may come to mean another file.
-    if restart::effects::may_matter(call) {
+    if restart::effects::may_matter(call)
+        || call.source().is_some()
+        || call.number == libc::SYS_fsync
+        || call.number == libc::SYS_fdatasync
+    {
         copies::adopt();
     }
     if let Some((folder, path, length)) = call.named_truncation() {
