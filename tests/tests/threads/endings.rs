@@ -489,3 +489,14 @@ fn random_calls_on_files_have_their_native_results_at_every_ending() {
         }
     });
 }
+
+#[test]
+fn a_child_opens_the_jobs_streams_by_name() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/named_streams.c", &[]);
+    for options in ["", "--on-failure restart"] {
+        let finished = sandbox.run(&format!("run {options} -- ./named_streams"));
+        assert_eq!(finished.stderr, "remark\n");
+        assert_eq!(finished.success(), "first\nsecond\nthird\nfourth\n");
+    }
+}

@@ -14,7 +14,6 @@ use serde_bytes::ByteBuf;
 use std::fs::{self, File};
 use std::io::{self, PipeReader, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{ChildStdout, Command, Stdio};
@@ -29,7 +28,7 @@ const PIECE_BYTES: usize = 64 << 10;
 /// Those of one machine.
 pub struct Leftovers {
     /// Where their output and their errors come, unless both streams are one or none of them has those open.
-    pub sockets: Vec<UnixStream>,
+    pub sockets: Vec<OwnedFd>,
     /// This process's children from before the job.
     pub strangers: Vec<Pid>,
 }
@@ -61,7 +60,7 @@ impl Leftovers {
     pub fn show_here(self) {
         for (socket, place) in self.sockets.into_iter().zip([Stdio::from(io::stdout()), io::stderr().into()])
         {
-            leave(Command::new("cat").stdin(OwnedFd::from(socket)).stdout(place).stderr(Stdio::null()));
+            leave(Command::new("cat").stdin(socket).stdout(place).stderr(Stdio::null()));
         }
     }
 
@@ -75,7 +74,7 @@ impl Leftovers {
         let mut connection = std::mem::ManuallyDrop::new(io::stdout().lock());
         let has_output = !self.sockets.is_empty();
         control::send(&mut *connection, &message(Farewell { processes: self.processes(), has_output }))?;
-        let mut sockets = self.sockets.into_iter().map(OwnedFd::from);
+        let mut sockets = self.sockets.into_iter();
         let Some(output) = sockets.next() else { return Ok(()) };
         let errors = sockets.next().map_or_else(|| File::open("/dev/null").map(OwnedFd::from), Ok)?;
         Err(own_command(SEND_COMMAND).stdin(output).stderr(errors).exec())

@@ -3,6 +3,7 @@
 use super::Nodes;
 use super::leftovers::{self, Leftovers};
 use super::output::{self, Gatherer, Stream, Style, Tags};
+use super::pipes::{self, Questions};
 use crate::launch::event::News;
 use crate::shortage;
 use anyhow::Context;
@@ -13,6 +14,7 @@ use lockclock_protocol::job::Exit;
 use lockclock_sys::descendants::{
     adopt_orphans, children, children_of, end_descendants, end_descendants_within, reap_orphans,
 };
+use lockclock_sys::process::OUTPUT_VARIABLE;
 use lockclock_sys::warden::ADJOURNS_VARIABLE;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
@@ -108,7 +110,7 @@ pub struct Local {
     /// Children from before the job, such as a shell's `>(tee log)`.
     strangers: Vec<Pid>,
     gatherers: Vec<Gatherer>,
-    /// The workers' end of standard output.
+    /// Where a byte has all of standard output shown.
     output: Option<OwnedFd>,
     /// Then none of them may outlast this, since another incarnation is to have their files.
     restarts: bool,
@@ -137,7 +139,7 @@ impl Local {
     pub fn start(
         slots: Range<u16>,
         program: &[OsString],
-        environment: Vec<(OsString, OsString)>,
+        mut environment: Vec<(OsString, OsString)>,
         style: Style,
         input: Stdio,
         audience: Arc<dyn Sink>,
@@ -164,13 +166,23 @@ impl Local {
             let show = move |bytes: &[u8]| shown.show(stream, bytes);
             let style = Style { redraws: style.redraws || stream == Stream::Err, ..style };
             let gives_file = stream == Stream::Out && audience.is_own_streams() && !style.tagged;
-            let (socket, thread) =
-                output::gather(style, gives_file, tags.clone(), show, move || flushed.note_flushed())?;
+            let flushed = move || flushed.note_flushed();
+            let (end, questions, thread) = if style.is_piped {
+                pipes::gather(gives_file, show, flushed)?
+            } else {
+                let (socket, thread) = output::gather(style, gives_file, tags.clone(), show, flushed)?;
+                (socket.try_clone()?.into(), Questions::Own(socket.into()), thread)
+            };
             local.gatherers.push(thread);
-            std::io::Result::Ok(OwnedFd::from(socket))
+            std::io::Result::Ok((end, questions))
         };
-        let out = gather(Stream::Out)?;
-        let err = if style.merged { out.try_clone()? } else { gather(Stream::Err)? };
+        let (out, questions) = gather(Stream::Out)?;
+        let err = if style.merged { out.try_clone()? } else { gather(Stream::Err)?.0 };
+        environment.retain(|(name, _)| name != OUTPUT_VARIABLE);
+        match questions {
+            Questions::Own(socket) => local.output = Some(socket),
+            Questions::Named(name) => environment.push((OUTPUT_VARIABLE.into(), name.into())),
+        }
         let mut input = if slots.start == 0 { Some(input) } else { None };
         for slot in slots.map(Slot) {
             let (ours, theirs) = UnixStream::pair()?;
@@ -187,7 +199,6 @@ impl Local {
             let (tags, audience) = (tags.clone(), audience.clone());
             thread::Builder::new().spawn(move || listen(slot, child, &ours, &tags, &*audience))?;
         }
-        local.output = Some(out);
         Ok(local)
     }
 
@@ -220,7 +231,7 @@ impl Local {
     }
 
     /// Waits for the workers' last output, and gives the sockets if a child of the program's keeps one open.
-    fn await_output(&mut self) -> Vec<UnixStream> {
+    fn await_output(&mut self) -> Vec<OwnedFd> {
         let since = Instant::now();
         loop {
             reap_orphans(|child| self.pids.contains(&child));

@@ -4,6 +4,7 @@ pub mod console;
 pub mod leftovers;
 pub mod local;
 pub mod output;
+mod pipes;
 pub mod relay;
 pub mod ssh;
 pub mod tether;
@@ -83,6 +84,7 @@ pub fn style(setting: &Setting) -> Style {
         whole_lines: matches!(setting.job.mode, Mode::Ranks(2..)),
         tagged: setting.tags_output,
         merged: false,
+        is_piped: setting.job.mode == Mode::Threads && !setting.tags_output,
         redraws: io::stdout().is_terminal() || setting.ends.is_terminal,
     }
 }

@@ -1,7 +1,7 @@
 //! Gathers the output of a machine's workers into whole lines.
 //!
 //! All of them write to one socket. That keeps the order of their writes, which a pipe for each would
-//! lose, and the kernel says which process wrote each piece.
+//! lose, and the kernel says which process wrote each piece. Where that does not matter, they have [`pipes`](super::pipes).
 
 use lockclock_protocol::WorkerId;
 use lockclock_sys::descriptor::send_file;
@@ -20,11 +20,11 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 /// The most that is read at once.
-const CHUNK_BYTES: usize = 256 << 10;
+pub(super) const CHUNK_BYTES: usize = 256 << 10;
 /// The longest line that is kept whole. A longer one is passed on in pieces.
 const MAX_LINE: usize = 16 << 20;
 /// How often a gatherer looks whether it has been relieved.
-const RELIEF_POLL: Duration = Duration::from_millis(250);
+pub(super) const RELIEF_POLL: Duration = Duration::from_millis(250);
 /// How long a tag waits for the news of a worker's start, which its first line can overtake.
 const TAG_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -46,6 +46,8 @@ pub struct Style {
     pub merged: bool,
     /// A carriage return ends a line too, as a progress bar's. In data, it may be the first half of a line's end.
     pub redraws: bool,
+    /// The streams are pipes, and not sockets. Lines are then neither kept whole nor tagged.
+    pub is_piped: bool,
 }
 
 /// Which worker each process is. A process that is none, such as a worker's child, has no tag.
@@ -69,19 +71,26 @@ impl Tags {
     }
 }
 
-/// The thread that reads one socket.
+/// The thread that reads one socket or pipe.
 pub struct Gatherer {
-    pub thread: JoinHandle<UnixStream>,
+    pub thread: JoinHandle<OwnedFd>,
     is_relieved: Arc<AtomicBool>,
 }
 
 impl Gatherer {
-    /// Has it show all that has been written so far, and gives the socket for someone else to read on.
-    pub fn relieve(self) -> UnixStream {
+    pub(super) fn start(work: impl FnOnce(&AtomicBool) -> OwnedFd + Send + 'static) -> io::Result<Self> {
+        let is_relieved = Arc::<AtomicBool>::default();
+        let leaves = is_relieved.clone();
+        Ok(Self {
+            thread: thread::Builder::new().name("output".into()).spawn(move || work(&leaves))?,
+            is_relieved,
+        })
+    }
+
+    /// Has it show all that has been written so far, and gives its end for someone else to read on.
+    pub fn relieve(self) -> OwnedFd {
         self.is_relieved.store(true, Relaxed);
-        let socket = self.thread.join().expect("a panic aborts");
-        socket.set_read_timeout(None).expect("it is a socket, and was given one before");
-        socket
+        self.thread.join().expect("a panic aborts")
     }
 }
 
@@ -99,13 +108,11 @@ pub fn gather(
     let (reader, writer) = UnixStream::pair()?;
     sockopt::set_socket_passcred(&reader, true)?;
     reader.set_read_timeout(Some(RELIEF_POLL))?;
-    let is_relieved = Arc::<AtomicBool>::default();
-    let leaves = is_relieved.clone();
-    let thread = thread::Builder::new().name("output".into()).spawn(move || {
+    let gatherer = Gatherer::start(move |leaves| {
         let mut lines = Lines { style, tags, unfinished: BTreeMap::new() };
         let mut buffer = vec![0; CHUNK_BYTES];
         let mut left = None;
-        while let Some((pid, count, asker)) = receive(&reader, &mut buffer, &leaves, &mut left) {
+        while let Some((pid, count, asker)) = receive(&reader, &mut buffer, leaves, &mut left) {
             if pid == std::process::id() {
                 sink(&lines.finish());
                 flushed();
@@ -118,9 +125,10 @@ pub fn gather(
             }
         }
         sink(&lines.finish());
-        reader
+        reader.set_read_timeout(None).expect("it is a socket, and was given one before");
+        reader.into()
     })?;
-    Ok((writer, Gatherer { thread, is_relieved }))
+    Ok((writer, gatherer))
 }
 
 /// The next bytes that one process wrote: who, and how many. Once it is relieved, it counts down what was `left` then.

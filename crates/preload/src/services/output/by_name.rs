@@ -1,5 +1,5 @@
-//! Opening the job's output again, as `/dev/stdout` or the like. It is a socket, which the kernel refuses to open, so the program
-//! gets a duplicate instead.
+//! Opening the job's output again, as `/dev/stdout` or the like. The kernel refuses if that is a socket, or the pipe of
+//! a user that the program no longer is. The program then gets a duplicate instead.
 
 use crate::base::context::{MAIN, in_program, me};
 use crate::base::errors::last_error;
@@ -30,7 +30,7 @@ pub fn open(
     let (number, command) = duplication(call.text(path)?, flags)?;
     Some(match make(call) {
         // libc's own stream cannot have another thread's descriptor.
-        Err(Errno::NXIO) if me() == MAIN || !is_for_stream => {
+        Err(Errno::NXIO | Errno::ACCESS) if me() == MAIN || !is_for_stream => {
             // SAFETY: it takes no pointer.
             make(unsafe { SystemCall::new(libc::SYS_fcntl, [number as usize, command as usize, 0]) })
         }

@@ -1,4 +1,4 @@
-//! The job's output reaches its file through a socket, in which nobody can seek. At the first attempt, `main` asks the command for
+//! The job's output reaches its file through a pipe or socket, in which nobody can seek. At the first attempt, `main` asks the command for
 //! the file itself, and writes there from then on. The command answers once it has written all that came before the question.
 
 use super::{TURNS, inodes, streams};
@@ -10,12 +10,14 @@ use crate::remote::{self, parked};
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_sys::descriptor::ask_for_output;
-use lockclock_sys::process::FILES_VARIABLE;
+use lockclock_sys::process::{FILES_VARIABLE, OUTPUT_VARIABLE};
 use rustix::io::{FdFlags, fcntl_getfd};
 use std::os::fd::AsRawFd;
 use std::sync::OnceLock;
 
 static MAY_ASK: Flag = Flag::new();
+/// Where to ask, if the output is a pipe.
+static READER: OnceLock<Option<String>> = OnceLock::new();
 /// In `main`'s process: the device and inode of the file, once it has taken the socket's place.
 static TAKEN: OnceLock<(u64, u64)> = OnceLock::new();
 
@@ -26,6 +28,7 @@ pub fn is_jobs_file(identity: (u64, u64)) -> bool {
 
 pub fn start() {
     let is_file = std::env::var(FILES_VARIABLE).is_ok_and(|digits| digits.contains('1'));
+    READER.get_or_init(|| std::env::var(OUTPUT_VARIABLE).ok());
     MAY_ASK.set(is_file && !crate::restart::is_active());
 }
 
@@ -46,7 +49,9 @@ fn take_over((): ()) -> bool {
     }
     MAY_ASK.set(false);
     // A command that has no file to give, as over ssh, leaves the socket in place.
-    let Ok(file) = ask_for_output(rustix::stdio::stdout()) else { return false };
+    let Ok(file) = ask_for_output(rustix::stdio::stdout(), READER.get().and_then(Option::as_deref)) else {
+        return false;
+    };
     for number in own_numbers().filter(|&it| status(borrow(it)).ok().map(|it| it.st_ino) == socket) {
         let is_closed_at_exec = fcntl_getfd(borrow(number)) == Ok(FdFlags::CLOEXEC);
         let flags = if is_closed_at_exec { libc::O_CLOEXEC } else { 0 };
