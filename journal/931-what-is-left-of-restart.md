@@ -1,6 +1,6 @@
 # What is left of stopping and going back
 
-These were looked at, and are not mended. The first six have cases in `tests/known_bugs`.
+These were looked at, and were not mended then. Most have been since ([960](960-claims.md), [961](961-what-was-left-of-restart.md)).
 
 | What | Why not |
 |---|---|

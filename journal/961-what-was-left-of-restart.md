@@ -1,6 +1,6 @@
 # What was left of stopping and going back
 
-[931](931-what-is-left-of-restart.md) gave these up. Each had a way after all.
+[931](931-what-is-left-of-restart.md) gave these up. Most had a way after all.
 
 **A child's write to a failing disk.** Linux does not say whose pages it has lost, but the files do. A disk whose sync has failed is searched, for up to 10 s, for anything that this user may write and that has changed since the first child began.
 A search that cannot be finished stops the job too, unless the disk could not even be listed when the warden began. So a stranger's busy disk can stop root's job, once, and `--resume` goes on.
@@ -13,6 +13,10 @@ Where it is forbidden, as in many containers, or beyond 16 such threads on a mac
 Otherwise those machines leave, and the job goes back to that checkpoint. With `--host-index` a machine's warden is the user's command, whose SIGTERM is the way to stop the job, so there a shutdown still does.
 
 **`srun`'s status.** A task that is cut off from the job is seldom cut off from the home directory, where the key lies. Without that it still gives 70.
+
+**A child's `/dev/stderr`.** Only ranks and `--tag-output` need to know who wrote each piece. Any other threads program now has pipes.
+
+**A child that reads its input late** was not attempted. It needs a process that is left at each end of the connection, in three ways of starting a job. Nor was [a random layout](854-no-random-layout.md) tried again.
 
 **A name that was looked for in vain** was hidden from as many looks as had failed. That mended its case, and was dropped for the reason that listings are no longer given again: the program may have learnt in another way that the file is there.
 

@@ -92,7 +92,8 @@ pub fn sync_all_disks(known: &[PathBuf], since: SystemTime) -> Result<(), String
                 if let Err(error) = rustix::fs::syncfs(top) {
                     let fault = format!("the disk of {} cannot be synced: {error}", path.display());
                     if known.iter().any(|it| may_lie_on(it, &path))
-                        || has_traces(&path, since).unwrap_or_else(|_| SOUND.contains(&path))
+                        || has_traces(&path, since, &mount_points(&mounts))
+                            .unwrap_or_else(|_| SOUND.contains(&path))
                     {
                         return Err(fault);
                     }
@@ -140,9 +141,9 @@ pub fn paths_in(words: impl Iterator<Item = OsString>) -> Vec<PathBuf> {
     paths
 }
 
-pub(super) fn mount_points() -> io::Result<BTreeSet<PathBuf>> {
+fn mount_points(mounts: &[u8]) -> BTreeSet<PathBuf> {
     let point = |line: &[u8]| line.split(|&byte| byte == b' ').nth(4).map(unescape);
-    Ok(std::fs::read(MOUNTS)?.split(|&byte| byte == b'\n').filter_map(point).collect())
+    mounts.split(|&byte| byte == b'\n').filter_map(point).collect()
 }
 
 /// The device and the mount point in a line of `mountinfo`, unless nothing there can need a sync.

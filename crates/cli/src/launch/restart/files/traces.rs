@@ -4,10 +4,11 @@
 //! job's if all of it can be searched, and nothing that this user may write has changed since the first child began.
 
 use rustix::fs::Access;
+use std::collections::BTreeSet;
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 /// The workers stand still during a search.
@@ -16,7 +17,8 @@ const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
 const TIME_MARGIN: Duration = Duration::from_secs(2);
 
 /// Whether anything on the file system at `top` may have been written since then. It fails if it cannot tell.
-pub fn has_traces(top: &Path, since: SystemTime) -> io::Result<bool> {
+/// It does not enter other `mounts`.
+pub fn has_traces(top: &Path, since: SystemTime, mounts: &BTreeSet<PathBuf>) -> io::Result<bool> {
     let (start, since) = (Instant::now(), since - TIME_MARGIN);
     let is_trace = |path: &Path, status: &Metadata| {
         let changed = Duration::new(status.ctime() as u64, status.ctime_nsec() as u32);
@@ -24,7 +26,6 @@ pub fn has_traces(top: &Path, since: SystemTime) -> io::Result<bool> {
         SystemTime::UNIX_EPOCH + changed >= since
             && (is_own || !status.is_symlink() && rustix::fs::access(path, Access::WRITE_OK).is_ok())
     };
-    let mounts = super::durable::mount_points()?;
     let mut folders = vec![top.to_owned()];
     while let Some(folder) = folders.pop() {
         let entries = match fs::read_dir(&folder) {
