@@ -4,7 +4,7 @@ A shared mapping of a file is a block of the heap, and no page can lie at two ad
 Programs that map a header and then the whole file, or windows with halos, got a wrong answer and a warning.
 
 Now a writable mapping of a part of a file has room in its block for the rest (`crates/preload/src/services/mappings/margins.rs`). A later mapping is placed there, and only then is its part read in.
-A mapping of a whole file is as it was. Another thread than the opener joins only if its pages overlap and it can reach the file by name, since it would otherwise lose the use of its own descriptor.
+A mapping of a whole file is as it was. Another thread than the opener joins only if its pages overlap, and then keeps its own descriptor, since the file may be renamed.
 
 ## Cost
 

@@ -58,9 +58,26 @@ fn a_library_that_is_closed_and_loaded_again_begins_anew() {
     let library = sandbox.compile("tests/programs/libraries/renewed.c", &["-shared", "-fPIC", "-DLIBRARY"]);
     fs::rename(library, sandbox.path("librenewed.so")).unwrap();
     sandbox.compile("tests/programs/libraries/renewed.c", &["-ldl"]);
-    for (options, story) in [("", ""), ("", "kept"), ("--on-failure continue", "")] {
+    let others = "ln -s librenewed.so liblink.so && echo 'int add;' > other.c \
+        && cc -shared -fPIC other.c -o libnamesake.so \
+        && cc -shared -fPIC other.c -o libplugin.so -L. -Wl,--no-as-needed,-rpath,$PWD -lrenewed";
+    sandbox.shell(others).finish().success();
+    for (options, story) in
+        [("", ""), ("", "kept"), ("", "closed"), ("", "helper"), ("--on-failure continue", "")]
+    {
         let native = sandbox.shell(&format!("./renewed {story}")).finish().success();
         assert_eq!(sandbox.run(&format!("run {options} -- ./renewed {story}")).success(), native);
+    }
+}
+
+#[test]
+fn a_fortran_plugin_of_a_c_program_can_be_loaded_again() {
+    if installed(&["gfortran"]) {
+        let sandbox = Sandbox::new();
+        let library = sandbox.compile("tests/programs/libraries/old_solver.f90", &["-shared", "-fPIC"]);
+        fs::rename(library, sandbox.path("librenewed.so")).unwrap();
+        sandbox.compile("tests/programs/libraries/renewed.c", &["-ldl"]);
+        assert_eq!(sandbox.run("run -- ./renewed fortran").success(), "closed\nclosed\n");
     }
 }
 

@@ -358,7 +358,7 @@ fn msync_saves_no_part_of_a_section_whose_thread_then_dies() {
 #[test]
 fn two_mappings_of_one_file_agree_or_earn_a_warning() {
     let program = Program::new("mapped_files.c");
-    for story in ["views", "head", "halos"] {
+    for story in ["views", "head", "halos", "renamed-halo"] {
         let job = program.compare("", story);
         assert_eq!(job.stderr, "", "{story}");
         job.success();

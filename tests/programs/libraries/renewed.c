@@ -1,6 +1,7 @@
 /* Threads take turns at loading, using and closing a library that keeps state. With -fPIC -DLIBRARY this is that library. */
 #include "../threads/common.h"
 #include <dlfcn.h>
+#include <sys/wait.h>
 
 #ifdef LIBRARY
 
@@ -34,7 +35,38 @@ static void *unload(void *handle) {
     return puts("closed"), NULL;
 }
 
+static void use_once(void) {
+    void *handle = load(0);
+    ((void *(*)(void *))dlsym(handle, "add"))(NULL);
+    unload(handle);
+}
+
+/* Neither a look, nor a child's exit, nor the loading of another library wakes one that is closed. An exit handler may. */
+static void leave_it_closed(void) {
+    use_once();
+    CHECK(!dlopen("./librenewed.so", RTLD_NOW | RTLD_NOLOAD) && fflush(stdout) == 0);
+    if (!fork()) execl("./missing", "missing", NULL), exit(0);
+    CHECK(wait(NULL) > 0 && dlopen("./libnamesake.so", RTLD_NOW | RTLD_GLOBAL));
+    atexit(use_once);
+}
+
+/* The plugin brings the library with it, which the program has open under another name too. */
+static void share_a_helper(void) {
+    void *plugin = dlopen("./libplugin.so", RTLD_NOW), *helper = dlopen("./liblink.so", RTLD_NOW);
+    CHECK(plugin && helper);
+    unload(plugin);
+    team(dlsym(helper, "add"));
+}
+
 int main(int argc, char **argv) {
+    if (argc > 1 && !strcmp(argv[1], "closed")) return leave_it_closed(), 0;
+    for (int shots = argc > 1 && !strcmp(argv[1], "fortran") ? 2 : 0; shots--;) {
+        void *solver = load(0);
+        ((void (*)(void))dlsym(solver, "shot"))();
+        unload(solver);
+        if (!shots) return 0;
+    }
+    if (argc > 1 && !strcmp(argv[1], "helper")) return share_a_helper(), 0;
     for (int life = 0; life < 3; life++) {
         void *handle = life % 2 ? load(0) : finish(start(load, 0));
         team(dlsym(handle, "add"));

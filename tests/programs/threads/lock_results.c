@@ -204,6 +204,7 @@ static void half_way(void) {
     struct timespec soon = after_ms(CLOCK_REALTIME, 500);
     CHECK(pthread_mutex_timedlock(&mutex, &soon) == ETIMEDOUT && pthread_mutex_trylock(&mutex) == EBUSY);
     CHECK(pthread_rwlock_timedrdlock(&settings, &soon) == ETIMEDOUT && pthread_rwlock_tryrdlock(&settings) == EBUSY);
+    CHECK(pthread_rwlock_timedwrlock(&settings, &soon) == ETIMEDOUT);
     CHECK(pthread_rwlock_trywrlock(&settings) == EBUSY && pthread_spin_trylock(&spin) == EBUSY);
 
     to += 30;

@@ -75,6 +75,18 @@ static void *pass_through_halo(void *number) {
     return NULL;
 }
 
+/* Its window shares a slice with that of a thread which has ended, and the file is renamed before it is unmapped. */
+static void *store_and_rename(void *unused) {
+    int file = open("mapped.bin", O_RDWR);
+    volatile char *own = window(file, 1, 2);
+    CHECK(close(file) == 0 && rename("mapped.bin", "renamed.bin") == 0);
+    own[SLICE] = 'R';
+    CHECK(munmap((char *)own, 2 * SLICE) == 0);
+    return unused;
+}
+
+static void *map_own_first_window(void *unused) { return (void *)window(open("mapped.bin", O_RDWR), 0, 2); }
+
 /* A header is mapped before the whole file, and a part that has been unmapped comes back with what the file has by then. */
 static void map_head_and_whole(int file) {
     CHECK(pwrite(file, "P", 1, 2 * SLICE) == 1);
@@ -139,6 +151,10 @@ int main(int argc, char **argv) {
     } else if (!strcmp(argv[1], "halos")) {
         pthread_barrier_init(&barrier, NULL, TEAM);
         team(pass_through_halo);
+    } else if (!strcmp(argv[1], "renamed-halo")) {
+        finish(start(map_own_first_window, NULL)), finish(start(store_and_rename, NULL));
+        show("renamed.bin");
+        CHECK(rename("renamed.bin", "mapped.bin") == 0);
     } else if (!strcmp(argv[1], "head")) {
         map_head_and_whole(file);
     } else if (!strcmp(argv[1], "grown")) {

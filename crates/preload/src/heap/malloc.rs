@@ -1,6 +1,6 @@
 //! `malloc` and its relatives. Who calls them decides which heap serves, and an address tells which heap it is of.
 
-use super::{ALIGNMENT, handed, libcs, sealed, wrappers};
+use super::{ALIGNMENT, handed, libcs, sealed};
 use crate::base::context::{Flag, in_program, is_child, is_deputy};
 use crate::base::image;
 use crate::base::interposers::with_caller;
@@ -48,6 +48,8 @@ static IS_UNSHARED: Flag = Flag::new();
 pub static HAS_CHILD_ALLOCATED: Flag = Flag::new();
 /// Whether the executable has [wrappers](super::wrappers) of these functions.
 pub static IS_WRAPPED: Flag = Flag::new();
+/// If so, `realloc` as a library of the program's would call it.
+pub static PROGRAMS_RESIZE: OnceLock<unsafe extern "C" fn(Block, usize) -> Block> = OnceLock::new();
 
 thread_local! {
     /// Whether libc has called a wrapper, and that has yet to call ours. What it allocates would be taken for the program's otherwise.
@@ -180,9 +182,7 @@ unsafe extern "C" fn allocate_into(place: *mut Block, alignment: usize, size: us
 unsafe extern "C" fn resize_array(block: Block, count: usize, size: usize, caller: usize) -> Block {
     let Some(size) = count.checked_mul(size) else { return exhausted() };
     // SAFETY: they ask the same of their caller.
-    unsafe {
-        if IS_WRAPPED.get() { wrappers::resize_for_program(block, size) } else { resize(block, size, caller) }
-    }
+    unsafe { PROGRAMS_RESIZE.get().map_or_else(|| resize(block, size, caller), |resize| resize(block, size)) }
 }
 
 /// A shared block stays shared, and one that the program resizes becomes so.

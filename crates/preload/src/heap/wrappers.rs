@@ -55,6 +55,7 @@ pub fn start<'a>(private: impl Iterator<Item = &'a Object>) {
     // SAFETY: each is the function of its name.
     FUNCTIONS.get_or_init(|| unsafe { transmute::<[usize; 4], Functions>(addresses) });
     IS_WRAPPED.set(true);
+    malloc::PROGRAMS_RESIZE.get_or_init(|| resize::<OTHER>);
     let loader = image::around(image::loaders_code().start);
     private.for_each(bind);
     // SAFETY: each stub does what its function does, and the loader keeps those addresses only to call them.
@@ -141,15 +142,6 @@ unsafe extern "C" fn resize<const CALLER: u8>(block: Block, size: usize) -> Bloc
         }
         moved
     }
-}
-
-/// `realloc`, as a library of the program's would call it. There must be wrappers.
-///
-/// # Safety
-/// The block must be null or good.
-pub unsafe fn resize_for_program(block: Block, size: usize) -> Block {
-    // SAFETY: the caller's promise.
-    unsafe { resize::<OTHER>(block, size) }
 }
 
 /// `free`, as the program would call it.

@@ -76,7 +76,7 @@ unsafe extern "C" fn open(name: *const c_char, mode: c_int) -> *mut c_void {
     let request = Request { name, mode, caller: CALLER.load(Relaxed) };
     let index = as_only_loader(|| {
         load_all();
-        loader::open(&request, Vec::new()).map(|(handle, arrivals)| list(request, handle, arrivals))
+        loader::open(&request, Vec::new()).and_then(|(handle, arrivals)| list(request, handle, arrivals))
     });
     index.map_or(null_mut(), |index| (layout::HANDLES.start + index) as _)
 }
@@ -86,10 +86,14 @@ fn as_only_loader<R>(work: impl FnOnce() -> R) -> R {
     if single_thread::holds(lock) { work() } else { synchronisation::locked(lock, work) }
 }
 
-/// Enters a load in the catalogue, unless it has changed nothing. Gives the first load that had this handle.
-fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize {
+/// Enters a load in the catalogue, unless it has changed nothing. Gives the first load that had this handle, or
+/// nothing if the request only asks after one that is closed.
+fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Option<usize> {
     let earlier =
         HANDLES.with(|handles| handles.iter().find(|(_, known)| **known == handle).map(|(&index, _)| index));
+    if request.mode & libc::RTLD_NOLOAD != 0 && earlier.is_some_and(renewal::is_closed) {
+        return None;
+    }
     if let Some(index) = earlier {
         catalogue::get(index).files.iter().take(1).for_each(catalogue::File::refuse_if_changed);
     }
@@ -102,7 +106,7 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize 
             renewal::keep(index)
         }
         synchronisation::publish_with(Place::Loading.lock());
-        return index;
+        return Some(index);
     }
     take_in(&arrivals, request.mode, true);
     let mut names: Vec<_> = arrivals.iter().flat_map(|arrival| arrival.object.needed()).collect();
@@ -120,10 +124,11 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize 
     let (load, constructors) = (Load { request, maker: me(), files, needs }, constructors_of(&arrivals));
     let index = catalogue::add(&load);
     HANDLES.with(|handles| handles.insert(index, handle));
+    earlier.into_iter().for_each(renewal::keep);
     renewal::note_load(index, &load, &arrivals, &constructors);
     construct(&constructors);
     synchronisation::publish_with(Place::Loading.lock());
-    earlier.unwrap_or(index)
+    earlier.or(Some(index))
 }
 
 /// An address in each loaded file that must be loaded before these in every worker, or a symbol would be bound otherwise there.

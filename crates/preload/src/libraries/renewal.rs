@@ -9,6 +9,7 @@ use super::loader::Arrival;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::Flag;
 use crate::base::image::{self, Constructor, Definition, Object};
+use crate::base::layout;
 use crate::synchronisation::insist;
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
@@ -32,8 +33,9 @@ struct Renewable {
 
 #[derive(Serialize, Deserialize)]
 struct Beginning {
-    /// An address in each file whose globals are shared.
-    files: Vec<usize>,
+    /// An address in the load's one file whose globals are shared.
+    file: usize,
+    link_name: Vec<u8>,
     /// Each stretch of those globals, with its first bytes. The rest of it is zeroes.
     globals: Vec<(Range<usize>, Stored)>,
     constructors: Vec<usize>,
@@ -48,9 +50,9 @@ impl Renewable {
         postcard::from_bytes(self.beginning.bytes()).expect("the same library wrote it")
     }
 
-    /// This process must have made the load.
-    fn files(&self) -> impl Iterator<Item = Object> {
-        self.beginning().files.into_iter().filter_map(image::around)
+    /// `None` unless this process has made the load.
+    fn file(&self) -> Option<Object> {
+        image::around(self.beginning().file)
     }
 }
 
@@ -79,17 +81,34 @@ fn first_values(file: &Object) -> Vec<(Range<usize>, Stored)> {
     stretches
 }
 
-/// To be told of a new load before its `constructors` run.
+/// To be told of a new load before its `constructors` run. One that brings other libraries with it stays, since a later load may
+/// come to share those. So does one that needs the runtime of Fortran or C++ where the program does not: libc would
+/// reset the first with it, and keeps it for the sake of the second.
 pub fn note_load(index: usize, load: &Load, arrivals: &[Arrival], constructors: &[Constructor]) {
-    load.needs.iter().for_each(|&needed| keep(needed));
+    let needed = Vec::from_iter(arrivals.iter().flat_map(|it| it.object.needed()).map(image::file_name));
+    let earlier = RENEWABLE.with(|list| list.to_vec());
+    earlier.iter().filter(|it| needed.contains(&&*it.beginning().link_name)).for_each(|it| keep(it.load));
+    let loaded = image::objects();
+    // The loader has matched that name by its inode, so any open library may be the one.
+    if needed.iter().any(|name| loaded.iter().all(|it| it.link_name() != *name && it.file_name() != *name)) {
+        RENEWABLE.with(|list| list.retain(|it| it.references == 0));
+    }
     let files = Vec::from_iter(arrivals.iter().filter(|it| it.constructors.is_some()).map(|it| &it.object));
-    let stays = load.request.mode & (libc::RTLD_GLOBAL | libc::RTLD_NODELETE) != 0;
-    if stays || files.is_empty() || files.iter().any(|file| must_stay(file)) {
+    let [file] = files[..] else { return };
+    let has_own_runtime = loaded.iter().any(|it| {
+        let has_state = [&b"libgfortran"[..], b"libstdc++"].contains(&image::stem(it.file_name()));
+        has_state && needed.contains(&it.link_name()) && layout::LIBRARIES.contains(&it.extent().start)
+    });
+    if load.request.mode & (libc::RTLD_GLOBAL | libc::RTLD_NODELETE) != 0
+        || has_own_runtime
+        || must_stay(file)
+    {
         return;
     }
     let beginning = Beginning {
-        files: files.iter().map(|file| file.extent().start).collect(),
-        globals: files.iter().flat_map(|file| first_values(file)).collect(),
+        file: file.extent().start,
+        link_name: file.link_name().into(),
+        globals: first_values(file),
         constructors: constructors.iter().map(|&constructor| constructor as usize).collect(),
     };
     let beginning = Stored::copy_of(&postcard::to_stdvec(&beginning).expect("it can be encoded"));
@@ -104,6 +123,11 @@ fn recount(load: usize, change: isize) -> Option<Renewable> {
         entry.references = entry.references.saturating_add_signed(change);
         Some(before)
     })
+}
+
+/// Whether libc would have unloaded it.
+pub fn is_closed(load: usize) -> bool {
+    recount(load, 0).is_some_and(|it| it.references == 0)
 }
 
 /// Counts a `dlopen` of a load that has been made before.
@@ -147,16 +171,16 @@ pub fn close(load: usize) {
     if let Some(last) = recount(load, -1).filter(|it| it.references == 1) {
         super::handle_of(load);
         // SAFETY: the loader would have made these calls.
-        last.files().flat_map(|file| file.destructors()).for_each(|destroy| unsafe { destroy() });
+        last.file().iter().flat_map(Object::destructors).for_each(|destroy| unsafe { destroy() });
     }
 }
 
-/// Keeps the loader from running the destructors of what is closed a second time. This process must have made every load.
+/// Keeps the loader from running the destructors of what is closed a second time. To be called after the exit handlers.
 pub fn before_exit() {
     IS_EXITING.set(true);
     if !catalogue::find_all(|_| true).is_empty() {
         let closed =
             RENEWABLE.with(|list| Vec::from_iter(list.iter().copied().filter(|it| it.references == 0)));
-        closed.iter().flat_map(Renewable::files).for_each(|file| _ = file.withhold_destructors());
+        closed.iter().filter_map(Renewable::file).for_each(|file| _ = file.withhold_destructors());
     }
 }

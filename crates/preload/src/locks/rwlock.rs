@@ -37,10 +37,12 @@ const WRITERS_TURN: Duration = Duration::from_millis(100);
 /// Where glibc keeps a lock's kind, and the kind whose writers keep new readers out for as long as they wait.
 const KIND_OFFSET: u64 = 48;
 const PREFERS_WRITERS: u32 = 2;
-/// As many as fit before the kind.
-const NAMED_WRITERS: usize = 10;
+/// As many as fit before the mark of a barred lock.
+const NAMED_WRITERS: usize = 6;
 /// How long a reader that is not to block waits at the gate, where other readers pass, before it asks whether there is a writer.
 const READERS_PASSING: Duration = Duration::from_millis(50);
+/// How long a reader waits for other readers to pass, however near its deadline is.
+const READERS_LEAST_WAIT: Duration = Duration::from_millis(500);
 
 struct Reading {
     /// The seat and the depth for each lock that this worker is reading under, and each of a rank's threads that does.
@@ -73,18 +75,21 @@ struct Writers {
     named: [u32; NAMED_WRITERS],
 }
 
-const _: () = assert!(size_of::<u32>() + size_of::<Writers>() <= KIND_OFFSET as usize);
+const _: () = assert!(size_of::<u32>() + size_of::<Writers>() <= stalled::MARK_OF_RWLOCK * size_of::<u64>());
 
 fn writers(lock: Address) -> *mut Writers {
     seats(lock).wrapping_add(1).cast()
 }
 
+/// Its name is that of a seat which no reader takes. Nobody waits while holding it.
+fn writers_lock(lock: Address) -> LockId {
+    seat(lock, MAX_SEATS - 1)
+}
+
 fn with_writers<R>(lock: Address, work: impl FnOnce(&mut Writers) -> R) -> R {
-    // The name is that of a seat which no reader takes. Nobody waits while holding it.
-    let name = seat(lock, MAX_SEATS - 1);
     runtime::holding_handlers(|| {
         // SAFETY: they are in the caller's lock.
-        synchronisation::locked(name, || unsafe {
+        synchronisation::locked(writers_lock(lock), || unsafe {
             let mut now = writers(lock).read_volatile();
             let result = work(&mut now);
             settle_writers(lock, now);
@@ -120,24 +125,40 @@ fn remove_writer(lock: Address) {
     });
 }
 
-/// Whether there is one that has not died.
-fn has_writer(lock: Address) -> bool {
-    let Writers { unnamed, named } = with_writers(lock, |writers| *writers);
-    let lives = |name: u32| {
-        !runtime::welcome().job.outlives_workers()
-            || runtime::call(Call::Alive(WorkerId(name - 1))) != Ok(Answer::Alive(false))
+/// Whether there is one that has not died, or the lock is barred. It is assumed if that cannot be learnt by the deadline.
+/// To ask who lives may take any time, so only a caller without a deadline does, and strikes the dead off for the others.
+fn has_writer(lock: Address, deadline: Option<Deadline>) -> bool {
+    let look = || {
+        synchronisation::synchronise_until(Call::Lock(writers_lock(lock)), deadline).ok()?;
+        // SAFETY: they are in the caller's lock.
+        let now = unsafe { writers(lock).read_volatile() };
+        synchronisation::insist(Call::UnlockOwn(writers_lock(lock)));
+        Some(now)
     };
-    unnamed > 0 || named.into_iter().any(|name| name != 0 && lives(name))
+    let Some(Writers { unnamed, named }) = runtime::holding_handlers(look) else { return true };
+    let may_ask = deadline.is_none() && runtime::welcome().job.outlives_workers();
+    let lives = |name: u32| {
+        let is_dead = may_ask && runtime::call(Call::Alive(WorkerId(name - 1))) == Ok(Answer::Alive(false));
+        if is_dead {
+            with_writers(lock, |writers| {
+                writers.named = writers.named.map(|it| if it == name { 0 } else { it })
+            });
+        }
+        !is_dead
+    };
+    unnamed > 0
+        || named.into_iter().any(|name| name != 0 && lives(name))
+        || stalled::is_barred(LockId(lock), Kind::Writer)
 }
 
-/// Takes the gate for a reader that is not to block, unless there is a writer.
-fn pass_readers(lock: Address) -> Result<(), c_int> {
+/// Takes the gate for a reader that is not to block, unless there is a writer or the deadline passes.
+fn pass_readers(lock: Address, deadline: Option<Deadline>) -> Result<(), c_int> {
     let mut wait = READERS_PASSING;
     while acquire_as(Kind::Writer, LockId(lock), Patience::Until(Deadline::after(wait))).is_err() {
-        if has_writer(lock) {
+        if deadline.is_some_and(|it| it.has_passed()) || has_writer(lock, deadline) {
             return Err(libc::EBUSY);
         }
-        wait *= 2;
+        wait = deadline.map_or(wait * 2, |it| it.left());
     }
     Ok(())
 }
@@ -170,11 +191,15 @@ fn read(lock: Address, patience: Patience) -> Result<(), c_int> {
     } else if is_writing(lock) {
         return Err(own_way(patience));
     }
+    let least = Deadline::after(READERS_LEAST_WAIT);
     acquire_as(Kind::Writer, LockId(lock), patience).or_else(|error| match patience {
         _ if runtime::is_another_threads_turn() => Err(error),
-        Patience::None => pass_readers(lock),
+        Patience::None => pass_readers(lock, None),
         // A deadline counts only if the lock cannot be had at once, and other readers do not stand in the way of that.
-        Patience::Until(_) | Patience::Invalid if !has_writer(lock) => pass_readers(lock).or(Err(error)),
+        Patience::Until(_) | Patience::Invalid if !least.has_passed() => {
+            let deadline = Some(least);
+            if has_writer(lock, deadline) { Err(error) } else { pass_readers(lock, deadline).or(Err(error)) }
+        }
         _ => Err(error),
     })?;
     let number = find_seat(lock);

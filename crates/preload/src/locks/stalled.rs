@@ -25,8 +25,8 @@ pub const ROBUST: u32 = 0xF0B5_7001;
 const ADDRESS_END: u64 = 1 << 47;
 /// The words of a mutex that are zero once it has been set up by assignment. The third has its kind.
 const BLANK_WORDS: [usize; 4] = [4, 3, 1, 0];
-/// The same of a read-write lock. The first has its counts.
-const BLANK_WORDS_OF_RWLOCK: [usize; 3] = [4, 3, 1];
+/// The one word of a read-write lock that is kept for this. Those before it have its seats and its writers.
+pub const MARK_OF_RWLOCK: usize = 4;
 const LEFT_LOCKED: u64 = 0x1EF7_10C4_ED00_0001;
 
 /// One of those words, and what it holds in a mutex that stays locked. So another mutex in its place can be told from it.
@@ -105,7 +105,7 @@ pub fn note_held() {
             Some(match kind {
                 _ if is_robust => State::OwnerDead,
                 Some(Kind::Mutex) if is_barred => State::Barred(Some(mark(lock, &BLANK_WORDS))),
-                Some(Kind::Writer) if is_barred => State::Barred(Some(mark(lock, &BLANK_WORDS_OF_RWLOCK))),
+                Some(Kind::Writer) if is_barred => State::Barred(Some(mark(lock, &[MARK_OF_RWLOCK]))),
                 Some(Kind::Small) if is_barred => State::Barred(None),
                 Some(Kind::Mutex) => State::Locked(Some(mark(lock, &BLANK_WORDS))),
                 _ => State::Locked(None),

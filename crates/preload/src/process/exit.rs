@@ -5,7 +5,7 @@
 
 use super::ending::{self, Manner};
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::{Flag, in_program};
+use crate::base::context::{Flag, in_program, is_child};
 use crate::base::interposers::interposers;
 use crate::base::layout::{self, Arena};
 use crate::base::{arenas, iostreams, locales, stack, stop, trampolines};
@@ -115,15 +115,18 @@ fn explain_fault(address: usize) {
 }
 
 unsafe extern "C" fn run_handlers(status: c_int, _: *mut c_void) {
+    if is_child() {
+        libraries::renewal::before_exit();
+    }
     if !in_program() {
         return;
     }
     IS_EXITING.set(true);
     // The loader runs the destructors of those libraries that it knows.
     libraries::load_all();
-    libraries::renewal::before_exit();
     fortran::keep_units_open();
     run_each(status, |Handlers { early, all }| if all.len() > *early { all.pop() } else { None });
+    libraries::renewal::before_exit();
     // Many programs leave `std::cout` with the buffer of a variable of `main`'s, and get away with that.
     let is_on_stack = |buffer| matches!(layout::arena_use(buffer), Some(Arena::Stack));
     iostreams::flush_at_exit(|buffer| HAS_MAIN_RETURNED.get() && is_on_stack(buffer));

@@ -30,12 +30,12 @@ use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use std::arch::x86_64::__m128i;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 
 /// How many bytes are stored to a file for each look at the clock, in a job that restarts.
 const STORES_PER_LEASE_CHECK: usize = 256;
 
-/// A descriptor of the file of each writable mapping that this worker has made, by the mapping's address.
+/// A descriptor of the file of each writable mapping that this worker has made or widened, by the mapping's address.
 /// It follows the file through `rename` and `unlink`.
 static KEPT: Solo<BTreeMap<usize, OwnedFd>> = Solo::new();
 
@@ -163,11 +163,26 @@ impl Header {
         true
     }
 
+    /// The one that this thread keeps for a writable mapping. What it has under that name may be from an earlier one.
+    fn own_descriptor(&self) -> Option<RawFd> {
+        let kept = KEPT.with(|kept| kept.get(&self.name()).map(AsRawFd::as_raw_fd))?;
+        let is_of_file = || File::Here(borrow(kept)).identity() == Ok(self.file.identity);
+        (self.twin_of(0..0).is_some() && (self.file.opener == me() || is_of_file())).then_some(kept)
+    }
+
+    /// Has a thread that joins another's mapping keep a descriptor of its own. False if this one will not do.
+    pub fn keep_too(&self, file: File) -> bool {
+        let is_writable = file.facts().is_ok_and(|facts| facts.access() == OFlags::RDWR);
+        let (File::Here(file), true) = (file, is_writable) else { return false };
+        let Ok(copy) = access::duplicate(file) else { return false };
+        KEPT.with(|kept| kept.insert(self.name(), copy)).into_iter().for_each(parked::close);
+        true
+    }
+
     /// Runs `work` with the file. `None` if this thread cannot reach that.
     pub fn with_file<R>(&mut self, access: OFlags, work: impl FnOnce(&mut Self, File) -> R) -> Option<R> {
         let is_kept = self.twin_of(0..0).is_some();
-        let kept = KEPT.with(|kept| kept.get(&self.name()).map(AsRawFd::as_raw_fd));
-        if let Some(kept) = kept.filter(|_| self.file.opener == me() && is_kept) {
+        if let Some(kept) = self.own_descriptor() {
             return Some(work(self, File::Here(borrow(kept))));
         }
         let found = self.file.trail().follow(access);
@@ -420,9 +435,12 @@ pub fn before_leaving() {
 
 fn for_each_kept(first: impl Fn(&mut Header)) {
     for start in KEPT.with(|kept| kept.keys().copied().collect::<Vec<_>>()) {
-        let is_kept = |header: &&mut Header| header.twin_of(0..0).is_some() && header.file.opener == me();
+        let is_kept = |header: &&mut Header| header.name() == start && header.own_descriptor().is_some();
         let Some(header) = Header::around(start).filter(is_kept) else { continue };
         first(header);
+        if header.file.opener != me() {
+            continue;
+        }
         // If that fails, the names from before stay.
         header
             .locked(|header| _ = KEPT.with(|kept| header.file.note_trail(File::Here(kept[&start].as_fd()))));

@@ -61,7 +61,7 @@ pub fn join_earlier((file, offset): Source, length: usize, own: Option<&Header>)
         (offset..offset.checked_add(length as u64)?, is_alone() || commons::may_publish());
     let join = |header: &mut Header, suits: Suits| {
         let part = header.showing(&offsets);
-        let fits = part.len() == length && !header.is_spent() && suits(header, part.clone());
+        let fits = part.len() == length && !header.is_spent() && suits(header, part.clone(), file);
         (fits && header.map_again(part.clone(), file).is_ok()).then(|| (header.name(), part.start))
     };
     MAPPED.with(|list| {
@@ -91,16 +91,15 @@ pub fn join_earlier((file, offset): Source, length: usize, own: Option<&Header>)
 }
 
 /// Whether this part of a mapping's block will do for a new mapping.
-type Suits = fn(&mut Header, Range<usize>) -> bool;
+type Suits = fn(&mut Header, Range<usize>, File) -> bool;
 
-fn shows_all(header: &mut Header, part: Range<usize>) -> bool {
+fn shows_all(header: &mut Header, part: Range<usize>, _: File) -> bool {
     part.step_by(PAGE_SIZE).all(|page| header.is_mapped(page))
 }
 
-/// Only a mapping's opener has its descriptor. So another thread joins only if it must, and can write the file back by its name.
-fn may_show_more(header: &mut Header, part: Range<usize>) -> bool {
-    header.file.opener == me()
-        || header.is_any_mapped(part) && header.with_file(OFlags::RDWR, |_, _| ()).is_some()
+/// Another thread than the opener joins only if it must, and can write its part back by a descriptor of its own.
+fn may_show_more(header: &mut Header, part: Range<usize>, file: File) -> bool {
+    header.file.opener == me() || header.is_any_mapped(part) && header.keep_too(file)
 }
 
 /// Whether stores to one of two mappings would be missing from the other. A mapping that is still being made does not
