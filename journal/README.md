@@ -315,3 +315,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A listing shows what is there](970-a-listing-shows-what-is-there.md)
 - [Holds that end with their worker](950-holds-that-end-with-their-worker.md)
 - [Ordered stores that outlive their writers](951-ordered-stores-that-outlive-their-writers.md)
+- [Inputs, where they are read again](971-inputs-where-they-are-read-again.md)

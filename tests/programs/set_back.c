@@ -448,6 +448,67 @@ static void open_model(void) {
     CHECK(read(file, &byte, 1) == 1 && printf("it has %c\n", byte) > 0);
 }
 
+// It opens the model as Fortran does, and beside it a file that it writes in place, before the checkpoint and after.
+static void model_for_update(void) {
+    char byte;
+    int model = open("model", O_RDWR), result = open("result", O_RDWR | O_CREAT, 0644);
+    CHECK(pwrite(result, "early", 5, 0) == 5);
+    be_saved();
+    CHECK(pread(model, &byte, 1, 0) == 1 && pwrite(result, &byte, 1, 0) == 1);
+    be_killed();
+}
+
+// Another program adds to its log, and it reads that.
+static void common_log(void) {
+    CHECK(open("common", O_RDWR | O_APPEND) >= 0);
+    be_saved(), be_killed();
+}
+
+// Each of these comes to a file by the link `current`, in its own way.
+static void use(int file) {
+    CHECK(write(file, "own\n", 4) == 4 && close(file) == 0);
+    be_killed();
+}
+static void link_to_create(void) { use(open("current/result", O_WRONLY | O_CREAT | O_TRUNC, 0644)); }
+static void link_to_write(void) { use(open("current/result", O_WRONLY)); }
+static void link_to_update(void) { use(open("current/result", O_RDWR)); }
+static void link_to_open_at(void) { use(openat(open("current", O_RDONLY), "result", O_WRONLY)); }
+static void link_to_resolve(void) { use(open(realpath("current/result", NULL), O_WRONLY)); }
+static void link_to_enter(void) {
+    int top = open(".", O_RDONLY), file = chdir("current") ? -1 : open("result", O_WRONLY);
+    CHECK(fchdir(top) == 0);
+    use(file);
+}
+static void link_to_turn(void) {
+    int file = open("current/result", O_WRONLY);
+    CHECK(symlink("second", "draft") == 0 && rename("draft", "current") == 0);
+    use(file);
+}
+static void link_for_a_child_to_turn(void) {
+    int file = open("current/log", O_WRONLY | O_CREAT, 0644);
+    CHECK(system("ln -sfn ./second current") == 0);
+    use(file);
+}
+
+// A child makes the parameters, and another removes them.
+static void passing_parameters(void) {
+    CHECK(system("cp -p one parameters") == 0 && close(open("parameters", O_RDONLY)) == 0);
+    close(open("once", O_RDONLY));
+    CHECK(system("rm -f parameters once") == 0);
+    be_killed();
+}
+
+// These are on its machine's own disk.
+static void local_parameters(void) {
+    close(open("../local/__pycache__/module", O_RDONLY));
+    FILE *file = fopen("../local/parameters", "r");
+    CHECK(printf("it is for %c\n", file ? getc(file) : '0') > 0);
+    add("log", "begun\n");
+    be_killed();
+}
+
+static void parameters_after_a_child(void) { CHECK(system("true") == 0), parameters(); }
+
 static void parameters_beside_a_child(void) { CHECK(system("true") == 0), usleep(300000), parameters(); }
 
 static void parameters_beside_a_link(void) { CHECK(symlink("log", "latest") == 0), parameters(); }
@@ -663,6 +724,19 @@ int main(int count, char **arguments) {
     SCENE(private_folder);
     SCENE(begun_pipe);
     SCENE(ended_pipe);
+    SCENE(model_for_update);
+    SCENE(common_log);
+    SCENE(link_to_create);
+    SCENE(link_to_write);
+    SCENE(link_to_update);
+    SCENE(link_to_open_at);
+    SCENE(link_to_resolve);
+    SCENE(link_to_enter);
+    SCENE(link_to_turn);
+    SCENE(link_for_a_child_to_turn);
+    SCENE(passing_parameters);
+    SCENE(local_parameters);
+    SCENE(parameters_after_a_child);
     SCENE(parameters_beside_a_child);
     SCENE(parameters_beside_a_link);
     SCENE(relinked_parameters);

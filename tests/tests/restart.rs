@@ -791,6 +791,138 @@ fn a_link_to_an_input_is_excused_only_if_the_job_or_a_child_has_changed_that_lin
 }
 
 #[test]
+fn an_input_that_is_open_for_update_is_compared_too() {
+    let (replace, edit) =
+        ("echo 2 > new; mv new cluster/model", "echo | dd of=cluster/model bs=1 seek=10000 conv=notrunc");
+    for (setup, meddling) in [("echo 1 > model", replace), ("seq 2000000 > model", edit)] {
+        let said = set_back_after(&Sandbox::new(), CHECKPOINTS, setup, "model_for_update", meddling)
+            .finish()
+            .failure();
+        assert!(said.contains("model has changed since"), "{said}");
+    }
+}
+
+#[test]
+fn but_it_may_be_copied_again_and_a_log_may_grow() {
+    let (setup, meddling) = (
+        "seq 2000000 > model; touch common",
+        "cp cluster/model new; mv new cluster/model; echo 1 | tee -a {cluster,native}/common",
+    );
+    for scene in ["model_for_update", "common_log"] {
+        let sandbox = Sandbox::new();
+        assert_as_native(&sandbox, set_back_after(&sandbox, CHECKPOINTS, setup, scene, meddling), 0);
+    }
+}
+
+#[test]
+fn an_inputs_old_time_and_length_do_not_excuse_other_bytes() {
+    for (checkpoints, scene, name) in
+        [(NO_CHECKPOINTS, "parameters", "parameters"), (CHECKPOINTS, "open_model", "model")]
+    {
+        let (setup, replace) = (format!("echo 1 > {name}"), |text| {
+            format!("echo {text} > new; touch -r cluster/{name} new; cp -p new cluster/{name}")
+        });
+        let said =
+            set_back_after(&Sandbox::new(), checkpoints, &setup, scene, &replace(2)).finish().failure();
+        assert!(said.contains(name) && said.contains("changed"), "{said}");
+        let sandbox = Sandbox::new();
+        assert_as_native(&sandbox, set_back_after(&sandbox, checkpoints, &setup, scene, &replace(1)), 0);
+    }
+}
+
+#[test]
+fn a_missing_input_is_put_down_to_a_child_only_if_one_has_run_since_it_was_read() {
+    // The pause only keeps the inputs clear of the child's time.
+    let (options, setup) =
+        (format!("{NO_CHECKPOINTS} --rerun-children"), "echo 1 | tee one once parameters; sleep 0.1");
+    let sandbox = Sandbox::new();
+    let job = set_back_after(&sandbox, &options, setup, "parameters_after_a_child", "rm cluster/parameters");
+    assert!(job.finish().failure().contains("parameters has changed"));
+    ends_as_natively(&options, setup, "passing_parameters");
+}
+
+const TWO_JOBS: &str =
+    "mkdir first second; echo old > first/result; echo next > second/result; ln -s first current";
+
+#[test]
+fn a_link_that_has_been_turned_is_not_followed_again() {
+    let scenes = ["create", "write", "update", "open_at", "resolve", "enter"];
+    for (way, options) in
+        scenes.map(|it| (it, "")).into_iter().chain([("resolve", "--ranks 1"), ("enter", "--ranks 1")])
+    {
+        let (sandbox, options, scene) =
+            (Sandbox::new(), format!("{NO_CHECKPOINTS} {options}"), format!("link_to_{way}"));
+        let said = set_back_after(&sandbox, &options, TWO_JOBS, &scene, "ln -sfn second cluster/current")
+            .finish()
+            .failure();
+        assert!(said.contains("current has changed since the program followed it to first"), "{way}: {said}");
+        assert_eq!(sandbox.shell("cat cluster/{first,second}/result").finish().success(), "own\nnext\n");
+    }
+}
+
+#[test]
+fn but_one_is_that_leads_to_the_same_or_that_the_job_has_turned() {
+    let sandbox = Sandbox::new();
+    let job = set_back_after(
+        &sandbox,
+        NO_CHECKPOINTS,
+        TWO_JOBS,
+        "link_to_resolve",
+        "ln -sfn $PWD/cluster/first cluster/current",
+    );
+    assert_as_native(&sandbox, job, 0);
+    ends_as_natively(NO_CHECKPOINTS, TWO_JOBS, "link_to_turn");
+    let options = format!("{NO_CHECKPOINTS} --rerun-children");
+    set_back(&Sandbox::new(), &options, TWO_JOBS, "link_for_a_child_to_turn").finish().success();
+}
+
+/// Runs `local_parameters` on three machines, each with its folder `diskI` as `local`, and loses the first.
+fn lose_a_disk_after(setup: &str) -> Finished {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/set_back.c", &[]);
+    sandbox.write_key("key", format!("the key of {}", sandbox.job_name()));
+    let disks = "mkdir -p cluster local disk{0,1,2}/__pycache__; for i in 0 1 2; do echo $i > disk$i/__pycache__/module; done";
+    sandbox.shell(&format!("{disks}; {setup}; echo 1 > disk0/parameters")).finish().success();
+    let port = std::net::TcpListener::bind("127.0.97.1:0").unwrap().local_addr().unwrap().port();
+    let options = format!(
+        "--hosts 127.0.97.1,127.0.97.2,127.0.97.3 --port {port} --key-file ../key --name {} {RESTART} {NO_CHECKPOINTS}",
+        sandbox.job_name()
+    );
+    let [first, second, third] = [0, 1, 2].map(|index| {
+        let enter = format!("hostname node{index} && mount --bind disk{index} local && cd cluster");
+        let run = format!(
+            "../lockclock run {options} --host-index {index} -- ../set_back local_parameters < /dev/null"
+        );
+        sandbox.shell(&format!("exec unshare -cmu --keep-caps sh -c '{enter} && exec {run}'"))
+    });
+    eventually("the reading", || first.stderr().contains("awaiting ../killed").then_some(()));
+    drop(first);
+    eventually("the loss", || {
+        (second.stderr().contains("was lost") || !is_alive(second.pid())).then_some(())
+    });
+    fs::write(sandbox.path("killed"), "").unwrap();
+    drop(third.finish());
+    second.finish()
+}
+
+#[test]
+fn another_machines_copy_of_an_input_must_be_the_same() {
+    for setup in ["echo 2 | tee disk{1,2}/parameters", ":"] {
+        let said = lose_a_disk_after(setup).failure();
+        assert!(
+            said.contains("parameters has changed") && said.contains("every machine needs the same"),
+            "{said}"
+        );
+    }
+}
+
+#[test]
+fn but_not_on_a_machine_that_will_not_read_it_nor_in_a_cache() {
+    let finished = lose_a_disk_after("echo 1 > disk1/parameters; echo 2 > disk2/parameters");
+    assert_eq!(finished.success(), "it is for 1\n");
+}
+
+#[test]
 fn a_folder_is_listed_again_as_it_is_now() {
     let setup = "mkdir shots; touch shots/a shots/b.part producing";
     let delivery = "cd cluster; mv shots/b.part shots/b; touch shots/c; rm producing";

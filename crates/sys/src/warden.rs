@@ -176,6 +176,8 @@ pub enum Change {
     Look(Name),
     /// None, but it opens this file to read it, and would do so again after going back.
     Read(Name),
+    /// None, but it follows or reads the symbolic links in this name, and would do so again after going back.
+    Follow(Name),
     /// The mode or the times of what lies under a name.
     Mode(Name),
     /// All that lies under a name.

@@ -35,6 +35,8 @@ const LOOKS: [(i64, usize); 7] = [
     (SYS_faccessat, 1),
     (SYS_faccessat2, 1),
 ];
+/// Those besides `open` by which a symbolic link decides what the program does from then on.
+const FOLLOWERS: [i64; 3] = [SYS_chdir, SYS_readlink, SYS_readlinkat];
 /// The bit of an `ioctl`'s request by which it gives the kernel data.
 const IOCTL_WRITES: usize = 1 << 30;
 /// The major number of `/dev/null` and its like, their minor numbers, and the numbers of `/dev/tty`.
@@ -148,6 +150,7 @@ fn kind(number: i64) -> Kind {
 pub fn may_matter(call: SystemCall) -> bool {
     let [_, request, _, _, address, _] = call.arguments;
     match kind(call.number) {
+        Kind::Harmless if FOLLOWERS.contains(&call.number) => !runtime::inside() || is_deputy(),
         Kind::Harmless => HIDES.get() && LOOKS.iter().any(|it| it.0 == call.number) && !runtime::inside(),
         Kind::Judged if call.number == SYS_sendto => address != 0,
         Kind::Judged if call.number == SYS_ioctl => request & IOCTL_WRITES != 0,

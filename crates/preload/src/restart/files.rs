@@ -412,20 +412,35 @@ fn is_refused_rename(call: SystemCall) -> bool {
         && is_there(3)
 }
 
-/// The file that a call opens in order to read it, unless that is the system's.
+/// The file that a call opens in order to read it, or else the name whose links it uses, unless that is the system's.
 fn reading(call: SystemCall) -> Option<Change> {
     let [a, b, c, ..] = call.arguments;
+    let link = |directory, path| {
+        name_in(call, directory, path, true).filter(|it| !warden::is_systems(it.path.as_ref()) && is_link(it))
+    };
     let (directory, path, flags) = match call.number {
         SYS_open => (AT_FDCWD as usize, 0, b as c_int),
         SYS_openat => (a, 1, c as c_int),
         SYS_openat2 => (a, 1, call.words::<1>(2)?[0] as c_int),
+        SYS_chdir => (AT_FDCWD as usize, 0, O_DIRECTORY),
+        SYS_readlink => return link(AT_FDCWD as usize, 0).map(Change::Follow),
+        SYS_readlinkat => return link(a, 1).map(Change::Follow),
         _ => return None,
     };
-    if flags & O_ACCMODE == O_WRONLY || flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY) != 0 {
+    let is_read = flags & O_ACCMODE != O_WRONLY && flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY) == 0;
+    // These are announced as changes.
+    if !is_read && flags & (O_CREAT | O_TRUNC) != 0 {
         return None;
     }
-    let name = name_in(call, directory, path, true)?;
-    (!warden::is_systems(name.path.as_ref()) && exists(&name)).then_some(Change::Read(name))
+    let name = name_in(call, directory, path, true)
+        .filter(|it| !warden::is_systems(it.path.as_ref()) && exists(it))?;
+    Some(if is_read { Change::Read(name) } else { Change::Follow(name) })
+}
+
+fn is_link(Name { directory, path, .. }: &Name) -> bool {
+    let directory = if *directory < 0 { rustix::fs::CWD } else { borrow(*directory) };
+    statat(directory, path, AtFlags::SYMLINK_NOFOLLOW)
+        .is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_symlink())
 }
 
 /// Whether a call would remove or rename what is not there. It must then not be made, since another program may put a file

@@ -45,4 +45,6 @@ pub use notes::{Cost, Heritage, Manifest, Note, Order, Report, Termination};
 pub use shares::{Contents, Piece, Share, Shares, Size};
 pub use state::{Run, Saved, State};
 pub use succession::{CheckpointId, Holding, Incarnation, Peer, ShareId};
-pub use undo::{Attempt, Birth, Length, Lengths, Place, Reading, Record, Traits, UndoLog, Version, Was};
+pub use undo::{
+    Attempt, Birth, Length, Lengths, Place, Reading, Record, Seen, Traits, UndoLog, Version, Was,
+};

@@ -1,7 +1,8 @@
 //! What an incarnation is, and what the next should be, given what its machines hold.
 
-use super::Size;
 use super::custody::{self, Keeping};
+use super::{Manifest, Size};
+use crate::WorkerId;
 use crate::job::{Job, Mode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -101,6 +102,18 @@ impl Incarnation {
             mode => mode,
         };
         Job { machines: self.members.len() as u16, copies: 1, mode, ..whole.clone() }
+    }
+
+    /// The member that is to run a worker. One that the checkpoint does not have is dealt by its number, unless its creator
+    /// names a place. So for such a thread this is a guess, which is made only if the members have changed.
+    pub fn likely_runner(&self, worker: WorkerId, manifest: &Manifest, whole: &Job) -> Option<Peer> {
+        if let Some(&share) = manifest.workers.get(&worker) {
+            return self.shares.get(share).map(|it| it.runner);
+        }
+        let job = self.job(whole);
+        let machine = job.machine_of(job.slot_of_place(job.place_of(worker)));
+        let is_first = job.mode != Mode::Threads || worker == WorkerId(0);
+        (is_first || self.has_lost).then(|| self.members[usize::from(machine.0)])
     }
 
     /// The name of one of its attempts at a checkpoint. Its beginning counts as attempt 0.

@@ -7,6 +7,7 @@
 //! undo that, so the records of an [`Attempt`] are withdrawn if its call has failed or was never made.
 
 use super::CheckpointId;
+use crate::WorkerId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::{BTreeMap, BTreeSet};
@@ -80,6 +81,8 @@ pub struct Version {
     pub length: u64,
     /// When it was last modified.
     pub modified: SystemTime,
+    /// Its inode, and when that last changed. No copy has these, and no program can set them.
+    pub stamp: (u64, SystemTime),
     /// A hash of pieces from all over it.
     pub samples: [u8; 32],
     /// One of all of it, once that is known.
@@ -93,6 +96,15 @@ impl Version {
     }
 }
 
+/// Where and when the job has found something as it was.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Seen {
+    /// The disks of the machine that looked.
+    pub disks: u64,
+    /// By that machine's clock.
+    pub time: SystemTime,
+}
+
 /// A file that the job has opened to read it, or had open at the checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reading {
@@ -104,6 +116,10 @@ pub struct Reading {
     pub target: OsString,
     /// What that held.
     pub version: Version,
+    /// Who read it.
+    pub reader: WorkerId,
+    /// Where and when.
+    pub seen: Seen,
 }
 
 /// A call that takes a name or frees one, and that fails if another program does so first.
@@ -150,6 +166,8 @@ pub enum Record {
     Filled(OsString),
     /// It would read this again.
     Read(Reading),
+    /// It would follow this symbolic link again, which said that.
+    Link(Place, OsString, Seen),
     /// The program has started a child that may be run again, and that may write to its files unseen. Its parent is
     /// given by its machine's disks and its process id.
     Spawned((u64, u32), SystemTime),
@@ -200,7 +218,7 @@ impl Record {
             Self::Spawned(..) | Self::Reaped(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => {
                 None
             }
-            Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
+            Self::Link(..) | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
             Self::PutBack | Self::Spared(_) | Self::Remade(..) => None,
             Self::Tentative(_, record) => record.place(),
             Self::Withdrawn(_) => None,

@@ -158,8 +158,14 @@ impl Machine<'_> {
         if let Some(next) = next {
             complete(term.log(recorder.interval, recorder.settle()))?;
             recorder.begin(next);
-            let pids = self.prepared()?.into_iter().map(|(_, pid, _)| pid);
-            complete(term.log(next, recorder.note_open_files(pids)))?;
+            let written = term.with(|state| {
+                let places = |it: &Heritage| {
+                    it.undo.places().into_iter().chain(it.manifest.files.keys().cloned()).collect::<Vec<_>>()
+                };
+                state.logic.heritage.iter().flat_map(places).map(|it| it.path.into()).collect()
+            })?;
+            let workers = self.prepared()?.into_iter().map(|(worker, pid, _)| (worker, pid));
+            complete(term.log(next, recorder.note_open_files(workers, &written)))?;
         }
         let mut places = term.with(|state| state.logic.heritage.as_ref().map(|it| it.undo.places()))?;
         let mut places = places.take().expect("it has been recovered");
@@ -267,7 +273,11 @@ impl Host for Machine<'_> {
                 self.check_output(heritage)?;
             }
             if !is_trusted {
-                files::check_inputs(&heritage.undo, self.term.me(), &incarnation.members)?;
+                let (me, job) = (self.term.me(), &self.term.warden.setting.job);
+                let runs_here =
+                    |worker| incarnation.likely_runner(worker, &heritage.manifest, job) == Some(me);
+                files::check_inputs(&heritage.undo, me, runs_here)?;
+                files::check_links(&heritage.undo, me, &incarnation.members)?;
             }
             files::check_code(&heritage.undo, self.term.me(), &incarnation.members).map(|()| duty)
         };

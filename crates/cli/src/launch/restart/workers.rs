@@ -99,13 +99,13 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                     let watch = term.with(|state| state.run.workers.watch.clone())?;
                     watch.lock().expect("a panic aborts").renew(term.incarnation.origin);
                 }
-                let is_settled = record(term, |recorder| recorder.prepare(pid, change))?;
+                let is_settled = record(term, |recorder| recorder.prepare(id, pid, change))?;
                 grant()?;
                 settle(is_settled)?;
             }
             FromWorker::Attempt(number, change) => {
                 let attempt = Attempt { connection, number };
-                while_unmade(term, attempt, |recorder| recorder.prepare_attempt(attempt, pid, change))
+                while_unmade(term, attempt, |recorder| recorder.prepare_attempt(attempt, id, pid, change))
                     .and_then(|(_, lease)| warden::send(socket, &encode(&lease)).map_err(|_| Over))?
             }
             FromWorker::Kept(number) => settle(record(term, |it| it.keep(Attempt { connection, number }))?)?,

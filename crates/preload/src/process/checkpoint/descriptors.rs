@@ -49,10 +49,10 @@ enum Source {
 enum Proof {
     Nothing,
     Length(i64),
-    /// Of a file that is open only for reading: its length, and either its time or a [`sample`]. A copy may have any time.
+    /// Of a file that is open only for reading: its length, and either its [`times`] or a [`sample`]. A copy may have any time.
     Input {
         length: i64,
-        modified: (i64, u64),
+        times: [(i64, u64); 2],
         sample: u64,
     },
     /// A mapping knows its file by this, and keeps a descriptor of it. For a job that resumes, a copy with this length and
@@ -253,7 +253,7 @@ impl Proof {
             }
             (FileType::RegularFile, _) if is_input(number, path) => Self::Input {
                 length: status.st_size,
-                modified: (status.st_mtime, status.st_mtime_nsec),
+                times: times(status),
                 sample: sample(borrow(number), status.st_size as u64),
             },
             (FileType::RegularFile, _) => Self::Length(status.st_size),
@@ -270,11 +270,19 @@ fn is_input(number: RawFd, path: &CStr) -> bool {
         && !is_systems(OsStr::from_bytes(path.to_bytes()).as_ref())
 }
 
+/// Another file may have been given the first of these, but not the second.
+fn times(status: &Stat) -> [(i64, u64); 2] {
+    [(status.st_mtime, status.st_mtime_nsec), (status.st_ctime, status.st_ctime_nsec)]
+}
+
 /// A hash of a small file, or of pieces from all over a large one. What cannot be read is left out.
 fn sample(file: BorrowedFd, length: u64) -> u64 {
     const PIECES: u64 = 64;
     const PIECE_BYTES: u64 = 4096;
-    let (mut piece, last) = (vec![0; PIECE_BYTES as usize], length.saturating_sub(PIECE_BYTES));
+    // With `O_DIRECT`, whether a piece can be read must not depend on where the buffer happens to lie.
+    let mut room = vec![0; 2 * PIECE_BYTES as usize];
+    let start = room.as_ptr().align_offset(PIECE_BYTES as usize);
+    let (piece, last) = (&mut room[start..][..PIECE_BYTES as usize], length.saturating_sub(PIECE_BYTES));
     let offsets = (0..last).step_by((last / PIECES).max(PIECE_BYTES) as usize).chain([last]);
     offsets.fold(0, |hash, offset| {
         let count = rustix::io::pread(file, &mut piece[..], offset).unwrap_or(0);
@@ -334,9 +342,8 @@ fn reopen(
         Proof::Length(length) | Proof::Input { length, .. } if now.st_size != length => {
             return refusal("it is not as long as it was; every machine needs the same file");
         }
-        Proof::Input { length, modified, sample: then }
-            if (now.st_mtime, now.st_mtime_nsec) != modified
-                && sample(file.as_fd(), length as u64) != then =>
+        Proof::Input { length, times: old, sample: then }
+            if times(&now) != old && sample(file.as_fd(), length as u64) != then =>
         {
             return refusal("it was being read, and has been changed or replaced since");
         }

@@ -1,50 +1,21 @@
-//! Files that the job has only read. Going back would read them again, so another program must not have changed them.
+//! Files that the job has only read. Going back would read them again, so they must be as they were, wherever that is done.
 //!
-//! Why it is safe. A file passes only if it is known to hold the same bytes, by its time or by a hash of all of it, or if
-//! that very file may have been changed by the job or a child. Each link on the way to it is judged on its own too.
+//! Why it is safe. A file passes only if it is known to hold the same bytes, by being untouched or by a hash of all of it, or
+//! if that very file may have been changed by the job or a child. It is compared where it was read, and where its reader is
+//! to run. Each link on the way to it is judged on its own too. A file that was never hashed whole has only its samples.
 
-use super::aside::ChildTimes;
-use super::versions::begins_with;
-use lockclock_protocol::restart::{Peer, Reading, Record, UndoLog, Was};
+use super::own::Own;
+use super::versions::{begins_with, is_untouched, recognise};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::restart::{Peer, Reading, Record, UndoLog, Version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
-use std::fs::{self, Metadata};
+use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::Path;
 
-/// Linux follows no more.
-pub(super) const MAX_LINKS: usize = 40;
-
-/// The symbolic links that an absolute name leads through, each with what it says.
-pub fn links_of(path: &Path) -> Vec<(OsString, OsString)> {
-    fn walk(here: &mut PathBuf, path: &Path, links: &mut Vec<(OsString, OsString)>) {
-        for part in path.components() {
-            match part {
-                Component::ParentDir => _ = here.pop(),
-                part => here.push(part),
-            }
-            if links.len() < MAX_LINKS
-                && let Ok(text) = fs::read_link(&*here)
-            {
-                links.push((here.clone().into(), text.clone().into()));
-                here.pop();
-                walk(here, &text, links);
-            }
-        }
-    }
-    let mut links = Vec::new();
-    walk(&mut PathBuf::new(), path, &mut links);
-    links
-}
-
-/// What the job itself may have changed since the checkpoint.
-struct Own<'a> {
-    names: BTreeSet<&'a Path>,
-    inodes: BTreeSet<u64>,
-    children: ChildTimes,
-    has_children: bool,
-}
+/// Programs make again what is missing or stale in such folders, so each machine's may differ.
+const CACHES: [&str; 2] = ["__pycache__", ".cache"];
 
 /// What has become of an input.
 #[derive(PartialEq)]
@@ -55,98 +26,82 @@ enum State {
     Doubtful,
 }
 
-impl<'a> Own<'a> {
-    fn of(log: &'a UndoLog) -> Self {
-        let (mut names, mut inodes) = (BTreeSet::new(), BTreeSet::new());
-        for record in log.records() {
-            if let Record::Name(place, was) = record {
-                names.insert(place.path());
-                inodes.extend(if let Was::File(_, traits) = was { Some(traits.inode) } else { None });
-            }
-        }
-        let has_children = log.records().any(|it| matches!(it, Record::Spawned(..)));
-        Self { names, inodes, children: ChildTimes::of(log.records()), has_children }
+/// A file that `is_followed` has been read again since it has grown. One that is not `is_here` was read from other disks.
+fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::Result<State> {
+    let has_name = |path: &Path| own.has_name(path, reading.seen);
+    let is_kept = |(link, text): &(OsString, OsString)| {
+        fs::read_link(link).is_ok_and(|now| now == *text) || has_name(link.as_ref())
+    };
+    let (target, then) = (Path::new(&reading.target), &reading.version);
+    let is_rerouted = !reading.links.iter().all(is_kept) || !is_here;
+    let path = if is_rerouted { reading.place.path() } else { target };
+    // A child that had put it there will do so again.
+    let is_childs = own.children.has(then.stamp.1);
+    let is_cached = target.iter().any(|part| CACHES.iter().any(|it| part == *it));
+    if !is_here && (is_childs || is_cached)
+        || !is_rerouted && target.ancestors().any(|it| it.is_symlink() && has_name(it))
+    {
+        return Ok(State::AsRead);
     }
-
-    /// Whether it may have put there what now has this name, or have taken away what had it.
-    fn has_name(&self, path: &Path) -> bool {
-        match fs::symlink_metadata(path) {
-            _ if self.names.contains(path) => true,
-            Ok(status) => self.children.may_have_made(&status),
-            Err(_) => self.has_children || path.ancestors().any(|it| self.names.contains(it)),
+    let status = match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            // The job may have made or turned a link on the way, which was on the other disks too.
+            let is_own_way = || !is_here && reading.links.iter().any(|it| has_name(it.0.as_ref()));
+            return Ok(if is_childs || has_name(path) || is_own_way() {
+                State::AsRead
+            } else {
+                State::Changed
+            });
         }
+        status => status?,
+    };
+    let is_same_name = path.canonicalize()? == target;
+    if is_untouched(&status, then) {
+        recognise(&status, then);
+        return Ok(State::AsRead);
+    } else if !status.is_file() || (is_same_name || !is_here) && own.has_file(&status) {
+        return Ok(State::AsRead);
+    } else if status.len() < then.length || status.len() > then.length && !is_followed {
+        return Ok(State::Changed);
     }
-
-    fn has_file(&self, status: &Metadata) -> bool {
-        // The job may have changed it by another name. A file with one name has only been given that inode again.
-        status.nlink() > 1 && self.inodes.contains(&status.ino())
-            || status.modified().is_ok_and(|time| self.children.has(time))
-            || self.children.may_have_made(status)
-    }
-
-    /// A file that `is_followed` has been read again since it has grown. One that is not `is_here` was a lost machine's own.
-    fn judge(&self, reading: &Reading, is_here: bool, is_followed: bool) -> io::Result<State> {
-        let is_kept = |(link, text): &(OsString, OsString)| {
-            fs::read_link(link).is_ok_and(|now| now == *text) || self.has_name(link.as_ref())
-        };
-        let (target, then) = (Path::new(&reading.target), &reading.version);
-        let is_rerouted = !reading.links.iter().all(is_kept) || !is_here;
-        let path = if is_rerouted { reading.place.path() } else { target };
-        if !is_rerouted && target.ancestors().any(|it| it.is_symlink() && self.has_name(it)) {
-            return Ok(State::AsRead);
+    Ok(match begins_with(path, then)? {
+        Some(true) => {
+            recognise(&status, then);
+            State::AsRead
         }
-        let status = match fs::metadata(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                return Ok(if !is_here || self.has_name(path) { State::AsRead } else { State::Changed });
-            }
-            status => status?,
-        };
-        let (modified, is_same_name) = (status.modified()?, path.canonicalize()? == target);
-        let is_as_old = is_same_name && (status.len(), modified) == (then.length, then.modified);
-        // A lost machine's own file need not be like an older one that another has under its name.
-        let is_older_copy = !is_here && is_same_name && modified <= then.modified;
-        if is_as_old
-            || is_older_copy
-            || !status.is_file()
-            || (is_same_name || !is_here) && self.has_file(&status)
-        {
-            return Ok(State::AsRead);
-        } else if status.len() < then.length || status.len() > then.length && !is_followed {
-            return Ok(State::Changed);
-        }
-        Ok(match begins_with(path, then)? {
-            Some(true) => State::AsRead,
-            Some(false) => State::Changed,
-            // Each machine's copy has a time of its own, and what keeps growing is never hashed whole.
-            None if !is_here || status.len() > then.length => State::AsRead,
-            None => State::Doubtful,
-        })
-    }
+        Some(false) => State::Changed,
+        // Each machine's copy has a time of its own, and what keeps growing is never hashed whole.
+        None if !is_here || status.len() > then.length => State::AsRead,
+        None if is_same_name && status.modified()? == then.modified => State::AsRead,
+        None => State::Doubtful,
+    })
 }
 
-/// Fails if a file on this member's disks is not as the job has read it, unless the job or a child may have changed it.
-pub fn check_inputs(log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), String> {
+/// Fails if a file is not as the job has read it, unless the job or a child may have changed it. This member judges those on
+/// its disks, and its own copies of those whose reader `runs_here` now.
+pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> bool) -> Result<(), String> {
     let own = Own::of(log);
     let readings = Vec::from_iter(
         log.records().filter_map(|it| if let Record::Read(reading) = it { Some(reading) } else { None }),
     );
     let last = BTreeMap::from_iter(readings.iter().map(|it| (&it.place, &it.version)));
-    let key = |it: &Reading| (it.target.clone(), it.version.length, it.version.modified);
+    let key = |it: &Reading| (it.target.clone(), it.version.length, it.version.modified, it.version.samples);
     let wholes = BTreeMap::from_iter(readings.iter().filter_map(|it| Some((key(it), it.version.whole?))));
     let mut judged = BTreeSet::new();
     for reading in readings {
-        let Reading { place, target, version, .. } = reading;
+        let Reading { place, target, version, reader, .. } = reading;
         let is_here = place.disks.is_none_or(|disks| disks == me.disks);
-        let is_lost = members.iter().all(|it| place.disks.is_some_and(|disks| disks != it.disks));
-        let is_own = [Path::new(target), place.path()].iter().any(|it| own.names.contains(it));
-        if !(is_here || is_lost) || is_own || !judged.insert((place, key(reading), version.samples)) {
+        let is_own = own.has_logged(target.as_ref()) || own.has_logged(place.path());
+        let whole = version.whole.or(wholes.get(&key(reading)).copied());
+        if !(is_here || runs_here(*reader)) || is_own || !judged.insert((place, key(reading), whole)) {
             continue;
         }
-        let mut reading = reading.clone();
-        reading.version.whole = version.whole.or(wholes.get(&key(&reading)).copied());
+        let reading = Reading { version: Version { whole, ..*version }, ..reading.clone() };
         // After an error, the program has closed a directory on the way, or will itself fail to read it.
-        let what = match own.judge(&reading, is_here, !last[place].is_like(version)) {
+        let what = match judge(&own, &reading, is_here, !last[place].is_like(version)) {
             Ok(State::AsRead) | Err(_) => continue,
+            Ok(State::Changed) if !is_here => "has changed since the program read it, or is missing or different on the machine that \
+                 would read it again; every machine needs the same file".into(),
             Ok(State::Changed) => "has changed since the program read it, and would be read again; the files are left as they are".into(),
             Ok(State::Doubtful) => format!(
                 "has changed its time since the program read it, and was too large to be compared; the files are left as they \
@@ -163,7 +118,8 @@ pub fn check_inputs(log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), Str
 mod tests {
     use super::super::versions::version_of;
     use super::*;
-    use lockclock_protocol::restart::{CheckpointId, Place, Traits, Version};
+    use lockclock_protocol::restart::{CheckpointId, Place, Seen, Traits, Was};
+    use std::os::unix::fs::MetadataExt;
     use std::time::SystemTime;
 
     fn place(path: &Path) -> Place {
@@ -171,13 +127,21 @@ mod tests {
     }
 
     fn read(path: &Path, version: Version) -> Record {
-        Record::Read(Reading { place: place(path), target: path.into(), links: Vec::new(), version })
+        let (reader, seen) = (WorkerId(0), Seen { disks: 0, time: SystemTime::now() });
+        Record::Read(Reading {
+            place: place(path),
+            target: path.into(),
+            links: Vec::new(),
+            version,
+            reader,
+            seen,
+        })
     }
 
     fn check(records: Vec<Record>) -> Result<(), String> {
         let mut log = UndoLog::default();
         log.add(CheckpointId::default(), records);
-        check_inputs(&log, Peer::default(), &[Peer::default()])
+        check_inputs(&log, Peer::default(), |_| true)
     }
 
     #[test]
@@ -189,6 +153,17 @@ mod tests {
         let read = read(&path, Version { length: now.length + 1, ..now });
         let outcome = check(vec![read, Record::Name(place("/removed".as_ref()), removed)]);
         assert_eq!(outcome.is_err(), status.nlink() == 1);
+    }
+
+    #[test]
+    fn the_hash_of_a_copy_that_has_passed_is_remembered_for_the_next_checkpoint() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, copy] = ["model", "copy"].map(|name| folder.path().canonicalize().unwrap().join(name));
+        [&path, &copy].into_iter().for_each(|path| fs::write(path, vec![1; 1 << 20]).unwrap());
+        let version = super::super::versions::hash_more(&path, &version_of(&path).unwrap()).unwrap();
+        fs::rename(copy, &path).unwrap();
+        assert_eq!(check(vec![read(&path, version)]), Ok(()));
+        assert!(version.whole.is_some() && version_of(&path).unwrap().whole == version.whole);
     }
 
     #[test]

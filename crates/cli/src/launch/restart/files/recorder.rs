@@ -1,9 +1,10 @@
 //! Finding what the undo log must have before each change on one machine.
 
 use super::appends::{Account, FLOOD_GAP};
-use super::inputs::{self, MAX_LINKS};
+use super::links::{MAX_LINKS, links_of};
 use super::{sight, traits, versions};
-use lockclock_protocol::restart::{Attempt, CheckpointId, Place, Reading, Record, Version, Was};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::restart::{Attempt, CheckpointId, Place, Reading, Record, Seen, Was};
 use lockclock_sys::descriptor::{FIRST_PRIVATE, passed_on};
 use lockclock_sys::warden::{Change, Name, is_systems};
 use rustix::fs::{Mode, OFlags, fstat, tell};
@@ -23,7 +24,7 @@ use std::time::{Duration, Instant, SystemTime};
 pub(super) const PIECE_BYTES: u64 = 64 << 10;
 /// The most that one machine records between two checkpoints. Beyond that, the job cannot go back until the next.
 const MAX_BYTES: u64 = 1 << 30;
-/// The most files whose reading it records in that time.
+/// The most files whose reading it records in that time, and the most further readers of those, and links.
 const MAX_READ: usize = 100_000;
 /// The program waits while an input up to this length is hashed, for so many bytes in that time. Others are hashed later.
 const PROMPT_FILE_BYTES: u64 = 32 << 20;
@@ -62,11 +63,15 @@ pub struct Recorder {
     unsettled: BTreeSet<PathBuf>,
     /// The one whose claim is on its way to the log.
     claiming: Option<PathBuf>,
-    /// The files that have been read, as they last were then, and the records of that which the log lacks.
-    read: BTreeMap<PathBuf, (PathBuf, Version)>,
+    /// The files that have been read, as they last were then, each with those who have read that.
+    read: BTreeMap<PathBuf, (Reading, BTreeSet<WorkerId>)>,
+    further_readers: usize,
+    /// The links that have been recorded, each with what it said.
+    links: BTreeSet<(OsString, OsString)>,
+    /// The records of those which the log lacks.
     unsent: Vec<Record>,
     unsent_since: Option<Instant>,
-    /// Those that have yet to be hashed whole, and how much has been hashed while the program waited.
+    /// The files that have yet to be hashed whole, and how much has been hashed while the program waited.
     unhashed: VecDeque<Reading>,
     promptly_hashed: u64,
     /// The names under which the log says that the job may put something.
@@ -111,22 +116,17 @@ impl Recorder {
         *self = Self::new(interval, self.disks, &self.outputs, self.reruns_children);
     }
 
-    /// The records of the large files that these processes have open only for reading, as an interval begins.
-    pub fn note_open_files(&mut self, pids: impl Iterator<Item = u32>) -> Vec<Record> {
-        /// The mode of a link in `/proc/PID/fd` tells how its file was opened.
-        const ACCESS: u32 = libc::S_IRUSR | libc::S_IWUSR;
-        let is_input = |link: &fs::DirEntry| {
-            let number = link.file_name().to_string_lossy().parse();
-            number.is_ok_and(|it| (libc::STDERR_FILENO + 1..FIRST_PRIVATE).contains(&it))
-                && link.metadata().is_ok_and(|it| it.mode() & ACCESS == libc::S_IRUSR)
-                && fs::metadata(link.path()).is_ok_and(|it| it.len() > versions::SMALL_BYTES)
-        };
-        // Each worker compares the length and samples of its own open files, so it is no great loss if one is not seen here.
-        let links = pids.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten().flatten();
-        let targets = BTreeSet::from_iter(links.filter(is_input).flat_map(|it| fs::read_link(it.path())));
+    /// The records of the inputs that these workers have open, as an interval begins. The job has `written` those files lately.
+    pub fn note_open_files(
+        &mut self,
+        workers: impl Iterator<Item = (WorkerId, u32)>,
+        written: &BTreeSet<PathBuf>,
+    ) -> Vec<Record> {
         // All workers stand still.
         self.promptly_hashed = PROMPT_BYTES;
-        targets.iter().filter(|it| it.is_absolute()).for_each(|it| self.note_version(it.clone(), it));
+        for (worker, pid) in workers {
+            open_inputs(pid, written).for_each(|path| self.note_version(worker, path.clone(), &path));
+        }
         self.promptly_hashed = 0;
         self.settle()
     }
@@ -155,21 +155,36 @@ impl Recorder {
         self.lacks_names_since
     }
 
-    /// The records that a change by this process needs.
-    pub fn prepare(&mut self, pid: u32, change: Change) -> Vec<Record> {
+    /// The records that a change by this worker needs.
+    pub fn prepare(&mut self, worker: WorkerId, pid: u32, change: Change) -> Vec<Record> {
         if !self.has_given_up
             && let Some(obstacle) = sight::obstacle(pid, &change)
         {
             self.give_up(obstacle.into());
         }
-        self.record(pid, change);
+        match &change {
+            Change::Creation(name)
+            | Change::Directory(name)
+            | Change::Mode(name)
+            | Change::Removal(name)
+            | Change::Follow(name) => self.note_links(pid, name),
+            Change::Move(from, to) => [from, to].into_iter().for_each(|name| self.note_links(pid, name)),
+            _ => {}
+        }
+        self.record(worker, pid, change);
         self.take_records()
     }
 
     /// The same for an attempt, which is then to be [kept](Self::keep) or [withdrawn](Self::withdraw).
-    pub fn prepare_attempt(&mut self, attempt: Attempt, pid: u32, change: Change) -> Vec<Record> {
+    pub fn prepare_attempt(
+        &mut self,
+        attempt: Attempt,
+        worker: WorkerId,
+        pid: u32,
+        change: Change,
+    ) -> Vec<Record> {
         let (mut pending, mut is_any_tentative) = (Pending::default(), false);
-        let mut records = self.prepare(pid, change);
+        let mut records = self.prepare(worker, pid, change);
         for record in &mut records {
             match &*record {
                 Record::Name(place, _) => pending.known.extend(self.known.remove_entry(place.path())),
@@ -254,7 +269,7 @@ impl Recorder {
         }
     }
 
-    fn record(&mut self, pid: u32, change: Change) {
+    fn record(&mut self, worker: WorkerId, pid: u32, change: Change) {
         // A call on a name that cannot be resolved is about to fail, and so is one that needs what is not there. Going
         // back would remove whatever another program put under such a name later.
         let any = |name: &Name| resolve(pid, name);
@@ -263,8 +278,8 @@ impl Recorder {
         let existing = |name: &Name| any(name).filter(|path| !is_free(path));
         let link = |file: RawFd| format!("/proc/{pid}/fd/{file}");
         match change {
-            Change::Look(_) => {}
-            Change::Read(name) => any(&name).iter().for_each(|path| self.note_read(pid, &name, path)),
+            Change::Look(_) | Change::Follow(_) => {}
+            Change::Read(name) => any(&name).iter().for_each(|path| self.note_read(worker, pid, &name, path)),
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
             Change::Spawn => {
@@ -379,26 +394,51 @@ impl Recorder {
         self.unsent_since.get_or_insert_with(Instant::now);
     }
 
-    fn note_read(&mut self, pid: u32, name: &Name, target: &Path) {
-        // A directory that has been removed leads to no file by a name that could be used again.
-        let start = sight::as_seen_by(pid, &Name { path: ".".into(), ..*name });
-        let path = start.canonicalize().map_or(target.into(), |it| it.join(&name.path));
-        let path = if is_systems(&path) { target.into() } else { PathBuf::from_iter(path.components()) };
-        self.note_version(path, target);
+    fn seen_now(&self) -> Seen {
+        Seen { disks: self.disks, time: SystemTime::now() }
     }
 
-    fn note_version(&mut self, path: PathBuf, target: &Path) {
+    fn note_links(&mut self, pid: u32, name: &Name) {
+        let Some(path) = unresolved(pid, name).filter(|_| !self.has_given_up) else { return };
+        let seen = self.seen_now();
+        for (link, text) in links_of(path.parent().filter(|_| !name.follows).unwrap_or(&path)) {
+            let path = Path::new(&link);
+            if !is_systems(path)
+                && !self.is_jobs(path)
+                && self.links.len() < MAX_READ
+                && self.links.insert((link.clone(), text.clone()))
+            {
+                let disks = self.place_of(path.parent().unwrap_or(path)).disks;
+                self.send_soon(Record::Link(Place { disks, path: link }, text, seen));
+            }
+        }
+    }
+
+    fn note_read(&mut self, worker: WorkerId, pid: u32, name: &Name, target: &Path) {
+        if self.is_jobs(target) || target.is_dir() {
+            return self.note_links(pid, name);
+        }
+        self.note_version(worker, unresolved(pid, name).unwrap_or(target.into()), target);
+    }
+
+    fn note_version(&mut self, reader: WorkerId, path: PathBuf, target: &Path) {
         if self.is_jobs(target) || is_systems(target) || self.has_given_up || self.read.len() >= MAX_READ {
             return;
         }
-        // What cannot be looked at or read here, the program cannot read either.
-        let is_as_last = |last: &Version| {
-            fs::metadata(target)
-                .is_ok_and(|it| it.len() == last.length && it.modified().ok() == Some(last.modified))
-        };
-        if self.read.get(&path).is_some_and(|(last, version)| last == target && is_as_last(version)) {
+        let seen = self.seen_now();
+        if let Some((last, readers)) = self.read.get_mut(&path)
+            && last.target == target
+            && fs::metadata(target).is_ok_and(|it| versions::is_untouched(&it, &last.version))
+        {
+            // Each may go to another machine, and find another copy there.
+            if last.place.disks.is_some() && self.further_readers < MAX_READ && readers.insert(reader) {
+                let reading = Reading { reader, ..last.clone() };
+                self.further_readers += 1;
+                self.send_soon(Record::Read(reading));
+            }
             return;
         }
+        // What cannot be looked at or read here, the program cannot read either.
         let Some(mut version) = versions::version_of(target) else { return };
         if version.whole.is_none()
             && version.length <= PROMPT_FILE_BYTES
@@ -411,15 +451,21 @@ impl Recorder {
                 version = further;
             }
         }
-        self.read.insert(path.clone(), (target.into(), version));
         // A link may lie on this machine's own disk, wherever it leads.
         let (disks, links) = if path == target {
             (self.place_of(target).disks, Vec::new())
         } else {
-            (Some(self.disks), inputs::links_of(&path))
+            (Some(self.disks), links_of(&path))
         };
-        let reading =
-            Reading { place: Place { disks, path: path.into() }, links, target: target.into(), version };
+        let reading = Reading {
+            place: Place { disks, path: path.clone().into() },
+            links,
+            target: target.into(),
+            version,
+            reader,
+            seen,
+        };
+        self.read.insert(path, (reading.clone(), [reader].into()));
         if version.whole.is_none() && version.length <= MAX_HASHED_BYTES && self.unhashed.len() < MAX_READ {
             self.unhashed.push_back(reading.clone());
         }
@@ -502,6 +548,44 @@ impl Recorder {
         }
         Ok(())
     }
+}
+
+/// The files that a process has open and may read, but for those that it compares itself.
+///
+/// A worker compares only what it cannot write, so a small one of those needs no record. Fortran opens even its inputs for
+/// writing too. Such a file is no input if it has been `written`, and another machine may have yet to flush its part.
+fn open_inputs(pid: u32, written: &BTreeSet<PathBuf>) -> impl Iterator<Item = PathBuf> {
+    let input = move |link: fs::DirEntry| {
+        let number: RawFd = link.file_name().to_str()?.parse().ok()?;
+        if !(libc::STDERR_FILENO + 1..FIRST_PRIVATE).contains(&number) {
+            return None;
+        }
+        let status = fs::metadata(link.path()).ok().filter(fs::Metadata::is_file)?;
+        let (path, about) = (
+            fs::read_link(link.path()).ok()?,
+            fs::read_to_string(format!("/proc/{pid}/fdinfo/{number}")).ok()?,
+        );
+        let flags =
+            i32::from_str_radix(about.lines().find_map(|it| it.strip_prefix("flags:"))?.trim(), 8).ok()?;
+        let is_input = match flags & libc::O_ACCMODE {
+            libc::O_RDONLY => flags & libc::O_PATH == 0 && status.len() > versions::SMALL_BYTES,
+            libc::O_RDWR => flags & libc::O_APPEND == 0 && !written.contains(&path),
+            _ => false,
+        };
+        (is_input && path.is_absolute()).then_some(path)
+    };
+    // A process that cannot be looked into cannot be saved either.
+    fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten().filter_map(input)
+}
+
+/// The absolute form of a process's name, with its links still in it, unless it is the system's.
+fn unresolved(pid: u32, name: &Name) -> Option<PathBuf> {
+    let mut path = PathBuf::from(&name.path);
+    if path.is_relative() {
+        // A directory that has been removed leads to no file by a name that could be used again.
+        path = sight::as_seen_by(pid, &Name { path: ".".into(), ..*name }).canonicalize().ok()?.join(path);
+    }
+    (!is_systems(&path)).then(|| PathBuf::from_iter(path.components()))
 }
 
 /// As many of these bytes as the file has, if a file is still under that name.

@@ -11,6 +11,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
 
 const SAMPLES: u64 = 64;
 const SAMPLE_BYTES: u64 = 4096;
@@ -40,12 +41,27 @@ fn key(status: &Metadata) -> [i64; 5] {
     [status.dev() as i64, status.ino() as i64, status.len() as i64, status.ctime(), status.ctime_nsec()]
 }
 
+/// As in [`Version::stamp`].
+pub fn stamp_of(status: &Metadata) -> (u64, SystemTime) {
+    (
+        status.ino(),
+        SystemTime::UNIX_EPOCH + Duration::new(status.ctime().max(0) as u64, status.ctime_nsec() as u32),
+    )
+}
+
+/// Whether this is the very file of that version, and nothing has been done to it since.
+pub fn is_untouched(status: &Metadata, version: &Version) -> bool {
+    (status.len(), status.modified().ok(), stamp_of(status))
+        == (version.length, Some(version.modified), version.stamp)
+}
+
 fn look_at(path: &Path) -> io::Result<(Metadata, Known)> {
-    let status = fs::metadata(path)?;
     // Opening a pipe or a device could wait, or change it.
-    if !status.is_file() {
+    if !fs::metadata(path)?.is_file() {
         return Err(ErrorKind::InvalidInput.into());
     }
+    // Only opening a file on a server is sure to show what another machine has written.
+    let status = File::open(path)?.metadata()?;
     let found = known().get(&key(&status)).copied();
     if let Some(found) = found {
         return Ok((status, found));
@@ -66,12 +82,21 @@ fn remember(status: &Metadata, found: Known) {
     all.insert(key(status), found);
 }
 
+/// Remembers that a file is known to be of this version, so that the next checkpoint need not wait for its hash.
+pub fn recognise(status: &Metadata, version: &Version) {
+    if let Some(whole) =
+        version.whole.filter(|_| status.len() == version.length && status.len() > SMALL_BYTES)
+    {
+        remember(status, Known { samples: version.samples, start: (version.length, whole) });
+    }
+}
+
 /// As far as it is known. What is no file, or cannot be read here, has none.
 pub fn version_of(path: &Path) -> Option<Version> {
     let (status, Known { samples, start }) = look_at(path).ok()?;
     let length = status.len();
     let whole = if length <= SMALL_BYTES { Some(samples) } else { (start.0 == length).then_some(start.1) };
-    Some(Version { length, modified: status.modified().ok()?, samples, whole })
+    Some(Version { length, modified: status.modified().ok()?, stamp: stamp_of(&status), samples, whole })
 }
 
 /// Hashes another piece of a file, and gives its version then. There is none if it is not that `version` any more.

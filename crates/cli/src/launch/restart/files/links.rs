@@ -1,0 +1,75 @@
+//! The symbolic links that the job has followed or read. Going back would follow them again, so they must lead where they did.
+
+use super::own::Own;
+use super::versions::stamp_of;
+use lockclock_protocol::restart::{Peer, Record, Seen, UndoLog};
+use std::ffi::OsString;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Component, Path, PathBuf};
+
+/// Linux follows no more.
+pub(super) const MAX_LINKS: usize = 40;
+
+/// The symbolic links that an absolute name leads through, each with what it says.
+pub fn links_of(path: &Path) -> Vec<(OsString, OsString)> {
+    fn walk(here: &mut PathBuf, path: &Path, links: &mut Vec<(OsString, OsString)>) {
+        for part in path.components() {
+            match part {
+                Component::ParentDir => _ = here.pop(),
+                part => here.push(part),
+            }
+            if links.len() < MAX_LINKS
+                && let Ok(text) = fs::read_link(&*here)
+            {
+                links.push((here.clone().into(), text.clone().into()));
+                here.pop();
+                walk(here, &text, links);
+            }
+        }
+    }
+    let mut links = Vec::new();
+    walk(&mut PathBuf::new(), path, &mut links);
+    links
+}
+
+/// Whether a link that had this text no longer leads to the same.
+fn is_turned(link: &Path, text: &Path) -> bool {
+    match fs::read_link(link) {
+        Ok(now) if now == text => false,
+        // The program has closed a directory on the way.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => false,
+        // The folder itself may have been moved into the link's place.
+        Err(error) if error.kind() == ErrorKind::InvalidInput && !link.with_file_name(text).exists() => false,
+        _ => !link
+            .canonicalize()
+            .is_ok_and(|now| link.with_file_name(text).canonicalize().is_ok_and(|then| now == then)),
+    }
+}
+
+/// Fails if another program has turned such a link. One on the way to a mere input is judged with that input.
+pub fn check_links(log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), String> {
+    let own = Own::of(log);
+    let check = |disks: Option<u64>, link: &Path, text: &OsString, seen: Seen| {
+        let is_lost = members.iter().all(|it| disks.is_some_and(|disks| disks != it.disks));
+        // Machines may have links of their own under one name, but a new one shows that the lost machine had shared it.
+        let is_new =
+            || fs::symlink_metadata(link).is_ok_and(|it| it.is_symlink() && stamp_of(&it).1 > seen.time);
+        let is_here = disks.is_none_or(|disks| disks == me.disks) || is_lost && is_new();
+        if is_here && is_turned(link, text.as_ref()) && !own.has_name(link, seen) {
+            return Err(format!(
+                "the link {} has changed since the program followed it to {}, and would be followed again; the files are left as they are",
+                link.display(),
+                text.display()
+            ));
+        }
+        Ok(())
+    };
+    log.records().try_for_each(|record| match record {
+        Record::Link(place, text, seen) => check(place.disks, place.path(), text, *seen),
+        Record::Read(it) if own.has_logged(it.target.as_ref()) => {
+            it.links.iter().try_for_each(|(link, text)| check(it.place.disks, link.as_ref(), text, it.seen))
+        }
+        _ => Ok(()),
+    })
+}
