@@ -316,3 +316,5 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Holds that end with their worker](950-holds-that-end-with-their-worker.md)
 - [Ordered stores that outlive their writers](951-ordered-stores-that-outlive-their-writers.md)
 - [Inputs, where they are read again](971-inputs-where-they-are-read-again.md)
+- [Margins for a mapping](891-margins-for-a-mapping.md)
+- [A library that begins anew](892-a-library-that-begins-anew.md)

@@ -74,6 +74,11 @@ fn cxx_locales_hold_for_every_thread() {
 }
 
 #[test]
+fn each_thread_has_its_own_list_in_gnus_allocator_for_threads() {
+    Program::new("pooled_lists.cpp").compare("", "").success();
+}
+
+#[test]
 fn wrappers_find_the_functions_that_share() {
     with_library("wrappers.c").compare("", "").success();
 }

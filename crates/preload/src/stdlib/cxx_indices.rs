@@ -1,10 +1,11 @@
-//! The numbers that C++'s library deals out: to `ios_base::xalloc`, and to each kind of facet. Its own counters are each
+//! The numbers that C++'s library deals out: to `ios_base::xalloc`, to each kind of facet, and to the users of `__mt_alloc`. Its own counters are each
 //! process's, so two threads would be given the same.
 
 use crate::base::commons::{Place, Record};
-use crate::base::context::in_program;
+use crate::base::context::{in_program, me};
 use crate::base::interposers::interposers;
 use crate::base::iostreams::library_function;
+use crate::base::stop;
 use libc::c_int;
 use lockclock::interpose::Next;
 use lockclock::runtime;
@@ -12,6 +13,8 @@ use std::mem::transmute;
 
 /// The library's own counters never come so far.
 const FIRST_INDEX: usize = 64;
+/// In which word a `__gnu_cxx::__pool` has the number of threads for which it has lists.
+const POOLS_MAX_THREADS: usize = 4;
 
 struct Dealt {
     words: usize,
@@ -33,6 +36,18 @@ interposers! {
             return DEALT.with(|dealt| deal(&mut dealt.words)) as c_int;
         }
         transmute::<usize, unsafe extern "C" fn() -> c_int>(library_function(&REAL))()
+    };
+    /// Which of a pool's free lists is this thread's own. The first is common to all.
+    fn [_ZN9__gnu_cxx6__poolILb1EE16_M_get_thread_idEv](pool: *const usize) -> usize => {
+        static REAL: Next = Next::new("_ZN9__gnu_cxx6__poolILb1EE16_M_get_thread_idEv\0");
+        if !in_program() {
+            return transmute::<usize, unsafe extern "C" fn(*const usize) -> usize>(library_function(&REAL))(pool);
+        }
+        let (own, most) = (me().0 as usize + 1, pool.add(POOLS_MAX_THREADS).read());
+        if own >= most {
+            stop(format_args!("uses __mt_alloc, which has lists for only the first {most} threads; use std::allocator"));
+        }
+        own
     };
     /// A `locale::id` is one more than its index, or 0 until it has one.
     fn [_ZNKSt6locale2id5_M_idEv](id: *mut usize) -> usize => {
