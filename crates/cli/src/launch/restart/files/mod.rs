@@ -24,7 +24,7 @@ pub use durable::{lengths, note_sound_disks, paths_in, sync, sync_all_disks};
 pub use inputs::check_inputs;
 pub use links::check_links;
 pub use recorder::{Recorder, resolve};
-pub use survey::{Duty, Survey};
+pub use survey::{Duty, STARTED, Survey};
 pub use undoing::{copies, undo};
 
 use lockclock_protocol::restart::Birth;

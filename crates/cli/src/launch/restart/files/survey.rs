@@ -13,7 +13,12 @@ use lockclock_protocol::restart::{Heritage, Incarnation, Lengths, Peer, Place, R
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::time::SystemTime;
 use tracing::debug;
+
+/// When this warden began. It is forced then.
+pub static STARTED: LazyLock<SystemTime> = LazyLock::new(SystemTime::now);
 
 /// One member's markers. Dropping this removes them.
 pub struct Survey {
@@ -149,11 +154,21 @@ impl Survey {
                 place.path().display()
             )
         };
+        let places = undo.places();
+        let livings = places.iter().chain(manifest.files.keys()).filter(|it| self.first_with(it).is_some());
+        let livings = BTreeSet::from_iter(livings.map(Place::path));
         let (mut own, mut duty) = (BTreeSet::new(), Duty::default());
         for (place, was) in undo.earliest() {
             match self.owner(place, &sharers)? {
                 Owner::Me => _ = own.insert(place),
                 Owner::Lost if !matches!(was, Was::Nothing) => return Err(lost(place)),
+                Owner::Lost if self.may_have_outlived(place, &sharers, &livings) => {
+                    return Err(format!(
+                        "a lost machine has made {} since then, and it cannot be told whether that is the file which others have \
+                         under that name; mount its disk on every machine",
+                        place.path().display()
+                    ));
+                }
                 Owner::Lost | Owner::Other => {}
             }
         }
@@ -174,6 +189,22 @@ impl Survey {
         };
         duty.records = undo.outstanding().filter(is_own).cloned().collect();
         Ok(duty)
+    }
+
+    /// Whether what a lost machine has made may be here, on a disk that only some machines share. It is not removed, since it
+    /// may as well be another file. One that is old, or among those that `livings` have written, is taken for this machine's own,
+    /// unless another member sees its directory too.
+    fn may_have_outlived(
+        &self,
+        place: &Place,
+        sharers: &BTreeMap<&Path, Vec<Peer>>,
+        livings: &BTreeSet<&Path>,
+    ) -> bool {
+        let Ok(Some(found)) = look(place.path()) else { return false };
+        let top = self.top(place.path());
+        let mut sharers = sharers.get(top.parent().unwrap_or(top)).into_iter().flatten();
+        let is_new = found.is_file() && found.modified().is_ok_and(|time| time >= *STARTED);
+        sharers.any(|it| it.disks != self.me.disks) || is_new && !livings.contains(place.path())
     }
 
     fn owner(&self, place: &Place, sharers: &BTreeMap<&Path, Vec<Peer>>) -> Result<Owner, String> {
