@@ -16,6 +16,7 @@ pub mod interposers;
 pub mod iostreams;
 pub mod layout;
 pub mod locales;
+pub mod neighbours;
 pub mod outer_sections;
 pub mod own_addresses;
 pub mod patience;

@@ -5,9 +5,11 @@ use super::{children, ending, exit, handler, lifecycle};
 use crate::base::context::{ACTIVE, MAIN, THREADED, me};
 use crate::base::image::{self, Constructor, Identity, Object};
 use crate::base::interposers::interposers;
+use crate::base::neighbours::{self, Neighbours};
 use crate::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
 use crate::base::{arenas, clock, cores, layout, rights, stack, stop};
 use crate::remote::descriptors;
+use crate::services::mappings::transfers;
 use crate::services::{output, streams};
 use crate::threads::creation::Launch;
 use crate::trap::dispatch;
@@ -57,6 +59,12 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     cores::undo_binding();
     size_pythons_teams();
     synchronisation::impose(duties::ALL);
+    neighbours::introduce(Neighbours {
+        around_unseen_writes: |files, work| transfers::around_unseen_writes(files, work),
+        is_output: output::is_duplicate,
+        flush_output: output::flush_own,
+        may_have_children: children::may_be_running,
+    });
     clock::start(|| remote::try_ask(MAIN, |()| lockclock_sys::clock::now(), ()));
     output::start();
     streams::note_jobs_files();

@@ -9,9 +9,9 @@
 //! last synced value, through a worker that lacks it. So every call that uses those bytes of the file syncs them first.
 
 use super::access::{self, File};
-use super::header::{Header, Kind, SharedFile};
+use super::header::{self, Header, Kind, SharedFile};
 use super::unsaved::{self, Foreign};
-use super::{PIECE_BYTES, bytes, copy_changed, pins, read_in, transfers};
+use super::{PIECE_BYTES, bytes, copy_changed, pins, read_in};
 use crate::base::context::{Solo, is_alone, me};
 use crate::base::system_call::borrow;
 use crate::base::{commons, rights, stop};
@@ -424,12 +424,12 @@ pub fn before_leaving() {
     let kept = KEPT.with(|kept| kept.keys().copied().collect::<Vec<_>>());
     if !kept.is_empty() {
         let is_kept = |mapped: &Mapped| mapped.is_writable && kept.binary_search(&mapped.start).is_ok();
-        transfers::for_each(is_kept, |header| header.locked(Header::lend_if_nameless));
+        header::for_each(is_kept, |header| header.locked(Header::lend_if_nameless));
     }
     let pinned = pins::own();
     if !pinned.is_empty() {
         let is_pinned = |mapped: &Mapped| pinned.binary_search(&mapped.start).is_ok();
-        transfers::for_each(is_pinned, |header| _ = header.locked(Header::follow_rename));
+        header::for_each(is_pinned, |header| _ = header.locked(Header::follow_rename));
     }
 }
 

@@ -4,6 +4,7 @@
 use crate::base::{commons, layout};
 use crate::heap;
 use crate::remote::identity::Identity;
+use crate::remote::mapped::{MAPPED, Mapped};
 use crate::remote::opened::Holder;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
@@ -237,4 +238,12 @@ impl Header {
         self.magic = RELEASED;
         heap::free(std::ptr::from_mut(self).addr());
     }
+}
+
+/// Runs `work` on each listed mapping that is `wanted`. Holding the list's lock keeps it from being released meanwhile.
+pub(super) fn for_each(wanted: impl Fn(&Mapped) -> bool, work: impl Fn(&mut Header)) {
+    MAPPED.with(|list| {
+        let starts = list.iter().filter(|mapped| wanted(mapped)).map(|mapped| mapped.start);
+        starts.filter_map(Header::around).for_each(&work);
+    });
 }

@@ -6,10 +6,11 @@
 
 use super::file::Occasion;
 use super::header::Header;
-use super::transfers::{for_each, publish_quietly};
+use super::header::for_each;
+use super::transfers::publish_quietly;
 use crate::base::commons;
 use crate::base::context::{in_program, is_alone};
-use crate::process::children;
+use crate::base::neighbours::neighbours;
 use crate::remote::mapped::MAPPED;
 use lockclock::runtime;
 use rustix::fs::OFlags;
@@ -22,7 +23,7 @@ const MAX_BYTES: usize = 1 << 20;
 pub fn may_share() -> bool {
     let may_sync = || is_alone() || commons::may_publish();
     let are_any = || MAPPED.glance_at(|list| list.iter().any(|mapped| !mapped.is_private));
-    in_program() && !runtime::in_handler() && are_any() && children::may_be_running() && may_sync()
+    in_program() && !runtime::in_handler() && are_any() && (neighbours().may_have_children)() && may_sync()
 }
 
 fn for_each_shared(work: impl Fn(&mut Header)) {

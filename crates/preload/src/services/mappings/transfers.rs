@@ -3,7 +3,7 @@
 
 use super::access::File;
 use super::file::Occasion;
-use super::header::Header;
+use super::header::{Header, for_each};
 use super::offsets::{UnderWay, passed};
 use super::{Source, copies, writers};
 use crate::base::context::{Flag, Solo, is_alone, me};
@@ -119,14 +119,6 @@ fn warn_of_rivals() {
             "two mappings of one file overlap, and each shows what is stored to the other only after msync or munmap; \
              first map all that is needed, for writing"
         ))
-    });
-}
-
-/// Runs `work` on each listed mapping that is `wanted`. Holding the list's lock keeps it from being released meanwhile.
-pub(super) fn for_each(wanted: impl Fn(&Mapped) -> bool, work: impl Fn(&mut Header)) {
-    MAPPED.with(|list| {
-        let starts = list.iter().filter(|mapped| wanted(mapped)).map(|mapped| mapped.start);
-        starts.filter_map(Header::around).for_each(&work);
     });
 }
 

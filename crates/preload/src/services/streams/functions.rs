@@ -5,11 +5,11 @@ use super::visit::{Operation, open};
 use super::{AT_END, FAILED, fields, retired, standard_input};
 use crate::base::context::{in_program, is_deputy, me};
 use crate::base::interposers::interposers;
+use crate::base::neighbours::neighbours;
 use crate::base::stop;
 use crate::heap::{libcs, pages};
 use crate::remote;
 use crate::remote::{descriptors, vacancies};
-use crate::services::mappings::transfers;
 use libc::{FILE, c_char, c_int};
 use lockclock::interpose::fail;
 use lockclock::runtime;
@@ -228,7 +228,9 @@ pub fn flush(stream: *mut FILE, flush_own: impl FnOnce() -> c_int) -> c_int {
     // A process that is gone has closed its streams, or else its death is the program's news.
     let flush_in = |owner| {
         let files = remote::try_ask(owner, |()| retired::unflushed_files(), ())?;
-        transfers::around_unseen_writes(&files, || remote::try_ask(owner, flush_there, ()))
+        let mut result = None;
+        (neighbours().around_unseen_writes)(&files, &mut || result = remote::try_ask(owner, flush_there, ()));
+        result
     };
     let results: Vec<_> = others.filter_map(flush_in).collect();
     let own = flush_own();

@@ -3,9 +3,9 @@
 use super::visit::{Description, Operation, Report, Visit, describe};
 use super::*;
 use crate::base::context::{Flag, MAIN, Solo, in_program, me};
+use crate::base::neighbours::neighbours;
 use crate::base::{arenas, layout, signals, stop};
 use crate::remote::mapped;
-use crate::services::output;
 use crate::{remote, synchronisation};
 use libc::{c_char, c_void, off_t};
 use lockclock::interpose::fail;
@@ -221,7 +221,7 @@ impl Proxy {
     fn exchange(&mut self, written: &[u8], operation: Operation) -> (Report, Vec<u8>) {
         let reads = matches!(operation, Operation::Read(_) | Operation::ReadAhead);
         if self.real.is_output && !reads {
-            output::flush_own();
+            (neighbours().flush_output)();
         }
         if self.real.is_channel && !reads {
             synchronisation::publish_in_passing();

@@ -3,8 +3,8 @@
 use super::*;
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::errors::last_error;
+use crate::base::neighbours::neighbours;
 use crate::remote::descriptors::regular;
-use crate::services::mappings::transfers;
 use std::collections::BTreeMap;
 
 static IS_RETIRED: Flag = Flag::new();
@@ -14,7 +14,7 @@ static OWED: ProcessWide<BTreeMap<usize, c_int>> = ProcessWide::new(BTreeMap::ne
 /// To be called as this process's thread ends.
 pub fn retire() {
     IS_RETIRED.set(true);
-    transfers::around_unseen_writes(&unflushed_files(), || flush_own(owe));
+    (neighbours().around_unseen_writes)(&unflushed_files(), &mut || flush_own(owe));
 }
 
 /// The descriptors of the regular files for which this process's streams have output. No trap sees [`flush_own`] write that.

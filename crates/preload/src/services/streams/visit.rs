@@ -3,9 +3,9 @@
 use super::*;
 use crate::base::errors::last_error;
 use crate::base::iostreams;
+use crate::base::neighbours::neighbours;
 use crate::remote;
 use crate::remote::descriptors;
-use crate::services::output;
 use lockclock::interpose::fail;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -102,7 +102,7 @@ pub fn describe(stream: usize) -> Option<Description> {
         exists(stream).then(|| unsafe { fields(stream) })?;
     let is_read_ahead_by_cin = stream == standard_input() && iostreams::is_input_private();
     let is_channel = descriptors::is_channel(descriptor);
-    let is_output = output::is_duplicate(descriptor);
+    let is_output = (neighbours().is_output)(descriptor);
     Some(Description { flags, descriptor, orientation, is_channel, is_output, is_read_ahead_by_cin })
 }
 

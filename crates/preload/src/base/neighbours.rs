@@ -1,0 +1,32 @@
+//! What one service must ask of another, or of the process. None may import those, so they are named here when a worker starts.
+
+use libc::c_int;
+use std::sync::OnceLock;
+
+pub struct Neighbours {
+    /// Runs some work that writes to these descriptors where no trap sees it, and has their mappings follow.
+    pub around_unseen_writes: fn(&[c_int], &mut dyn FnMut()),
+    /// Whether a descriptor leads where standard output or error does.
+    pub is_output: fn(c_int) -> bool,
+    /// Sends on this thread's unfinished lines.
+    pub flush_output: fn(),
+    pub may_have_children: fn() -> bool,
+}
+
+/// As they are in a process that has no services.
+const NONE: Neighbours = Neighbours {
+    around_unseen_writes: |_, work| work(),
+    is_output: |_| false,
+    flush_output: || (),
+    may_have_children: || false,
+};
+
+static NEIGHBOURS: OnceLock<Neighbours> = OnceLock::new();
+
+pub fn introduce(neighbours: Neighbours) {
+    NEIGHBOURS.get_or_init(|| neighbours);
+}
+
+pub fn neighbours() -> &'static Neighbours {
+    NEIGHBOURS.get().unwrap_or(&NONE)
+}
