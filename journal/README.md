@@ -318,3 +318,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Inputs, where they are read again](971-inputs-where-they-are-read-again.md)
 - [Margins for a mapping](891-margins-for-a-mapping.md)
 - [A library that begins anew](892-a-library-that-begins-anew.md)
+- [Keeping mappings in step with their files](990-mappings-in-step.md)

@@ -530,3 +530,11 @@ fn a_rust_rank_that_takes_libcs_lock_in_a_region_is_stopped() {
     let complaint = sandbox.run("run --ranks 2 -- ./c_in_rust shared").failure();
     assert!(complaint.contains("called pthread_mutex_lock in a region"), "{complaint}");
 }
+
+#[test]
+fn a_long_text_in_a_region_is_printed_whole() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/files.c");
+    let printed = sandbox.run("run --nodes 2 --ranks 2 --cache 8M -- ./files print_a_long_text").success();
+    assert_eq!(printed, "ok\n".repeat(2));
+}

@@ -177,5 +177,20 @@ static void a_wait_on_a_region_may_be_called_off(void) {
     ualarm(0, 0);
 }
 
-MAIN(CASE(a_wait_on_a_region_may_be_called_off),
+/* The text is longer than the cache, so its first pages are gone when its end has been found. */
+static void print_a_long_text(void) {
+    enum { BYTES = 24 * MEGABYTE };
+    char *text = region("text", BYTES + 1), end[16] = "";
+    if (rank == 1) memset(text, 'x', BYTES);
+    BARRIER();
+    if (rank != 0) return;
+    FILE *stream = tmpfile();
+    EQUAL(fprintf(stream, "%s %d", text, 1), BYTES + 2);
+    OK(fflush(stream));
+    EQUAL(dprintf(fileno(stream), "%s %.1f", text, 2.5), BYTES + 4);
+    EQUAL(pread(fileno(stream), end, sizeof end - 1, 2 * BYTES + 1), 5);
+    OK(strcmp(end, "x 2.5"));
+}
+
+MAIN(CASE(a_wait_on_a_region_may_be_called_off), CASE(print_a_long_text),
      CASE(rarer_calls_reach_a_region), CASE(a_futex_in_a_region_may_be_awaited), CASE(move_whole_buffers), CASE(take_paths_and_give_results))

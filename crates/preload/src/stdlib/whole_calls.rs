@@ -3,6 +3,7 @@
 //! libc's own lock sees to that within a process. Here another thread's stream is locked where it lies, and the parts of
 //! a call on `stdout` are sent together.
 
+use super::long_texts;
 use crate::base::halting;
 use crate::base::interposers::{interposers, variadic};
 use crate::base::stream_fields::stdout;
@@ -40,6 +41,18 @@ fn printing(stream: *mut FILE, call: impl FnOnce() -> c_int) -> c_int {
     if output::has_lost(stream) { -1 } else { result }
 }
 
+/// The same for one that has a format.
+///
+/// # Safety
+/// The arguments must be those of `vfprintf`.
+unsafe fn formatting(stream: Stream, format: Text, values: Values, call: impl FnOnce() -> c_int) -> c_int {
+    // SAFETY: the caller's promise.
+    unsafe {
+        long_texts::compose(format, values)
+            .map_or_else(|| printing(stream, call), |text| long_texts::print(&text, stream))
+    }
+}
+
 /// Runs a call on one of this thread's own streams. Its end is a safe place to halt, if the program is ending.
 pub fn on_own<R>(stream: *mut FILE, call: impl FnOnce() -> R) -> R {
     let result = output::keeping_whole(stream, call);
@@ -68,12 +81,16 @@ interposers! {
     fn [fputc, putc](byte: c_int, stream: Stream) -> c_int as real => printing(stream, || real(byte, stream));
     fn [putchar](byte: c_int) -> c_int as real => printing(stdout, || real(byte));
     fn [vfprintf](stream: Stream, format: Text, values: Values) -> c_int as real
-        => printing(stream, || real(stream, format, values));
+        => formatting(stream, format, values, || real(stream, format, values));
     fn [__vfprintf_chk](stream: Stream, level: c_int, format: Text, values: Values) -> c_int as real
-        => printing(stream, || real(stream, level, format, values));
-    fn [vprintf](format: Text, values: Values) -> c_int as real => printing(stdout, || real(format, values));
+        => formatting(stream, format, values, || real(stream, level, format, values));
+    fn [vprintf](format: Text, values: Values) -> c_int as real => formatting(stdout, format, values, || real(format, values));
     fn [__vprintf_chk](level: c_int, format: Text, values: Values) -> c_int as real
-        => printing(stdout, || real(level, format, values));
+        => formatting(stdout, format, values, || real(level, format, values));
+    fn [vdprintf](file: c_int, format: Text, values: Values) -> c_int as real
+        => long_texts::compose(format, values).map_or_else(|| real(file, format, values), |text| long_texts::write(&text, file));
+    fn [__vdprintf_chk](file: c_int, level: c_int, format: Text, values: Values) -> c_int as real
+        => long_texts::compose(format, values).map_or_else(|| real(file, level, format, values), |text| long_texts::write(&text, file));
     fn [vfscanf, __isoc99_vfscanf, __isoc23_vfscanf](stream: Stream, format: Text, values: Values) -> c_int as real
         => scanning(format, values.cast(), || while_locked(stream, || real(stream, format, values)));
     fn [vscanf, __isoc99_vscanf, __isoc23_vscanf](format: Text, values: Values) -> c_int as real
@@ -100,6 +117,8 @@ variadic! {
     fn __fprintf_chk = __vfprintf_chk, 3, "rcx";
     fn printf = vprintf, 1, "rsi";
     fn __printf_chk = __vprintf_chk, 2, "rdx";
+    fn dprintf = vdprintf, 2, "rdx";
+    fn __dprintf_chk = __vdprintf_chk, 3, "rcx";
     fn fscanf = vfscanf, 2, "rdx";
     fn __isoc99_fscanf = __isoc99_vfscanf, 2, "rdx";
     fn __isoc23_fscanf = __isoc23_vfscanf, 2, "rdx";
