@@ -25,4 +25,4 @@ A wait for a mutex, a condition variable or a barrier may not be left by a jump 
 ## A handler can be slower than its timer
 
 After three handlers in a row that each took nearly their timer's period or more, the timer skips whole periods for as long as they took, up to a second. Those ticks are lost, as are the ones that merge on one
-machine, but `timer_getoverrun` does not count them. To drop the signals instead would have ended sleeps with no handler to explain it. To block them needs a mask that is changed from another handler, through any number of frames.
+machine. They are added to the overruns of a later signal, nearly exactly, though a rank's `timer_getoverrun` lacks them. To drop the signals instead would have ended sleeps with no handler to explain it. To block them needs a mask that is changed from another handler, through any number of frames.

@@ -74,6 +74,11 @@ fn regions_change_size_and_nest() {
 }
 
 #[test]
+fn the_serial_part_takes_no_lock_in_earnest_after_a_command() {
+    assert_eq!(Program::new("after_a_shell.c").run("--link 2ms", "").success(), "3000000\n");
+}
+
+#[test]
 fn a_combiner_sees_what_other_threads_wrote_in_its_loop() {
     Program::new("combiners.c").is_right();
 }

@@ -79,6 +79,11 @@ fn each_thread_has_its_own_list_in_gnus_allocator_for_threads() {
 }
 
 #[test]
+fn a_slow_handler_is_told_of_the_periods_that_its_timer_has_skipped() {
+    Program::new("overruns.c").run("", "").success();
+}
+
+#[test]
 fn wrappers_find_the_functions_that_share() {
     with_library("wrappers.c").compare("", "").success();
 }

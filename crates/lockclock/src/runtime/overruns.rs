@@ -2,7 +2,7 @@
 //!
 //! A post or an atomic takes several round trips here. The next signal is then pending at each return, and the thread would never run
 //! again. So after a few such *overruns* in a row the timer is postponed, and the thread has as much time as they took. On one machine too,
-//! the ticks that come while a handler is slow merge into one.
+//! the ticks that come while a handler is slow merge into one. Those that are skipped are added to a later signal's count of overruns.
 
 use super::inside::privately;
 use super::state::joined;
@@ -14,11 +14,17 @@ const OVERRUNS_IN_A_ROW: u32 = 3;
 /// The timer of a quicker handler is not looked at.
 const LEAST_OVERRUN_NANOSECONDS: u64 = 20_000;
 const LONGEST_REST_NANOSECONDS: u64 = 1_000_000_000;
+/// Where `si_overrun` lies in a `siginfo_t`.
+const OVERRUN_WORD: usize = 5;
 const SECOND: u64 = 1_000_000_000;
 
 thread_local! {
     /// By signal: how many there have been in a row, and how long they took.
     static OVERRUNS: [Cell<(u32, u64)>; 64] = const { [const { Cell::new((0, 0)) }; 64] };
+    /// By signal: a timer that has been postponed, and how many of its periods no signal has counted yet.
+    static SKIPPED: [Cell<(c_int, u64)>; 64] = const { [const { Cell::new((0, 0)) }; 64] };
+    /// The timer whose signal came last, and what was added to that.
+    static ADDED: Cell<(c_int, c_int)> = const { Cell::new((0, 0)) };
 }
 
 /// A timer of this process's.
@@ -32,8 +38,20 @@ enum Timer {
 type Times = [u64; 2];
 
 /// Runs the `handler` of the signal that `info` describes.
-pub(super) fn watch(info: siginfo_t, handler: impl FnOnce()) {
+///
+/// # Safety
+/// `place` must be the kernel's description of the signal.
+pub(super) unsafe fn watch(place: *mut siginfo_t, handler: impl FnOnce()) {
+    // SAFETY: the caller's promise.
+    let info = unsafe { *place };
     let Some(timer) = Timer::of(&info).filter(|_| joined()) else { return handler() };
+    if let Timer::Made(number) = timer {
+        let added = privately(|| timer.take_skipped(info.si_signo));
+        ADDED.set((number, added));
+        // SAFETY: as above, and a timer's signal has its count there.
+        let count = unsafe { &mut *place.cast::<c_int>().add(OVERRUN_WORD) };
+        *count = count.saturating_add(added);
+    }
     let began = privately(Mark::clock);
     handler();
     privately(|| {
@@ -47,7 +65,12 @@ pub(super) fn watch(info: siginfo_t, handler: impl FnOnce()) {
             match period {
                 // The signal that is pending already will use up some of it.
                 Some(period) if count + 1 >= OVERRUNS_IN_A_ROW => {
-                    timer.postpone(period, took + (total + took).min(LONGEST_REST_NANOSECONDS))
+                    let rest = took + (total + took).min(LONGEST_REST_NANOSECONDS);
+                    if let (Some(left), Timer::Made(number)) = (timer.postpone(period, rest), timer) {
+                        // Setting it has cleared the count of those that merged into the pending signal.
+                        let merged = (took + left).div_ceil(period).saturating_sub(2);
+                        note_skipped(info.si_signo, number, merged + rest.div_ceil(period));
+                    }
                 }
                 Some(_) => overruns.set((count + 1, total + took)),
                 None => {}
@@ -56,7 +79,31 @@ pub(super) fn watch(info: siginfo_t, handler: impl FnOnce()) {
     });
 }
 
+fn note_skipped(signal: c_int, timer: c_int, periods: u64) {
+    SKIPPED.with(|skipped| {
+        let skipped = &skipped[signal as usize - 1];
+        let (earlier, count) = skipped.get();
+        skipped.set((timer, periods + if earlier == timer { count } else { 0 }));
+    });
+}
+
+/// What `timer_getoverrun` must add to the kernel's count for one of this process's timers.
+pub fn skipped_periods(timer: c_int) -> c_int {
+    Some(ADDED.get()).filter(|&(last, _)| last == timer).map_or(0, |(_, added)| added)
+}
+
 impl Timer {
+    /// The periods that it has skipped, once those are over.
+    fn take_skipped(self, signal: c_int) -> c_int {
+        SKIPPED.with(|skipped| {
+            let skipped = &skipped[signal as usize - 1];
+            let (timer, count) = skipped.get();
+            let is_over = || self.read().is_some_and(|[period, left]| left <= period);
+            let is_due = count > 0 && matches!(self, Self::Made(own) if own == timer) && is_over();
+            if is_due { skipped.take().1.try_into().unwrap_or(c_int::MAX) } else { 0 }
+        })
+    }
+
     fn of(info: &siginfo_t) -> Option<Self> {
         match (info.si_code, info.si_signo) {
             (libc::SI_KERNEL, libc::SIGALRM) => Some(Self::Interval(libc::ITIMER_REAL)),
@@ -98,14 +145,14 @@ impl Timer {
         self.decode(old)
     }
 
-    /// Has it skip its ticks for about so long. A deputy may have set it for another thread meanwhile, and that holds.
-    fn postpone(self, period: u64, rest: u64) {
-        let Some([_, left]) = self.read().filter(|&[now, left]| now == period && left <= period) else {
-            return;
-        };
+    /// Has it skip its ticks for about so long, and gives the time that it had left. A deputy may have set it for another thread
+    /// meanwhile, and that holds.
+    fn postpone(self, period: u64, rest: u64) -> Option<u64> {
+        let [_, left] = self.read().filter(|&[now, left]| now == period && left <= period)?;
         let old @ [old_period, _] = self.swap([period, left + rest.next_multiple_of(period)]);
         if old_period != period {
             self.swap(old);
         }
+        (old_period == period).then_some(left)
     }
 }

@@ -430,7 +430,7 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     // it does when the kernel calls it.
     let handler = || unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) };
     // SAFETY: the kernel passes it.
-    overruns::watch(unsafe { *info }, || run(&handler));
+    unsafe { overruns::watch(info, || run(&handler)) };
     true
 }
 

@@ -65,12 +65,18 @@ pub fn end_for_handlers() {
     });
 }
 
+/// Set during `system`, which blocks `SIGCHLD` only until its child has ended, and then takes that itself.
+pub static IS_RUNNING_SHELL: Flag = Flag::new();
+
 /// Ends it if `main` has `blocked` a signal that the program handles, since another thread is to take that. libc blocks all for moments,
 /// so it is asked only where the mask may last.
 pub fn end_if_deaf(blocked: impl FnOnce() -> Signals) {
     if !is_alone() && !runtime::in_handler() && is_single() {
         let blocked = blocked();
-        if SIGNALS.filter(|&it| blocked.has(it)).any(|it| runtime::action_of(it).sa_sigaction > libc::SIG_IGN)
+        let lasts = |signal| signal != libc::SIGCHLD || !IS_RUNNING_SHELL.get();
+        if SIGNALS
+            .filter(|&it| blocked.has(it) && lasts(it))
+            .any(|it| runtime::action_of(it).sa_sigaction > libc::SIG_IGN)
         {
             end_for_handlers();
         }

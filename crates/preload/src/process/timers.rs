@@ -39,6 +39,7 @@ pub fn emulate(call: SystemCall) -> Emulated {
     use libc::*;
     let is_real = call.arguments[0] as c_int == ITIMER_REAL;
     match call.number {
+        SYS_timer_getoverrun => Some(count_overruns(call)),
         _ if is_alone() => None,
         SYS_alarm | SYS_setitimer if (is_real || call.number == SYS_alarm) && !is_keeper() => {
             take_over();
@@ -46,7 +47,7 @@ pub fn emulate(call: SystemCall) -> Emulated {
         }
         SYS_getitimer if is_real && !is_keeper() => forward::make_in(KEEPER.with(|keeper| *keeper), call),
         SYS_timer_create if me() != MAIN => Some(create(call)),
-        SYS_timer_settime | SYS_timer_gettime | SYS_timer_getoverrun | SYS_timer_delete => on_timer(call),
+        SYS_timer_settime | SYS_timer_gettime | SYS_timer_delete => on_timer(call),
         _ => None,
     }
 }
@@ -164,6 +165,15 @@ pub fn kernels_clock_for(call: SystemCall) -> Option<Duration> {
     }
     let read = |number| descriptors::is_own(number).then(clock::kernels);
     descriptors::with_owners(|| remote::try_ask(descriptors::owner_of(number).unwrap_or(me()), read, number)?)
+}
+
+/// The kernel does not know of the periods for which the runtime has postponed a timer.
+fn count_overruns(call: SystemCall) -> Result<usize, rustix::io::Errno> {
+    let number = call.arguments[0] as c_int;
+    let made = if is_alone() { None } else { maker_of(number) };
+    let counted = made.and_then(|_| on_timer(call)).unwrap_or_else(|| call.make_staged())?;
+    let (maker, own) = made.unwrap_or((me(), number));
+    Ok(counted + if maker == me() { lockclock::runtime::skipped_periods(own) as usize } else { 0 })
 }
 
 fn on_timer(call: SystemCall) -> Emulated {

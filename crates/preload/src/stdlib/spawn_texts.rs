@@ -2,6 +2,7 @@
 
 use crate::base::context::in_program;
 use crate::base::program::{environ, strings};
+use crate::base::single_thread::IS_RUNNING_SHELL;
 use crate::restart::files;
 use crate::services::{mappings, settings};
 use libc::c_char;
@@ -20,7 +21,7 @@ pub fn running_shell<R>(run: impl FnOnce() -> R) -> R {
     settings::suspended(|| unsafe {
         let (shared, private) = (environ, PrivateTexts::of(environ.cast()));
         environ = private.pointers.as_ptr() as _;
-        let result = runtime::on_private_stack(run);
+        let result = IS_RUNNING_SHELL.during(|| runtime::on_private_stack(run));
         environ = shared;
         result
     })
