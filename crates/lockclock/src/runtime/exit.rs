@@ -3,7 +3,7 @@
 use super::fatal::{at_once, fatal};
 use super::inside::inside;
 use super::state::{joined, on_private_stack, runtime, with_driver};
-use super::{calls, turns};
+use super::{calls, handlers, turns};
 use crate::next;
 use libc::{c_int, c_void};
 use lockclock_protocol::call::{Call, Question};
@@ -116,8 +116,11 @@ pub(crate) fn hand_in() {
     }
 }
 
-/// A barrier cannot be left, but has handed in all earlier writes. Those of a handler since then would be lost.
+/// A barrier cannot be left, but has handed in all earlier writes. Those of a handler since then would be lost, unless it may make a call.
 fn part_at_barrier() {
+    if handlers::may_call() && with_driver(|driver| driver.has_private_stores()) {
+        handlers::pass_on();
+    }
     if with_driver(|driver| driver.worker().held().next().is_none() && driver.has_private_stores()) {
         fatal(format_args!(
             "a rank wrote to a region and exited while it waited at a barrier, so those writes cannot be published; let the \

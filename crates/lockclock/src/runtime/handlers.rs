@@ -31,6 +31,9 @@ static UNBLOCK_INTERRUPTS: OnceLock<fn()> = OnceLock::new();
 static PUBLISHES: AtomicBool = AtomicBool::new(false);
 static IS_TOLD: AtomicBool = AtomicBool::new(false);
 static REST_ENDS: AtomicU64 = AtomicU64::new(0);
+/// How many of a rank's handlers in a row have come during a rest, and how many of those pass their stores on all the same.
+static RESTS_SKIPPED: AtomicU64 = AtomicU64::new(0);
+const MAX_RESTS_SKIPPED: u64 = 16;
 
 thread_local! {
     static IS_WAITING: Cell<bool> = const { Cell::new(false) };
@@ -138,8 +141,10 @@ fn pass_on_soon(is_waiting: bool) {
         REST_ENDS.load(Relaxed).checked_sub(Mark::clock()).filter(|&it| it <= LONGEST_REST_NANOSECONDS);
     let rest = rest.unwrap_or(0);
     if runtime().welcome.job.mode != Mode::Threads {
-        // A rank has no signal for an alarm. What a rest leaves goes with its next handler or call.
-        if rest == 0 && may_call() {
+        // A rank has no signal for an alarm, so it rests only in a storm. What that leaves goes with its next handler or call.
+        let skipped = if rest == 0 { 0 } else { RESTS_SKIPPED.load(Relaxed).saturating_add(1) };
+        RESTS_SKIPPED.store(skipped, Relaxed);
+        if skipped <= MAX_RESTS_SKIPPED && may_call() {
             pass_on();
         }
     } else if !may_call() {
@@ -157,7 +162,7 @@ fn pay() {
     }
 }
 
-fn pass_on() {
+pub(super) fn pass_on() {
     let began = Mark::clock();
     // A handler that interrupts this leaves its stores to the alarm.
     REST_ENDS.store(began + LONGEST_REST_NANOSECONDS, Relaxed);
