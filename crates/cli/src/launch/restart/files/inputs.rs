@@ -33,11 +33,13 @@ fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::
         fs::read_link(link).is_ok_and(|now| now == *text) || has_name(link.as_ref())
     };
     let (target, then) = (Path::new(&reading.target), &reading.version);
-    let is_rerouted = !reading.links.iter().all(is_kept) || !is_here;
+    // The job may have made or turned a link on the way, which was on the other disks too, and has yet to be put back.
+    let is_own_way = !is_here && reading.links.iter().any(|it| has_name(it.0.as_ref()));
+    let is_rerouted = !reading.links.iter().all(is_kept) || !is_here && !is_own_way;
     let path = if is_rerouted { reading.place.path() } else { target };
     // A child that had put it there will do so again.
     let is_childs = own.children.has(then.stamp.1);
-    let is_cached = target.iter().any(|part| CACHES.iter().any(|it| part == *it));
+    let is_cached = target.iter().chain(reading.place.path()).any(|part| CACHES.iter().any(|it| part == *it));
     if !is_here && (is_childs || is_cached)
         || !is_rerouted && target.ancestors().any(|it| it.is_symlink() && has_name(it))
     {
@@ -45,9 +47,7 @@ fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::
     }
     let status = match fs::metadata(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            // The job may have made or turned a link on the way, which was on the other disks too.
-            let is_own_way = || !is_here && reading.links.iter().any(|it| has_name(it.0.as_ref()));
-            return Ok(if is_childs || has_name(path) || is_own_way() {
+            return Ok(if is_childs || has_name(path) || is_own_way {
                 State::AsRead
             } else {
                 State::Changed
