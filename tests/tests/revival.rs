@@ -462,3 +462,18 @@ fn a_mapped_file_may_come_from_a_backup_that_has_its_time() {
     let sandbox = Play { job: sandbox.start(&resume), sandbox }.assert_right();
     assert_eq!(fs::read_to_string(sandbox.path("volume")).unwrap(), "abc");
 }
+
+#[test]
+fn ranks_whose_threads_fill_one_file_are_resumed() {
+    let run = format!("run {RESTART} {NEVER} --ranks 6 --data data");
+    for _ in 0..4 {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/late_writers.c", &[]);
+        let job = sandbox.start(&format!("{run} -- ./late_writers"));
+        eventually("all to write", || (job.stderr().matches("writing").count() == 6).then_some(()));
+        signal(job.pid(), Signal::TERM);
+        assert_eq!(job.finish().status.code(), Some(143));
+        fs::write(sandbox.path("enough"), "").unwrap();
+        sandbox.run(&format!("{run} --resume -- ./late_writers")).success();
+    }
+}

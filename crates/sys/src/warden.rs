@@ -116,7 +116,8 @@ pub enum ToWorker {
     Copies(Vec<(OsString, [u64; 2])>),
     /// Whether it has descended from the program, if that is known.
     Descends(Option<bool>),
-    /// Take whatever answer has come for your call, and say again where you stand.
+    /// Take whatever answer has come for your call, and say again where you stand. To a rank that has prepared: all
+    /// have halted, so look at your open files again.
     LookAgain,
     /// Put into your memory all that the kernel knows of you, and start a new [`Tally`].
     Prepare,

@@ -11,6 +11,7 @@ use crate::status::picture::Picture;
 use crate::terminal::say;
 use lockclock_memory::{PageMap, runs};
 use lockclock_protocol::WorkerId;
+use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::{self, Census, CheckpointId, Chore, Driver, Failure, Findings};
 use lockclock_protocol::restart::{Heritage, Host, LocalCheckpoint, Over, Place, Report, Share, Which};
 use lockclock_protocol::restart::{Record, Was};
@@ -121,6 +122,19 @@ impl Machine<'_> {
             }
             Ok(())
         })?
+    }
+
+    /// Has the ranks look at their open files again. Only now have the threads of all of them halted, on every machine.
+    fn refresh_ranks(&self) -> Result<(), Failure> {
+        if !matches!(self.term.warden.setting.job.mode, Mode::Ranks(_)) {
+            return Ok(());
+        }
+        self.term.with(|state| {
+            let prepared =
+                state.run.workers.all.values_mut().filter(|it| matches!(it.phase, Phase::Prepared(Ok(_))));
+            prepared.for_each(|worker| worker.order(&ToWorker::LookAgain, Phase::Asked));
+        })?;
+        self.await_workers(|phase| !matches!(phase, Phase::Asked))
     }
 
     /// Waits until every process here is that of a worker which can be saved.
@@ -443,6 +457,7 @@ impl Host for Machine<'_> {
     }
 
     fn read_workers(&mut self, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
+        self.refresh_ranks()?;
         let job = &self.term.warden.setting.job;
         // Every node has done a chore since the workers stopped, so it has told of its orphans.
         if self.term.with(|state| state.has_seen_sigterm())? {

@@ -158,6 +158,24 @@ impl Descriptors {
         Ok(Self(kept))
     }
 
+    /// Notes again what other ranks can change: their threads may have run on after [`Self::capture`].
+    pub fn refresh(&mut self) {
+        for (number, _, source) in &mut self.0 {
+            let file = borrow(*number);
+            if let Source::Input(offset) | Source::Path { offset, given: Some(_), .. } = source {
+                *offset = tell(file).unwrap_or(*offset);
+            }
+            let (Source::Path { path, proof, .. }, Ok(now)) = (source, fstat(file)) else { continue };
+            match proof {
+                Proof::Length(length) => *length = now.st_size,
+                Proof::Input { length, times: old, .. } if (*length, *old) != (now.st_size, times(&now)) => {
+                    *proof = Proof::of(*number, &now, path);
+                }
+                _ => {}
+            }
+        }
+    }
+
     /// Opens them all. The runtime's `own` descriptors are moved out of their way. What the original had inherited, the copy
     /// inherits too if it `is_same_command` that has started it. Gives the mapped files that are copies, each with its old
     /// inode and its new.

@@ -123,10 +123,12 @@ fn prepare() {
     let wait = |ranges: Vec<Range<usize>>| {
         let message = encode(&FromWorker::Prepared(Ok(ranges)));
         let refuse = |obstacle| drop(ask_control(&FromWorker::Prepared(Err(obstacle))));
-        let (surroundings, descriptors) = capture(bell).map_err(refuse).ok()?;
+        let (surroundings, mut descriptors) = capture(bell).map_err(refuse).ok()?;
         let is_copy = threads::suspend(&mut || {
             script::forget();
-            drop(ask(CONTROL.load(Relaxed), &message));
+            while let ToWorker::LookAgain = ask(CONTROL.load(Relaxed), &message) {
+                descriptors.refresh();
+            }
         });
         if is_copy {
             return Some(come_back(&surroundings, &descriptors));
