@@ -46,6 +46,8 @@ pub fn withdraw(record: usize) -> io::Result<()> {
 pub struct Registrations {
     record: usize,
     robust_list: usize,
+    /// False in a thread that has only just begun. libc is about to register them, and aborts if that has been done.
+    has_sequences: bool,
 }
 
 impl Registrations {
@@ -54,13 +56,38 @@ impl Registrations {
         let (mut robust_list, mut length) = (0_usize, 0_usize);
         // Where a container forbids the question, the copy has no list, which matters only between processes.
         let _ = call(SYS_get_robust_list, [0, (&raw mut robust_list) as usize, (&raw mut length) as usize]);
-        Self { record, robust_list }
+        // The kernel tells only by refusing a second registration.
+        let has_sequences =
+            register_sequences(record, 0).and_then(|()| register_sequences(record, UNREGISTER)).is_err();
+        Self { record, robust_list, has_sequences }
     }
 
     /// In the thread's copy.
     pub fn restore(&self) {
         // A kernel that lacks either call lacks it for every program, and libc does without.
         let _ = call(SYS_set_robust_list, [self.robust_list, ROBUST_HEAD_BYTES]);
-        let _ = register_sequences(self.record, 0);
+        if self.has_sequences {
+            let _ = register_sequences(self.record, 0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_whose_libc_has_yet_to_register_is_left_to_do_so() {
+        // SAFETY: it takes no pointer.
+        let record = unsafe { pthread_self() } as usize;
+        let begun = Registrations::capture(record);
+        if SEQUENCES.is_some() {
+            register_sequences(record, UNREGISTER).unwrap();
+            Registrations::capture(record).restore();
+            register_sequences(record, 0).expect("nobody has registered");
+            register_sequences(record, UNREGISTER).unwrap();
+            begun.restore();
+            assert!(register_sequences(record, 0).is_err());
+        }
     }
 }
