@@ -187,7 +187,8 @@ static void print_a_long_text(void) {
     FILE *stream = tmpfile();
     EQUAL(fprintf(stream, "%s %d", text, 1), BYTES + 2);
     OK(fflush(stream));
-    EQUAL(dprintf(fileno(stream), "%s %.1f", text, 2.5), BYTES + 4);
+    extern int __dprintf_chk(int, int, const char *, ...);
+    EQUAL(__dprintf_chk(fileno(stream), 1, "%s %.1f", text, 2.5), BYTES + 4);
     EQUAL(pread(fileno(stream), end, sizeof end - 1, 2 * BYTES + 1), 5);
     OK(strcmp(end, "x 2.5"));
 }

@@ -12,7 +12,7 @@ static void *read_by_a_deadline_that_has_passed(void *unused) {
         clock_gettime(CLOCK_MONOTONIC, &began);
         int error = pthread_rwlock_timedrdlock(&lock, &(struct timespec){1, 0});
         clock_gettime(CLOCK_MONOTONIC, &now);
-        CHECK(error ? now.tv_sec - began.tv_sec + (now.tv_nsec - began.tv_nsec) / 1e9 > 0.45 : pthread_rwlock_unlock(&lock) == 0);
+        CHECK(error ? error == ETIMEDOUT && now.tv_sec - began.tv_sec + (now.tv_nsec - began.tv_nsec) / 1e9 > 0.45 : pthread_rwlock_unlock(&lock) == 0);
     }
     return unused;
 }

@@ -37,7 +37,7 @@ fn is_named<T>(object: *const T) -> bool {
 fn after_named_wait(result: libc::c_int) {
     crate::synchronisation::refresh();
     if result == 0 && outsiders::may_share() {
-        outsiders::after_hearing();
+        outsiders::after_hearing(false);
     }
 }
 

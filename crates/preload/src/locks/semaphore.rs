@@ -98,7 +98,7 @@ interposers! {
         if is_named(semaphore) {
             synchronisation::publish_in_passing();
             if outsiders::may_share() {
-                outsiders::before_telling();
+                outsiders::before_telling(false);
             }
         }
         by_libc(semaphore, || real(semaphore))

@@ -117,7 +117,6 @@ variadic! {
     fn __fprintf_chk = __vfprintf_chk, 3, "rcx";
     fn printf = vprintf, 1, "rsi";
     fn __printf_chk = __vprintf_chk, 2, "rdx";
-    fn dprintf = vdprintf, 2, "rdx";
     fn __dprintf_chk = __vdprintf_chk, 3, "rcx";
     fn fscanf = vfscanf, 2, "rdx";
     fn __isoc99_fscanf = __isoc99_vfscanf, 2, "rdx";

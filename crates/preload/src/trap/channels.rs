@@ -105,14 +105,14 @@ pub fn with_children(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated
         return make(call);
     }
     if tells {
-        outsiders::before_telling();
+        outsiders::before_telling(is_transfer);
     }
     if !hears {
         return make(call);
     }
     let result = make(call).unwrap_or_else(|| call.make_staged());
     if result.is_ok() {
-        outsiders::after_hearing();
+        outsiders::after_hearing(!meets);
     }
     Some(result)
 }

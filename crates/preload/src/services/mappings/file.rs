@@ -174,7 +174,11 @@ impl Header {
     pub fn keep_too(&self, file: File) -> bool {
         let is_writable = file.facts().is_ok_and(|facts| facts.access() == OFlags::RDWR);
         let (File::Here(file), true) = (file, is_writable) else { return false };
-        let Ok(copy) = access::duplicate(file) else { return false };
+        // A duplicate would keep the program's `flock` after it had closed its own.
+        let link = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let open = move || rustix::fs::open(link, OFlags::RDWR | OFlags::CLOEXEC, rustix::fs::Mode::empty());
+        let Ok(opened) = runtime::on_private_stack(open) else { return false };
+        let (Ok(copy), ()) = (access::duplicate(opened.as_fd()), parked::close(opened)) else { return false };
         KEPT.with(|kept| kept.insert(self.name(), copy)).into_iter().for_each(parked::close);
         true
     }

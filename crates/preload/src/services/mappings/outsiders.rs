@@ -18,6 +18,8 @@ use std::cell::Cell;
 
 /// The most that is kept in step of other files, in all.
 const MAX_BYTES: usize = 1 << 20;
+/// And of objects of shared memory, at a call that may be made for every few bytes of a stream.
+const MAX_MEMORY_BYTES: usize = 4 << 20;
 
 /// Whether a child may be sharing a mapping. A section that must stay whole tells nobody anything.
 pub fn may_share() -> bool {
@@ -26,12 +28,14 @@ pub fn may_share() -> bool {
     in_program() && !runtime::in_handler() && are_any() && (neighbours().may_have_children)() && may_sync()
 }
 
-fn for_each_shared(work: impl Fn(&mut Header)) {
-    let room = Cell::new(MAX_BYTES);
+fn for_each_shared(is_frequent: bool, work: impl Fn(&mut Header)) {
+    let (room, memorys_room) =
+        (Cell::new(MAX_BYTES), Cell::new(if is_frequent { MAX_MEMORY_BYTES } else { usize::MAX }));
     let is_meant = |header: &mut Header| {
         let path = header.file.trail().path;
         let is_memory = [&b"/dev/shm/"[..], b"/memfd:"].iter().any(|it| path.to_bytes().starts_with(it));
-        is_memory || room.get().checked_sub(header.mapped_bytes()).map(|rest| room.set(rest)).is_some()
+        let room = if is_memory { &memorys_room } else { &room };
+        room.get().checked_sub(header.mapped_bytes()).map(|rest| room.set(rest)).is_some()
     };
     for_each(
         |mapped| !mapped.is_private,
@@ -44,8 +48,8 @@ fn for_each_shared(work: impl Fn(&mut Header)) {
 }
 
 /// A file that this thread cannot reach is passed over, since the program has not asked for it.
-pub fn before_telling() {
-    for_each_shared(|header| {
+pub fn before_telling(is_frequent: bool) {
+    for_each_shared(is_frequent, |header| {
         let is_writable = header.twin_of(0..0).is_some();
         if is_writable && header.locked(|header| header.with_file(OFlags::RDWR, |_, _| ()).is_some()) {
             header.write_back(header.range(), Occasion::Reading);
@@ -53,7 +57,7 @@ pub fn before_telling() {
     });
 }
 
-pub fn after_hearing() {
-    for_each_shared(Header::catch_up_with_outside);
+pub fn after_hearing(is_frequent: bool) {
+    for_each_shared(is_frequent, Header::catch_up_with_outside);
     publish_quietly();
 }

@@ -3,7 +3,7 @@
 
 use super::access::File;
 use super::file::Occasion;
-use super::header::{Header, for_each};
+use super::header::{Header, Kind, for_each};
 use super::offsets::{UnderWay, passed};
 use super::{Source, copies, writers};
 use crate::base::context::{Flag, Solo, is_alone, me};
@@ -308,7 +308,9 @@ impl MappedFile {
             let outcome = read(header, part.clone(), self.file)
                 .or_else(|error| reread(header, error))
                 .or_else(|error| read_kept(header, error));
-            if let Err(error) = outcome {
+            if let Err(error) = outcome
+                && header.kind != Kind::PrivateFile
+            {
                 stop(format_args!("wrote to a file that is mapped, and cannot read it again ({error})"));
             }
         };
