@@ -116,12 +116,21 @@ impl<D: Driver> Initiator<'_, D> {
             _ => term.stop(format!("{cause}, and the job cannot go back to its checkpoint: {what}")),
         };
         incarnation.obstacle.clone().map_or(Ok(()), |what| Err(stop(what)))?;
-        let unmade = self.ask(Order::Inspect).await?.map_err(stop)?.into_iter().flat_map(|it| it.unmade);
+        let reports = self.ask(Order::Inspect).await?.map_err(stop)?;
+        let has_parted = reports.iter().any(|it| it.has_parted);
+        let unmade = reports.into_iter().flat_map(|it| it.unmade);
         self.manifest = term.until(|state| Some(state.heritage.as_ref()?.manifest.clone())).await?;
         if self.manifest.id.founder != incarnation.founder.boot && !self.has_same_input().await? {
             return Err(stop("--data holds a job that had another standard input".into()));
         }
-        self.ask(Order::Verify(unmade.collect())).await?.map_err(stop)?;
+        match self.ask(Order::Verify(unmade.collect())).await? {
+            // Only now is it known that no other machine has the leavers' files. Nothing has been changed since they left.
+            Err(what) if has_parted => {
+                let why = format!("{cause}, and the job cannot go on now: {what}; ");
+                return self.stop_at_checkpoint(&why).and(Err(Over));
+            }
+            verdict => _ = verdict.map_err(stop)?,
+        }
         let reports = self.ask(Order::Recover).await?.map_err(stop)?;
         if incarnation.number > 0 {
             if self.manifest.ending.is_none() {
@@ -346,32 +355,36 @@ impl<D: Driver> Initiator<'_, D> {
     /// Ends the job at its last checkpoint, or has it go back to that without the machines that are shutting down. What
     /// the program has done or printed since then is void.
     async fn adjourn(&self) -> Result<(), Over> {
-        let (count, obstacle) = (self.manifest.cost.count, self.close_log()?);
-        if obstacle.is_none()
-            && let leavers @ [_, ..] = &self.leavers().await?[..]
-        {
-            // Their silence ends the incarnation.
-            leavers.iter().try_for_each(|&leaver| self.term.send(leaver, Note::Leave))?;
-            return self.term.until(|_| None).await;
+        if let Some(what) = self.close_log()? {
+            let ending = Ending::failed(format!(
+                "stopped, and cannot be resumed: the program {what} since checkpoint {}, and no later one could be taken",
+                self.manifest.cost.count
+            ));
+            return self.term.change(|state| state.agreement.end(ending));
         }
+        let leavers = self.leavers().await?;
+        if leavers.is_empty() {
+            return self.stop_at_checkpoint("");
+        }
+        let _ = self.ask(Order::Part).await?;
+        // Their silence ends the incarnation.
+        leavers.iter().try_for_each(|&leaver| self.term.send(leaver, Note::Leave))?;
+        self.term.until(|_| None).await
+    }
+
+    /// Ends a job that SIGTERM has stopped, and that can be resumed. Its last words begin with `why`.
+    fn stop_at_checkpoint(&self, why: &str) -> Result<(), Over> {
         let shown = self.term.change(|state| state.agreement.shown())?;
         let kept = unshown(&self.manifest.output, self.manifest.output_offset, shown).len() as u64;
-        if kept > 0 && obstacle.is_none() {
+        if kept > 0 {
             self.term.say(Remark::KeepsOutput(kept));
         }
-        let ending = match obstacle {
-            None => Ending {
-                status: TERMINATED,
-                reason: Some(format!(
-                    "stopped at checkpoint {count}; run the same command with --resume to go on{}",
-                    if self.term.rules().empties_output { ", but send its output on with >>" } else { "" }
-                )),
-            },
-            Some(what) => Ending::failed(format!(
-                "stopped, and cannot be resumed: the program {what} since checkpoint {count}, and no later one could be taken"
-            )),
-        };
-        self.term.change(|state| state.agreement.end(ending))
+        let reason = Some(format!(
+            "{why}stopped at checkpoint {}; run the same command with --resume to go on{}",
+            self.manifest.cost.count,
+            if self.term.rules().empties_output { ", but send its output on with >>" } else { "" }
+        ));
+        self.term.change(|state| state.agreement.end(Ending { status: TERMINATED, reason }))
     }
 
     async fn finish(&mut self, ending: Ending) -> Result<(), Over> {

@@ -71,13 +71,14 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             }
             Order::Propose(manifest) => Ok(self.term.change(|state| state.run.proposal = Some(*manifest))?),
             Order::Commit => self.commit(),
+            Order::Part => Ok(self.term.change(|state| state.has_parted = true)?),
         };
         match outcome {
             Err(Failure::Over) => return Err(Over),
             Err(Failure::Obstacle(what)) => report.obstacle = Some(what),
             Ok(()) => {}
         }
-        self.term.send(self.term.initiator(), Note::Report(report))
+        self.term.send(self.term.initiator(), Note::Report(Box::new(report)))
     }
 
     async fn heritage<T>(&self, look: impl Fn(&Heritage) -> T) -> Result<T, Over> {
@@ -90,6 +91,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             self.term.broadcast(|| Note::Heritage(Box::new(heritage.clone())))?;
         }
         report.unmade = self.term.change(|state| state.unmade.iter().copied().collect())?;
+        report.has_parted = self.term.change(|state| state.has_parted)?;
         self.host.inspect(&heritage)
     }
 
@@ -132,7 +134,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     async fn launch(&mut self) -> Result<(), Failure> {
-        self.term.change(|state| state.unmade.clear())?;
+        self.term.change(|state| (state.unmade, state.has_parted) = Default::default())?;
         let passing = self.take_own_shares()?;
         let (roster, input_read) =
             self.heritage(|it| (self.relocate(&it.manifest), it.manifest.input_read)).await?;

@@ -21,7 +21,7 @@ pub enum Note {
     /// From the initiator, which gives the next when all have reported.
     Order(Order),
     /// For the initiator.
-    Report(Report),
+    Report(Box<Report>),
     /// For the initiator: what workers have written to standard output.
     Output(ByteBuf),
     /// Standard input from this offset on, and what follows it.
@@ -91,6 +91,8 @@ pub enum Order {
     Propose(Box<Manifest>),
     /// That checkpoint is whole.
     Commit,
+    /// Remember that SIGTERM is what ends this incarnation, since some machines are about to leave.
+    Part,
 }
 
 /// A member's answer to an order. It fills in what that order calls for.
@@ -110,6 +112,8 @@ pub struct Report {
     pub files: Lengths,
     /// As in [`State::unmade`](super::State::unmade).
     pub unmade: Vec<Attempt>,
+    /// As in [`State::has_parted`](super::State::has_parted).
+    pub has_parted: bool,
     /// The directories that it could not remove in going back.
     pub spared: Vec<Place>,
     /// The files that came back as copies, each with its old inode and its new.

@@ -33,6 +33,8 @@ pub struct State {
     /// The calls of this machine's workers that are known to have changed nothing, though the log may have their records.
     /// When another machine dies, those are the calls that were waiting for it.
     pub unmade: BTreeSet<Attempt>,
+    /// Machines have left in good order, and no worker has been started since.
+    pub has_parted: bool,
     /// What lasts for one incarnation.
     pub run: Run,
 }
@@ -115,6 +117,7 @@ impl State {
             unmade,
             run,
             is_output_cut: false,
+            has_parted: false,
         };
         saved.into_iter().for_each(|saved| state.adopt(saved));
         state
@@ -249,7 +252,7 @@ impl State {
                 self.run.orders.push_back(order)
             }
             Note::Report(report) => {
-                self.run.reports.extend(incarnation.place_of(from).map(|it| (it, report)))
+                self.run.reports.extend(incarnation.place_of(from).map(|it| (it, *report)))
             }
             Note::Output(bytes) => self.run.output.extend_from_slice(&bytes),
             Note::Input(offset, bytes, rest) => self.input.add(offset, &bytes, rest),
