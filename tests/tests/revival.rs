@@ -388,7 +388,7 @@ fn has_only_stopped_threads(pid: u32) -> bool {
 
 /// The job's claim waits for a warden that is stopped, and another program takes the task meanwhile. `fail` is given the
 /// job's status, has that warden go on, and has the job go back.
-fn loses_a_claim(fail: fn(&Play, &Value)) {
+fn loses_a_claim(timeout: &str, fail: fn(&Play, &Value)) {
     let rivals = [
         ("file", "touch claim"),
         ("folder", "mkdir claim"),
@@ -398,7 +398,7 @@ fn loses_a_claim(fail: fn(&Play, &Value)) {
     for (scene, rival) in rivals {
         let sandbox = stage();
         sandbox.shell("echo work > task").finish().success();
-        let options = format!("--on-failure restart --failure-timeout 200s --data data {NEVER}");
+        let options = format!("--on-failure restart --failure-timeout {timeout} --data data {NEVER}");
         let run = format!("run --name {} {options} -- ./relapses claim_{scene}", sandbox.job_name());
         let play = Play { job: sandbox.start(&run), sandbox };
         await_words(&play.job, "at one");
@@ -420,7 +420,7 @@ fn loses_a_claim(fail: fn(&Play, &Value)) {
 
 #[test]
 fn a_claim_that_another_program_has_won_is_not_undone() {
-    loses_a_claim(|play, status| {
+    loses_a_claim("200s", |play, status| {
         signal(warden(status, 1), Signal::CONT);
         await_words(&play.job, "at two");
         play.go_back();
@@ -428,8 +428,16 @@ fn a_claim_that_another_program_has_won_is_not_undone() {
 }
 
 #[test]
+fn nor_is_one_that_it_has_made_while_the_job_waited_for_a_dead_machine() {
+    loses_a_claim("15s", |play, status| {
+        signal(warden(status, 1), Signal::KILL);
+        await_words(&play.job, "restart 1:");
+    });
+}
+
+#[test]
 fn nor_is_one_that_the_job_was_about_to_make_when_it_failed() {
-    loses_a_claim(|play, status| {
+    loses_a_claim("200s", |play, status| {
         let (stopped, node) =
             (warden(status, 1), |slot: usize| status["nodes"][slot]["pid"].as_u64().unwrap() as u32);
         signal(node(2), Signal::KILL);

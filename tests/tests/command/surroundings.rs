@@ -90,3 +90,40 @@ fn a_terminals_signals_leave_no_child_of_a_worker() {
         eventually("the child to end", || (!is_alive(child)).then_some(()));
     }
 }
+
+/// Runs a job while others have claimed all ports below `free`. Gives the ports that it listens at, and all claims.
+fn beside_claims(free: u16, options: &str) -> (Vec<u16>, Vec<u16>) {
+    let sandbox = Sandbox::new();
+    let others = format!(
+        "import socket, subprocess, sys
+names = {{port: socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for port in range(10240, {free}, 8)}}
+for port, name in names.items():
+    name.bind(f'\\0lockclock-ports-{{port}}')
+sys.exit(subprocess.call(sys.argv[1:]))"
+    );
+    fs::write(sandbox.path("others.py"), others).unwrap();
+    let run = format!("./lockclock run --nodes 3 --name {} {options}", sandbox.job_name());
+    let script = format!("/usr/bin/python3 others.py {run} -- cat /proc/net/tcp /proc/net/unix");
+    let tables = isolated(&sandbox, &script).success();
+    let listening =
+        tables.lines().map(|row| Vec::from_iter(row.split_whitespace())).filter(|row| row[3] == "0A");
+    let ports = listening.map(|row| u16::from_str_radix(row[1].split_once(':').unwrap().1, 16).unwrap());
+    let claims = tables.lines().filter_map(|row| row.split_once("@lockclock-ports-")?.1.parse().ok());
+    (ports.collect(), claims.collect())
+}
+
+#[test]
+fn jobs_that_start_together_choose_different_ports() {
+    let (ports, _) = beside_claims(15_872, "");
+    assert!(!ports.is_empty() && ports.iter().all(|&port| port >= 15_872), "{ports:?}");
+    let (ports, claims) = beside_claims(15_872, "--on-failure restart");
+    let is_its_own = |&port: &u16| port >= 15_872 && claims.contains(&(port / 8 * 8));
+    assert!(!ports.is_empty() && ports.iter().all(is_its_own), "{ports:?}");
+}
+
+#[test]
+fn a_job_starts_though_all_ports_have_been_claimed() {
+    for options in ["", "--on-failure restart"] {
+        assert!(!beside_claims(16_008, options).0.is_empty());
+    }
+}

@@ -10,6 +10,7 @@ mod event;
 mod key;
 mod names;
 pub mod nodes;
+mod ports;
 mod preflight;
 mod profile;
 mod report;

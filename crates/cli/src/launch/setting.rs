@@ -2,6 +2,7 @@
 
 use super::cluster::{Cluster, Role};
 use super::ends::Ends;
+use super::ports::Claim;
 use crate::options::{OnFailure, RunOptions};
 use anyhow::{Context, ensure};
 use lockclock_node::emulation::EmulatedNetwork;
@@ -12,7 +13,7 @@ use lockclock_protocol::restart::Incarnation;
 use lockclock_protocol::{Slot, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
@@ -172,21 +173,41 @@ impl Setting {
         })
     }
 
-    /// Settles the ports of a job that restarts. Where its machines are emulated, they are free ones.
-    pub fn fix_port(&mut self) -> anyhow::Result<()> {
-        let may_change = self.port.is_none() && self.cluster.role == Role::Emulating;
-        for _ in 0..FIRST_PORTS.len() {
-            if may_change {
-                self.port = None;
-            }
-            self.port = Some(self.plan()?.addresses[0].port());
-            if !may_change
-                || self.all_addresses()?.into_iter().all(|address| TcpListener::bind(address).is_ok())
-            {
-                break;
+    /// A plan whose ports no other job has claimed, if there is a choice, and the claim to them.
+    pub fn claimed_plan(&self) -> anyhow::Result<(Plan, Claim)> {
+        for _ in FIRST_PORTS.take_while(|_| self.can_change_ports()) {
+            let plan = self.plan()?;
+            if let Some(claim) = Claim::of(&plan.addresses) {
+                return Ok((plan, claim));
             }
         }
-        Ok(())
+        Ok((self.plan()?, Claim::default()))
+    }
+
+    /// Settles the ports of a job that restarts, which must keep the claim to them. Where its machines are emulated,
+    /// they are free ones.
+    pub fn fix_port(&mut self) -> anyhow::Result<Claim> {
+        let (may_change, given) = (self.can_change_ports(), self.port);
+        let is_free =
+            |&address: &SocketAddr| TcpListener::bind(address).and(UdpSocket::bind(address)).is_ok();
+        // Anyone can claim all ports, which must not keep a job from starting.
+        for needs_claim in [true, false] {
+            for _ in FIRST_PORTS {
+                self.port = given;
+                self.port = Some(self.plan()?.addresses[0].port());
+                if !may_change {
+                    return Ok(Claim::default());
+                }
+                let addresses = self.all_addresses()?;
+                let claim = Claim::of(&addresses);
+                if (claim.is_some() || !needs_claim)
+                    && (self.cluster.role != Role::Emulating || addresses.iter().all(is_free))
+                {
+                    return Ok(claim.unwrap_or_default());
+                }
+            }
+        }
+        Ok(Claim::default())
     }
 
     /// Machine by machine, the addresses of the nodes and then of the warden.

@@ -40,7 +40,7 @@ pub fn start(
         (FIXED_PORT_ATTEMPTS, FIXED_PORT_GAP)
     };
     loop {
-        let plan = setting.plan()?;
+        let (plan, _claim) = setting.claimed_plan()?;
         let order = Order::Bind(Box::new(plan.clone()));
         slots.clone().for_each(|slot| nodes.order(slot, &order));
         attempts -= 1;

@@ -51,7 +51,7 @@ use std::sync::Arc;
 
 /// Runs a job that restarts.
 pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome> {
-    setting.fix_port()?;
+    let _claim = setting.fix_port()?;
     setting.ends = Ends::own(setting.data.is_some());
     let outcome = match setting.cluster.role {
         Role::Emulating | Role::Head => head::run(&setting, report)?,
