@@ -129,6 +129,7 @@ cases! {
         need_no_userfaultfd on 2, 3;
         a_handler_exits_in_a_wait on 3, 2;
         unmapping_loses_nothing on 3, 2;
+        an_exit_discards_a_section_that_has_only_counted_so_far on 3, 2;
     }
 }
 
@@ -150,6 +151,17 @@ fn a_rank_that_fails_ends_the_job_with_its_status() {
     let finished = run("lives", "one_fails 42", "--ranks 3", MECHANISMS[0]);
     assert_eq!(finished.status.code(), Some(42), "{finished:?}");
     assert!(finished.stderr.contains("rank 1") && finished.stdout.is_empty(), "{finished:?}");
+}
+
+#[test]
+fn an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked() {
+    let case = "an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked";
+    for options in ["", "--run-ahead", "--on-failure restart", "--consistency entry"] {
+        let options = format!("--nodes 3 --ranks 2 {options}");
+        assert_eq!(run("lives", case, &options, MECHANISMS[0]).success(), "ok\n".repeat(2));
+        let complaint = run("lives", &format!("{case} 1"), &options, MECHANISMS[1]).failure();
+        assert!(complaint.contains("another has exited while it held that"), "{complaint}");
+    }
 }
 
 #[test]
@@ -390,6 +402,18 @@ fn nothing_of_a_section_outlives_its_holder_by_a_stray_store_or_a_long_inner_sec
         "a_late_store_of_an_inner_section_is_seen_exactly",
     ] {
         assert_eq!(run("dying", case, options, MECHANISMS[0]).success(), "ok\n", "{case}");
+    }
+}
+
+#[test]
+fn a_rust_rank_is_not_given_the_half_section_of_one_that_has_exited() {
+    let sandbox = Sandbox::new();
+    sandbox.install("examples/left_guard");
+    for mode in ["stop", "restart"] {
+        assert_eq!(
+            sandbox.run(&format!("run --ranks 2 --on-failure {mode} -- ./left_guard")).success(),
+            "None\n"
+        );
     }
 }
 

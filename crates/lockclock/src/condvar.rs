@@ -36,7 +36,11 @@ impl Condvar {
     /// [`Error::TimedOut`], with the mutex held again, or [`Error::NotHeld`].
     pub fn wait_raw(&self, mutex: &RawMutex, patience: Option<Duration>) -> Result<(), Error> {
         let wait = Call::Wait { cond: self.id(), lock: mutex.id(), publishes: true };
-        runtime::call_until(wait, patience.map(Deadline::after)).map(drop)
+        let outcome = runtime::call_until(wait, patience.map(Deadline::after)).map(drop);
+        if outcome != Err(Error::NotHeld) {
+            mutex.insist();
+        }
+        outcome
     }
 
     /// Wakes one waiter, if there is any.

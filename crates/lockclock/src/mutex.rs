@@ -11,7 +11,10 @@ use zerocopy::FromBytes;
 
 /// A mutex that guards whatever is written while it is held, wherever in shared memory that lies.
 ///
-/// Only its address matters: its own bytes are never touched, so locking it fetches no page.
+/// Only its address matters: locking it fetches no page.
+///
+/// A rank that exits while it holds one has its section discarded. If part of that has been saved, as by a barrier within it, the
+/// mutex stays locked, and a rank that would wait for it for ever is stopped.
 #[derive(FromBytes)]
 #[repr(C)]
 pub struct RawMutex(Cell<u64>);
@@ -22,7 +25,7 @@ impl RawMutex {
     /// # Errors
     /// [`Error::Deadlock`] if this rank holds it already.
     pub fn lock(&self) -> Result<(), Error> {
-        runtime::call(Call::Lock(self.id())).map(drop)
+        runtime::call(Call::Lock(self.id())).map(|_| self.insist())
     }
 
     /// Takes the mutex if it is free.
@@ -30,7 +33,8 @@ impl RawMutex {
     /// # Errors
     /// [`Error::Busy`] if it is not.
     pub fn try_lock(&self) -> Result<(), Error> {
-        runtime::call(Call::TryLock(self.id())).map(drop)
+        runtime::call(Call::TryLock(self.id()))?;
+        self.admit().then_some(()).ok_or(Error::Busy)
     }
 
     /// Like [`RawMutex::lock`], but gives up.
@@ -38,7 +42,30 @@ impl RawMutex {
     /// # Errors
     /// [`Error::TimedOut`] if another rank held it for all of `patience`.
     pub fn lock_for(&self, patience: Duration) -> Result<(), Error> {
-        runtime::call_until(Call::Lock(self.id()), Some(Deadline::after(patience))).map(drop)
+        let deadline = Deadline::after(patience);
+        runtime::call_until(Call::Lock(self.id()), Some(deadline))?;
+        if !self.admit() {
+            deadline.sleep();
+            return Err(Error::TimedOut);
+        }
+        Ok(())
+    }
+
+    /// Gives up a mutex that has just been taken, if it is [barred](runtime::barred). Tells whether it is still held.
+    fn admit(&self) -> bool {
+        // SAFETY: it lies in a region, and its bytes have no other use.
+        let is_barred = unsafe { runtime::barred::is_barred(self.id()) };
+        if is_barred {
+            runtime::call(Call::UnlockOwn(self.id())).expect("it has just been taken");
+        }
+        !is_barred
+    }
+
+    /// The same for a caller that would wait for ever.
+    pub(crate) fn insist(&self) {
+        if !self.admit() {
+            runtime::barred::refuse(self.id());
+        }
     }
 
     /// Ends the critical section, and returns when its writes are saved.

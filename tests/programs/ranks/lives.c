@@ -120,5 +120,65 @@ static void need_no_userfaultfd(void) {
     for (int other = 0; other < ranks; other++) EQUAL(numbers[other], other);
 }
 
-MAIN(CASE(exits_publish), CASE(one_fails), CASE(need_no_userfaultfd), CASE(a_handler_exits_in_a_wait),
+static struct {
+    pthread_mutex_t outer, inner, robust, untouched;
+    pthread_rwlock_t table;
+    pthread_spinlock_t spin;
+    long debit, credit, visits;
+} *books;
+
+static void open_books(void) {
+    books = region("books", sizeof *books);
+    pthread_mutexattr_t robust;
+    OK(pthread_mutexattr_init(&robust)), OK(pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST));
+    if (rank == 0) OK(pthread_mutex_init(&books->robust, &robust));
+    BARRIER();
+}
+
+static void count_visit(void) { __atomic_fetch_add(&books->visits, 1, __ATOMIC_SEQ_CST); }
+
+/* With a size rank 0 waits for such a lock, which must stop it. */
+static void an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked(void) {
+    open_books();
+    if (rank == 1) {
+        OK(pthread_mutex_lock(&books->outer)), OK(pthread_mutex_lock(&books->robust)), OK(pthread_rwlock_wrlock(&books->table));
+        OK(pthread_spin_lock(&books->spin)), OK(pthread_mutex_lock(&books->inner));
+        books->debit = 5, count_visit();
+        OK(pthread_mutex_lock(&books->untouched));
+        books->credit = 1;
+        return;
+    }
+    BARRIER();
+    if (size) pthread_mutex_lock(&books->outer), exit(0);
+    EQUAL(pthread_mutex_trylock(&books->outer), EBUSY);
+    EQUAL(pthread_mutex_timedlock(&books->inner, &(struct timespec){0}), ETIMEDOUT);
+    EQUAL(pthread_rwlock_tryrdlock(&books->table), EBUSY);
+    EQUAL(pthread_rwlock_trywrlock(&books->table), EBUSY);
+    EQUAL(pthread_spin_trylock(&books->spin), EBUSY);
+    OK(pthread_mutex_lock(&books->untouched));
+    EQUAL(books->credit, 0);
+    OK(pthread_mutex_unlock(&books->untouched));
+    EQUAL(pthread_mutex_lock(&books->robust), EOWNERDEAD);
+    OK(pthread_mutex_consistent(&books->robust)), OK(pthread_mutex_unlock(&books->robust));
+    OK(pthread_mutex_lock(&books->robust)), OK(pthread_mutex_unlock(&books->robust));
+    OK(pthread_mutex_init(&books->outer, NULL)), OK(pthread_mutex_lock(&books->outer)), OK(pthread_mutex_unlock(&books->outer));
+    OK(pthread_spin_init(&books->spin, 1)), OK(pthread_spin_lock(&books->spin)), OK(pthread_spin_unlock(&books->spin));
+    OK(pthread_rwlock_init(&books->table, NULL)), OK(pthread_rwlock_rdlock(&books->table)), OK(pthread_rwlock_unlock(&books->table));
+}
+
+static void an_exit_discards_a_section_that_has_only_counted_so_far(void) {
+    open_books();
+    if (rank == 1) {
+        OK(pthread_mutex_lock(&books->outer));
+        count_visit(), count_visit(), books->debit = 5;
+        return;
+    }
+    BARRIER();
+    OK(pthread_mutex_lock(&books->outer));
+    EQUAL(books->debit, 0);
+    OK(pthread_mutex_unlock(&books->outer));
+}
+
+MAIN(CASE(an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked),
+     CASE(an_exit_discards_a_section_that_has_only_counted_so_far), CASE(exits_publish), CASE(one_fails), CASE(need_no_userfaultfd), CASE(a_handler_exits_in_a_wait),
      CASE(one_is_killed_in_a_section), CASE(unmapping_loses_nothing))

@@ -3,7 +3,7 @@
 use super::fatal::{at_once, fatal};
 use super::inside::inside;
 use super::state::{joined, on_private_stack, runtime, with_driver};
-use super::{calls, handlers, turns};
+use super::{barred, calls, handlers, turns};
 use crate::next;
 use libc::{c_int, c_void};
 use lockclock_protocol::call::{Call, Question};
@@ -26,6 +26,7 @@ pub fn at_exit(farewell: fn(i32)) {
 }
 
 pub(super) fn leave(value: u64) {
+    barred::bar_open_sections();
     calls::make(Call::Ask(Question::Leave { value }), None).expect("leaving is never refused");
 }
 
@@ -89,6 +90,9 @@ static CONSTRUCTOR: extern "C" fn() = {
     extern "C" fn last_handler(_: *mut c_void, status: c_int) {
         if status & 0xFF == 0 {
             hand_in();
+            if is_worker() && !barred::to_be().is_empty() {
+                part(status);
+            }
         }
     }
     extern "C" fn register() {

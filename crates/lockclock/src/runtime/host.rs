@@ -5,6 +5,7 @@
 
 use super::state::RUNTIME;
 use super::{call_until, joined, privately};
+use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Outcome};
 use lockclock_protocol::job::Welcome;
 use lockclock_sys::clock;
@@ -17,8 +18,15 @@ const MESSAGE_BYTES: usize = 256;
 
 /// Where an answer is put.
 pub type Message = [u8; MESSAGE_BYTES];
-/// Nothing asks for the welcome.
-type Request = Option<(Call, Option<Deadline>)>;
+
+#[derive(serde::Serialize, serde::Deserialize)]
+enum Request {
+    Welcome,
+    Call(Call, Option<Deadline>),
+    /// The program has taken this lock.
+    Held(LockId),
+}
+
 /// The library's `lockclock_serve`, which calls [`serve`].
 type Serve = unsafe extern "C" fn(*const u8, usize, &mut Message) -> bool;
 
@@ -38,7 +46,7 @@ pub(super) fn find() -> Option<&'static Host> {
                 c"lockclock_serve".as_ptr(),
             ))
         }?;
-        Some(Host { serve, welcome: postcard::from_bytes(&ask(serve, &None)?).ok()? })
+        Some(Host { serve, welcome: postcard::from_bytes(&ask(serve, &Request::Welcome)?).ok()? })
     };
     RUNTIME.get().is_none().then(|| privately(|| HOST.get_or_init(look).as_ref())).flatten()
 }
@@ -60,8 +68,15 @@ fn ask(serve: Serve, request: &Request) -> Option<Message> {
 
 impl Host {
     pub fn call(&self, call: Call, deadline: Option<Deadline>) -> Outcome {
-        let answer = ask(self.serve, &Some((call, deadline)));
-        answer.and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or_else(|| {
+        self.ask(&Request::Call(call, deadline))
+    }
+
+    pub fn note_held(&self, lock: LockId) -> bool {
+        self.ask(&Request::Held(lock))
+    }
+
+    fn ask<T: serde::de::DeserializeOwned>(&self, request: &Request) -> T {
+        ask(self.serve, request).and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or_else(|| {
             super::fatal(format_args!(
                 "this is a child made by fork, or was built with another version of lockclock"
             ))
@@ -72,8 +87,9 @@ impl Host {
 /// In the library: answers a program's request. False if it cannot.
 pub fn serve(request: &[u8], answer: &mut Message) -> bool {
     match postcard::from_bytes::<Request>(request) {
-        Ok(None) if joined() => postcard::to_slice(super::welcome(), answer).is_ok(),
-        Ok(Some((call, deadline))) if joined() => {
+        Ok(Request::Held(lock)) if joined() => postcard::to_slice(&super::note_held(lock), answer).is_ok(),
+        Ok(Request::Welcome) if joined() => postcard::to_slice(super::welcome(), answer).is_ok(),
+        Ok(Request::Call(call, deadline)) if joined() => {
             // The program's copy of the runtime knows only the kernel's clock.
             let deadline = deadline.map(|deadline| match deadline {
                 Deadline::Monotonic(moment) => Deadline::Monotonic(clock::from_kernels(moment)),

@@ -10,6 +10,7 @@
 //! `calls` as the program does, and calls take the `driver` from the process's `state`.
 
 mod alarm;
+pub mod barred;
 mod borrowing;
 mod calls;
 mod census;
@@ -72,8 +73,9 @@ pub use turns::{is_another_threads_turn, is_own, thread_number};
 pub use waiting::{before_waiting, without_waiting};
 
 use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Outcome};
-use lockclock_protocol::job::{SHARED_BASE, Welcome};
+use lockclock_protocol::job::{Mode, SHARED_BASE, Welcome};
 use lockclock_protocol::worker::Worker;
 use state::{runtime, with_driver};
 use std::ops::Range;
@@ -124,6 +126,14 @@ pub fn is_dealt(address: usize) -> bool {
 pub fn inspect<T>(look: impl FnOnce(&Worker) -> T) -> T {
     join::ensure();
     on_private_stack(move || with_driver(move |driver| look(driver.worker())))
+}
+
+/// Notes that a lock which is held has room for a [mark](barred). Tells whether any lock may have one.
+fn note_held(lock: LockId) -> bool {
+    let job = &runtime().welcome.job;
+    job.mode != Mode::Threads
+        && !job.outlives_workers()
+        && on_private_stack(|| with_driver(|driver| driver.note_programs_lock(lock)))
 }
 
 /// Adds whole pages to the shared address space, in place of what is mapped there. They start absent.

@@ -29,8 +29,6 @@ const TYPE_MASK: c_int = 3;
 const EXPLICITLY_NORMAL: c_int = 512;
 /// The mark of a mutex that has been locked by the thread on whose stack it lies.
 const HELD: u32 = 1;
-/// The bit of a kind that `PTHREAD_MUTEX_ROBUST` sets.
-const ROBUST_KIND: c_int = 16;
 
 /// How many more times than once this worker holds each recursive mutex.
 static DEPTHS: ProcessWide<BTreeMap<LockId, u32>> = ProcessWide::new(BTreeMap::new());
@@ -173,7 +171,7 @@ interposers! {
         if error == 0 {
             let kind = kind_of(&mut model).read();
             settle(kind_of(mutex), kind);
-            settle(mutex.cast(), if kind & ROBUST_KIND != 0 { stalled::ROBUST } else { 0 });
+            settle(mutex.cast(), if kind & stalled::ROBUST_KIND != 0 { stalled::ROBUST } else { 0 });
         }
         error
     };

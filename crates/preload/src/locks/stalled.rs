@@ -6,14 +6,16 @@
 //!
 //! A section that has been saved in part, as any is where stores are ordered, cannot be discarded. Nobody may then be granted
 //! its lock, which is *barred*: whoever takes it gives it up again and waits, until it is unlocked or set up anew.
+//! A rank's is [barred] by a mark alone, and a rank that would wait for it for ever is stopped.
 
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::{MAIN, Solo, in_program, me};
+use crate::base::context::{ACTIVE, MAIN, Solo, in_program, me};
 use crate::base::patience::Patience;
 use crate::base::{stack, stop};
+use crate::restart::owners::kind_of;
 use crate::synchronisation::{self, synchronise_until};
 use libc::c_int;
-use lockclock::runtime;
+use lockclock::runtime::{self, barred};
 use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::{CondId, LockId};
 use std::collections::BTreeMap;
@@ -21,6 +23,8 @@ use std::collections::BTreeMap;
 const MAX_STALLED: usize = 1 << 24;
 /// What a robust mutex has in its first word. The first word of a lock of any other kind is a count.
 pub const ROBUST: u32 = 0xF0B5_7001;
+/// The bit of a kind that `PTHREAD_MUTEX_ROBUST` sets.
+pub const ROBUST_KIND: c_int = 16;
 /// Beyond it lie the names of readers' seats, which are no addresses.
 const ADDRESS_END: u64 = 1 << 47;
 /// The words of a mutex that are zero once it has been set up by assignment. The third has its kind.
@@ -194,6 +198,9 @@ pub fn revive(lock: LockId) -> bool {
 
 /// For a thread that has just taken a lock: waits for as long as that is barred. After an error it no longer holds it.
 pub fn admit(lock: LockId, kind: Kind, patience: Patience) -> Result<(), c_int> {
+    if !ACTIVE.get() {
+        return admit_rank(lock, kind, patience);
+    }
     while is_barred(lock, kind) {
         let wait = |deadline| {
             synchronise_until(Call::Wait { cond: CondId(lock.0), lock, publishes: false }, deadline)
@@ -220,6 +227,30 @@ pub fn admit(lock: LockId, kind: Kind, patience: Patience) -> Result<(), c_int> 
     Ok(())
 }
 
+fn admit_rank(lock: LockId, kind: Kind, patience: Patience) -> Result<(), c_int> {
+    // SAFETY: the caller has been given it as a lock of that kind.
+    if unsafe { !barred::is_barred(lock) || kind == Kind::Mutex && has_robust_kind(lock) } {
+        return Ok(());
+    }
+    synchronisation::insist(Call::UnlockOwn(lock));
+    Err(match patience {
+        Patience::None => libc::EBUSY,
+        Patience::Invalid => libc::EINVAL,
+        Patience::Until(deadline) => {
+            deadline.sleep();
+            libc::ETIMEDOUT
+        }
+        Patience::Endless => barred::refuse(lock),
+    })
+}
+
+/// # Safety
+/// The lock must be a mutex of the program's.
+unsafe fn has_robust_kind(LockId(address): LockId) -> bool {
+    // SAFETY: the caller's promise.
+    unsafe { kind_of(address.0 as *mut libc::pthread_mutex_t).read() & ROBUST_KIND != 0 }
+}
+
 /// To be told when the program has taken a lock, and with no kind when it gives that up.
 pub fn note_kind(lock: LockId, kind: Option<Kind>) {
     if in_program() {
@@ -232,6 +263,10 @@ pub fn note_kind(lock: LockId, kind: Option<Kind>) {
 
 /// What to tell a thread that has just taken this mutex.
 pub fn after_lock(lock: LockId) -> Result<(), c_int> {
+    // SAFETY: it is a mutex. A rank has been admitted to one that is barred only if that is robust.
+    if !ACTIVE.get() && unsafe { barred::is_barred(lock) } {
+        return Err(libc::EOWNERDEAD);
+    }
     note_kind(lock, Some(Kind::Mutex));
     match state_of(lock) {
         None => {}
@@ -254,5 +289,9 @@ pub fn before_unlock(lock: LockId) {
 
 /// `pthread_mutex_consistent`.
 pub fn make_consistent(lock: LockId) -> c_int {
+    // SAFETY: it is a mutex.
+    if !ACTIVE.get() && unsafe { has_robust_kind(lock) && barred::lift(lock, ROBUST) } {
+        return 0;
+    }
     if state_of(lock) == Some(State::OwnerDead) && revive(lock) { 0 } else { libc::EINVAL }
 }

@@ -142,7 +142,7 @@ exports! {
     set_nestable, ranks::set_nestable: omp_set_nest_lock, omp_set_nest_lock_;
     test_nestable, ranks::test_nestable: omp_test_nest_lock, omp_test_nest_lock_;
     unset, ranks::unset: omp_unset_lock, omp_unset_lock_, omp_unset_nest_lock, omp_unset_nest_lock_;
-    set_up, nothing: omp_init_lock, omp_init_lock_, omp_init_lock_with_hint, omp_init_lock_with_hint_,
+    set_up, ranks::set_up: omp_init_lock, omp_init_lock_, omp_init_lock_with_hint, omp_init_lock_with_hint_,
         omp_init_nest_lock, omp_init_nest_lock_, omp_init_nest_lock_with_hint, omp_init_nest_lock_with_hint_;
     nothing, nothing: omp_destroy_lock, omp_destroy_lock_, omp_destroy_nest_lock, omp_destroy_nest_lock_;
 }

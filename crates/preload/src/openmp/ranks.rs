@@ -6,7 +6,9 @@
 use super::exports::original;
 use crate::atomics::foresight::Caller;
 use crate::base::context::{Flag, ProcessWide};
+use crate::base::patience::Patience;
 use crate::base::{layout, stop};
+use crate::locks::stalled::{self, Kind};
 use crate::synchronisation::{insist, synchronise, synchronise_until};
 use libc::{c_int, c_void};
 use lockclock::interpose::Next;
@@ -37,10 +39,17 @@ pub extern "C" fn set(lock: *const c_void) {
     if synchronise(Call::Lock(named(lock))).is_err() {
         stop(format_args!("waited for the OpenMP lock at {lock:p}, which it holds already"));
     }
+    stalled::admit(named(lock), Kind::Small, Patience::Endless).expect("an endless wait does not give up");
 }
 
 pub extern "C" fn test(lock: *const c_void) -> c_int {
-    synchronise(Call::TryLock(named(lock))).is_ok().into()
+    let is_taken = synchronise(Call::TryLock(named(lock))).is_ok();
+    (is_taken && stalled::admit(named(lock), Kind::Small, Patience::None).is_ok()).into()
+}
+
+pub extern "C" fn set_up(lock: *const c_void) {
+    // SAFETY: it is the program's lock, and lies in a region.
+    unsafe { runtime::barred::lift(named(lock), 0) };
 }
 
 /// Sets a lock again if this thread has it, and gives its new depth.

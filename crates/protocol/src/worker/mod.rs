@@ -265,6 +265,16 @@ impl Worker {
         self.writes.sections.iter().any(|section| section.is_partly_saved)
     }
 
+    /// Learns that a lock which it holds is one of the program's, and not the runtime's.
+    pub fn note_programs_lock(&mut self, lock: LockId) {
+        self.writes.section(lock).into_iter().for_each(|section| section.is_programs = true);
+    }
+
+    /// Those of these locks whose sections have had some of the program's stores saved so far.
+    pub fn cut_sections(&self) -> impl Iterator<Item = LockId> {
+        self.writes.sections.iter().filter(|it| it.is_programs && it.is_cut).map(|it| it.lock)
+    }
+
     /// The bytes of a page that its open sections had written at its last lock call, and that no release has saved.
     pub fn unsaved(&self, page: Page) -> Option<&PageDiff> {
         self.writes.unreleased(page)
@@ -449,6 +459,9 @@ impl Worker {
             Ending::Unlock if self.writes.section(lock).is_some_and(|it| it.has_written) => Promise::Written,
             Ending::Unlock => Promise::IfChanged,
         };
+        if keep {
+            self.writes.note_cut(lock);
+        }
         let (changes, opened) = self.writes.take_section(lock);
         if !changes.is_empty() {
             self.generation += 1;

@@ -36,6 +36,8 @@ pub struct Resumption {
     pub steps: Vec<Redo>,
     /// A signal may yet make this mutex a publishing one.
     just_unlocked: Option<LockId>,
+    /// The program's locks among those held, and whether each one's section has been [cut](Worker::cut_sections).
+    programs: Vec<(LockId, bool)>,
     generation: u64,
     /// It may already have passed its next meeting.
     pass: Pass,
@@ -111,13 +113,20 @@ impl Worker {
         steps.extend(stores(self.copies.changes(memory).collect()));
         planted::bug!(RedoneUnderAllLocks => steps.sort_by_key(|step| matches!(step, Redo::Store(..))));
         let (just_unlocked, generation, pass) = (self.just_unlocked, self.generation, self.meetings.pass);
-        Resumption { steps, just_unlocked, generation, pass }
+        let programs = self.writes.sections.iter().filter(|it| it.is_programs);
+        let programs = programs.map(|section| (section.lock, section.is_cut)).collect();
+        Resumption { steps, just_unlocked, programs, generation, pass }
     }
 
     /// Has a new worker, which has taken the steps, go on as the old one would have.
     pub fn resume(&mut self, resumption: &Resumption) {
         self.generation += resumption.generation + 1;
         self.meetings.pass = resumption.pass;
+        for &(lock, is_cut) in &resumption.programs {
+            if let Some(section) = self.writes.section(lock) {
+                (section.is_programs, section.is_cut) = (true, is_cut);
+            }
+        }
         planted::bug!(LastUnlockForgotten => return);
         self.just_unlocked = resumption.just_unlocked;
     }

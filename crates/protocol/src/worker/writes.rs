@@ -27,6 +27,11 @@ pub(super) struct Section {
     pub has_written: bool,
     /// Some of that has been saved before its end, and can no longer be discarded.
     pub is_partly_saved: bool,
+    /// Whether a rank has said that its lock is one of the program's.
+    pub is_programs: bool,
+    /// Part of what the program wrote in it, or in such a section within it, has been saved before its end. An atomic's own change
+    /// does not count.
+    pub is_cut: bool,
     /// How many instructions have been watched while it was the innermost.
     watched: u64,
     /// The pages on which it may have stored to other sections' bytes without changing them, and without being watched.
@@ -75,6 +80,8 @@ impl Writes {
             has_unsaved: false,
             has_written: false,
             is_partly_saved: false,
+            is_programs: false,
+            is_cut: false,
             watched: 0,
             unseen,
             pages,
@@ -204,6 +211,15 @@ impl Writes {
     pub fn unsaved_outside(&self, inner: LockId) -> Option<LockId> {
         let mut outer = self.sections.iter().take_while(|section| section.lock != inner);
         outer.find(|section| section.has_unsaved).map(|section| section.lock)
+    }
+
+    /// The section of `lock` is about to be saved so far, and with it those within it.
+    pub fn note_cut(&mut self, lock: LockId) {
+        let outermost = self.sections.iter().position(|it| it.lock == lock).expect("the lock is held");
+        let innermost = self.sections.iter().rposition(|it| it.is_programs && it.has_unsaved);
+        if let Some(innermost) = innermost.filter(|&innermost| innermost >= outermost) {
+            self.sections[..=innermost].iter_mut().for_each(|section| section.is_cut = true);
+        }
     }
 
     /// Takes what a release of `lock` saves, and the pages that the section could have stored to.

@@ -16,6 +16,7 @@ use super::marks::Marks;
 use super::memory::SharedMemory;
 use super::{census, hints, inside};
 use lockclock_memory::PageMap;
+use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Access, Answer, Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
 use lockclock_protocol::request::{Reply, Request};
@@ -143,6 +144,12 @@ impl Driver {
     /// The page logic with its memory, unless a call is in progress.
     pub fn between_calls(&mut self) -> Option<(&mut Worker, &mut SharedMemory)> {
         self.current.is_none().then_some((&mut self.worker, &mut self.memory))
+    }
+
+    /// Tells whether some worker may have left a lock behind.
+    pub fn note_programs_lock(&mut self, lock: LockId) -> bool {
+        self.worker.note_programs_lock(lock);
+        self.worker.has_orphans()
     }
 
     pub fn keep_stores_private(&mut self) {

@@ -1,0 +1,71 @@
+//! Locks that a rank has left in the middle of a section, after part of that had been saved.
+//!
+//! Where the job ends with any of its workers, an atomic, a post or a barrier saves the open sections so far. An exit cannot
+//! discard those whole, so nobody may be granted their locks: on one machine they would stay locked. Such a lock is *barred*.
+//!
+//! Why it is safe. The rank leaves a mark in the lock's first word, and has every node told that there are marks, before it
+//! gives the lock up. Only then does anybody look at that word. Whatever sets the lock up anew overwrites it.
+
+use super::fatal::fatal;
+use super::state::{on_private_stack, with_driver};
+use super::{calls, host};
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::{Call, Question};
+
+/// No lock of any kind begins with it otherwise.
+const MARK: u32 = 0xBA77_ED01;
+
+fn first_word(LockId(Address(address)): LockId) -> *mut u32 {
+    address as *mut u32
+}
+
+/// For a rank that has just taken one of the program's locks: tells whether that is barred.
+///
+/// # Safety
+/// The lock must be an object in a region, of four bytes or more, whose first word is not the program's data.
+pub unsafe fn is_barred(lock: LockId) -> bool {
+    let may_be = host::find().map_or_else(|| super::note_held(lock), |host| host.note_held(lock));
+    // SAFETY: the caller's promise.
+    may_be && unsafe { first_word(lock).read_unaligned() } == MARK
+}
+
+/// Makes a barred lock an ordinary one, which begins with `word`. False if it was one already.
+///
+/// # Safety
+/// As for [`is_barred`], but the lock need not be held.
+pub unsafe fn lift(lock: LockId, word: u32) -> bool {
+    // SAFETY: the caller's promise.
+    unsafe { is_barred(lock).then(|| first_word(lock).write_unaligned(word)).is_some() }
+}
+
+/// Ends a rank that would wait for a barred lock for ever.
+pub fn refuse(LockId(Address(address)): LockId) -> ! {
+    fatal(format_args!(
+        "a rank waits for the lock at {address:#x}, but another has exited while it held that, and part of its section had been \
+         saved; unlock before the exit"
+    ))
+}
+
+/// The locks that an exit would have to bar now.
+pub(super) fn to_be() -> Vec<LockId> {
+    on_private_stack(|| with_driver(|driver| driver.worker().cut_sections().collect()))
+}
+
+/// Bars those, for the thread that is ending the rank. The others may never give up their turn, so it takes none.
+pub(super) fn bar_open_sections() {
+    let locks = to_be();
+    let call = |call| _ = calls::make_from(None, call, None).expect("none of these is refused");
+    for &lock in &locks {
+        // An inner section saves the mark alone. No object has this address, and no atomic's lock.
+        let inner = LockId(Address(lock.0.0 + 2));
+        call(Call::Lock(inner));
+        // SAFETY: it was given to `is_barred`, and is still held.
+        unsafe { first_word(lock).write_unaligned(MARK) };
+        call(Call::UnlockOwn(inner));
+    }
+    if !locks.is_empty() {
+        call(Call::PublishAroundSections);
+        call(Call::Ask(Question::Orphan));
+    }
+}
