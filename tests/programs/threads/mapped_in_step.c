@@ -3,6 +3,7 @@
 #include <linux/aio_abi.h>
 #include <semaphore.h>
 #include <spawn.h>
+#include <sys/file.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -108,10 +109,19 @@ static sem_t *semaphore(const char *name, const char *end) {
     return sem_open(whole, O_CREAT, 0600, 0);
 }
 
+static void *add_under_lock(void *unused) {
+    int own = open("data", O_RDWR);
+    for (int i = 0; i < TURNS; i++) CHECK(flock(own, LOCK_EX) == 0 && ++mapping[0] && flock(own, LOCK_UN) == 0);
+    return unused;
+}
+
+static void *add_after_child(void *unused) { return await_cue("added"), add_under_lock(NULL), cue("done"), unused; }
+
 static int help(const char *how, const char *name) {
     char turn;
     mapping = map(name[0] == '/' ? shm_open(name, O_RDWR, 0) : open(name, O_RDWR), PAGE, PROT_READ | PROT_WRITE, MAP_SHARED);
     if (strcmp(how, "once") == 0) return mapping[0] += 7, 0;
+    if (strcmp(how, "locks") == 0) return add_under_lock(NULL), cue("added"), await_cue("done"), 0;
     if (strcmp(how, "pipes") == 0) {
         while (read(0, &turn, 1) == 1) {
             mapping[0]++;
@@ -205,6 +215,14 @@ int main(int argc, char **argv) {
         pid_t helper = start_helper("pipes", "data", there[0], back[1]);
         take_turns(NULL), in_thread(take_turns);
         CHECK(close(there[1]) == 0 && waitpid(helper, NULL, 0) == helper);
+        printf("%d\n", mapping[0]);
+    } else if (is("popen") || is("system")) {
+        char command[2 * PAGE];
+        snprintf(command, sizeof command, "'%s' helper locks data", self);
+        mapping = map(file, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED);
+        pthread_t threads[] = {start(add_under_lock, NULL), start(add_after_child, NULL)};
+        CHECK((is("popen") ? pclose(popen(command, "w")) : system(command)) == 0);
+        finish(threads[0]), finish(threads[1]);
         printf("%d\n", mapping[0]);
     } else if (is("duplicate")) {
         duplicate = fdopen(dup(1), "w");

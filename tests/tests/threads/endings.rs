@@ -425,6 +425,12 @@ fn a_program_and_its_running_child_take_turns_at_a_mapping() {
 }
 
 #[test]
+fn a_thread_takes_turns_at_a_mapping_with_a_shell_that_another_has_started() {
+    let program = Program::new("mapped_in_step.c");
+    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["popen", "system"]));
+}
+
+#[test]
 fn stores_reach_a_file_without_a_name_at_exit() {
     let program = Program::new("mapped_in_step.c");
     let run = format!("./lockclock run --nodes 2 -- ./{} inherited", program.name);

@@ -34,6 +34,7 @@ pub enum Place {
     OnceMarks,
     StandardUnits,
     Children,
+    UnlistedChildren,
     OwnThreads,
     Loads,
     LibraryPlaces,

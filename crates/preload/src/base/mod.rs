@@ -35,5 +35,6 @@ pub mod stores;
 pub mod stream_fields;
 pub mod system_call;
 pub mod trampolines;
+pub mod unlisted_children;
 
 pub use stop::stop;

@@ -10,9 +10,10 @@ use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::base::{layout, locales, signals, stack};
+use crate::base::{layout, locales, signals, stack, unlisted_children};
 use crate::remote::descriptors;
 use crate::remote::handover::lift;
+use crate::remote::mapped;
 use crate::services::{mappings, output, random, settings};
 use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
 use crate::synchronisation;
@@ -64,6 +65,16 @@ pub fn start() {
 
 /// `frames` is where those of the caller of `vfork` begin, if it is that.
 fn fork_for_program(frames: Option<usize>) -> pid_t {
+    starting(|| fork_and_list(frames))
+}
+
+/// Runs `start`, which starts a child and lists it. Other threads must keep mappings in step from before that runs.
+fn starting<R>(start: impl FnOnce() -> R) -> R {
+    let is_needed = in_program() && !is_alone() && mapped::are_any();
+    if is_needed { unlisted_children::counting(start) } else { start() }
+}
+
+fn fork_and_list(frames: Option<usize>) -> pid_t {
     confinement::catch_up();
     settings::stop_if_astray();
     mappings::transfers::before_spawn();
@@ -144,11 +155,11 @@ interposers! {
     fn [fork]() -> pid_t where in_program() => fork_handlers::around(|| fork_for_program(None));
     fn [system](command: *const c_char) -> c_int as real => {
         let command = command.as_ref().map(|text| CStr::from_ptr(text).to_owned());
-        running_shell(move || real(command.as_deref().map_or(null(), CStr::as_ptr)))
+        unlisted_children::counting(|| running_shell(move || real(command.as_deref().map_or(null(), CStr::as_ptr))))
     };
     fn [posix_spawn, posix_spawnp](
         child: *mut pid_t, path: *const c_char, actions: Actions, attributes: Attributes, arguments: Texts, environment: Texts,
-    ) -> c_int as real => {
+    ) -> c_int as real => starting(|| {
         if in_program() {
             mappings::transfers::before_spawn();
         }
@@ -166,7 +177,7 @@ interposers! {
             list(started);
         }
         status
-    };
+    });
     /// The trap does not see the child that will use the descriptor. The child's standard streams are this thread's own.
     fn [posix_spawn_file_actions_adddup2](actions: Actions, from: c_int, to: c_int) -> c_int as real
         where in_program() && from > libc::STDERR_FILENO => {
@@ -180,9 +191,11 @@ pub fn are_left() -> bool {
     waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok()
 }
 
-/// The same, or another thread has ever had one.
+/// The same, or another thread has one that is not listed, or has ever had one that is.
 pub fn may_be_running() -> bool {
-    runtime::on_private_stack(are_left) || latest(|&(_, parent)| parent != me()).is_some()
+    unlisted_children::are_any()
+        || runtime::on_private_stack(are_left)
+        || latest(|&(_, parent)| parent != me()).is_some()
 }
 
 /// Does a `kill` of another thread's child, in that thread's process.

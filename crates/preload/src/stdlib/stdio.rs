@@ -7,6 +7,7 @@ use crate::base::image::Constructor;
 use crate::base::interposers::interposers;
 use crate::base::program::{Strings, strings};
 use crate::base::stream_fields::stdout;
+use crate::base::unlisted_children;
 use crate::heap::results;
 use crate::services::{output, streams};
 use crate::trap::record_locks;
@@ -82,8 +83,14 @@ fn check_room(room: usize, size: usize, count: usize) {
 interposers! {
     fn [fopen, fopen64](path: Text, mode: Text) -> Stream as real
         => streams::open_by_descriptors_name(path, mode).unwrap_or_else(|| with_private(path, |path| output::by_name::after_fopen(streams::opening(|| real(path, mode)), path, mode)));
-    fn [popen](command: Text, mode: Text) -> Stream as real
-        => with_private(command, |command| streams::opening(|| running_shell(|| real(command, mode))));
+    fn [popen](command: Text, mode: Text) -> Stream as real => {
+        unlisted_children::add();
+        let stream = with_private(command, |command| streams::opening(|| running_shell(|| real(command, mode))));
+        if stream.is_null() {
+            unlisted_children::remove();
+        }
+        stream
+    };
     fn [freopen, freopen64](path: Text, mode: Text, stream: Stream) -> Stream as real
         => with_private(path, |path| streams::reopening(stream, || real(path, mode, stream)));
 
@@ -113,6 +120,7 @@ interposers! {
             // A deputy has waited for the child, which may have written to a mapped file.
             crate::services::mappings::transfers::catch_up_with_outside();
         }
+        unlisted_children::remove();
         status
     };
 

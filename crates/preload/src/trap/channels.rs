@@ -97,11 +97,20 @@ pub fn with_children(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated
         None => is_channel(descriptor),
     };
     let is_transfer = writes || reads;
-    if !(tells || hears)
-        || is_transfer && descriptor <= STDERR_FILENO
-        || !outsiders::may_share()
-        || is_transfer && !is_on_channel()
-    {
+    if !(tells || hears) || is_transfer && descriptor <= STDERR_FILENO {
+        return make(call);
+    } else if meets {
+        outsiders::look_for_new_children();
+    }
+    if !outsiders::may_share() {
+        // Another thread may start the first child while this one waits.
+        let result = make(call);
+        let has_heard = hears && !is_alone() && matches!(result, Some(Ok(_)));
+        if has_heard && outsiders::may_share() && (!is_transfer || is_on_channel()) {
+            outsiders::after_hearing(!meets);
+        }
+        return result;
+    } else if is_transfer && !is_on_channel() {
         return make(call);
     }
     if tells {

@@ -12,6 +12,7 @@ use crate::base::commons;
 use crate::base::context::{in_program, is_alone};
 use crate::base::neighbours::neighbours;
 use crate::remote::mapped::MAPPED;
+use crate::synchronisation;
 use lockclock::runtime;
 use rustix::fs::OFlags;
 use std::cell::Cell;
@@ -23,9 +24,20 @@ const MAX_MEMORY_BYTES: usize = 4 << 20;
 
 /// Whether a child may be sharing a mapping. A section that must stay whole tells nobody anything.
 pub fn may_share() -> bool {
-    let may_sync = || is_alone() || commons::may_publish();
-    let are_any = || MAPPED.glance_at(|list| list.iter().any(|mapped| !mapped.is_private));
-    in_program() && !runtime::in_handler() && are_any() && (neighbours().may_have_children)() && may_sync()
+    are_any() && (neighbours().may_have_children)() && (is_alone() || commons::may_publish())
+}
+
+fn are_any() -> bool {
+    in_program() && !runtime::in_handler() && MAPPED.glance_at(|list| list.iter().any(|it| !it.is_private))
+}
+
+/// To come before [`may_share`] is asked for a file lock. Another thread may be starting a child just now. Either this thread
+/// then hears of that, or its stores are published before mappings are written back for the child.
+pub fn look_for_new_children() {
+    if !is_alone() && are_any() && !(neighbours().may_have_children)() {
+        synchronisation::publish_in_passing();
+        synchronisation::refresh();
+    }
 }
 
 fn for_each_shared(is_frequent: bool, work: impl Fn(&mut Header)) {
