@@ -196,11 +196,32 @@ static void ticks(void) {
     for (int i = 0; i < 400; i++) CHECK(sigwait(&wanted, &signal) == 0);
 }
 
+static void *ask_to_stop(void *is_its_own) {
+    usleep(300000);
+    CHECK(kill(getpid(), SIGTERM) == 0 && (count || !is_its_own));
+    return NULL;
+}
+
+static void *ask_at_gate(void *gate) { return pthread_barrier_wait(gate), ask_to_stop("its own"); }
+
+/* `main` takes what a thread sends to the program. If it has blocked that, the sender has it before `kill` returns. */
+static void woken_by_kill(void) {
+    catch(SIGTERM, note);
+    pthread_barrier_t gate;
+    CHECK(pthread_barrier_init(&gate, NULL, 2) == 0);
+    pthread_t sender = start(ask_to_stop, NULL);
+    while (!count) usleep(1000);
+    finish(sender);
+    sender = start(ask_at_gate, &gate);
+    block(), pthread_barrier_wait(&gate), finish(sender);
+    CHECK(count == 1);
+}
+
 int main(int count, char **arguments) {
 #define STORY(name) (!strcmp(arguments[1], #name) ? name() : (void)0)
     CHECK(count == 2);
     sigaddset(&wanted, SIGALRM), sigaddset(&wanted, SIGCHLD), sigaddset(&wanted, SIGTERM);
     STORY(event_loop), STORY(reaper), STORY(own_sigterm), STORY(slow_input), STORY(ticks);
     STORY(put_off_in_join), STORY(put_off_in_read), STORY(put_off_in_wait), STORY(put_off_in_sleep);
-    STORY(put_off_beside_idler), STORY(sleeper), STORY(blocked_beside_read), STORY(blocked_beside_join);
+    STORY(put_off_beside_idler), STORY(sleeper), STORY(blocked_beside_read), STORY(blocked_beside_join), STORY(woken_by_kill);
 }

@@ -33,6 +33,13 @@ fn a_handler_can_reap_the_child_of_another_thread() {
 }
 
 #[test]
+fn main_takes_the_signal_that_a_thread_sends_to_the_program() {
+    for options in ["", "--on-failure restart --data data --checkpoint-every 1h"] {
+        Program::new("passed_on.c").compare(options, "woken_by_kill").success();
+    }
+}
+
+#[test]
 fn the_programs_own_sigterm_reaches_another_thread_and_does_not_stop_the_job() {
     Program::new("passed_on.c").compare("--on-failure restart --data data", "own_sigterm").success();
 }

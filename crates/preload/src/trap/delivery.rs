@@ -165,17 +165,23 @@ pub fn send_to_program(call: SystemCall) -> Emulated {
         return Some(if signal == 0 { Ok(0) } else { Err(Errno::INVAL) });
     }
     let sent = Sent { value: call.words(2).map(|[_, _, _, value]| value as usize), ..Sent::plain(signal) };
-    if !Signals::blocked().has(signal) {
+    let (only, is_blocked) = (Signals(0).with(signal), Signals::blocked().has(signal));
+    // Linux prefers `main`, and programs wake it so.
+    let is_for_main = || wanted_of(only).has(signal) && remote::try_ask(MAIN, accepts, signal) == Some(true);
+    if !is_blocked && !is_for_main() {
         sent.deliver(Some(own_thread()));
         return Some(Ok(0));
     }
     single_thread::end_for_handlers();
     synchronisation::publish_in_passing();
-    look_again_for(Signals(0).with(signal));
-    if remote::try_ask(MAIN, make_pending, (sent, Disposition::of(signal))) == Some(true)
-        && !runtime::in_handler()
-    {
-        offer_round(signal);
+    look_again_for(only);
+    if remote::try_ask(MAIN, make_pending, (sent, Disposition::of(signal))) == Some(true) {
+        if !is_blocked {
+            // `main` has blocked it meanwhile.
+            take_one(only).inspect(|sent| sent.deliver(Some(own_thread())));
+        } else if !runtime::in_handler() {
+            offer_round(signal);
+        }
     }
     Some(Ok(0))
 }
