@@ -16,6 +16,8 @@ mod libcs_state;
 mod memory;
 #[path = "threads/one_process.rs"]
 mod one_process;
+#[path = "threads/output_file.rs"]
+mod output_file;
 #[path = "threads/signals.rs"]
 mod signals;
 

@@ -115,7 +115,8 @@ fn see_to(call: SystemCall) -> Emulated {
     }
     call.with_timers_span(|| timers::kernels_clock_for(call), make_now)
         .or_else(|| masks::with_open_set(call, make_now))
-        .or_else(|| output::by_name::open(call, streams::is_opening(), make_now))
+        .or_else(|| output::by_name::open(call, streams::is_opening(), &make_now))
+        .or_else(|| output::real_file::send_copy(call, make_now))
         .or_else(|| make_for_program(call))
 }
 
@@ -216,6 +217,7 @@ fn emulate(call: SystemCall) -> Emulated {
     if !is_alone() {
         output::before_other_write(call);
     }
+    output::real_file::before(call);
     match call.number {
         SYS_exit_group => {
             runtime::part(first as c_int);
@@ -232,7 +234,6 @@ fn emulate(call: SystemCall) -> Emulated {
             streams::read_input(second)
         }
         SYS_lseek => {
-            output::real_file::before_seek(first as c_int);
             streams::before_seek(first as c_int, second as i64, third as c_int);
             None
         }

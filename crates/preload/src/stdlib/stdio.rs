@@ -9,11 +9,13 @@ use crate::base::program::{Strings, strings};
 use crate::base::stream_fields::stdout;
 use crate::base::unlisted_children;
 use crate::heap::results;
-use crate::services::{output, streams};
+use crate::services::output::{self, by_name};
+use crate::services::streams;
 use crate::trap::record_locks;
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::{Stage, Use};
 use lockclock::runtime::{is_shared, overlaps_shared};
+use std::ffi::CStr;
 
 /// The most that a stream's transfer stages at a time, and the most that one RPC reads.
 const STAGED_BYTES: usize = 1 << 20;
@@ -80,9 +82,27 @@ fn check_room(room: usize, size: usize, count: usize) {
     }
 }
 
+/// What to give for the stream that libc has opened, whose name may have been meant for one of the job's.
+///
+/// # Safety
+/// `path` and `mode` must be what `fopen` has just been given.
+unsafe fn after_fopen(stream: Stream, path: Text, mode: Text) -> Stream {
+    // SAFETY: libc has found C strings there, and the program has not seen the stream.
+    unsafe {
+        if !stream.is_null()
+            && let Some(name) =
+                by_name::meant_by_link(libc::fileno(stream), libc::AT_FDCWD, CStr::from_ptr(path))
+        {
+            fclose(stream);
+            return fopen(name.as_ptr(), mode);
+        }
+        by_name::after_fopen(stream, path, mode)
+    }
+}
+
 interposers! {
     fn [fopen, fopen64](path: Text, mode: Text) -> Stream as real
-        => streams::open_by_descriptors_name(path, mode).unwrap_or_else(|| with_private(path, |path| output::by_name::after_fopen(streams::opening(|| real(path, mode)), path, mode)));
+        => streams::open_by_descriptors_name(path, mode).unwrap_or_else(|| with_private(path, |path| after_fopen(streams::opening(|| real(path, mode)), path, mode)));
     fn [popen](command: Text, mode: Text) -> Stream as real => {
         unlisted_children::add();
         let stream = with_private(command, |command| streams::opening(|| running_shell(|| real(command, mode))));

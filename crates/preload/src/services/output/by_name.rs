@@ -1,13 +1,51 @@
 //! Opening the job's output again, as `/dev/stdout` or the like. The kernel refuses if that is a socket, or the pipe of
 //! a user that the program no longer is. The program then gets a duplicate instead.
+//!
+//! Such a name means `main`'s descriptor. But through a link, the kernel gives a thread the stream of its own process. That is
+//! closed again, and the name to which the link leads is opened.
 
 use crate::base::context::{MAIN, in_program, me};
 use crate::base::errors::last_error;
+use crate::base::system_call::borrow;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::remote::descriptors::number_by_name;
+use crate::remote::descriptors::{is_own, number_by_name};
+use crate::remote::handover::IS_FORBIDDEN;
+use crate::remote::identity::status;
 use libc::{FILE, c_char, c_int};
+use lockclock::runtime;
+use rustix::fs::readlinkat;
 use rustix::io::Errno;
-use std::ffi::CStr;
+use std::ffi::{CStr, CString};
+
+const NAMES: [&CStr; 3] = [c"/dev/stdin", c"/dev/stdout", c"/dev/stderr"];
+/// Linux follows no more in one path.
+const MAX_LINKS: usize = 40;
+
+/// The name of the standard stream that a thread has meant by `path`, if that has given it one of its own process's as `opened`.
+pub fn meant_by_link(opened: c_int, folder: c_int, path: &CStr) -> Option<&'static CStr> {
+    // A filter that forbids sockets may well forbid reading a link.
+    if !in_program() || me() == MAIN || !is_own(opened) || IS_FORBIDDEN.get() {
+        return None;
+    }
+    let identity = |number| status(borrow(number)).ok().map(|it| (it.st_dev, it.st_ino));
+    let opened = identity(opened)?;
+    (0..=libc::STDERR_FILENO).find(|&number| identity(number) == Some(opened))?;
+    let path = runtime::privately(|| path.to_owned());
+    runtime::on_private_stack(move || runtime::privately(|| follow(folder, path)))
+}
+
+fn follow(folder: c_int, mut path: CString) -> Option<&'static CStr> {
+    let folder = if folder == libc::AT_FDCWD { rustix::fs::CWD } else { borrow(folder) };
+    for _ in 0..MAX_LINKS {
+        if let Some(number) = number_by_name(&path) {
+            return NAMES.get(number as usize).copied();
+        }
+        let (target, link) = (readlinkat(folder, &path, Vec::new()).ok()?.into_bytes(), path.into_bytes());
+        let slash = link.iter().rposition(|&byte| byte == b'/').filter(|_| !target.starts_with(b"/"));
+        path = CString::new([&link[..slash.map_or(0, |slash| slash + 1)], &target].concat()).ok()?;
+    }
+    None
+}
 
 /// The descriptor to duplicate, and the command of `fcntl` for that.
 fn duplication(path: &CStr, flags: c_int) -> Option<(c_int, c_int)> {
@@ -19,7 +57,7 @@ fn duplication(path: &CStr, flags: c_int) -> Option<(c_int, c_int)> {
 pub fn open(
     call: SystemCall,
     is_for_stream: bool,
-    make: impl Fn(SystemCall) -> Result<usize, Errno>,
+    make: &dyn Fn(SystemCall) -> Result<usize, Errno>,
 ) -> Emulated {
     let (path, flags) = match call.number {
         libc::SYS_open => (0, call.arguments[1] as c_int),
@@ -27,7 +65,9 @@ pub fn open(
         libc::SYS_creat => (0, 0),
         _ => return None,
     };
-    let (number, command) = duplication(call.text(path)?, flags)?;
+    let Some((number, command)) = duplication(call.text(path)?, flags) else {
+        return (me() != MAIN && !is_for_stream).then(|| open_in_thread(call, path, make));
+    };
     Some(match make(call) {
         // libc's own stream cannot have another thread's descriptor.
         Err(Errno::NXIO | Errno::ACCESS) if me() == MAIN || !is_for_stream => {
@@ -36,6 +76,25 @@ pub fn open(
         }
         outcome => outcome,
     })
+}
+
+/// The same for any other name, which is the argument at the index `path`.
+fn open_in_thread(
+    call: SystemCall,
+    path: usize,
+    make: &dyn Fn(SystemCall) -> Result<usize, Errno>,
+) -> Result<usize, Errno> {
+    let opened = make(call)?;
+    let folder = if path == 0 { libc::AT_FDCWD } else { call.arguments[0] as c_int };
+    let Some(name) = call.text(path).and_then(|path| meant_by_link(opened as c_int, folder, path)) else {
+        return Ok(opened);
+    };
+    // SAFETY: the program has not seen that descriptor, and the name is a C string that needs no folder.
+    let call = unsafe {
+        make(SystemCall::new(libc::SYS_close, [opened]))?;
+        call.with(0, libc::AT_FDCWD as usize).with(path, name.as_ptr().expose_provenance())
+    };
+    open(call, false, make).expect("it opens a name in a thread")
 }
 
 /// For a rank, whose calls are not trapped: what to give in the place of `open`'s result.

@@ -431,6 +431,7 @@ pub fn is_duplicate(descriptor: c_int) -> bool {
 pub fn before_spawn() {
     files::before(lockclock_sys::warden::Change::Spawn);
     flush_own();
+    real_file::before_spawn();
 }
 
 fn index_of(descriptor: c_int) -> Option<usize> {
