@@ -10,7 +10,7 @@ use crate::base::context::{MAIN, is_alone, me};
 use crate::base::system_call::{SystemCall, borrow};
 use crate::remote;
 use crate::remote::descriptors::{self, is_channel, own_numbers};
-use crate::remote::handover::{Inbox, Name, Parcel, lift};
+use crate::remote::handover::{Name, Parcel, Parcels, lift};
 use crate::services::output;
 use crate::services::output::stand_ins::{self, Role};
 use libc::{STDERR_FILENO, STDIN_FILENO, STDOUT_FILENO, c_int};
@@ -45,7 +45,7 @@ enum Bequest {
 /// What a child must do to have them.
 #[derive(Default)]
 pub struct Inheritance {
-    parcels: Vec<Parcel>,
+    parcels: Option<(Parcels, Name)>,
     /// Descriptors of this process, and the numbers that each is to have.
     copies: Vec<(Bequest, OwnedFd, Vec<c_int>)>,
     closed: Vec<c_int>,
@@ -108,14 +108,15 @@ impl Inheritance {
     }
 
     fn gather(&mut self, owner: WorkerId) -> Result<(), Errno> {
-        let (inbox, name) = match Inbox::open() {
-            Err(Errno::PERM) => (None, None),
-            opened => Some(opened?).unzip(),
-        };
+        if self.parcels.is_none() {
+            self.parcels = match Parcels::open() {
+                Err(Errno::PERM) => None,
+                opened => Some(opened?),
+            };
+        }
+        let name = self.parcels.as_ref().map(|it| it.1);
         // A process that has gone has no descriptors.
         let Some(bequests) = remote::try_ask(owner, bequeath, name) else { return Ok(()) };
-        let is_any_handed = bequests.iter().any(|it| it.1 == Bequest::Handed);
-        self.parcels.extend(inbox.filter(|_| is_any_handed).map(Inbox::collect).transpose()?);
         if owner == MAIN {
             self.closed =
                 (0..=STDERR_FILENO).filter(|&number| bequests.iter().all(|it| it.0 != number)).collect();
@@ -165,7 +166,8 @@ impl Inheritance {
         for (_, file, numbers) in &self.copies {
             numbers.iter().for_each(|&number| make(libc::SYS_dup2, [file.as_raw_fd(), number, 0]));
         }
-        while let Some((file, number)) = self.parcels.iter().find_map(Parcel::take) {
+        let parcels = std::iter::from_fn(|| self.parcels.as_ref()?.0.next());
+        for (file, number) in parcels.flat_map(|parcel| std::iter::from_fn(|| parcel.take())) {
             let file = file.into_raw_fd();
             if file == number {
                 make(libc::SYS_fcntl, [file, libc::F_SETFD, 0]);

@@ -3,6 +3,7 @@
 //! They go through a socket with a random name. Any user could connect to that, so each end checks whose the other is.
 
 use crate::base::context::Flag;
+use crate::base::system_call::SystemCall;
 use libc::c_int;
 use lockclock_sys::descriptor::FIRST_PRIVATE;
 use rustix::io::{Errno, Result, fcntl_dupfd_cloexec};
@@ -15,10 +16,11 @@ use rustix::net::{
 use serde::{Deserialize, Serialize};
 use std::io::{IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd};
 
 const FLAGS: SocketFlags = SocketFlags::CLOEXEC.union(SocketFlags::NONBLOCK);
-const BACKLOG: c_int = 16;
+/// Every worker of a machine may leave a parcel before the first is taken.
+const BACKLOG: c_int = 4096;
 
 /// The system calls that a handover takes, beyond those that any program makes.
 pub const CALLS: [i64; 8] = {
@@ -32,11 +34,14 @@ pub static IS_FORBIDDEN: Flag = Flag::new();
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Name([u8; 16]);
 
-/// Where one other worker may leave files.
+/// Where other workers may leave files.
 pub struct Inbox(OwnedFd);
 
 /// A connection to an inbox, at either end. Neither ever waits.
 pub struct Parcel(OwnedFd);
+
+/// An inbox that is emptied by a child, with a number to keep each parcel under in turn. So it takes two, however many there are.
+pub struct Parcels(Inbox, Parcel);
 
 /// A copy of a descriptor under a number that the program does not expect.
 pub fn lift(file: impl AsFd) -> Result<OwnedFd> {
@@ -72,6 +77,32 @@ impl Inbox {
             if is_own_users(&connection) {
                 drop(self);
                 return lift(connection).map(Parcel);
+            }
+        }
+    }
+}
+
+impl Parcels {
+    pub fn open() -> Result<(Self, Name)> {
+        let (inbox, name) = Inbox::open()?;
+        let place = Parcel(lift(&inbox.0)?);
+        Ok((Self(inbox, place), name))
+    }
+
+    /// Goes on to the next, if there is one. It allocates nothing, and calls nothing of libc's.
+    pub fn next(&self) -> Option<&Parcel> {
+        let Self(inbox, place) = self;
+        loop {
+            let connection = accept_with(&inbox.0, FLAGS).ok()?;
+            let (is_wanted, number) = (is_own_users(&connection), connection.into_raw_fd() as usize);
+            let arguments = [number, place.0.as_raw_fd() as usize, libc::O_CLOEXEC as usize];
+            // SAFETY: both descriptors are ours, and neither call takes a pointer.
+            unsafe {
+                let is_placed = is_wanted && SystemCall::new(libc::SYS_dup3, arguments).make_raw().is_ok();
+                _ = SystemCall::new(libc::SYS_close, [number]).make_raw();
+                if is_placed {
+                    return Some(place);
+                }
             }
         }
     }
