@@ -134,6 +134,6 @@ fn main() -> ExitCode {
     let checked = started_by.as_deref().map_or(Ok(()), launch::nodes::ssh::check_version);
     ExitCode::from(checked.and_then(|()| command.execute()).unwrap_or_else(|error| {
         terminal::say(format_args!("{error:#}"));
-        terminal::FAILED
+        terminal::status_for(&error)
     }))
 }

@@ -4,6 +4,25 @@ use std::io::{self, Write};
 
 /// The exit status when lockclock itself cannot do what it was asked.
 pub const FAILED: u8 = 1;
+/// And when its options are wrong, as the parser of the command line has it.
+const MISUSED: u8 = 2;
+
+/// Options that the parser has let through, and that contradict each other or are out of range.
+#[derive(Debug)]
+pub struct BadOption(pub anyhow::Error);
+
+impl std::fmt::Display for BadOption {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{:#}", self.0)
+    }
+}
+
+impl std::error::Error for BadOption {}
+
+/// The exit status for an error of the command's own.
+pub fn status_for(error: &anyhow::Error) -> u8 {
+    if error.is::<BadOption>() { MISUSED } else { FAILED }
+}
 
 /// Tells the user something, in one write so that it is never torn.
 pub fn say(message: impl std::fmt::Display) {

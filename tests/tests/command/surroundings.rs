@@ -45,6 +45,23 @@ fn the_working_directory_need_not_be_named_in_utf8() {
 }
 
 #[test]
+fn options_that_contradict_each_other_give_the_status_of_a_bad_option() {
+    let sandbox = Sandbox::new();
+    let status = |words: &str| sandbox.run(&format!("run {words}")).status.code();
+    for options in [
+        "--no-such-option",
+        "--run-ahead --on-failure continue",
+        "--checkpoint-every 1s",
+        "--copies 5",
+        "--random-addresses --on-failure restart",
+        "--hosts 127.0.0.1,127.0.0.2 --host-index 2 --key-file key",
+    ] {
+        assert_eq!(status(&format!("{options} -- true")), Some(2), "{options}");
+    }
+    assert_eq!(["-- ./missing", "--key-file missing -- true"].map(status), [Some(1); 2]);
+}
+
+#[test]
 fn a_job_ends_though_its_command_inherits_an_ignored_sigchld() {
     let sandbox = Sandbox::new();
     for options in ["", "--on-failure restart"] {

@@ -2,7 +2,8 @@
 
 use super::slurm;
 use crate::options::RunOptions;
-use anyhow::{Context, ensure};
+use crate::terminal::BadOption;
+use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
@@ -49,7 +50,7 @@ impl Cluster {
             let last = cluster.hosts.len() - 1;
             ensure!(
                 options.host_index.is_none_or(|index| usize::from(index) <= last),
-                "--host-index must be from 0 to {last}, for the machines of --hosts"
+                BadOption(anyhow!("--host-index must be from 0 to {last}, for the machines of --hosts"))
             );
             Ok(cluster)
         } else if let Some(step) = step_of(options) {

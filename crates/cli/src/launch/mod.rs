@@ -52,7 +52,8 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     logging::start("launcher".into())?;
     let file = ReportFile::prepare(options)?;
     launch(options, program, file.clone()).inspect_err(|error| {
-        let ending = Ending { status: terminal::FAILED.into(), reason: Some(format!("{error:#}")) };
+        let ending =
+            Ending { status: terminal::status_for(error).into(), reason: Some(format!("{error:#}")) };
         let outcome = Outcome { ending, picture: None, has_left: false };
         file.iter().try_for_each(|file| file.write(&outcome, None)).unwrap_or_else(say);
     })

@@ -4,7 +4,8 @@ use super::cluster::{Cluster, Role};
 use super::ends::Ends;
 use super::ports::Claim;
 use crate::options::{OnFailure, RunOptions};
-use anyhow::{Context, ensure};
+use crate::terminal::BadOption;
+use anyhow::{Context, anyhow, ensure};
 use lockclock_node::emulation::EmulatedNetwork;
 use lockclock_node::plan::{Data, Plan};
 use lockclock_node::seal::{JobKey, fingerprint, random};
@@ -77,7 +78,7 @@ impl Setting {
     }
 
     pub fn new(options: &RunOptions, cluster: Cluster, program: &[OsString]) -> anyhow::Result<Self> {
-        let job = options.job(cluster.hosts.len())?;
+        let job = options.job(cluster.hosts.len()).map_err(BadOption)?;
         let key = match (&options.key_file, &cluster.role) {
             (Some(path), _) => JobKey::from_contents(&super::key::read(path)?),
             (None, Role::Task(step)) => step.key()?,
@@ -90,11 +91,15 @@ impl Setting {
         let data = path.map(|path| Data { path, resume: options.resume });
         ensure!(
             options.link.is_none() || cluster.role == Role::Emulating,
-            "--link is for emulated machines, and these have a network of their own; use it with --nodes"
+            BadOption(anyhow!(
+                "--link is for emulated machines, and these have a network of their own; use it with --nodes"
+            ))
         );
         ensure!(
             !options.random_addresses || options.on_failure != OnFailure::Restart,
-            "--random-addresses cannot go with --on-failure restart, which brings workers back at their old addresses"
+            BadOption(anyhow!(
+                "--random-addresses cannot go with --on-failure restart, which brings workers back at their old addresses"
+            ))
         );
         let link = options.link.map(|speed| EmulatedNetwork::create(speed, job.machines));
         Ok(Self {
