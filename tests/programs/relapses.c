@@ -377,6 +377,33 @@ static void mapped_volume(void) {
     CHECK(pthread_create(&thread, NULL, finish_volume, volume) == 0 && pthread_join(thread, NULL) == 0);
 }
 
+static volatile sig_atomic_t own_signals;
+
+static void count_own_signal(int signal) { own_signals++; }
+
+static void *check_id(void *first) {
+    char name[64];
+    CHECK(getpid() == *(pid_t *)first);
+    sprintf(name, "/proc/%d/task/%d/status", getpid(), gettid());
+    CHECK(access(name, R_OK) == 0);
+    return NULL;
+}
+
+/* The id is the same as ever, and still names this process. */
+static void own_id(void) {
+    pid_t first = getpid(), child;
+    pthread_t thread;
+    signal(SIGUSR1, count_own_signal);
+    gate("one");
+    CHECK(gettid() == first && syscall(SYS_gettid) == first);
+    check_id(&first);
+    CHECK(kill(first, SIGUSR1) == 0 && raise(SIGUSR1) == 0 && tgkill(first, first, SIGUSR1) == 0 && own_signals == 3);
+    CHECK(sched_getaffinity(first, sizeof(cpu_set_t), &(cpu_set_t){0}) == 0 && getpgid(first) == getpgrp());
+    CHECK(pthread_create(&thread, NULL, check_id, &first) == 0 && pthread_join(thread, NULL) == 0);
+    if ((child = fork()) == 0) _exit(getpid() == first);
+    CHECK(waitpid(child, &first, 0) == child && first == 0);
+}
+
 static void reader(void) {
     fputs("at one\n", stderr);
     while (getchar() != EOF) {}
@@ -394,7 +421,7 @@ int main(int argc, char **argv) {
         SCENE(raised_stack), SCENE(reader), SCENE(locked_folder), SCENE(descriptors), SCENE(processor_time),
         SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood), SCENE(errands), SCENE(late_fork),
         SCENE(fork_after_jump), SCENE(claim_file), SCENE(claim_folder), SCENE(claim_rename), SCENE(claim_removal),
-        SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join), SCENE(mapped_volume),
+        SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join), SCENE(own_id), SCENE(mapped_volume),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

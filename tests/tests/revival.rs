@@ -104,6 +104,11 @@ fn a_command_in_the_background_puts_checkpoints_off() {
 }
 
 #[test]
+fn a_rank_keeps_its_process_id() {
+    Play::start(RANK, "own_id").go_back_to_a_checkpoint().go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
 fn ranks_whose_stores_are_ordered_go_back_to_their_checkpoints() {
     let sandbox = Sandbox::new();
     sandbox.compile_ranks("tests/programs/ranks/flags.c");

@@ -149,7 +149,7 @@ fn send_again(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
         libc::syscall(
             libc::SYS_rt_tgsigqueueinfo,
             rustix::process::getpid().as_raw_pid(),
-            libc::gettid(),
+            rustix::thread::gettid().as_raw_pid(),
             signal,
             info,
         );

@@ -411,7 +411,12 @@ pub fn die(signal: c_int) {
         change_mask(libc::SIG_UNBLOCK, [signal]);
         // SAFETY: it takes no pointer.
         unsafe {
-            libc::syscall(libc::SYS_tgkill, rustix::process::getpid().as_raw_pid(), libc::gettid(), signal)
+            libc::syscall(
+                libc::SYS_tgkill,
+                rustix::process::getpid().as_raw_pid(),
+                rustix::thread::gettid().as_raw_pid(),
+                signal,
+            )
         };
     });
 }

@@ -1,6 +1,6 @@
 //! The kernel's names for this process and its threads, and signals to them.
 
-use super::context::{in_program, is_child};
+use super::context::{in_program, is_child, is_rank};
 use super::system_call::SystemCall;
 use libc::{c_int, pid_t};
 use lockclock::runtime;
@@ -11,6 +11,8 @@ use std::sync::atomic::Ordering::Relaxed;
 /// The kernel's names for the program's thread in this process, and for `main`'s process.
 static PROGRAMS_THREAD: AtomicI32 = AtomicI32::new(0);
 static MAINS_PROCESS: AtomicI32 = AtomicI32::new(0);
+/// The process that a checkpoint has last been brought back in, if any.
+static COPY: AtomicI32 = AtomicI32::new(0);
 
 /// A signal, and the value that `sigqueue` sends with it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -38,6 +40,13 @@ pub fn start() {
 /// To be called by the program's thread, in a copy of its process.
 pub fn note_moved() {
     PROGRAMS_THREAD.store(own_thread(), Relaxed);
+    COPY.store(if own_process() == mains_process() { 0 } else { own_process() }, Relaxed);
+}
+
+/// Whether this process is a rank, and no child of one, whose id is not the one that it had at first.
+pub fn rank_has_moved() -> bool {
+    let copy = COPY.load(Relaxed);
+    copy != 0 && is_rank() && copy == own_process()
 }
 
 pub fn programs_thread() -> pid_t {
@@ -59,7 +68,8 @@ pub fn set_mains_process(process: pid_t) {
 /// All threads give the number that `main`'s process had at first, so a file that is named after it has one name.
 #[unsafe(no_mangle)]
 extern "C" fn getpid() -> pid_t {
-    if in_program() && !is_child() { mains_process() } else { own_process() }
+    let is_programs = in_program() && !is_child() || rank_has_moved() && !runtime::inside();
+    if is_programs { mains_process() } else { own_process() }
 }
 
 /// Signals a thread of this process.

@@ -23,8 +23,8 @@ use crate::synchronisation;
 use crate::trap::dispatch::{SYS_USER_DISPATCH, is_watched, trapped_call};
 use crate::trap::sequel::Sequel;
 use crate::trap::{
-    attachments, channels, confinement, delivery, first_thread, forward, numbers, pointers, record_locks,
-    shelter, strays,
+    attachments, channels, confinement, delivery, first_id, first_thread, forward, numbers, pointers,
+    record_locks, shelter, strays,
 };
 use libc::{REG_RAX, REG_RIP, c_int, ucontext_t};
 use lockclock::runtime;
@@ -48,6 +48,7 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     }
     let emulated = clocks::emulate(call, site as usize).or_else(|| match is_watched() {
         _ if is_rank() => masks::keep_open(call, context)
+            .or_else(|| first_id::emulate(call, site as usize))
             .or_else(|| call.with_timers_span(|| Some(clock::kernels()), SystemCall::make_staged))
             .or_else(|| masks::with_open_set(call, SystemCall::make_staged))
             .or_else(|| {

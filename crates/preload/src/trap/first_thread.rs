@@ -52,7 +52,7 @@ pub fn emulate(call: SystemCall) -> Emulated {
     Some(call.make_staged())
 }
 
-fn create_timer(call: SystemCall) -> Emulated {
+pub(super) fn create_timer(call: SystemCall) -> Emulated {
     // SAFETY: the call's pointers are null or good.
     let mut event = *unsafe { (call.arguments[1] as *const libc::sigevent).as_ref() }?;
     (event.sigev_notify == libc::SIGEV_THREAD_ID && event.sigev_notify_thread_id == mains_process()).then(

@@ -6,6 +6,7 @@ pub mod channels;
 pub mod confinement;
 pub mod delivery;
 pub mod dispatch;
+pub mod first_id;
 pub mod first_thread;
 pub mod forward;
 mod forwarded;

@@ -54,7 +54,7 @@ impl Line {
             quiet_flushes: 0,
             marker: Marker::default(),
         };
-        line.wires.process.store(std::process::id(), SeqCst);
+        line.wires.process.store(rustix::process::getpid().as_raw_pid() as u32, SeqCst);
         line.wires.namespace.store(crate::process::namespace_of_ids(), SeqCst);
         Ok((line, ImageFile::inherit(image)?))
     }

@@ -10,7 +10,7 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{signals, stop};
 use crate::restart::{effects, files};
 use crate::services::output;
-use crate::trap::{dispatch, shelter};
+use crate::trap::{dispatch, first_id, shelter};
 use libc::*;
 use lockclock::runtime::{self, Deadline, pause};
 use lockclock_sys::descendants::numbered;
@@ -45,6 +45,7 @@ pub unsafe extern "C" fn main(count: c_int, arguments: Strings, _: Strings) -> c
     runtime::welcome();
     hide_from_children();
     signals::start();
+    first_id::start();
     runtime::at_exit(end);
     runtime::on_own_crash(output::flush_own);
     IS_RANK.store(true, SeqCst);
