@@ -76,6 +76,26 @@ fn a_job_goes_on_from_its_checkpoints_though_mains_machine_dies_twice() {
 }
 
 #[test]
+fn a_job_goes_back_though_its_limit_leaves_no_descriptor_above_its_own() {
+    for limit in [1024, 256] {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/many_tables.c", &[]);
+        let run = format!("./lockclock run --nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+        let job = sandbox.shell(&format!("ulimit -n {limit}; exec {run} -- ./many_tables 30"));
+        eventually("the mappings", || job.stderr().contains("mapped").then_some(()));
+        for restarts in 0..2 {
+            let begun = await_status(&sandbox, "it to run", |it| it["restarts"] == restarts);
+            let before = begun["restart"]["checkpoints"].as_u64().unwrap_or(0);
+            let is_saved = |it: &Value| it["checkpoints"].as_u64() >= Some(before + 2);
+            kill_mains_machine(&await_status(&sandbox, "checkpoints", is_saved));
+        }
+        await_status(&sandbox, "the last restart", |it| it["restarts"] == 2);
+        fs::write(sandbox.path("go"), "").unwrap();
+        assert_eq!(job.finish().success(), "30\n");
+    }
+}
+
+#[test]
 fn a_lost_machines_threads_go_to_all_the_others() {
     let sandbox = Sandbox::new();
     sandbox.compile("benchmarks/hoard.c", &["-lm"]);

@@ -14,11 +14,11 @@ use rustc_hash::FxBuildHasher;
 use rustix::fs::{Dir, FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
 use rustix::io::{DupFlags, Errno, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
 use rustix::process::{Pid, getpid, getppid};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString, OsStr, OsString};
 use std::hash::BuildHasher;
 use std::mem::ManuallyDrop;
-use std::os::fd::{AsFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::{fs, io};
 
@@ -186,15 +186,16 @@ impl Descriptors {
         is_resumed: bool,
     ) -> io::Result<Vec<(OsString, [u64; 2])>> {
         inherited::note();
-        let above = self.0.iter().map(|it| it.0).max().unwrap_or(0).max(FIRST_PRIVATE) + 1;
+        let needed = self.0.iter().map(|it| it.0).collect();
+        let aside = |file: BorrowedFd| copy_aside(file, &needed);
         // SAFETY: these were left for this process, and nothing else owns them.
-        let lift = |number| fcntl_dupfd_cloexec(unsafe { OwnedFd::from_raw_fd(number) }, above);
+        let lift = |number| aside(unsafe { OwnedFd::from_raw_fd(number) }.as_fd());
         for number in own {
             *number = lift(*number)?.into_raw_fd();
         }
         let streams = [lift(0)?, lift(1)?, lift(2)?];
         let extras = inherited::extras().into_iter().filter(|_| is_same_command);
-        let extras = extras.map(|(number, _)| Ok((number, fcntl_dupfd_cloexec(borrow(number), above)?)));
+        let extras = extras.map(|(number, _)| Ok((number, aside(borrow(number))?)));
         let extras: BTreeMap<_, _> = extras.collect::<io::Result<_>>()?;
         // The program's standard error may not be open yet.
         let complain = |why: String| (rustix::stdio::dup2_stderr(&streams[2]), io::Error::other(why)).1;
@@ -207,14 +208,14 @@ impl Descriptors {
                     if flags.contains(OFlags::NONBLOCK) {
                         rustix::io::ioctl_fionbio(stream, true)?;
                     }
-                    fcntl_dupfd_cloexec(stream, above)?
+                    aside(stream.as_fd())?
                 }
                 Source::Input(offset) => {
                     let advice = "its standard input was a file; redirect it from that file again";
                     seek(&streams[0], SeekFrom::Start(*offset)).map_err(|_| complain(advice.into()))?;
-                    fcntl_dupfd_cloexec(&streams[0], above)?
+                    aside(streams[0].as_fd())?
                 }
-                Source::SameAs(other) => fcntl_dupfd_cloexec(borrow(*other), above)?,
+                Source::SameAs(other) => aside(borrow(*other))?,
                 Source::Path { path, flags, offset, proof, numbers, given } => {
                     let explain = |error| complain(format!("{}: {error}", path.to_string_lossy()));
                     let given = given.and_then(|number| extras.get(&number));
@@ -226,11 +227,11 @@ impl Descriptors {
                         copies.push((OsStr::from_bytes(path.to_bytes()).into(), [old.inode, now.st_ino]));
                     }
                     renumbered.extend(numbers.map(|then| ((now.st_dev, now.st_ino), then)));
-                    fcntl_dupfd_cloexec(file, above)?
+                    aside(file.as_fd())?
                 }
                 Source::Removed(removed) => {
                     let explain = |error| complain(format!("a temporary file cannot be made again: {error}"));
-                    fcntl_dupfd_cloexec(removed.restore().map_err(explain)?, above)?
+                    aside(removed.restore().map_err(explain)?.as_fd())?
                 }
             };
             let flags = if flags.contains(FdFlags::CLOEXEC) { DupFlags::CLOEXEC } else { DupFlags::empty() };
@@ -240,6 +241,20 @@ impl Descriptors {
         aliases::replace(&renumbered);
         Ok(copies)
     }
+}
+
+/// A copy of a descriptor under none of the numbers that are `needed`. It is above them all, unless the process's limit is in the way.
+fn copy_aside(file: BorrowedFd, needed: &BTreeSet<RawFd>) -> Result<OwnedFd, Errno> {
+    let from = |mut least: RawFd| loop {
+        least = (least..).find(|number| !needed.contains(number)).expect("only so many are needed");
+        let copy = fcntl_dupfd_cloexec(file, least)?;
+        if !needed.contains(&copy.as_raw_fd()) {
+            return Ok(copy);
+        }
+        least = copy.as_raw_fd();
+    };
+    let above = needed.last().map_or(0, |&last| last).max(FIRST_PRIVATE) + 1;
+    from(above).or_else(|_: Errno| from(FIRST_PRIVATE)).or_else(|_| from(libc::STDERR_FILENO + 1))
 }
 
 /// The kernel names a file of `/proc/self` by the process's number, and a copy has another.
