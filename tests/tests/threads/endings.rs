@@ -157,6 +157,11 @@ fn a_child_inherits_the_files_of_many_threads_under_the_usual_limit_on_descripto
 }
 
 #[test]
+fn a_script_that_outlasts_its_thread_signals_the_program_as_its_parent() {
+    assert_eq!(Program::new("orphans_signal.c").compare("", "").success(), "signal 15\n");
+}
+
+#[test]
 fn a_descriptor_that_cannot_get_to_where_it_is_used_stops_the_job() {
     for (story, reason) in
         [("pipe", "could not inherit"), ("missed", "meant to replace"), ("sent", "sent descriptor 3")]

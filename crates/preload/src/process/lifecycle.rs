@@ -154,6 +154,9 @@ fn leave(value: u64) -> ! {
     checkpoint::leave();
     runtime::leave(value);
     ending::note_retired();
+    if has_children {
+        strays::note_orphans();
+    }
     strays::note_ended();
     descriptors::await_all_closed();
     // A deputy that has just waited for the last child has yet to say how it ended.

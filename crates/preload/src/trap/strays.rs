@@ -12,6 +12,8 @@
 //! The signal of a thread's timer or child is pending in that thread's process. One that stays there, blocked, is offered to `main`'s
 //! by the same rule. If `main` has blocked it too, it waits there for whoever comes first.
 //!
+//! A script that signals its parent means the program. If its thread has ended, the process that has stayed for it passes that on too.
+//!
 //! Why it is safe. The signal stays pending until a thread has said that it accepts it, and only one can take it from there.
 
 use super::{channels, delivery};
@@ -28,8 +30,10 @@ use libc::c_int;
 use lockclock::runtime::{self, Deadline, mail};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::wire::{Mail, Peer};
+use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
@@ -79,6 +83,32 @@ static EXPECTED: AtomicU64 = AtomicU64::new(0);
 static KEENNESS: AtomicU32 = AtomicU32::new(0);
 static IS_WATCHED: Flag = Flag::new();
 static HAS_THREAD_ENDED: Flag = Flag::new();
+
+/// The children that this process had when its thread ended.
+static ORPHANS: OnceLock<Vec<Pid>> = OnceLock::new();
+
+/// To be told when this process's thread has ended, if it has left any.
+pub fn note_orphans() {
+    runtime::privately(|| ORPHANS.get_or_init(lockclock_sys::descendants::children));
+}
+
+/// Passes on what those have sent. Anyone else who has signalled this process has done so to `main`'s too, as a terminal does.
+fn pass_on_orphans_signals() {
+    use libc::*;
+    let Some(orphans) = ORPHANS.get() else { return };
+    let usual = [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM]
+        .into_iter()
+        .fold(Signals(0), Signals::with);
+    while let Some(sent) = delivery::take_here(Signals(usual.0 & !EXPECTED.load(Relaxed))) {
+        // One that has no origin is known to be a descendant's.
+        if sent
+            .origin
+            .is_none_or(|[_, _, sender, ..]| orphans.iter().any(|it| it.as_raw_pid() == sender as pid_t))
+        {
+            send_to_main(&Note::Stray(sent, Disposition::of(sent.signal), false));
+        }
+    }
+}
 
 /// To be told when this process's thread has ended.
 pub fn note_ended() {
@@ -146,7 +176,10 @@ fn pass_on(signals: Signals) {
 
 /// To be called before the process of a thread that has ended exits.
 pub fn pass_on_all() {
-    runtime::privately(|| pass_on(unclaimed()));
+    runtime::privately(|| {
+        pass_on(unclaimed());
+        pass_on_orphans_signals();
+    });
 }
 
 /// The life of the thread that looks in another process than `main`'s. At first sight a signal may only be blocked for a moment.
@@ -161,6 +194,7 @@ pub fn watch_own() -> ! {
         age = if now.0 == earlier.0 { age.wrapping_add(1) } else { 0 };
         if HAS_THREAD_ENDED.get() {
             pass_on(now);
+            pass_on_orphans_signals();
         } else if now.0 != 0 && (is_ticking || age.is_power_of_two()) {
             // Without a handler it ends the program, unless all threads have blocked it.
             let is_fatal = |it| it != libc::SIGCHLD && runtime::action_of(it).sa_sigaction == libc::SIG_DFL;
