@@ -490,3 +490,22 @@ fn ranks_whose_threads_fill_one_file_are_resumed() {
         sandbox.run(&format!("{run} --resume -- ./late_writers")).success();
     }
 }
+
+#[test]
+fn so_are_ranks_of_which_one_has_a_thread_that_empties_files() {
+    let run = format!("run {RESTART} {NEVER} --nodes 3 --ranks 3 --data data");
+    // The signal is aimed at the time in which a file's old bytes go to the log. The job must be resumed wherever it falls.
+    for delay in [30, 60, 100, 150].map(std::time::Duration::from_millis) {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/emptier.c", &[]);
+        sandbox.shell("truncate -s 16M old-{0..3}").finish().success();
+        let job = sandbox.start(&format!("{run} -- ./emptier"));
+        eventually("it to begin", || job.stderr().contains("ready").then_some(()));
+        fs::write(sandbox.path("go"), "").unwrap();
+        std::thread::sleep(delay);
+        signal(job.pid(), Signal::TERM);
+        assert_eq!(job.finish().status.code(), Some(143));
+        fs::write(sandbox.path("enough"), "").unwrap();
+        sandbox.run(&format!("{run} --resume -- ./emptier")).success();
+    }
+}

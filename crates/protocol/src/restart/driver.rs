@@ -238,8 +238,11 @@ pub trait Host {
     /// Asks the workers to stand still, and those at barriers to look again. Soon gives those that do stand.
     async fn pause(&mut self) -> Result<Census, Failure>;
 
-    /// Has the workers prepare, and begins an interval of the undo log. Adds the pages that they have `written`, even if
-    /// it then fails, and fills in the files and the input of `report`. If a file cannot be synced, it stops the job.
+    /// Has the workers prepare, which halts all their threads. Adds the pages that they have `written`, even if it then fails.
+    async fn halt(&mut self, written: &mut PageMap) -> Result<(), Failure>;
+
+    /// Does that unless they are ranks, which have halted on every machine by now. Begins an interval of the undo log, and
+    /// fills in the files and the input of `report`. If a file cannot be synced, it stops the job.
     async fn prepare(
         &mut self,
         id: CheckpointId,

@@ -13,7 +13,7 @@ use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Ov
 use super::{
     Failure, HAS_ENDED, HAS_SEEN_SIGTERM, IS_TOO_LARGE, Lengths, Peer, Place, Record, Termination, Was,
 };
-use crate::job::Ending;
+use crate::job::{Ending, Mode};
 use lockclock_memory::PAGE_SIZE;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -481,6 +481,10 @@ impl<D: Driver> Initiator<'_, D> {
     /// Stops the workers, and has each member read its local checkpoint. Gives the manifest, and how much output it covers.
     async fn cut(&mut self) -> Result<(Manifest, usize), Failure> {
         let roster = self.pause().await?.roster;
+        // Machines measure each other's files, so none may begin while a rank's second thread still runs anywhere.
+        if matches!(self.term.rules().job.mode, Mode::Ranks(_)) {
+            self.ask(Order::Halt).await?.map_err(Failure::Obstacle)?;
+        }
         let (id, taken) = (self.next_id(), Some(self.term.date()));
         let reports = self.ask(Order::Prepare(id)).await?.map_err(Failure::Obstacle)?;
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);

@@ -55,6 +55,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Go => Ok(self.host.go()?),
             Order::Weigh => self.locate(&mut report).await,
             Order::Pause => self.pause(&mut report).await,
+            Order::Halt => self.host.halt(&mut self.written).await,
             Order::Prepare(id) => self.prepare(id, &mut report).await,
             Order::Save(deals) => self.save(deals).await,
             Order::Compose => self.compose(&mut report),

@@ -75,6 +75,8 @@ pub enum Order {
     Weigh,
     /// Stop the workers, and take a census.
     Pause,
+    /// Have your ranks halt their other threads, which may change files until then.
+    Halt,
     /// Have all that they wrote published, and begin a new interval of the undo log.
     Prepare(CheckpointId),
     /// Read your workers' processes, and the pages that are dealt to your place. Pass on those that others are to save.

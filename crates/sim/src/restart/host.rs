@@ -130,6 +130,11 @@ impl Host for Machinery {
         self.until(|world, machine| world.census(machine)).await
     }
 
+    /// A simulated rank has no other threads.
+    async fn halt(&mut self, _: &mut PageMap) -> Result<(), Failure> {
+        Ok(())
+    }
+
     async fn prepare(
         &mut self,
         id: CheckpointId,

@@ -410,15 +410,20 @@ impl Host for Machine<'_> {
         })?)
     }
 
+    async fn halt(&mut self, written: &mut PageMap) -> Result<(), Failure> {
+        self.order_preparation(written)?;
+        self.await_prepared()
+    }
+
     async fn prepare(
         &mut self,
         id: CheckpointId,
         written: &mut PageMap,
         report: &mut Report,
     ) -> Result<(), Failure> {
-        self.order_preparation(written)?;
-        // A rank's other threads may read, and change files, until it has prepared.
-        self.await_prepared()?;
+        if !matches!(self.term.rules().job.mode, Mode::Ranks(_)) {
+            self.halt(written).await?;
+        }
         let (term, durable) = (&self.term, self.term.warden.folder.is_some());
         // A later attempt would find nothing left to sync, and take the lost bytes for saved.
         let changed = self.sync_changes(Some(id)).map_err(|failure| match failure {
