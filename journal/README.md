@@ -319,3 +319,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Margins for a mapping](891-margins-for-a-mapping.md)
 - [A library that begins anew](892-a-library-that-begins-anew.md)
 - [Keeping mappings in step with their files](990-mappings-in-step.md)
+- [An allowance for large mappings](1000-an-allowance-for-large-mappings.md)

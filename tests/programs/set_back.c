@@ -206,6 +206,37 @@ static void mapped_and_renamed(void) { map_then(publish); }
 
 static void mapped_and_removed(void) { map_then(unlink); }
 
+static void *map_scratch(void *unused) {
+    int file = open("scratch", O_RDWR | O_CREAT, 0666);
+    CHECK(ftruncate(file, 4096) == 0 && unlink("scratch") == 0);
+    char *mapping = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    CHECK(mapping != MAP_FAILED && close(file) == 0);
+    return ++*mapping, mapping;
+}
+
+static void *store_and_sync(void *mapping) { return ++*(char *)mapping, (void *)(long)msync(mapping, 1, MS_SYNC); }
+
+static void *result_of(void *(*body)(void *), void *argument) {
+    pthread_t thread;
+    CHECK(pthread_create(&thread, NULL, body, argument) == 0 && pthread_join(thread, &argument) == 0);
+    return argument;
+}
+
+static void threads_scratch(void) {
+    char *mapping = result_of(map_scratch, NULL);
+    ++*mapping, be_saved(), ++*mapping, be_killed();
+    CHECK(!result_of(store_and_sync, mapping) && printf("%d\n", *mapping) > 0 && munmap(mapping, 4096) == 0);
+}
+
+static void renamed_after_going_back(void) {
+    int file = open("draft", O_RDWR | O_CREAT, 0666);
+    CHECK(mkdir("drafts", 0777) == 0 && ftruncate(file, 1) == 0);
+    char *mapping = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    be_saved(), be_killed();
+    CHECK(rename("draft", "drafts/image") == 0 && !result_of(store_and_sync, mapping));
+    CHECK(rename("drafts", "results") == 0 && !result_of(store_and_sync, mapping));
+}
+
 // `spool` has more entries than libc reads at once.
 static void spool(void) {
     DIR *folder = opendir("spool");
@@ -757,6 +788,8 @@ int main(int count, char **arguments) {
     SCENE(reopened);
     SCENE(mapped_and_renamed);
     SCENE(mapped_and_removed);
+    SCENE(threads_scratch);
+    SCENE(renamed_after_going_back);
     SCENE(spool);
     SCENE(settings);
     SCENE(local_service);

@@ -641,6 +641,16 @@ fn a_mapping_cannot_be_tied_to_the_copy_of_a_file_that_was_removed() {
 }
 
 #[test]
+fn a_scratch_file_that_an_ended_thread_has_mapped_puts_no_checkpoint_off() {
+    ends_as_natively(CHECKPOINTS, ":", "threads_scratch");
+}
+
+#[test]
+fn a_thread_syncs_a_mapping_whose_file_is_renamed_after_going_back() {
+    ends_as_natively(CHECKPOINTS, ":", "renamed_after_going_back");
+}
+
+#[test]
 fn a_mapping_stays_tied_to_a_file_whose_old_name_is_taken_again() {
     ends_as_natively(CHECKPOINTS, ":", "mapped_and_rotated");
 }

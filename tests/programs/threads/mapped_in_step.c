@@ -92,6 +92,28 @@ static void *make_in_folder(void *unused) {
     return unused;
 }
 
+static void *map_and_seal(void *unused) {
+    CHECK((file = memfd_create("table", MFD_ALLOW_SEALING)) >= 0 && ftruncate(file, 3 * PAGE) == 0);
+    CHECK(munmap(map(file, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED), PAGE) == 0);
+    CHECK((mapping = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, PAGE)) != MAP_FAILED);
+    CHECK(fcntl(file, F_ADD_SEALS, F_SEAL_FUTURE_WRITE) == 0);
+    return unused;
+}
+
+static void *store_and_read(void *unused) {
+    char byte;
+    mapping[1]++;
+    CHECK(pread(file, &byte, 1, PAGE + 1) == 1 && printf("%d\n", byte) > 0);
+    return unused;
+}
+
+static void *map_and_close(void *unused) {
+    int own = open("data", O_RDWR);
+    CHECK(unlink("data") == 0);
+    mapping = map(own, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED) + PAGE;
+    return close(own), unused;
+}
+
 static void *fill(void *unused) { return memset((char *)mapping, 'x', 256 * PAGE), unused; }
 
 static pid_t start_helper(char *story, char *argument, int input, int output) {
@@ -209,8 +231,10 @@ int main(int argc, char **argv) {
         CHECK(munmap((char *)mapping, PAGE) == 0 && pwrite(file, "c", 1, 0) == 1);
     } else if (is("child-stores") || is("semaphores")) {
         share_memory();
-    } else if (is("pipes")) {
-        mapping = map(file, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED);
+    } else if (is("pipes") || is("large-pipes")) {
+        int bytes = is("pipes") ? PAGE : 257 * PAGE;
+        CHECK(ftruncate(file, bytes) == 0);
+        mapping = map(file, bytes, PROT_READ | PROT_WRITE, MAP_SHARED);
         CHECK(pipe2(there, O_CLOEXEC) == 0 && pipe2(back, O_CLOEXEC) == 0);
         pid_t helper = start_helper("pipes", "data", there[0], back[1]);
         take_turns(NULL), in_thread(take_turns);
@@ -224,6 +248,21 @@ int main(int argc, char **argv) {
         CHECK((is("popen") ? pclose(popen(command, "w")) : system(command)) == 0);
         finish(threads[0]), finish(threads[1]);
         printf("%d\n", mapping[0]);
+    } else if (is("sealed") || is("sealed-by-thread")) {
+        if (is("sealed")) map_and_seal(NULL);
+        else in_thread(map_and_seal);
+        store_and_read(NULL), in_thread(store_and_read), mapping[0]++;
+    } else if (is("sealed-after")) {
+        CHECK((file = memfd_create("table", MFD_ALLOW_SEALING)) >= 0 && ftruncate(file, PAGE) == 0);
+        CHECK(munmap(memset(map(file, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED), 's', PAGE), PAGE) == 0);
+        printf("%d\n", fcntl(file, F_ADD_SEALS, F_SEAL_WRITE));
+    } else if (is("still-open")) {
+        in_thread(map_and_close), store_and_read(NULL), in_thread(store_and_read);
+    } else if (is("renamed")) {
+        int reading = open("data", O_RDONLY);
+        mapping = map(reading, 1, PROT_READ, MAP_SHARED);
+        CHECK(close(reading) == 0 && close(file) == 0 && rename("data", "table") == 0 && system("printf b 1<>table") == 0);
+        printf("%d\n", *mapping);
     } else if (is("duplicate")) {
         duplicate = fdopen(dup(1), "w");
         in_thread(print_both_ways);

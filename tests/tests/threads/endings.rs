@@ -445,6 +445,27 @@ fn a_thread_takes_turns_at_a_mapping_with_a_shell_that_another_has_started() {
 }
 
 #[test]
+fn a_large_mapping_is_kept_in_step_with_a_child_that_stores_to_it_too() {
+    let program = Program::new("mapped_in_step.c");
+    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["large-pipes"]));
+}
+
+#[test]
+fn stores_reach_a_memfd_that_is_sealed_against_later_mappings() {
+    Program::new("mapped_in_step.c").agrees("", &["sealed", "sealed-by-thread", "sealed-after"]);
+}
+
+#[test]
+fn an_ended_threads_mapping_stays_tied_to_a_removed_file_that_is_still_open() {
+    Program::new("mapped_in_step.c").agrees("--on-failure restart", &["still-open"]);
+}
+
+#[test]
+fn a_mapping_for_reading_follows_a_rename_in_a_job_that_restarts() {
+    Program::new("mapped_in_step.c").agrees("--on-failure restart", &["renamed"]);
+}
+
+#[test]
 fn stores_reach_a_file_without_a_name_at_exit() {
     let program = Program::new("mapped_in_step.c");
     let run = format!("./lockclock run --nodes 2 -- ./{} inherited", program.name);

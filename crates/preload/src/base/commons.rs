@@ -28,6 +28,7 @@ pub enum Place {
     Descriptors,
     Attachments,
     MappedFiles,
+    MappingsAllowance,
     Arenas,
     LargeStacks,
     HashTable,

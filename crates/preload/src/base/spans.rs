@@ -77,6 +77,18 @@ impl SystemCall {
         (path != 0).then(|| (folder, unsafe { CStr::from_ptr(path as _) }))
     }
 
+    /// The folder and the path of the name that it gives to a file which had another.
+    pub fn new_name(self) -> Option<(c_int, &'static CStr)> {
+        let [_, b, c, d, ..] = self.arguments;
+        let (folder, path) = match self.number {
+            SYS_rename => (AT_FDCWD, b),
+            SYS_renameat | SYS_renameat2 => (c as c_int, d),
+            _ => return None,
+        };
+        // SAFETY: the call's pointers are null or good.
+        (path != 0).then(|| (folder, unsafe { CStr::from_ptr(path as _) }))
+    }
+
     fn offset_at(self, index: usize) -> Option<u64> {
         self.words(index).map(|[offset]| offset)
     }

@@ -61,6 +61,12 @@ pub fn close(descriptor: OwnedFd) {
     free_kept_locks();
 }
 
+/// Whether closing a descriptor of the runtime's could give up a lock of any kind.
+pub fn would_drop_locks(descriptor: &OwnedFd) -> bool {
+    let identity = Identity::of(descriptor.as_fd());
+    FILES.with(|files| files.iter().any(|(file, _)| Ok(*file) == identity)) || keeps_lock(descriptor)
+}
+
 pub fn may_keep_locks() -> bool {
     MAY_KEEP_LOCKS.get()
 }

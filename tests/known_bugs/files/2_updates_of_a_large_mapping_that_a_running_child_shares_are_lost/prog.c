@@ -2,7 +2,7 @@
 #include "common.h"
 #include <spawn.h>
 #include <sys/wait.h>
-enum { TURNS = 50, BYTES = 2 << 20 };
+enum { TURNS = 2, BYTES = 257 << 20 };
 int main(int argc, char **argv) {
     int is_helper = argc > 1 && !strcmp(argv[1], "helper"), file = open("counter", O_RDWR | O_CREAT | (is_helper ? 0 : O_TRUNC), 0600);
     NEED(file >= 0 && !ftruncate(file, BYTES));

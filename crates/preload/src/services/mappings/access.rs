@@ -13,7 +13,7 @@ use crate::restart;
 use libc::c_int;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_sys::descriptor::FIRST_PRIVATE;
-use rustix::fs::{OFlags, fcntl_getfl};
+use rustix::fs::{OFlags, SealFlags, fcntl_get_seals, fcntl_getfl};
 use rustix::io::{Errno, fcntl_dupfd_cloexec, pread};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use serde::{Deserialize, Serialize};
@@ -74,6 +74,12 @@ impl File<'_> {
 
     pub fn facts(self) -> Result<Facts, Errno> {
         self.run(|file, ()| Facts::of(file), ())
+    }
+
+    /// Whether only the mappings that it has already can store to it.
+    pub fn is_sealed(self) -> bool {
+        self.run(|file, ()| fcntl_get_seals(file).map(|it| it.contains(SealFlags::FUTURE_WRITE)), ())
+            == Ok(true)
     }
 
     pub fn sync(self) -> Result<(), Errno> {

@@ -11,12 +11,12 @@
 use super::access::{self, File};
 use super::header::{self, Header, Kind, SharedFile};
 use super::unsaved::{self, Foreign};
-use super::{PIECE_BYTES, bytes, copy_changed, pins, read_in};
+use super::{PIECE_BYTES, bytes, copy_changed, pins, read_in, scratch};
 use crate::base::context::{Solo, is_alone, me};
 use crate::base::system_call::borrow;
 use crate::base::{commons, rights, stop};
 use crate::remote::identity::status;
-use crate::remote::mapped::Mapped;
+use crate::remote::mapped::{MAPPED, Mapped};
 use crate::remote::opened::{Holder, Trail};
 use crate::remote::parked;
 use crate::restart;
@@ -29,6 +29,7 @@ use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use std::arch::x86_64::__m128i;
 use std::collections::BTreeMap;
+use std::ffi::CString;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 
@@ -93,6 +94,12 @@ impl SharedFile {
         }
     }
 
+    pub(super) fn set_path(&mut self, path: CString) {
+        let mut trail = self.trail();
+        trail.path = path;
+        self.set_trail(trail);
+    }
+
     /// For a writable mapping, whose descriptor has been opened again and has found this copy of its file.
     pub(super) fn note_copy(&mut self, copy: File) -> Result<(), Errno> {
         self.identity = copy.identity()?;
@@ -124,6 +131,7 @@ impl Header {
                 self.file.kept =
                     Holder { worker: me(), descriptor: copy.as_raw_fd(), identity: self.file.identity };
                 kept.insert(self.range().start, copy);
+                self.file.is_pinned = pins::pin_for_stores(self.name(), file, self.offsets_of(self.range()));
                 Ok(())
             }),
             File::There(holder) => {
@@ -136,30 +144,34 @@ impl Header {
     /// Lets go of the file of a mapping that is about to be released.
     pub fn untie(&self) {
         KEPT.with(|kept| kept.remove(&self.name())).into_iter().for_each(parked::close);
+        if self.file.is_pinned {
+            pins::unpin(self.file.opener, self.name());
+        }
         if self.file.is_lent {
             access::give_back(self.file.kept);
-        } else if self.file.is_pinned {
-            pins::unpin(self.file.opener, self.name());
         }
     }
 
     fn lend_if_nameless(&mut self) {
         if self.file.opener == me()
             && !self.file.is_linked
-            && let Some(kept) = KEPT.with(|kept| kept.remove(&self.name()))
+            && let Some(mut kept) = KEPT.with(|kept| kept.remove(&self.name()))
         {
-            access::keep_for_others(kept);
-            self.file.is_lent = true;
+            // A process that stays puts every checkpoint off.
+            if restart::is_active() && scratch::is_last_use(&mut kept) {
+                self.file.is_forsaken = true;
+            } else {
+                access::keep_for_others(kept);
+                self.file.is_lent = true;
+            }
         }
     }
 
     /// Asks the pin for the file's present name. True if that is another. The mapping must be locked.
     fn follow_rename(&mut self) -> bool {
-        let mut trail = self.file.trail();
         let path = self.file.is_pinned.then(|| pins::path(self.file.opener, self.name())).flatten();
-        let Some(path) = path.filter(|path| *path != trail.path) else { return false };
-        trail.path = path;
-        self.file.set_trail(trail);
+        let Some(path) = path.filter(|path| *path != self.file.trail().path) else { return false };
+        self.file.set_path(path);
         true
     }
 
@@ -196,7 +208,8 @@ impl Header {
             return Some((work(self, File::Here(file.as_fd())), parked::close(file)).0);
         }
         let kept = File::There(self.file.kept);
-        let may_ask = is_kept && (self.file.is_lent || rights::has_changed_user());
+        // After going back, the trail's link names a process that is gone.
+        let may_ask = is_kept && (self.file.is_lent || rights::has_changed_user() || restart::is_active());
         (may_ask && kept.facts().is_ok()).then(|| work(self, kept))
     }
 
@@ -244,6 +257,9 @@ impl Header {
             insist(if commons::may_publish() { Call::Publish } else { Call::PublishAroundSections });
         }
         let written = self.locked(|header| {
+            if header.file.is_forsaken {
+                return Ok(());
+            }
             let foreign = unsaved::foreign(&part);
             unsaved::list(&part);
             let changed: Vec<_> = header.changed(part).collect();
@@ -252,7 +268,8 @@ impl Header {
             }
             let write = |header: &mut Self, file: File| {
                 runtime::pause::forbidden(|| {
-                    let File::Here(file) = file else {
+                    let is_sealed = header.file.is_pinned && file.is_sealed();
+                    let (File::Here(file), false) = (file, is_sealed) else {
                         return header.send_stores(&changed, &foreign, file, keeps_twin);
                     };
                     for piece in &changed {
@@ -266,6 +283,7 @@ impl Header {
                 })?;
                 if let Some(last) = changed.last() {
                     header.extend_to(header.offset_of(last.end));
+                    header.file.has_given = true;
                 }
                 if occasion == Occasion::Syncing { file.sync() } else { Ok(()) }
             };
@@ -324,7 +342,7 @@ impl Header {
         }
     }
 
-    /// The same for a file that is open in another process.
+    /// The same for a file that is open in another process, or is sealed.
     fn send_stores(
         &self,
         changed: &[Range<usize>],
@@ -347,9 +365,11 @@ impl Header {
             }
             (self.offset_of(piece.start - lead), stores)
         };
-        changed
-            .chunks(PIECE_BYTES / PAGE_SIZE)
-            .try_for_each(|it| file.store(it.iter().map(stores_to).collect()))
+        let store = |pages| match self.file.is_pinned {
+            true => pins::store(self.file.opener, self.name(), pages),
+            false => file.store(pages),
+        };
+        changed.chunks(PIECE_BYTES / PAGE_SIZE).try_for_each(|it| store(it.iter().map(stores_to).collect()))
     }
 
     /// Makes `part` show the bytes that have changed in the file. It stores no others, since threads may be using them.
@@ -373,6 +393,7 @@ impl Header {
                 Some(twin) if now != twin => {
                     (0..now.len()).filter(|&at| now[at] != twin[at]).for_each(|at| contents[at] = now[at]);
                     copy_changed(&now, twin);
+                    self.file.has_taken = true;
                 }
                 Some(_) => {}
                 None => copy_changed(&now, contents),
@@ -422,13 +443,21 @@ pub fn note_names() {
 }
 
 /// A thread that ends takes its descriptors with it. So it writes back what it can, and leaves the files' latest names.
-/// Nothing else leads to a file that has no name, so its process stays for that.
+/// Nothing else leads to a file that has no name, so its process stays for that, unless nobody could ever look at it again.
 pub fn before_leaving() {
     for_each_kept(|header| header.write_back(header.range(), Occasion::Reading));
     let kept = KEPT.with(|kept| kept.keys().copied().collect::<Vec<_>>());
     if !kept.is_empty() {
         let is_kept = |mapped: &Mapped| mapped.is_writable && kept.binary_search(&mapped.start).is_ok();
-        header::for_each(is_kept, |header| header.locked(Header::lend_if_nameless));
+        let stays_listed = |header: &mut Header| {
+            header.lend_if_nameless();
+            !header.file.is_forsaken
+        };
+        MAPPED.with(|list| {
+            list.retain(|it| {
+                !is_kept(it) || Header::around(it.start).is_none_or(|it| it.locked(stays_listed))
+            })
+        });
     }
     let pinned = pins::own();
     if !pinned.is_empty() {

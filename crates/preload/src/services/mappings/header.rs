@@ -62,6 +62,11 @@ pub struct SharedFile {
     pub is_followed: bool,
     /// Whether the opener's process has a [pin](super::pins) on it.
     pub is_pinned: bool,
+    /// Whether its file had neither a name nor another user, and so has been let go.
+    pub is_forsaken: bool,
+    /// Whether it has given its file any stores, and taken any bytes from that, since the [allowance](super::allowance) last asked.
+    pub has_given: bool,
+    pub has_taken: bool,
     /// The offset beyond which the mapping has no byte from its file. That may have become shorter since.
     pub extent: u64,
     /// Its [`Trail`](crate::remote::opened::Trail) then, encoded.

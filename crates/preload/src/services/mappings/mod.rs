@@ -14,6 +14,7 @@
 
 mod access;
 mod advice;
+mod allowance;
 mod copies;
 pub mod deferred;
 mod file;
@@ -23,6 +24,7 @@ mod offsets;
 pub mod outsiders;
 mod pins;
 pub mod private;
+mod scratch;
 pub mod transfers;
 pub mod unsaved;
 mod writers;

@@ -1,9 +1,10 @@
 //! A child that still runs may share a mapped file. So mappings are written back before the program may tell it something, and
 //! catch up after it may have been told something.
 //!
-//! That costs each such call a pass over those mappings. So it is done only for objects of shared memory, which have no other
-//! purpose, and for a few small files.
+//! That costs each such call a pass over those mappings. So it is always done only for objects of shared memory, which have no other
+//! purpose, and for a few small files. Others have an [allowance](super::allowance) of time.
 
+use super::allowance;
 use super::file::Occasion;
 use super::header::Header;
 use super::header::for_each;
@@ -54,6 +55,8 @@ fn for_each_shared(is_frequent: bool, work: impl Fn(&mut Header)) {
         |header| {
             if header.locked(is_meant) {
                 work(header);
+            } else {
+                allowance::spend_on(header, &work);
             }
         },
     );

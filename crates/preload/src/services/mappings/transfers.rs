@@ -14,7 +14,7 @@ use crate::remote::descriptors;
 use crate::remote::descriptors::regular;
 use crate::remote::identity::Identity;
 use crate::remote::mapped::{MAPPED, Mapped, are_any, foreign, seems_mapped};
-use crate::remote::opened::{Opened, Reopened};
+use crate::remote::opened::{Opened, Reopened, Trail};
 use crate::remote::{self, parked};
 use crate::restart;
 use libc::c_int;
@@ -282,6 +282,19 @@ impl MappedFile {
         show_to_rivals(self.identity, &offsets, 0);
     }
 
+    /// Has its mappings look for it by the name under which it has just been found, unless theirs still leads to it.
+    fn note_name(&self) {
+        let Ok(found) = self.file.run(|file, ()| Trail::of(file), ()) else { return };
+        let note = |header: &mut Header| {
+            let path = header.file.trail().path;
+            let inode = runtime::on_private_stack(move || rustix::fs::stat(path).map(|it| it.st_ino));
+            if inode != Ok(self.identity.inode) {
+                header.file.set_path(found.path.clone());
+            }
+        };
+        for_each(|mapped| mapped.file == self.identity, |header| header.locked(note));
+    }
+
     /// Has its mappings show what has changed at these offsets.
     fn catch_up(&self, offsets: Range<u64>) {
         let read =
@@ -347,16 +360,19 @@ struct Target {
 pub struct Transfer {
     reading: Option<UnderWay>,
     target: Option<Target>,
+    /// The name that it gives to a file.
+    new_name: Option<(c_int, &'static CStr)>,
 }
 
 impl Transfer {
     pub fn is_needed(&self) -> bool {
-        self.reading.is_some() || self.target.is_some()
+        self.reading.is_some() || self.target.is_some() || self.new_name.is_some()
     }
 
     /// Has the mappings show what the call has written, given its result.
     pub fn show(self, result: usize) {
         self.target.into_iter().for_each(|target| target.show(result as u64));
+        self.new_name.and_then(|(folder, path)| MappedFile::named(folder, path)).inspect(|it| it.note_name());
     }
 }
 
@@ -371,7 +387,7 @@ pub fn before(call: SystemCall) -> Transfer {
         copies::adopt();
     }
     if let Some((folder, path, length)) = call.named_truncation() {
-        return Transfer { reading: None, target: Target::named(folder, path, length) };
+        return Transfer { reading: None, target: Target::named(folder, path, length), new_name: None };
     }
     let dated = call.named_dating().filter(|_| !runtime::in_handler() && are_any());
     if let Some(mapped) = dated.and_then(|(folder, path)| MappedFile::named(folder, path)) {
@@ -383,7 +399,9 @@ pub fn before(call: SystemCall) -> Transfer {
         gather_saved_stores();
     }
     let reading = call.source().and_then(prepare).and_then(|prepared| prepared.under_way);
-    Transfer { reading, target: call.target().and_then(Target::of) }
+    // A job that restarts has no pins, and the processes that keep its files may have new ids.
+    let new_name = call.new_name().filter(|_| restart::is_active() && !runtime::in_handler() && are_any());
+    Transfer { reading, target: call.target().and_then(Target::of), new_name }
 }
 
 /// Runs `work`, which writes anywhere to these descriptors where no trap sees it.
