@@ -84,6 +84,7 @@ cases! {
         give_a_spin_lock_back on 3, 4;
         come_before_a_load_that_follows_a_fence on 3, 2;
         are_not_lost_when_a_thread_begins on 3, 3;
+        are_seen_from_within_a_section on 3, 2;
     }
     interrupted {
         calls_stay_whole on 3, 3;
@@ -326,6 +327,21 @@ fn a_ranks_thread_loses_no_store_at_anothers_large_unlock() {
 fn a_new_barrier_in_cleared_memory_knows_of_no_death() {
     let options = "--ranks 3 --on-failure continue --failure-timeout 1h";
     let job = run("dying", "a_new_barrier_in_cleared_memory_knows_of_no_death", options, MECHANISMS[0]);
+    assert_eq!(job.success(), "ok\nok\n");
+}
+
+#[test]
+fn a_flag_shows_what_a_team_mate_has_written_in_a_section() {
+    let case = "show_what_a_team_mate_has_written_in_a_section";
+    assert_eq!(
+        run("flags", case, "--ranks 4 --workers-per-node 2", MECHANISMS[0]).success(),
+        "ok\n".repeat(4)
+    );
+}
+
+#[test]
+fn ranks_that_ask_for_release_consistency_have_their_stores_ordered() {
+    let job = run("unpolled", "look_once", "--ranks 2 --consistency release", MECHANISMS[0]);
     assert_eq!(job.success(), "ok\nok\n");
 }
 

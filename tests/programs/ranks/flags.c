@@ -161,7 +161,50 @@ static void go_on_after_their_writers_deaths(void) {
     check_data(1);
 }
 
-MAIN(CASE(are_shown_by_a_handler_that_returns_into_a_read), CASE(go_on_taking_turns),
+static void compute_until(const char *file) {
+    while (access(file, F_OK)) {}
+}
+
+/* No rank has had the flag's page before, and the section of rank 1 is the first to want it. */
+static void are_seen_from_within_a_section(void) {
+    shared = region("shared", sizeof *shared);
+    BARRIER();
+    if (rank == 0) compute_until("looked"), STORE(flag, 1), BARRIER();
+    if (rank == 0) return;
+    OK(pthread_mutex_lock((pthread_mutex_t *)shared->apart));
+    EQUAL(LOAD(flag), 0);
+    fclose(fopen("looked", "w"));
+    while (!LOAD(flag)) {}
+    OK(pthread_mutex_unlock((pthread_mutex_t *)shared->apart));
+    BARRIER();
+}
+
+/* Rank 1 writes in a section and meets rank 0, which sets a flag. Rank 2 waits for that, and its neighbour looks once. */
+static void show_what_a_team_mate_has_written_in_a_section(void) {
+    struct { volatile long result; char gap[MEGABYTE]; long is_ready; char rest[MEGABYTE]; } *entries;
+    struct { pthread_barrier_t pair; pthread_mutex_t mutex; } *team = region("team", sizeof *team);
+    entries = region("entries", ROUNDS * sizeof *entries);
+    if (rank == 0) OK(pthread_barrier_init(&team->pair, NULL, 2));
+    for (int round = 0; round < ROUNDS; round++) {
+        char seen[16];
+        sprintf(seen, "seen%d", round);
+        if (rank == 3) EQUAL(entries[round].result, 0);
+        BARRIER();
+        if (rank == 1) OK(pthread_mutex_lock(&team->mutex)), entries[round].result = 42, OK(pthread_mutex_unlock(&team->mutex));
+        if (rank < 2) pthread_barrier_wait(&team->pair);
+        if (rank == 0) __atomic_store_n(&entries[round].is_ready, 1, __ATOMIC_RELEASE);
+        if (rank == 2) {
+            while (!__atomic_load_n(&entries[round].is_ready, __ATOMIC_ACQUIRE)) usleep(1000);
+            fclose(fopen(seen, "w"));
+        }
+        if (rank == 3) compute_until(seen);
+        if (rank == 3 && __atomic_load_n(&entries[round].is_ready, __ATOMIC_ACQUIRE)) EQUAL(entries[round].result, 42);
+        BARRIER();
+    }
+}
+
+MAIN(CASE(are_seen_from_within_a_section), CASE(show_what_a_team_mate_has_written_in_a_section),
+     CASE(are_shown_by_a_handler_that_returns_into_a_read), CASE(go_on_taking_turns),
      CASE(go_on_after_their_writers_deaths), CASE(show_what_a_section_has_written), CASE(save_no_part_of_a_section),
      CASE(hand_data_to_and_fro), CASE(are_seen_only_after_their_data), CASE(give_a_spin_lock_back),
      CASE(come_before_a_load_that_follows_a_fence), CASE(are_not_lost_when_a_thread_begins))

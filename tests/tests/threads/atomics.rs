@@ -275,6 +275,11 @@ fn racing_atomic_stores_leave_one_of_their_values_and_the_bytes_beside_them() {
 }
 
 #[test]
+fn an_exchange_takes_a_whole_release_store_under_continue() {
+    run_unpolled("--nodes 4 --count-main --on-failure continue --failure-timeout 1h", "mailbox");
+}
+
+#[test]
 fn an_atomic_store_and_an_add_come_in_some_order() {
     run_unpolled("--nodes 3 --count-main", "add");
 }

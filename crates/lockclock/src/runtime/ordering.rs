@@ -48,8 +48,9 @@ static IS_ON: AtomicBool = AtomicBool::new(false);
 static IS_SUSPENDED: AtomicBool = AtomicBool::new(false);
 /// Whether the image may have stores from before they were ordered.
 static HAS_EARLIER: AtomicBool = AtomicBool::new(false);
-/// Whether the stores will be ordered again once it holds no lock, and whether it has held one since it last showed them.
+/// Whether the stores will be ordered again once it holds no lock.
 static IS_IN_SECTION: AtomicBool = AtomicBool::new(false);
+/// Whether it may have learnt of a section's stores since it last showed its own: by holding a lock, at a barrier or in a join.
 static HAS_HAD_SECTION: AtomicBool = AtomicBool::new(false);
 /// How long the worker may keep its pages, when it got the first, and when that ends. The last is zero if it has none.
 static TURN_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
@@ -73,6 +74,7 @@ pub fn begin() {
         HAS_EARLIER.store(true, Relaxed);
         interrupts::on_reminder(|must| if must { show_at_all_costs() } else { give_way() });
         let begin = |driver: &mut Driver| {
+            driver.expect_order();
             if spares_sections() && driver.worker().held().any(leaves_order_off) {
                 IS_IN_SECTION.store(true, Relaxed);
             } else {
@@ -146,7 +148,10 @@ pub fn show() {
     };
     let may_be_of_any_page = || HAS_EARLIER.swap(false, Relaxed) | HAS_HAD_SECTION.swap(false, Relaxed);
     let pages = || (!may_be_of_any_page()).then(|| with_driver(|it| it.privately_stored()));
-    let publish = || _ = super::call(Call::Show).expect("a publication is never refused");
+    let publish = || {
+        save_atomics();
+        super::call(Call::Show).expect("a publication is never refused");
+    };
     on_private_stack(|| {
         exempt::during(|| {
             finish_fault();
@@ -167,6 +172,19 @@ pub fn show() {
             cede(false);
         })
     });
+}
+
+/// Saves what has been stored under the locks of atomic words alone. A showing would hold that back, and cede its pages all the same:
+/// the next store to such a word would then be concurrent with it, and the two could be mixed.
+fn save_atomics() {
+    let welcome = &runtime().welcome;
+    if welcome.job.outlives(welcome.worker) {
+        // The oldest section has the writes of all.
+        let oldest = with_driver(|driver| {
+            driver.worker().held().next().filter(|_| !driver.worker().held().any(leaves_order_off))
+        });
+        oldest.inspect(|&lock| _ = super::call(Call::PublishSection(lock)).expect("it is held"));
+    }
 }
 
 /// Has `send` pass on what must be out before any store is seen, since each could be a flag. It is told whether the thread may be
@@ -370,13 +388,19 @@ fn leaves_order_off(lock: LockId) -> bool {
 }
 
 /// Has `make` make a call. In a rank, and in a job that outlives its workers, stores are not ordered within sections, which so stay whole
-/// and cost no more. The next showing passes their bytes on too, and so holds all workers.
+/// and cost no more. The next showing passes their bytes on too, and so holds all workers. So does that of a worker which they may have been handed to.
 pub(super) fn between_sections<T>(call: Call, make: impl FnOnce(Call) -> T) -> T {
     if !spares_sections() {
         return make(call);
     }
     let may_end_section =
         matches!(call, Call::Lock(_) | Call::TryLock(_) | Call::Unlock(_) | Call::UnlockOwn(_));
+    let hands_over =
+        matches!(call, Call::Ask(Question::Barrier(_) | Question::Join(_) | Question::TryJoin(_)));
+    // Whoever is then told by a pipe or a signal makes no such call, so this showing must not be left to it.
+    if call == Call::Publish && is_on() && HAS_HAD_SECTION.load(Relaxed) {
+        HAS_EARLIER.store(true, Relaxed);
+    }
     if matches!(call, Call::Lock(lock) | Call::TryLock(lock) if leaves_order_off(lock))
         && is_on()
         && on_private_stack(leave_off)
@@ -384,6 +408,9 @@ pub(super) fn between_sections<T>(call: Call, make: impl FnOnce(Call) -> T) -> T
         IS_IN_SECTION.store(true, Relaxed);
     }
     let outcome = make(call);
+    if hands_over {
+        HAS_HAD_SECTION.store(true, Relaxed);
+    }
     let resume = |driver: &mut Driver| {
         if !driver.is_in_call()
             && !driver.has_set_aside()

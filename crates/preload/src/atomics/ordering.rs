@@ -53,7 +53,7 @@ pub(super) fn is_chosen(may_poll: bool) -> bool {
     match choice.as_str() {
         "unordered" => false,
         "ordered" => true,
-        "" => may_poll,
+        "" => may_poll || runtime::welcome().job.consistency == Consistency::Release,
         other => stop(format_args!("has {VARIABLE}={other}; set it to ordered or unordered")),
     }
 }

@@ -65,6 +65,9 @@ pub struct Worker {
     /// Whether it stores only to private copies, outside sections too.
     #[getset(get_copy = "pub")]
     keeps_stores_private: bool,
+    /// Whether the job's stores are ordered, though this worker's may not be just now. It must then hear of each change to a page that
+    /// it can read, and so takes no bypass.
+    expects_order: bool,
     exclusive: exclusive::Exclusive,
     /// Whether the job [outlives](Job::outlives) this very worker.
     is_outlived: bool,
@@ -150,6 +153,11 @@ impl Worker {
     /// Learns that several threads are this one worker.
     pub fn expect_bystanders(&mut self) {
         self.has_bystanders = true;
+    }
+
+    /// Learns that stores are ordered.
+    pub fn expect_order(&mut self) {
+        self.expects_order = true;
     }
 
     /// Takes the node's next reply.

@@ -138,7 +138,7 @@ impl Worker {
     /// Makes a copy of a page that is not granted, if that can go again at the unlock. Otherwise a fault asks again.
     pub(super) fn take_bypass(&mut self, bypass: &Bypass, memory: &mut impl Memory) {
         let &Bypass { page, offset, ref bytes } = bypass;
-        if self.unsifted(page).is_some() {
+        if self.expects_order || self.unsifted(page).is_some() {
             return;
         }
         let is_covered = memory.ranges().any(|range| range.contains(&page));

@@ -38,6 +38,7 @@ pub struct Resumption {
     just_unlocked: Option<LockId>,
     /// The program's locks among those held, and whether each one's section has been [cut](Worker::cut_sections).
     programs: Vec<(LockId, bool)>,
+    expects_order: bool,
     generation: u64,
     /// It may already have passed its next meeting.
     pass: Pass,
@@ -115,13 +116,14 @@ impl Worker {
         let (just_unlocked, generation, pass) = (self.just_unlocked, self.generation, self.meetings.pass);
         let programs = self.writes.sections.iter().filter(|it| it.is_programs);
         let programs = programs.map(|section| (section.lock, section.is_cut)).collect();
-        Resumption { steps, just_unlocked, programs, generation, pass }
+        Resumption { steps, just_unlocked, programs, expects_order: self.expects_order, generation, pass }
     }
 
     /// Has a new worker, which has taken the steps, go on as the old one would have.
     pub fn resume(&mut self, resumption: &Resumption) {
         self.generation += resumption.generation + 1;
         self.meetings.pass = resumption.pass;
+        self.expects_order = resumption.expects_order;
         for &(lock, is_cut) in &resumption.programs {
             if let Some(section) = self.writes.section(lock) {
                 (section.is_programs, section.is_cut) = (true, is_cut);

@@ -159,12 +159,34 @@ static void *add_by_generated_code(void *unused) {
     return unused;
 }
 
+/* A count with its checksum. */
+static uint64_t letter(uint64_t count) { return count | (count / 3 * 2654435761u | 1) << 32; }
+
+static void *send_letters(void *unused) {
+    for (uint64_t sent = 1; !*count; sent++) atomic_store_explicit(&words->wide, letter(sent), memory_order_release), usleep(100);
+    return unused;
+}
+
+static void *take_letters(void *unused) {
+    for (int taken = 0; taken < 4 * ITEMS;) {
+        uint64_t got = atomic_exchange(&words->wide, 0);
+        CHECK(!got || got == letter((uint32_t)got));
+        taken += got != 0;
+    }
+    *count = 1;
+    return unused;
+}
+
 int main(int argc, char **argv) {
     begin(argc, argv);
     words = apart(PAGE), count = apart(PAGE), items = apart(2 * PAGE);
     if (is("look")) look_once();
     if (is("add")) add_beside_a_store();
     if (is("waits")) store_after_a_waiter();
+    if (is("mailbox")) {
+        pthread_t first = start(send_letters, NULL), second = start(send_letters, NULL);
+        finish(start(take_letters, NULL)), finish(first), finish(second);
+    }
     if (is("count")) {
         pthread_t writer = start(append, NULL), reader = start(merge, NULL);
         finish(writer), finish(reader);

@@ -152,6 +152,10 @@ impl Driver {
         self.worker.has_orphans()
     }
 
+    pub fn expect_order(&mut self) {
+        self.worker.expect_order();
+    }
+
     pub fn keep_stores_private(&mut self) {
         self.worker.keep_stores_private(&mut self.memory);
     }
