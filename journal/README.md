@@ -320,3 +320,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A library that begins anew](892-a-library-that-begins-anew.md)
 - [Keeping mappings in step with their files](990-mappings-in-step.md)
 - [An allowance for large mappings](1000-an-allowance-for-large-mappings.md)
+- [Two more ways to move a job's layout](1120-two-more-ways-to-move-a-layout.md)

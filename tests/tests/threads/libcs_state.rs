@@ -79,6 +79,16 @@ fn each_thread_has_its_own_list_in_gnus_allocator_for_threads() {
 }
 
 #[test]
+fn a_late_thread_takes_over_the_list_of_one_that_has_ended() {
+    Program::new("many_pooled_lists.cpp").compare("", "").success();
+}
+
+#[test]
+fn fcloseall_flushes_the_streams_of_other_threads() {
+    assert_eq!(Program::new("close_all.c").compare("", "").success(), "0, 7 bytes\n");
+}
+
+#[test]
 fn a_slow_handler_is_told_of_the_periods_that_its_timer_has_skipped() {
     Program::new("overruns.c").run("", "").success();
 }

@@ -122,7 +122,8 @@ fn take_over(mut candidates: impl Iterator<Item = usize>, has_files: fn(WorkerId
     })
 }
 
-fn has_left(thread: WorkerId) -> bool {
+/// Whether a thread has ended by itself. All that it wrote is then shown to this one.
+pub fn has_left(thread: WorkerId) -> bool {
     runtime::call(Call::Alive(thread)) == Ok(Answer::Alive(false))
         && runtime::call(Call::Ask(Question::Join(thread))).is_ok()
 }

@@ -147,7 +147,7 @@ fn leave(value: u64) -> ! {
         arenas::keep();
     } else {
         // SAFETY: it takes no pointer, and no other thread can use these streams.
-        unsafe { next!(fn fcloseall() -> c_int)() };
+        unsafe { streams::libcs_fcloseall()() };
     }
     heap::give_back();
     stack::lent().into_iter().for_each(heap::discard_stack);

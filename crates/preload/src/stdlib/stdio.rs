@@ -3,6 +3,7 @@
 use super::spawn_texts::running_shell;
 use super::stream_locks::{hold, let_go};
 use super::whole_calls::{Stream, Text, on_own, with_private};
+use crate::base::context::in_program;
 use crate::base::image::Constructor;
 use crate::base::interposers::interposers;
 use crate::base::program::{Strings, strings};
@@ -127,6 +128,8 @@ interposers! {
     };
 
     fn [fflush, fflush_unlocked](stream: Stream) -> c_int as real => output::with_owed(stream, streams::flush(stream, || real(stream)));
+    /// libc's only flushes the streams of this process, and takes their buffers away.
+    fn [fcloseall]() -> c_int => (if in_program() { fflush(std::ptr::null_mut()) } else { 0 }).min(streams::libcs_fcloseall()());
     fn [fclose](stream: Stream) -> c_int as real => {
         if streams::is_foreign(stream) {
             record_locks::before_close(libc::fileno(stream));

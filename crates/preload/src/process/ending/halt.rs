@@ -11,7 +11,7 @@ use crate::base::signal_set::Signals;
 use crate::base::signals::{self, own_process, own_thread};
 use crate::base::stream_fields::{is_locked, unflushed};
 use crate::remote::descriptors;
-use crate::services::{mappings, output};
+use crate::services::{mappings, output, streams};
 use crate::trap::dispatch;
 use crate::{atomics, fortran};
 use libc::{c_int, siginfo_t};
@@ -65,10 +65,6 @@ static IS_SIGNALLED: Flag = Flag::new();
 static FIRST_SIGNALLED: OnceLock<Instant> = OnceLock::new();
 static IS_ADOPTED: Flag = Flag::new();
 static CONDUCT: OnceLock<fn(Order, WorkerId)> = OnceLock::new();
-
-unsafe extern "C" {
-    safe fn fcloseall() -> c_int;
-}
 
 pub fn start(conduct: fn(Order, WorkerId)) {
     CONDUCT.get_or_init(|| conduct);
@@ -221,7 +217,8 @@ fn flush_and_exit() -> ! {
     let (order, progress) = STATE.with(|state| (state.order, state.progress));
     if order.is_none_or(|order| order.flushes_files != Some(false)) {
         flushing::make_room_in_channels();
-        fcloseall();
+        // SAFETY: it takes no pointer.
+        unsafe { streams::libcs_fcloseall()() };
         if me() == MAIN && progress == Progress::Running {
             fortran::flush_units();
         }

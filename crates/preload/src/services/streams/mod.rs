@@ -51,6 +51,11 @@ unsafe fn funlockfile(stream: *mut FILE) {
     unsafe { next!(fn funlockfile(*mut FILE))(stream) }
 }
 
+/// It is looked up before the program runs: at the job's end, a thread may have been halted within the loader.
+pub fn libcs_fcloseall() -> unsafe extern "C" fn() -> c_int {
+    next!(fn fcloseall() -> c_int)
+}
+
 /// Every process has its standard input's stream at this address. Only `main`'s is real.
 pub fn standard_input() -> usize {
     (&raw const _IO_2_1_stdin_).addr()

@@ -54,6 +54,7 @@ static IS_DRAINING: Flag = Flag::new();
 
 /// Has a thread's standard input ask for one byte at a time, as a proxy does.
 pub fn start() {
+    libcs_fcloseall();
     if me() != MAIN {
         // SAFETY: the stream has not been used.
         unsafe { libc::setvbuf(standard_input() as _, std::ptr::null_mut(), libc::_IONBF, 0) };
