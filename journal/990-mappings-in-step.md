@@ -28,5 +28,5 @@ An exit writes back files that have no name, as scratch files have. The process 
 ## What is left
 
 - A running child that shares a larger file, or that is told nothing but by the mapping itself. That is a known bug.
-- What threads print to a redirected `stdout` whose file is mapped. It is sent from places that can take no lock. That is a known bug too.
+- What threads print to a redirected `stdout` whose file is mapped. It is sent from places that can take no lock. That has [since been mended](bugs/files-mapping_misses_what_a_thread_prints_to_its_file.md).
 - With `restart`, a mapping for reading loses sight of a file that is renamed, and before Linux 6.6 may take the next file on overlayfs for one that is removed.

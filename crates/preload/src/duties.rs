@@ -43,6 +43,7 @@ fn after() {
 fn hand_over(call: &Call) {
     streams::discard_all();
     output::before(call);
+    mappings::unseen::show();
     settings::post_changes();
     random::give_back();
     mappings::transfers::refuse_handlers_writes();

@@ -114,6 +114,20 @@ static void *map_and_close(void *unused) {
     return close(own), unused;
 }
 
+static void *print_and_look(void *unused) {
+    CHECK(printf("one ") > 0 && fflush(stdout) == 0 && mapping[0] == 'o');
+    CHECK(write(1, "two ", 4) == 4 && mapping[4] == 't');
+    return printf("three"), fflush(NULL), unused;
+}
+
+static void *update_and_look(void *stream) {
+    int appends = is("private-log");
+    CHECK(fputs("new", stream) >= 0 && fflush(stream) == 0 && mapping[appends ? 3 : 0] == 'n');
+    CHECK(fseek(stream, PAGE, SEEK_SET) == 0 && fputs("far", stream) >= 0 && fseek(stream, 0, SEEK_SET) == 0);
+    for (int i = 0; i < 1000; i++) fputs("abc", stream);
+    return fclose(stream), NULL;
+}
+
 static void *fill(void *unused) { return memset((char *)mapping, 'x', 256 * PAGE), unused; }
 
 static pid_t start_helper(char *story, char *argument, int input, int output) {
@@ -263,6 +277,24 @@ int main(int argc, char **argv) {
         mapping = map(reading, 1, PROT_READ, MAP_SHARED);
         CHECK(close(reading) == 0 && close(file) == 0 && rename("data", "table") == 0 && system("printf b 1<>table") == 0);
         printf("%d\n", *mapping);
+    } else if (is("printed")) {
+        int output = dup(1);
+        mapping = map(file, PAGE, PROT_READ, MAP_SHARED);
+        CHECK(dup2(file, 1) == 1);
+        in_thread(print_and_look);
+        CHECK(dup2(output, 1) == 1 && puts((char *)mapping) >= 0);
+    } else if (is("private-stream") || is("private-log")) {
+        FILE *stream = fopen("text", is("private-log") ? "a+" : "w+");
+        fputs("old", stream), rewind(stream);
+        mapping = map(fileno(stream), 2 * PAGE, PROT_READ, MAP_PRIVATE);
+        finish(start(update_and_look, stream));
+        printf("%.12s %d %.3s\n", mapping, count(mapping, PAGE, 'c'), is("private-log") ? "" : mapping + PAGE);
+    } else if (is("private-child")) {
+        mapping = map(file, PAGE, PROT_READ, MAP_PRIVATE);
+        CHECK(system("printf a 1<>data") == 0 && printf("%d\n", *mapping) > 0);
+        /* By then a time of change is old enough to be trusted. */
+        usleep(2100000);
+        CHECK(system("true") == 0 && system("printf b 1<>data") == 0 && printf("%d\n", *mapping) > 0);
     } else if (is("duplicate")) {
         duplicate = fdopen(dup(1), "w");
         in_thread(print_both_ways);

@@ -466,6 +466,22 @@ fn a_mapping_for_reading_follows_a_rename_in_a_job_that_restarts() {
 }
 
 #[test]
+fn a_mapping_shows_what_a_thread_prints_to_its_file() {
+    let program = Program::new("mapped_in_step.c");
+    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["printed"]));
+}
+
+#[test]
+fn a_private_mapping_shows_what_is_written_through_another_threads_stream() {
+    Program::new("mapped_in_step.c").agrees("", &["private-stream", "private-log"]);
+}
+
+#[test]
+fn a_private_mapping_shows_what_a_child_has_written() {
+    Program::new("mapped_in_step.c").agrees("", &["private-child"]);
+}
+
+#[test]
 fn stores_reach_a_file_without_a_name_at_exit() {
     let program = Program::new("mapped_in_step.c");
     let run = format!("./lockclock run --nodes 2 -- ./{} inherited", program.name);

@@ -8,6 +8,9 @@ use std::sync::atomic::AtomicUsize;
 /// Whether this process's thread is to halt, and has not yet.
 pub static IS_WANTED: Flag = Flag::new();
 
+/// Whether it has halted, at whatever place that was.
+pub static IS_HALTED: Flag = Flag::new();
+
 /// How many times it has locked streams with `flockfile`. Others would wait for those where they cannot halt.
 pub static STREAM_LOCKS: AtomicUsize = AtomicUsize::new(0);
 

@@ -1,11 +1,16 @@
 //! What one service must ask of another, or of the process. None may import those, so they are named here when a worker starts.
 
 use libc::c_int;
+use std::ops::Range;
 use std::sync::OnceLock;
 
 pub struct Neighbours {
     /// Runs some work that writes to these descriptors where no trap sees it, and has their mappings follow.
     pub around_unseen_writes: fn(&[c_int], &mut dyn FnMut()),
+    /// Notes that such a write has been made to these offsets of an inode, from anywhere.
+    pub note_unseen_write: fn(u64, Range<u64>),
+    /// Has mappings follow those, if this is a place where they can.
+    pub show_unseen_writes: fn(),
     /// Whether a descriptor leads where standard output or error does.
     pub is_output: fn(c_int) -> bool,
     /// Sends on this thread's unfinished lines.
@@ -16,6 +21,8 @@ pub struct Neighbours {
 /// As they are in a process that has no services.
 const NONE: Neighbours = Neighbours {
     around_unseen_writes: |_, work| work(),
+    note_unseen_write: |_, _| (),
+    show_unseen_writes: || (),
     is_output: |_| false,
     flush_output: || (),
     may_have_children: || false,

@@ -6,6 +6,8 @@ use crate::base::commons::{List, Place, Record};
 use crate::base::stop;
 use libc::c_int;
 use lockclock::runtime;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// More than Linux lets one process have.
 const MAX_MAPPINGS: usize = 1 << 16;
@@ -23,6 +25,13 @@ pub struct Mapped {
     pub has_margins: bool,
     /// Whether it is writable and its contents have been published, so that later mappings can share its memory.
     pub is_joinable: bool,
+}
+
+/// Bytes of a regular file, among which are some that have just been written.
+#[derive(Serialize, Deserialize)]
+pub struct Written {
+    pub inode: u64,
+    pub offsets: Range<u64>,
 }
 
 // SAFETY: zeroes are an empty list.
@@ -51,15 +60,17 @@ pub fn foreign(descriptor: c_int) -> Option<Opened> {
 }
 
 /// Stops the job if a mapping and another thread's descriptor could disagree, once a deputy has used that for `what`.
-/// A deputy cannot look at the mapping.
-pub fn refuse_deputy(descriptor: c_int, may_write: bool, what: &str) {
-    let is_at_odds = |opened: Opened| {
+/// A deputy cannot look at the mapping. True if the file has mappings that are no reason to stop.
+pub fn refuse_deputy(descriptor: c_int, may_write: bool, what: &str) -> bool {
+    let is_at_odds = |opened: &Opened| {
         let is_its = |mapped: &Mapped| !mapped.is_private && mapped.file.inode == opened.trail.identity.inode;
         MAPPED.glance_at(|list| list.iter().any(|mapped| is_its(mapped) && (may_write || mapped.is_writable)))
     };
-    if foreign(descriptor).is_some_and(is_at_odds) {
+    let opened = foreign(descriptor);
+    if opened.as_ref().is_some_and(is_at_odds) {
         stop(format_args!(
             "used {what} of a file that is also mapped. That works only in the thread that has it open"
         ));
     }
+    opened.is_some()
 }

@@ -5,7 +5,7 @@
 
 use super::flushing;
 use crate::base::context::{ACTIVE, Flag, IS_PROGRAMS, MAIN, ProcessWide, me};
-use crate::base::halting::{IS_WANTED, STREAM_LOCKS};
+use crate::base::halting::{IS_HALTED, IS_WANTED, STREAM_LOCKS};
 use crate::base::interposers::interposers;
 use crate::base::signal_set::Signals;
 use crate::base::signals::{self, own_process, own_thread};
@@ -149,6 +149,7 @@ pub fn publish() {
 pub fn obey() -> ! {
     Signals::ALL_BUT_TRAPS.block_exactly();
     IS_WANTED.set(false);
+    IS_HALTED.set(true);
     STATE.with(|state| state.progress = Progress::Halted);
     // Other threads would wait for that lock where they cannot halt.
     if !runtime::is_in_call() {

@@ -12,6 +12,7 @@ use crate::remote::{self, Carried, parked};
 use crate::restart;
 use libc::c_int;
 use lockclock_memory::PAGE_SIZE;
+use lockclock_sys::clock;
 use lockclock_sys::descriptor::FIRST_PRIVATE;
 use rustix::fs::{OFlags, SealFlags, fcntl_get_seals, fcntl_getfl};
 use rustix::io::{Errno, fcntl_dupfd_cloexec, pread};
@@ -20,6 +21,10 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
+
+/// No file system's times have larger steps.
+const COARSEST_TIMES: Duration = Duration::from_secs(2);
 
 /// The descriptors that this process keeps for other threads' mappings, by number.
 static LENT: ProcessWide<BTreeMap<c_int, OwnedFd>> = ProcessWide::new(BTreeMap::new());
@@ -34,6 +39,8 @@ pub enum File<'a> {
 pub struct Facts {
     pub size: u64,
     pub is_linked: bool,
+    /// When it was last changed, in nanoseconds. 0 if that is so recent that another change might be given the same time.
+    pub settled_at: u64,
     mode: u32,
 }
 
@@ -43,7 +50,13 @@ pub type Stores = (u64, Vec<(u16, u8)>);
 impl Facts {
     fn of(file: BorrowedFd) -> Result<Self, Errno> {
         let status = status(file)?;
+        let changed_at = Duration::new(status.st_ctime.try_into().unwrap_or(0), status.st_ctime_nsec as u32);
         Ok(Self {
+            settled_at: if changed_at + COARSEST_TIMES < clock::wall() {
+                changed_at.as_nanos() as u64
+            } else {
+                0
+            },
             size: status.st_size as u64,
             is_linked: status.st_nlink > 0,
             mode: (fcntl_getfl(file)? & OFlags::RWMODE).bits(),

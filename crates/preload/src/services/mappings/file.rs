@@ -8,7 +8,7 @@
 //! A store that its thread has not synced may reach the file early, through a neighbour on its node, and go back to the
 //! last synced value, through a worker that lacks it. So every call that uses those bytes of the file syncs them first.
 
-use super::access::{self, File};
+use super::access::{self, Facts, File};
 use super::header::{self, Header, Kind, SharedFile};
 use super::unsaved::{self, Foreign};
 use super::{PIECE_BYTES, bytes, copy_changed, pins, read_in, scratch};
@@ -422,16 +422,23 @@ impl Header {
     }
 
     /// The same for the whole mapping, if another program may have written to its file. The file's times cannot tell, since a store
-    /// to that program's own mapping need not move them.
+    /// to that program's own mapping need not move them. They will do for a private mapping, which is most often of a large input.
     pub fn catch_up_with_outside(&mut self) {
         self.read_again(|header, file| {
-            let end = file.facts()?.size.max(header.file.extent);
-            header.catch_up(header.showing(&(0..end)), file)
+            let Facts { size, settled_at, .. } = file.facts()?;
+            if header.file.is_followed && settled_at != 0 && settled_at == header.file.settled_at {
+                return Ok(());
+            }
+            header.catch_up(header.showing(&(0..size.max(header.file.extent))), file)?;
+            header.file.settled_at = settled_at;
+            Ok(())
         });
     }
 
     fn read_again(&mut self, read: impl FnOnce(&mut Self, File) -> Result<(), Errno>) {
-        if let Some(Err(error)) = self.locked(|header| header.with_file(OFlags::RDONLY, read)) {
+        if let Some(Err(error)) = self.locked(|header| header.with_file(OFlags::RDONLY, read))
+            && !self.file.is_followed
+        {
             stop(format_args!("cannot read the mapped file {:?} again ({error})", self.file.trail().path));
         }
     }

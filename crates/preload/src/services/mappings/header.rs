@@ -69,6 +69,8 @@ pub struct SharedFile {
     pub has_taken: bool,
     /// The offset beyond which the mapping has no byte from its file. That may have become shorter since.
     pub extent: u64,
+    /// For one that is followed: the file's [`settled_at`](super::access::Facts::settled_at) before it was last read whole.
+    pub settled_at: u64,
     /// Its [`Trail`](crate::remote::opened::Trail) then, encoded.
     pub trail: [u8; PAGE_SIZE - 128],
 }

@@ -9,8 +9,8 @@
 //! - Every mapping is given the file's bytes after anything has changed them, and that is published: after a system call
 //!   by descriptor or by name, another mapping's write-back, the wait for a child, or `MS_INVALIDATE`.
 //!
-//! A child that [still runs](outsiders) is kept in step too. A private mapping shows the program's own writes to its file, until
-//! the program may store to it.
+//! A child that [still runs](outsiders) is kept in step too. A private mapping shows the program's own writes to its file, and
+//! those of the children that it has waited for, until the program may store to it.
 
 mod access;
 mod advice;
@@ -27,6 +27,7 @@ pub mod private;
 mod scratch;
 pub mod transfers;
 pub mod unsaved;
+pub mod unseen;
 mod writers;
 
 pub use access::are_any_lent;
@@ -179,6 +180,9 @@ fn publish_contents() {
 
 /// Reads the file into the `part` of a new block that is mapped.
 fn fill(header: &mut Header, part: Range<usize>, (file, offset): Source) -> Result<(), Errno> {
+    if header.file.is_followed {
+        header.file.settled_at = file.facts()?.settled_at;
+    }
     // SAFETY: the range is new.
     let count = read_in(file, offset, unsafe { bytes(part.clone()) })?;
     header.file.extent = offset + count as u64;

@@ -146,7 +146,7 @@ pub fn catch_up_with_outside() {
     copies::adopt();
     // No handler runs while the thread holds the list's lock, or a mapping's.
     if (!runtime::in_handler() || is_alone() || runtime::handlers::may_call()) && are_any() {
-        for_each(|mapped| !mapped.is_private, Header::catch_up_with_outside);
+        for_each(|_| true, Header::catch_up_with_outside);
         publish_quietly();
     }
 }

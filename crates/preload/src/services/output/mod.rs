@@ -19,12 +19,15 @@ pub mod stand_ins;
 
 use crate::base::context::{Flag, MAIN, ProcessWide, in_program, is_alone, is_deputy, is_rank, me};
 use crate::base::errors::last_error;
+use crate::base::neighbours::neighbours;
 use crate::base::stream_fields::{
     __fpending, ARE_REDIRECTED, UNKNOWN_OFFSET, buffered, fields, note_failure, stderr, stdout,
 };
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::base::{image, iostreams, signals, stop, stream_fields};
+use crate::remote::descriptors::regular;
 use crate::remote::identity::status;
+use crate::remote::mapped::Written;
 use crate::restart::files;
 use crate::{remote, synchronisation};
 use held::Held;
@@ -32,6 +35,7 @@ use libc::{FILE, c_int};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime};
 use lockclock_protocol::call::Call;
+use rustix::fs::tell;
 use rustix::io::Errno;
 use serde_bytes::ByteBuf;
 use std::ffi::CStr;
@@ -237,6 +241,7 @@ pub fn with_owed(stream: *mut FILE, result: c_int) -> c_int {
     if [0, streams.files[0]].contains(&stream.addr()) {
         send_finished();
     }
+    (neighbours().show_unseen_writes)();
     let meant = (0..2).filter(|&index| [0, streams.files[index]].contains(&stream.addr()));
     meant.clone().for_each(|index| UNTOLD[index].store(0, Relaxed));
     meant.map(|index| OWED[index].swap(0, Relaxed)).max().filter(|&error| error != 0).map_or(result, fail)
@@ -469,6 +474,9 @@ pub fn write_output(call: SystemCall) -> Emulated {
         }
     });
     SENDING_FROM.store(earlier, Relaxed);
+    if !is_in_call && !IS_PRINTING_EARLY.get() {
+        (neighbours().show_unseen_writes)();
+    }
     Some(sent.map(|()| bytes.len()))
 }
 
@@ -488,13 +496,18 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
             lines[index].take(length)
         });
         let is_tagged = || streams().is_tagged && !is_redirected();
+        let may_be_mapped = ARE_REDIRECTED[index].get();
+        let note = |written: Option<Written>| {
+            written.into_iter().for_each(|it| (neighbours().note_unseen_write)(it.inode, it.offsets))
+        };
         let was_waiting = IS_AWAITING_READER.replace(true);
         let outcome = if text.is_empty() || is_rank() {
             write_all(index, &text)
         } else if is_printer() || is_tagged() {
-            print((index, text.into()))
+            print((index, text.into(), may_be_mapped)).map(note)
         } else {
-            let outcome = remote::try_ask(MAIN, print, (index, text.into())).unwrap_or(Ok(()));
+            let printed = remote::try_ask(MAIN, print, (index, text.into(), may_be_mapped));
+            let outcome = printed.unwrap_or(Ok(None)).map(note);
             if outcome == Err(libc::EPIPE) {
                 signals::raise(libc::SIGPIPE);
             }
@@ -505,12 +518,18 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
     })
 }
 
-/// Writes to this process's standard output or error.
-fn print((index, text): (usize, ByteBuf)) -> Result<(), c_int> {
+/// Writes to this process's standard output or error. If that `may_be_mapped` and is a file, says where.
+fn print((index, text, may_be_mapped): (usize, ByteBuf, bool)) -> Result<Option<Written>, c_int> {
     // Deputies could not finish their RPCs while a thread stood still with the turn.
     runtime::pause::forbidden(|| {
         let _turn = TURNS[index].lock().expect("never poisoned");
-        write_all(index, &text)
+        let stream = [rustix::stdio::stdout(), rustix::stdio::stderr()][index];
+        let before = may_be_mapped.then(|| tell(stream).ok()).flatten();
+        write_all(index, &text)?;
+        Ok(before.and_then(|before| {
+            let (inode, end) = (regular(stream.as_raw_fd())?.st_ino, tell(stream).ok()?);
+            Some(Written { inode, offsets: before.min(end.saturating_sub(text.len() as u64))..end })
+        }))
     })
     .inspect_err(|_| {
         if is_deputy() {

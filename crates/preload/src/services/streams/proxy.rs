@@ -23,6 +23,8 @@ pub(super) struct Proxy {
     owner: WorkerId,
     /// What the real stream was like when this was built.
     real: Description,
+    /// Whether its file had mappings then.
+    is_mapped: bool,
     /// What the call in progress has written so far, if that `is_gathering`.
     gathered: Vec<u8>,
     pub is_gathering: bool,
@@ -85,7 +87,8 @@ fn build(stream: usize) {
     let Some(real) = remote::ask(owner, describe, stream).unwrap_or(Some(lost)) else {
         stop(format_args!("used a FILE at {stream:#x}, which has been closed"));
     };
-    mapped::refuse_deputy(real.descriptor, real.flags & NO_WRITES == 0, "another thread's FILE");
+    let is_mapped =
+        mapped::refuse_deputy(real.descriptor, real.flags & NO_WRITES == 0, "another thread's FILE");
     if real.orientation > 0 {
         stop(format_args!(
             "used another thread's FILE that is of wide characters. That works only in the thread that opened it"
@@ -113,8 +116,17 @@ fn build(stream: usize) {
         fields(stream).flags = fields(stream).flags & !copied | real.flags & copied;
     }
     let (gathered, ahead) = Default::default();
-    let proxy =
-        Proxy { stream, owner, real, gathered, is_gathering: false, ahead, depth: 0, is_locked: false };
+    let proxy = Proxy {
+        stream,
+        owner,
+        real,
+        is_mapped,
+        gathered,
+        is_gathering: false,
+        ahead,
+        depth: 0,
+        is_locked: false,
+    };
     MAY_HAVE_ANY.set(true);
     PROXIES.with(|proxies| proxies.insert(stream, proxy));
 }
@@ -126,7 +138,13 @@ pub(super) fn with<R>(stream: usize, work: impl FnOnce(&mut Proxy) -> R) -> R {
         if !PROXIES.with(|proxies| proxies.contains_key(&stream)) {
             build(stream);
         }
-        PROXIES.with(|proxies| work(proxies.get_mut(&stream).expect("it has been built")))
+        let work = |proxy: &mut Proxy| (work(proxy), proxy.is_mapped);
+        let (result, is_mapped) =
+            PROXIES.with(|proxies| work(proxies.get_mut(&stream).expect("it has been built")));
+        if is_mapped {
+            (neighbours().show_unseen_writes)();
+        }
+        result
     })
 }
 
@@ -209,7 +227,16 @@ impl Proxy {
         self.is_locked = self.depth > 0;
         // SAFETY: as above.
         let is_wide = unsafe { fields(self.stream) }.orientation > 0;
-        Visit { is_wide, stream: self.stream, cleared, raised, unread, operation, keeps_lock: self.is_locked }
+        Visit {
+            is_wide,
+            is_mapped: self.is_mapped,
+            stream: self.stream,
+            cleared,
+            raised,
+            unread,
+            operation,
+            keeps_lock: self.is_locked,
+        }
     }
 
     /// Has the real stream catch up with this one, and then do `operation`. Gives its result, and what it has read.
@@ -229,8 +256,11 @@ impl Proxy {
         }
         let visit = self.pack(operation, *self.flags());
         let (report, read) =
-            remote::ask_with(self.owner, Visit::run, visit, &[written], signals::is_signalled)
-                .unwrap_or((Report { result: Err(libc::EIO), taken: 0, flags: FAILED }, Vec::new()));
+            remote::ask_with(self.owner, Visit::run, visit, &[written], signals::is_signalled).unwrap_or((
+                Report { result: Err(libc::EIO), taken: 0, flags: FAILED, flushed: None },
+                Vec::new(),
+            ));
+        report.flushed.iter().for_each(|it| (neighbours().note_unseen_write)(it.inode, it.offsets.clone()));
         self.real.flags = self.real.flags & !STATUS | report.flags & STATUS;
         *self.flags() = *self.flags() & !STATUS | report.flags & STATUS;
         if reads && report.result == Err(libc::EBADF) && self.real.descriptor == libc::STDIN_FILENO {

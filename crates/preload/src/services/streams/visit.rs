@@ -4,9 +4,12 @@ use super::*;
 use crate::base::errors::last_error;
 use crate::base::iostreams;
 use crate::base::neighbours::neighbours;
+use crate::base::system_call::borrow;
 use crate::remote;
 use crate::remote::descriptors;
+use crate::remote::mapped::Written;
 use lockclock::interpose::fail;
+use rustix::fs::{OFlags, fcntl_getfl};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::cell::RefCell;
@@ -33,6 +36,8 @@ pub struct Visit {
     pub keeps_lock: bool,
     /// Whether the caller makes wide characters of what it reads, so that the stream must not become one of bytes.
     pub is_wide: bool,
+    /// Whether its file is mapped, so that the caller must know what reaches that.
+    pub is_mapped: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -64,6 +69,8 @@ pub struct Report {
     pub taken: usize,
     /// The stream's flags afterwards.
     pub flags: c_int,
+    /// What may have reached its file, if that is mapped.
+    pub flushed: Option<Written>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -119,7 +126,7 @@ impl Visit {
     pub fn run(self, bulk: &mut Vec<u8>) -> Report {
         let (stream, written) = (self.stream as *mut FILE, std::mem::take(bulk));
         if !exists(self.stream) {
-            return Report { result: Err(libc::EBADF), taken: 0, flags: FAILED };
+            return Report { result: Err(libc::EBADF), taken: 0, flags: FAILED, flushed: None };
         }
         // SAFETY: it is open, and the program does not close a stream that another thread is using.
         unsafe {
@@ -127,11 +134,18 @@ impl Visit {
                 if self.operation != Operation::Try {
                     flockfile(stream);
                 } else if ftrylockfile(stream) != 0 {
-                    return Report { result: Err(libc::EBUSY), taken: 0, flags: fields(self.stream).flags };
+                    return Report {
+                        result: Err(libc::EBUSY),
+                        taken: 0,
+                        flags: fields(self.stream).flags,
+                        flushed: None,
+                    };
                 }
             }
             fields(self.stream).flags = fields(self.stream).flags & !self.cleared | self.raised;
             self.unread.iter().rev().for_each(|&byte| _ = libc::ungetc(byte.into(), stream));
+            let due = __fpending(stream) + written.len();
+            let place = (self.is_mapped && due > 0).then(|| place_of(stream, due as u64)).flatten();
             // When a line is flushed and that fails, `fwrite` only marks the stream, where `fputs` would fail.
             let failed_before = fields(self.stream).flags & FAILED;
             fields(self.stream).flags &= !FAILED;
@@ -157,14 +171,26 @@ impl Visit {
                 fields(self.stream).orientation = 0;
             }
             let flags = if closes { 0 } else { fields(self.stream).flags };
+            let flushed = place.filter(|_| closes || __fpending(stream) < due);
             if self.keeps_lock && !closes {
                 LOCKED.with_borrow_mut(|locked| locked.0.insert(self.stream));
             } else if !closes {
                 funlockfile(stream);
             }
-            Report { result: written.and(result), taken, flags }
+            Report { result: written.and(result), taken, flags, flushed }
         }
     }
+}
+
+/// Where the next `count` bytes that a locked stream writes to its file will go.
+unsafe fn place_of(stream: *mut FILE, count: u64) -> Option<Written> {
+    // SAFETY: the caller has it open.
+    let (descriptor, position, pending) =
+        unsafe { (fields(stream.addr()).descriptor, libc::ftello(stream), __fpending(stream)) };
+    let status = descriptors::regular(descriptor)?;
+    let appends = fcntl_getfl(borrow(descriptor)).ok()?.contains(OFlags::APPEND);
+    let start = u64::try_from(if appends { status.st_size } else { position - pending as i64 }).ok()?;
+    Some(Written { inode: status.st_ino, offsets: start..start + count })
 }
 
 impl Operation {
