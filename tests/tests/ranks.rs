@@ -117,6 +117,8 @@ cases! {
         a_futex_in_a_region_may_be_awaited on 3, 3;
         a_wait_on_a_region_may_be_called_off on 2, 2;
         move_whole_buffers on 3, 3;
+        asynchronous_requests_reach_a_region on 2, 2;
+        a_named_semaphore_passes_writes_on on 3, 3;
         take_paths_and_give_results on 3, 3;
     }
     signals {
@@ -560,6 +562,30 @@ fn python_ranks_that_load_lockclock_with_ctypes_lose_no_update() {
         let job = sandbox.run(&format!("run --ranks 3 --on-failure {mode} -- /usr/bin/python3 rank.py"));
         assert_eq!(job.success(), "150\n".repeat(3));
     }
+}
+
+#[test]
+fn python_ranks_may_declare_libcs_functions_before_their_first_region() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    std::fs::copy(repository().join("tests/programs/ranks/declared_early.py"), sandbox.path("rank.py"))
+        .unwrap();
+    let run = |mode, order| {
+        sandbox.run(&format!("run --ranks 3 --on-failure {mode} -- /usr/bin/python3 rank.py {order}"))
+    };
+    for (mode, order) in [("stop", "loaded"), ("restart", "loaded"), ("restart", "declared")] {
+        assert_eq!(run(mode, order).success(), "150\n".repeat(3));
+    }
+    let complaint = run("stop", "declared").failure();
+    assert!(complaint.contains("libc's own function for a lock in a region"), "{complaint}");
+}
+
+#[test]
+fn the_second_threads_of_ranks_see_atomics_in_one_order() {
+    let job = run("unpolled", "two_readers_agree", "--nodes 2 --ranks 4", MECHANISMS[0]);
+    assert_eq!(job.success(), "ok\n".repeat(4));
 }
 
 #[test]

@@ -25,6 +25,7 @@ mod rank;
 mod remote;
 mod restart;
 mod services;
+mod stand_ins;
 mod stdlib;
 mod synchronisation;
 mod threads;

@@ -1,5 +1,8 @@
 /* System calls and streams whose buffers lie in shared memory, on pages that are absent or closed. */
 #include "check.h"
+#include <aio.h>
+#include <semaphore.h>
+#include <signal.h>
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <poll.h>
@@ -191,7 +194,58 @@ static void print_a_long_text(void) {
     EQUAL(__dprintf_chk(fileno(stream), 1, "%s %.1f", text, 2.5), BYTES + 4);
     EQUAL(pread(fileno(stream), end, sizeof end - 1, 2 * BYTES + 1), 5);
     OK(strcmp(end, "x 2.5"));
+    int (*volatile unchecked)(int, const char *, ...) = dprintf;
+    EQUAL(unchecked(fileno(stream), "%s %.1f", text, 3.5), BYTES + 4);
+    EQUAL(unchecked(fileno(stream), "%d", 7), 1);
+    EQUAL(pread(fileno(stream), end, sizeof end - 1, 3 * BYTES + 5), 6);
+    OK(strcmp(end, "x 3.57"));
 }
 
-MAIN(CASE(a_wait_on_a_region_may_be_called_off), CASE(print_a_long_text),
+static long await_request(struct aiocb *request) {
+    while (aio_error(request) == EINPROGRESS) aio_suspend(&(const struct aiocb *){request}, 1, NULL);
+    return aio_error(request) ? -aio_error(request) : aio_return(request);
+}
+
+static void asynchronous_requests_reach_a_region(void) {
+    char (*parts)[MEGABYTE] = region("parts", 4 * MEGABYTE), head[] = "head", again[4];
+    if (rank == 1) memset(parts[0], 'x', MEGABYTE);
+    BARRIER();
+    if (rank == 0) {
+        int file = open("parts", O_RDWR | O_CREAT | O_APPEND, 0600), signal;
+        sigset_t told;
+        sigemptyset(&told), sigaddset(&told, SIGUSR1), sigprocmask(SIG_BLOCK, &told, NULL);
+        struct aiocb first = {.aio_fildes = file, .aio_buf = head, .aio_nbytes = 4};
+        struct aiocb second = {.aio_fildes = file, .aio_buf = parts[0], .aio_nbytes = MEGABYTE};
+        second.aio_sigevent = (struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGUSR1};
+        OK(aio_write(&first)), OK(aio_write(&second)), OK(sigwait(&told, &signal));
+        EQUAL(await_request(&first), 4), EQUAL(await_request(&second), MEGABYTE);
+        struct aiocb reads[3];
+        for (int i = 0; i < 3; i++) reads[i] = (struct aiocb){.aio_fildes = file, .aio_buf = parts[i + 1], .aio_nbytes = MEGABYTE, .aio_offset = 4};
+        first.aio_buf = again, first.aio_lio_opcode = reads[1].aio_lio_opcode = LIO_READ;
+        OK(aio_read(&reads[0])), OK(lio_listio(LIO_WAIT, (struct aiocb *[]){&first, NULL, &reads[1]}, 3, NULL));
+        EQUAL(await_request(&reads[0]), MEGABYTE), EQUAL(await_request(&reads[1]), MEGABYTE), OK(memcmp(again, head, 4));
+        reads[2].aio_fildes = open("parts", O_WRONLY);
+        OK(aio_read(&reads[2])), EQUAL(await_request(&reads[2]), -EBADF);
+    }
+    BARRIER();
+    OK(memcmp(parts[0], parts[1], MEGABYTE)), OK(memcmp(parts[0], parts[2], MEGABYTE));
+}
+
+static void a_named_semaphore_passes_writes_on(void) {
+    volatile long *count = region("count", 2 * sizeof *count);
+    char name[32];
+    if (rank == 0) count[1] = getpid();
+    BARRIER();
+    sprintf(name, "/lockclock-test-%ld", count[1]);
+    sem_t *turn = sem_open(name, O_CREAT, 0600, 1);
+    CHECK(turn != SEM_FAILED);
+    BARRIER();
+    sem_unlink(name);
+    for (int i = 0; i < 50; i++) OK(sem_wait(turn)), count[0]++, OK(sem_post(turn)), usleep(500);
+    BARRIER();
+    EQUAL(count[0], 50 * ranks);
+}
+
+MAIN(CASE(asynchronous_requests_reach_a_region), CASE(a_named_semaphore_passes_writes_on),
+     CASE(a_wait_on_a_region_may_be_called_off), CASE(print_a_long_text),
      CASE(rarer_calls_reach_a_region), CASE(a_futex_in_a_region_may_be_awaited), CASE(move_whole_buffers), CASE(take_paths_and_give_results))

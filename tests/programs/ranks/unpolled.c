@@ -1,4 +1,4 @@
-/* A release store in a program with no loop that polls a region. */
+/* Atomics in a program that gives no sign of needing its stores ordered. */
 #include "check.h"
 
 static void await(const char *file) {
@@ -20,4 +20,32 @@ static void look_once(void) {
     }
 }
 
-MAIN(CASE(look_once))
+enum { ROUNDS = 400 };
+
+static struct { struct { long value; char apart[MEGABYTE / 4]; } words[2]; char was_ahead[2][ROUNDS + 1]; } *pair;
+static char was_ahead[ROUNDS + 1];
+
+static long load(int word) { return __atomic_load_n(&pair->words[word].value, __ATOMIC_SEQ_CST); }
+
+static void *look(void *argument) {
+    long round = (long)argument;
+    for (volatile long looks = 0; load(rank - 2) < round;) looks++, usleep(20);
+    was_ahead[round] = load(3 - rank) < round;
+    return NULL;
+}
+
+/* Ranks 0 and 1 each add to a word. A thread of each of their neighbours looks at that, and then at the other. */
+static void two_readers_agree(void) {
+    pair = region("pair", sizeof *pair);
+    for (long round = 1; round <= ROUNDS; round++) {
+        pthread_t reader;
+        BARRIER();
+        if (rank < 2) usleep(3000), __atomic_fetch_add(&pair->words[rank].value, 1, __ATOMIC_SEQ_CST);
+        else OK(pthread_create(&reader, NULL, look, (void *)round)), OK(pthread_join(reader, NULL));
+    }
+    if (rank >= 2) memcpy(pair->was_ahead[rank - 2], was_ahead, sizeof was_ahead);
+    BARRIER();
+    for (int round = 1; round <= ROUNDS; round++) CHECK(!pair->was_ahead[0][round] || !pair->was_ahead[1][round]);
+}
+
+MAIN(CASE(look_once), CASE(two_readers_agree))

@@ -14,6 +14,7 @@ use lockclock_protocol::call::{Access, Answer, Call};
 use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Mark;
 use rustix::mm::{MprotectFlags, mprotect};
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -24,6 +25,16 @@ const SEGV_MAPERR: c_int = 1;
 static ON_REAL_FAULT: OnceLock<fn(usize, &mut ucontext_t) -> bool> = OnceLock::new();
 static FAULTING_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 static ON_TRAP: OnceLock<fn(&mut ucontext_t) -> bool> = OnceLock::new();
+static FOREIGN_LOCKS: OnceLock<Vec<Range<usize>>> = OnceLock::new();
+
+/// Has a rank stopped if this code faults on a region. It is that of locks which would keep no other rank out.
+pub fn refuse_foreign_locks(code: impl FnOnce() -> Vec<Range<usize>>) {
+    if FOREIGN_LOCKS.get().is_none() {
+        // Outside the cell's lock, since `code` may need the loader's.
+        let code = privately(code);
+        FOREIGN_LOCKS.get_or_init(|| code);
+    }
+}
 
 /// A clock that stands still while this worker waits for pages.
 pub fn time_without_faults() -> Duration {
@@ -79,6 +90,8 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     if !may_fault() {
         fatal(format_args!("the runtime itself touched shared memory, at {address:p}; this is a bug"));
     }
+    // SAFETY: as above.
+    refuse_foreign_lock(instruction(unsafe { &*context.cast() }));
     let address = Address(address.addr() as u64);
     let page = address.page();
     if turns::enrol().is_some() && access == Access::Write {
@@ -112,6 +125,15 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     }
     (info.si_signo, info.si_code) = (SIGSEGV, SEGV_MAPERR);
     signals::pass_on_fault(SIGSEGV, info, context);
+}
+
+fn refuse_foreign_lock(site: usize) {
+    if FOREIGN_LOCKS.get().is_some_and(|functions| functions.iter().any(|code| code.contains(&site))) {
+        fatal(format_args!(
+            "a rank called libc's own function for a lock in a region, where that keeps no other rank out; load liblockclock.so \
+             before looking such functions up"
+        ));
+    }
 }
 
 /// A Rust rank's atomic instructions are not trapped, so one would change only its own node's page. Under a mutex that is right.

@@ -52,7 +52,7 @@ pub use census::may_be_several;
 pub(crate) use exit::hand_in;
 pub use exit::{at_exit, give_up_call, is_in_call, on_end, part};
 pub use fatal::{at_once, fatal, fatal_without_memory, warn};
-pub use fault::{on_real_fault, on_trap, time_without_faults};
+pub use fault::{on_real_fault, on_trap, refuse_foreign_locks, time_without_faults};
 pub use freeze::freeze;
 pub use hints::called_from;
 pub use inside::{deferred, holding_handlers, inside, leaving_deferred, privately};

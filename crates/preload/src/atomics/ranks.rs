@@ -8,10 +8,12 @@ use super::scan::Kind;
 use super::{flags, is_handwritten_fence, lock_of, sites};
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::signal_set::Signals;
-use crate::base::{actions, signals, stop};
+use crate::base::{actions, layout, signals, stop};
 use crate::synchronisation::{insist, locked};
 use libc::{REG_RIP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime;
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
 use std::cell::Cell;
@@ -19,6 +21,9 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
 type Handler = extern "C" fn(c_int, &siginfo_t, &mut ucontext_t);
+
+/// Its name is odd, like that of a word's lock.
+const ALL_WORDS: LockId = LockId(Address(layout::COMMONS.start as u64 + 7));
 
 static IS_LISTENING: Flag = Flag::new();
 /// libc's handler of the interrupts' signal, by which it cancels threads.
@@ -149,9 +154,11 @@ fn pass_on() {
 /// Does something to an object in a region as one step, in order with all the rank's other accesses.
 ///
 /// The other ranks stand still while the change is published, or two of them could see two changes in opposite orders.
+/// Their other threads do not, so changes are made one at a time. But in a job that outlives its workers, one may wait for a word
+/// that is held back, and must then keep no other from being made.
 pub(super) fn atomically<T>(object: usize, work: impl FnOnce() -> T) -> T {
     static HAS_TOLD: Flag = Flag::new();
-    let lock = lock_of(object);
+    let lock = if runtime::welcome().job.outlives_workers() { lock_of(object) } else { ALL_WORDS };
     runtime::holding_handlers(|| {
         // They go on at this rank's death, which so must not be announced before all that it has saved is written back.
         if runtime::welcome().job.outlives_workers() && !HAS_TOLD.get() {

@@ -93,11 +93,14 @@ macro_rules! with_caller {
 pub(crate) use with_caller;
 
 /// Defines a variadic function, which stable Rust cannot, by the one that takes a `va_list` in the register after its fixed
-/// arguments.
+/// arguments. One that is `hidden` is not exported.
 macro_rules! variadic {
     ($(fn $name:ident = $listed:ident, $fixed:literal, $register:literal;)*) => {$(
+        variadic!(#[unsafe(no_mangle)] hidden fn $name = $listed, $fixed, $register;);
+    )*};
+    ($($(#[$export:meta])? hidden fn $name:ident = $listed:ident, $fixed:literal, $register:literal;)*) => {$(
         #[unsafe(naked)]
-        #[unsafe(no_mangle)]
+        $(#[$export])?
         unsafe extern "C" fn $name() -> c_int {
             std::arch::naked_asm!(
                 "sub rsp, 216",

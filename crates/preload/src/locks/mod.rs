@@ -6,6 +6,7 @@ mod c11;
 mod cond;
 mod inherited;
 mod mutex;
+mod named;
 pub mod once;
 mod private_guard;
 mod rwlock;
@@ -66,6 +67,8 @@ macro_rules! waits {
                     let result = $crate::restart::owners::taking($knows_holder(object), take);
                     if super::is_named(object) {
                         super::after_named_wait(result);
+                    } else if result == 0 {
+                        super::named::after_wait(object.addr());
                     }
                     result
                 }

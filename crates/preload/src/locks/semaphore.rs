@@ -101,6 +101,7 @@ interposers! {
                 outsiders::before_telling(false);
             }
         }
+        super::named::before_post(semaphore.addr());
         by_libc(semaphore, || real(semaphore))
     };
     fn [sem_getvalue](semaphore: *mut sem_t, value: *mut c_uint) -> c_int where is_shared(semaphore) => {

@@ -5,8 +5,10 @@
 
 use crate::base::context::in_program;
 use crate::base::errors::last_error;
+use crate::base::interposers::variadic;
 use libc::{FILE, c_char, c_int, c_void};
-use lockclock::interpose::fail;
+use lockclock::interpose::rebind::StandIn;
+use lockclock::interpose::{fail, in_libc};
 use lockclock::runtime;
 use std::ffi::CStr;
 
@@ -75,4 +77,17 @@ pub fn write(text: &[u8], descriptor: c_int) -> c_int {
         }
     }
     text.len() as c_int
+}
+
+/// The stand-in for `dprintf`. It is not exported, since older libraries have functions of their own with that name.
+pub fn stand_in() -> (&'static CStr, StandIn) {
+    unsafe extern "C" fn listed(file: c_int, format: Text, values: *mut c_void) -> c_int {
+        let real = lockclock::next!(fn __vdprintf_chk(c_int, c_int, Text, *mut c_void) -> c_int);
+        // SAFETY: they are the arguments of `dprintf`, and level 0 checks nothing.
+        unsafe {
+            compose(format, values).map_or_else(|| real(file, 0, format, values), |text| write(&text, file))
+        }
+    }
+    variadic! { hidden fn dprintf = listed, 2, "rdx"; }
+    (c"dprintf", StandIn { real: in_libc(c"dprintf").addr(), ours: (dprintf as *const ()).addr() })
 }

@@ -4,7 +4,7 @@ pub mod clocks;
 mod conversions;
 mod cxx_indices;
 mod cxx_locales;
-mod long_texts;
+pub mod long_texts;
 pub mod spawn_texts;
 pub mod stdio;
 mod stream_locks;

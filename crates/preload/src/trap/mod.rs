@@ -1,6 +1,7 @@
 //! What is done with a system call that [the handler](crate::process::handler) has trapped: its pointers are staged in private
 //! memory, its descriptors are given the job's numbers, and it is carried to the worker that has the file open.
 
+mod asynchronous;
 pub mod attachments;
 pub mod channels;
 pub mod confinement;

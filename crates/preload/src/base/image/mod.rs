@@ -239,8 +239,16 @@ impl Object {
 
     /// The functions that it offers to other files, with their addresses.
     pub fn functions(&self) -> impl Iterator<Item = (&'static CStr, usize)> {
+        self.function_extents().map(|(name, code)| (name, code.start))
+    }
+
+    /// The same, each with all of its code.
+    pub fn function_extents(&self) -> impl Iterator<Item = (&'static CStr, Range<usize>)> {
         let functions = self.symbols().iter().filter(|it| it.st_shndx != 0 && it.st_info & 0xF == STT_FUNC);
-        functions.map(|symbol| (self.text(symbol.st_name as usize), self.base + symbol.st_value as usize))
+        functions.map(|symbol| {
+            let start = self.base + symbol.st_value as usize;
+            (self.text(symbol.st_name as usize), start..start + symbol.st_size as usize)
+        })
     }
 
     /// The symbols that it defines or uses, each with whether it defines that, and as one for the whole process.

@@ -53,6 +53,7 @@ pub unsafe extern "C" fn main(count: c_int, arguments: Strings, _: Strings) -> c
         stop(format_args!("cannot watch its system calls ({error}); checkpoints need Linux 5.11 or later"));
     }
     super::start();
+    crate::stand_ins::install_in_python();
     // SAFETY: these are the functions that the program would start with.
     unsafe {
         program().constructors.iter().for_each(|construct| construct(count, arguments, environ));

@@ -1,0 +1,50 @@
+//! Named semaphores between the ranks of one machine. They are libc's, but pass a region's unlocked writes on, as any semaphore must.
+//!
+//! A worker makes one call at a time, so a second thread or a handler could wait behind the very call that its post was to end. Those pass nothing on.
+
+use crate::base::context::{ACTIVE, Flag, ProcessWide};
+use crate::base::interposers::interposers;
+use crate::synchronisation::insist;
+use libc::{c_char, c_int, c_uint, sem_t};
+use lockclock::runtime;
+use lockclock_protocol::call::Call;
+use std::collections::BTreeSet;
+
+/// The addresses at which the rank has had one. Each begins a page of its own.
+static OPENED: ProcessWide<BTreeSet<usize>> = ProcessWide::new(BTreeSet::new());
+static HAS_ANY: Flag = Flag::new();
+
+fn orders_memory(object: usize) -> bool {
+    HAS_ANY.get()
+        && runtime::joined()
+        && !runtime::may_be_several()
+        && !runtime::may_be_in_handler()
+        && !runtime::inside()
+        && OPENED.with(|opened| opened.contains(&object))
+}
+
+/// To be called before the post of a private semaphore.
+pub(super) fn before_post(semaphore: usize) {
+    if orders_memory(semaphore) {
+        insist(Call::PublishAroundSections);
+    }
+}
+
+/// To be called after a private object has been taken.
+pub(super) fn after_wait(object: usize) {
+    if orders_memory(object) {
+        insist(Call::Alive(runtime::welcome().worker));
+    }
+}
+
+interposers! {
+    /// Its last two arguments may be missing, and their registers are then passed on as they are.
+    fn [sem_open](name: *const c_char, flags: c_int, mode: c_uint, value: c_uint) -> *mut sem_t as real => {
+        let semaphore = real(name, flags, mode, value);
+        if !ACTIVE.get() && semaphore != libc::SEM_FAILED {
+            OPENED.with(|opened| opened.insert(semaphore.addr()));
+            HAS_ANY.set(true);
+        }
+        semaphore
+    };
+}

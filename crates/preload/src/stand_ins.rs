@@ -1,0 +1,141 @@
+//! Which of libc's functions a rank is [rebound](rebind) from, and when.
+//!
+//! That is at its first region at the latest. But Python's `ctypes` keeps what `dlsym` gave it when a function was first named, so a
+//! program that loads this library itself is rebound as it does so.
+
+use crate::base::context::is_rank;
+use crate::base::image;
+use crate::base::program::environ;
+use crate::stdlib::long_texts;
+use crate::trap::wrappers;
+use lockclock::interpose::rebind::{self, StandIn, StandIns};
+use lockclock::runtime;
+use lockclock_protocol::job::Mode;
+use lockclock_sys::channel::LINE_VARIABLE;
+use std::collections::BTreeSet;
+use std::ffi::CStr;
+
+/// The files that libc consists of.
+const LIBC: [&[u8]; 4] = [b"libc", b"libpthread", b"librt", b"libdl"];
+/// How the names of locks' functions begin.
+const LOCKING: [&str; 10] = [
+    "pthread_mutex_",
+    "pthread_cond_",
+    "pthread_rwlock_",
+    "pthread_spin_",
+    "pthread_barrier_",
+    "pthread_once",
+    "sem_",
+    "mtx_",
+    "cnd_",
+    "call_once",
+];
+
+/// The functions of libc that take a lock. Ours never hand them one that lies in a region.
+const TAKING: [&CStr; 13] = [
+    c"pthread_mutex_lock",
+    c"pthread_mutex_trylock",
+    c"pthread_mutex_timedlock",
+    c"pthread_rwlock_rdlock",
+    c"pthread_rwlock_tryrdlock",
+    c"pthread_rwlock_wrlock",
+    c"pthread_rwlock_trywrlock",
+    c"pthread_spin_lock",
+    c"pthread_spin_trylock",
+    c"sem_wait",
+    c"sem_trywait",
+    c"sem_timedwait",
+    c"sem_post",
+];
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_LOAD: extern "C" fn() = {
+    extern "C" fn install_if_opened() {
+        // SAFETY: it is only loaded. At the program's start this library comes before libc, which has yet to set it.
+        let is_opened = unsafe { !environ.is_null() };
+        let is_behind_libc = || {
+            let objects = image::objects();
+            let mut earlier = objects.iter().take_while(|it| !it.is_this_library());
+            earlier.any(|it| LIBC.contains(&image::stem(it.file_name())))
+        };
+        if is_opened && std::env::var_os(LINE_VARIABLE).is_some() && is_behind_libc() {
+            install();
+        }
+    }
+    install_if_opened
+};
+
+/// Rebinds all that is loaded, now or later.
+pub fn install() {
+    rebind::install(stand_ins);
+}
+
+/// For a rank that is started with this library in front, since its job restarts. Only Python is known to ask libc by its handle.
+pub fn install_in_python() {
+    if image::objects().iter().any(image::Object::is_python) {
+        install();
+    }
+}
+
+/// A pointer to one of libc's locks may have been taken even earlier. The rank is stopped if that faults on a region.
+pub fn guard_libcs_locks() {
+    let code = || {
+        let objects = image::objects();
+        let libcs = objects.iter().filter(|it| LIBC.contains(&image::stem(it.file_name())));
+        let functions = libcs.flat_map(image::Object::function_extents);
+        functions.filter(|(name, _)| TAKING.contains(name)).map(|(_, code)| code).collect()
+    };
+    if runtime::welcome().job.mode != Mode::Ranks(1) {
+        runtime::refuse_foreign_locks(code);
+    }
+}
+
+/// The functions for which the loader has preferred libc's to ours, as it does if this library was loaded for another's sake.
+/// With them come the [`wrappers`].
+///
+/// Where it has preferred a third file's, that stays, unless it is a lock's. A rank's allocator and loader are libc's anyway.
+fn stand_ins() -> StandIns {
+    let objects = image::objects();
+    let own = objects.iter().position(image::Object::is_this_library).expect("it is loaded");
+    let libcs = objects[..own].iter().filter(|it| LIBC.contains(&image::stem(it.file_name())));
+    let overruled = BTreeSet::from_iter(libcs.flat_map(image::Object::functions).map(|(name, _)| name));
+    // libc's own locks can be reached wherever it comes: by its handle, or from a plugin that is bound deeply.
+    let is_locking = |name: &CStr| LOCKING.iter().any(|start| name.to_bytes().starts_with(start.as_bytes()));
+    let is_wanted = |(name, StandIn { real, .. }): &(&CStr, StandIn)| {
+        let text = name.to_string_lossy();
+        let is_libcs_anyway =
+            text.starts_with("dl") || ["alloc", "memalign", "free"].iter().any(|part| text.contains(part));
+        // SAFETY: the name is a C string.
+        let is_libcs = || unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.addr() == *real;
+        is_locking(name) || !is_libcs_anyway && *real != 0 && is_libcs()
+    };
+    let stand_in = |(name, ours)| (name, StandIn { real: lockclock::interpose::in_libc(name).addr(), ours });
+    objects[own]
+        .functions()
+        .filter(|(name, _)| overruled.contains(name) || is_locking(name))
+        .map(stand_in)
+        // In a job that restarts, all system calls are trapped.
+        .chain((!is_rank()).then(wrappers::all).into_iter().flatten())
+        .chain((!is_rank()).then(long_texts::stand_in))
+        .filter(is_wanted)
+        .chain(openmp_locks(&objects[..own], &objects[own]))
+        .collect()
+}
+
+/// The same for OpenMP's locks, where the loader has preferred libgomp's.
+fn openmp_locks(earlier: &[image::Object], own: &image::Object) -> StandIns {
+    let is_lock = |name: &[u8]| {
+        name.starts_with(b"GOMP_atomic_")
+            || name.starts_with(b"omp_") && name.windows(5).any(|it| it == b"_lock")
+    };
+    let Some(libgomp) = earlier.iter().find(|it| it.file_name().starts_with(b"libgomp.so")) else {
+        return StandIns::new();
+    };
+    let stand_in = |(name, ours): (&'static CStr, usize)| {
+        // SAFETY: the name is a C string.
+        let real = unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.addr();
+        libgomp.span(libc::PF_X).contains(&real).then_some((name, StandIn { real, ours }))
+    };
+    own.functions().filter(|(name, _)| is_lock(name.to_bytes())).filter_map(stand_in).collect()
+}

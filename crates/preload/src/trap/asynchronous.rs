@@ -1,0 +1,109 @@
+//! A rank's asynchronous I/O between a file and a region.
+//!
+//! libc's helper thread would hand the region to the kernel, which cannot fault it in. So such a request is carried out as it is
+//! made, with a private copy. A pipe or a socket is left to libc, since its transfer may wait for the caller.
+
+use crate::base::errors::last_error;
+use crate::base::system_call::{Emulated, SystemCall};
+use libc::*;
+use lockclock::{next, runtime};
+use rustix::io::Errno;
+use std::ptr::{null, null_mut};
+
+/// Where glibc keeps what `aio_error` and `aio_return` give.
+const ERROR_OFFSET: usize = 112;
+const RESULT_OFFSET: usize = 120;
+/// The `aio_reqprio` that comes after all others.
+const LAST: c_int = 20;
+
+/// Stands in for `aio_read` or `aio_write`, if the request is such a one.
+pub(super) fn submit(request: *mut aiocb, operation: c_int) -> Emulated {
+    // SAFETY: the program owes libc a request.
+    unsafe { is_ours(request).then(|| _ = carry_out(request, operation)).map(|()| Ok(0)) }
+}
+
+/// The same for `lio_listio`. The other requests of the list go to libc, which also tells of the end of all.
+pub(super) fn submit_list(
+    mode: c_int,
+    list: *const *mut aiocb,
+    count: c_int,
+    event: *mut sigevent,
+) -> Emulated {
+    if ![LIO_WAIT, LIO_NOWAIT].contains(&mode) || count <= 0 {
+        return None;
+    }
+    // SAFETY: the program owes libc so many requests, some of which may be null.
+    unsafe {
+        let list = std::slice::from_raw_parts(list, count as usize);
+        let is_transfer = |request: *mut aiocb| {
+            !request.is_null() && [LIO_READ, LIO_WRITE].contains(&(*request).aio_lio_opcode)
+        };
+        let (ours, others): (Vec<_>, Vec<_>) = list.iter().partition(|&&it| is_transfer(it) && is_ours(it));
+        if ours.is_empty() {
+            return None;
+        }
+        let failures =
+            ours.into_iter().filter(|&it: &*mut aiocb| !carry_out(it, (*it).aio_lio_opcode)).count();
+        Some(match by_libc(mode, &others, event) {
+            0 if failures > 0 && mode == LIO_WAIT => Err(Errno::IO),
+            0 => Ok(0),
+            _ => Err(Errno::from_raw_os_error(last_error())),
+        })
+    }
+}
+
+/// With no request, it sends the event at once.
+unsafe fn by_libc(mode: c_int, list: &[*mut aiocb], event: *mut sigevent) -> c_int {
+    let real = next!(fn lio_listio(c_int, *const *mut aiocb, c_int, *mut sigevent) -> c_int);
+    // SAFETY: the caller's promise.
+    unsafe { real(mode, list.as_ptr(), list.len() as c_int, event) }
+}
+
+unsafe fn is_ours(request: *const aiocb) -> bool {
+    // SAFETY: the caller's promise, and all zeroes is a status.
+    unsafe {
+        let (request, mut status) = (&*request, std::mem::zeroed::<stat>());
+        runtime::overlaps_shared(request.aio_buf.addr(), request.aio_nbytes)
+            && (0..=LAST).contains(&request.aio_reqprio)
+            && fstat(request.aio_fildes, &mut status) == 0
+            && [S_IFREG, S_IFBLK].contains(&(status.st_mode & S_IFMT))
+    }
+}
+
+/// Tells whether it has succeeded.
+unsafe fn carry_out(request: *mut aiocb, operation: c_int) -> bool {
+    // SAFETY: the caller's promise covers the request and its buffer.
+    unsafe {
+        let aiocb { aio_fildes, aio_buf, aio_nbytes, aio_offset, mut aio_sigevent, .. } = *request;
+        await_earlier(aio_fildes);
+        let number = if operation == LIO_READ { SYS_pread64 } else { SYS_pwrite64 };
+        let arguments = [aio_fildes as usize, aio_buf.expose_provenance(), aio_nbytes, aio_offset as usize];
+        let result = SystemCall::new(number, arguments).make_staged();
+        request
+            .byte_add(RESULT_OFFSET)
+            .cast::<isize>()
+            .write_volatile(result.map_or(-1, |count| count as isize));
+        request
+            .byte_add(ERROR_OFFSET)
+            .cast::<c_int>()
+            .write_volatile(result.map_or_else(Errno::raw_os_error, |_| 0));
+        by_libc(LIO_NOWAIT, &[], &mut aio_sigevent);
+        result.is_ok()
+    }
+}
+
+/// libc carries out a descriptor's requests in turn, on which appends rely. So this waits for an empty one.
+fn await_earlier(descriptor: c_int) {
+    // SAFETY: all zeroes is a request to read nothing, and it outlives its turn.
+    unsafe {
+        let mut last: aiocb = std::mem::zeroed();
+        (last.aio_fildes, last.aio_reqprio, last.aio_buf) = (descriptor, LAST, null_mut());
+        last.aio_sigevent.sigev_notify = SIGEV_NONE;
+        let last = &raw mut last;
+        if next!(fn aio_read(*mut aiocb) -> c_int)(last) == 0 {
+            while aio_error(last) == EINPROGRESS {
+                aio_suspend(&last.cast_const(), 1, null());
+            }
+        }
+    }
+}
