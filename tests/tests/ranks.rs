@@ -348,6 +348,13 @@ fn ranks_that_ask_for_release_consistency_have_their_stores_ordered() {
 }
 
 #[test]
+fn a_dead_writer_keeps_no_timed_reader_out() {
+    let options = "--ranks 5 --on-failure continue --failure-timeout 1h";
+    let job = run("dying", "a_dead_writer_keeps_no_timed_reader_out", options, MECHANISMS[0]);
+    assert_eq!(job.success(), "ok\n".repeat(4));
+}
+
+#[test]
 fn flags_hand_data_over_in_a_job_that_takes_checkpoints() {
     let options = "--ranks 2 --on-failure restart --checkpoint-every 100ms --failure-timeout 1h";
     assert_eq!(run("flags", "hand_data_to_and_fro", options, MECHANISMS[0]).success(), "ok\nok\n");

@@ -96,5 +96,21 @@ static void a_new_barrier_in_cleared_memory_knows_of_no_death(void) {
     EQUAL(team->result, 42);
 }
 
-MAIN(CASE(a_new_barrier_in_cleared_memory_knows_of_no_death),
+/* Readers keep meeting at the lock's gate, and then ask whether there is a writer. Only one that has waited for half a second may fail. */
+static void a_dead_writer_keeps_no_timed_reader_out(void) {
+    enum { TRIES = 100 };
+    pthread_rwlock_t *lock = region("lock", sizeof *lock);
+    lockclock_handles_deaths();
+    if (rank == 1) OK(pthread_rwlock_wrlock(lock)), raise(SIGKILL);
+    EQUAL(lockclock_barrier(), EOWNERDEAD);
+    int failures = 0;
+    for (int i = 0; i < TRIES; i++) {
+        struct timespec now = from_now(CLOCK_REALTIME, 0);
+        if (pthread_rwlock_timedrdlock(lock, &now) == 0) OK(pthread_rwlock_unlock(lock));
+        else failures += !has_passed(CLOCK_REALTIME, (struct timespec){now.tv_sec + (now.tv_nsec >= 600000000), (now.tv_nsec + 400000000) % 1000000000});
+    }
+    EQUAL(failures, 0);
+}
+
+MAIN(CASE(a_dead_writer_keeps_no_timed_reader_out), CASE(a_new_barrier_in_cleared_memory_knows_of_no_death),
      CASE(a_late_store_of_an_inner_section_is_seen_exactly), CASE(a_stray_store_goes_with_it), CASE(a_long_inner_section_saves_no_neighbour))

@@ -81,6 +81,16 @@ fn a_reply_overwrites_the_dead_frames_that_its_client_holds_back() {
 }
 
 #[test]
+fn a_thread_that_stores_over_held_back_bytes_and_crashes_brings_no_older_value_back() {
+    Program::new("handed_early.c").run("--on-failure continue --failure-timeout 1h", "crash").success();
+}
+
+#[test]
+fn an_atomic_waits_for_a_held_back_word_without_its_lock() {
+    Program::new("handed_early.c").run("--on-failure continue --failure-timeout 1h", "count").success();
+}
+
+#[test]
 fn held_back_bytes_are_copied_rightly_to_and_from_a_local_variable() {
     let program = Program::new("local_copies.c");
     for story in ["", "reads"] {

@@ -82,6 +82,10 @@ pub(super) fn run(
             stores
                 .iter()
                 .for_each(|(to, bytes)| unsafe { probe::copy(bytes.as_ptr(), *to as _, bytes.len()) });
+            // The node has stamped the old bytes anew. They would undo the holder's, if this worker died before it handed in its own.
+            if overwrites {
+                calls::make_from(None, Call::Watched, None).expect("it is never refused");
+            }
             true
         }
         Attempt::Overtaken => true,

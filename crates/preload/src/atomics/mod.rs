@@ -192,6 +192,7 @@ fn perform_on_shared(
         runs::begin();
     }
     if previous.is_none() {
+        await_word(instruction, word);
         insist(Call::Lock(lock));
     }
 
@@ -241,6 +242,17 @@ fn perform_on_shared(
         runs::begin_gap(instruction.ip());
     }
     effect
+}
+
+/// Waits for a word that another worker holds back. That one may need the word's lock before it can unlock, so this comes first.
+fn await_word(instruction: &Instruction, word: usize) {
+    let page = Address(word as u64).page();
+    if runtime::welcome().job.outlives_workers()
+        && runtime::inspect(move |worker| worker.has_held_back_bytes(page))
+    {
+        // SAFETY: the program was about to read the word.
+        unsafe { execute::value_of(instruction, word) };
+    }
 }
 
 /// Gives up the lock of a word, which `has_changed` or not.

@@ -5,7 +5,7 @@
 
 use super::execute::Registers;
 use super::scan::Kind;
-use super::{flags, is_handwritten_fence, lock_of, sites};
+use super::{await_word, flags, is_handwritten_fence, lock_of, sites};
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, layout, signals, stop};
@@ -157,6 +157,11 @@ fn pass_on() {
 /// Their other threads do not, so changes are made one at a time. But in a job that outlives its workers, one may wait for a word
 /// that is held back, and must then keep no other from being made.
 pub(super) fn atomically<T>(object: usize, work: impl FnOnce() -> T) -> T {
+    atomically_after(|| {}, object, work)
+}
+
+/// The same, and runs `wait` before it takes the object's lock.
+fn atomically_after<T>(wait: impl FnOnce(), object: usize, work: impl FnOnce() -> T) -> T {
     static HAS_TOLD: Flag = Flag::new();
     let lock = if runtime::welcome().job.outlives_workers() { lock_of(object) } else { ALL_WORDS };
     runtime::holding_handlers(|| {
@@ -166,6 +171,7 @@ pub(super) fn atomically<T>(object: usize, work: impl FnOnce() -> T) -> T {
             HAS_TOLD.set(true);
         }
         pass_on();
+        wait();
         let result = locked(lock, || {
             let result = work();
             // The lock keeps the rank's turn, so no other thread's call can wait for one that stands still.
@@ -195,7 +201,7 @@ fn serve(context: &mut ucontext_t) -> bool {
     // SAFETY: the program was about to do just this.
     let mut execute = || _ = unsafe { registers.execute(&instruction, word) };
     if runtime::is_shared(word) {
-        atomically(word, execute);
+        atomically_after(|| await_word(&instruction, word), word, execute);
     } else {
         execute();
         if is_handwritten_fence(&instruction, &registers, word) {

@@ -126,7 +126,7 @@ fn remove_writer(lock: Address) {
 }
 
 /// Whether there is one that has not died, or the lock is barred. It is assumed if that cannot be learnt by the deadline.
-/// To ask who lives may take any time, so only a caller without a deadline does, and strikes the dead off for the others.
+/// To strike the dead off may take any time, so only a caller without a deadline does.
 fn has_writer(lock: Address, deadline: Option<Deadline>) -> bool {
     let look = || {
         synchronisation::synchronise_until(Call::Lock(writers_lock(lock)), deadline).ok()?;
@@ -136,10 +136,10 @@ fn has_writer(lock: Address, deadline: Option<Deadline>) -> bool {
         Some(now)
     };
     let Some(Writers { unnamed, named }) = runtime::holding_handlers(look) else { return true };
-    let may_ask = deadline.is_none() && runtime::welcome().job.outlives_workers();
+    let may_ask = runtime::welcome().job.outlives_workers();
     let lives = |name: u32| {
         let is_dead = may_ask && runtime::call(Call::Alive(WorkerId(name - 1))) == Ok(Answer::Alive(false));
-        if is_dead {
+        if is_dead && deadline.is_none() {
             with_writers(lock, |writers| {
                 writers.named = writers.named.map(|it| if it == name { 0 } else { it })
             });

@@ -106,6 +106,9 @@ impl Worker {
             Call::Glance(uses) => self.plan_watch(uses, false),
             Call::Borrow { ranges, overwritten, waits } => self.plan_borrowing(&ranges, &overwritten, waits),
             Call::Handed(word) => self.then(Step::Send(Request::Handed(word).into())),
+            Call::Watched if self.has_overwritten() && !self.keeps_stores_private => {
+                self.then(Step::StoreUnlocked)
+            }
             Call::Watched => {}
             Call::Rewrite { range, after } => {
                 self.has_written = true;

@@ -53,6 +53,11 @@ impl Worker {
         self.watch.held_back.contains(&page)
     }
 
+    /// Whether it has stored over such bytes.
+    pub(super) fn has_overwritten(&self) -> bool {
+        !self.watch.overwritten.is_empty()
+    }
+
     /// The pages that are watched for others' sake.
     pub(super) fn held_back_pages(&self) -> impl Iterator<Item = Page> {
         self.watch.held_back.iter().copied().filter(|page| !self.watch.passing.contains(page))
