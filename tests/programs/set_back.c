@@ -748,9 +748,36 @@ static void shuffle(void) {
     be_killed();
 }
 
+// The thread may be on another machine.
+static void *patch_result(void *offset) {
+    int file = open("done/image", O_WRONLY);
+    CHECK(file >= 0 && pwrite(file, "new", 3, (long)offset) == 3 && close(file) == 0);
+    return NULL;
+}
+
+// The draft is too large for the undo log. What is shown after the checkpoint is what has been put back.
+static void large_result(void) {
+    static const long places[] = {0, 1 << 20, 2 << 20, 1100L << 20};
+    pthread_t thread;
+    int file = open("work/draft", O_RDWR | O_CREAT, 0666);
+    for (int index = 0; index < 4; index++) CHECK(pwrite(file, "old", 3, places[index]) == 3);
+    be_saved();
+    for (int index = 0; index < 4; index++) {
+        char bytes[8] = "";
+        CHECK(pread(file, bytes, 7, places[index]) > 0 && puts(bytes) >= 0);
+    }
+    CHECK(rename("work/draft", "work/image") == 0 && rename("work", "done") == 0 && mkdir("work", 0777) == 0);
+    add("work/draft", "the next\n");
+    CHECK(pwrite(file, "new", 3, 0) == 3 && ftruncate(file, places[3]) == 0);
+    CHECK(pthread_create(&thread, NULL, patch_result, (void *)places[1]) == 0 && pthread_join(thread, NULL) == 0);
+    patch_result((void *)places[2]);
+    be_killed();
+}
+
 int main(int count, char **arguments) {
 #define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     SCENE(timeouts);
+    SCENE(large_result);
     SCENE(new_result);
     SCENE(private_folder);
     SCENE(begun_pipe);

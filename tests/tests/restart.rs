@@ -1015,6 +1015,19 @@ fn a_childs_folder_goes_back_though_another_machine_has_made_it() {
 }
 
 #[test]
+fn a_file_that_is_too_large_for_the_log_is_renamed_back_and_gets_its_old_bytes() {
+    ends_as_natively(&format!("{CHECKPOINTS} --count-main"), "mkdir work", "large_result");
+}
+
+#[test]
+fn unless_another_program_has_taken_it_away() {
+    let (sandbox, meddling) = (Sandbox::new(), "mv cluster/done/image taken");
+    let said =
+        set_back_after(&sandbox, CHECKPOINTS, "mkdir work", "large_result", meddling).finish().failure();
+    assert!(said.contains("draft is missing"), "{said}");
+}
+
+#[test]
 fn random_changes_to_trees_of_files_are_put_back() {
     ends_as_natively(&format!("{CHECKPOINTS} --count-main"), ":", "shuffle");
 }

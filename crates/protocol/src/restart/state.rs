@@ -57,6 +57,8 @@ pub struct Run {
     pub is_still: bool,
     /// The initiator wants all that the workers have written, for the next commit. After SIGTERM it may not have shown the last.
     pub is_output_wanted: bool,
+    /// The inodes of the [`Record::Uncopied`] that have come, until this machine's recorder takes them.
+    pub uncopied: Vec<u64>,
     /// How many members have kept this one's last [`Note::Undo`].
     pub(super) noted: usize,
     pub(super) pieces_on_their_way: usize,
@@ -261,6 +263,11 @@ impl State {
                 if incarnation.members[0] == self.me {
                     let others = incarnation.members[1..].iter();
                     others.for_each(|&to| self.post(to, Note::Undo(origin, interval, records.clone())));
+                }
+                for record in &records {
+                    if let Record::Uncopied(_, birth) = record.unwrapped() {
+                        self.run.uncopied.push(birth.inode);
+                    }
                 }
                 let heritage = self.heritage.as_mut().expect("workers run only when all have it");
                 heritage.undo.add(interval, records);

@@ -136,8 +136,8 @@ pub struct Attempt {
 pub enum Record {
     /// What lay under a name.
     Name(Place, Was),
-    /// What lay in a file, from this offset on.
-    Bytes(Place, u64, Arc<ByteBuf>),
+    /// What lay in a file, from this offset on, and that file's inode.
+    Bytes(Place, u64, Arc<ByteBuf>, u64),
     /// The job may make this file as long as it likes. Otherwise it adds no more than is [`Self::Appended`].
     Grown(Place),
     /// One machine's account of what it appends to a file, by which another program's bytes are told from the job's.
@@ -153,6 +153,9 @@ pub enum Record {
     },
     /// What has this inode is about to get that other name.
     Moved(Place, u64, OsString),
+    /// This file is about to be renamed, and is too large to be copied for that. Its bytes are recorded as they are
+    /// changed, under whatever name it has by then.
+    Uncopied(Place, Birth),
     /// The job is about to take this name away.
     Vacated {
         /// The name.
@@ -214,6 +217,7 @@ impl Record {
             | Self::Grown(place)
             | Self::Vacated { place, .. }
             | Self::Appended { place, .. }
+            | Self::Uncopied(place, _)
             | Self::Moved(place, ..) => Some(place),
             Self::Spawned(..) | Self::Reaped(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => {
                 None
@@ -225,7 +229,7 @@ impl Record {
         }
     }
 
-    fn unwrapped(&self) -> &Self {
+    pub(super) fn unwrapped(&self) -> &Self {
         if let Self::Tentative(_, record) = self { record } else { self }
     }
 }

@@ -99,7 +99,15 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                     let watch = term.with(|state| state.run.workers.watch.clone())?;
                     watch.lock().expect("a panic aborts").renew(term.incarnation.origin);
                 }
+                let write = if let Change::Bytes(file, bytes) = &change {
+                    Some((*file, bytes.clone()))
+                } else {
+                    None
+                };
                 let is_settled = record(term, |recorder| recorder.prepare(id, pid, change))?;
+                if let Some((file, bytes)) = write {
+                    record(term, |recorder| recorder.prepare_write(pid, file, bytes))?;
+                }
                 grant()?;
                 settle(is_settled)?;
             }
@@ -224,6 +232,7 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
 fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Result<bool, Over> {
     let recorder = term.with(|state| state.run.workers.recorder.clone())?;
     let mut recorder = recorder.lock().expect("a panic aborts");
+    recorder.uncopied.extend(term.with(|state| std::mem::take(&mut state.logic.run.uncopied))?);
     let records = finds(&mut recorder);
     complete(term.log(recorder.interval, records))?;
     recorder.note_logged();

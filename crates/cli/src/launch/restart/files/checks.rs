@@ -3,6 +3,7 @@
 use super::aside::ChildTimes;
 use super::recorder::PIECE_BYTES;
 use super::survey::Duty;
+use super::uncopied::reach;
 use super::{birth_of, look};
 use crate::launch::restart::process::hash_of;
 use lockclock_protocol::restart::{Peer, Place, Record, UndoLog, Was};
@@ -72,7 +73,7 @@ fn check_nothing_has_moved(duty: &Duty) -> Result<(), String> {
 fn check_nothing_lacks(duty: &Duty) -> Result<(), String> {
     let mut pieces = BTreeMap::<&Path, Vec<Range<u64>>>::new();
     for record in &duty.records {
-        if let Record::Bytes(place, offset, bytes) = record {
+        if let Record::Bytes(place, offset, bytes, _) = record {
             pieces.entry(place.path()).or_default().push(*offset..offset + bytes.len() as u64);
         }
     }
@@ -80,14 +81,12 @@ fn check_nothing_lacks(duty: &Duty) -> Result<(), String> {
     for (path, was) in duty.earliest() {
         let &Was::File(then, _) = was else { continue };
         let now = match length_of(path)? {
+            _ if duty.uncopied.contains_key(path) => duty.uncopied[path].length(),
             Length::Missing => None,
             Length::Is(now) if rewritten.contains(path) => Some(now),
             Length::Is(_) | Length::Hidden => continue,
         };
-        let mut pieces = pieces.remove(path).unwrap_or_default();
-        pieces.sort_by_key(|piece| piece.start);
-        let extend = |end: u64, piece: Range<u64>| if piece.start <= end { end.max(piece.end) } else { end };
-        if pieces.into_iter().fold(now.unwrap_or(0), extend) < then {
+        if reach(now.unwrap_or(0), pieces.remove(path).unwrap_or_default()) < then {
             return Err(describe_lack(path, now, then));
         }
     }
@@ -116,7 +115,7 @@ fn check_nothing_is_delivered(duty: &Duty) -> Result<(), String> {
                     return refusal(place.path());
                 }
             }
-            Record::Bytes(place, offset, bytes) => {
+            Record::Bytes(place, offset, bytes, _) => {
                 pieces.entry(place.path()).or_default().push((*offset, &bytes[..]))
             }
             _ => {}

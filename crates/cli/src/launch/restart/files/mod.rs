@@ -15,6 +15,7 @@ mod sight;
 mod survey;
 mod traces;
 mod traits;
+mod uncopied;
 mod undoing;
 mod versions;
 

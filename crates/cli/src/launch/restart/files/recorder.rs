@@ -4,7 +4,7 @@ use super::appends::{Account, FLOOD_GAP};
 use super::links::{MAX_LINKS, links_of};
 use super::{sight, traits, versions};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Attempt, CheckpointId, Place, Reading, Record, Seen, Was};
+use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record, Seen, Was};
 use lockclock_sys::descriptor::{FIRST_PRIVATE, passed_on};
 use lockclock_sys::warden::{Change, Name, is_systems};
 use rustix::fs::{Mode, OFlags, fstat, tell};
@@ -24,6 +24,8 @@ use std::time::{Duration, Instant, SystemTime};
 pub(super) const PIECE_BYTES: u64 = 64 << 10;
 /// The most that one machine records between two checkpoints. Beyond that, the job cannot go back until the next.
 const MAX_BYTES: u64 = 1 << 30;
+/// A file that is renamed is copied only while that leaves the rest of those for files that are overwritten or removed.
+const MAX_BYTES_FOR_MOVES: u64 = MAX_BYTES / 4 * 3;
 /// The most files whose reading it records in that time, and the most further readers of those, and links.
 const MAX_READ: usize = 100_000;
 /// The program waits while an input up to this length is hashed, for so many bytes in that time. Others are hashed later.
@@ -56,6 +58,10 @@ pub struct Recorder {
     known: BTreeMap<PathBuf, Known>,
     /// The inodes of the files that lay under those names.
     inodes: BTreeSet<u64>,
+    /// Those of the files that any machine has renamed [without a copy](super::uncopied).
+    pub uncopied: BTreeSet<u64>,
+    /// The pieces of those that have been recorded since, each with its file's device and birth.
+    uncopied_pieces: BTreeSet<(u64, Birth, u64)>,
     /// The inherited files whose offsets have been recorded, by device and inode.
     offsets: BTreeSet<(u64, u64)>,
     code: BTreeSet<OsString>,
@@ -188,11 +194,13 @@ impl Recorder {
         for record in &mut records {
             match &*record {
                 Record::Name(place, _) => pending.known.extend(self.known.remove_entry(place.path())),
-                Record::Bytes(place, _, bytes) if pending.known.contains_key(place.path()) => {
+                Record::Bytes(place, _, bytes, inode)
+                    if pending.known.contains_key(place.path()) && !self.uncopied.contains(inode) =>
+                {
                     pending.bytes += bytes.len() as u64
                 }
                 Record::Grown(place) if pending.known.contains_key(place.path()) => {}
-                Record::Vacated { .. } | Record::Moved(..) => {}
+                Record::Vacated { .. } | Record::Moved(..) | Record::Uncopied(..) => {}
                 _ => continue,
             }
             *record = Record::Tentative(attempt, Box::new(record.clone()));
@@ -361,6 +369,10 @@ impl Recorder {
 
     /// For a name that is to lose what lies under it. That may come back as a copy, which no other name would lead to.
     fn save_name(&mut self, path: &Path) {
+        self.vacate(path, 0..u64::MAX);
+    }
+
+    fn vacate(&mut self, path: &Path, bytes: Range<u64>) {
         let which = match fs::symlink_metadata(path) {
             Ok(it) if it.is_file() && it.nlink() > 1 => Some("has hard links"),
             Ok(it) if it.file_type().is_fifo() || it.file_type().is_socket() => Some("is a pipe or socket"),
@@ -369,7 +381,7 @@ impl Recorder {
         which
             .iter()
             .for_each(|it| self.give_up(format!("removed or renamed {}, which {it},", path.display())));
-        self.save(path, 0..u64::MAX);
+        self.save(path, bytes);
         if let (Some(known), Ok(it), false) =
             (self.known.get(path), fs::symlink_metadata(path), self.has_given_up)
         {
@@ -476,7 +488,7 @@ impl Recorder {
         self.save_both(from, to);
         // A file that the job has made since is removed anyway.
         if let (Some(known), Ok(it)) = (self.known.get(from), fs::symlink_metadata(from))
-            && (it.is_dir() || self.inodes.contains(&it.ino()))
+            && (it.is_dir() || self.inodes.contains(&it.ino()) || self.uncopied.contains(&it.ino()))
             && !(to.starts_with(from) || from.starts_with(to) || self.has_given_up)
         {
             self.records.push(Record::Moved(known.place.clone(), it.ino(), to.into()));
@@ -484,7 +496,8 @@ impl Recorder {
     }
 
     fn save_both(&mut self, from: &Path, to: &Path) {
-        self.save_name(from);
+        let bytes = if self.leave_uncopied(from, to) { 0..0 } else { 0..u64::MAX };
+        self.vacate(from, bytes);
         self.save_name(to);
         self.note_filled(to);
         // Even an empty file may be written under its new name, and then come back with those bytes.
@@ -496,6 +509,26 @@ impl Recorder {
         }
     }
 
+    /// Records that a file is to be renamed without a copy, if it has been before, or if there is too little room for one.
+    fn leave_uncopied(&mut self, from: &Path, to: &Path) -> bool {
+        self.save(from, 0..0);
+        let file = |path| fs::symlink_metadata(path).ok().filter(fs::Metadata::is_file);
+        let (Some(known), Some(now), false) = (self.known.get_mut(from), file(from), self.has_given_up)
+        else {
+            return false;
+        };
+        let unsaved = known.length.saturating_sub(known.pieces.len() as u64 * PIECE_BYTES);
+        let bytes = self.bytes + unsaved + file(to).map_or(0, |it| it.len());
+        let is_left = self.uncopied.contains(&now.ino()) || unsaved > 0 && bytes > MAX_BYTES_FOR_MOVES;
+        if is_left {
+            // Its bytes go by its inode from now on, and the next file to have this name is a new one.
+            known.length = 0;
+            self.uncopied.insert(now.ino());
+            self.records.push(Record::Uncopied(known.place.clone(), super::birth_of(&now)));
+        }
+        is_left
+    }
+
     fn place_of(&self, path: &Path) -> Place {
         let kind = path.ancestors().find_map(|it| rustix::fs::statfs(it).ok()).map(|it| it.f_type);
         let is_shared = kind.is_some_and(|kind| SHARED_KINDS.contains(&kind));
@@ -503,9 +536,53 @@ impl Recorder {
     }
 
     fn save(&mut self, path: &Path, bytes: Range<u64>) {
-        if let Err(error) = self.learn(path).and_then(|()| self.save_pieces(path, bytes)) {
+        let saved = self.learn(path).and_then(|()| self.save_pieces(path, bytes.clone()));
+        let saved = saved.and_then(|()| self.save_uncopied(path, path, bytes));
+        self.check(path, saved);
+    }
+
+    fn check(&mut self, path: &Path, saved: io::Result<()>) {
+        if let Err(error) = saved {
             self.give_up(format!("changed {}, of which no copy could be made ({error}),", path.display()));
+        } else if self.bytes > MAX_BYTES {
+            self.give_up(format!("overwrote or removed more than {} MB of files", MAX_BYTES >> 20));
         }
+    }
+
+    /// To follow [`Self::prepare`] for a write: an uncopied file may have been renamed while that looked for it by name.
+    pub fn prepare_write(&mut self, pid: u32, file: RawFd, bytes: Range<u64>) -> Vec<Record> {
+        let link = PathBuf::from(format!("/proc/{pid}/fd/{file}"));
+        if !self.uncopied.is_empty()
+            && let Ok(path) = fs::read_link(&link)
+        {
+            let saved = self.save_uncopied(&path, &link, bytes);
+            self.check(&path, saved);
+        }
+        std::mem::take(&mut self.records)
+    }
+
+    /// Records these bytes of what `source` leads to under `path`, if that is an uncopied file.
+    fn save_uncopied(&mut self, path: &Path, source: &Path, bytes: Range<u64>) -> io::Result<()> {
+        if self.uncopied.is_empty() || self.has_given_up || bytes.is_empty() {
+            return Ok(());
+        }
+        let is_uncopied = |it: &fs::Metadata| it.is_file() && self.uncopied.contains(&it.ino());
+        let found = if source == path { super::look(path)? } else { Some(fs::metadata(source)?) };
+        if !found.is_some_and(|it| is_uncopied(&it)) {
+            return Ok(());
+        }
+        let file = File::open(source)?;
+        let (now, place) = (file.metadata()?, self.place_of(path));
+        let (device, birth) = (now.dev(), super::birth_of(&now));
+        for piece in pieces_of(bytes, now.len()) {
+            if self.bytes <= MAX_BYTES && self.uncopied_pieces.insert((device, birth, piece)) {
+                let offset = piece * PIECE_BYTES;
+                let old = read_from(&file, offset..now.len().min(offset + PIECE_BYTES))?;
+                self.bytes += old.len() as u64;
+                self.records.push(Record::Bytes(place.clone(), offset, Arc::new(old.into()), birth.inode));
+            }
+        }
+        Ok(())
     }
 
     fn learn(&mut self, path: &Path) -> io::Result<()> {
@@ -529,25 +606,27 @@ impl Recorder {
 
     fn save_pieces(&mut self, path: &Path, bytes: Range<u64>) -> io::Result<()> {
         let Some(known) = self.known.get_mut(path).filter(|_| !self.has_given_up) else { return Ok(()) };
-        let bytes = bytes.start..bytes.end.min(known.length);
-        let pieces =
-            if bytes.is_empty() { 0..0 } else { bytes.start / PIECE_BYTES..bytes.end.div_ceil(PIECE_BYTES) };
+        let pieces = pieces_of(bytes, known.length);
         for offset in pieces.filter(|&piece| known.pieces.insert(piece)).map(|piece| piece * PIECE_BYTES) {
             // What another machine has cut off, removed or replaced meanwhile, it has recorded first.
-            let Some(piece) = read_piece(path, offset..known.length.min(offset + PIECE_BYTES))? else {
+            let Some((piece, inode)) = read_piece(path, offset..known.length.min(offset + PIECE_BYTES))?
+            else {
                 break;
             };
             self.bytes += piece.len() as u64;
             if self.bytes > MAX_BYTES {
                 break;
             }
-            self.records.push(Record::Bytes(known.place.clone(), offset, Arc::new(piece.into())));
-        }
-        if self.bytes > MAX_BYTES {
-            self.give_up(format!("overwrote or removed more than {} MB of files", MAX_BYTES >> 20));
+            self.records.push(Record::Bytes(known.place.clone(), offset, Arc::new(piece.into()), inode));
         }
         Ok(())
     }
+}
+
+/// The numbers of the pieces that have these bytes of a file of this length.
+fn pieces_of(bytes: Range<u64>, length: u64) -> Range<u64> {
+    let bytes = bytes.start..bytes.end.min(length);
+    if bytes.is_empty() { 0..0 } else { bytes.start / PIECE_BYTES..bytes.end.div_ceil(PIECE_BYTES) }
 }
 
 /// The files that a process has open and may read, but for those that it compares itself.
@@ -588,8 +667,8 @@ fn unresolved(pid: u32, name: &Name) -> Option<PathBuf> {
     (!is_systems(&path)).then(|| PathBuf::from_iter(path.components()))
 }
 
-/// As many of these bytes as the file has, if a file is still under that name.
-fn read_piece(path: &Path, bytes: Range<u64>) -> io::Result<Option<Vec<u8>>> {
+/// As many of these bytes as the file has, and its inode, if a file is still under that name.
+fn read_piece(path: &Path, bytes: Range<u64>) -> io::Result<Option<(Vec<u8>, u64)>> {
     // Opening a named pipe would wait, or wake its writer.
     if super::look(path)?.is_none_or(|it| !it.is_file()) {
         return Ok(None);
@@ -598,12 +677,16 @@ fn read_piece(path: &Path, bytes: Range<u64>) -> io::Result<Option<Vec<u8>>> {
         Err(Errno::NOENT | Errno::LOOP) => return Ok(None),
         file => File::from(file?),
     };
+    Ok(Some((read_from(&file, bytes)?, file.metadata()?.ino())))
+}
+
+fn read_from(file: &File, bytes: Range<u64>) -> io::Result<Vec<u8>> {
     let (mut piece, mut filled) = (vec![0; (bytes.end - bytes.start) as usize], 0);
     while let count @ 1.. = file.read_at(&mut piece[filled..], bytes.start + filled as u64)? {
         filled += count;
     }
     piece.truncate(filled);
-    Ok(Some(piece))
+    Ok(piece)
 }
 
 /// What is under a name, unless it is a device or the like, which holds nothing to put back.

@@ -9,6 +9,7 @@
 //! see one directory, and the first of them takes all their records, in the log's order.
 
 use super::look;
+use super::uncopied::{self, Uncopied};
 use lockclock_protocol::restart::{Heritage, Incarnation, Lengths, Peer, Place, Record, Was};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -39,6 +40,8 @@ pub struct Survey {
 pub struct Duty {
     /// The changes that it is to undo, the earliest first.
     pub records: Vec<Record>,
+    /// Those of its files that have been renamed, and of which the records lack some bytes, by their old names.
+    pub(super) uncopied: BTreeMap<PathBuf, Uncopied>,
     /// The files that the job had written by the checkpoint.
     pub written: Lengths,
 }
@@ -188,6 +191,7 @@ impl Survey {
             )
         };
         duty.records = undo.outstanding().filter(is_own).cloned().collect();
+        duty.uncopied = uncopied::sort_out(&mut duty.records, undo);
         Ok(duty)
     }
 

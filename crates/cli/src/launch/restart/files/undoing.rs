@@ -2,7 +2,7 @@
 
 use super::aside::{Aside, ChildTimes};
 use super::survey::Duty;
-use super::{birth_of, look, make_private_directory, traits};
+use super::{birth_of, look, make_private_directory, traits, uncopied};
 use lockclock_protocol::restart::{Failure, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{Access, SeekFrom, seek};
@@ -29,10 +29,19 @@ pub fn undo(
             .map_err(|error| Failure::Obstacle(format!("{} cannot be put back: {error}", path.display())))
     };
     earliest.keys().try_for_each(|path| put_back(path, &open_directory))?;
+    let is_uncopied = uncopied::may_have_any(&duty.uncopied);
     for record in duty.records.iter().rev() {
         if let Record::Moved(from, inode, to) = record {
-            put_back(from.path(), &|from| move_back(from, *inode, to.as_ref(), &earliest))?;
+            put_back(from.path(), &|from| move_back(from, *inode, to.as_ref(), &earliest, &is_uncopied))?;
         }
+    }
+    for (path, file) in &duty.uncopied {
+        put_back(path, &|path| match file.is_at(path) {
+            true => Ok(()),
+            false => {
+                Err(io::Error::other("it was too large to be copied, and cannot be given that name again"))
+            }
+        })?;
     }
     for (path, was) in earliest.iter().rev() {
         if !matches!(was, Was::Directory(_)) && look(path).is_ok_and(|it| it.is_some_and(|it| it.is_dir())) {
@@ -119,7 +128,13 @@ fn open_directory(path: &Path) -> io::Result<()> {
 ///
 /// A copy would have the same bytes, but a mapping or a Fortran unit knows its file by the inode. What has taken the
 /// old name since is removed. If that is more than the job's own, the later steps make a copy after all, or say why not.
-fn move_back(from: &Path, inode: u64, to: &Path, logged: &BTreeMap<&Path, &Was>) -> io::Result<()> {
+fn move_back(
+    from: &Path,
+    inode: u64,
+    to: &Path,
+    logged: &BTreeMap<&Path, &Was>,
+    is_uncopied: &impl Fn(&Path) -> bool,
+) -> io::Result<()> {
     if look(to)?.is_none_or(|it| it.ino() != inode) || from.ancestors().skip(1).any(Path::is_symlink) {
         return Ok(());
     }
@@ -131,7 +146,7 @@ fn move_back(from: &Path, inode: u64, to: &Path, logged: &BTreeMap<&Path, &Was>)
     let is_later =
         |path: &&Path| path.strip_prefix(to).is_ok_and(|rest| !logged.contains_key(&*from.join(rest)));
     let mut in_the_way = below(from).into_iter().chain(below(to).into_iter().filter(is_later)).rev();
-    let is_cleared = in_the_way.all(|path| clear(path, &Was::Nothing).is_ok());
+    let is_cleared = in_the_way.all(|path| !is_uncopied(path) && clear(path, &Was::Nothing).is_ok());
     // Any directory that is missing on the way was there at the time, so it is in the log.
     if is_cleared && from.parent().is_some_and(|parent| make_private_directory(parent).is_ok()) {
         fs::rename(to, from)?;
@@ -175,7 +190,7 @@ fn refill(path: &Path, record: &Record) -> io::Result<()> {
         Record::Name(_, Was::File(length, _)) if fs::metadata(path)?.len() != *length => {
             open()?.set_len(*length)
         }
-        Record::Bytes(_, offset, bytes) if !has(*offset, bytes) => open()?.write_all_at(bytes, *offset),
+        Record::Bytes(_, offset, bytes, _) if !has(*offset, bytes) => open()?.write_all_at(bytes, *offset),
         _ => Ok(()),
     }
 }
