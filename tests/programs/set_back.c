@@ -585,6 +585,22 @@ static void read_inherited(int is_whole) {
 
 static void new_result(void) { add("old/result", "once\n"), be_killed(); }
 
+// For two ranks, of which only the first to come reads before the checkpoint.
+static void share_pipe(int is_whole) {
+    char byte;
+    if (mkdir("claim", 0777) == 0) {
+        while (read(3, &byte, 1) == 1 && is_whole) {}
+        await("../saved");
+        return;
+    }
+    while (access("../saved", F_OK)) usleep(10000);
+    CHECK(printf("%zd more\n", read(3, &byte, 1)) > 0);
+}
+
+static void others_begun_pipe(void) { share_pipe(0); }
+
+static void others_ended_pipe(void) { share_pipe(1); }
+
 static void begun_pipe(void) { read_inherited(0); }
 
 static void ended_pipe(void) { read_inherited(1); }
@@ -782,6 +798,8 @@ int main(int count, char **arguments) {
     SCENE(private_folder);
     SCENE(begun_pipe);
     SCENE(ended_pipe);
+    SCENE(others_begun_pipe);
+    SCENE(others_ended_pipe);
     SCENE(model_for_update);
     SCENE(common_log);
     SCENE(link_to_create);

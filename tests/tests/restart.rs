@@ -542,12 +542,12 @@ fn what_has_passed_through_another_programs_pipe_is_not_gone_back_over() {
 
 #[test]
 fn nor_is_an_inherited_pipe_read_again_by_a_job_that_is_resumed() {
-    let resume = |scene: &str| {
+    let resume = |options: &str, scene: &str| {
         let sandbox = Sandbox::new();
         sandbox.compile("tests/programs/set_back.c", &[]);
         let start = |more: &str| {
             let run = format!(
-                "../lockclock run {RESTART} {NO_CHECKPOINTS} --data ../data {more} -- ../set_back {scene}"
+                "../lockclock run {RESTART} {NO_CHECKPOINTS} --data ../data {options} {more} -- ../set_back {scene}"
             );
             sandbox.shell(&format!("mkdir -p cluster; cd cluster; exec 3< <(echo list); exec {run}"))
         };
@@ -562,8 +562,10 @@ fn nor_is_an_inherited_pipe_read_again_by_a_job_that_is_resumed() {
         fs::write(sandbox.path("saved"), "").unwrap();
         start("--resume").finish()
     };
-    assert!(resume("begun_pipe").failure().contains("descriptor 3"));
-    assert_eq!(resume("ended_pipe").success(), "0 more\n");
+    assert!(resume("", "begun_pipe").failure().contains("descriptor 3"));
+    assert_eq!(resume("", "ended_pipe").success(), "0 more\n");
+    assert!(resume("--ranks 2", "others_begun_pipe").failure().contains("descriptor 3"));
+    assert_eq!(resume("--ranks 2", "others_ended_pipe").success(), "0 more\n");
 }
 
 #[test]

@@ -86,6 +86,10 @@ pub enum FromWorker {
     Copies(Vec<(OsString, [u64; 2])>),
     /// Answered by [`ToWorker::Copies`].
     AskCopies,
+    /// It has begun to read the pipe or socket that it has inherited under this number, or has found its end. Answered by a lease.
+    Drawn(RawFd, bool),
+    /// It is about to begin. Answered by [`ToWorker::DrawnBefore`].
+    AskDrawn(RawFd),
     /// Not answered: it is about to wait for standard input.
     Starving,
     /// It stands still, and takes orders until it is told to go.
@@ -114,6 +118,8 @@ pub enum ToWorker {
     Hidden,
     /// The files that going back has made anew, each with its old inode and its new.
     Copies(Vec<(OsString, [u64; 2])>),
+    /// If any worker has read that descriptor of an earlier command, whether that came to its end.
+    DrawnBefore(Option<bool>),
     /// Whether it has descended from the program, if that is known.
     Descends(Option<bool>),
     /// Take whatever answer has come for your call, and say again where you stand. To a rank that has prepared: all

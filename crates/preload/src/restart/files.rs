@@ -109,7 +109,9 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             return Err(Errno::EXIST);
         } else if runtime::privately(|| takes_nothing(call)) {
             return Err(Errno::NOENT);
-        } else if source_of(call).is_some_and(|file| runtime::privately(|| inherited::is_used_up(file))) {
+        } else if source_of(call)
+            .is_some_and(|file| runtime::privately(|| inherited::is_used_up(file, drawn_before)))
+        {
             return Ok(0);
         }
         let read = || is_programs.then(|| reading(call)).flatten();
@@ -132,7 +134,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             runtime::privately(|| conclude(number, result));
         }
         if let (Some(file), Ok(count)) = (source_of(call), result) {
-            runtime::privately(|| inherited::note_read(file, count == 0));
+            runtime::privately(|| inherited::note_read(file, count == 0, note_drawn));
         }
         result
     };
@@ -242,6 +244,21 @@ pub fn copies() -> Vec<(OsString, [u64; 2])> {
         copies
     };
     pause::forbidden(|| runtime::on_private_stack(|| runtime::privately(fetch)))
+}
+
+/// If any worker has read this inherited descriptor of an earlier command, whether that came to its end.
+fn drawn_before(number: RawFd) -> Option<bool> {
+    let mut before = None;
+    with_socket(|socket| match ask(socket, &encode(&FromWorker::AskDrawn(number))) {
+        ToWorker::DrawnBefore(answer) => before = answer,
+        _ => unreachable!("there is no other answer"),
+    });
+    before
+}
+
+/// Has the wardens keep that for the job that resumes.
+fn note_drawn(number: RawFd, has_ended: bool) {
+    ask_for_lease(&FromWorker::Drawn(number, has_ended));
 }
 
 /// Returns only while the warden's lease lasts. It is the last step before a change that has been announced, since the

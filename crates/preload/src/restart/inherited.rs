@@ -18,7 +18,7 @@ static HAS_EXTRAS: Flag = Flag::new();
 /// Which command gave them.
 static COMMAND: Mutex<String> = Mutex::new(String::new());
 
-/// How far each pipe or socket among them has been read, by the number that it had.
+/// How far each pipe or socket among them has been read here, by the number that it had. The wardens know of other workers' reads.
 static PROGRESS: Mutex<BTreeMap<RawFd, Progress>> = Mutex::new(BTreeMap::new());
 
 #[derive(Clone, Copy, Default)]
@@ -85,10 +85,12 @@ fn number_of_stream(file: RawFd) -> Option<RawFd> {
 }
 
 /// To be called before a read. Tells whether that is to find the end, which another command's pipe had come to. The job stops if
-/// it had not.
-pub fn is_used_up(file: RawFd) -> bool {
+/// it had not. A process that has not read it asks whether it was `drawn_before` by another.
+pub fn is_used_up(file: RawFd, drawn_before: fn(RawFd) -> Option<bool>) -> bool {
     let Some(number) = number_of_stream(file) else { return false };
-    let progress = PROGRESS.lock().expect("never poisoned").get(&number).copied().unwrap_or_default();
+    let own = PROGRESS.lock().expect("never poisoned").get(&number).copied();
+    let others = || drawn_before(number).map(|has_ended| Progress { has_ended, is_replaced: true });
+    let progress = own.or_else(others).unwrap_or_default();
     if progress.is_replaced && !progress.has_ended {
         stop(format_args!(
             "read on in the pipe or socket on descriptor {number}, but had read its start under another command; give it a \
@@ -99,9 +101,13 @@ pub fn is_used_up(file: RawFd) -> bool {
 }
 
 /// To be called after a read that has found some bytes, or the end.
-pub fn note_read(file: RawFd, has_ended: bool) {
+pub fn note_read(file: RawFd, has_ended: bool, note_drawn: fn(RawFd, bool)) {
     if let Some(number) = number_of_stream(file) {
-        PROGRESS.lock().expect("never poisoned").insert(number, Progress { has_ended, is_replaced: false });
+        let now = Progress { has_ended, is_replaced: false };
+        let before = PROGRESS.lock().expect("never poisoned").insert(number, now);
+        if before.is_none_or(|it| it.has_ended != has_ended) {
+            note_drawn(number, has_ended);
+        }
     }
 }
 

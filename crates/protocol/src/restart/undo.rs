@@ -131,6 +131,19 @@ pub struct Attempt {
     pub number: u64,
 }
 
+/// How far an inherited pipe or socket has been read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Draw {
+    /// Whose command it was, where each machine has its own.
+    pub machine: u16,
+    /// The number of its descriptor.
+    pub number: i32,
+    /// Tells that command from the one that resumes the job.
+    pub founder: u64,
+    /// Whether it has come to its end.
+    pub has_ended: bool,
+}
+
 /// One entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
@@ -178,6 +191,8 @@ pub enum Record {
     Reaped((u64, u32), SystemTime),
     /// The offset of a descriptor that the job's command was given, by its number.
     Offset(i32, u64),
+    /// A worker has read from a pipe or socket that its command was given. This outlasts every checkpoint.
+    Drawn(Draw),
     /// Before the first checkpoint: a hash of the program, or of a library that it began with.
     Code(Place, [u8; 32]),
     /// Something that cannot be put back. The text follows "the program".
@@ -223,7 +238,7 @@ impl Record {
                 None
             }
             Self::Link(..) | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
-            Self::PutBack | Self::Spared(_) | Self::Remade(..) => None,
+            Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
             Self::Tentative(_, record) => record.place(),
             Self::Withdrawn(_) => None,
         }
@@ -255,15 +270,17 @@ impl UndoLog {
 
     pub(super) fn forget_before(&mut self, checkpoint: CheckpointId) {
         planted::bug!(CommitForgetsLaterChanges => return self.0.clear());
-        let (mut spared, mut copies) = (BTreeMap::new(), BTreeMap::new());
+        let (mut spared, mut copies, mut draws) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for (interval, record) in self.0.extract_if(.., |(interval, _)| *interval < checkpoint) {
             match record {
                 Record::Spared(place) => _ = spared.insert(place, interval),
                 Record::Remade(place, _) => _ = spared.remove(&place),
                 Record::Copied(place, inode) => _ = copies.insert((place, inode), interval),
+                Record::Drawn(draw) => _ = draws.insert(draw, interval),
                 _ => {}
             }
         }
+        self.0.splice(..0, draws.into_iter().map(|(draw, interval)| (interval, Record::Drawn(draw))));
         self.0.splice(..0, spared.into_iter().map(|(place, interval)| (interval, Record::Spared(place))));
         // A worker looks for these only when it next uses a mapped file.
         let copies =
@@ -275,6 +292,15 @@ impl UndoLog {
     pub fn copies(&self) -> impl Iterator<Item = (&Place, [u64; 2])> {
         self.records()
             .filter_map(|it| if let Record::Copied(place, inode) = it { Some((place, *inode)) } else { None })
+    }
+
+    /// If the same descriptor of an earlier command has been read, whether that came to its end.
+    pub fn drawn_before(&self, now: Draw) -> Option<bool> {
+        let is_earlier =
+            |it: &Draw| (it.machine, it.number) == (now.machine, now.number) && it.founder != now.founder;
+        let draws =
+            self.records().filter_map(|it| if let Record::Drawn(draw) = it { Some(*draw) } else { None });
+        draws.filter(is_earlier).map(|it| it.has_ended).max()
     }
 
     /// The directories that have been spared, and that the program has yet to make again.

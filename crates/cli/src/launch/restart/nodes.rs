@@ -76,14 +76,11 @@ impl Running {
         );
         environment
             .extend(term.warden.folder.as_ref().map(|_| (warden::ADJOURNS_VARIABLE.into(), "1".into())));
-        let command = if term.warden.streams == Streams::Own { term.warden.me.machine } else { 0 };
+        let (command, founder) = term.command();
         let hides =
             term.warden.with(|state| state.logic.heritage.iter().any(|it| it.undo.any_spared().is_some()));
         environment.extend(hides.then(|| (warden::HIDES_VARIABLE.into(), "1".into())));
-        environment.push((
-            warden::COMMAND_VARIABLE.into(),
-            format!("{command} {}", term.incarnation.founder.boot).into(),
-        ));
+        environment.push((warden::COMMAND_VARIABLE.into(), format!("{command} {founder}").into()));
         let input = if term.place() == 0 { input::open(term, input_read)?.into() } else { Stdio::null() };
         let tap = Arc::new(Tap { term: term.clone(), setting: setting.clone(), events: sender.clone() });
         let style = nodes::style(&term.warden.setting);

@@ -233,6 +233,12 @@ impl Term {
         let _ = link.send(note);
     }
 
+    /// Which `lockclock run` has started this machine's workers. Only the first part stays the same when the job is resumed.
+    pub fn command(&self) -> (u16, u64) {
+        let machine = if self.warden.streams == Streams::Own { self.warden.me.machine } else { 0 };
+        (machine, self.incarnation.founder.boot)
+    }
+
     fn lock_journal(&self) -> MutexGuard<'_, ()> {
         self.warden.journal.lock().expect("a panic aborts")
     }

@@ -8,7 +8,7 @@ use super::state::{Term, complete};
 use super::vdso;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Attempt, Driver, Over, Place, Record, Was};
+use lockclock_protocol::restart::{Attempt, Draw, Driver, Over, Place, Record, Was};
 use lockclock_sys::descendants::{children, children_of};
 use lockclock_sys::warden::{self, Backing, Change, FromWorker, Name, ToWorker, encode};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -81,6 +81,8 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
         true => Ok(()),
         false => record(term, Recorder::settle).map(drop),
     };
+    let (machine, founder) = term.command();
+    let draw = |number, has_ended| Draw { machine, number, founder, has_ended };
     let (mut is_watching, connection) = (false, u64::from_le_bytes(random()));
     loop {
         match warden::receive(socket).map_err(|_| Over)? {
@@ -148,6 +150,14 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                     copies.map(|(place, inode)| (place.path.clone(), inode)).collect()
                 })?;
                 warden::send(socket, &encode(&ToWorker::Copies(copies))).map_err(|_| Over)?
+            }
+            FromWorker::Drawn(number, has_ended) => {
+                record(term, |_| vec![Record::Drawn(draw(number, has_ended))]).and_then(|_| grant())?
+            }
+            FromWorker::AskDrawn(number) => {
+                let now = draw(number, false);
+                let before = term.with(|state| state.logic.heritage.as_ref()?.undo.drawn_before(now))?;
+                warden::send(socket, &encode(&ToWorker::DrawnBefore(before))).map_err(|_| Over)?
             }
             FromWorker::Spawning(thread) => {
                 term.with(|state| state.run.workers.lineage.clone())?.follow(thread);
