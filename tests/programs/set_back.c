@@ -766,7 +766,7 @@ static void shuffle(void) {
 
 // The thread may be on another machine.
 static void *patch_result(void *offset) {
-    int file = open("done/image", O_WRONLY);
+    int file = open("image", O_WRONLY);
     CHECK(file >= 0 && pwrite(file, "new", 3, (long)offset) == 3 && close(file) == 0);
     return NULL;
 }
@@ -783,6 +783,7 @@ static void large_result(void) {
         CHECK(pread(file, bytes, 7, places[index]) > 0 && puts(bytes) >= 0);
     }
     CHECK(rename("work/draft", "work/image") == 0 && rename("work", "done") == 0 && mkdir("work", 0777) == 0);
+    CHECK(rename("done/image", "image") == 0 && rmdir("done") == 0);
     add("work/draft", "the next\n");
     CHECK(pwrite(file, "new", 3, 0) == 3 && ftruncate(file, places[3]) == 0);
     CHECK(pthread_create(&thread, NULL, patch_result, (void *)places[1]) == 0 && pthread_join(thread, NULL) == 0);

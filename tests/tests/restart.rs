@@ -1023,7 +1023,7 @@ fn a_file_that_is_too_large_for_the_log_is_renamed_back_and_gets_its_old_bytes()
 
 #[test]
 fn unless_another_program_has_taken_it_away() {
-    let (sandbox, meddling) = (Sandbox::new(), "mv cluster/done/image taken");
+    let (sandbox, meddling) = (Sandbox::new(), "mv cluster/image taken");
     let said =
         set_back_after(&sandbox, CHECKPOINTS, "mkdir work", "large_result", meddling).finish().failure();
     assert!(said.contains("draft is missing"), "{said}");

@@ -81,7 +81,7 @@ fn check_nothing_lacks(duty: &Duty) -> Result<(), String> {
     for (path, was) in duty.earliest() {
         let &Was::File(then, _) = was else { continue };
         let now = match length_of(path)? {
-            _ if duty.uncopied.contains_key(path) => duty.uncopied[path].length(),
+            _ if duty.uncopied.contains_key(path) => duty.uncopied[path].find().map(|(_, now)| now.len()),
             Length::Missing => None,
             Length::Is(now) if rewritten.contains(path) => Some(now),
             Length::Is(_) | Length::Hidden => continue,

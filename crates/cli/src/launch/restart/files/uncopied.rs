@@ -37,9 +37,9 @@ impl Uncopied {
         matches!(self.look(path), Ok(Some(_)))
     }
 
-    /// Its length now, if it can be found.
-    pub(super) fn length(&self) -> Option<u64> {
-        self.names.iter().find_map(|name| Some(self.look(name).ok()??.len()))
+    /// Where it is now.
+    pub(super) fn find(&self) -> Option<(&Path, Metadata)> {
+        self.names.iter().find_map(|name| Some((&**name, self.look(name).ok()??)))
     }
 }
 

@@ -2,7 +2,8 @@
 
 use super::aside::{Aside, ChildTimes};
 use super::survey::Duty;
-use super::{birth_of, look, make_private_directory, traits, uncopied};
+use super::uncopied::{self, Uncopied};
+use super::{birth_of, look, make_private_directory, traits};
 use lockclock_protocol::restart::{Failure, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{Access, SeekFrom, seek};
@@ -36,12 +37,7 @@ pub fn undo(
         }
     }
     for (path, file) in &duty.uncopied {
-        put_back(path, &|path| match file.is_at(path) {
-            true => Ok(()),
-            false => {
-                Err(io::Error::other("it was too large to be copied, and cannot be given that name again"))
-            }
-        })?;
+        put_back(path, &|path| fetch(path, file, &earliest, &is_uncopied))?;
     }
     for (path, was) in earliest.iter().rev() {
         if !matches!(was, Was::Directory(_)) && look(path).is_ok_and(|it| it.is_some_and(|it| it.is_dir())) {
@@ -152,6 +148,25 @@ fn move_back(
         fs::rename(to, from)?;
     }
     Ok(())
+}
+
+/// Gives an uncopied file its old name, if undoing the renames has not, as when a renamed directory has been removed since.
+fn fetch(
+    path: &Path,
+    file: &Uncopied,
+    logged: &BTreeMap<&Path, &Was>,
+    is_uncopied: &impl Fn(&Path) -> bool,
+) -> io::Result<()> {
+    if let Some((name, status)) = file.find().filter(|_| !file.is_at(path)) {
+        for directory in path.ancestors().skip(1).filter(|it| !is_uncopied(it)) {
+            logged.get(directory).map_or(Ok(()), |was| clear(directory, was))?;
+        }
+        move_back(path, status.ino(), name, logged, is_uncopied)?;
+    }
+    match file.is_at(path) {
+        true => Ok(()),
+        false => Err(io::Error::other("it was too large to be copied, and cannot be given that name again")),
+    }
 }
 
 /// Removes what is under a name, unless it is of the kind that was there.
