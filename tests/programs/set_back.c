@@ -791,9 +791,18 @@ static void large_result(void) {
     be_killed();
 }
 
+static void namesake(void) {
+    struct stat status;
+    CHECK(stat("work/mark", &status) == 0 && printf("%ld bytes\n", status.st_size) > 0);
+    CHECK(unlink("work/mark") == 0 && rename("work", "done") == 0);
+    add("done/mark", "done\n");
+    be_killed();
+}
+
 int main(int count, char **arguments) {
 #define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     SCENE(timeouts);
+    SCENE(namesake);
     SCENE(large_result);
     SCENE(new_result);
     SCENE(private_folder);

@@ -1030,6 +1030,11 @@ fn unless_another_program_has_taken_it_away() {
 }
 
 #[test]
+fn an_empty_file_comes_back_empty_though_its_renamed_folder_has_another_of_that_name() {
+    ends_as_natively(NO_CHECKPOINTS, "mkdir work; touch work/mark", "namesake");
+}
+
+#[test]
 fn random_changes_to_trees_of_files_are_put_back() {
     ends_as_natively(&format!("{CHECKPOINTS} --count-main"), ":", "shuffle");
 }

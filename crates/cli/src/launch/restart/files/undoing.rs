@@ -23,7 +23,8 @@ pub fn undo(
     aside: &Aside,
     await_lease: impl Fn() -> Result<(), Over>,
 ) -> Result<Vec<Place>, Failure> {
-    let (earliest, rewritten, children) = (duty.earliest(), duty.rewritten(), ChildTimes::of(&duty.records));
+    let (earliest, children) = (duty.earliest(), ChildTimes::of(&duty.records));
+    let rewritten = &duty.rewritten() | &removed_from_moved(duty);
     let put_back = |path: &Path, change: &dyn Fn(&Path) -> io::Result<()>| {
         await_lease()?;
         change(path)
@@ -87,6 +88,21 @@ pub fn undo(
         }
     }
     Ok(spared.into_values().collect())
+}
+
+/// The names that the job has taken away in directories which it has renamed. Such a directory may come back with a later
+/// file of that name, and the log has no bytes of an earlier one that was empty.
+fn removed_from_moved(duty: &Duty) -> BTreeSet<&Path> {
+    let (mut moved, mut vacated) = (BTreeSet::new(), BTreeSet::new());
+    for record in &duty.records {
+        match record {
+            Record::Moved(from, ..) => _ = moved.insert(from.path()),
+            Record::Vacated { place, .. } => _ = vacated.insert(place.path()),
+            _ => {}
+        }
+    }
+    vacated.retain(|path| path.ancestors().skip(1).any(|it| moved.contains(it)));
+    vacated
 }
 
 /// After [`undo`]: the files that have come back as copies, each with its old inode and its new.
