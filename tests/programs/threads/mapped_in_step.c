@@ -128,6 +128,16 @@ static void *update_and_look(void *stream) {
     return fclose(stream), NULL;
 }
 
+static void *extend(void *reading) {
+    static size_t pages = 1;
+    CHECK(ftruncate(file, (2 * pages + 1) * PAGE) == 0 && pwrite(file, "w", 1, 2 * pages * PAGE) == 1);
+    CHECK((mapping = mremap((char *)mapping, pages * PAGE, 2 * pages * PAGE, MREMAP_MAYMOVE)) != MAP_FAILED);
+    pages *= 2;
+    printf("%d %d\n", count(mapping, pages * PAGE, 'w'), count(mapping, pages * PAGE, 's'));
+    if (!reading) mapping[pages] = mapping[pages * PAGE - 1] = 's';
+    return NULL;
+}
+
 static void *fill(void *unused) { return memset((char *)mapping, 'x', 256 * PAGE), unused; }
 
 static pid_t start_helper(char *story, char *argument, int input, int output) {
@@ -156,6 +166,7 @@ static void *add_after_child(void *unused) { return await_cue("added"), add_unde
 static int help(const char *how, const char *name) {
     char turn;
     mapping = map(name[0] == '/' ? shm_open(name, O_RDWR, 0) : open(name, O_RDWR), PAGE, PROT_READ | PROT_WRITE, MAP_SHARED);
+    if (strcmp(how, "is-locked") == 0) return printf("%d\n", lockf(open(name, O_RDWR), F_TEST, 0)), 0;
     if (strcmp(how, "once") == 0) return mapping[0] += 7, 0;
     if (strcmp(how, "locks") == 0) return add_under_lock(NULL), cue("added"), await_cue("done"), 0;
     if (strcmp(how, "pipes") == 0) {
@@ -245,14 +256,20 @@ int main(int argc, char **argv) {
         CHECK(munmap((char *)mapping, PAGE) == 0 && pwrite(file, "c", 1, 0) == 1);
     } else if (is("child-stores") || is("semaphores")) {
         share_memory();
-    } else if (is("pipes") || is("large-pipes")) {
-        int bytes = is("pipes") ? PAGE : 257 * PAGE;
+    } else if (is("pipes") || is("large-pipes") || is("large-object")) {
+        int bytes = is("pipes") ? PAGE : is("large-pipes") ? 257 * PAGE : 1025 * PAGE;
+        if (is("large-object")) {
+            char path[32];
+            snprintf(path, sizeof path, "/proc/self/fd/%d", file = memfd_create("block", 0));
+            CHECK(unlink("data") == 0 && symlink(path, "data") == 0);
+        }
         CHECK(ftruncate(file, bytes) == 0);
         mapping = map(file, bytes, PROT_READ | PROT_WRITE, MAP_SHARED);
         CHECK(pipe2(there, O_CLOEXEC) == 0 && pipe2(back, O_CLOEXEC) == 0);
         pid_t helper = start_helper("pipes", "data", there[0], back[1]);
         take_turns(NULL), in_thread(take_turns);
         CHECK(close(there[1]) == 0 && waitpid(helper, NULL, 0) == helper);
+        CHECK(!is("large-object") || unlink("data") == 0);
         printf("%d\n", mapping[0]);
     } else if (is("popen") || is("system")) {
         char command[2 * PAGE];
@@ -295,6 +312,12 @@ int main(int argc, char **argv) {
         /* By then a time of change is old enough to be trusted. */
         usleep(2100000);
         CHECK(system("true") == 0 && system("printf b 1<>data") == 0 && printf("%d\n", *mapping) > 0);
+    } else if (is("extended") || is("extended-reading")) {
+        int is_reading = is("extended-reading"), own = open("data", is_reading ? O_RDONLY : O_RDWR);
+        mapping = mmap(NULL, PAGE, is_reading ? PROT_READ : PROT_READ | PROT_WRITE, MAP_SHARED, own, PAGE);
+        CHECK(close(own) == 0 && fcntl(file, F_SETLK, &(struct flock){.l_type = F_WRLCK}) == 0);
+        for (int i = 0; i < 4; i++) extend(is_reading ? "" : NULL), finish(start(extend, is_reading ? "" : NULL));
+        CHECK(fflush(stdout) == 0 && waitpid(start_helper("is-locked", "data", 0, 1), NULL, 0) > 0);
     } else if (is("duplicate")) {
         duplicate = fdopen(dup(1), "w");
         in_thread(print_both_ways);

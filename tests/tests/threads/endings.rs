@@ -447,7 +447,9 @@ fn a_thread_takes_turns_at_a_mapping_with_a_shell_that_another_has_started() {
 #[test]
 fn a_large_mapping_is_kept_in_step_with_a_child_that_stores_to_it_too() {
     let program = Program::new("mapped_in_step.c");
-    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["large-pipes"]));
+    ["", "--consistency auto"]
+        .iter()
+        .for_each(|options| program.agrees(options, &["large-pipes", "large-object"]));
 }
 
 #[test]
@@ -479,6 +481,14 @@ fn a_private_mapping_shows_what_is_written_through_another_threads_stream() {
 #[test]
 fn a_private_mapping_shows_what_a_child_has_written() {
     Program::new("mapped_in_step.c").agrees("", &["private-child"]);
+}
+
+#[test]
+fn a_shared_mapping_grows_with_its_file_by_mremap() {
+    let program = Program::new("mapped_in_step.c");
+    for options in ["", "--consistency auto", "--on-failure restart"] {
+        program.agrees(options, &["extended", "extended-reading"]);
+    }
 }
 
 #[test]

@@ -17,7 +17,7 @@ use crate::base::system_call::borrow;
 use crate::base::{commons, rights, stop};
 use crate::remote::identity::status;
 use crate::remote::mapped::{MAPPED, Mapped};
-use crate::remote::opened::{Holder, Trail};
+use crate::remote::opened::{Holder, Reopened, Trail};
 use crate::remote::parked;
 use crate::restart;
 use crate::synchronisation::insist;
@@ -211,6 +211,16 @@ impl Header {
         // After going back, the trail's link names a process that is gone.
         let may_ask = is_kept && (self.file.is_lent || rights::has_changed_user() || restart::is_active());
         (may_ask && kept.facts().is_ok()).then(|| work(self, kept))
+    }
+
+    /// A descriptor of its file that outlasts it, if this process can have one. The mapping must be locked.
+    pub fn reopen(&mut self) -> Option<Reopened> {
+        let access = if self.twin_of(0..0).is_some() { OFlags::RDWR } else { OFlags::RDONLY };
+        let copy = |_: &mut Self, file: File| match file {
+            File::Here(file) => access::duplicate(file).ok().map(Reopened::new),
+            File::There(_) => None,
+        };
+        self.with_file(access, copy)?
     }
 
     /// The offsets in its file of a part of the mapping.

@@ -366,10 +366,11 @@ unsafe fn resize(start: *mut c_void, old: usize, new: usize, flags: c_int) -> Re
     let kind = Header::around(start.addr()).map_or(Kind::PrivateZeroes, |header| header.kind);
     let (before, after) = (pages(start, old), pages(start, new));
     let is_file = !matches!(kind, Kind::PrivateZeroes | Kind::SharedZeroes);
-    if flags & !libc::MREMAP_MAYMOVE != 0 || is_file && after.end > before.end {
-        stop(format_args!(
-            "called mremap to extend a file's mapping or for a fixed place, which cannot be shared; map it anew"
-        ));
+    let is_shared_file = matches!(kind, Kind::SharedFile { .. });
+    if flags & !libc::MREMAP_MAYMOVE != 0
+        || is_file && after.end > before.end && !(is_shared_file && flags != 0)
+    {
+        refuse_resizing();
     } else if new == 0 {
         return Err(Errno::INVAL);
     } else if after.end <= before.end {
@@ -377,12 +378,38 @@ unsafe fn resize(start: *mut c_void, old: usize, new: usize, flags: c_int) -> Re
         return Ok(start.addr());
     } else if flags == 0 {
         return Err(Errno::NOMEM);
+    } else if is_shared_file {
+        return Ok(map_anew(before, new));
     }
     let moved = map(new, kind, None, true)?;
     // SAFETY: the old mapping is the caller's, and the new one is longer.
     unsafe { start.copy_to_nonoverlapping(moved as _, before.len()) };
     unmap(start.addr(), before);
     Ok(moved)
+}
+
+fn refuse_resizing() -> ! {
+    stop(format_args!(
+        "called mremap to extend a file's mapping or for a fixed place, which cannot be shared; map it anew"
+    ))
+}
+
+/// Replaces a part of a shared mapping of a file by a longer mapping from the same offset. The old one goes first, since the two
+/// would overlap. So no failure can be told to the program.
+fn map_anew(part: Range<usize>, length: usize) -> usize {
+    copies::adopt();
+    let is_plain =
+        |header: &&mut Header| !part.is_empty() && header.clamp(part.clone()) == part && !header.has_gaps();
+    let Some(header) = Header::around(part.start).filter(is_plain) else { refuse_resizing() };
+    let (kind, offset) = (header.kind, header.offsets_of(part.clone()).start);
+    let Some(reopened) = header.locked(Header::reopen) else { refuse_resizing() };
+    let file = File::Here(borrow(reopened.number()));
+    unmap(part.start, part);
+    if let Some(earlier) = MappedFile::at(file) {
+        earlier.write_back(offset..offset.saturating_add(length as u64));
+    }
+    map(length, kind, Some((file, offset)), true)
+        .unwrap_or_else(|error| stop(format_args!("cannot map a file anew for mremap ({error})")))
 }
 
 fn replaces_region(place: *mut c_void, length: usize, flags: c_int) -> bool {
