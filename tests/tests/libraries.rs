@@ -71,6 +71,19 @@ fn a_library_that_is_closed_and_loaded_again_begins_anew() {
 }
 
 #[test]
+fn a_library_with_thread_local_data_begins_anew_before_there_are_threads() {
+    let sandbox = Sandbox::new();
+    let source = "tests/programs/libraries/counted.c";
+    for model in ["-ftls-model=global-dynamic", "-ftls-model=initial-exec", "-mtls-dialect=gnu2"] {
+        let library = sandbox.compile(source, &["-shared", "-fPIC", "-DLIBRARY", model]);
+        fs::rename(library, sandbox.path("libcounted.so")).unwrap();
+        sandbox.compile(source, &["-ldl"]);
+        let native = sandbox.shell("./counted").finish().success();
+        assert_eq!(sandbox.run("run -- ./counted").success(), native, "{model}");
+    }
+}
+
+#[test]
 fn a_fortran_plugin_of_a_c_program_can_be_loaded_again() {
     if installed(&["gfortran"]) {
         let sandbox = Sandbox::new();

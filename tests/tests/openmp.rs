@@ -79,6 +79,11 @@ fn the_serial_part_takes_no_lock_in_earnest_after_a_command() {
 }
 
 #[test]
+fn the_serial_part_takes_no_lock_in_earnest_after_it_has_unblocked_a_signal() {
+    assert_eq!(Program::new("after_a_mask.c").run("--link 2ms", "").success(), "3000000\n");
+}
+
+#[test]
 fn a_combiner_sees_what_other_threads_wrote_in_its_loop() {
     Program::new("combiners.c").is_right();
 }

@@ -4,7 +4,7 @@
 //! named here. [`duties`](crate::duties) lists them all, and hands that list down before the program runs.
 
 use crate::base::context::{in_program, is_alone, me};
-use crate::base::single_thread;
+use crate::base::{commons, single_thread};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::{Call, Outcome};
 use lockclock_protocol::{CondId, LockId};
@@ -87,10 +87,15 @@ pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
     single_thread::take_in_earnest(duties.before);
     (duties.before)(&call);
     let is_wait = matches!(call, Call::Wait { .. } | Call::Ask(_));
+    let ends_section =
+        matches!(call, Call::Unlock(lock) | Call::UnlockOwn(lock) if commons::is_programs(lock));
     let outer = PRESENT_CALL.swap(if is_wait { A_WAIT } else { NEXT_NUMBER.fetch_add(1, Relaxed) }, Relaxed);
     let outcome = runtime::call_until(call, deadline);
     PRESENT_CALL.store(outer, Relaxed);
     (duties.after)();
+    if ends_section && outcome.is_ok() {
+        single_thread::begin_again();
+    }
     outcome
 }
 

@@ -59,6 +59,18 @@ fn what_one_thread_registers_with_libc_holds_for_all() {
 }
 
 #[test]
+fn threads_can_take_turns_at_getopt() {
+    let program = Program::new("options.c");
+    program.compare_under(&["auto", "release"], "long");
+    program.compare("", "").success();
+}
+
+#[test]
+fn what_a_thread_sets_is_not_undone_by_what_its_creator_had_set() {
+    Program::new("first_changes.c").compare_under(&["auto", "release"], "");
+}
+
+#[test]
 fn every_threads_fork_runs_the_programs_handlers() {
     program().compare_under(&["auto", "release"], "fork_handlers");
 }
@@ -195,6 +207,13 @@ fn wrappers_of_malloc_may_count_in_a_global_and_keep_a_header() {
     {
         Program::with_flags("tracked_malloc.c", flags).compare_under(&["auto", "release"], "");
     }
+}
+
+#[test]
+fn wrappers_of_malloc_may_list_their_blocks_and_libcs() {
+    let program = Program::with_flags("listed_malloc.c", &["-fno-builtin"]);
+    program.compare_under(&["auto", "release"], "");
+    Program::with_flags("listed_malloc.c", &["-fno-builtin", "-DARGZ"]).compare("", "").success();
 }
 
 #[test]

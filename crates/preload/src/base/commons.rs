@@ -65,6 +65,7 @@ pub enum Place {
     FutexWaiters,
     RenewableLoads,
     FileOffsets,
+    OptionScan,
     /// Only a lock, like the next.
     StandardOutput,
     StandardError,

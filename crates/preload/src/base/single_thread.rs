@@ -8,10 +8,11 @@
 //! the job ends, so no section of its need be saved or discarded. But its pages may move to a machine that the job can
 //! do without, so the registry is told that any of them may have a saved write.
 //!
-//! An idle thread can run a signal's handler. So all this [ends](end_for_handlers) before a signal can reach one.
+//! An idle thread can run a signal's handler. So all this [ends](end_for_handlers) before a signal can reach one. If `main` has
+//! only blocked a signal for a while, and none was offered to another thread, no other has run, and it [begins again](begin_again).
 
 use super::commons::{self, Place, Record};
-use super::context::{Flag, MAIN, Solo, in_program, is_alone, me};
+use super::context::{Flag, MAIN, ProcessWide, Solo, in_program, is_alone, me};
 use super::signal_set::{SIGNALS, Signals};
 use lockclock::runtime;
 use lockclock_protocol::LockId;
@@ -24,6 +25,11 @@ static HAS_OWN_THREADS: Record<bool> = unsafe { Record::at(Place::OwnThreads) };
 static IN_COMPANY: Flag = Flag::new();
 /// In `main`'s process: whether an idle thread may be given a signal.
 static HAS_IDLE_HANDLERS: Flag = Flag::new();
+/// The same, but only because `main` has had one blocked.
+static IS_DEAF: Flag = Flag::new();
+/// Whether one has ever been offered to the others. `main` becomes single again only under this lock.
+static HAS_OFFERED: ProcessWide<bool> = ProcessWide::new(false);
+static IS_LEADING: Flag = Flag::new();
 /// The locks that `main` holds without the job's knowledge.
 static ELIDED: Solo<Vec<LockId>> = Solo::new();
 
@@ -36,9 +42,13 @@ pub fn is_single() -> bool {
     if IN_COMPANY.get() || !in_program() {
         return false;
     }
-    let is_single = me() == MAIN && !HAS_IDLE_HANDLERS.get() && !HAS_OWN_THREADS.glance_at(|&has| has);
+    let is_single = me() == MAIN && !IS_DEAF.get() && !has_ended_for_good();
     IN_COMPANY.set(!is_single);
     is_single
+}
+
+fn has_ended_for_good() -> bool {
+    HAS_IDLE_HANDLERS.get() || HAS_OWN_THREADS.glance_at(|&has| has)
 }
 
 /// To be called before any `pthread_create`, which passes the news on.
@@ -55,12 +65,16 @@ pub fn end_for_handlers() {
     } else if me() != MAIN {
         return end();
     }
+    end_because(&HAS_IDLE_HANDLERS);
+}
+
+fn end_because(reason: &Flag) {
     runtime::holding_handlers(|| {
         if is_single() {
             runtime::ordering::resume();
             runtime::call(Call::PublishAroundSections).expect("a publication is never refused");
         }
-        HAS_IDLE_HANDLERS.set(true);
+        reason.set(true);
         IN_COMPANY.set(true);
     });
 }
@@ -71,21 +85,49 @@ pub static IS_RUNNING_SHELL: Flag = Flag::new();
 /// Ends it if `main` has `blocked` a signal that the program handles, since another thread is to take that. libc blocks all for moments,
 /// so it is asked only where the mask may last.
 pub fn end_if_deaf(blocked: impl FnOnce() -> Signals) {
-    if !is_alone() && !runtime::in_handler() && is_single() {
-        let blocked = blocked();
-        let lasts = |signal| signal != libc::SIGCHLD || !IS_RUNNING_SHELL.get();
-        if SIGNALS
-            .filter(|&it| blocked.has(it) && lasts(it))
-            .any(|it| runtime::action_of(it).sa_sigaction > libc::SIG_IGN)
-        {
-            end_for_handlers();
-        }
+    if !is_alone() && !runtime::in_handler() && is_single() && has_handled(blocked()) {
+        end_because(&IS_DEAF);
     }
+}
+
+fn has_handled(blocked: Signals) -> bool {
+    let lasts = |signal| signal != libc::SIGCHLD || !IS_RUNNING_SHELL.get();
+    SIGNALS
+        .filter(|&it| blocked.has(it) && lasts(it))
+        .any(|it| runtime::action_of(it).sa_sigaction > libc::SIG_IGN)
+}
+
+/// Undoes [`end_if_deaf`], if `main` has unblocked the signal. To be called just after a call that has shown its stores.
+pub fn begin_again() {
+    if !IS_DEAF.get() || IS_LEADING.get() || runtime::in_handler() || has_ended_for_good() {
+        return;
+    }
+    let unless_offered = |&mut has_offered: &mut bool| {
+        IS_DEAF.set(has_offered);
+        IN_COMPANY.set(has_offered);
+    };
+    runtime::holding_handlers(|| {
+        if !has_handled(Signals(0).change_mask(libc::SIG_BLOCK)) {
+            HAS_OFFERED.with(unless_offered);
+            if is_single() {
+                runtime::ordering::suspend();
+            }
+        }
+    });
 }
 
 /// For any thread of `main`'s process: whether another worker may now run a handler.
 pub fn allows_handlers() -> bool {
     IN_COMPANY.get()
+}
+
+/// The same, for the moment at which a signal is to be offered. If it may be, `main` does not [begin again](begin_again).
+pub fn allows_offer() -> bool {
+    HAS_OFFERED.with(|has_offered| {
+        let allows = allows_handlers();
+        *has_offered |= allows;
+        allows
+    })
 }
 
 /// For a thread of a team, before the last barrier of a region, which passes the news on.
@@ -97,7 +139,7 @@ pub fn before_idling() {
 
 /// Runs `region`, which has other threads work for this one and leaves them idle again.
 pub fn in_company(region: impl FnOnce()) {
-    IN_COMPANY.during(region);
+    IS_LEADING.during(|| IN_COMPANY.during(region));
 }
 
 /// Whether this worker holds the lock, in earnest or not.

@@ -54,8 +54,12 @@ pub fn allocate(size: usize) -> Option<usize> {
     if let page @ Some(_) = pages::take_place(size) {
         return page;
     }
+    allocate_in_arena(size).or_else(|| map_large(size))
+}
+
+pub fn allocate_in_arena(size: usize) -> Option<usize> {
     let index = (size.max(SMALLEST).checked_next_power_of_two()? / SMALLEST).ilog2() as usize;
-    (index < SIZES).then(|| take(index)).flatten().or_else(|| map_large(size))
+    (index < SIZES).then(|| take(index)).flatten()
 }
 
 /// A page for a new stream. With none left, the stream lies elsewhere, and stops the job if another thread uses it.

@@ -32,7 +32,7 @@ enum Heap {
     Libcs,
     /// The one that the process would have without us.
     Native,
-    /// The same, for what has passed the executable's wrappers by.
+    /// Either of those two, for what has passed the executable's wrappers by.
     Sealed,
 }
 
@@ -225,7 +225,7 @@ unsafe extern "C" fn free(block: Block) {
 pub unsafe fn release(block: Block) {
     match Heap::of(block) {
         // SAFETY: the caller's promise.
-        Heap::Sealed => unsafe { sealed::free(block) },
+        Heap::Sealed => unsafe { release(sealed::open(block)) },
         // SAFETY: the caller's block is null or good.
         Heap::Native => unsafe { __libc_free(block) },
         Heap::Shared if in_program() => super::free(block.addr()),
@@ -270,5 +270,5 @@ fn natives_usable_size() -> unsafe extern "C" fn(Block) -> usize {
 
 /// Whether a block lies in our heap for libc's use.
 pub fn is_libcs(block: Block) -> bool {
-    Heap::of(block) == Heap::Libcs
+    Heap::of(block) == Heap::Libcs || IS_WRAPPED.get() && sealed::original_of(block).is_some()
 }

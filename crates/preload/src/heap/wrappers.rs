@@ -4,13 +4,17 @@
 //! runtime. The loader and the private libraries therefore call stubs, which pass a wrapper by at any other time. So do they for a
 //! `FILE`, which must begin its page.
 //!
+//! What libc allocates for itself must be private, but a wrapper may link its blocks in a list that every thread uses. So it makes a
+//! shared block as for the program, and libc is given a private *stand-in*. The two are freed together.
+//!
 //! Why it is safe. A wrapper is given back only its own blocks: any other is [sealed], or lies among the streams. One of its own that
-//! is freed at a wrong time waits for the program's next `free` within a library.
+//! is freed at a wrong time waits for the program's next `free` within a library. Nor is the program given a stand-in: libc's results
+//! are [handed] or [moved](super::results), and a program that could get one in another way has none.
 
 use super::malloc::{self, IS_FOR_LIBC, IS_WRAPPED};
-use super::{pages, sealed};
+use super::{handed, libcs, pages, sealed};
 use crate::base::context::{Flag, ProcessWide, in_program, is_child};
-use crate::base::image::{self, Object};
+use crate::base::image::{self, Definition, Object};
 use crate::base::layout;
 use libc::c_void;
 use lockclock::runtime;
@@ -22,6 +26,26 @@ type Block = *mut c_void;
 
 /// In the order of [`Functions`].
 const NAMES: [&CStr; 4] = [c"malloc", c"calloc", c"realloc", c"free"];
+
+/// Parts of the names of libc's functions whose results the program may free, though they are not always handed or moved.
+const UNSEEN_RESULTS: [&str; 13] = [
+    "argz_",
+    "envz_",
+    "re_compile_",
+    "re_search",
+    "re_match",
+    "memstream",
+    "wscanf",
+    "xdr_",
+    "getifaddrs",
+    "__sched_cpualloc",
+    "__getcwd_chk",
+    "__backtrace_symbols",
+    "_IO_str",
+];
+/// And whole names. The old `scanf` allocates for `%as`.
+const OLD_FUNCTIONS: [&CStr; 7] =
+    [c"scanf", c"fscanf", c"sscanf", c"vscanf", c"vfscanf", c"vsscanf", c"__asprintf"];
 
 /// Who calls a stub.
 const LOADER: u8 = 0;
@@ -41,6 +65,7 @@ static FUNCTIONS: OnceLock<Functions> = OnceLock::new();
 /// The wrappers' blocks that have been freed while those could not be called.
 static UNFREED: ProcessWide<Vec<usize>> = ProcessWide::new(Vec::new());
 static HAS_UNFREED: Flag = Flag::new();
+static HAS_UNSEEN_RESULTS: Flag = Flag::new();
 
 /// Puts the stubs in place, if they are needed. The process must have only this thread.
 pub fn start<'a>(private: impl Iterator<Item = &'a Object>) {
@@ -60,6 +85,17 @@ pub fn start<'a>(private: impl Iterator<Item = &'a Object>) {
     private.for_each(bind);
     // SAFETY: each stub does what its function does, and the loader keeps those addresses only to call them.
     loader.inspect(|loader| unsafe { loader.replace_pointers(&addresses, &stubs::<LOADER>()) });
+}
+
+/// To be told of each file of the program's, before it runs.
+pub fn note_programs(file: &Object) {
+    let is_unseen = |name: &CStr| {
+        OLD_FUNCTIONS.contains(&name)
+            || UNSEEN_RESULTS.iter().any(|part| name.to_string_lossy().contains(part))
+    };
+    if IS_WRAPPED.get() && file.names().any(|(name, kind)| kind == Definition::None && is_unseen(name)) {
+        HAS_UNSEEN_RESULTS.set(true);
+    }
 }
 
 /// Has a private library call the stubs, if there are any.
@@ -98,6 +134,27 @@ fn call<const CALLER: u8>(wrapper: impl FnOnce(&Functions) -> Block) -> Block {
     block
 }
 
+/// Room for a stand-in, if a new block of that size is to have one.
+fn room_for<const CALLER: u8>(size: usize) -> Option<Block> {
+    let is_for_itself =
+        CALLER == LIBC && in_program() && !handed::IS_HANDING.get() && !HAS_UNSEEN_RESULTS.get();
+    let whole = is_for_itself
+        .then(|| libcs::allocate_in_arena(size.max(1).saturating_add(sealed::HEADER_BYTES)))??;
+    Some(whole as Block)
+}
+
+/// The same as [`call`], for a wrapper that gives a block of that size.
+fn make<const CALLER: u8>(size: usize, wrapper: impl FnOnce(&Functions) -> Block) -> Block {
+    let Some(whole) = room_for::<CALLER>(size) else { return call::<CALLER>(wrapper) };
+    let original = call::<OTHER>(wrapper);
+    if original.is_null() {
+        libcs::free(whole.addr());
+        return original;
+    }
+    // SAFETY: it was allocated for this.
+    unsafe { sealed::stand_in(whole, size, original) }
+}
+
 /// A block of zeroes, if no wrapper is to make it. The loader comes first: it may be making room for the thread-local data that the rest
 /// looks at.
 fn pass_by<const CALLER: u8>(size: usize) -> Option<Block> {
@@ -112,13 +169,14 @@ fn pass_by<const CALLER: u8>(size: usize) -> Option<Block> {
 
 extern "C" fn allocate<const CALLER: u8>(size: usize) -> Block {
     // SAFETY: it takes no pointer.
-    pass_by::<CALLER>(size).unwrap_or_else(|| call::<CALLER>(|it| unsafe { (it.malloc)(size) }))
+    pass_by::<CALLER>(size).unwrap_or_else(|| make::<CALLER>(size, |it| unsafe { (it.malloc)(size) }))
 }
 
 extern "C" fn allocate_zeroed<const CALLER: u8>(count: usize, size: usize) -> Block {
-    pass_by::<CALLER>(count.saturating_mul(size))
-        // SAFETY: it takes no pointer.
-        .unwrap_or_else(|| call::<CALLER>(|it| unsafe { (it.calloc)(count, size) }))
+    let bytes = count.saturating_mul(size);
+    // SAFETY: it takes no pointer.
+    let by_wrapper = || make::<CALLER>(bytes, |it| unsafe { (it.calloc)(count, size) });
+    pass_by::<CALLER>(bytes).unwrap_or_else(by_wrapper)
 }
 
 /// Only a wrapper knows the size of its block, so it is asked to move that whoever calls.
@@ -134,11 +192,11 @@ unsafe extern "C" fn resize<const CALLER: u8>(block: Block, size: usize) -> Bloc
                 call::<CALLER>(resize)
             };
         }
-        let from_nothing = || call::<CALLER>(|it| (it.realloc)(std::ptr::null_mut(), size));
+        let from_nothing = || make::<CALLER>(size, |it| (it.realloc)(std::ptr::null_mut(), size));
         let moved = pass_by::<CALLER>(size).unwrap_or_else(from_nothing);
         if !block.is_null() && !moved.is_null() {
             moved.copy_from_nonoverlapping(block, malloc::usable_size(block).min(size));
-            malloc::release(block);
+            free(block);
         }
         moved
     }
@@ -151,8 +209,12 @@ unsafe extern "C" fn resize<const CALLER: u8>(block: Block, size: usize) -> Bloc
 pub unsafe extern "C" fn free(block: Block) {
     // SAFETY: the caller's promise, now or when it left a block unfreed.
     unsafe {
-        if !IS_WRAPPED.get() || has_passed_by(block) {
+        if !IS_WRAPPED.get() {
             malloc::release(block);
+        } else if has_passed_by(block) {
+            let original = sealed::original_of(block);
+            malloc::release(block);
+            original.inspect(|&original| free(original));
         } else if may_call() {
             (functions().free)(block);
             if !is_child() && HAS_UNFREED.get() && HAS_UNFREED.replace(false) {

@@ -105,6 +105,7 @@ pub fn refuse_private_routine(routine: usize) {
 /// Nothing in this process may have used them yet.
 unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> bool, is_first: bool) {
     bypasses::bind_aliases(object);
+    heap::wrappers::note_programs(object);
     compilers::set_aside(object);
     for globals in object.globals(is_shared_variable) {
         let start = globals.pages.start;

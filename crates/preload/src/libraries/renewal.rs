@@ -6,8 +6,9 @@
 
 use super::catalogue::{self, Load, Stored};
 use super::loader::Arrival;
+use super::thread_data;
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::Flag;
+use crate::base::context::{Flag, is_alone};
 use crate::base::image::{self, Constructor, Definition, Object};
 use crate::base::layout;
 use crate::synchronisation::insist;
@@ -56,10 +57,10 @@ impl Renewable {
     }
 }
 
-/// Whether libc would keep this file, or it has state beyond its globals: other threads' data, or handlers for `fork`.
+/// Whether libc may keep this file, as it does for the destructors of thread-local objects, or it has handlers for `fork`.
 fn must_stay(file: &Object) -> bool {
     file.is_never_unloaded()
-        || file.segments(libc::PT_TLS).any(|(_, data)| !data.is_empty())
+        || [c"__cxa_thread_atexit", c"__cxa_thread_atexit_impl"].into_iter().any(|name| file.imports(name))
         || file.names().any(|(_, definition)| definition == Definition::Unique)
         || [c"__register_atfork", c"pthread_atfork"].into_iter().any(|name| file.imports(name))
 }
@@ -170,8 +171,16 @@ pub fn close(load: usize) {
     }
     if let Some(last) = recount(load, -1).filter(|it| it.references == 1) {
         super::handle_of(load);
-        // SAFETY: the loader would have made these calls.
-        last.file().iter().flat_map(Object::destructors).for_each(|destroy| unsafe { destroy() });
+        let Some(file) = last.file() else { return };
+        // Other threads' data is out of reach.
+        if !is_alone() && thread_data::has_any(&file) {
+            return RENEWABLE.with(|list| list.retain(|it| it.load != load));
+        }
+        // SAFETY: the loader would have made these calls, and after them nothing uses the library.
+        unsafe {
+            file.destructors().into_iter().for_each(|destroy| destroy());
+            thread_data::reset(&file);
+        }
     }
 }
 

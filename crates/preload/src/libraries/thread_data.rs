@@ -47,3 +47,22 @@ pub unsafe fn set_apart(library: &Object) {
         }
     }
 }
+
+pub fn has_any(library: &Object) -> bool {
+    library.segments(libc::PT_TLS).any(|(_, segment)| !segment.is_empty())
+}
+
+/// Gives this thread's data its first values.
+///
+/// # Safety
+/// The library must be loaded in this process, and nothing may be using it.
+pub unsafe fn reset(library: &Object) {
+    for (header, segment) in library.segments(libc::PT_TLS).filter(|(_, segment)| !segment.is_empty()) {
+        // SAFETY: the thread's data is as long as the segment, which begins with the values that are not zero.
+        unsafe {
+            let data = __tls_get_addr(&[library.module, 0]);
+            data.write_bytes(0, segment.len());
+            data.copy_from_nonoverlapping(segment.start as *const u8, header.p_filesz as usize);
+        }
+    }
+}

@@ -48,6 +48,7 @@ impl Region {
                 self.take_part(0, false);
             })
         });
+        single_thread::begin_again();
         single_thread::end_if_deaf(delivery::usual_mask);
         runtime::holding_handlers(|| {
             if single_thread::is_single() && !runtime::in_handler() {

@@ -303,6 +303,9 @@ impl Settings {
     /// Those of this thread, for one that it is about to create.
     pub fn capture() -> Self {
         iostreams::keep_locales();
+        // The new thread would otherwise take these for news, and let them undo its own first changes.
+        post_changes();
+        follow();
         KNOWN.with(|known| {
             let all = Setting::all();
             let posts =

@@ -5,6 +5,7 @@ mod conversions;
 mod cxx_indices;
 mod cxx_locales;
 pub mod long_texts;
+mod options;
 pub mod spawn_texts;
 pub mod stdio;
 mod stream_locks;

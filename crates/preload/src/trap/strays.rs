@@ -337,7 +337,7 @@ pub fn watch() -> ! {
                 due = due.with(signal);
             }
         }
-        if due.0 != 0 {
+        if due.0 != 0 && (single_thread::allows_offer() || HAS_THREAD_ENDED.get()) {
             THREADS
                 .with(|threads| Vec::from_iter(threads.values().copied()))
                 .into_iter()

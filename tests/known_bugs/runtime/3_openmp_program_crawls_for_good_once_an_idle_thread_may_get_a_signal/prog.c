@@ -1,5 +1,5 @@
-// An OpenMP program with a handler of SIGCHLD blocks all signals for a moment, and then counts under a lock in its serial part.
-// The control has no such handler.
+// A thread of an OpenMP region sets an alarm, and `main` then counts under a lock in the serial part. The control sets none.
+#include <omp.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -18,11 +18,9 @@ static void add(void) {
 }
 
 int main(int argc, char **argv) {
-    if (strcmp(argv[1], "control")) signal(SIGCHLD, note);
+    signal(SIGALRM, note);
 #pragma omp parallel num_threads(3)
-    add();
-    sigset_t all, usual;
-    sigfillset(&all), sigprocmask(SIG_BLOCK, &all, &usual), usleep(100000), sigprocmask(SIG_SETMASK, &usual, NULL);
+    if (omp_get_thread_num() == 2 && strcmp(argv[1], "control")) alarm(1000);
     time_t began = time(NULL);
     while (total < 1000000 && time(NULL) - began < 10) add();
     printf("%s %ld of 1000000 serial sections in %ld s\n", total == 1000000 ? "RIGHT" : "WRONG", total, time(NULL) - began);
