@@ -528,6 +528,39 @@ fn a_script_may_run_on_after_its_rank_has_left() {
 }
 
 #[test]
+fn a_script_may_run_on_for_longer_than_any_patience_of_the_jobs() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/lives.c");
+    let mut command = sandbox.lockclock("run --ranks 2 --failure-timeout 3s -- sh -c");
+    let job =
+        Running::start(command.arg("./lives unmapping_loses_nothing > /dev/null; sleep 17; echo after"));
+    assert_eq!(job.finish().success(), "after\nafter\n");
+}
+
+#[test]
+fn a_scripts_failure_after_its_rank_has_left_is_the_jobs() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/lives.c");
+    let mut command = sandbox.lockclock("run --ranks 2 -- sh -c");
+    let job = Running::start(command.arg("./lives unmapping_loses_nothing; exit 3")).finish();
+    assert!(
+        job.status.code() == Some(3) && job.stderr.contains("its script exited with status 3"),
+        "{job:?}"
+    );
+}
+
+#[test]
+fn ranks_that_exit_just_after_each_others_atomics_leave_their_scripts_to_go_on() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/last_count.c");
+    for _ in 0..40 {
+        let mut command = sandbox.lockclock("run --ranks 6 -- sh -c");
+        let job = Running::start(command.arg("./last_count && echo after"));
+        assert_eq!(job.finish().success(), "after\n".repeat(6));
+    }
+}
+
+#[test]
 fn a_rank_that_replaces_a_regions_pages_is_stopped() {
     for (size, call) in [(1, "mmap with MAP_FIXED"), (2, "mremap")] {
         let job = run("lives", &format!("unmapping_loses_nothing {size}"), "--ranks 2", MECHANISMS[0]);

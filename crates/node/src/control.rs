@@ -95,6 +95,10 @@ pub enum Notice {
     ChoreDone(Findings, PathBuf),
     /// A process whose parent had ended has failed, or may have answered SIGTERM with 0.
     OrphanFailed,
+    /// The job has ended well, and the node stays for a rank's script that runs on. It says so again and again.
+    AwaitsScript,
+    /// A rank's script has ended so, and not with 0, after its program had left.
+    ScriptFailed(WorkerId, Exit),
     /// The job is over.
     Ended(Ending),
     /// The node has passed the job's end on, and given its workers time to exit. Now it exits itself.

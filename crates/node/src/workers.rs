@@ -22,9 +22,10 @@ use lockclock_sys::spin::{Manner, Spinner};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Waker};
 use rustc_hash::{FxHashMap, FxHashSet};
+use rustix::io::Errno;
 use rustix::process::{
     Signal, WaitId, WaitIdOptions, WaitOptions, getpriority_process, kill_process, setpriority_process,
-    waitid, waitpid,
+    test_kill_process, waitid, waitpid,
 };
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
@@ -86,6 +87,8 @@ pub struct Exited {
     pub requests: Vec<Request>,
     /// Whether it ended without meaning to, and not because the job did.
     pub died: bool,
+    /// Whether it was a script that has failed after its program had left.
+    pub has_script_failed: bool,
 }
 
 /// All the workers of one node.
@@ -247,6 +250,7 @@ impl Workers {
         let exit =
             status.exit_status().map(Exit::Status).or(status.terminating_signal().map(Exit::Signal))?;
         let has_vanished = self.wrapped_program(&self.workers[&id]).is_some();
+        let has_script_failed = exit != Exit::Status(0) && self.is_script_running_on(&self.workers[&id]);
         let (worker, requests) = self.remove(id);
         let is_untold = exit == Exit::Status(0) || worker.is_given_up;
         let exit = if has_vanished && is_untold { Exit::Vanished } else { exit };
@@ -254,7 +258,25 @@ impl Workers {
             exit,
             requests,
             died: self.stopping.is_none() && !worker.activity.leaving && exit != Exit::Status(0),
+            has_script_failed,
         })
+    }
+
+    /// Whether the node's child is a script whose program is a rank that has asked to leave.
+    fn is_script_running_on(&self, worker: &Worker) -> bool {
+        let pids = worker.process.as_ref().zip(self.switchboard.taker(worker.line));
+        self.has_ranks && worker.activity.leaving && pids.is_some_and(|(child, it)| it.process != child.pid)
+    }
+
+    /// Those scripts, each with whether its program waits for nothing more from the node.
+    pub fn scripts(&self) -> impl Iterator<Item = (WorkerId, bool)> {
+        // Another thread of the rank may have made a call that will never be answered.
+        let is_gone =
+            |it: Taker| it.namespace == self.namespace && test_kill_process(it.process) == Err(Errno::SRCH);
+        let is_done =
+            move |it: &Worker| it.activity.has_left() || self.switchboard.taker(it.line).is_some_and(is_gone);
+        let scripts = self.workers.iter().filter(|(_, worker)| self.is_script_running_on(worker));
+        scripts.map(move |(&id, worker)| (id, is_done(worker)))
     }
 
     /// A rank's program, if the node's child has started it, and its end would now be a death.
@@ -473,7 +495,7 @@ impl Workers {
         for id in Vec::from_iter(self.workers.iter().filter(|(_, it)| it.is_held).map(|(&id, _)| id)) {
             self.interrupt(id, false);
         }
-        self.workers.values().for_each(|worker| worker.stop(how));
+        self.workers.values().filter(|it| !self.is_script_running_on(it)).for_each(|worker| worker.stop(how));
     }
 
     /// A worker that a signal has stopped.

@@ -3,10 +3,11 @@
 use super::fatal::{at_once, fatal};
 use super::inside::inside;
 use super::state::{joined, on_private_stack, runtime, with_driver};
-use super::{barred, calls, handlers, turns};
+use super::{barred, calls, handlers, interrupts, turns};
 use crate::next;
 use libc::{c_int, c_void};
 use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::job::Mode;
 use lockclock_sys::futex::Deadline;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,6 +28,9 @@ pub fn at_exit(farewell: fn(i32)) {
 
 pub(super) fn leave(value: u64) {
     barred::bar_open_sections();
+    if runtime().welcome.job.mode != Mode::Threads {
+        interrupts::serve_no_more();
+    }
     calls::make(Call::Ask(Question::Leave { value }), None).expect("leaving is never refused");
 }
 

@@ -103,6 +103,12 @@ pub fn after<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// For a rank's thread that is about to leave, and so reads no more. Its leaving may end the job, after which no call is answered.
+pub(super) fn serve_no_more() {
+    IS_SERVING.set(true);
+    compiler_fence(SeqCst);
+}
+
 /// Returns when no other worker's program can take another step before it has served an interrupt.
 pub fn send() {
     // A checkpoint has no mail in it.

@@ -42,7 +42,8 @@ const SPIN: Duration = Duration::from_micros(100);
 const LONG_SPIN: Duration = Duration::from_millis(1);
 /// Turns with an awaited lock that are served before the node's other workers and packets have theirs.
 const EXPRESS_ROUNDS: usize = 16;
-/// How long workers that have left may take over their exit, once the node itself is finished.
+/// How long workers that have left may take over their exit, once the node itself is finished. A script that runs on after
+/// its rank may take any time, if the job has ended well.
 const EXIT_GRACE: Duration = Duration::from_secs(10);
 /// The longest sleep while the node is winding down.
 const ENDING_PACE: Duration = Duration::from_millis(20);
@@ -171,6 +172,9 @@ impl<'a> Daemon<'a> {
             turned = now();
             if self.workers.sweep_if_due(turned) {
                 self.bury_orphans();
+                if self.awaits_script() {
+                    self.launcher.tell(Notice::AwaitsScript);
+                }
             }
             self.disk.iter_mut().for_each(|disk| disk.report(&mut self.node, turned));
             self.gauge.poll(turned).inspect(|&shortage| self.node.handle_shortage(shortage, turned));
@@ -232,13 +236,21 @@ impl<'a> Daemon<'a> {
         match self.phase {
             Phase::Running | Phase::Ended => false,
             Phase::Finished(since) => {
-                self.farewell.is_over(now()) && (self.workers.count() == 0 || now() >= since + EXIT_GRACE)
+                let is_overdue = || now() >= since + EXIT_GRACE && !self.awaits_script();
+                self.farewell.is_over(now()) && (self.workers.count() == 0 || is_overdue())
             }
             Phase::Left => true,
         }
     }
 
+    fn awaits_script(&self) -> bool {
+        self.is_programs_end && self.workers.scripts().any(|(_, is_done)| is_done)
+    }
+
     fn finish(&mut self) {
+        for (worker, _) in self.workers.scripts().filter(|_| self.is_programs_end) {
+            self.launcher.tell(Notice::ScriptFailed(worker, Exit::Signal(libc::SIGKILL)));
+        }
         self.sample();
         self.launcher.tell(Notice::Snapshot(self.snapshot(None)));
         match (self.phase, self.workers.find_stopped()) {
@@ -453,6 +465,9 @@ impl<'a> Daemon<'a> {
             self.node.handle_request(worker, request, now());
         }
         self.node.handle_exit(worker, remains.exit, now());
+        if remains.has_script_failed {
+            self.launcher.tell(Notice::ScriptFailed(worker, remains.exit));
+        }
         self.launcher.tell(Notice::Exited { worker, exit: remains.exit, died: remains.died });
     }
 

@@ -82,6 +82,8 @@ pub struct Supervisor<'a> {
     ending: Option<(Ending, Stopwatch)>,
     /// What befell the first thread that was to flush its streams at the program's end, and could not.
     unflushed: Option<String>,
+    /// The status of the first script to fail after its rank had left.
+    scripts_status: Option<i32>,
     /// Whether to leave without waiting for the nodes.
     hurried: bool,
     /// In one incarnation of a job that restarts: what to add to each picture. The warden says how the job ends.
@@ -114,6 +116,7 @@ impl<'a> Supervisor<'a> {
             dead: BTreeSet::new(),
             ending: None,
             unflushed: None,
+            scripts_status: None,
             hurried: false,
             restarts: None,
             watcher: None,
@@ -178,7 +181,8 @@ impl<'a> Supervisor<'a> {
             say(reason);
         }
         caveat.into_iter().for_each(say);
-        let ending = Ending { status: late.unwrap_or(ending.status), ..ending };
+        let scripts = self.scripts_status.filter(|_| ending.status == 0);
+        let ending = Ending { status: late.or(scripts).unwrap_or(ending.status), ..ending };
         Outcome { ending, picture: Some(picture), has_left }
     }
 
@@ -337,6 +341,18 @@ impl<'a> Supervisor<'a> {
             Notice::Ended(ending) => {
                 self.survey.at(slot).ended = true;
                 self.end(ending);
+            }
+            Notice::AwaitsScript => self.ending.iter_mut().for_each(|(_, since)| *since = Stopwatch::start()),
+            Notice::ScriptFailed(worker, exit) => {
+                self.warn(
+                    "",
+                    format!("after {} had left the job, its script {exit}", self.setting.worker(worker)),
+                );
+                self.scripts_status.get_or_insert(match exit {
+                    Exit::Status(status) => status,
+                    Exit::Signal(signal) => Interrupted(signal).status(),
+                    Exit::MachineLost | Exit::Vanished => Ending::FAILED,
+                });
             }
             Notice::Left(how) => self.handle_loss(slot, how),
             Notice::Bound | Notice::Unbound { .. } | Notice::Finished => {}
