@@ -18,6 +18,7 @@
 #include <sys/sem.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <sys/un.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -799,9 +800,16 @@ static void namesake(void) {
     be_killed();
 }
 
+static void flagged_append(void) {
+    int file = open("log", O_WRONLY);
+    CHECK(pwritev2(file, &(struct iovec){"next\n", 5}, 1, 0, RWF_APPEND) == 5);
+    be_killed();
+}
+
 int main(int count, char **arguments) {
 #define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     SCENE(timeouts);
+    SCENE(flagged_append);
     SCENE(namesake);
     SCENE(large_result);
     SCENE(new_result);

@@ -1035,6 +1035,11 @@ fn an_empty_file_comes_back_empty_though_its_renamed_folder_has_another_of_that_
 }
 
 #[test]
+fn what_pwritev2_has_appended_by_its_flag_is_taken_back() {
+    ends_as_natively(NO_CHECKPOINTS, "echo the first > log", "flagged_append");
+}
+
+#[test]
 fn random_changes_to_trees_of_files_are_put_back() {
     ends_as_natively(&format!("{CHECKPOINTS} --count-main"), ":", "shuffle");
 }

@@ -201,7 +201,7 @@ pub fn before_write(file: RawFd, offset: Option<u64>, length: usize) {
     if is_active() {
         let tell = move || {
             runtime::privately(|| {
-                bytes(Span { descriptor: file, offset, length: length as u64 }).map(announce)
+                bytes(Span { descriptor: file, offset, length: length as u64 }, 0).map(announce)
             })
         };
         if runtime::on_private_stack(tell).is_some() {
@@ -389,7 +389,8 @@ fn exists(name: &Name) -> bool {
 }
 
 /// The change that writing these bytes makes, if the descriptor is that of a file. A checkpoint has all of one without a name.
-fn bytes(Span { descriptor: file, offset, length }: Span) -> Option<Change> {
+/// The `flags` are those of `pwritev2`.
+fn bytes(Span { descriptor: file, offset, length }: Span, flags: c_int) -> Option<Change> {
     let status = fstat(borrow(file)).ok()?;
     if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile {
         return None;
@@ -398,7 +399,8 @@ fn bytes(Span { descriptor: file, offset, length }: Span) -> Option<Change> {
         return is_inherited
             .then(|| Change::Irreversible("changed an inherited file that has no name".into()));
     }
-    if fcntl_getfl(borrow(file)).ok()?.contains(OFlags::APPEND) && ![0, TO_END].contains(&length) {
+    let appends = fcntl_getfl(borrow(file)).ok()?.contains(OFlags::APPEND) || flags & RWF_APPEND != 0;
+    if appends && flags & RWF_NOAPPEND == 0 && ![0, TO_END].contains(&length) {
         let end = status.st_size as u64;
         return Some(Change::Append(file, end..end.saturating_add(length)));
     }
@@ -476,7 +478,7 @@ fn takes_nothing(call: SystemCall) -> bool {
 
 fn change_of(call: SystemCall) -> Option<Change> {
     if let Some(span) = call.target() {
-        return bytes(span);
+        return bytes(span, if call.number == SYS_pwritev2 { call.arguments[5] as c_int } else { 0 });
     }
     let [a, b, c, d, e, _] = call.arguments;
     let name = |directory, path, follows| name_in(call, directory, path, follows);
