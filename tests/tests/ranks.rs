@@ -355,6 +355,21 @@ fn a_dead_writer_keeps_no_timed_reader_out() {
 }
 
 #[test]
+fn a_rank_may_pin_its_memory() {
+    for case in ["may_be_pinned", "may_be_pinned 1"] {
+        assert_eq!(run("flags", case, "--ranks 2 --memory 64M", MECHANISMS[0]).success(), "ok\nok\n");
+    }
+}
+
+#[test]
+fn a_rank_may_end_as_its_thread_begins_its_first_atomic() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/unpolled.c");
+    let job = "run --ranks 16 --on-failure continue --failure-timeout 1h -- ./unpolled most_leave_a_thread_counting";
+    (0..12).for_each(|_| assert_eq!(sandbox.run(job).success(), "ok\n".repeat(16)));
+}
+
+#[test]
 fn flags_hand_data_over_in_a_job_that_takes_checkpoints() {
     let options = "--ranks 2 --on-failure restart --checkpoint-every 100ms --failure-timeout 1h";
     assert_eq!(run("flags", "hand_data_to_and_fro", options, MECHANISMS[0]).success(), "ok\nok\n");

@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <fcntl.h>
 #include <signal.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 enum { WORDS = 4096, ROUNDS = 10 };
@@ -203,7 +204,21 @@ static void show_what_a_team_mate_has_written_in_a_section(void) {
     }
 }
 
-MAIN(CASE(are_seen_from_within_a_section), CASE(show_what_a_team_mate_has_written_in_a_section),
+__attribute__((constructor)) static void pin_everything(int argc, char **argv) {
+    if (argc > 2 && !strcmp(argv[1], "may_be_pinned")) mlockall(MCL_CURRENT | MCL_FUTURE);
+}
+
+/* With a size, all memory has been pinned before the rank joins its job. */
+static void may_be_pinned(void) {
+    shared = region("shared", sizeof *shared);
+    OK(mlock(shared, PAGE)), OK(mlock2((void *)shared->data, PAGE, 0));
+    if (rank == 0) fill_data(1), STORE(flag, 1);
+    while (!LOAD(flag)) usleep(1000);
+    check_data(1);
+    BARRIER();
+}
+
+MAIN(CASE(may_be_pinned), CASE(are_seen_from_within_a_section), CASE(show_what_a_team_mate_has_written_in_a_section),
      CASE(are_shown_by_a_handler_that_returns_into_a_read), CASE(go_on_taking_turns),
      CASE(go_on_after_their_writers_deaths), CASE(show_what_a_section_has_written), CASE(save_no_part_of_a_section),
      CASE(hand_data_to_and_fro), CASE(are_seen_only_after_their_data), CASE(give_a_spin_lock_back),

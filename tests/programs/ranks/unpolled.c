@@ -48,4 +48,18 @@ static void two_readers_agree(void) {
     for (int round = 1; round <= ROUNDS; round++) CHECK(!pair->was_ahead[0][round] || !pair->was_ahead[1][round]);
 }
 
-MAIN(CASE(look_once), CASE(two_readers_agree))
+static void *count(void *counter) {
+    __atomic_fetch_add((int *)counter, 1, __ATOMIC_SEQ_CST);
+    return NULL;
+}
+
+/* Most ranks end just as their thread begins their first atomic. */
+static void most_leave_a_thread_counting(void) {
+    int *counters = region("counters", 2 * sizeof *counters);
+    pthread_t thread;
+    BARRIER();
+    OK(pthread_create(&thread, NULL, count, counters));
+    for (int i = 0; i < 10 && rank >= ranks - 2; i++) count(counters + 1);
+}
+
+MAIN(CASE(look_once), CASE(most_leave_a_thread_counting), CASE(two_readers_agree))

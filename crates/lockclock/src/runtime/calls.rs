@@ -105,8 +105,12 @@ fn see_through(mut turn: Turn) -> Outcome {
     pause::within(1, || {
         loop {
             pause::take_chance();
-            let (progress, is_blocked) = with_driver(|it| (it.advance(&mut turn), it.is_blocked()));
+            // The thread that ends the rank gives up the call that it finds. A later one would never be answered.
+            let advanced = with_driver(|it| {
+                (!turns::must_stand_aside()).then(|| (it.advance(&mut turn), it.is_blocked()))
+            });
             turns::stand_aside();
+            let Some((progress, is_blocked)) = advanced else { continue };
             match progress {
                 Progress::Done(outcome) => return outcome,
                 Progress::Sleep(ticket, deadline) if is_blocked => {

@@ -149,9 +149,13 @@ fn is_ending() -> bool {
 
 /// Never returns in a rank that another thread is ending.
 pub(super) fn stand_aside() {
-    while is_ending() && !IS_UNSTOPPABLE.get() {
+    while must_stand_aside() {
         Deadline::after(PATIENCE).sleep();
     }
+}
+
+pub(super) fn must_stand_aside() -> bool {
+    is_ending() && !IS_UNSTOPPABLE.get()
 }
 
 /// What makes a call.

@@ -51,6 +51,7 @@ use lockclock::interpose::upkeep;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
+use lockclock_sys::channel::LINE_VARIABLE;
 use rustix::fs::{FileType, OFlags};
 use rustix::io::Errno;
 use std::ops::Range;
@@ -450,7 +451,10 @@ interposers! {
         result
     };
     /// The kernel would fill each new mapping at once, so that it never faults. What is resident is the runtime's to say.
-    fn [mlockall](flags: c_int) -> c_int where in_program() || is_rank() || runtime::joined() => 0;
+    fn [mlockall](flags: c_int) -> c_int
+        where in_program() || is_rank() || runtime::joined() || std::env::var_os(LINE_VARIABLE).is_some() => 0;
+    fn [mlock](start: *mut c_void, length: usize) -> c_int where upkeep::is_on_region(start, length) => 0;
+    fn [mlock2](start: *mut c_void, length: usize, flags: u32) -> c_int where upkeep::is_on_region(start, length) => 0;
     fn [mremap](start: *mut c_void, old: usize, new: usize, flags: c_int, place: *mut c_void) -> *mut c_void as real => {
         if upkeep::is_on_region(start, old.max(1)) || flags & libc::MREMAP_FIXED != 0 && upkeep::is_on_region(place, new) {
             upkeep::refuse("mremap");
