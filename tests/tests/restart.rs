@@ -96,6 +96,16 @@ fn a_job_goes_back_though_its_limit_leaves_no_descriptor_above_its_own() {
 }
 
 #[test]
+fn a_ranks_child_finds_the_library() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/last_count.c");
+    let mut command = sandbox.lockclock(&format!("run --ranks 1 {RESTART} {NO_CHECKPOINTS} -- sh -c"));
+    let listing =
+        Running::start(command.arg("ldd ./last_count; :").env_remove("LD_LIBRARY_PATH")).finish().success();
+    assert!(listing.contains("liblockclock.so => /"), "{listing}");
+}
+
+#[test]
 fn a_lost_machines_threads_go_to_all_the_others() {
     let sandbox = Sandbox::new();
     sandbox.compile("benchmarks/hoard.c", &["-lm"]);

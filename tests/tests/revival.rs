@@ -309,6 +309,11 @@ fn processor_time_and_the_present_core_are_right_after_a_restart() {
 }
 
 #[test]
+fn a_ranks_processor_time_goes_on_after_a_restart() {
+    Play::start(RANK, "processor_time").go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
 fn a_repeating_timer_that_has_just_run_out_goes_on_after_a_restart() {
     Play::start(OFTEN, "expired_timer").go_back_to_a_checkpoint().assert_right();
 }

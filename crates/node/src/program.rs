@@ -156,8 +156,9 @@ impl Program {
                     return Err(ProgramError::Damaged(library));
                 }
                 let preloaded = preloads.then(|| name_to_preload(&library)).transpose()?;
-                // A library that is preloaded by its path also serves a program that was linked with it.
-                if preloaded != Some(&library) {
+                // A library that is preloaded by its path also serves a program that was linked with it, but not a
+                // rank's child, which may load it too.
+                if preloaded != Some(&library) || !threads {
                     let folder = folder_to_search(&library);
                     add("LD_LIBRARY_PATH", &folder, !has_other_libraries(&folder));
                 }

@@ -2,7 +2,7 @@
 //!
 //! Asking the living takes a round trip to each. So their sum is kept for a while, and programs that ask in a loop stay quick.
 
-use crate::base::context::{Flag, MAIN, ProcessWide, Solo, is_alone, me};
+use crate::base::context::{Flag, MAIN, ProcessWide, Solo, is_alone, is_rank, me};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote;
 use crate::trap::delivery;
@@ -96,7 +96,8 @@ pub fn emulate(call: SystemCall) -> Emulated {
         return None;
     }
     let is_for_children = call.number == libc::SYS_getrusage && kind == libc::RUSAGE_CHILDREN;
-    let [program, kernel, childrens @ ..] = add(of_others(is_for_children), own());
+    let [program, kernel, childrens @ ..] =
+        add(if is_rank() { Times::default() } else { of_others(is_for_children) }, own());
     let [program, kernel] = if is_for_children { childrens } else { [program, kernel] };
     let split = |time: u64| ((time / MICROSECONDS) as i64, (time % MICROSECONDS) as i64);
     let result = call.make_staged();

@@ -8,6 +8,7 @@ use crate::base::program::{Routine, Strings, environ, hide_from_children, progra
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{signals, stop};
+use crate::process::usage;
 use crate::restart::{effects, files};
 use crate::services::output;
 use crate::trap::{dispatch, first_id, shelter};
@@ -132,6 +133,7 @@ pub fn consider(call: SystemCall) -> Emulated {
                  `lockclock run` the program itself, not one that starts it"
         )),
         SYS_mmap | SYS_mprotect => before_mapping(call),
+        SYS_clock_gettime | SYS_getrusage | SYS_times => return usage::emulate(call),
         // The small stack that Rust gives a thread for its handlers would not hold ours.
         // SAFETY: null asks for no change.
         SYS_sigaltstack => return Some(unsafe { call.with(0, 0) }.make()),
