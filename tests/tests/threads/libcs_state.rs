@@ -289,3 +289,8 @@ fn a_file_may_have_code_after_its_variables() {
 fn a_call_that_prints_to_a_full_disk_fails() {
     Program::new("full_output.c").compare_under(&["auto", "release"], "");
 }
+
+#[test]
+fn the_loaders_complaint_outlasts_the_first_call_of_any_function() {
+    Program::with_flags("complaints.c", &["-fno-builtin"]).compare("", "").success();
+}

@@ -18,7 +18,7 @@ pub use stage::{Stage, Use};
 use libc::{c_int, c_void};
 use std::cell::Cell;
 use std::ffi::CStr;
-use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+use std::sync::atomic::{AtomicIsize, AtomicPtr, Ordering::Relaxed};
 
 thread_local! {
     /// Whether this thread's system calls are trapped, and given private copies there if the kernel is to see them.
@@ -96,7 +96,7 @@ impl Next {
     /// Where libc has it.
     #[inline]
     pub fn address(&self) -> *mut c_void {
-        self.found_by(|_| crate::runtime::privately(|| self.look_up()))
+        self.found_by(|_| crate::runtime::privately(|| keeping_dlerror(|| self.look_up())))
     }
 
     /// Where `find` says that it is. That is asked until it gives something other than null.
@@ -132,6 +132,33 @@ impl Next {
         }
         address
     }
+}
+
+/// Runs `work`, which asks the loader something. That would clear what `dlerror` has yet to tell the program, and free what it has told.
+pub fn keeping_dlerror<T>(work: impl FnOnce() -> T) -> T {
+    const UNKNOWN: isize = 0;
+    const ABSENT: isize = 1;
+    /// How far from a thread's `errno` glibc has its pointer to that, since 2.34.
+    static OFFSET: AtomicIsize = AtomicIsize::new(UNKNOWN);
+    // SAFETY: libc gives every thread an `errno`.
+    let errno = unsafe { libc::__errno_location() }.expose_provenance();
+    if OFFSET.compare_exchange(UNKNOWN, ABSENT, Relaxed, Relaxed).is_ok() {
+        // SAFETY: the name is a C string.
+        let found = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"__libc_dlerror_result".as_ptr()) };
+        if !found.is_null() {
+            OFFSET.store(found.addr().wrapping_sub(errno) as isize, Relaxed);
+        }
+    }
+    let place = match OFFSET.load(Relaxed) {
+        UNKNOWN | ABSENT => return work(),
+        offset => errno.wrapping_add_signed(offset) as *mut usize,
+    };
+    // SAFETY: both are libc's thread-local variables, so they lie as far apart in every thread. Null stands for no error.
+    let kept = unsafe { place.replace(0) };
+    let result = work();
+    // SAFETY: as above.
+    unsafe { place.write(kept) };
+    result
 }
 
 /// libc's own definition of a symbol, wherever libc comes in the loader's order. Or null.

@@ -141,11 +141,11 @@ fn show_old_inodes(library: &Object) {
 
 fn look_up(name: &CStr) -> Option<*mut c_void> {
     // SAFETY: both are C strings, and the library is loaded already.
-    unsafe {
+    lockclock::interpose::keeping_dlerror(|| unsafe {
         let open = next!(fn dlopen(*const c_char, c_int) -> *mut c_void);
         let library = open(library()?.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD).as_mut()?;
         Some(libc::dlsym(library, name.as_ptr()))
-    }
+    })
 }
 
 /// The library's destructors, which close the units. The loader would run them while other threads still use those.
