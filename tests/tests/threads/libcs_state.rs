@@ -294,3 +294,8 @@ fn a_call_that_prints_to_a_full_disk_fails() {
 fn the_loaders_complaint_outlasts_the_first_call_of_any_function() {
     Program::with_flags("complaints.c", &["-fno-builtin"]).compare("", "").success();
 }
+
+#[test]
+fn a_timer_that_is_set_again_has_no_overruns_of_its_last_use() {
+    Program::new("timer_anew.c").compare("", "").success();
+}

@@ -59,7 +59,7 @@ pub use inside::{deferred, holding_handlers, inside, leaving_deferred, privately
 pub use lockclock_sys::channel::Note;
 pub use lockclock_sys::futex::Deadline;
 pub use notes::note;
-pub use overruns::skipped_periods;
+pub use overruns::{forget_skipped, skipped_periods};
 pub use signals::{
     action_of, adopt_thread, deferred_fatal, die, divert_termination, in_handler, is_in_handler, keep_sigsys,
     may_be_in_handler, note_programs_stack, on_crash, on_exhaustion, on_own_crash, pass_on_sigsys,

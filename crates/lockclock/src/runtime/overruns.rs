@@ -87,6 +87,13 @@ fn note_skipped(signal: c_int, timer: c_int, periods: u64) {
     });
 }
 
+/// To be told when the program sets or deletes one of this process's timers, which clears the kernel's count too.
+pub fn forget_skipped(timer: c_int) {
+    privately(|| {
+        SKIPPED.with(|all| all.iter().filter(|it| it.get().0 == timer).for_each(|it| _ = it.take()))
+    });
+}
+
 /// What `timer_getoverrun` must add to the kernel's count for one of this process's timers.
 pub fn skipped_periods(timer: c_int) -> c_int {
     Some(ADDED.get()).filter(|&(last, _)| last == timer).map_or(0, |(_, added)| added)

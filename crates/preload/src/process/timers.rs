@@ -38,6 +38,11 @@ static HAS_LOST: Flag = Flag::new();
 pub fn emulate(call: SystemCall) -> Emulated {
     use libc::*;
     let is_real = call.arguments[0] as c_int == ITIMER_REAL;
+    if [SYS_timer_settime, SYS_timer_delete].contains(&call.number)
+        && let Some((_, own)) = maker_of(call.arguments[0] as c_int).filter(|&(maker, _)| maker == me())
+    {
+        lockclock::runtime::forget_skipped(own);
+    }
     match call.number {
         SYS_timer_getoverrun => Some(count_overruns(call)),
         _ if is_alone() => None,
