@@ -33,6 +33,7 @@ fn set_up(description: &str) -> io::Result<Runtime> {
     if welcome.job.outlives_workers() {
         lookahead::find_libc();
     }
+    super::prologue::find_vdso();
     signals::take_over(fault::handle, handlers::run, handlers::after_jump)?;
     // SAFETY: the handler only stores to atomics.
     unsafe { libc::pthread_atfork(None, None, Some(disown)) };

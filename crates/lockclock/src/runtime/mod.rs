@@ -40,6 +40,7 @@ pub mod ordering;
 mod overruns;
 pub mod pause;
 mod probe;
+mod prologue;
 pub(crate) mod signals;
 mod site;
 mod space;

@@ -9,7 +9,7 @@ use super::fork_safe::ForkSafe;
 use super::inside::{defer, holding_handlers, holds_handlers, inside, privately, put_off, puts_off_handlers};
 use super::mask::{FAULTS, SIGNALS, change_mask};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime};
-use super::{alarm, exempt, overruns, pause};
+use super::{alarm, exempt, overruns, pause, prologue};
 use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::stack::{self, Stack};
@@ -434,6 +434,11 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     // SAFETY: the program installed it as a handler. One that takes only the signal ignores the rest, as
     // it does when the kernel calls it.
     let handler = || unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) };
+    let handler = || match CRASHES.contains(&signal) || FAULTS.contains(&signal) {
+        true => handler(),
+        // SAFETY: the kernel passes it, and this signal is no fault's.
+        false => unsafe { prologue::around(context.cast(), handler) },
+    };
     // SAFETY: the kernel passes it.
     unsafe { overruns::watch(info, || run(&handler)) };
     true
