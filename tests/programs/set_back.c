@@ -3,6 +3,7 @@
 // The test chooses the moments. It lets a checkpoint be taken in `be_saved`, and kills a machine in `be_killed`.
 #define _GNU_SOURCE
 #include <dirent.h>
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <poll.h>
@@ -464,6 +465,15 @@ static void parameters(void) {
     be_killed();
 }
 
+static void saved_and_parameters(void) { be_saved(), parameters(); }
+
+static void plugin(void) {
+    int *velocity = dlsym(dlopen("./kernel.so", RTLD_NOW), "velocity");
+    CHECK(velocity && printf("it is %d\n", *velocity) > 0);
+    add("log", "begun\n");
+    be_killed();
+}
+
 // It reads them again when another program has replaced them.
 static void new_parameters(void) {
     CHECK(close(open("parameters", O_RDONLY)) == 0 && fputs("awaiting ../killed\n", stderr) >= 0);
@@ -885,6 +895,8 @@ int main(int count, char **arguments) {
     SCENE(two_batches);
     SCENE(two_batches_in_haste);
     SCENE(parameters);
+    SCENE(saved_and_parameters);
+    SCENE(plugin);
     SCENE(new_parameters);
     SCENE(open_model);
     SCENE(read_only_mapping);

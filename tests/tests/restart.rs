@@ -791,6 +791,40 @@ fn nor_is_the_last_of_several_versions_unless_it_has_only_grown() {
 }
 
 #[test]
+fn a_plugin_is_loaded_again_only_if_it_is_the_same() {
+    let build =
+        |value| format!("echo 'int velocity = {value};' | cc -shared -xc - -o new.so; mv new.so kernel.so");
+    ends_as_natively(NO_CHECKPOINTS, &build(1), "plugin");
+    let meddling = format!("cd cluster; {}", build(2));
+    let said =
+        set_back_after(&Sandbox::new(), NO_CHECKPOINTS, &build(1), "plugin", &meddling).finish().failure();
+    assert!(said.contains("kernel.so has changed"), "{said}");
+}
+
+#[test]
+fn a_link_to_the_program_that_has_been_turned_is_not_followed_again() {
+    let setup = "echo 1 > parameters; cd ..; [ -L set_back ] || { mv set_back old; ln -s old set_back; }";
+    ends_as_natively(NO_CHECKPOINTS, setup, "parameters");
+    let meddling = "cp old new; ln -sf new set_back";
+    let said =
+        set_back_after(&Sandbox::new(), NO_CHECKPOINTS, setup, "parameters", meddling).finish().failure();
+    assert!(said.contains("set_back has changed since the program followed it"), "{said}");
+}
+
+#[test]
+fn a_job_does_not_go_back_into_the_next_jobs_directory() {
+    for (checkpoints, scene) in [(NO_CHECKPOINTS, "parameters"), (CHECKPOINTS, "saved_and_parameters")] {
+        let sandbox = Sandbox::new();
+        let meddling =
+            "mv cluster first; mkdir cluster; cp first/parameters cluster; echo next > cluster/log";
+        let said =
+            set_back_after(&sandbox, checkpoints, "echo 1 > parameters", scene, meddling).finish().failure();
+        assert!(said.contains("cluster is no longer the directory"), "{said}");
+        assert_eq!(fs::read_to_string(sandbox.path("cluster/log")).unwrap(), "next\n");
+    }
+}
+
+#[test]
 fn a_large_input_may_be_copied_again() {
     let (sandbox, meddling) = (Sandbox::new(), "cp cluster/parameters copy; mv copy cluster/parameters");
     let job = set_back_after(&sandbox, NO_CHECKPOINTS, "seq 200000 > parameters", "parameters", meddling);

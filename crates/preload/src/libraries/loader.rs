@@ -148,7 +148,10 @@ impl Progress {
             Some(file) if is_copy => in_memory(file.contents)
                 .unwrap_or_else(|error| stop(format_args!("cannot copy {path:?}: {error}")))
                 .into_raw_fd() as usize,
-            _ => call.make_staged()?,
+            _ => {
+                crate::restart::files::before_loading(call);
+                call.make_staged()?
+            }
         };
         self.opened = Some(Opened { path, real_path, listed, is_copy, place: None, start: None });
         Ok(descriptor)

@@ -227,6 +227,30 @@ pub fn before(change: Change) {
     }
 }
 
+/// To be told before the loader opens a library for the program, which going back would load again.
+pub fn before_loading(call: SystemCall) {
+    if is_active()
+        && !is_child()
+        && let Some(change) = reading(call)
+    {
+        tell_warden(&FromWorker::Change(change));
+    }
+}
+
+/// Tells the warden of the links on the way to the program and its libraries, which going back to the start would follow again.
+pub fn tell_of_code() {
+    // SAFETY: the kernel has left this string on the first stack.
+    let program = unsafe { std::ffi::CStr::from_ptr(getauxval(AT_EXECFN) as *const c_char) };
+    let objects = crate::base::image::objects();
+    let libraries = objects.iter().skip(1).filter(|it| !it.is_this_library()).map(|it| it.path());
+    for path in libraries.chain([std::ffi::OsStr::from_bytes(program.to_bytes()).as_ref()]) {
+        if !warden::is_systems(path) && path.canonicalize().is_ok_and(|real| real != path) {
+            let name = Name { directory: AT_FDCWD, path: path.into(), follows: true };
+            tell_warden(&FromWorker::Change(Change::Follow(name)));
+        }
+    }
+}
+
 /// Tells the warden something, with no pause or handler meanwhile.
 fn tell_warden(message: &FromWorker) {
     let tell = || pause::forbidden(|| runtime::privately(|| _ = ask_for_lease(message)));

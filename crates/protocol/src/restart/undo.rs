@@ -210,6 +210,8 @@ pub enum Record {
     Tentative(Attempt, Box<Record>),
     /// That call has changed nothing. This also takes the place of each of its records, so that no log ever gets shorter.
     Withdrawn(Attempt),
+    /// A worker's working directory had this name and this inode.
+    Workplace(OsString, u64, Seen),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -240,7 +242,7 @@ impl Record {
             Self::Link(..) | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
             Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
             Self::Tentative(_, record) => record.place(),
-            Self::Withdrawn(_) => None,
+            Self::Withdrawn(_) | Self::Workplace(..) => None,
         }
     }
 
@@ -335,6 +337,11 @@ impl UndoLog {
     /// All of them, the earliest first.
     pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
         self.0.iter().map(|(_, record)| record.unwrapped())
+    }
+
+    /// Those that were made since this [founder](CheckpointId::founder) began or resumed the job.
+    pub fn records_under(&self, founder: u64) -> impl Iterator<Item = &Record> {
+        self.0.iter().filter(move |(id, _)| id.founder == founder).map(|(_, record)| record.unwrapped())
     }
 
     /// Those of the changes that have not been undone, the earliest first.

@@ -122,6 +122,7 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     let identity =
         fingerprint(format!("{:?} {}", plan.identity, lockclock_node::version::Version::own()).as_bytes());
     std::sync::LazyLock::force(&super::files::STARTED);
+    std::sync::LazyLock::force(&super::files::FIRST_DIRECTORY);
     let me =
         Peer { machine, boot: u64::from_le_bytes(random()), disks: name_of_disks(setting.data.is_some()) };
     let folder = setting.data.as_ref().map(|data| Folder::open(&data.path, machine, Label::of(&setting)));

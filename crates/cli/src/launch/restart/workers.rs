@@ -218,7 +218,10 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
         // A checkpoint has these hashes itself. What cannot be read here has been replaced, or is of a process that has died.
         if term.with(|state| state.logic.heritage.as_ref().is_some_and(|it| it.manifest.roster.is_none()))? {
             let paths = process::code_of(pid).unwrap_or_default();
-            record(term, |recorder| recorder.note_code(paths, |path| hash_of(path).ok()))?;
+            record(term, |recorder| {
+                let code = recorder.note_code(paths, |path| hash_of(path).ok());
+                code.into_iter().chain(recorder.note_beginning(pid)).collect()
+            })?;
         }
         return send(&encode(&ToWorker::Go));
     };

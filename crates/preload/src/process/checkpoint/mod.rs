@@ -6,7 +6,7 @@
 //! on from the middle of [`stand_still`]. Meanwhile, the warden hears of each change to [`files`] before it is made.
 //! All this holds for a `rank` too.
 
-use crate::base::context::{in_program, is_rank};
+use crate::base::context::{MAIN, in_program, is_rank, me};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, image, signals};
 use crate::restart::{CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, connect, files, is_active};
@@ -61,6 +61,9 @@ pub fn start() {
         termination::start();
         Signals::blocked().without(PAUSE_SIGNAL).block();
         runtime::privately(|| ask_control(&FromWorker::Running(signals::own_thread())));
+        if is_rank() || me() == MAIN {
+            runtime::privately(files::tell_of_code);
+        }
     }
 }
 

@@ -18,6 +18,7 @@ mod traits;
 mod uncopied;
 mod undoing;
 mod versions;
+mod workplaces;
 
 pub use aside::{Aside, Watch};
 pub use checks::{TRUST_VARIABLE, check_code, check_written, verify};
@@ -27,6 +28,7 @@ pub use links::check_links;
 pub use recorder::{Recorder, resolve};
 pub use survey::{Duty, STARTED, Survey};
 pub use undoing::{copies, undo};
+pub use workplaces::{FIRST_DIRECTORY, check_workplaces};
 
 use lockclock_protocol::restart::Birth;
 use std::fs;

@@ -74,7 +74,9 @@ pub struct Recorder {
     further_readers: usize,
     /// The links that have been recorded, each with what it said.
     links: BTreeSet<(OsString, OsString)>,
-    /// The records of those which the log lacks.
+    /// The working directories that have been recorded.
+    workplaces: BTreeSet<PathBuf>,
+    /// The records of all those which the log lacks.
     unsent: Vec<Record>,
     unsent_since: Option<Instant>,
     /// The files that have yet to be hashed whole, and how much has been hashed while the program waited.
@@ -131,6 +133,7 @@ impl Recorder {
         // All workers stand still.
         self.promptly_hashed = PROMPT_BYTES;
         for (worker, pid) in workers {
+            self.note_workplace(pid);
             open_inputs(pid, written).for_each(|path| self.note_version(worker, path.clone(), &path));
         }
         self.promptly_hashed = 0;
@@ -168,6 +171,7 @@ impl Recorder {
         {
             self.give_up(obstacle.into());
         }
+        self.note_workplace(pid);
         match &change {
             Change::Creation(name)
             | Change::Directory(name)
@@ -231,6 +235,12 @@ impl Recorder {
             self.records.append(&mut self.unsent);
         }
         std::mem::take(&mut self.records)
+    }
+
+    /// The record of the directory in which a worker begins.
+    pub fn note_beginning(&mut self, pid: u32) -> Vec<Record> {
+        self.note_workplace(pid);
+        self.settle()
     }
 
     /// The records of a program and its libraries, of which `hash` gives the hashes.
@@ -408,6 +418,17 @@ impl Recorder {
 
     fn seen_now(&self) -> Seen {
         Seen { disks: self.disks, time: SystemTime::now() }
+    }
+
+    fn note_workplace(&mut self, pid: u32) {
+        let link = format!("/proc/{pid}/cwd");
+        if self.workplaces.len() < MAX_READ
+            && let Ok(path) = fs::read_link(&link)
+            && self.workplaces.insert(path.clone())
+            && let Ok(status) = fs::metadata(link)
+        {
+            self.send_soon(Record::Workplace(path.into(), status.ino(), self.seen_now()));
+        }
     }
 
     fn note_links(&mut self, pid: u32, name: &Name) {
