@@ -612,6 +612,13 @@ static void others_begun_pipe(void) { share_pipe(0); }
 
 static void others_ended_pipe(void) { share_pipe(1); }
 
+static void probed_pipe(void) {
+    char byte;
+    CHECK(read(3, &byte, 0) == 0);
+    await("../saved");
+    CHECK(printf("%zd more\n", read(3, &byte, 1)) > 0);
+}
+
 static void begun_pipe(void) { read_inherited(0); }
 
 static void ended_pipe(void) { read_inherited(1); }
@@ -825,6 +832,7 @@ int main(int count, char **arguments) {
     SCENE(new_result);
     SCENE(private_folder);
     SCENE(begun_pipe);
+    SCENE(probed_pipe);
     SCENE(ended_pipe);
     SCENE(others_begun_pipe);
     SCENE(others_ended_pipe);

@@ -76,6 +76,16 @@ fn a_job_goes_on_from_its_checkpoints_though_mains_machine_dies_twice() {
 }
 
 #[test]
+fn a_limit_of_descriptors_that_is_too_low_for_the_wardens_is_raised_or_named() {
+    let sandbox = Sandbox::new();
+    let run =
+        format!("./lockclock run --nodes 16 --name {} --on-failure restart -- true", sandbox.job_name());
+    sandbox.shell(&format!("ulimit -S -n 64; exec {run}")).finish().success();
+    let said = sandbox.shell(&format!("ulimit -n 64; exec {run}")).finish().failure();
+    assert!(said.contains("ulimit -n"), "{said}");
+}
+
+#[test]
 fn a_job_goes_back_though_its_limit_leaves_no_descriptor_above_its_own() {
     for limit in [1024, 256] {
         let sandbox = Sandbox::new();
@@ -574,6 +584,7 @@ fn nor_is_an_inherited_pipe_read_again_by_a_job_that_is_resumed() {
     };
     assert!(resume("", "begun_pipe").failure().contains("descriptor 3"));
     assert_eq!(resume("", "ended_pipe").success(), "0 more\n");
+    assert_eq!(resume("", "probed_pipe").success(), "1 more\n");
     assert!(resume("--ranks 2", "others_begun_pipe").failure().contains("descriptor 3"));
     assert_eq!(resume("--ranks 2", "others_ended_pipe").success(), "0 more\n");
 }

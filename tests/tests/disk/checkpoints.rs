@@ -787,6 +787,35 @@ fn a_job_is_not_resumed_into_the_output_file_that_the_shell_has_emptied() {
     job.assert_resumes("");
 }
 
+/// Slurm's part is played by a script that passes the output on, and an `scontrol` that knows that script.
+#[test]
+fn nor_into_one_that_takes_the_output_of_srun() {
+    let job = Stoppable::new("20");
+    job.shell(
+        r#"mkdir bin; cd bin
+        printf '#!/bin/sh\necho BatchFlag=0 SrunHost:Pid=$(uname -n):$SRUN\n' > scontrol
+        printf '#!/bin/bash\nset -o pipefail; SRUN=$$ "$@" | cat\n' > srun
+        chmod +x scontrol srun"#,
+    );
+    let step = "SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_STEP_NODELIST=all SLURM_LOCALID=0 SLURM_NODEID=0";
+    let start = |options: &str| {
+        let command = job.command(&format!("--nodes 3 {options}"));
+        job.sandbox
+            .shell(&format!("export PATH=$PWD/bin:$PATH {step}; cd cluster; exec srun {command} > output"))
+    };
+    let running = start(NO_CHECKPOINTS);
+    job.await_rest(&running);
+    let is_command = |pid: &u32| {
+        fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.starts_with(b"../lockclock\0run"))
+    };
+    signal(family(running.pid()).into_iter().find(is_command).unwrap(), Signal::TERM);
+    assert!(running.finish().failure().contains("with >>"));
+    job.shell("cp cluster/output kept; touch go");
+    assert!(start("--resume").finish().failure().contains("has been emptied"));
+    job.shell("cp kept cluster/output");
+    job.assert_resumes("");
+}
+
 #[test]
 fn a_program_whose_name_is_not_utf_8_is_saved_and_resumed() {
     let job = Stoppable::new("20");

@@ -18,7 +18,7 @@ pub struct Ends {
     pub is_typed: bool,
     /// The names of what takes its output and its errors.
     outputs: Vec<OsString>,
-    /// The name of the file that takes its output, if it is one.
+    /// The name of the file that takes its output, if it is one. That may be by way of an `srun` on its machine.
     pub output_file: Option<OsString>,
     /// That file was empty and not open for appending, as the shell's `>` leaves it.
     pub is_emptied: bool,
@@ -38,26 +38,36 @@ impl Ends {
             .flat_map(fs::read_link)
             .map(Into::into)
             .collect();
-        let file = fs::metadata("/proc/self/fd/1").ok().filter(fs::Metadata::is_file);
-        let appends =
-            rustix::fs::fcntl_getfl(io::stdout()).is_ok_and(|it| it.contains(rustix::fs::OFlags::APPEND));
+        let is_piped = kind.is_ok_and(|it| it.is_fifo() || it.is_socket());
+        let step = super::slurm::Step::current().filter(|it| it.machine == 0 && is_piped && adjourns);
+        let printer = step.and_then(|it| it.local_printer()).map_or("self".into(), |pid| pid.to_string());
+        let (output_file, is_emptied) = output_file_of(&printer).unzip();
         Self {
-            output_file: file.as_ref().and_then(|_| fs::read_link("/proc/self/fd/1").ok()).map(Into::into),
-            is_emptied: file.is_some_and(|it| it.len() == 0) && !appends,
+            output_file,
+            is_emptied: is_emptied == Some(true),
             input: InputFile::own(),
             is_write_only: super::stdin::is_write_only(),
             is_typed: io::stdin().is_terminal(),
             outputs,
             is_terminal: io::stdout().is_terminal(),
-            is_relayed: kind.is_ok_and(|it| it.is_fifo() || it.is_socket())
-                && adjourns
-                && super::slurm::is_step_of_batch_job(),
+            is_relayed: is_piped && adjourns && super::slurm::is_step_of_batch_job(),
         }
     }
 
     pub fn outputs(&self) -> Vec<PathBuf> {
         self.outputs.iter().map(PathBuf::from).collect()
     }
+}
+
+/// The name of the file that takes the output of a process in /proc, and whether that is as the shell's `>` leaves it.
+fn output_file_of(process: &str) -> Option<(OsString, bool)> {
+    let link = format!("/proc/{process}/fd/1");
+    let file = fs::metadata(&link).ok().filter(fs::Metadata::is_file)?;
+    let details = fs::read_to_string(format!("/proc/{process}/fdinfo/1")).ok()?;
+    let flags =
+        details.lines().find_map(|line| u32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok())?;
+    let appends = flags & rustix::fs::OFlags::APPEND.bits() != 0;
+    Some((fs::read_link(link).ok()?.into(), file.len() == 0 && !appends))
 }
 
 /// The file from which a command's standard input is redirected.

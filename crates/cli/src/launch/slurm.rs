@@ -128,12 +128,25 @@ impl Step {
         }
     }
 
-    /// How `srun` was called. Slurm shows that only in its accounts, which not every cluster keeps.
-    fn command_line(&self) -> Option<Vec<String>> {
+    /// Whether `srun` runs on this machine, and its process id.
+    fn srun(&self) -> Option<(bool, u32)> {
         let step = scontrol(&["--oneliner", "show", "step", &self.id]).ok()?;
         let (host, pid) = field(&step, "SrunHost:Pid")?.rsplit_once(':')?;
         let here = fs::read_to_string("/proc/sys/kernel/hostname").ok()?;
-        let line = if here.trim().split('.').next() == host.split('.').next() {
+        Some((here.trim().split('.').next() == host.split('.').next(), pid.parse().ok()?))
+    }
+
+    /// The id of `srun`, if that runs on this machine and passes the tasks' output on as its own.
+    pub fn local_printer(&self) -> Option<u32> {
+        let (true, pid) = self.srun()? else { return None };
+        let words = self.command_line()?;
+        let mut options = words.iter().take_while(|word| !word.ends_with("lockclock"));
+        (!options.any(|it| it.starts_with("-o") || it.starts_with("--output"))).then_some(pid)
+    }
+
+    /// How `srun` was called. Slurm shows that only in its accounts, which not every cluster keeps.
+    fn command_line(&self) -> Option<Vec<String>> {
+        let line = if let (true, pid) = self.srun()? {
             fs::read(format!("/proc/{pid}/cmdline")).ok()?
         } else {
             Command::new("sacct").args(["-nP", "-oSubmitLine", "-j", &self.id]).output().ok()?.stdout

@@ -4,8 +4,9 @@ use crate::base::context::Flag;
 use crate::base::stop;
 use crate::base::system_call::borrow;
 use lockclock_sys::warden::NODES_FILES;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, Stat, fstat};
-use rustix::io::{FdFlags, fcntl_getfd};
+use rustix::io::{FdFlags, fcntl_getfd, ioctl_fionread, retry_on_intr};
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
 use std::sync::Mutex;
@@ -100,9 +101,17 @@ pub fn is_used_up(file: RawFd, drawn_before: fn(RawFd) -> Option<bool>) -> bool 
     progress.is_replaced
 }
 
-/// To be called after a read that has found some bytes, or the end.
+/// Whether a pipe or socket has no bytes, and will get none.
+fn is_at_end(file: RawFd) -> bool {
+    let (file, at_once) = (borrow(file), Timespec::default());
+    let mut ready = [PollFd::new(&file, PollFlags::RDHUP)];
+    let is_closed = retry_on_intr(|| poll(&mut ready, Some(&at_once))).is_ok_and(|count| count > 0);
+    is_closed && ioctl_fionread(file) == Ok(0)
+}
+
+/// To be called after a read. One that gives no bytes may only have asked for none.
 pub fn note_read(file: RawFd, has_ended: bool, note_drawn: fn(RawFd, bool)) {
-    if let Some(number) = number_of_stream(file) {
+    if let Some(number) = number_of_stream(file).filter(|_| !has_ended || is_at_end(file)) {
         let now = Progress { has_ended, is_replaced: false };
         let before = PROGRESS.lock().expect("never poisoned").insert(number, now);
         if before.is_none_or(|it| it.has_ended != has_ended) {

@@ -74,6 +74,13 @@ pub struct Birth {
     pub time: Option<SystemTime>,
 }
 
+impl Birth {
+    /// Whether both may be one file's. Not every client of a file server is told when a file was made.
+    pub fn may_be(self, other: Self) -> bool {
+        self.inode == other.inode && self.time.zip(other.time).is_none_or(|(own, its)| own == its)
+    }
+}
+
 /// Tells what a file holds from what it held before.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Version {
@@ -164,8 +171,8 @@ pub enum Record {
         /// So many more may be appended.
         claimed: u64,
     },
-    /// What has this inode is about to get that other name.
-    Moved(Place, u64, OsString),
+    /// This file or directory is about to get that other name.
+    Moved(Place, Birth, OsString),
     /// This file is about to be renamed, and is too large to be copied for that. Its bytes are recorded as they are
     /// changed, under whatever name it has by then.
     Uncopied(Place, Birth),

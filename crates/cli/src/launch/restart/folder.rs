@@ -108,7 +108,7 @@ impl Folder {
         };
         let header = next::<(Label, u64)>(&mut file);
         let origin = header.map(|(label, origin)| match self.label.difference(&label) {
-            Some(what) => Err(format!("--data holds a job that had {what}")),
+            Some(what) => Err(format!("--data holds a job that had {what}, in {}", claim.path().display())),
             None => Ok(origin),
         });
         let read = match origin {

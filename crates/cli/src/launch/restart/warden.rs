@@ -112,6 +112,21 @@ pub fn run(
     Ok((Outcome { ending, picture, has_left }, warden.with(|state| state.leftovers.take())))
 }
 
+/// A connection that cannot be taken for want of a descriptor would wait for ever.
+fn afford_connections(machine: u16, machines: usize) -> anyhow::Result<()> {
+    /// The first machine has a connection for beats and one for notes, both to and from each.
+    const PER_MACHINE: u64 = 4;
+    /// Its streams, its listeners and its node's pipes take at least so many.
+    const BESIDES: u64 = 8;
+    crate::launch::nodes::local::raise_descriptor_limit();
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
+    anyhow::ensure!(
+        machine > 0 || limit >= PER_MACHINE * machines as u64 + BESIDES,
+        "a limit of {limit} open files is too low for {machines} machines; raise `ulimit -n`"
+    );
+    Ok(())
+}
+
 fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result<Arc<Warden>> {
     let machine = setting.cluster.own_machine().expect("a warden is one machine's");
     let terminations =
@@ -119,6 +134,7 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     let plan = setting.plan()?;
     let (addresses, timeout) = (setting.wardens_addresses()?, setting.job.failure_timeout);
     let address = addresses[usize::from(machine)];
+    afford_connections(machine, addresses.len())?;
     let identity =
         fingerprint(format!("{:?} {}", plan.identity, lockclock_node::version::Version::own()).as_bytes());
     std::sync::LazyLock::force(&super::files::STARTED);

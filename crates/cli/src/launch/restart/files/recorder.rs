@@ -2,7 +2,7 @@
 
 use super::appends::{Account, FLOOD_GAP};
 use super::links::{MAX_LINKS, links_of};
-use super::{sight, traits, versions};
+use super::{birth_of, sight, traits, versions};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record, Seen, Was};
 use lockclock_sys::descriptor::{FIRST_PRIVATE, passed_on};
@@ -395,7 +395,7 @@ impl Recorder {
         if let (Some(known), Ok(it), false) =
             (self.known.get(path), fs::symlink_metadata(path), self.has_given_up)
         {
-            let (place, birth) = (known.place.clone(), super::birth_of(&it));
+            let (place, birth) = (known.place.clone(), birth_of(&it));
             self.records.push(Record::Vacated { place, birth, has_bytes: it.is_file() && it.len() > 0 });
         }
     }
@@ -512,7 +512,7 @@ impl Recorder {
             && (it.is_dir() || self.inodes.contains(&it.ino()) || self.uncopied.contains(&it.ino()))
             && !(to.starts_with(from) || from.starts_with(to) || self.has_given_up)
         {
-            self.records.push(Record::Moved(known.place.clone(), it.ino(), to.into()));
+            self.records.push(Record::Moved(known.place.clone(), birth_of(&it), to.into()));
         }
     }
 
@@ -545,7 +545,7 @@ impl Recorder {
             // Its bytes go by its inode from now on, and the next file to have this name is a new one.
             known.length = 0;
             self.uncopied.insert(now.ino());
-            self.records.push(Record::Uncopied(known.place.clone(), super::birth_of(&now)));
+            self.records.push(Record::Uncopied(known.place.clone(), birth_of(&now)));
         }
         is_left
     }
@@ -594,7 +594,7 @@ impl Recorder {
         }
         let file = File::open(source)?;
         let (now, place) = (file.metadata()?, self.place_of(path));
-        let (device, birth) = (now.dev(), super::birth_of(&now));
+        let (device, birth) = (now.dev(), birth_of(&now));
         for piece in pieces_of(bytes, now.len()) {
             if self.bytes <= MAX_BYTES && self.uncopied_pieces.insert((device, birth, piece)) {
                 let offset = piece * PIECE_BYTES;

@@ -25,12 +25,7 @@ pub struct Uncopied {
 
 impl Uncopied {
     fn look(&self, path: &Path) -> io::Result<Option<Metadata>> {
-        // Not every client of a file server is told when a file was made.
-        let is_same = |now: Birth| {
-            now.inode == self.birth.inode
-                && now.time.zip(self.birth.time).is_none_or(|(now, then)| now == then)
-        };
-        Ok(look(path)?.filter(|it| it.is_file() && is_same(birth_of(it))))
+        Ok(look(path)?.filter(|it| it.is_file() && self.birth.may_be(birth_of(it))))
     }
 
     pub(super) fn is_at(&self, path: &Path) -> bool {

@@ -4,7 +4,7 @@ use super::aside::{Aside, ChildTimes};
 use super::survey::Duty;
 use super::uncopied::{self, Uncopied};
 use super::{birth_of, look, make_private_directory, traits};
-use lockclock_protocol::restart::{Failure, Over, Place, Record, UndoLog, Was};
+use lockclock_protocol::restart::{Birth, Failure, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{Access, SeekFrom, seek};
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,8 +33,8 @@ pub fn undo(
     earliest.keys().try_for_each(|path| put_back(path, &open_directory))?;
     let is_uncopied = uncopied::may_have_any(&duty.uncopied);
     for record in duty.records.iter().rev() {
-        if let Record::Moved(from, inode, to) = record {
-            put_back(from.path(), &|from| move_back(from, *inode, to.as_ref(), &earliest, &is_uncopied))?;
+        if let Record::Moved(from, birth, to) = record {
+            put_back(from.path(), &|from| move_back(from, *birth, to.as_ref(), &earliest, &is_uncopied))?;
         }
     }
     for (path, file) in &duty.uncopied {
@@ -142,12 +142,14 @@ fn open_directory(path: &Path) -> io::Result<()> {
 /// old name since is removed. If that is more than the job's own, the later steps make a copy after all, or say why not.
 fn move_back(
     from: &Path,
-    inode: u64,
+    birth: Birth,
     to: &Path,
     logged: &BTreeMap<&Path, &Was>,
     is_uncopied: &impl Fn(&Path) -> bool,
 ) -> io::Result<()> {
-    if look(to)?.is_none_or(|it| it.ino() != inode) || from.ancestors().skip(1).any(Path::is_symlink) {
+    if look(to)?.is_none_or(|it| !birth.may_be(birth_of(&it)))
+        || from.ancestors().skip(1).any(Path::is_symlink)
+    {
         return Ok(());
     }
     let below = |top: &Path| {
@@ -177,7 +179,7 @@ fn fetch(
         for directory in path.ancestors().skip(1).filter(|it| !is_uncopied(it)) {
             logged.get(directory).map_or(Ok(()), |was| clear(directory, was))?;
         }
-        move_back(path, status.ino(), name, logged, is_uncopied)?;
+        move_back(path, birth_of(&status), name, logged, is_uncopied)?;
     }
     match file.is_at(path) {
         true => Ok(()),
@@ -238,4 +240,25 @@ fn seal(path: &Path, was: &Was) -> io::Result<()> {
 fn set_offset(number: RawFd, offset: u64) -> io::Result<()> {
     let own = passed_on().find(|it| it.as_raw_fd() == number);
     own.map_or(Ok(()), |file| Ok(seek(file, SeekFrom::Start(offset)).map(drop)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::SystemTime;
+
+    #[test]
+    fn a_later_file_that_has_been_given_the_same_inode_is_not_renamed_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let (from, to) = (folder.path().join("task"), folder.path().join("claim"));
+        let birth = birth_of(&File::create(&to).unwrap().metadata().unwrap());
+        // Not every file system can tell them apart.
+        if birth.time.is_some() {
+            let earlier = Birth { time: Some(SystemTime::UNIX_EPOCH), ..birth };
+            move_back(&from, earlier, &to, &BTreeMap::new(), &|_| false).unwrap();
+            assert!(!from.exists());
+        }
+        move_back(&from, birth, &to, &BTreeMap::new(), &|_| false).unwrap();
+        assert!(from.exists());
+    }
 }
