@@ -121,6 +121,12 @@ cases! {
         a_named_semaphore_passes_writes_on on 3, 3;
         take_paths_and_give_results on 3, 3;
     }
+    kernel_locks {
+        pass_writes_on on 3, 3;
+        do_so_in_a_second_thread on 3, 3;
+        do_so_in_many_threads_at_once on 3, 3;
+        are_given_up_while_another_thread_waits_at_a_barrier on 2, 2;
+    }
     signals {
         own_handlers_get_only_real_faults on 2, 2;
         may_all_be_blocked on 2, 2;
@@ -641,6 +647,18 @@ fn python_ranks_may_declare_libcs_functions_before_their_first_region() {
 fn the_second_threads_of_ranks_see_atomics_in_one_order() {
     let job = run("unpolled", "two_readers_agree", "--nodes 2 --ranks 4", MECHANISMS[0]);
     assert_eq!(job.success(), "ok\n".repeat(4));
+}
+
+#[test]
+fn a_files_lock_passes_writes_on_in_rust_and_in_any_mode() {
+    let sandbox = Sandbox::new();
+    sandbox.install("examples/file_lock");
+    for mode in ["stop", "continue", "restart"] {
+        let options = format!("--nodes 3 --ranks 3 --on-failure {mode} --failure-timeout 1h");
+        assert_eq!(sandbox.run(&format!("run {options} -- ./file_lock")).success(), "150\n", "under {mode}");
+        let job = run("kernel_locks", "pass_writes_on", &options, MECHANISMS[0]);
+        assert_eq!(job.success(), "ok\n".repeat(3), "under {mode}");
+    }
 }
 
 #[test]

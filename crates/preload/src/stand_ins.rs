@@ -118,6 +118,7 @@ fn stand_ins() -> StandIns {
         // In a job that restarts, all system calls are trapped.
         .chain((!is_rank()).then(wrappers::all).into_iter().flatten())
         .chain((!is_rank()).then(long_texts::stand_in))
+        .chain(wrappers::for_locks())
         .filter(is_wanted)
         .chain(openmp_locks(&objects[..own], &objects[own]))
         .collect()

@@ -5,6 +5,7 @@
 mod exec;
 mod files;
 mod foreign;
+pub mod kernel_locks;
 mod messages;
 pub mod rebind;
 mod signals;

@@ -1,5 +1,6 @@
 //! Calls by which a rank could undo what the runtime relies on: the protection and contents of a region's pages, and its descriptors.
 
+use super::kernel_locks;
 use crate::next;
 use crate::runtime;
 use libc::{c_int, c_uint, c_void};
@@ -56,6 +57,7 @@ unsafe extern "C" fn close(file: c_int) -> c_int {
     if is_runtimes(file) && is_ranks_own() {
         return super::fail(libc::EBADF);
     }
+    kernel_locks::before_close(file);
     // SAFETY: our caller has promised what libc's function asks.
     unsafe { next!(fn close(c_int) -> c_int)(file) }
 }
@@ -68,6 +70,7 @@ unsafe extern "C" fn close_range(first: c_uint, last: c_uint, flags: c_int) -> c
             as c_int;
     let kept = (FIRST_PRIVATE..FIRST_PRIVATE + u64::BITS as c_int)
         .filter(|&file| is_runtimes(file) && is_ranks_own());
+    kernel_locks::before_closing_range();
     let mut next = first;
     for kept in kept.map(c_int::cast_unsigned).filter(|kept| (first..=last).contains(kept)) {
         if next < kept && close(next, kept - 1) != 0 {

@@ -108,7 +108,7 @@ static CONSTRUCTOR: extern "C" fn() = {
 };
 
 /// Whether the caller is the worker's program, and not the runtime or a child.
-fn is_worker() -> bool {
+pub(crate) fn is_worker() -> bool {
     joined() && !inside() && rustix::process::getpid().as_raw_pid() == runtime().process.load(Relaxed)
 }
 

@@ -1,13 +1,9 @@
-//! Named semaphores between the ranks of one machine. They are libc's, but pass a region's unlocked writes on, as any semaphore must.
-//!
-//! A worker makes one call at a time, so a second thread or a handler could wait behind the very call that its post was to end. Those pass nothing on.
+//! Named semaphores between the ranks of one machine. They are libc's, but [pass a region's unlocked writes on](kernel_locks), as any semaphore must.
 
 use crate::base::context::{ACTIVE, Flag, ProcessWide};
 use crate::base::interposers::interposers;
-use crate::synchronisation::insist;
 use libc::{c_char, c_int, c_uint, sem_t};
-use lockclock::runtime;
-use lockclock_protocol::call::Call;
+use lockclock::interpose::kernel_locks;
 use std::collections::BTreeSet;
 
 /// The addresses at which the rank has had one. Each begins a page of its own.
@@ -15,25 +11,20 @@ static OPENED: ProcessWide<BTreeSet<usize>> = ProcessWide::new(BTreeSet::new());
 static HAS_ANY: Flag = Flag::new();
 
 fn orders_memory(object: usize) -> bool {
-    HAS_ANY.get()
-        && runtime::joined()
-        && !runtime::may_be_several()
-        && !runtime::may_be_in_handler()
-        && !runtime::inside()
-        && OPENED.with(|opened| opened.contains(&object))
+    HAS_ANY.get() && kernel_locks::order_memory() && OPENED.with(|opened| opened.contains(&object))
 }
 
 /// To be called before the post of a private semaphore.
 pub(super) fn before_post(semaphore: usize) {
     if orders_memory(semaphore) {
-        insist(Call::PublishAroundSections);
+        kernel_locks::before_giving();
     }
 }
 
 /// To be called after a private object has been taken.
 pub(super) fn after_wait(object: usize) {
     if orders_memory(object) {
-        insist(Call::Alive(runtime::welcome().worker));
+        kernel_locks::after_taking();
     }
 }
 

@@ -14,8 +14,8 @@ use crate::services::output::{self, by_name};
 use crate::services::streams;
 use crate::trap::record_locks;
 use libc::{FILE, c_char, c_int, c_void};
-use lockclock::interpose::{Stage, Use};
-use lockclock::runtime::{is_shared, overlaps_shared};
+use lockclock::interpose::{Stage, Use, kernel_locks};
+use lockclock::runtime::{is_shared, overlaps_shared, privately};
 use std::ffi::CStr;
 
 /// The most that a stream's transfer stages at a time, and the most that one RPC reads.
@@ -133,6 +133,8 @@ interposers! {
     fn [fclose](stream: Stream) -> c_int as real => {
         if streams::is_foreign(stream) {
             record_locks::before_close(libc::fileno(stream));
+        } else if kernel_locks::order_memory() {
+            kernel_locks::before_close(privately(|| libc::fileno(stream)));
         }
         results::closing(stream, || output::with_owed(stream, streams::close(stream, false, || real(stream))))
     };

@@ -1,16 +1,17 @@
 //! A rank's system calls on a region. They are not trapped, so the rank is [rebound](lockclock::interpose::rebind) to stand-ins
 //! for `syscall`, and for the functions of libc that make one system call with their own arguments.
 //!
-//! Why it is safe. Unless the kernel would be given shared memory, a stand-in jumps to libc's function and leaves no frame.
+//! Why it is safe. Unless the kernel would be given shared memory, or the call is on one of its locks, a stand-in jumps to libc's function and leaves no frame.
 
 use super::pointers::may_be_shared;
 use super::{asynchronous, shelter};
+use crate::base::context::is_rank;
 use crate::base::patience::deadline;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use libc::*;
 use lockclock::interpose::rebind::StandIn;
-use lockclock::interpose::{fail, in_libc};
+use lockclock::interpose::{fail, in_libc, kernel_locks};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::Call;
 use rustix::io::Errno;
@@ -60,10 +61,10 @@ macro_rules! stand_in {
     }};
 }
 
-/// The same for functions, each with its system call and the number of its arguments.
+/// The same for functions that `$make` stands in for, each with its system call and the number of its arguments.
 macro_rules! stand_ins {
-    ($($($name:ident),+: $number:ident, $count:literal;)*) => {
-        [$($(stand_in!($name, with_real, |frame, real| make_as(real, $number, frame, $count))),+),*]
+    ($make:ident => $($($name:ident),+: $number:ident, $count:literal;)*) => {
+        [$($(stand_in!($name, with_real, |frame, real| $make(real, $number, frame, $count))),+),*]
     };
 }
 
@@ -96,7 +97,7 @@ unsafe extern "C" fn follow_verdict() {
 
 /// Those that this library does not define for all programs. A name that libc lacks has no real address.
 pub fn all() -> impl Iterator<Item = (&'static CStr, StandIn)> {
-    let plain = stand_ins! {
+    let plain = stand_ins! { make_as =>
         getdents64: SYS_getdents64, 3;
         fstatfs, fstatfs64: SYS_fstatfs, 2;
         statfs, statfs64: SYS_statfs, 2;
@@ -106,7 +107,6 @@ pub fn all() -> impl Iterator<Item = (&'static CStr, StandIn)> {
         copy_file_range: SYS_copy_file_range, 6;
         pipe2: SYS_pipe2, 2;
         ioctl: SYS_ioctl, 3;
-        fcntl, fcntl64: SYS_fcntl, 3;
         getxattr: SYS_getxattr, 4;
         lgetxattr: SYS_lgetxattr, 4;
         fgetxattr: SYS_fgetxattr, 4;
@@ -149,14 +149,6 @@ pub fn all() -> impl Iterator<Item = (&'static CStr, StandIn)> {
         waitpid: SYS_wait4, 3;
         wait4: SYS_wait4, 4;
         waitid: SYS_waitid, 4;
-        semop: SYS_semop, 3;
-        semtimedop: SYS_semtimedop, 4;
-        msgsnd: SYS_msgsnd, 4;
-        msgrcv: SYS_msgrcv, 5;
-        mq_send: SYS_mq_timedsend, 4;
-        mq_timedsend: SYS_mq_timedsend, 5;
-        mq_receive: SYS_mq_timedreceive, 4;
-        mq_timedreceive: SYS_mq_timedreceive, 5;
         timerfd_settime: SYS_timerfd_settime, 4;
         timerfd_gettime: SYS_timerfd_gettime, 2;
         getitimer: SYS_getitimer, 2;
@@ -195,6 +187,67 @@ pub fn all() -> impl Iterator<Item = (&'static CStr, StandIn)> {
         }),
     ];
     plain.into_iter().chain(others)
+}
+
+/// Those that may take or give up a [lock of the kernel's](kernel_locks). A rank of a job that restarts needs them too.
+pub fn for_locks() -> impl Iterator<Item = (&'static CStr, StandIn)> {
+    let plain = stand_ins! { meet_as =>
+        semop: SYS_semop, 3;
+        semtimedop: SYS_semtimedop, 4;
+        msgsnd: SYS_msgsnd, 4;
+        msgrcv: SYS_msgrcv, 5;
+        mq_send: SYS_mq_timedsend, 4;
+        mq_timedsend: SYS_mq_timedsend, 5;
+        mq_receive: SYS_mq_timedreceive, 4;
+        mq_timedreceive: SYS_mq_timedreceive, 5;
+    };
+    let on_files = stand_ins! { control_as => fcntl, fcntl64: SYS_fcntl, 3; };
+    let others = [
+        stand_in!(lockf, with_real, lock_file),
+        stand_in!(lockf64, with_real, lock_file),
+        stand_in!(dup2, replace_descriptor),
+        stand_in!(dup3, replace_descriptor),
+    ];
+    plain.into_iter().chain(on_files).chain(others)
+}
+
+fn lock_file(frame: &Frame, real: usize) -> Emulated {
+    kernel_locks::note_descriptor(frame[0] as c_int);
+    meet(real, frame, || None)
+}
+
+fn replace_descriptor(frame: &Frame) -> Emulated {
+    if frame[0] as c_int != frame[1] as c_int {
+        kernel_locks::before_close(frame[1] as c_int);
+    }
+    None
+}
+
+fn control_as(real: usize, number: i64, frame: &Frame, count: usize) -> Emulated {
+    if ![F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW].contains(&(frame[1] as c_int)) {
+        return make_unless_trapped(real, number, frame, count);
+    }
+    kernel_locks::note_descriptor(frame[0] as c_int);
+    meet_as(real, number, frame, count)
+}
+
+fn meet_as(real: usize, number: i64, frame: &Frame, count: usize) -> Emulated {
+    meet(real, frame, || make_unless_trapped(real, number, frame, count))
+}
+
+fn make_unless_trapped(real: usize, number: i64, frame: &Frame, count: usize) -> Emulated {
+    if is_rank() { None } else { make_as(real, number, frame, count) }
+}
+
+/// Has `make`, or else libc's function `real`, make a call that may give a lock up and may take one.
+fn meet(real: usize, frame: &Frame, make: impl FnOnce() -> Emulated) -> Emulated {
+    if !kernel_locks::order_memory() {
+        return make();
+    }
+    kernel_locks::before_giving();
+    // SAFETY: they are the arguments that the program gave it.
+    let result = make().unwrap_or_else(|| unsafe { call_libc(real, std::array::from_fn(|it| frame[it])) });
+    Some(result.inspect(|_| kernel_locks::after_taking()))
 }
 
 /// Makes a system call, if it is given shared memory. The arguments that are left out are zero.

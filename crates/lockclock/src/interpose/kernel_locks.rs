@@ -1,0 +1,76 @@
+//! Locks that the kernel keeps for the ranks of one machine: those of files, and semaphores and queues outside any region.
+//!
+//! A program may guard a region with one. So a rank publishes before it gives one up, and looks for news once it has taken one.
+//!
+//! Why nobody waits for ever. A worker makes one call at a time, so a thread or a handler could wait behind the very call that its unlock
+//! was to end. A handler therefore passes nothing on, and nor does a thread while another holds a lock in a region or waits for the job.
+
+use crate::next;
+use crate::runtime;
+use libc::c_int;
+use lockclock_protocol::call::Call;
+use lockclock_protocol::job::Mode;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// For each descriptor, whether a lock has been taken by way of it. The last stands for all higher ones too, and is never cleared.
+static HAS_LOCKED: [AtomicBool; 1024] = [const { AtomicBool::new(false) }; _];
+
+/// Whether the caller is the program of one of several ranks, and may make a call.
+pub fn order_memory() -> bool {
+    runtime::joined()
+        && !matches!(runtime::welcome().job.mode, Mode::Threads | Mode::Ranks(1))
+        && !runtime::may_be_in_handler()
+        && !runtime::pause::is_busy()
+        && runtime::is_worker()
+}
+
+/// To be called before such a lock may be given up.
+pub fn before_giving() {
+    if order_memory() {
+        runtime::call_if_free(Call::PublishAroundSections);
+    }
+}
+
+/// To be called when one may have been taken.
+pub fn after_taking() {
+    if order_memory() {
+        runtime::call_if_free(Call::Alive(runtime::welcome().worker));
+    }
+}
+
+/// To be told of a descriptor by which a file may be about to be locked.
+pub fn note_descriptor(file: c_int) {
+    if let Ok(file) = usize::try_from(file) {
+        HAS_LOCKED[file.min(HAS_LOCKED.len() - 1)].store(true, Relaxed);
+    }
+}
+
+/// To be called before a descriptor is closed, which gives its locks up.
+pub fn before_close(file: c_int) {
+    let Ok(file) = usize::try_from(file) else { return };
+    let last = HAS_LOCKED.len() - 1;
+    if HAS_LOCKED[file.min(last)].load(Relaxed) && order_memory() {
+        HAS_LOCKED[file.min(last)].store(file >= last, Relaxed);
+        before_giving();
+    }
+}
+
+/// The same for many.
+pub(super) fn before_closing_range() {
+    if HAS_LOCKED.iter().any(|has| has.load(Relaxed)) {
+        before_giving();
+    }
+}
+
+/// This is what Rust's `File::lock` calls. `liblockclock.so` has stand-ins for the other functions.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn flock(file: c_int, operation: c_int) -> c_int {
+    note_descriptor(file);
+    before_giving();
+    // SAFETY: it takes no pointer.
+    let result = unsafe { next!(fn flock(c_int, c_int) -> c_int)(file, operation) };
+    if result == 0 && operation & libc::LOCK_UN == 0 {
+        after_taking();
+    }
+    result
+}
