@@ -650,6 +650,22 @@ fn the_second_threads_of_ranks_see_atomics_in_one_order() {
 }
 
 #[test]
+fn so_do_second_threads_in_a_job_that_outlives_its_ranks() {
+    let options = "--nodes 2 --ranks 4 --on-failure continue --failure-timeout 1h";
+    assert_eq!(run("unpolled", "two_readers_agree", options, MECHANISMS[0]).success(), "ok\n".repeat(4));
+}
+
+#[test]
+fn a_wait_for_held_back_bytes_keeps_their_holder_from_no_atomic() {
+    let options = "--nodes 3 --ranks 3 --on-failure continue --failure-timeout 1h";
+    for case in
+        ["an_atomic_that_waits_for_its_word_stops_no_other", "nor_does_a_thread_that_waits_beside_an_atomic"]
+    {
+        assert_eq!(run("held_back", case, options, MECHANISMS[0]).success(), "ok\n".repeat(3), "{case}");
+    }
+}
+
+#[test]
 fn a_files_lock_passes_writes_on_in_rust_and_in_any_mode() {
     let sandbox = Sandbox::new();
     sandbox.install("examples/file_lock");

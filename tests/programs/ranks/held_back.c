@@ -90,4 +90,52 @@ static void threads_wait_only_for_the_bytes_that_they_use(void) {
     EQUAL(shared->calls, 2);
 }
 
-MAIN(CASE(threads_wait_only_for_the_bytes_that_they_use))
+enum { ROUNDS = 60 };
+
+static struct {
+    pthread_mutex_t mutex;
+    struct { long value; char apart[PAGE]; } stored, own, other;
+} *words;
+static volatile int is_over;
+
+static void *read_stored(void *unused) {
+    while (!is_over) __atomic_load_n(&words->stored.value, __ATOMIC_RELAXED), usleep(50);
+    return unused;
+}
+
+/* Each of rank 0's sections holds a word back at its first atomic, and makes another before it unlocks. */
+static void use_meanwhile(long *changed) {
+    for (int round = 1; round <= ROUNDS; round++) {
+        if (rank != 0) {
+            for (int i = 0; i < 3; i++) __atomic_fetch_add(changed, changed != &words->stored.value, __ATOMIC_SEQ_CST);
+            continue;
+        }
+        OK(pthread_mutex_lock(&words->mutex));
+        __atomic_store_n(&words->stored.value, round, __ATOMIC_RELAXED);
+        for (int i = 0; i < 2; i++) __atomic_fetch_add(&words->own.value, 1, __ATOMIC_SEQ_CST);
+        OK(pthread_mutex_unlock(&words->mutex));
+    }
+}
+
+static void an_atomic_that_waits_for_its_word_stops_no_other(void) {
+    words = region("words", sizeof *words);
+    BARRIER();
+    use_meanwhile(&words->stored.value);
+    BARRIER();
+    EQUAL(words->own.value, 2 * ROUNDS);
+}
+
+static void nor_does_a_thread_that_waits_beside_an_atomic(void) {
+    pthread_t reader;
+    words = region("words", sizeof *words);
+    BARRIER();
+    if (rank != 0) OK(pthread_create(&reader, NULL, read_stored, NULL));
+    use_meanwhile(&words->other.value);
+    is_over = 1;
+    if (rank != 0) OK(pthread_join(reader, NULL));
+    BARRIER();
+    EQUAL(words->other.value, 3 * ROUNDS * (ranks - 1));
+}
+
+MAIN(CASE(threads_wait_only_for_the_bytes_that_they_use), CASE(an_atomic_that_waits_for_its_word_stops_no_other),
+     CASE(nor_does_a_thread_that_waits_beside_an_atomic))

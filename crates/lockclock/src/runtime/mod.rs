@@ -70,8 +70,9 @@ pub use site::{note_allocation, note_region};
 pub use space::{is_shared, overlaps_shared, shared_ranges};
 pub(crate) use state::is_driving;
 pub use state::{forbid_faults, joined, keeps_faults, may_fault, on_private_stack};
+pub use step::is_held_back;
 pub use turns::{is_another_threads_turn, is_own, thread_number};
-pub use waiting::{before_waiting, without_waiting};
+pub use waiting::{before_waiting, never_wait_under, without_waiting};
 
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::LockId;

@@ -7,9 +7,9 @@
 use super::fatal::warn;
 use super::inside::privately;
 use super::space::is_shared;
-use super::state::{runtime, with_driver};
+use super::state::{on_private_stack, runtime, with_driver};
 use super::waiting::{BEFORE_WAITING, WAITS};
-use super::{borrowing, calls, census, lookahead, operands};
+use super::{borrowing, calls, census, lookahead, operands, probe};
 use libc::{REG_EFL, SIGBUS, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_long, ucontext_t};
 use lockclock_memory::Address;
 use lockclock_protocol::call::{Access, Call};
@@ -77,6 +77,17 @@ pub(super) fn begin(address: Address, context: &mut ucontext_t) {
 fn would_wait(ranges: &[Range<Address>]) -> bool {
     let borrow = || Call::Borrow { ranges: ranges.into(), overwritten: Vec::new(), waits: true };
     WAITS.get() && calls::make_from(None, borrow(), Some(Deadline::after(Duration::ZERO))).is_err()
+}
+
+/// The same for any bytes, which may be private. It takes a call only beside some that are held back.
+pub fn is_held_back(bytes: &Range<usize>) -> bool {
+    let is_so = |(start, part): (usize, Range<usize>)| {
+        let range = Address(start as u64)..Address((start + part.len()) as u64);
+        is_shared(start)
+            && on_private_stack(|| with_driver(|it| it.worker().has_held_back_bytes(range.start.page())))
+            && would_wait(&[range])
+    };
+    runtime().welcome.job.outlives_workers() && probe::by_page(bytes.start, bytes.len()).any(is_so)
 }
 
 fn name_if_crawling() {

@@ -10,6 +10,7 @@ use crate::base::layout;
 use crate::synchronisation::insist;
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
+use std::ptr::null;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -29,13 +30,17 @@ fn unlock_locally() {
     IS_HELD.store(false, Release);
 }
 
-fn atomically<T>(object: *mut u8, work: impl FnOnce() -> T) -> T {
+/// `work` uses `size` bytes of the object, and as many of each of the `others`.
+fn atomically<T>(object: *mut u8, size: usize, others: [*const u8; 2], work: impl FnOnce() -> T) -> T {
     let result;
     if is_jobs(object.addr()) {
         result = with_word(object.addr(), work);
         publish();
     } else if !ACTIVE.get() && runtime::is_shared(object.addr()) {
-        result = ranks::atomically(object.addr(), work);
+        result = ranks::atomically(
+            &[object.cast_const(), others[0], others[1]].map(|it| it.addr()..it.addr() + size),
+            work,
+        );
     } else {
         lock_locally();
         result = work();
@@ -89,15 +94,17 @@ fn unlock_pointers() {
 
 interposers! {
     fn [__atomic_load](size: usize, object: *mut u8, result: *mut u8)
-        => giving(result, size, |result| atomically(object, || object.copy_to(result, size)));
-    fn [__atomic_store](size: usize, object: *mut u8, value: *const u8) => atomically(object, || object.copy_from(value, size));
+        => giving(result, size, |result| atomically(object, size, [null(); 2], || object.copy_to(result, size)));
+    fn [__atomic_store](size: usize, object: *mut u8, value: *const u8)
+        => atomically(object, size, [value, null()], || object.copy_from(value, size));
     /// Only the last two pointers may be the same.
     fn [__atomic_exchange](size: usize, object: *mut u8, value: *const u8, result: *mut u8) => giving(result, size, |result| {
         result.copy_from(value, size);
-        atomically(object, || from_raw_parts_mut(object, size).swap_with_slice(from_raw_parts_mut(result, size)));
+        let swap = || from_raw_parts_mut(object, size).swap_with_slice(from_raw_parts_mut(result, size));
+        atomically(object, size, [null(); 2], swap);
     });
     fn [__atomic_compare_exchange](size: usize, object: *mut u8, expected: *mut u8, value: *const u8) -> bool => {
-        let swap = |seen: *mut u8| atomically(object, || {
+        let swap = |seen: *mut u8| atomically(object, size, [expected, value], || {
             let is_equal = from_raw_parts(object, size) == from_raw_parts(expected, size);
             if is_equal { object.copy_from(value, size) } else { object.copy_to(seen, size) }
             is_equal

@@ -5,11 +5,11 @@
 
 use super::execute::Registers;
 use super::scan::Kind;
-use super::{await_word, flags, is_handwritten_fence, lock_of, sites};
+use super::{flags, is_handwritten_fence, sites};
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, layout, signals, stop};
-use crate::synchronisation::{insist, locked};
+use crate::synchronisation::insist;
 use libc::{REG_RIP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -17,6 +17,7 @@ use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
 use std::cell::Cell;
+use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -151,19 +152,12 @@ fn pass_on() {
     SENDING.with(|()| runtime::interrupts::send());
 }
 
-/// Does something to an object in a region as one step, in order with all the rank's other accesses.
+/// Does something to an object in a region as one step, in order with all the rank's other accesses. `work` uses no shared bytes but `operands`.
 ///
 /// The other ranks stand still while the change is published, or two of them could see two changes in opposite orders.
-/// Their other threads do not, so changes are made one at a time. But in a job that outlives its workers, one may wait for a word
-/// that is held back, and must then keep no other from being made.
-pub(super) fn atomically<T>(object: usize, work: impl FnOnce() -> T) -> T {
-    atomically_after(|| {}, object, work)
-}
-
-/// The same, and runs `wait` before it takes the object's lock.
-fn atomically_after<T>(wait: impl FnOnce(), object: usize, work: impl FnOnce() -> T) -> T {
+/// Their other threads do not, so changes are made one at a time.
+pub(super) fn atomically<T>(operands: &[Range<usize>], work: impl FnOnce() -> T) -> T {
     static HAS_TOLD: Flag = Flag::new();
-    let lock = if runtime::welcome().job.outlives_workers() { lock_of(object) } else { ALL_WORDS };
     runtime::holding_handlers(|| {
         // They go on at this rank's death, which so must not be announced before all that it has saved is written back.
         if runtime::welcome().job.outlives_workers() && !HAS_TOLD.get() {
@@ -171,16 +165,31 @@ fn atomically_after<T>(wait: impl FnOnce(), object: usize, work: impl FnOnce() -
             HAS_TOLD.set(true);
         }
         pass_on();
-        wait();
-        let result = locked(lock, || {
-            let result = work();
-            // The lock keeps the rank's turn, so no other thread's call can wait for one that stands still.
-            SENDING.with(|()| runtime::interrupts::holding_others(|| insist(Call::PublishSection(lock))));
-            result
-        });
+        lock_all_words(operands);
+        // What is held back from now on was stored in a race with this change.
+        let result = runtime::without_waiting(work);
+        // The lock keeps the rank's turn, so no other thread's call can wait for one that stands still.
+        SENDING.with(|()| runtime::interrupts::holding_others(|| insist(Call::PublishSection(ALL_WORDS))));
+        insist(Call::UnlockOwn(ALL_WORDS));
         refresh();
         result
     })
+}
+
+/// Takes that lock once none of these bytes is held back. To wait under it would keep their holder from its next atomic, and so from its unlock.
+fn lock_all_words(operands: &[Range<usize>]) {
+    runtime::never_wait_under(ALL_WORDS);
+    loop {
+        for byte in operands.iter().filter(|it| runtime::is_held_back(it)).cloned().flatten() {
+            // SAFETY: the program was about to use it.
+            unsafe { (byte as *const u8).read_volatile() };
+        }
+        insist(Call::Lock(ALL_WORDS));
+        if !operands.iter().any(runtime::is_held_back) {
+            return;
+        }
+        insist(Call::UnlockOwn(ALL_WORDS));
+    }
 }
 
 fn serve(context: &mut ucontext_t) -> bool {
@@ -201,7 +210,8 @@ fn serve(context: &mut ucontext_t) -> bool {
     // SAFETY: the program was about to do just this.
     let mut execute = || _ = unsafe { registers.execute(&instruction, word) };
     if runtime::is_shared(word) {
-        atomically_after(|| await_word(&instruction, word), word, execute);
+        let bytes = word..word + instruction.memory_size().size();
+        atomically(&[bytes], execute);
     } else {
         execute();
         if is_handwritten_fence(&instruction, &registers, word) {

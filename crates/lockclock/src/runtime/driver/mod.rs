@@ -14,7 +14,7 @@ pub use rejoin::take_line;
 use super::fatal::warn;
 use super::marks::Marks;
 use super::memory::SharedMemory;
-use super::{census, hints, inside};
+use super::{census, hints, inside, waiting};
 use lockclock_memory::PageMap;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Access, Answer, Call, Outcome, Question};
@@ -42,6 +42,8 @@ const SEAT_PATIENCE: Duration = Duration::from_millis(200);
 const LEAST_WAIT: Duration = Duration::from_millis(10);
 /// The same, as a multiple of the time that its lock took to get.
 const WAIT_PER_TURN: u32 = 20;
+/// How often a thread looks whether another has finished its atomic change.
+const ATOMIC_PACE: Duration = Duration::from_micros(200);
 /// How long a signal handler waits for the call that it interrupted, before the user is told.
 const HANDLER_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -243,6 +245,9 @@ impl Driver {
             }
             let flushed = or_abort(self.exchange());
             match *turn {
+                Turn::Waiting(ref call, None) if self.current.is_none() && self.would_stall_atomic(call) => {
+                    return Progress::Sleep(self.line.news().ticket(), Some(Deadline::after(ATOMIC_PACE)));
+                }
                 Turn::Waiting(ref call, _) if self.current.is_none() => {
                     if self.admits(call) {
                         self.begin(turn)
@@ -300,6 +305,13 @@ impl Driver {
                 }
             }
         }
+    }
+
+    /// Whether a call could wait for held-back bytes while another of the rank's threads is making an atomic change. That thread could then
+    /// not give its lock up, for which their holder may be waiting.
+    fn would_stall_atomic(&self, call: &Call) -> bool {
+        matches!(call, Call::Watch(_) | Call::Borrow { waits: true, .. })
+            && waiting::NEVER_UNDER.get().is_some_and(|&lock| self.worker.holds(lock))
     }
 
     /// For a stand-in: gives up the stale pages, and tells the node. False if it cannot yet. The node is told even so, since the call that is
