@@ -138,6 +138,8 @@ cases! {
         need_no_userfaultfd on 2, 3;
         a_handler_exits_in_a_wait on 3, 2;
         unmapping_loses_nothing on 3, 2;
+        an_exit_lets_another_thread_finish_a_section_that_is_saved_in_part on 3, 7;
+        an_exit_after_part_of_a_readers_section_is_saved_keeps_writers_out on 3, 2;
         an_exit_discards_a_section_that_has_only_counted_so_far on 3, 2;
     }
 }

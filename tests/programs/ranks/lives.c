@@ -166,6 +166,47 @@ static void an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked(voi
     OK(pthread_rwlock_init(&books->table, NULL)), OK(pthread_rwlock_rdlock(&books->table)), OK(pthread_rwlock_unlock(&books->table));
 }
 
+static volatile int transfers;
+
+static void *transfer_for_ever(void *unused) {
+    for (;; transfers++) {
+        OK(pthread_mutex_lock(&books->outer));
+        books->debit++, count_visit(), books->credit++;
+        OK(pthread_mutex_unlock(&books->outer));
+    }
+    return unused;
+}
+
+static void an_exit_lets_another_thread_finish_a_section_that_is_saved_in_part(void) {
+    pthread_t thread;
+    open_books();
+    if (rank > 0) {
+        OK(pthread_create(&thread, NULL, transfer_for_ever, NULL));
+        while (transfers < 2 * rank) usleep(100);
+        usleep(700 * rank);
+        return;
+    }
+    BARRIER();
+    OK(pthread_mutex_lock(&books->outer));
+    EQUAL(books->debit, books->credit);
+    OK(pthread_mutex_unlock(&books->outer));
+}
+
+static void an_exit_after_part_of_a_readers_section_is_saved_keeps_writers_out(void) {
+    open_books();
+    if (rank == 1) {
+        OK(pthread_rwlock_rdlock(&books->table));
+        books->debit = 5, count_visit(), books->credit = 5;
+        return;
+    }
+    BARRIER();
+    EQUAL(pthread_rwlock_trywrlock(&books->table), EBUSY);
+    EQUAL(pthread_rwlock_timedwrlock(&books->table, &(struct timespec){0}), ETIMEDOUT);
+    OK(pthread_rwlock_rdlock(&books->table)), OK(pthread_rwlock_unlock(&books->table));
+    OK(pthread_rwlock_init(&books->table, NULL)), OK(pthread_rwlock_rdlock(&books->table)), OK(pthread_rwlock_unlock(&books->table));
+    OK(pthread_rwlock_wrlock(&books->table)), OK(pthread_rwlock_unlock(&books->table));
+}
+
 static void an_exit_discards_a_section_that_has_only_counted_so_far(void) {
     open_books();
     if (rank == 1) {
@@ -180,5 +221,7 @@ static void an_exit_discards_a_section_that_has_only_counted_so_far(void) {
 }
 
 MAIN(CASE(an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked),
+     CASE(an_exit_lets_another_thread_finish_a_section_that_is_saved_in_part),
+     CASE(an_exit_after_part_of_a_readers_section_is_saved_keeps_writers_out),
      CASE(an_exit_discards_a_section_that_has_only_counted_so_far), CASE(exits_publish), CASE(one_fails), CASE(need_no_userfaultfd), CASE(a_handler_exits_in_a_wait),
      CASE(one_is_killed_in_a_section), CASE(unmapping_loses_nothing))

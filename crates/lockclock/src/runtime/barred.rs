@@ -16,14 +16,20 @@ use lockclock_protocol::call::{Call, Question};
 /// No lock of any kind begins with it otherwise.
 const MARK: u32 = 0xBA77_ED01;
 
-fn first_word(LockId(Address(address)): LockId) -> *mut u32 {
-    address as *mut u32
+/// A reader's seat is named by the address of its read-write lock, with its number in the bits from this one up.
+pub const ADDRESS_BITS: u32 = 47;
+/// Where in such a lock all its seats have their mark.
+pub const SEATS_MARK: u64 = 32;
+
+fn first_word(LockId(Address(name)): LockId) -> *mut u32 {
+    let address = name % (1 << ADDRESS_BITS);
+    (if address == name { address } else { address + SEATS_MARK }) as *mut u32
 }
 
 /// For a rank that has just taken one of the program's locks: tells whether that is barred.
 ///
 /// # Safety
-/// The lock must be an object in a region, of four bytes or more, whose first word is not the program's data.
+/// The lock must be an object in a region, of four bytes or more, whose first word is not the program's data. Or it is a seat of one.
 pub unsafe fn is_barred(lock: LockId) -> bool {
     let may_be = host::find().map_or_else(|| super::note_held(lock), |host| host.note_held(lock));
     // SAFETY: the caller's promise.

@@ -148,9 +148,8 @@ fn end_waits() -> bool {
 /// What the worker does when its process is about to exit with this status.
 pub fn part(status: c_int) {
     if status & 0xFF == 0 && is_worker() && ON_END.get().is_none() {
-        turns::await_open_sections();
         // The rest of a section that is discarded would count as unlocked writes.
-        turns::keep_for_good();
+        turns::close();
     }
     match (ON_END.get(), FAREWELL.get()) {
         _ if !is_worker() => {}

@@ -46,6 +46,8 @@ static HAS_WARNED: AtomicBool = AtomicBool::new(false);
 static UNSTOPPABLE: AtomicU32 = AtomicU32::new(0);
 /// The number of the one that is ending the rank, or zero.
 static ENDER: AtomicU32 = AtomicU32::new(0);
+/// The same from the moment that it begins to wait for the open sections.
+static CLOSER: AtomicU32 = AtomicU32::new(0);
 /// Whether a thread has a wait in steps. A worker is in one queue at a time.
 static IS_ENQUEUED: AtomicBool = AtomicBool::new(false);
 static HOLDERS: Mutex<Holders> = Mutex::new(Holders {
@@ -164,6 +166,9 @@ type Maker = fn(Call, Option<Deadline>) -> Outcome;
 /// Has `make` make a call, once it is this thread's turn if the call needs that.
 pub(super) fn in_turn(call: Call, deadline: Option<Deadline>, make: Maker) -> Outcome {
     let Some(me) = enrol() else { return make(call, deadline) };
+    if matches!(call, Call::Lock(_) | Call::TryLock(_)) {
+        stay_out_if_closed(me);
+    }
     let is_guest = || TURN.load(SeqCst) != me && holds_any(me);
     match call {
         Call::TryLock(lock) if is_another_threads_turn() && with_driver(|it| it.worker().holds(lock)) => {
@@ -261,6 +266,34 @@ pub(super) fn await_open_sections() {
                 ));
             }
         }
+    }
+}
+
+/// For a thread that is ending the rank well: lets the open sections end, and no other begin or go on.
+pub(super) fn close() {
+    let Some(me) = enrol() else { return };
+    CLOSER.store(me, SeqCst);
+    await_open_sections();
+    // Once part of a section has been saved, the rest can no longer be discarded. A call that is under way may be saving it.
+    let has_stopped_all = || {
+        with_driver(|it| {
+            let worker = it.worker();
+            let may_cut = it.is_in_call() && !worker.may_await_another() && worker.held().next().is_some();
+            let is_whole = worker.cut_sections().next().is_none() && !may_cut;
+            is_whole.then(|| ENDER.store(me, SeqCst)).is_some()
+        })
+    };
+    let deadline = Deadline::after(PATIENCE);
+    while !holds_any(me) && !has_stopped_all() && !deadline.has_passed() {
+        Deadline::after(POLL).sleep();
+    }
+    keep_for_good();
+}
+
+/// Never returns to a thread that would open a new section after that. One that a holder may be waiting for is let through.
+fn stay_out_if_closed(me: u32) {
+    while ![0, me].contains(&CLOSER.load(SeqCst)) && !holds_any(me) && !is_another_threads_turn() {
+        Deadline::after(PATIENCE).sleep();
     }
 }
 

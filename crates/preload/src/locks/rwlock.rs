@@ -9,7 +9,7 @@ use super::inherited::by_libc;
 use super::mutex::{acquire, acquire_as};
 use super::stalled::{self, Kind};
 use super::{any_lock, is_shared, name_of, waits};
-use crate::base::context::ProcessWide;
+use crate::base::context::{ACTIVE, ProcessWide};
 use crate::base::errors::status;
 use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
@@ -18,6 +18,7 @@ use crate::base::stores::settle;
 use crate::restart::owners::leaving;
 use crate::synchronisation::{self, synchronise};
 use libc::{c_int, pthread_rwlock_t, pthread_rwlockattr_t};
+use lockclock::runtime::barred::{self, ADDRESS_BITS, SEATS_MARK};
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;
 use lockclock_protocol::call::{Answer, Call};
@@ -26,8 +27,6 @@ use lockclock_protocol::{LockId, WorkerId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// A seat is named by its lock's address, with its number in the bits that no address uses.
-const ADDRESS_BITS: u32 = 47;
 const MAX_SEATS: u32 = (1 << (u64::BITS - ADDRESS_BITS)) - 1;
 /// Seats that a reader tries before it adds one.
 const SEATS_TRIED: u32 = 3;
@@ -76,6 +75,7 @@ struct Writers {
 }
 
 const _: () = assert!(size_of::<u32>() + size_of::<Writers>() <= stalled::MARK_OF_RWLOCK * size_of::<u64>());
+const _: () = assert!(SEATS_MARK as usize == stalled::MARK_OF_RWLOCK * size_of::<u64>());
 
 fn writers(lock: Address) -> *mut Writers {
     seats(lock).wrapping_add(1).cast()
@@ -205,6 +205,10 @@ fn read(lock: Address, patience: Patience) -> Result<(), c_int> {
     let number = find_seat(lock);
     leave(LockId(lock));
     let number = number.ok_or(libc::EAGAIN)?;
+    if !ACTIVE.get() {
+        // SAFETY: it is a seat of the caller's lock. One that is barred keeps only writers out, but its exit must know of it.
+        unsafe { barred::is_barred(seat(lock, number)) };
+    }
     READING.with(|reading| {
         reading.held.insert(own(lock), (number, 1));
         reading.last_seat = Some(number);
@@ -246,6 +250,10 @@ fn drive_readers_out(lock: Address, patience: Patience) -> Result<(), c_int> {
     loop {
         acquire_as(Kind::Writer, LockId(lock), patience)?;
         let Some(occupied) = first_occupied(lock, patience, turn) else {
+            // SAFETY: as in `read`. Any seat stands for all.
+            if !ACTIVE.get() && unsafe { barred::is_barred(seat(lock, 0)) } {
+                return Err(stalled::turn_away(LockId(lock), patience));
+            }
             pass_on_seats(lock);
             stalled::note_kind(LockId(lock), Some(Kind::Writer));
             return Ok(());
@@ -314,6 +322,9 @@ interposers! {
         stalled::revive(LockId(name_of(lock)));
         settle(seats(name_of(lock)), 0);
         settle_writers(name_of(lock), Writers::default());
+        if !ACTIVE.get() {
+            barred::lift(seat(name_of(lock), 0), 0);
+        }
         // glibc's attributes begin with the kind.
         settle(kind(name_of(lock)), if attributes.is_null() { 0 } else { attributes.cast::<u32>().read() });
         0

@@ -232,8 +232,13 @@ fn admit_rank(lock: LockId, kind: Kind, patience: Patience) -> Result<(), c_int>
     if unsafe { !barred::is_barred(lock) || kind == Kind::Mutex && has_robust_kind(lock) } {
         return Ok(());
     }
+    Err(turn_away(lock, patience))
+}
+
+/// Has a rank give up a lock that it has found barred, and gives the error.
+pub fn turn_away(lock: LockId, patience: Patience) -> c_int {
     synchronisation::insist(Call::UnlockOwn(lock));
-    Err(match patience {
+    match patience {
         Patience::None => libc::EBUSY,
         Patience::Invalid => libc::EINVAL,
         Patience::Until(deadline) => {
@@ -241,7 +246,7 @@ fn admit_rank(lock: LockId, kind: Kind, patience: Patience) -> Result<(), c_int>
             libc::ETIMEDOUT
         }
         Patience::Endless => barred::refuse(lock),
-    })
+    }
 }
 
 /// # Safety
