@@ -109,6 +109,16 @@ fn a_rank_keeps_its_process_id() {
 }
 
 #[test]
+fn ranks_that_wait_on_a_futex_in_a_region_are_saved_and_woken() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/latch.c");
+    let options = format!("--name {} {RESTART} {OFTEN} --nodes 4 --ranks 3", sandbox.job_name());
+    let job = sandbox.start(&format!("run {options} -- ./latch"));
+    await_words(&job, "at one");
+    Play { job, sandbox }.go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
 fn ranks_whose_stores_are_ordered_go_back_to_their_checkpoints() {
     let sandbox = Sandbox::new();
     sandbox.compile_ranks("tests/programs/ranks/flags.c");

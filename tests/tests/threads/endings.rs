@@ -238,6 +238,18 @@ fn a_signalfd_for_every_signal_shows_none_of_the_runtimes() {
 }
 
 #[test]
+fn the_buffering_of_standard_output_is_the_whole_programs() {
+    Program::new("buffering.c").agrees("", &["crash", "child", "late", "own"]);
+}
+
+#[test]
+fn the_commands_of_a_program_with_its_own_unsetenv_are_no_part_of_the_job() {
+    let sandbox = Sandbox::new();
+    let job = sandbox.shell("exec ./lockclock run -- bash -c 'seq 2; seq 3 3; echo done'").finish();
+    assert_eq!(job.success(), "1\n2\n3\ndone\n");
+}
+
+#[test]
 fn a_crash_in_the_last_flush_is_the_jobs_status() {
     Program::new("last_words.c").agrees("", &["crashing-flush"]);
 }

@@ -32,6 +32,7 @@ fn a_local_static_that_is_built_in_a_section_passes_on_what_came_before_it() {
     let program = Program::new("memory/service.cpp");
     for story in ["mutex", "nested"] {
         program.compare_under(&["release"], story);
+        program.compare(CONTINUE, story).success();
     }
 }
 

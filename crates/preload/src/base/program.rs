@@ -2,10 +2,11 @@
 
 use super::image::{self, Constructor, Identity, Object};
 use libc::{c_char, c_int, c_void};
+use lockclock::next;
 use lockclock_sys::channel::LINE_VARIABLE;
 use lockclock_sys::process::{GUARD_VARIABLE, MACHINES_VARIABLE, THREADS_VARIABLE};
 use std::env;
-use std::ffi::{CStr, OsStr};
+use std::ffi::{CStr, CString};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 
@@ -88,20 +89,30 @@ pub type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
 const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
 
 /// Programs that this one runs are no part of the job.
+///
+/// It calls libc's own functions. A program may have others of those names, as `bash` does, which do nothing before its `main`.
 pub fn hide_from_children() {
+    use lockclock_sys::warden::{ADJOURNS_VARIABLE, COMMAND_VARIABLE, HIDES_VARIABLE, VARIABLE};
+    let text = |bytes: &[u8]| CString::new(bytes).expect("the environment has no zeroes");
+    // SAFETY: the name is a C string, and the process has only this thread.
+    let remove =
+        |name: &str| unsafe { _ = next!(fn unsetenv(*const c_char) -> c_int)(text(name.as_ref()).as_ptr()) };
     let preloaded = env::var_os(PRELOAD_VARIABLE).unwrap_or_default();
-    // SAFETY: the process has only this thread.
-    unsafe {
-        match preloaded.as_bytes().splitn(2, |&byte| byte == b':').nth(1) {
-            Some(others) => env::set_var(PRELOAD_VARIABLE, OsStr::from_bytes(others)),
-            None => env::remove_var(PRELOAD_VARIABLE),
+    match preloaded.as_bytes().splitn(2, |&byte| byte == b':').nth(1) {
+        Some(others) => {
+            let (name, others) = (text(PRELOAD_VARIABLE.as_ref()), text(others));
+            // SAFETY: the same.
+            let status = unsafe {
+                next!(fn setenv(*const c_char, *const c_char, c_int) -> c_int)(
+                    name.as_ptr(),
+                    others.as_ptr(),
+                    1,
+                )
+            };
+            assert_eq!(status, 0, "there is memory for a variable");
         }
-        env::remove_var(THREADS_VARIABLE);
-        env::remove_var(GUARD_VARIABLE);
-        env::remove_var(LINE_VARIABLE);
-        env::remove_var(lockclock_sys::warden::VARIABLE);
-        env::remove_var(lockclock_sys::warden::COMMAND_VARIABLE);
-        env::remove_var(lockclock_sys::warden::HIDES_VARIABLE);
-        env::remove_var(lockclock_sys::warden::ADJOURNS_VARIABLE);
+        None => remove(PRELOAD_VARIABLE),
     }
+    let wardens = [VARIABLE, COMMAND_VARIABLE, HIDES_VARIABLE, ADJOURNS_VARIABLE];
+    [THREADS_VARIABLE, GUARD_VARIABLE, LINE_VARIABLE].into_iter().chain(wardens).for_each(remove);
 }

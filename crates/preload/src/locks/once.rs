@@ -78,12 +78,12 @@ fn new_mark() -> u32 {
     })
 }
 
-unsafe fn finish(word: *mut u32, publish: bool) {
+unsafe fn finish(word: *mut u32) {
     let mark = new_mark();
     STATE.with(|state| state.seen.insert(word.addr(), mark));
     // SAFETY: the caller's pointer is good.
     unsafe { word.write_volatile(mark) };
-    if publish && !(is_alone() && in_program()) {
+    if !(is_alone() && in_program()) {
         synchronisation::publish_with(LockId(name_of(word)));
     }
     leave(word);
@@ -185,7 +185,7 @@ fn innermost() -> *mut u32 {
 
 extern "C" fn returned() -> c_int {
     // SAFETY: the pointer is the one that `pthread_once` was given.
-    unsafe { finish(innermost(), true) };
+    unsafe { finish(innermost()) };
     0
 }
 
@@ -212,9 +212,7 @@ interposers! {
         if !is_ours(guard) {
             return private_guard::leave(&*guard.cast(), true);
         }
-        // Publishing saves the program's own open sections so far, which a job that outlives its workers must not do.
-        let holds_no_other = runtime::inspect(|worker| worker.held().count()) == 1;
-        finish(word_of(guard), holds_no_other || !runtime::welcome().job.outlives_workers());
+        finish(word_of(guard));
         if is_alone() && in_program() {
             guard.cast::<u8>().write(1);
         }

@@ -3,6 +3,7 @@
 //! A thread posts its changes before it synchronises, and follows those of others afterwards. That matters most to
 //! OpenMP, whose threads are created once, and then serve regions between which `main` does all sorts of things.
 
+use super::output;
 use crate::base::commons::{Place, Record};
 use crate::base::context::{Flag, IS_PROGRAMS, Solo, in_program, is_alone};
 use crate::base::dispositions::Disposition;
@@ -54,6 +55,8 @@ enum Setting {
     StackBytes(usize),
     /// `stdin`, `stdout` and `stderr`, to which a program may assign streams of its own.
     Standard([usize; 3]),
+    /// How the job's standard output is [buffered](output::buffering).
+    Buffering(c_int),
     /// Whether `sync_with_stdio(false)` has been called.
     Unsynced(bool),
     /// [`ARE_REDIRECTED`].
@@ -125,6 +128,7 @@ impl Setting {
             Self::TimeZone(0, 0),
             Self::Locale(CString::default()),
             Self::Standard([0; 3]),
+            Self::Buffering(libc::_IOFBF),
             Self::Unsynced(false),
             Self::Redirected([false; 2]),
             Self::GlobalLocale(0),
@@ -168,6 +172,7 @@ impl Setting {
                 Self::StackBytes(_) => Self::StackBytes(STACK_BYTES.load(Relaxed) as usize),
                 Self::Standard(_) => Self::Standard([stdin, stdout, stderr].map(<*mut FILE>::addr)),
                 Self::Redirected(_) => Self::Redirected(ARE_REDIRECTED.each_ref().map(Flag::get)),
+                Self::Buffering(_) => Self::Buffering(output::buffering()),
                 Self::Unsynced(_) => Self::Unsynced(iostreams::are_unsynced()),
                 &Self::Iostream(index, _) => Self::Iostream(index, Format::of(index)),
                 &Self::Hook(index, _) => Self::Hook(index, iostreams::hook(index)),
@@ -216,6 +221,7 @@ impl Setting {
                 Self::Redirected(now) => {
                     ARE_REDIRECTED.iter().zip(now).for_each(|(flag, &it)| flag.set(flag.get() || it))
                 }
+                &Self::Buffering(mode) => output::set_buffering(mode),
                 Self::Unsynced(true) => iostreams::follow_unsynced(),
                 Self::Iostream(index, Some(format)) => format.apply_to(*index),
                 &Self::Hook(index, value) => iostreams::set_hook(index, value),

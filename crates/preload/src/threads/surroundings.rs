@@ -19,7 +19,6 @@ pub struct Surroundings {
     mains_process: libc::pid_t,
     /// Rounding, traps, and whether tiny numbers are flushed to zero: for the vector unit, and for the x87.
     floating_point: (u32, u16),
-    sends_lines: bool,
     fortran: Option<fortran::Options>,
     atomics: Vec<atomics::Found>,
     atomics_have_one_lock: bool,
@@ -41,7 +40,6 @@ impl Surroundings {
                 settings: Settings::capture(),
                 mains_process: signals::mains_process(),
                 floating_point: (vector, x87),
-                sends_lines: output::sends_lines(),
                 fortran: fortran::Options::capture(),
                 stores: atomics::ordering::choose(files.iter().any(|file| file.may_poll)),
                 atomics: files,
@@ -56,9 +54,6 @@ impl Surroundings {
         atomics::ordering::adopt(self.stores);
         note_polls(&self.atomics);
         self.settings.restore();
-        if self.sends_lines {
-            output::send_lines();
-        }
         self.fortran.inspect(fortran::Options::restore);
         // SAFETY: the creator had all these in force, in the same program.
         unsafe {

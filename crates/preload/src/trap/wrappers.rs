@@ -298,7 +298,7 @@ fn make_by(number: i64, given: &[usize], make: impl FnOnce(SystemCall) -> Result
 }
 
 /// A futex in a region is polled, since a C++ library skips the wake unless its own process has a waiter.
-fn futex(call: SystemCall) -> Result<usize, Errno> {
+pub fn futex(call: SystemCall) -> Result<usize, Errno> {
     let [word, operation, expected, ..] = call.arguments;
     let operation = operation as c_int;
     match operation & FUTEX_CMD_MASK {

@@ -11,7 +11,7 @@ use crate::base::{signals, stop};
 use crate::process::usage;
 use crate::restart::{effects, files};
 use crate::services::output;
-use crate::trap::{dispatch, first_id, shelter};
+use crate::trap::{dispatch, first_id, shelter, wrappers};
 use libc::*;
 use lockclock::runtime::{self, Deadline, pause};
 use lockclock_sys::descendants::numbered;
@@ -132,6 +132,7 @@ pub fn consider(call: SystemCall) -> Emulated {
             "called exec without fork, which would take it out of the job; with --on-failure restart, give \
                  `lockclock run` the program itself, not one that starts it"
         )),
+        SYS_futex if runtime::is_shared(first) => return Some(wrappers::futex(call)),
         SYS_mmap | SYS_mprotect => before_mapping(call),
         SYS_clock_gettime | SYS_getrusage | SYS_times => return usage::emulate(call),
         // The small stack that Rust gives a thread for its handlers would not hold ours.

@@ -113,17 +113,26 @@ pub fn start() {
     STREAMS.get_or_init(|| Streams { files, inodes: inodes(), is_tagged });
 }
 
-/// Whether `stdout` sends each line at once. Otherwise it waits for a full buffer or the next synchronisation.
-pub fn sends_lines() -> bool {
+/// How `stdout` is buffered, as `setvbuf` names that.
+pub fn buffering() -> c_int {
     let stream = streams().files[0] as *mut FILE;
     // SAFETY: the standard streams last as long as the process. An unbuffered one has a buffer of one byte.
-    unsafe { __flbf(stream) != 0 || __fbufsize(stream) == 1 }
+    match unsafe { (__flbf(stream), __fbufsize(stream)) } {
+        (0, 1) => libc::_IONBF,
+        (0, _) => libc::_IOFBF,
+        _ => libc::_IOLBF,
+    }
 }
 
-/// Has it do so, before its first use.
-pub fn send_lines() {
+/// Follows another thread's `setvbuf`.
+pub fn set_buffering(mode: c_int) {
     // SAFETY: the standard streams last as long as the process.
-    unsafe { libc::setvbuf(streams().files[0] as _, std::ptr::null_mut(), libc::_IOLBF, 0) };
+    unsafe { libc::setvbuf(streams().files[0] as _, std::ptr::null_mut(), mode, 0) };
+}
+
+/// Whether `stdout` sends each line at once. Otherwise it waits for a full buffer or the next synchronisation.
+fn sends_lines() -> bool {
+    buffering() != libc::_IOFBF
 }
 
 /// Sends on what must come before anything that another thread prints after `call`.
@@ -291,7 +300,9 @@ pub fn begin_call(index: usize) {
 pub fn end_call(index: usize) {
     // SAFETY: the standard streams last as long as the process, and libc is not using this one.
     let buffered = unsafe { buffered(streams().files[index] as _) };
-    let sends_all = || index == 0 && sends_lines() || ARE_REDIRECTED[index].get();
+    // Each call of a thread's would otherwise be a message to `main`.
+    let holds_unfinished = index == 1 || !is_printer() && buffering() == libc::_IONBF;
+    let sends_all = || !holds_unfinished && sends_lines() || ARE_REDIRECTED[index].get();
     let is_due = |line: &Held| line.len() > 0 && (sends_all() || line.is_due(buffered));
     if CALLS[index].load(Relaxed) == 1 {
         if POLLS.get() && index == 0 && !sends_lines() && !may_wait_for_a_thread() {
@@ -302,7 +313,7 @@ pub fn end_call(index: usize) {
         } else if LINES.with(|lines| is_due(&lines[index])) {
             flush_stream(index);
             send_unasked(index, |line| line.len());
-        } else if index == 1 {
+        } else if holds_unfinished {
             // A message is wanted at once, and only its unfinished line can wait.
             send_unasked(index, |line| line.whole_lines(line.len()));
         }
