@@ -75,6 +75,10 @@ cases! {
         c11_mutexes_keep_ranks_out on 3, 3;
         advice_and_closing_harm_nothing on 3, 3;
     }
+    once {
+        may_be_called_by_many_threads on 2, 2;
+        a_mutex_passes_on_what_an_initialiser_has_written on 2, 2;
+    }
     flags {
         hand_data_to_and_fro on 3, 2;
         are_shown_by_a_handler_that_returns_into_a_read on 3, 2;
@@ -297,6 +301,15 @@ fn ranks_that_die_within_their_atomics_hold_nobody_up() {
     let options = "--ranks 7 --link 10ms --on-failure continue --failure-timeout 1h";
     let job = run("threads_and_atomics", "the_others_are_killed_as_they_count", options, MECHANISMS[0]);
     assert_eq!(job.success(), "ok\n");
+}
+
+#[test]
+fn large_atomics_keep_other_ranks_out_though_libatomic_comes_first() {
+    let sandbox = Sandbox::new();
+    let flags = ["-Wl,--no-as-needed", "-latomic", "-llockclock"];
+    sandbox.compile("tests/programs/ranks/threads_and_atomics.c", &flags);
+    let run = "run --ranks 3 -- ./threads_and_atomics nor_do_those_that_are_too_large_for_an_instruction";
+    assert_eq!(sandbox.run(run).success(), "ok\n".repeat(3));
 }
 
 #[test]

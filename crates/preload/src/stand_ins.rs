@@ -120,23 +120,34 @@ fn stand_ins() -> StandIns {
         .chain((!is_rank()).then(long_texts::stand_in))
         .chain(wrappers::for_locks())
         .filter(is_wanted)
-        .chain(openmp_locks(&objects[..own], &objects[own]))
+        .chain(overruled_by(b"libgomp.so", is_openmps_lock, &objects[..own], &objects[own]))
+        .chain(overruled_by(
+            b"libatomic.so",
+            |name| name.starts_with(b"__atomic_"),
+            &objects[..own],
+            &objects[own],
+        ))
         .collect()
 }
 
-/// The same for OpenMP's locks, where the loader has preferred libgomp's.
-fn openmp_locks(earlier: &[image::Object], own: &image::Object) -> StandIns {
-    let is_lock = |name: &[u8]| {
-        name.starts_with(b"GOMP_atomic_")
-            || name.starts_with(b"omp_") && name.windows(5).any(|it| it == b"_lock")
-    };
-    let Some(libgomp) = earlier.iter().find(|it| it.file_name().starts_with(b"libgomp.so")) else {
+fn is_openmps_lock(name: &[u8]) -> bool {
+    name.starts_with(b"GOMP_atomic_") || name.starts_with(b"omp_") && name.windows(5).any(|it| it == b"_lock")
+}
+
+/// The same for the functions that take a lock of another library's, where the loader has preferred that.
+fn overruled_by(
+    library: &[u8],
+    is_lock: fn(&[u8]) -> bool,
+    earlier: &[image::Object],
+    own: &image::Object,
+) -> StandIns {
+    let Some(library) = earlier.iter().find(|it| it.file_name().starts_with(library)) else {
         return StandIns::new();
     };
     let stand_in = |(name, ours): (&'static CStr, usize)| {
         // SAFETY: the name is a C string.
         let real = unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.addr();
-        libgomp.span(libc::PF_X).contains(&real).then_some((name, StandIn { real, ours }))
+        library.span(libc::PF_X).contains(&real).then_some((name, StandIn { real, ours }))
     };
     own.functions().filter(|(name, _)| is_lock(name.to_bytes())).filter_map(stand_in).collect()
 }

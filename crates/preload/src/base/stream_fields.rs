@@ -9,8 +9,12 @@ unsafe extern "C" {
     pub static mut stdin: *mut FILE;
     pub static mut stdout: *mut FILE;
     pub static mut stderr: *mut FILE;
+    /// What `stdout` points to, unless the program has assigned to that.
+    pub static mut _IO_2_1_stdout_: FILE;
     static mut _IO_list_all: *mut FILE;
     pub fn __fpending(stream: *mut FILE) -> usize;
+    fn __fbufsize(stream: *mut FILE) -> usize;
+    fn __flbf(stream: *mut FILE) -> c_int;
 }
 
 /// The bits of a `FILE`'s flags that say what it allows and what has happened to it.
@@ -97,4 +101,17 @@ pub fn unflushed() -> impl Iterator<Item = *mut FILE> {
 pub unsafe fn is_locked(stream: *mut FILE) -> bool {
     // SAFETY: the caller's promise.
     unsafe { fields(stream.addr()).lock.as_ref().is_some_and(|&word| word != 0) }
+}
+
+/// How a stream is buffered, as `setvbuf` names that.
+///
+/// # Safety
+/// The stream must exist.
+pub unsafe fn buffering(stream: *mut FILE) -> c_int {
+    // SAFETY: as above. An unbuffered one has a buffer of one byte.
+    match unsafe { (__flbf(stream), __fbufsize(stream)) } {
+        (0, 1) => libc::_IONBF,
+        (0, _) => libc::_IOFBF,
+        _ => libc::_IOLBF,
+    }
 }

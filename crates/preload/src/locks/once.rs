@@ -6,7 +6,7 @@
 
 use super::{name_of, private_guard};
 use crate::base::commons::{Place, Record};
-use crate::base::context::{ACTIVE, Solo, in_program, is_alone, is_child, me};
+use crate::base::context::{ACTIVE, ProcessWide, in_program, is_alone, is_child, me};
 use crate::base::interposers::{interposers, routed};
 use crate::base::{single_thread, stop};
 use crate::synchronisation;
@@ -16,8 +16,9 @@ use lockclock::{next, runtime};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::job::Consistency;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::arch::naked_asm;
+use std::cell::Cell;
 
 /// The bit of the unwinder's actions which says that frames are now being left.
 const CLEANUP_PHASE: c_int = 2;
@@ -30,18 +31,28 @@ const FIRST_COMMON_MARK: u32 = 1 << 31;
 // SAFETY: zero means that none has been used.
 static COMMON_MARKS: Record<u32> = unsafe { Record::at(Place::OnceMarks) };
 
-#[derive(Default)]
 struct State {
     /// What each finished word held. It differs if the memory has since been used for another.
     seen: FxHashMap<usize, u32>,
     /// The words of `pthread_once` whose initialisers are running, innermost last.
-    running: Vec<*mut u32>,
+    running: Vec<usize>,
     /// The locks of all the initialisers that are running.
     guards: Vec<LockId>,
     marks: u16,
 }
 
-static STATE: Solo<State> = Solo::new();
+/// A rank's threads share it. Only the one whose turn it is holds locks, and so runs initialisers.
+static STATE: ProcessWide<State> = ProcessWide::new(State {
+    seen: FxHashMap::with_hasher(FxBuildHasher),
+    running: Vec::new(),
+    guards: Vec::new(),
+    marks: 0,
+});
+
+thread_local! {
+    /// How many of the initialisers' locks this thread has taken.
+    static GUARDS: Cell<usize> = const { Cell::new(0) };
+}
 
 fn is_ours<T>(object: *mut T) -> bool {
     super::is_shared(object) && (in_program() || !ACTIVE.get())
@@ -58,6 +69,7 @@ unsafe fn begin(word: *mut u32) -> bool {
         stop(format_args!("began an initialisation from within itself, at {word:p}"));
     }
     STATE.with(|state| state.guards.push(LockId(name_of(word))));
+    GUARDS.set(GUARDS.get() + 1);
     let mark = read();
     if mark != 0 {
         STATE.with(|state| state.seen.insert(word.addr(), mark));
@@ -92,6 +104,7 @@ unsafe fn finish(word: *mut u32) {
 fn leave(word: *mut u32) {
     let lock = LockId(name_of(word));
     STATE.with(|state| state.guards.retain(|&guard| guard != lock));
+    GUARDS.set(GUARDS.get() - 1);
     synchronise(Call::UnlockOwn(lock)).expect("`begin` took the lock");
 }
 
@@ -108,7 +121,8 @@ fn abandon(word: *mut u32) {
 pub(super) fn before_programs_lock() {
     let job = &runtime::welcome().job;
     let is_passed_on = job.consistency == Consistency::Release && !job.outlives_workers();
-    if is_passed_on || job.consistency == Consistency::Entry || !in_program() {
+    let may_initialise = if ACTIVE.get() { in_program() } else { GUARDS.get() > 0 };
+    if is_passed_on || job.consistency == Consistency::Entry || !may_initialise {
         return;
     }
     if let Some(section) = initialisers_section() {
@@ -157,7 +171,7 @@ unsafe fn choose(once: *mut u32) -> Once {
     if !unsafe { begin(once) } {
         return done;
     }
-    STATE.with(|state| state.running.push(once));
+    STATE.with(|state| state.running.push(once as usize));
     initialise
 }
 
@@ -180,7 +194,7 @@ unsafe extern "C" fn initialise(once: *mut u32, initialiser: extern "C" fn()) ->
 }
 
 fn innermost() -> *mut u32 {
-    STATE.with(|state| state.running.pop()).expect("an initialiser is running")
+    STATE.with(|state| state.running.pop()).expect("an initialiser is running") as _
 }
 
 extern "C" fn returned() -> c_int {

@@ -3,7 +3,6 @@
 //! A thread posts its changes before it synchronises, and follows those of others afterwards. That matters most to
 //! OpenMP, whose threads are created once, and then serve regions between which `main` does all sorts of things.
 
-use super::output;
 use crate::base::commons::{Place, Record};
 use crate::base::context::{Flag, IS_PROGRAMS, Solo, in_program, is_alone};
 use crate::base::dispositions::Disposition;
@@ -13,7 +12,7 @@ use crate::base::program::environ;
 use crate::base::rights::{self, Rights};
 use crate::base::signal_set::SIGNALS;
 use crate::base::stores::settle;
-use crate::base::stream_fields::{ARE_REDIRECTED, stderr, stdin, stdout};
+use crate::base::stream_fields::{_IO_2_1_stdout_, ARE_REDIRECTED, buffering, stderr, stdin, stdout};
 use crate::base::system_call::SystemCall;
 use crate::base::{registrations, stop};
 use libc::{FILE, c_char, c_int, c_long};
@@ -55,7 +54,7 @@ enum Setting {
     StackBytes(usize),
     /// `stdin`, `stdout` and `stderr`, to which a program may assign streams of its own.
     Standard([usize; 3]),
-    /// How the job's standard output is [buffered](output::buffering).
+    /// How the job's standard output is [buffered](buffering).
     Buffering(c_int),
     /// Whether `sync_with_stdio(false)` has been called.
     Unsynced(bool),
@@ -172,7 +171,7 @@ impl Setting {
                 Self::StackBytes(_) => Self::StackBytes(STACK_BYTES.load(Relaxed) as usize),
                 Self::Standard(_) => Self::Standard([stdin, stdout, stderr].map(<*mut FILE>::addr)),
                 Self::Redirected(_) => Self::Redirected(ARE_REDIRECTED.each_ref().map(Flag::get)),
-                Self::Buffering(_) => Self::Buffering(output::buffering()),
+                Self::Buffering(_) => Self::Buffering(buffering(&raw mut _IO_2_1_stdout_)),
                 Self::Unsynced(_) => Self::Unsynced(iostreams::are_unsynced()),
                 &Self::Iostream(index, _) => Self::Iostream(index, Format::of(index)),
                 &Self::Hook(index, _) => Self::Hook(index, iostreams::hook(index)),
@@ -221,7 +220,9 @@ impl Setting {
                 Self::Redirected(now) => {
                     ARE_REDIRECTED.iter().zip(now).for_each(|(flag, &it)| flag.set(flag.get() || it))
                 }
-                &Self::Buffering(mode) => output::set_buffering(mode),
+                &Self::Buffering(mode) => {
+                    _ = libc::setvbuf(&raw mut _IO_2_1_stdout_, std::ptr::null_mut(), mode, 0)
+                }
                 Self::Unsynced(true) => iostreams::follow_unsynced(),
                 Self::Iostream(index, Some(format)) => format.apply_to(*index),
                 &Self::Hook(index, value) => iostreams::set_hook(index, value),

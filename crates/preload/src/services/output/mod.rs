@@ -45,8 +45,6 @@ use std::sync::atomic::{AtomicI32, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
 
 unsafe extern "C" {
-    fn __fbufsize(stream: *mut FILE) -> usize;
-    fn __flbf(stream: *mut FILE) -> c_int;
     fn __fpurge(stream: *mut FILE);
 }
 
@@ -113,21 +111,9 @@ pub fn start() {
     STREAMS.get_or_init(|| Streams { files, inodes: inodes(), is_tagged });
 }
 
-/// How `stdout` is buffered, as `setvbuf` names that.
-pub fn buffering() -> c_int {
-    let stream = streams().files[0] as *mut FILE;
-    // SAFETY: the standard streams last as long as the process. An unbuffered one has a buffer of one byte.
-    match unsafe { (__flbf(stream), __fbufsize(stream)) } {
-        (0, 1) => libc::_IONBF,
-        (0, _) => libc::_IOFBF,
-        _ => libc::_IOLBF,
-    }
-}
-
-/// Follows another thread's `setvbuf`.
-pub fn set_buffering(mode: c_int) {
+fn buffering() -> c_int {
     // SAFETY: the standard streams last as long as the process.
-    unsafe { libc::setvbuf(streams().files[0] as _, std::ptr::null_mut(), mode, 0) };
+    unsafe { stream_fields::buffering(streams().files[0] as _) }
 }
 
 /// Whether `stdout` sends each line at once. Otherwise it waits for a full buffer or the next synchronisation.

@@ -1,0 +1,63 @@
+/* pthread_once on words in a region. */
+#include "check.h"
+
+enum { TABLES = 16, THREADS = 4, USES = 200000 };
+
+static struct {
+    struct { pthread_once_t once; int fillings; } tables[TABLES];
+    pthread_mutex_t mutex;
+    int is_ready, is_seen;
+    char apart[2 * PAGE];
+    volatile int result;
+} *shared;
+static __thread int wanted;
+
+static void fill(void) { shared->tables[wanted].fillings++; }
+
+static void *use_tables(void *unused) {
+    for (int use = 0; use < USES; use++) {
+        wanted = use % TABLES;
+        OK(pthread_once(&shared->tables[wanted].once, fill));
+        EQUAL(shared->tables[wanted].fillings, 1);
+    }
+    return unused;
+}
+
+static void may_be_called_by_many_threads(void) {
+    pthread_t threads[THREADS];
+    shared = region("shared", sizeof *shared);
+    for (int at = 0; at < THREADS; at++) OK(pthread_create(&threads[at], NULL, use_tables, NULL));
+    for (int at = 0; at < THREADS; at++) OK(pthread_join(threads[at], NULL));
+}
+
+static void raise_flag(int *flag) {
+    OK(pthread_mutex_lock(&shared->mutex));
+    *flag = 1;
+    OK(pthread_mutex_unlock(&shared->mutex));
+}
+
+static void await_flag(int *flag) {
+    for (int is_set = 0; !is_set; usleep(1000)) {
+        OK(pthread_mutex_lock(&shared->mutex));
+        is_set = *flag;
+        OK(pthread_mutex_unlock(&shared->mutex));
+    }
+}
+
+static void announce(void) {
+    shared->result = 42;
+    raise_flag(&shared->is_ready);
+    await_flag(&shared->is_seen);
+}
+
+static void a_mutex_passes_on_what_an_initialiser_has_written(void) {
+    shared = region("shared", sizeof *shared);
+    BARRIER();
+    if (rank == 0) return OK(pthread_once(&shared->tables[0].once, announce));
+    await_flag(&shared->is_ready);
+    int result = shared->result;
+    raise_flag(&shared->is_seen);
+    EQUAL(result, 42);
+}
+
+MAIN(CASE(may_be_called_by_many_threads), CASE(a_mutex_passes_on_what_an_initialiser_has_written))
