@@ -74,6 +74,28 @@ fn a_job_that_restarts_outlives_the_first_machine_and_takes_a_last_checkpoint_wh
     assert!(finished.stdout == "done\n" && !finished.stderr.contains("ready"), "{finished:?}");
 }
 
+/// Slurm keeps an unfinished line on the machine that wrote it, until that task ends.
+#[test]
+fn a_line_that_is_unfinished_at_a_checkpoint_outlives_the_first_machine() {
+    let Some(site) = Site::new() else { return };
+    let sandbox = &site.sandbox;
+    sandbox.compile("tests/programs/half_line.c", &[]);
+    let options = format!("--on-failure restart --checkpoint-every 100ms --name {}", sandbox.job_name());
+    let job = site.run(&format!("srun -N4 --no-kill ./lockclock run {options} -- ./half_line"));
+    eventually("the first line", || job.stdout().contains("begun").then_some(()));
+    // Then every machine knows that this line has been shown.
+    let count = || sandbox.status()?["restart"]["checkpoints"].as_u64();
+    let first = eventually("a count", count);
+    eventually("later checkpoints", || count().filter(|&it| it > first + 1));
+    let warden = parent(node_pid(&await_workers(sandbox, 1), 0));
+    signal(warden, Signal::STOP);
+    eventually("a restart", || job.stderr().contains("was lost; going back to checkpoint").then_some(()));
+    stop(sandbox);
+    eventually("the last line", || job.stdout().contains("done").then_some(()));
+    signal(warden, Signal::KILL);
+    assert_eq!(job.finish().stdout, "begun\nall is done\n");
+}
+
 #[test]
 fn a_long_input_that_srun_sends_to_every_task_reaches_the_program() {
     let Some(site) = Site::new() else { return };

@@ -27,6 +27,8 @@ pub struct Ends {
     /// Its output goes to Slurm, and from there to an `srun` that is killed with its batch script. Slurm goes on taking
     /// bytes after that.
     pub is_relayed: bool,
+    /// Its output goes to Slurm's process on this machine, which passes on only whole lines until the task ends.
+    pub is_slurms: bool,
 }
 
 impl Ends {
@@ -51,6 +53,7 @@ impl Ends {
             outputs,
             is_terminal: io::stdout().is_terminal(),
             is_relayed: is_piped && adjourns && super::slurm::is_step_of_batch_job(),
+            is_slurms: is_piped && super::slurm::Step::current().is_some(),
         }
     }
 

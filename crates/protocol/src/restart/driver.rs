@@ -60,6 +60,8 @@ pub struct Rules<'a> {
     pub has_head: bool,
     /// Whether the SIGTERM that stops the job may cut its output off further on, where no write would fail.
     pub is_output_relayed: bool,
+    /// Whether what takes its output keeps an unfinished line to itself, and so may lose that.
+    pub needs_whole_lines: bool,
     /// The file that takes its output, if one does.
     pub output_file: Option<&'a OsStr>,
     /// Whether the same command would empty that file.

@@ -7,6 +7,7 @@
 //! With `--data`, nothing is committed before the files that it stands for are synced, and only the program's good end
 //! takes the place of the last checkpoint. The job says that it can be resumed only when no more can be added to the undo log.
 //! Once SIGTERM has come, output that others would relay stays in the manifest, since the signal may have ended them.
+//! So does an unfinished line, at any time, if they would keep that to themselves.
 
 use super::cut::{deal_pages, is_consistent};
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
@@ -16,6 +17,7 @@ use super::{
 use crate::job::{Ending, Mode};
 use lockclock_memory::PAGE_SIZE;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 use tracing::{debug, info};
 
@@ -36,6 +38,8 @@ const INPUT_REMARK: Duration = Duration::from_secs(8);
 const SIGNALLING_TIME: Duration = Duration::from_secs(2);
 /// Output that is held back beyond this calls for a checkpoint as soon as the least interval has passed.
 const MAX_HELD_OUTPUT: usize = 64 << 20;
+/// A long line is let out in pieces of this size. Slurm passes it on in pieces of a size that divides this, so it keeps no rest.
+const LINE_PIECE: usize = 64 << 10;
 
 /// How long a job that is to stop tries for its last checkpoint, and the time between tries. Slurm allows 30 s in all.
 const ADJOURNING_PATIENCE: Duration = Duration::from_secs(10);
@@ -70,6 +74,11 @@ pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
 /// What is left of output that begins at `offset`, once so many bytes of all the job's have been `shown`.
 pub fn unshown(output: &[u8], offset: u64, shown: u64) -> &[u8] {
     output.get(shown.saturating_sub(offset) as usize..).unwrap_or_default()
+}
+
+/// How many of the last bytes of output are neither in a whole line nor in a whole piece of one.
+fn unfinished(output: &[u8]) -> usize {
+    output.iter().rev().take_while(|&&byte| byte != b'\n').count() % LINE_PIECE
 }
 
 fn is_terminated(ending: &Ending) -> bool {
@@ -204,7 +213,7 @@ impl<D: Driver> Initiator<'_, D> {
             term.say(Remark::FewerCopies);
         }
         let shown = term.change(|state| state.agreement.shown())?;
-        let doubtful = unshown(&manifest.output, manifest.output_offset, shown).len() as u64;
+        let doubtful = unshown(manifest.due_output(), manifest.output_offset, shown).len() as u64;
         if doubtful > 0 && (rules.is_resuming || !rules.has_head && term.incarnation().has_lost) {
             term.say(Remark::MayRepeat(doubtful));
         }
@@ -273,12 +282,13 @@ impl<D: Driver> Initiator<'_, D> {
         Ok(Duration::from_secs_f64(bytes as f64 / GUESSED_RATE))
     }
 
-    /// Shows what is left of the manifest's output, and gives its end once it is known to be out, unless its reader has gone.
+    /// Shows what is left of the manifest's due output, and gives its end once it is known to be out, unless its reader has gone.
     async fn let_out(&self) -> Result<Option<u64>, Over> {
-        let (term, Manifest { output, output_offset, .. }) = (self.term, &self.manifest);
+        let (term, output, output_offset) =
+            (self.term, self.manifest.due_output(), self.manifest.output_offset);
         // The count on disk may have been lost with the machine that showed what came before.
-        term.change(|state| state.agreement.note_shown(*output_offset))?;
-        let rest = unshown(output, *output_offset, term.change(|state| state.agreement.shown())?);
+        term.change(|state| state.agreement.note_shown(output_offset))?;
+        let rest = unshown(output, output_offset, term.change(|state| state.agreement.shown())?);
         let end = output_offset + output.len() as u64;
         term.show(end - rest.len() as u64, rest);
         term.until(|state| match state.agreement.shown() >= end {
@@ -304,7 +314,8 @@ impl<D: Driver> Initiator<'_, D> {
             }
         };
         term.keep(Entry::Shown(end)).map_err(|what| term.stop(what))?;
-        (self.manifest.output_offset, self.manifest.output) = (end, Default::default());
+        let rest = unshown(&self.manifest.output, self.manifest.output_offset, end).to_vec();
+        (self.manifest.output_offset, self.manifest.output) = (end, Arc::new(rest.into()));
         let Some(ending) = self.manifest.ending.clone() else { return Ok(()) };
         term.change(|state| state.agreement.end(ending)).and(Err(Over))
     }
@@ -318,11 +329,12 @@ impl<D: Driver> Initiator<'_, D> {
     async fn commit(&mut self, manifest: Manifest, output: usize) -> Result<(), Over> {
         let mut kept = self.manifest.output.to_vec();
         self.term.change(|state| kept.extend(state.run.output.drain(..output)))?;
-        let output = std::sync::Arc::new(kept.into());
+        let waits = self.term.rules().needs_whole_lines && manifest.ending.is_none();
+        let (unfinished, output) = (if waits { unfinished(&kept) } else { 0 }, Arc::new(kept.into()));
         let input = self.term.change(|state| state.input.digest(manifest.input_read))?;
         let (output_offset, output_file) =
             (self.manifest.output_offset, self.term.rules().output_file.map(Into::into));
-        self.manifest = Manifest { input, output, output_offset, output_file, ..manifest };
+        self.manifest = Manifest { input, output, unfinished, output_offset, output_file, ..manifest };
         let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
         planted::bug!(OutputLetOutEarly => self.let_out().await?);
         self.ask(Order::Commit).await?.map_err(|what| self.term.stop(what))?;
@@ -513,5 +525,16 @@ impl<D: Driver> Initiator<'_, D> {
         }
         let who = earlier.straggler().map_or("the workers".into(), |it| self.term.rules().job.name_of(it));
         Err(Failure::Obstacle(format!("{who} did not stand still in time")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_last_piece_of_an_unfinished_line_waits() {
+        let long = [&b"one\n"[..], &[b'x'; 2 * LINE_PIECE + 5]].concat();
+        assert_eq!([&b""[..], b"one\n", b"one\ntw", b"one", &long].map(unfinished), [0, 0, 2, 3, 5]);
     }
 }

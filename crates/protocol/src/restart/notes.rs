@@ -145,6 +145,8 @@ pub struct Manifest {
     pub output_offset: u64,
     /// The rest of standard output so far. Every member is sent it, so its copies share it.
     pub output: Arc<ByteBuf>,
+    /// So many of its last bytes begin a line, and wait for a later checkpoint to finish that.
+    pub unfinished: usize,
     /// The file that took it, if one did.
     pub output_file: Option<OsString>,
     /// Bytes of standard input that had been read.
@@ -167,10 +169,20 @@ impl Manifest {
         self.fallback.as_ref().map_or(self.id, |it| it.id)
     }
 
+    /// The part of its output that its commit lets out.
+    pub fn due_output(&self) -> &[u8] {
+        &self.output[..self.output.len() - self.unfinished]
+    }
+
     /// What a job that resumes begins from. Output that the bad end had not yet shown still comes first.
     pub(super) fn reopened(self) -> Self {
         match self.fallback {
-            Some(fallback) => Self { output: self.output, output_offset: self.output_offset, ..*fallback },
+            Some(fallback) => Self {
+                output: self.output,
+                output_offset: self.output_offset,
+                unfinished: self.unfinished,
+                ..*fallback
+            },
             None => self,
         }
     }

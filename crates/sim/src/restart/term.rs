@@ -104,6 +104,7 @@ impl Driver for Term {
             is_resuming: self.is_resuming,
             has_head,
             is_output_relayed: !has_head,
+            needs_whole_lines: false,
         }
     }
 

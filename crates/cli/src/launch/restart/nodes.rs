@@ -244,8 +244,8 @@ impl Tap {
     fn hold(&self, bytes: &[u8]) -> Result<(), Over> {
         self.term.wait(|state| {
             let manifest =
-                state.logic.heritage.as_ref().map(|it| &it.manifest).filter(|it| !it.output.is_empty());
-            let end = manifest.map_or(0, |it| it.output_offset + it.output.len() as u64);
+                state.logic.heritage.as_ref().map(|it| &it.manifest).filter(|it| !it.due_output().is_empty());
+            let end = manifest.map_or(0, |it| it.output_offset + it.due_output().len() as u64);
             (state.logic.agreement.shown() >= end || state.logic.run.is_output_wanted).then_some(())
         })?;
         self.term.send(self.term.initiator(), Note::Output(bytes.to_vec().into()))
