@@ -322,3 +322,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [An allowance for large mappings](1000-an-allowance-for-large-mappings.md)
 - [Two more ways to move a job's layout](1120-two-more-ways-to-move-a-layout.md)
 - [Renaming without a copy](1030-renaming-without-a-copy.md)
+- [Following private mappings after a child](1210-following-private-mappings.md)

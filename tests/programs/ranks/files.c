@@ -226,6 +226,8 @@ static void asynchronous_requests_reach_a_region(void) {
         EQUAL(await_request(&reads[0]), MEGABYTE), EQUAL(await_request(&reads[1]), MEGABYTE), OK(memcmp(again, head, 4));
         reads[2].aio_fildes = open("parts", O_WRONLY);
         OK(aio_read(&reads[2])), EQUAL(await_request(&reads[2]), -EBADF);
+        reads[2].aio_fildes = open("/dev/urandom", O_RDONLY), reads[2].aio_nbytes = 256;
+        OK(aio_read(&reads[2])), EQUAL(await_request(&reads[2]), 256);
     }
     BARRIER();
     OK(memcmp(parts[0], parts[1], MEGABYTE)), OK(memcmp(parts[0], parts[2], MEGABYTE));

@@ -4,6 +4,7 @@
 #include <semaphore.h>
 #include <spawn.h>
 #include <sys/file.h>
+#include <sys/inotify.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -138,6 +139,18 @@ static void *extend(void *reading) {
     return NULL;
 }
 
+static void *seal_in_section(void *unused) {
+    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+    CHECK((file = memfd_create("table", MFD_ALLOW_SEALING)) >= 0 && ftruncate(file, 2 * PAGE) == 0);
+    char byte, *view = memset(map(file, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED), 's', 2 * PAGE);
+    pthread_mutex_lock(&lock);
+    int early = (munmap(view, PAGE), fcntl(file, F_ADD_SEALS, F_SEAL_WRITE));
+    int late = (munmap(view + PAGE, PAGE), fcntl(file, F_ADD_SEALS, F_SEAL_WRITE));
+    pthread_mutex_unlock(&lock);
+    CHECK(pread(file, &byte, 1, PAGE) == 1 && printf("%d %d %c\n", early, late, byte) > 0);
+    return unused;
+}
+
 static void *fill(void *unused) { return memset((char *)mapping, 'x', 256 * PAGE), unused; }
 
 static pid_t start_helper(char *story, char *argument, int input, int output) {
@@ -167,6 +180,7 @@ static int help(const char *how, const char *name) {
     char turn;
     mapping = map(name[0] == '/' ? shm_open(name, O_RDWR, 0) : open(name, O_RDWR), PAGE, PROT_READ | PROT_WRITE, MAP_SHARED);
     if (strcmp(how, "is-locked") == 0) return printf("%d\n", lockf(open(name, O_RDWR), F_TEST, 0)), 0;
+    if (strcmp(how, "look-first") == 0) return mapping[0] = mapping[1] + 7, 0;
     if (strcmp(how, "once") == 0) return mapping[0] += 7, 0;
     if (strcmp(how, "locks") == 0) return add_under_lock(NULL), cue("added"), await_cue("done"), 0;
     if (strcmp(how, "pipes") == 0) {
@@ -312,6 +326,49 @@ int main(int argc, char **argv) {
         /* By then a time of change is old enough to be trusted. */
         usleep(2100000);
         CHECK(system("true") == 0 && system("printf b 1<>data") == 0 && printf("%d\n", *mapping) > 0);
+    } else if (is("private-unchanged")) {
+        /* The first files in tmpfs are always read, up to less than this length. */
+        mapping = map(file, 2048 * PAGE, PROT_READ, MAP_PRIVATE);
+        /* By then a time of change is old enough to be trusted. */
+        usleep(2100000);
+        CHECK(system("true") == 0);
+        char events[PAGE];
+        int watch = inotify_init1(IN_NONBLOCK);
+        CHECK(inotify_add_watch(watch, "data", IN_OPEN) >= 0 && system("true") == 0);
+        printf("%zd\n", read(watch, events, sizeof events));
+    } else if (is("private-memory")) {
+        char name[64];
+        snprintf(name, sizeof name, "/dev/shm/in-step-XXXXXX");
+        CHECK((file = mkstemp(name)) >= 0 && ftruncate(file, PAGE) == 0);
+        usleep(2100000);
+        mapping = map(file, PAGE, PROT_READ, MAP_PRIVATE);
+        CHECK(waitpid(start_helper("look-first", name + strlen("/dev/shm"), 0, 1), NULL, 0) > 0 && unlink(name) == 0);
+        printf("%d\n", *mapping);
+    } else if (is("private-locked") || is("private-write-locked")) {
+        int is_readable = is("private-locked");
+        mapping = map(file, PAGE, PROT_READ, MAP_PRIVATE);
+        CHECK(is_readable || (close(file) == 0 && open("data", O_WRONLY) == file));
+        CHECK(lockf(file, F_LOCK, 0) == 0 && system("printf a 1<>data") == 0 && system("printf b 1<>data") == 0);
+        CHECK((!is_readable || *mapping == 'b') && dup2(2, file + 1) == file + 1);
+        CHECK(waitpid(start_helper("is-locked", "data", 0, 1), NULL, 0) > 0);
+    } else if (is("private-keyless")) {
+        mapping = map(file, PAGE, PROT_READ, MAP_PRIVATE);
+        int access = PROT_READ | PROT_WRITE;
+        CHECK(syscall(SYS_pkey_mprotect, mapping, PAGE, access, -1) == 0 || mprotect((char *)mapping, PAGE, access) == 0);
+        *mapping = 's';
+        CHECK(system("printf a 1<>data") == 0 && printf("%d\n", *mapping) > 0);
+    } else if (is("sealed-in-section")) {
+        in_thread(seal_in_section);
+    } else if (is("parted") || is("parted-later") || is("parted-readers") || is("not-parted")) {
+        int access = is("parted") || is("not-parted") ? PROT_READ | PROT_WRITE : PROT_READ;
+        CHECK(ftruncate(file, (is("not-parted") ? 16 : 2) * PAGE) == 0);
+        char *all = map(file, 2 * PAGE, PROT_READ, MAP_SHARED);
+        mapping = map(file, PAGE, access, MAP_SHARED);
+        CHECK(!is("parted-later") || mprotect((char *)mapping, PAGE, PROT_READ | PROT_WRITE) == 0);
+        CHECK(ftruncate(file, 16 * PAGE) == 0 && (all = mremap(all, 2 * PAGE, 16 * PAGE, MREMAP_MAYMOVE)) != MAP_FAILED);
+        if (is("parted-readers")) CHECK(pwrite(file, "w", 1, 0) == 1);
+        else *mapping = 's';
+        printf("%d %d\n", *mapping, *(volatile char *)all);
     } else if (is("extended") || is("extended-reading")) {
         int is_reading = is("extended-reading"), own = open("data", is_reading ? O_RDONLY : O_RDWR);
         mapping = mmap(NULL, PAGE, is_reading ? PROT_READ : PROT_READ | PROT_WRITE, MAP_SHARED, own, PAGE);

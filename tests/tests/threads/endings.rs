@@ -496,6 +496,44 @@ fn a_private_mapping_shows_what_a_child_has_written() {
 }
 
 #[test]
+fn the_wait_for_a_child_opens_no_privately_mapped_file_that_is_unchanged() {
+    Program::new("mapped_in_step.c").agrees("", &["private-unchanged"]);
+}
+
+#[test]
+fn a_private_mapping_shows_a_childs_store_to_a_file_in_memory() {
+    Program::new("mapped_in_step.c").agrees("", &["private-memory"]);
+}
+
+#[test]
+fn a_private_mapping_of_a_locked_file_takes_none_of_the_programs_numbers() {
+    let program = Program::new("mapped_in_step.c");
+    for options in ["", "--on-failure restart"] {
+        program.agrees(options, &["private-locked", "private-write-locked"]);
+    }
+}
+
+#[test]
+fn a_private_mapping_keeps_its_stores_after_pkey_mprotect() {
+    Program::new("mapped_in_step.c").agrees("", &["private-keyless"]);
+}
+
+#[test]
+fn a_memfd_that_is_unmapped_in_a_section_can_be_sealed_there() {
+    Program::new("mapped_in_step.c").agrees("--on-failure continue", &["sealed-in-section"]);
+}
+
+#[test]
+fn mremap_stops_the_job_rather_than_part_mappings_that_share_stores() {
+    let program = Program::new("mapped_in_step.c");
+    for story in ["parted", "parted-later"] {
+        let ((output, _), complaints) = program.observe("./lockclock run --nodes 2 --", story);
+        assert!(output == "status 70\n" && complaints.contains("mremap"), "{output} {complaints}");
+    }
+    program.agrees("", &["parted-readers", "not-parted"]);
+}
+
+#[test]
 fn a_shared_mapping_grows_with_its_file_by_mremap() {
     let program = Program::new("mapped_in_step.c");
     for options in ["", "--consistency auto", "--on-failure restart"] {

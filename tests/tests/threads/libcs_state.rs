@@ -101,6 +101,11 @@ fn fcloseall_flushes_the_streams_of_other_threads() {
 }
 
 #[test]
+fn fcloseall_does_not_wait_for_a_thread_that_reads() {
+    assert_eq!(Program::new("close_all_beside_reader.c").compare("", "").success(), "0, 7 bytes\n");
+}
+
+#[test]
 fn a_slow_handler_is_told_of_the_periods_that_its_timer_has_skipped() {
     Program::new("overruns.c").run("", "").success();
 }

@@ -280,6 +280,15 @@ fn emulate(call: SystemCall) -> Emulated {
             mappings::advise(call);
             Some(Ok(0))
         }
+        SYS_pkey_mprotect if runtime::is_shared(first) => {
+            mappings::advise(call);
+            // Without a key it is `mprotect`.
+            (call.arguments[3] as c_int == -1).then_some(Ok(0))
+        }
+        SYS_fcntl if second as c_int == F_ADD_SEALS && third as c_int & F_SEAL_WRITE != 0 => {
+            mappings::deferred::before_sealing();
+            None
+        }
         _ => None,
     }
 }

@@ -9,11 +9,12 @@ use crate::remote;
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
-use rustix::fs::{Mode, OFlags, fcntl_getfl, readlink, stat, tell};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, fcntl_getfl, readlink, stat, statx, tell};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::ffi::CString;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 /// The ways by which a thread on any machine may find a file.
 #[derive(Serialize, Deserialize)]
@@ -113,6 +114,26 @@ impl Trail {
         let link = CString::new(format!("/proc/{process}/fd/{}", file.as_raw_fd())).expect("it has no zero");
         let path = runtime::on_private_stack(|| readlink(&link, Vec::new())).unwrap_or_default();
         Ok(Self { identity: Identity::of(file)?, link, path })
+    }
+
+    /// Whether the file can be found, and its time of change may be another than this one, in nanoseconds.
+    pub fn has_changed_since(self, changed_at: u64) -> bool {
+        let inode = self.identity.inode;
+        // Like `open`, that asks the server of a network's file system.
+        let look = move |name: CString| match statx(
+            CWD,
+            &name,
+            AtFlags::STATX_FORCE_SYNC,
+            StatxFlags::INO | StatxFlags::CTIME,
+        ) {
+            Ok(Statx { stx_ino, stx_ctime: time, .. }) => (stx_ino == inode).then(|| {
+                Duration::new(time.tv_sec.try_into().unwrap_or(0), time.tv_nsec)
+                    != Duration::from_nanos(changed_at)
+            }),
+            Err(Errno::NOENT | Errno::NOTDIR | Errno::ACCESS) => None,
+            Err(_) => Some(true),
+        };
+        runtime::on_private_stack(move || look(self.path).or_else(|| look(self.link))) == Some(true)
     }
 
     /// Opens the file by a name that is still its own.

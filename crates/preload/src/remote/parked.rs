@@ -9,8 +9,10 @@ use crate::base::context::{Flag, ProcessWide, is_deputy};
 use crate::base::system_call::borrow;
 use lockclock::runtime;
 use lockclock_sys::descendants::numbered;
+use lockclock_sys::descriptor::FIRST_PRIVATE;
 use rustix::fs::{OFlags, fcntl_getfl};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use rustix::io::fcntl_dupfd_cloexec;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::RwLock;
 
 /// The files that may be locked, each with its parked descriptors.
@@ -63,8 +65,11 @@ pub fn close(descriptor: OwnedFd) {
 
 /// Whether closing a descriptor of the runtime's could give up a lock of any kind.
 pub fn would_drop_locks(descriptor: &OwnedFd) -> bool {
-    let identity = Identity::of(descriptor.as_fd());
-    FILES.with(|files| files.iter().any(|(file, _)| Ok(*file) == identity)) || keeps_lock(descriptor)
+    Identity::of(descriptor.as_fd()).is_ok_and(may_be_locked) || keeps_lock(descriptor)
+}
+
+fn may_be_locked(file: Identity) -> bool {
+    FILES.with(|files| files.iter().any(|(other, _)| *other == file))
 }
 
 pub fn may_keep_locks() -> bool {
@@ -118,4 +123,34 @@ pub fn take(file: Identity, access: OFlags) -> Option<OwnedFd> {
             parked.iter().position(|it| fcntl_getfl(it).is_ok_and(|it| it & OFlags::RWMODE == access))?;
         Some(parked.swap_remove(index))
     })
+}
+
+/// A descriptor for `pread` of a file that may be locked here, if one is open already. To open another would park it at the
+/// lowest free number. The program may close that or put a file there, and would so drop its locks.
+pub fn take_readable(file: Identity) -> Option<OwnedFd> {
+    if !may_have_any() || !may_be_locked(file) {
+        return None;
+    }
+    let will_do = |it: BorrowedFd| {
+        status(it).is_ok_and(|it| it.st_ino == file.inode)
+            && fcntl_getfl(it).is_ok_and(|it| !it.intersects(OFlags::WRONLY | OFlags::PATH | OFlags::DIRECT))
+            && Identity::of(it) == Ok(file)
+    };
+    let parked = FILES.with(|files| {
+        let (_, parked) = files.iter_mut().find(|(other, _)| *other == file)?;
+        let index = parked.iter().position(|it| will_do(it.as_fd()))?;
+        Some(parked.swap_remove(index))
+    });
+    parked.or_else(|| {
+        let open = runtime::on_private_stack(|| numbered(c"/proc/self/fd"));
+        let copy =
+            fcntl_dupfd_cloexec(open.into_iter().map(borrow).find(|&it| will_do(it))?, FIRST_PRIVATE).ok()?;
+        // A deputy may have closed it meanwhile.
+        if will_do(copy.as_fd()) { Some(copy) } else { (close(copy), None).1 }
+    })
+}
+
+/// Whether a file can be read without parking a descriptor among the program's numbers.
+pub fn can_read_harmlessly(file: Identity) -> bool {
+    !may_be_locked(file) || take_readable(file).map(close).is_some()
 }

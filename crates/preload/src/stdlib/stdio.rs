@@ -128,8 +128,11 @@ interposers! {
     };
 
     fn [fflush, fflush_unlocked](stream: Stream) -> c_int as real => output::with_owed(stream, streams::flush(stream, || real(stream)));
-    /// libc's only flushes the streams of this process, and takes their buffers away.
-    fn [fcloseall]() -> c_int => (if in_program() { fflush(std::ptr::null_mut()) } else { 0 }).min(streams::libcs_fcloseall()());
+    /// libc's only flushes the streams of this process, and takes their buffers away. Unlike `fflush`, it waits for no reader's lock.
+    fn [fcloseall]() -> c_int => {
+        let (all, close_own) = (std::ptr::null_mut(), || streams::libcs_fcloseall()());
+        if in_program() { output::with_owed(all, streams::flush(all, close_own)) } else { close_own() }
+    };
     fn [fclose](stream: Stream) -> c_int as real => {
         if streams::is_foreign(stream) {
             record_locks::before_close(libc::fileno(stream));

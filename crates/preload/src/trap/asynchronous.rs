@@ -1,7 +1,7 @@
 //! A rank's asynchronous I/O between a file and a region.
 //!
 //! libc's helper thread would hand the region to the kernel, which cannot fault it in. So such a request is carried out as it is
-//! made, with a private copy. A pipe or a socket is left to libc, since its transfer may wait for the caller.
+//! made, with a private copy. A pipe, a socket or a terminal is left to libc, since its transfer may wait for the caller.
 
 use crate::base::errors::last_error;
 use crate::base::system_call::{Emulated, SystemCall};
@@ -15,6 +15,9 @@ const ERROR_OFFSET: usize = 112;
 const RESULT_OFFSET: usize = 120;
 /// The `aio_reqprio` that comes after all others.
 const LAST: c_int = 20;
+/// The major number of `/dev/null`, `zero`, `full`, `random` and `urandom`, and their minor ones.
+const MEMORY_DEVICES: c_uint = 1;
+const PROMPT_DEVICES: [c_uint; 5] = [3, 5, 7, 8, 9];
 
 /// Stands in for `aio_read` or `aio_write`, if the request is such a one.
 pub(super) fn submit(request: *mut aiocb, operation: c_int) -> Emulated {
@@ -66,7 +69,14 @@ unsafe fn is_ours(request: *const aiocb) -> bool {
         runtime::overlaps_shared(request.aio_buf.addr(), request.aio_nbytes)
             && (0..=LAST).contains(&request.aio_reqprio)
             && fstat(request.aio_fildes, &mut status) == 0
-            && [S_IFREG, S_IFBLK].contains(&(status.st_mode & S_IFMT))
+            && never_waits(&status)
+    }
+}
+
+fn never_waits(status: &stat) -> bool {
+    match status.st_mode & S_IFMT {
+        S_IFCHR => major(status.st_rdev) == MEMORY_DEVICES && PROMPT_DEVICES.contains(&minor(status.st_rdev)),
+        kind => [S_IFREG, S_IFBLK].contains(&kind),
     }
 }
 

@@ -11,10 +11,11 @@ use crate::remote::opened::{Holder, Opened, Reopened};
 use crate::remote::{self, Carried, parked};
 use crate::restart;
 use libc::c_int;
+use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_sys::clock;
 use lockclock_sys::descriptor::FIRST_PRIVATE;
-use rustix::fs::{OFlags, SealFlags, fcntl_get_seals, fcntl_getfl};
+use rustix::fs::{OFlags, SealFlags, fcntl_get_seals, fcntl_getfl, fstatfs};
 use rustix::io::{Errno, fcntl_dupfd_cloexec, pread};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,8 @@ use std::time::Duration;
 
 /// No file system's times have larger steps.
 const COARSEST_TIMES: Duration = Duration::from_secs(2);
+/// Nor have those that show fractions of a second, by far.
+const FINE_TIMES: Duration = Duration::from_millis(100);
 
 /// The descriptors that this process keeps for other threads' mappings, by number.
 static LENT: ProcessWide<BTreeMap<c_int, OwnedFd>> = ProcessWide::new(BTreeMap::new());
@@ -51,8 +54,11 @@ impl Facts {
     fn of(file: BorrowedFd) -> Result<Self, Errno> {
         let status = status(file)?;
         let changed_at = Duration::new(status.st_ctime.try_into().unwrap_or(0), status.st_ctime_nsec as u32);
+        let age = clock::wall().saturating_sub(changed_at);
+        // The times of tmpfs miss some changes, so they are trusted no sooner than the coarsest.
+        let is_fine = || changed_at.subsec_nanos() != 0 && !File::Here(file).is_in_memory();
         Ok(Self {
-            settled_at: if changed_at + COARSEST_TIMES < clock::wall() {
+            settled_at: if age > COARSEST_TIMES || age > FINE_TIMES && is_fine() {
                 changed_at.as_nanos() as u64
             } else {
                 0
@@ -93,6 +99,12 @@ impl File<'_> {
     pub fn is_sealed(self) -> bool {
         self.run(|file, ()| fcntl_get_seals(file).map(|it| it.contains(SealFlags::FUTURE_WRITE)), ())
             == Ok(true)
+    }
+
+    pub fn is_in_memory(self) -> bool {
+        let look =
+            |file: BorrowedFd, ()| runtime::on_private_stack(move || fstatfs(file)).map(|it| it.f_type);
+        self.run(look, ()) == Ok(libc::TMPFS_MAGIC)
     }
 
     pub fn sync(self) -> Result<(), Errno> {

@@ -201,7 +201,8 @@ impl Header {
         if let Some(kept) = self.own_descriptor() {
             return Some(work(self, File::Here(borrow(kept))));
         }
-        let found = self.file.trail().follow(access);
+        let copy = (access == OFlags::RDONLY).then(|| parked::take_readable(self.file.identity)).flatten();
+        let found = copy.or_else(|| self.file.trail().follow(access));
         if let Some(file) =
             found.or_else(|| self.follow_rename().then(|| self.file.trail().follow(access))?)
         {
@@ -432,15 +433,14 @@ impl Header {
     }
 
     /// The same for the whole mapping, if another program may have written to its file. The file's times cannot tell, since a store
-    /// to that program's own mapping need not move them. They will do for a private mapping, which is most often of a large input.
+    /// to that program's own mapping need not move them.
     pub fn catch_up_with_outside(&mut self) {
         self.read_again(|header, file| {
             let Facts { size, settled_at, .. } = file.facts()?;
-            if header.file.is_followed && settled_at != 0 && settled_at == header.file.settled_at {
-                return Ok(());
-            }
             header.catch_up(header.showing(&(0..size.max(header.file.extent))), file)?;
-            header.file.settled_at = settled_at;
+            if header.file.settled_at != settled_at {
+                header.file.settled_at = settled_at;
+            }
             Ok(())
         });
     }

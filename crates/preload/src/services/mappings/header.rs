@@ -67,6 +67,10 @@ pub struct SharedFile {
     /// Whether it has given its file any stores, and taken any bytes from that, since the [allowance](super::allowance) last asked.
     pub has_given: bool,
     pub has_taken: bool,
+    /// For one that is followed: whether its file is in tmpfs.
+    pub is_in_memory: bool,
+    /// Whether the program has ever asked to store to a part of a shared one.
+    pub may_store: bool,
     /// The offset beyond which the mapping has no byte from its file. That may have become shorter since.
     pub extent: u64,
     /// For one that is followed: the file's [`settled_at`](super::access::Facts::settled_at) before it was last read whole.
@@ -217,6 +221,22 @@ impl Header {
         !part.is_empty()
             && (part.start / PAGE_SIZE..part.end.div_ceil(PAGE_SIZE))
                 .any(|page| self.is_mapped(page * PAGE_SIZE))
+    }
+
+    /// Whether none of it will be mapped once these parts have been unmapped.
+    pub fn is_left_by(&self, leaving: &[Range<usize>]) -> bool {
+        self.range().step_by(PAGE_SIZE).all(|page| {
+            // SAFETY: the counts are in the block.
+            let count = unsafe { *self.count_of(page) } + self.bias;
+            count < leaving.iter().filter(|part| part.contains(&page)).count() as Count
+        })
+    }
+
+    /// Takes no lock, since the flag is never cleared.
+    pub fn allow_stores(&mut self) {
+        if self.twin_of(0..0).is_some() && !self.file.may_store {
+            self.file.may_store = true;
+        }
     }
 
     pub fn mapped_bytes(&self) -> usize {

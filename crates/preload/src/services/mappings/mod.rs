@@ -18,6 +18,7 @@ mod allowance;
 mod copies;
 pub mod deferred;
 mod file;
+mod followed;
 mod header;
 mod margins;
 mod offsets;
@@ -129,19 +130,23 @@ fn map(length: usize, kind: Kind, source: Option<Source>, may_store: bool) -> Re
     if shared.is_some() && !is_alone() && !commons::may_publish() {
         refuse_section();
     }
+    let note_access = |start| Header::around(start).filter(|_| may_store).map(Header::allow_stores);
     if let Some(start) = shared.and_then(|source| transfers::join_earlier(source, length, None)) {
+        note_access(start);
         publish_contents();
         return Ok(start);
     }
     let (header, part) = make_block(length, kind, source)?;
     if let Some(source) = source {
+        header.file.may_store = may_store;
         header.file.is_followed =
             kind == Kind::PrivateFile && !may_store && (is_alone() || commons::may_publish());
         fill(header, part.clone(), source).inspect_err(|_| release(header))?;
     }
     // Another thread may have mapped the same part meanwhile.
     let earlier = shared.and_then(|source| transfers::join_earlier(source, length, Some(header)));
-    if earlier.is_some() {
+    if let Some(start) = earlier {
+        note_access(start);
         release(header);
         publish_contents();
     }
@@ -183,6 +188,7 @@ fn publish_contents() {
 fn fill(header: &mut Header, part: Range<usize>, (file, offset): Source) -> Result<(), Errno> {
     if header.file.is_followed {
         header.file.settled_at = file.facts()?.settled_at;
+        header.file.is_in_memory = file.is_in_memory();
     }
     // SAFETY: the range is new.
     let count = read_in(file, offset, unsafe { bytes(part.clone()) })?;
@@ -397,20 +403,35 @@ fn refuse_resizing() -> ! {
 
 /// Replaces a part of a shared mapping of a file by a longer mapping from the same offset. The old one goes first, since the two
 /// would overlap. So no failure can be told to the program.
+///
+/// Other mappings in the old block stay there. If either they or this one may be stored to, they would no longer agree.
 fn map_anew(part: Range<usize>, length: usize) -> usize {
     copies::adopt();
     let is_plain =
         |header: &&mut Header| !part.is_empty() && header.clamp(part.clone()) == part && !header.has_gaps();
     let Some(header) = Header::around(part.start).filter(is_plain) else { refuse_resizing() };
     let (kind, offset) = (header.kind, header.offsets_of(part.clone()).start);
-    let Some(reopened) = header.locked(Header::reopen) else { refuse_resizing() };
+    let (reopened, may_store) = header.locked(|header| (header.reopen(), header.file.may_store));
+    let (Some(reopened), old) = (reopened, header.name()) else { refuse_resizing() };
     let file = File::Here(borrow(reopened.number()));
     unmap(part.start, part);
+    let offsets = offset..offset.saturating_add(length as u64);
     if let Some(earlier) = MappedFile::at(file) {
-        earlier.write_back(offset..offset.saturating_add(length as u64));
+        earlier.write_back(offsets.clone());
     }
-    map(length, kind, Some((file, offset)), true)
-        .unwrap_or_else(|error| stop(format_args!("cannot map a file anew for mremap ({error})")))
+    let start = map(length, kind, Some((file, offset)), may_store)
+        .unwrap_or_else(|error| stop(format_args!("cannot map a file anew for mremap ({error})")));
+    let has_left = |new: &&mut Header| may_store && new.name() != old;
+    if Header::around(start)
+        .filter(has_left)
+        .is_some_and(|new| transfers::still_shows(old, new.file.identity, &offsets))
+    {
+        stop(format_args!(
+            "called mremap to extend a mapping that overlaps another of the same file, and the two would no longer \
+             agree; unmap the other first"
+        ));
+    }
+    start
 }
 
 fn replaces_region(place: *mut c_void, length: usize, flags: c_int) -> bool {
@@ -489,12 +510,14 @@ pub fn advise(call: SystemCall) {
     let (range, advice) = (pages(start as _, length), advice as c_int);
     let mapping = || Header::around(range.start);
     match call.number {
-        libc::SYS_mprotect if advice & libc::PROT_WRITE == 0 => refuse_awaited_faults(advice),
-        libc::SYS_mprotect => {
-            if let Some(header) = mapping().filter(|header| header.file.is_followed) {
-                transfers::unlist(header);
-            }
+        libc::SYS_mprotect | libc::SYS_pkey_mprotect if advice & libc::PROT_WRITE == 0 => {
+            refuse_awaited_faults(advice)
         }
+        libc::SYS_mprotect | libc::SYS_pkey_mprotect => match mapping() {
+            Some(header) if header.file.is_followed => transfers::unlist(header),
+            Some(header) => header.allow_stores(),
+            None => {}
+        },
         libc::SYS_msync => {
             let occasion = if advice & libc::MS_SYNC == 0 { Occasion::Reading } else { Occasion::Syncing };
             if let Some(header) = mapping() {

@@ -5,7 +5,7 @@ use super::access::File;
 use super::file::Occasion;
 use super::header::{Header, Kind, for_each};
 use super::offsets::{UnderWay, passed};
-use super::{Source, copies, writers};
+use super::{Source, copies, followed, writers};
 use crate::base::context::{Flag, Solo, is_alone, me};
 use crate::base::spans::{Span, TO_END};
 use crate::base::system_call::{SystemCall, borrow};
@@ -112,6 +112,15 @@ fn is_rival(other: &Mapped, offsets: &Range<u64>, is_writable: bool) -> bool {
     })
 }
 
+/// Whether the writable mapping of this name is still there, and shows any of these bytes of a file.
+pub fn still_shows(name: usize, file: Identity, offsets: &Range<u64>) -> bool {
+    let shows = |header: &mut Header| header.is_any_mapped(header.showing(offsets));
+    MAPPED.with(|list| {
+        let is_listed = list.iter().any(|it| it.start == name && it.file == file && it.is_writable);
+        is_listed && Header::around(name).is_some_and(|header| header.locked(shows))
+    })
+}
+
 fn warn_of_rivals() {
     static ONCE: std::sync::Once = std::sync::Once::new();
     ONCE.call_once(|| {
@@ -146,7 +155,11 @@ pub fn catch_up_with_outside() {
     copies::adopt();
     // No handler runs while the thread holds the list's lock, or a mapping's.
     if (!runtime::in_handler() || is_alone() || runtime::handlers::may_call()) && are_any() {
-        for_each(|_| true, Header::catch_up_with_outside);
+        let pass = followed::Pass::new();
+        for_each(
+            |_| true,
+            |it| if it.file.is_followed { pass.visit(it) } else { it.catch_up_with_outside() },
+        );
         publish_quietly();
     }
 }
