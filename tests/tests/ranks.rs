@@ -671,6 +671,19 @@ fn so_do_second_threads_in_a_job_that_outlives_its_ranks() {
 }
 
 #[test]
+fn under_release_a_flag_that_is_stored_in_a_section_is_seen_after_its_data() {
+    let run = |sandbox: &Sandbox, job: &str| {
+        sandbox.run(&format!("run --nodes 3 --consistency release --failure-timeout 1h {job}")).success();
+    };
+    let (ranks, threads) = (Sandbox::new(), Sandbox::new());
+    ranks.compile("tests/programs/checked_twice.c", &["-DRANKS", "-llockclock"]);
+    run(&ranks, "--ranks 6 -- ./checked_twice");
+    run(&ranks, "--ranks 6 --on-failure continue -- ./checked_twice");
+    threads.compile("tests/programs/checked_twice.c", &[]);
+    run(&threads, "--on-failure continue -- ./checked_twice");
+}
+
+#[test]
 fn a_wait_for_held_back_bytes_keeps_their_holder_from_no_atomic() {
     let options = "--nodes 3 --ranks 3 --on-failure continue --failure-timeout 1h";
     for case in

@@ -22,7 +22,7 @@ use super::state::{joined, may_fault, on_private_stack, runtime, with_driver};
 use super::{exempt, interrupts, mail, pause};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
-use lockclock_protocol::job::Mode;
+use lockclock_protocol::job::{Consistency, Mode};
 use lockclock_sys::channel::Mark;
 use lockclock_sys::warden::Standing;
 use std::cell::Cell;
@@ -387,6 +387,29 @@ fn leaves_order_off(lock: LockId) -> bool {
     lock.0.0.is_multiple_of(2)
 }
 
+/// Under `release`, saves and shows a section that is about to end, while all other workers stand still. One that loads a flag without
+/// the lock could otherwise see that page ahead of the others. The outer sections are handed over first, as the unlock would have them.
+fn show_section(lock: LockId) {
+    let may_show = IS_IN_SECTION.load(Relaxed)
+        && runtime().welcome.job.consistency == Consistency::Release
+        && IS_INTERRUPTIBLE.get()
+        && !pause::is_busy()
+        && !interrupts::is_interrupting();
+    let depth = |driver: &mut Driver| {
+        let is_due = !driver.is_in_call() && driver.worker().holds(lock) && driver.has_private_stores();
+        is_due.then(|| driver.worker().held().count())
+    };
+    let Some(depth) = may_show.then(|| on_private_stack(|| with_driver(depth))).flatten() else { return };
+    on_private_stack(|| {
+        interrupts::holding_others(|| {
+            if depth > 1 {
+                super::call(Call::Publish).expect("a publication is never refused");
+            }
+            super::call(Call::PublishSection(lock)).expect("it is held");
+        })
+    });
+}
+
 /// Has `make` make a call. In a rank, and in a job that outlives its workers, stores are not ordered within sections, which so stay whole
 /// and cost no more. The next showing passes their bytes on too, and so holds all workers. So does that of a worker which they may have been handed to.
 pub(super) fn between_sections<T>(call: Call, make: impl FnOnce(Call) -> T) -> T {
@@ -406,6 +429,9 @@ pub(super) fn between_sections<T>(call: Call, make: impl FnOnce(Call) -> T) -> T
         && on_private_stack(leave_off)
     {
         IS_IN_SECTION.store(true, Relaxed);
+    }
+    if let Call::Unlock(lock) | Call::Wait { lock, publishes: true, .. } = call {
+        show_section(lock);
     }
     let outcome = make(call);
     if hands_over {

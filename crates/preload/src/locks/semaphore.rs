@@ -2,6 +2,7 @@
 
 use super::inherited::by_libc;
 use super::{is_named, is_shared, name_of, waits};
+use crate::base::context::is_child;
 use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
 use crate::base::signals;
@@ -20,7 +21,13 @@ const SEM_VALUE_MAX: c_uint = c_int::MAX as c_uint;
 
 /// Runs `work` on the count under its lock. A signal handler may post, so none runs meanwhile.
 fn with_count<T>(address: Address, work: impl FnOnce(*mut c_uint) -> T) -> T {
-    runtime::holding_handlers(|| synchronisation::locked(LockId(address), || work(address.0 as *mut c_uint)))
+    let count = address.0 as *mut c_uint;
+    // Whoever has set it up in a section may need its lock, to post, before it unlocks.
+    if !is_child() && runtime::is_held_back(&(count.addr()..count.addr() + size_of::<c_uint>())) {
+        // SAFETY: the count is in the caller's semaphore.
+        unsafe { count.read_volatile() };
+    }
+    runtime::holding_handlers(|| synchronisation::locked(LockId(address), || work(count)))
 }
 
 /// Its error is the -1 that goes with `errno`.
