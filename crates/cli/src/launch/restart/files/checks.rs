@@ -1,6 +1,7 @@
 //! What must be true before any file is put back. If it is not, the job stops, and has changed nothing.
 
 use super::aside::ChildTimes;
+use super::owners::Owners;
 use super::recorder::PIECE_BYTES;
 use super::survey::Duty;
 use super::uncopied::reach;
@@ -46,6 +47,7 @@ fn describe_lack(path: &Path, now: Option<u64>, then: u64) -> String {
 /// Fails unless going back can give each file all its old bytes, and takes away none but the job's.
 pub fn verify(duty: &Duty) -> Result<(), String> {
     check_nothing_has_moved(duty)?;
+    check_no_name_is_a_strangers(duty)?;
     check_nothing_lacks(duty)?;
     check_nothing_is_delivered(duty)?;
     if duty.has_spawned() { Ok(()) } else { check_nothing_is_added(duty) }
@@ -65,6 +67,23 @@ fn check_nothing_has_moved(duty: &Duty) -> Result<(), String> {
                 "{} has become a link, so its files cannot be put back; put the folder itself there, or mount it there",
                 link.display()
             ));
+        }
+    }
+    Ok(())
+}
+
+/// Fails if another user has made a file or directory under a name that the job has freed, and that going back would keep and fill.
+fn check_no_name_is_a_strangers(duty: &Duty) -> Result<(), String> {
+    let (earliest, owners) = (duty.earliest(), Owners::of(&duty.records));
+    for record in &duty.records {
+        if let Record::Vacated { place, .. } = record
+            && let Some(Was::File(..) | Was::Directory(_)) = earliest.get(place.path())
+            && let Ok(Some(now)) = look(place.path())
+            && (now.is_file() || now.is_dir())
+        {
+            owners
+                .check(place.path(), &now)
+                .map_err(|error| format!("{error}; the files are left as they are"))?;
         }
     }
     Ok(())

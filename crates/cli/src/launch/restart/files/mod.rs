@@ -10,6 +10,7 @@ mod durable;
 mod inputs;
 mod links;
 mod own;
+mod owners;
 mod recorder;
 mod sight;
 mod survey;

@@ -1,6 +1,7 @@
 //! Putting one machine's part of the files back. It may be interrupted anywhere, and begun again.
 
 use super::aside::{Aside, ChildTimes};
+use super::owners::Owners;
 use super::survey::Duty;
 use super::uncopied::{self, Uncopied};
 use super::{birth_of, look, make_private_directory, traits};
@@ -25,6 +26,7 @@ pub fn undo(
 ) -> Result<Vec<Place>, Failure> {
     let (earliest, children) = (duty.earliest(), ChildTimes::of(&duty.records));
     let rewritten = &duty.rewritten() | &removed_from_moved(duty);
+    let owners = Owners::of(&duty.records);
     let put_back = |path: &Path, change: &dyn Fn(&Path) -> io::Result<()>| {
         await_lease()?;
         change(path)
@@ -34,11 +36,13 @@ pub fn undo(
     let is_uncopied = uncopied::may_have_any(&duty.uncopied);
     for record in duty.records.iter().rev() {
         if let Record::Moved(from, birth, to) = record {
-            put_back(from.path(), &|from| move_back(from, *birth, to.as_ref(), &earliest, &is_uncopied))?;
+            put_back(from.path(), &|from| {
+                move_back(from, *birth, to.as_ref(), &earliest, &is_uncopied, &owners)
+            })?;
         }
     }
     for (path, file) in &duty.uncopied {
-        put_back(path, &|path| fetch(path, file, &earliest, &is_uncopied))?;
+        put_back(path, &|path| fetch(path, file, &earliest, &is_uncopied, &owners))?;
     }
     for (path, was) in earliest.iter().rev() {
         if !matches!(was, Was::Directory(_)) && look(path).is_ok_and(|it| it.is_some_and(|it| it.is_dir())) {
@@ -63,7 +67,7 @@ pub fn undo(
         .map(|it| (it.path(), it.clone()))
         .collect();
     for (path, was) in &earliest {
-        put_back(path, &|path| remake(path, was, rewritten.contains(path)))?;
+        put_back(path, &|path| remake(path, was, rewritten.contains(path), &owners))?;
     }
     let is_file = |path: &Path| matches!(earliest.get(path), Some(Was::File(..)));
     for record in duty.records.iter().rev() {
@@ -71,7 +75,7 @@ pub fn undo(
             && is_file(place.path())
             && rewritten.contains(place.path())
         {
-            put_back(place.path(), &|path| refill(path, record))?;
+            put_back(place.path(), &|path| refill(path, record, &owners))?;
         }
     }
     // Of a file's two names, the one that was logged first has its old mode. Directories are closed last, from within.
@@ -146,6 +150,7 @@ fn move_back(
     to: &Path,
     logged: &BTreeMap<&Path, &Was>,
     is_uncopied: &impl Fn(&Path) -> bool,
+    owners: &Owners,
 ) -> io::Result<()> {
     if look(to)?.is_none_or(|it| !birth.may_be(birth_of(&it)))
         || from.ancestors().skip(1).any(Path::is_symlink)
@@ -163,6 +168,11 @@ fn move_back(
     let is_cleared = in_the_way.all(|path| !is_uncopied(path) && clear(path, &Was::Nothing).is_ok());
     // Any directory that is missing on the way was there at the time, so it is in the log.
     if is_cleared && from.parent().is_some_and(|parent| make_private_directory(parent).is_ok()) {
+        for directory in
+            from.ancestors().skip(1).filter(|it| matches!(logged.get(it), Some(Was::Directory(_))))
+        {
+            owners.check(directory, &fs::symlink_metadata(directory)?)?;
+        }
         fs::rename(to, from)?;
     }
     Ok(())
@@ -174,12 +184,13 @@ fn fetch(
     file: &Uncopied,
     logged: &BTreeMap<&Path, &Was>,
     is_uncopied: &impl Fn(&Path) -> bool,
+    owners: &Owners,
 ) -> io::Result<()> {
     if let Some((name, status)) = file.find().filter(|_| !file.is_at(path)) {
         for directory in path.ancestors().skip(1).filter(|it| !is_uncopied(it)) {
             logged.get(directory).map_or(Ok(()), |was| clear(directory, was))?;
         }
-        move_back(path, birth_of(&status), name, logged, is_uncopied)?;
+        move_back(path, birth_of(&status), name, logged, is_uncopied, owners)?;
     }
     match file.is_at(path) {
         true => Ok(()),
@@ -199,8 +210,9 @@ fn clear(path: &Path, was: &Was) -> io::Result<()> {
 }
 
 /// What it makes is closed to others until [`seal`].
-fn remake(path: &Path, was: &Was, is_rewritten: bool) -> io::Result<()> {
+fn remake(path: &Path, was: &Was, is_rewritten: bool, owners: &Owners) -> io::Result<()> {
     match (was, look(path)?) {
+        (Was::Directory(_), Some(now)) => owners.check(path, &now),
         (Was::Directory(_), None) => fs::DirBuilder::new().mode(0o700).create(path),
         (Was::Link(target), _) => std::os::unix::fs::symlink(target, path),
         (Was::File(..), None) => {
@@ -213,8 +225,11 @@ fn remake(path: &Path, was: &Was, is_rewritten: bool) -> io::Result<()> {
 }
 
 /// Writes only what differs. A file that was only renamed, or that the program failed to open, may be another user's.
-fn refill(path: &Path, record: &Record) -> io::Result<()> {
-    let open = || OpenOptions::new().write(true).open(path);
+fn refill(path: &Path, record: &Record, owners: &Owners) -> io::Result<()> {
+    let open = || {
+        let file = OpenOptions::new().write(true).custom_flags(libc::O_NOFOLLOW).open(path)?;
+        owners.check(path, &file.metadata()?).map(|()| file)
+    };
     let has = |offset: u64, bytes: &[u8]| {
         let mut now = vec![0; bytes.len()];
         File::open(path).and_then(|file| file.read_exact_at(&mut now, offset)).is_ok() && now == bytes
@@ -255,10 +270,10 @@ mod tests {
         // Not every file system can tell them apart.
         if birth.time.is_some() {
             let earlier = Birth { time: Some(SystemTime::UNIX_EPOCH), ..birth };
-            move_back(&from, earlier, &to, &BTreeMap::new(), &|_| false).unwrap();
+            move_back(&from, earlier, &to, &BTreeMap::new(), &|_| false, &Owners::default()).unwrap();
             assert!(!from.exists());
         }
-        move_back(&from, birth, &to, &BTreeMap::new(), &|_| false).unwrap();
+        move_back(&from, birth, &to, &BTreeMap::new(), &|_| false, &Owners::default()).unwrap();
         assert!(from.exists());
     }
 }
