@@ -97,6 +97,23 @@ fn a_line_that_is_unfinished_at_a_checkpoint_outlives_the_first_machine() {
 }
 
 #[test]
+fn tasks_that_have_nothing_to_do_stay_as_long_as_the_job_and_a_wait_time_is_warned_of() {
+    let Some(site) = Site::new() else { return };
+    let sandbox = &site.sandbox;
+    sandbox.compile("tests/programs/patient.c", &[]);
+    let options = format!("--on-failure restart --failure-timeout 30s --name {}", sandbox.job_name());
+    let job = site.run(&format!("srun -N4 -n8 --no-kill --wait=600 ./lockclock run {options} -- ./patient"));
+    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    let daemon = parent(parent(node_pid(&await_workers(sandbox, 1), 0)));
+    let tasks = fs::read_to_string(format!("/proc/{daemon}/task/{daemon}/children")).unwrap();
+    assert_eq!(tasks.split_whitespace().count(), 2);
+    stop(sandbox);
+    let finished = job.finish();
+    assert_eq!(finished.stderr.matches("give srun --wait=0").count(), 1, "{finished:?}");
+    assert_eq!(finished.success(), "begun\ndone\n");
+}
+
+#[test]
 fn a_long_input_that_srun_sends_to_every_task_reaches_the_program() {
     let Some(site) = Site::new() else { return };
     site.sandbox.shell("seq 3000000 > input").finish().success();

@@ -7,6 +7,7 @@
 pub mod cluster;
 mod ends;
 mod event;
+mod idle;
 mod key;
 mod names;
 pub mod nodes;
@@ -64,7 +65,7 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     info!(name = setting.name, role = ?setting.cluster.role, job = ?setting.job, "starting a job");
     match &setting.cluster.role {
         Role::Emulating => drop(find_program(&program[0])?),
-        Role::Task(step) if !step.is_first_task => return Ok(0),
+        Role::Task(step) if !step.is_first_task => return Ok(idle::stay().map(|()| 0)?),
         Role::Task(step) if step.machine == 0 && options.on_failure != OnFailure::Stop => {
             step.fragility().into_iter().for_each(say);
         }

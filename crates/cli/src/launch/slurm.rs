@@ -46,6 +46,21 @@ fn kills_by_default() -> bool {
     })
 }
 
+/// Whether Slurm ends a step some time after its first task has exited, given the options of `srun`.
+fn has_wait_time(options: &[&str]) -> bool {
+    let given = options.iter().enumerate().rev().find_map(|(at, &word)| match word {
+        "-W" | "--wait" => options.get(at + 1).copied(),
+        _ => word.strip_prefix("--wait=").or(word.strip_prefix("-W")),
+    });
+    let sites = || {
+        let settings = scontrol(&["show", "config"]).ok()?;
+        let line = settings.lines().find(|line| line.split_whitespace().next() == Some("WaitTime"))?;
+        line.split_whitespace().nth(2).map(String::from)
+    };
+    let seconds = given.map(String::from).or_else(|| env::var("SLURM_WAIT").ok()).or_else(sites);
+    seconds.is_some_and(|it| it.parse::<u32>().is_ok_and(|it| it > 0))
+}
+
 /// Whether this command may have been typed at a shell. A step that is started from one has its variables too, but not its terminal.
 fn is_typed() -> bool {
     let parent = fs::read_to_string(format!("/proc/{}/comm", std::os::unix::process::parent_id()));
@@ -114,6 +129,10 @@ impl Step {
         } else if kills_by_default() && !is_overruled() {
             Some(
                 "warning: this site's Slurm ends the whole job if one machine dies; give srun --kill-on-bad-exit=0",
+            )
+        } else if has_wait_time(&Vec::from_iter(options().map(String::as_str))) {
+            Some(
+                "warning: Slurm will end the whole job soon after one machine has left it; give srun --wait=0",
             )
         } else if has("-k", "--no-kill") || is_set("SLURM_NO_KILL") {
             None
