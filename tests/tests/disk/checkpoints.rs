@@ -4,6 +4,7 @@ use crate::stoppable::{
     CHECKPOINTS, NO_CHECKPOINTS, Stoppable, assert_stopped_at, black_out, family, signal_all,
 };
 use lockclock_tests::{Finished, Running, Sandbox, Signal, eventually, installed, is_alive, signal};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{PipeWriter, Write};
@@ -534,6 +535,45 @@ fn a_used_folder_is_refused_though_a_machine_fails_as_the_job_forms() {
     for machine in [start(2), first] {
         machine.finish().failure();
     }
+    job.assert_resumes("");
+}
+
+#[test]
+fn a_job_is_not_resumed_if_the_first_machines_command_lacks_the_option() {
+    let job = Stoppable::stopped("20");
+    job.sandbox.write_key("key", format!("the key of {}", job.sandbox.job_name()));
+    let port = std::net::TcpListener::bind("127.0.9.1:0").unwrap().local_addr().unwrap().port();
+    let start = |(index, option)| {
+        let place = format!(
+            "--hosts 127.0.9.1,127.0.9.2,127.0.9.3 --port {port} --key-file ../key --host-index {index} {option}"
+        );
+        job.sandbox.shell(&format!("cd cluster; exec {} >> output", job.command(&place)))
+    };
+    job.shell("touch go");
+    let said = [(0, ""), (1, "--resume"), (2, "--resume")].map(start).map(|it| it.finish().failure());
+    assert!(said[0].contains("the command on 127.0.9.1 lacks --resume"), "{said:?}");
+    job.assert_resumes("");
+}
+
+/// Another user could, and might listen there later.
+#[test]
+fn nor_while_something_else_has_the_name_of_its_status_socket() {
+    let job = Stoppable::new("20");
+    let running = job.start_and_rest(NO_CHECKPOINTS);
+    let worker = family(running.pid()).into_iter().find(is_worker).unwrap();
+    let name =
+        job.shell(&format!("grep -z ^LOCKCLOCK_STATUS= /proc/{worker}/environ | tr -d '\\0' | cut -d= -f2"));
+    signal(running.pid(), Signal::TERM);
+    assert_stopped_at(running.finish(), 1);
+    let squatter =
+        rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)
+            .unwrap();
+    let address = SocketAddrUnix::new_abstract_name(name.trim().as_bytes()).unwrap();
+    eventually("the name to be free", || rustix::net::bind(&squatter, &address).ok());
+    job.shell("touch go");
+    let said = job.start("--resume").finish().failure();
+    assert!(said.contains("has taken the name of the job's status socket"), "{said}");
+    drop(squatter);
     job.assert_resumes("");
 }
 

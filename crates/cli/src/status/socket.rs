@@ -14,7 +14,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The environment variable in which workers find the socket's name.
 pub const VARIABLE: &str = "LOCKCLOCK_STATUS";
@@ -49,15 +49,12 @@ pub struct Lasting {
 
 impl Lasting {
     /// Where one computer stands for several machines, one of them has the name, and the others keep trying for it.
-    /// It fails if another user has it.
+    /// It fails if another user has it, who could then answer the workers.
     pub fn listen(origin: u64, accept: impl Fn(UnixStream) + Send + 'static) -> io::Result<Self> {
         const RETRY_GAP: Duration = Duration::from_millis(250);
         let name = format!("lockclock-job/{}/{}", geteuid().as_raw(), label(&origin.to_string()));
         let address = SocketAddr::from_abstract_name(&name)?;
-        let mut bound = UnixListener::bind_addr(&address).ok();
-        if bound.is_none() && is_strangers(&name) {
-            return Err(io::Error::other(format!("another user has taken the name {name}")));
-        }
+        let mut bound = bind_unless_own(&name)?;
         let listener = Arc::new(Mutex::new(bound.as_ref().map(UnixListener::try_clone).transpose()?));
         let place = Arc::downgrade(&listener);
         thread::spawn(move || {
@@ -84,8 +81,27 @@ impl Drop for Lasting {
     }
 }
 
-fn is_strangers(name: &str) -> bool {
-    connect_to(name).is_some_and(|stream| socket_peercred(&stream).is_ok_and(|peer| peer.uid != geteuid()))
+/// Takes a name, or gives nothing if this user has it already. Whoever has it without listening might begin to at any time.
+fn bind_unless_own(name: &str) -> io::Result<Option<UnixListener>> {
+    const GAP: Duration = Duration::from_millis(20);
+    let (address, start) = (SocketAddr::from_abstract_name(name)?, Instant::now());
+    loop {
+        let is_late = start.elapsed() > PATIENCE;
+        match UnixListener::bind_addr(&address) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+            outcome => return outcome.map(Some),
+        }
+        match connect_to(name).map(socket_peercred).transpose()? {
+            Some(peer) if peer.uid == geteuid() => return Ok(None),
+            // One of this user's may be just opening or closing.
+            None if !is_late => thread::sleep(GAP),
+            _ => {
+                return Err(io::Error::other(format!(
+                    "another user has taken the name of the job's status socket, @{name}"
+                )));
+            }
+        }
+    }
 }
 
 /// Sends the picture to each asker, without waiting for any.

@@ -32,10 +32,8 @@ const EXIT_PATIENCE: Duration = Duration::from_millis(200);
 const MOST_READERS: usize = 8;
 
 /// One machine in one incarnation.
-struct Machine<'a> {
+struct Machine {
     term: Term,
-    /// The name of the socket for `status`.
-    status: &'a str,
     nodes: Option<Running>,
     /// Where the image of the node that was last to do a chore can be opened.
     image: PathBuf,
@@ -47,10 +45,9 @@ struct Machine<'a> {
 }
 
 /// Serves as a member. Returns when the incarnation is over, and nothing of it runs here, with the last picture of it.
-pub fn serve(term: Term, status: &str) -> Option<Picture> {
+pub fn serve(term: Term) -> Option<Picture> {
     let (nodes, image, survey, duty) = Default::default();
-    let mut machine =
-        Machine { term: term.clone(), status, nodes, image, budget: Budget::new(1), survey, duty };
+    let mut machine = Machine { term: term.clone(), nodes, image, budget: Budget::new(1), survey, duty };
     let (me, incarnation) = (term.warden.me, term.incarnation.clone());
     if term.warden.streams == Streams::Own && [incarnation.founder, incarnation.heirs[0]].contains(&me) {
         let term = term.clone();
@@ -87,7 +84,7 @@ fn read_in_parts<T: Sync>(
     })
 }
 
-impl Machine<'_> {
+impl Machine {
     fn nodes(&self) -> &Running {
         self.nodes.as_ref().expect("the initiator has them launched first")
     }
@@ -248,7 +245,7 @@ impl Machine<'_> {
     }
 }
 
-impl Host for Machine<'_> {
+impl Host for Machine {
     fn inspect(&mut self, heritage: &Heritage) -> Result<(), Failure> {
         let (term, incarnation) = (&self.term, &self.term.incarnation);
         if let Some(folder) = &term.warden.folder
@@ -258,6 +255,15 @@ impl Host for Machine<'_> {
                 0 => "--data holds an earlier job; give --resume, or remove it".into(),
                 _ => format!("--data on {} holds another job; move that away", term.host(term.me())),
             }));
+        }
+        // The others have read their disks, but only this machine's may say how much output has been shown.
+        let id = heritage.manifest.id;
+        let is_earlier_jobs = id != CheckpointId::default() && id.founder != incarnation.founder.boot;
+        if is_earlier_jobs && term.me() == incarnation.founder && !term.rules().is_resuming {
+            let host = term.host(term.me());
+            return Err(Failure::Obstacle(format!(
+                "the command on {host} lacks --resume; give that on every machine"
+            )));
         }
         if heritage.manifest.ending.is_some() {
             return Ok(());
@@ -344,7 +350,7 @@ impl Host for Machine<'_> {
                 state.run.workers.all.extend(share.processes.keys().map(|&worker| (worker, unborn())));
             }
         })?;
-        let started = Running::start(term, self.status, input_read);
+        let started = Running::start(term, input_read);
         self.nodes = Some(started.map_err(|error| Failure::Obstacle(format!("{error:#}")))?);
         Ok(())
     }

@@ -21,7 +21,6 @@ use crate::launch::supervisor::{Finding, Supervisor};
 use crate::launch::trace::Group;
 use crate::status::picture::{Picture, Restarts};
 use crate::status::socket;
-use crate::terminal::say;
 use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::{Exit, Mode};
@@ -44,13 +43,13 @@ pub struct Running {
     events: Sender<Event>,
     supervisor: Option<JoinHandle<Option<Picture>>>,
     _door: Door,
-    _status: Option<socket::Lasting>,
+    _status: socket::Lasting,
 }
 
 /// Has `status` answered by the supervisor of the moment, and gives the socket's name.
-pub fn listen_for_status(warden: &Arc<Warden>) -> io::Result<String> {
+pub fn listen_for_status(warden: &Arc<Warden>) -> io::Result<()> {
     let asked = warden.clone();
-    socket::listen(&warden.setting.name, move |asker| asked.with(|state| pass_query(state, asker)))
+    socket::listen(&warden.setting.name, move |asker| asked.with(|state| pass_query(state, asker))).map(drop)
 }
 
 /// Has the supervisor answer. If there is none just now, the asker's connection is closed.
@@ -60,19 +59,17 @@ pub fn pass_query(state: &State, asker: UnixStream) {
 
 impl Running {
     /// Starts them. `main` is to read standard input from `input_read` on.
-    pub fn start(term: &Term, status: &str, input_read: usize) -> anyhow::Result<Self> {
+    pub fn start(term: &Term, input_read: usize) -> anyhow::Result<Self> {
         let setting = term.warden.setting.for_incarnation(&term.incarnation, term.place())?;
         let (door, (sender, events)) = (Door::open(term)?, mpsc::channel());
         let asked = term.warden.clone();
         let lasting = socket::Lasting::listen(term.incarnation.origin, move |asker| {
             asked.with(|state| pass_query(state, asker))
-        })
-        .inspect_err(|error| say(format_args!("workers may be unable to read the job's status: {error}")))
-        .ok();
-        let status = lasting.as_ref().map_or(status, |it| &it.name);
+        })?;
         let mut environment = nodes::environment(&term.warden.setting);
         environment.extend(
-            [(socket::VARIABLE, status), (warden::VARIABLE, &door.name)].map(|it| (it.0.into(), it.1.into())),
+            [(socket::VARIABLE, &lasting.name), (warden::VARIABLE, &door.name)]
+                .map(|it| (it.0.into(), it.1.into())),
         );
         environment
             .extend(term.warden.folder.as_ref().map(|_| (warden::ADJOURNS_VARIABLE.into(), "1".into())));

@@ -61,7 +61,7 @@ pub fn run(
 ) -> anyhow::Result<(Outcome, Option<Leftovers>)> {
     let warden = start(setting, streams, report)?;
     let (mut served, mut picture) = (None, None);
-    let status = nodes::listen_for_status(&warden)?;
+    nodes::listen_for_status(&warden)?;
     warden.read_folder();
     let mut ending = loop {
         let next = warden.wait(Duration::MAX, |state| match state.logic.agreement.ending() {
@@ -79,7 +79,7 @@ pub fn run(
         }
         served = Some(term.incarnation.number);
         if term.incarnation.place_of(warden.me).is_some() {
-            picture = host::serve(term.clone(), &status).or(picture);
+            picture = host::serve(term.clone()).or(picture);
             let room = budget::room();
             warden.with(|state| state.logic.vote(&term.incarnation, room, warden.now()));
         } else {
