@@ -404,6 +404,17 @@ static void own_id(void) {
     CHECK(waitpid(child, &first, 0) == child && first == 0);
 }
 
+static void *write_log(void *unused) {
+    int log = open("log", O_WRONLY | O_CREAT | O_APPEND, 0644);
+    CHECK(flock(log, LOCK_EX) == 0 && lockf(log, F_LOCK, 0) == 0 && write(log, "\n", 1) == 1 && close(log) == 0);
+    return unused;
+}
+
+static void locked_log(void) {
+    pthread_t thread;
+    CHECK(pthread_create(&thread, NULL, write_log, NULL) == 0 && pthread_join(thread, NULL) == 0);
+}
+
 static void reader(void) {
     fputs("at one\n", stderr);
     while (getchar() != EOF) {}
@@ -421,7 +432,7 @@ int main(int argc, char **argv) {
         SCENE(raised_stack), SCENE(reader), SCENE(locked_folder), SCENE(descriptors), SCENE(processor_time),
         SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood), SCENE(errands), SCENE(late_fork),
         SCENE(fork_after_jump), SCENE(claim_file), SCENE(claim_folder), SCENE(claim_rename), SCENE(claim_removal),
-        SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join), SCENE(own_id), SCENE(mapped_volume),
+        SCENE(locked_log), SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join), SCENE(own_id), SCENE(mapped_volume),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

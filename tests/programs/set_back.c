@@ -183,6 +183,19 @@ static void input(void) {
     be_killed();
 }
 
+static void mark(void) {
+    printf("it is %s\n", access("mark", F_OK) == 0 ? "done" : "to do");
+    CHECK(close(creat("mark", 0644)) == 0);
+    be_killed();
+}
+
+// As a compiler is used.
+static void childs_scratch(void) {
+    CHECK(mkdir("scratch", 0700) == 0 && system("mkdir scratch/part; echo code > scratch/part/kernel") == 0);
+    CHECK(unlink("scratch/part/kernel") == 0 && rmdir("scratch/part") == 0 && rmdir("scratch") == 0);
+    be_killed();
+}
+
 // `data` is not empty.
 static void reopened(void) {
     FILE *file = fopen("data", "r");
@@ -833,6 +846,8 @@ int main(int count, char **arguments) {
     SCENE(private_folder);
     SCENE(begun_pipe);
     SCENE(probed_pipe);
+    SCENE(mark);
+    SCENE(childs_scratch);
     SCENE(ended_pipe);
     SCENE(others_begun_pipe);
     SCENE(others_ended_pipe);

@@ -77,6 +77,7 @@ cases! {
     }
     once {
         may_be_called_by_many_threads on 2, 2;
+        two_threads_may_run_initialisers_at_once on 2, 2;
         a_mutex_passes_on_what_an_initialiser_has_written on 2, 2;
     }
     flags {

@@ -644,6 +644,16 @@ fn nothing_is_removed_through_a_symbolic_link_that_took_a_directorys_place() {
 }
 
 #[test]
+fn a_file_that_creat_has_made_is_removed() {
+    ends_as_natively(NO_CHECKPOINTS, ":", "mark");
+}
+
+#[test]
+fn a_childs_file_in_a_folder_that_the_job_has_made_and_removed_does_not_come_back() {
+    ends_as_natively(&format!("{NO_CHECKPOINTS} --rerun-children"), ":", "childs_scratch");
+}
+
+#[test]
 fn a_file_that_was_only_opened_is_left_alone() {
     ends_as_natively(NO_CHECKPOINTS, "touch -d 2001-01-01 input", "input");
 }

@@ -109,6 +109,12 @@ fn a_rank_keeps_its_process_id() {
 }
 
 #[test]
+fn a_ranks_second_thread_may_lock_a_file() {
+    let job = stage().run(&format!("run {RESTART} {NEVER} --ranks 2 -- ./relapses locked_log"));
+    assert_eq!(job.success(), "right\nright\n");
+}
+
+#[test]
 fn ranks_that_wait_on_a_futex_in_a_region_are_saved_and_woken() {
     let sandbox = Sandbox::new();
     sandbox.compile_ranks("tests/programs/ranks/latch.c");

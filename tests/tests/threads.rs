@@ -245,7 +245,7 @@ fn an_inner_publishing_mutex_hands_over_what_was_written_under_an_outer_lock() {
 #[test]
 fn no_call_lets_half_a_section_outlive_its_holder() {
     let program = Program::new("half_section.c");
-    for call in ["post", "barrier", "atomic", "create", "queue", "once", "dlopen", "fence"] {
+    for call in ["post", "barrier", "atomic", "create", "queue", "once", "dlopen"] {
         let job = program.run("--on-failure continue --failure-timeout 1h", &format!("{call} dies"));
         assert_eq!(job.success(), "100 100\n", "{call}");
     }
@@ -254,7 +254,7 @@ fn no_call_lets_half_a_section_outlive_its_holder() {
 #[test]
 fn whoever_is_handed_writes_that_are_held_back_waits_for_just_those() {
     let program = Program::new("half_section.c");
-    for call in ["post", "barrier", "atomic", "create", "queue", "fence"] {
+    for call in ["post", "barrier", "atomic", "create", "queue"] {
         program.compare("--on-failure continue --failure-timeout 1h", &format!("{call} lives")).success();
     }
 }

@@ -60,4 +60,45 @@ static void a_mutex_passes_on_what_an_initialiser_has_written(void) {
     EQUAL(result, 42);
 }
 
-MAIN(CASE(may_be_called_by_many_threads), CASE(a_mutex_passes_on_what_an_initialiser_has_written))
+static _Atomic int stage;
+
+static void await_stage(int wanted_stage) {
+    while (stage < wanted_stage) usleep(1000);
+}
+
+static void begin_first(void) { stage = 1, await_stage(2); }
+
+/* The other rank is let go while this runs, and has some time to return too early. */
+static void end_last(void) {
+    stage = 2, await_stage(3);
+    CHECK(fclose(fopen("begun", "w")) == 0);
+    usleep(300000);
+    shared->result = 42;
+}
+
+static void *try_and_initialise(void *unused) {
+    await_stage(1);
+    OK(pthread_mutex_trylock(&shared->mutex));
+    OK(pthread_once(&shared->tables[1].once, end_last));
+    OK(pthread_mutex_unlock(&shared->mutex));
+    return unused;
+}
+
+static void two_threads_may_run_initialisers_at_once(void) {
+    pthread_t thread;
+    shared = region("shared", sizeof *shared);
+    BARRIER();
+    if (rank == 0) {
+        OK(pthread_create(&thread, NULL, try_and_initialise, NULL));
+        OK(pthread_once(&shared->tables[0].once, begin_first));
+        stage = 3;
+        OK(pthread_join(thread, NULL));
+    } else {
+        while (access("begun", F_OK) != 0) usleep(1000);
+        OK(pthread_once(&shared->tables[1].once, abort));
+        EQUAL(shared->result, 42);
+    }
+}
+
+MAIN(CASE(may_be_called_by_many_threads), CASE(two_threads_may_run_initialisers_at_once),
+     CASE(a_mutex_passes_on_what_an_initialiser_has_written))

@@ -24,7 +24,7 @@ static void initialise(void) { has_started = 1; }
 
 /* The mover waits for the first read, so a reader that waited for the whole page would wait for ever. */
 static void *read_accounts(void *unused) {
-    if (is("post") || is("fence")) sem_wait(&told);
+    if (is("post")) sem_wait(&told);
     if (is("barrier")) pthread_barrier_wait(&barrier);
     if (is("atomic")) while (!__atomic_fetch_add(&flag, 0, __ATOMIC_SEQ_CST)) usleep(1000);
     if (is("queue")) {
@@ -41,9 +41,8 @@ static void *read_accounts(void *unused) {
 static void *move(void *unused) {
     for (int ready = !is("queue"); !ready; pthread_mutex_unlock(&queue)) pthread_mutex_lock(&queue), ready = is_waiting;
     pthread_mutex_lock(&bank);
-    if (is("fence")) __asm__ volatile("movw $95, %0; lock orq $0, (%%rsp)" : "=m"(accounts.from)::"memory", "cc");
-    else accounts.from -= 5;
-    if (is("post") || is("fence")) sem_post(&told);
+    accounts.from -= 5;
+    if (is("post")) sem_post(&told);
     if (is("barrier")) pthread_barrier_wait(&barrier);
     if (is("atomic")) __atomic_fetch_add(&flag, 1, __ATOMIC_SEQ_CST);
     if (is("create")) reader = start(read_accounts, NULL);

@@ -228,6 +228,13 @@ fn atomics_are_found_in_code_that_is_mixed_with_data_and_the_data_is_left_alone(
 }
 
 #[test]
+fn a_store_that_a_fence_follows_within_a_section_is_whole_and_seen_at_once() {
+    Program::new("atomics/fences_in_sections.c")
+        .compare("--on-failure continue --failure-timeout 60s", "")
+        .success();
+}
+
+#[test]
 fn a_locked_instruction_on_the_stack_is_a_fence() {
     Program::new("atomics/other_fences.c").compare_under(&["release", "auto"], "");
 }

@@ -10,14 +10,25 @@ use crate::runtime;
 use libc::c_int;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::Mode;
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// For each descriptor, whether a lock has been taken by way of it. The last stands for all higher ones too, and is never cleared.
 static HAS_LOCKED: [AtomicBool; 1024] = [const { AtomicBool::new(false) }; _];
 
+thread_local! {
+    static IS_APART: Cell<bool> = const { Cell::new(false) };
+}
+
+/// To be called by a thread that may never use a region, and so has nothing to pass on.
+pub fn keep_apart() {
+    IS_APART.set(true);
+}
+
 /// Whether the caller is the program of one of several ranks, and may make a call.
 pub fn order_memory() -> bool {
     runtime::joined()
+        && !IS_APART.get()
         && !matches!(runtime::welcome().job.mode, Mode::Threads | Mode::Ranks(1))
         && !runtime::may_be_in_handler()
         && !runtime::pause::is_busy()

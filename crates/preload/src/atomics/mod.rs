@@ -83,7 +83,7 @@ pub fn serve(context: &mut ucontext_t) -> bool {
             spinning::around_fence(context, order_writes)
         }
         Kind::Fence => {}
-        Kind::Store | Kind::PlainStore => store(&instruction, kind, context),
+        Kind::Store => store(&instruction, context),
         _ => perform(&instruction, kind, &mut Registers(&mut context.uc_mcontext.gregs)),
     }
     context.uc_mcontext.gregs[REG_RIP as usize] = instruction.next_ip() as i64;
@@ -91,13 +91,11 @@ pub fn serve(context: &mut ucontext_t) -> bool {
 }
 
 /// Makes a store that a fence follows, and so will publish.
-fn store(instruction: &Instruction, kind: Kind, context: &mut ucontext_t) {
+fn store(instruction: &Instruction, context: &mut ucontext_t) {
     let word = Registers(&mut context.uc_mcontext.gregs).word_of(instruction);
     // SAFETY: the program was about to do just this.
     let mut store = || unsafe { execute::store(instruction, word, context) };
-    // The word's lock would save it, and it must be discarded with the rest of its section. The fence holds it back.
-    let is_sections = || kind == Kind::PlainStore && runtime::welcome().job.outlives(me()) && !may_save();
-    if !is_jobs(word) || single_thread::is_single() || is_sections() {
+    if !is_jobs(word) || single_thread::is_single() {
         return store();
     }
     runtime::holding_handlers(|| {

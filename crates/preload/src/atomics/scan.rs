@@ -20,8 +20,6 @@ pub enum Kind {
     Fence,
     /// A store just before a fence, which is how some compilers write a sequentially consistent one.
     Store,
-    /// One before a fence with which no compiler writes those, so that it is a plain or a weaker one.
-    PlainStore,
     /// A compare-and-swap of the result of floating-point arithmetic.
     FloatingUpdate,
     Other,
@@ -148,14 +146,7 @@ fn atomics_among(code: &[Instruction]) -> Vec<(usize, Kind)> {
         let before = &code[index.saturating_sub(REACH)..index];
         let kind = match instruction.mnemonic() {
             _ if is_fence(instruction) => Kind::Fence,
-            _ if is_store(instruction)
-                && let Some(fence) = fence_ahead(&code[index + 1..]) =>
-            {
-                // Where a fence is a locked instruction, such a store is an `xchg`, unless it is too wide for that.
-                let is_plain =
-                    fence.has_lock_prefix() && instruction.memory_size().size() <= size_of::<u64>();
-                if is_plain { Kind::PlainStore } else { Kind::Store }
-            }
+            _ if is_store(instruction) && leads_to_fence(&code[index + 1..]) => Kind::Store,
             _ if !is_read_modify_write(instruction) => continue,
             Mnemonic::Cmpxchg if gives_floating_result(before) => Kind::FloatingUpdate,
             _ => Kind::Other,
@@ -194,13 +185,13 @@ fn is_store(instruction: &Instruction) -> bool {
             || (Register::XMM0..=Register::XMM15).contains(&source))
 }
 
-/// The fence that these instructions come to before they use memory or branch.
-fn fence_ahead(code: &[Instruction]) -> Option<&Instruction> {
+/// Whether these instructions come to a fence before they use memory or branch.
+fn leads_to_fence(code: &[Instruction]) -> bool {
     let is_passed = |it: &&Instruction| {
         let uses_memory = it.op_kinds().any(|kind| kind == OpKind::Memory) && it.mnemonic() != Mnemonic::Lea;
         !is_fence(it) && !uses_memory && it.flow_control() == FlowControl::Next
     };
-    code.iter().take(REACH).find(|it| !is_passed(it)).filter(|it| is_fence(it))
+    code.iter().take(REACH).find(|it| !is_passed(it)).is_some_and(is_fence)
 }
 
 /// Compilers write a fence as `mfence`, or as a locked `or` or `add` of zero on the stack.

@@ -75,8 +75,7 @@ pub fn watch_in_rank() -> bool {
             };
             let mut found = if is_local { Vec::new() } else { scan::atomics_in(&object, visit) };
             let has_fences = is_executable && flags::choose(loops);
-            found.retain(|(_, kind)| !matches!(kind, Kind::Store | Kind::PlainStore));
-            found.retain(|&(_, kind)| kind != Kind::Fence || has_fences);
+            found.retain(|&(_, kind)| kind != Kind::Store && (kind != Kind::Fence || has_fences));
             if !found.is_empty() {
                 unblocking::in_all_threads();
             }

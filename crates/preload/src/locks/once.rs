@@ -34,14 +34,14 @@ static COMMON_MARKS: Record<u32> = unsafe { Record::at(Place::OnceMarks) };
 struct State {
     /// What each finished word held. It differs if the memory has since been used for another.
     seen: FxHashMap<usize, u32>,
-    /// The words of `pthread_once` whose initialisers are running, innermost last.
-    running: Vec<usize>,
-    /// The locks of all the initialisers that are running.
-    guards: Vec<LockId>,
+    /// The words of `pthread_once` whose initialisers are running, innermost last, each after [its thread](this_thread).
+    running: Vec<(usize, usize)>,
+    /// The locks of all the initialisers that are running, likewise.
+    guards: Vec<(usize, LockId)>,
     marks: u16,
 }
 
-/// A rank's threads share it. Only the one whose turn it is holds locks, and so runs initialisers.
+/// A rank's threads share it.
 static STATE: ProcessWide<State> = ProcessWide::new(State {
     seen: FxHashMap::with_hasher(FxBuildHasher),
     running: Vec::new(),
@@ -52,6 +52,11 @@ static STATE: ProcessWide<State> = ProcessWide::new(State {
 thread_local! {
     /// How many of the initialisers' locks this thread has taken.
     static GUARDS: Cell<usize> = const { Cell::new(0) };
+}
+
+/// A number that no other living thread of the process has.
+fn this_thread() -> usize {
+    GUARDS.with(|own| own.as_ptr().addr())
 }
 
 fn is_ours<T>(object: *mut T) -> bool {
@@ -68,7 +73,7 @@ unsafe fn begin(word: *mut u32) -> bool {
     if synchronise(Call::Lock(LockId(name_of(word)))).is_err() {
         stop(format_args!("began an initialisation from within itself, at {word:p}"));
     }
-    STATE.with(|state| state.guards.push(LockId(name_of(word))));
+    STATE.with(|state| state.guards.push((this_thread(), LockId(name_of(word)))));
     GUARDS.set(GUARDS.get() + 1);
     let mark = read();
     if mark != 0 {
@@ -103,7 +108,7 @@ unsafe fn finish(word: *mut u32) {
 
 fn leave(word: *mut u32) {
     let lock = LockId(name_of(word));
-    STATE.with(|state| state.guards.retain(|&guard| guard != lock));
+    STATE.with(|state| state.guards.retain(|&(_, guard)| guard != lock));
     GUARDS.set(GUARDS.get() - 1);
     synchronise(Call::UnlockOwn(lock)).expect("`begin` took the lock");
 }
@@ -143,8 +148,9 @@ pub fn before(call: &Call) {
 /// The outermost lock, if all that are held are those of initialisers and constructors.
 fn initialisers_section() -> Option<LockId> {
     let outermost = runtime::inspect(|worker| worker.held().next())?;
-    let is_runtimes =
-        |lock| lock == Place::Loading.lock() || STATE.with(|state| state.guards.contains(&lock));
+    let is_runtimes = |lock| {
+        lock == Place::Loading.lock() || STATE.with(|state| state.guards.contains(&(this_thread(), lock)))
+    };
     let are_all = || runtime::inspect(|worker| Vec::from_iter(worker.held())).into_iter().all(is_runtimes);
     (is_runtimes(outermost) && are_all()).then_some(outermost)
 }
@@ -171,7 +177,7 @@ unsafe fn choose(once: *mut u32) -> Once {
     if !unsafe { begin(once) } {
         return done;
     }
-    STATE.with(|state| state.running.push(once as usize));
+    STATE.with(|state| state.running.push((this_thread(), once as usize)));
     initialise
 }
 
@@ -194,7 +200,10 @@ unsafe extern "C" fn initialise(once: *mut u32, initialiser: extern "C" fn()) ->
 }
 
 fn innermost() -> *mut u32 {
-    STATE.with(|state| state.running.pop()).expect("an initialiser is running") as _
+    let take = |State { running, .. }: &mut State| {
+        Some(running.remove(running.iter().rposition(|it| it.0 == this_thread())?).1)
+    };
+    STATE.with(take).expect("an initialiser is running") as _
 }
 
 extern "C" fn returned() -> c_int {

@@ -526,7 +526,7 @@ fn change_of(call: SystemCall) -> Option<Change> {
         SYS_open => open(name(here, 0, true), b),
         SYS_openat => open(name(a, 1, true), c),
         SYS_openat2 => open(name(a, 1, true), call.words::<1>(2)?[0] as usize),
-        SYS_creat => open(name(here, 0, true), O_TRUNC as usize),
+        SYS_creat => open(name(here, 0, true), (O_WRONLY | O_CREAT | O_TRUNC) as usize),
         SYS_truncate => name(here, 0, true).filter(exists).map(Change::Removal),
         SYS_unlink | SYS_rmdir => name(here, 0, false).map(Change::Removal),
         SYS_unlinkat => name(a, 1, false).map(Change::Removal),

@@ -98,6 +98,7 @@ pub fn create_thread(
         // SAFETY: the box was made for this thread.
         let (routine, argument) = *unsafe { Box::from_raw(work.cast::<(Routine, *mut c_void)>()) };
         dispatch::watch_thread();
+        lockclock::interpose::kernel_locks::keep_apart();
         Signals::blocked().without(PAUSE_SIGNAL).block();
         // The request stays, so that any call or fault of this thread's comes to `take_pause`.
         pause::forbidden(pause::request);

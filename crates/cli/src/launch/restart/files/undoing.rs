@@ -66,6 +66,12 @@ pub fn undo(
         .filter(is_spared)
         .map(|it| (it.path(), it.clone()))
         .collect();
+    // What a child has made is logged only when the job changes it. If its directory was new and is gone, so is it.
+    let is_new_and_gone = |it: &Path| matches!((earliest.get(it), look(it)), (Some(Was::Nothing), Ok(None)));
+    let has_spawned = duty.has_spawned();
+    let is_childs = |path: &Path| has_spawned && path.ancestors().skip(1).any(is_new_and_gone);
+    let earliest =
+        BTreeMap::from_iter(earliest.iter().map(|(&path, &was)| (path, was)).filter(|it| !is_childs(it.0)));
     for (path, was) in &earliest {
         put_back(path, &|path| remake(path, was, rewritten.contains(path), &owners))?;
     }
