@@ -323,3 +323,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Two more ways to move a job's layout](1120-two-more-ways-to-move-a-layout.md)
 - [Renaming without a copy](1030-renaming-without-a-copy.md)
 - [Following private mappings after a child](1210-following-private-mappings.md)
+- [Jobs that follow each other](1190-jobs-that-follow-each-other.md)

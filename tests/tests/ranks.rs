@@ -722,3 +722,13 @@ fn a_long_text_in_a_region_is_printed_whole() {
     let printed = sandbox.run("run --nodes 2 --ranks 2 --cache 8M -- ./files print_a_long_text").success();
     assert_eq!(printed, "ok\n".repeat(2));
 }
+
+#[test]
+fn a_script_that_dies_with_its_node_fails_the_job() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/last_count.c");
+    let mut command = sandbox.lockclock("run --ranks 1 -- sh -c");
+    let job =
+        Running::start(command.arg("./last_count; sleep 2; kill -KILL $PPID; exec sleep 1000")).finish();
+    assert_eq!(job.status.code(), Some(70), "{job:?}");
+}

@@ -99,6 +99,10 @@ pub enum Notice {
     AwaitsScript,
     /// A rank's script has ended so, and not with 0, after its program had left.
     ScriptFailed(WorkerId, Exit),
+    /// So has one on another node, whose launcher says that.
+    ScriptFailedElsewhere(WorkerId, Exit),
+    /// This rank has left, and its script has yet to end.
+    ScriptRunsOn(WorkerId),
     /// The job is over.
     Ended(Ending),
     /// The node has passed the job's end on, and given its workers time to exit. Now it exits itself.

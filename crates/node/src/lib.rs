@@ -18,6 +18,7 @@ pub mod plan;
 pub mod profile;
 pub mod program;
 mod room;
+mod scripts;
 pub mod seal;
 pub mod shortage;
 pub mod snapshot;

@@ -1,12 +1,12 @@
 //! What daemons say to each other beside the protocol, so that any launcher can see the whole job.
 //!
-//! Nothing here is needed for a right answer, and any of it may be lost.
+//! Nothing here is needed for the program's answer, and any of it may be lost.
 
 use crate::profile::Update;
 use crate::snapshot::Snapshot;
-use lockclock_protocol::job::Ending;
+use lockclock_protocol::job::{Ending, Exit};
 use lockclock_protocol::node::Status;
-use lockclock_protocol::{NodeId, Slot, Time};
+use lockclock_protocol::{NodeId, Slot, Time, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -29,6 +29,12 @@ pub enum OutOfBand {
     Thanks,
     /// My launcher has ended the job. I am this member, or none yet.
     Stop(Option<NodeId>, Ending),
+    /// The job has ended, and this rank's script runs on here.
+    ScriptRuns(WorkerId),
+    /// None does any more. If any have failed, this is the lowest rank's.
+    ScriptsEnded(Option<(WorkerId, Exit)>),
+    /// I have heard that.
+    ScriptsNoted,
 }
 
 /// The gathering of last words at the job's first living node, whose launcher writes the full report.

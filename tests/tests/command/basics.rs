@@ -147,3 +147,21 @@ fn a_job_that_has_lost_its_majority_stops_and_says_so() {
 fn a_hundred_nodes_form_a_job() {
     assert_eq!(furnished().run("run --nodes 100 --ranks 100 -- ./counter 3").success(), "total 300\n");
 }
+
+#[test]
+fn a_job_that_restarts_ends_at_ctrl_c_though_its_output_is_not_read() {
+    let sandbox = Sandbox::new();
+    sandbox.shell("mkfifo pipe").finish().success();
+    let job = sandbox.shell("exec ./lockclock run --on-failure restart -- seq 100000 1<> pipe");
+    // All the output comes at once, and is far more than a pipe holds.
+    sandbox.shell("head -c 1 pipe").finish().success();
+    signal(job.pid(), Signal::INT);
+    assert!(!job.finish().status.success());
+    assert_nothing_left(&sandbox);
+}
+
+#[test]
+fn a_job_that_restarts_raises_its_limit_on_open_files_before_its_machines_meet() {
+    let script = "ulimit -Sn 16; exec ./lockclock run --on-failure restart --failure-timeout 30s --nodes 8 -- echo done";
+    assert_eq!(Sandbox::new().shell(script).finish().success(), "done\n");
+}

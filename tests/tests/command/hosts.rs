@@ -317,3 +317,29 @@ fn omp_get_max_threads_is_the_same_within_a_region() {
     });
     assert_eq!(jobs.map(|job| job.finish().success()), ["", ""]);
 }
+
+/// A job whose second machine's script runs on until there is a file `stop`, and then fails.
+fn with_a_lingering_script(sandbox: &Sandbox) -> [Running; 3] {
+    let script = "./counter 5; [ $MACHINE = 1 ] || exit 0; until [ -e stop ]; do sleep 0.05; done; exit 3";
+    let port = free_ports();
+    let options =
+        format!("{HOSTS} --port {port} --key-file key --report report --failure-timeout 5s --ranks 3");
+    [0, 1, 2].map(|index| {
+        sandbox.shell(&format!(
+            "MACHINE={index} exec ./lockclock run {options} --host-index {index} -- sh -c '{script}'"
+        ))
+    })
+}
+
+#[test]
+fn every_machine_waits_for_a_ranks_script_and_exits_as_that_did() {
+    let sandbox = furnished();
+    let jobs = with_a_lingering_script(&sandbox);
+    jobs[0].await_output("total 15");
+    // Long enough for commands that do not wait to have returned. Those that do pass after any time.
+    std::thread::sleep(Duration::from_secs(2));
+    stop(&sandbox);
+    assert_eq!(jobs.map(|job| job.finish().status.code()), [Some(3); 3]);
+    let report: Value = serde_json::from_slice(&fs::read(sandbox.path("report")).unwrap()).unwrap();
+    assert_eq!(report["exit_status"], 3);
+}

@@ -71,3 +71,11 @@ fn a_step_that_has_lost_its_first_machine_reports_the_programs_status() {
     assert_eq!(others.map(Running::finish).map(|task| task.status.code()), [Some(5); 2]);
     assert_eq!(reported_status(&sandbox), 5);
 }
+
+#[test]
+fn a_report_to_the_commands_own_stream_follows_what_that_has() {
+    let sandbox = Sandbox::new();
+    let script = "echo before > log; ./lockclock run --report /dev/stderr --ranks 1 -- echo during >> log 2>&1; cat log";
+    let log = sandbox.shell(script).finish().success();
+    assert!(log.starts_with("before\nduring\n") && log.contains("{\"exit_status\":0"), "{log}");
+}

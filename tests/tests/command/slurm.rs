@@ -130,3 +130,22 @@ fn a_step_that_is_started_from_an_interactive_shell_runs_the_program_once() {
     let job = site.run("env SLURM_PTY_PORT=1 srun -N4 --no-kill ./lockclock run --ranks 8 -- ./counter 25");
     assert_eq!(job.finish().success(), "total 200\n");
 }
+
+#[test]
+fn a_machine_that_leaves_one_job_of_a_loop_waits_for_the_next() {
+    let Some(site) = Site::new() else { return };
+    let sandbox = &site.sandbox;
+    sandbox.compile("tests/programs/patient.c", &[]);
+    let run =
+        format!("../lockclock run --name {} --on-failure restart --failure-timeout 5s", sandbox.job_name());
+    let script = format!("for shot in 1 2; do (cd $shot; {run} -- ../patient); echo $shot $? >> ends; done");
+    site.run("mkdir 1 2").finish().success();
+    fs::write(sandbox.path("2/stop"), "").unwrap();
+    let job = site.run(&format!("srun -N4 --no-kill sh -c '{script}'"));
+    signal(parent(node_pid(&await_workers(sandbox, 1), 2)), Signal::KILL);
+    eventually("a restart", || job.stderr().contains("was lost; going back").then_some(()));
+    fs::write(sandbox.path("1/stop"), "").unwrap();
+    assert_eq!(job.finish().success().matches("done\n").count(), 2);
+    let ends = sandbox.shell("sort ends").finish().success();
+    assert_eq!(ends, ["1 0\n".repeat(3), "1 137\n".into(), "2 0\n".repeat(4)].concat());
+}

@@ -196,3 +196,22 @@ fn a_job_outlives_sigterm_to_its_connections_and_is_resumed_only_by_its_own_prog
     let said = start("two", "--resume").finish().failure();
     assert!(said.contains("another program"), "{said}");
 }
+
+#[test]
+fn the_end_of_a_job_leaves_another_alone_though_the_user_shares_connections() {
+    let Some(site) = Site::new() else { return };
+    let settings = "ControlMaster auto\nControlPath ssh/master-%h\nControlPersist 20";
+    site.shell(&format!("echo '{settings}' >> ssh/config")).finish().success();
+    site.sandbox.compile("tests/programs/patient.c", &[]);
+    let [first, second] = ["first", "second"].map(|folder| {
+        let run =
+            format!("../lockclock run {HOSTS} --on-failure restart --failure-timeout 30s -- ../patient");
+        let job = site.shell(&format!("mkdir {folder}; cd {folder}; ln -s ../ssh; exec {run}"));
+        eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+        job
+    });
+    for (job, gate) in [(first, "first/stop"), (second, "second/stop")] {
+        fs::write(site.sandbox.path(gate), "").unwrap();
+        assert_eq!(job.finish().success(), "begun\ndone\n");
+    }
+}

@@ -25,6 +25,7 @@ mod stopwatch;
 mod supervisor;
 mod surroundings;
 mod trace;
+mod turns;
 
 use crate::logging;
 use crate::options::{OnFailure, RunOptions};
@@ -44,6 +45,7 @@ use std::time::Duration;
 use std::{io, thread};
 use supervisor::Supervisor;
 use tracing::info;
+use turns::Turn;
 
 /// How long an orderly end may take after Ctrl-C. Then the launcher just dies, which ends the job too.
 const INTERRUPT_PATIENCE: Duration = Duration::from_secs(3);
@@ -61,7 +63,11 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
 }
 
 fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) -> anyhow::Result<u8> {
-    let setting = Setting::new(options, Cluster::find(options)?, program)?;
+    let turn = match cluster::step_of(options) {
+        Some(step) if step.is_first_task => Turn::take(&step, &Setting::name_of(options, program)?),
+        _ => Turn::default(),
+    };
+    let setting = Setting::new(options, Cluster::find(options)?, program)?.with_turn(turn.number);
     info!(name = setting.name, role = ?setting.cluster.role, job = ?setting.job, "starting a job");
     match &setting.cluster.role {
         Role::Emulating => drop(find_program(&program[0])?),
@@ -84,17 +90,38 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
         Ok(path) if setting.checkpoints.is_some() => drop(preflight::read_loadable(&path)?),
         _ => {}
     }
+    if turn.is_early {
+        await_predecessor(&setting)?;
+    }
     let report = Arc::new(Report::prepare(options, &setting, file)?);
     let outcome = if setting.checkpoints.is_some() {
         restart::run(setting, &report)
     } else {
         supervise(&setting, &report, options.quiet)
     }?;
+    if !outcome.has_left {
+        turn.end();
+    }
     stdin::leave_rest()
         .unwrap_or_else(|error| say(format_args!("cannot move on in standard input: {error}")));
     let status = outcome.ending.status;
     report.deliver(outcome)?;
     Ok(status as u8)
+}
+
+/// Waits while the job that this machine has left is running. The others cannot begin the next before its end.
+fn await_predecessor(setting: &Setting) -> anyhow::Result<()> {
+    const KNOCK_GAP: Duration = Duration::from_secs(1);
+    let mut addresses = setting.predecessors_addresses()?;
+    let mut has_explained = false;
+    while let Some(place) = addresses.iter().position(|&address| supervisor::listens(address)) {
+        if !std::mem::replace(&mut has_explained, true) {
+            say("this machine has left the step's last job, and waits for its end to begin the next");
+        }
+        addresses.rotate_left(place);
+        thread::sleep(KNOCK_GAP);
+    }
+    Ok(())
 }
 
 /// Runs a job that does not restart.

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, Write};
+use std::os::fd::BorrowedFd;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
@@ -75,6 +76,8 @@ pub struct ReportFile {
     path: PathBuf,
     /// Whether each machine's command writes it, perhaps on a file system that they share. Any of them may be the last one left.
     is_shared: bool,
+    /// The command's own stream that leads to the same file, as with `/dev/stderr`. The report then follows what that has.
+    stream: Option<BorrowedFd<'static>>,
 }
 
 impl ReportFile {
@@ -87,7 +90,12 @@ impl ReportFile {
         };
         anyhow::ensure!(!path.is_dir(), "--report takes a file, and {} is a directory", path.display());
         // A pipe or a device has no old contents, and closing it now would end its reader's input.
-        let is_plain = path.is_file() || !path.exists();
+        let place = |status: rustix::fs::Stat| (status.st_dev, status.st_ino);
+        let file = rustix::fs::stat(&path).ok().filter(|_| path.is_file()).map(place);
+        let leads_there =
+            |stream: &BorrowedFd| rustix::fs::fstat(stream).is_ok_and(|it| Some(place(it)) == file);
+        let stream = [rustix::stdio::stdout(), rustix::stdio::stderr()].into_iter().find(leads_there);
+        let is_plain = stream.is_none() && (path.is_file() || !path.exists());
         let is_first = step.as_ref().is_none_or(|it| it.machine == 0);
         match is_plain.then(|| File::create(&path)) {
             // Only a step's first machine need have the folder.
@@ -98,7 +106,7 @@ impl ReportFile {
             _ => {}
         }
         let is_apart = step.is_some() || options.host_index.is_some();
-        Ok((is_plain || is_first).then_some(Self { path, is_shared: is_plain && is_apart }))
+        Ok((is_plain || is_first).then_some(Self { path, is_shared: is_plain && is_apart, stream }))
     }
 
     pub fn write(&self, outcome: &Outcome, profile: Option<Table>) -> anyhow::Result<()> {
@@ -110,9 +118,14 @@ impl ReportFile {
         let json =
             serde_json::to_string(&Contents { exit_status, reason: &ending.reason, picture, profile })?
                 + "\n";
-        let written = match self.is_shared {
-            true => self.improve(&json, picture.map_or(0, |it| it.nodes_reporting as u64), is_aside),
-            false => fs::write(&self.path, json),
+        let written = match self.stream {
+            Some(stream) => {
+                stream.try_clone_to_owned().and_then(|it| File::from(it).write_all(json.as_bytes()))
+            }
+            None if self.is_shared => {
+                self.improve(&json, picture.map_or(0, |it| it.nodes_reporting as u64), is_aside)
+            }
+            None => fs::write(&self.path, json),
         };
         written.with_context(|| format!("cannot write the report {}", self.path.display()))
     }

@@ -56,6 +56,8 @@ pub struct Setting {
     key: JobKey,
     /// Tells this job from any other with the same key file, where one command starts all its machines.
     salt: [u8; 16],
+    /// In a Slurm step: how many jobs of this name it has had before.
+    turn: usize,
     port: Option<u16>,
     mtu: Option<usize>,
     link: Option<EmulatedNetwork>,
@@ -77,6 +79,12 @@ impl Setting {
         }
     }
 
+    /// The job's name, which is by default the program's.
+    pub fn name_of(options: &RunOptions, program: &[OsString]) -> anyhow::Result<String> {
+        let file = Path::new(&program[0]).file_name().context("the program's name is empty")?;
+        Ok(options.name.clone().unwrap_or_else(|| file.to_string_lossy().into_owned()))
+    }
+
     pub fn new(options: &RunOptions, cluster: Cluster, program: &[OsString]) -> anyhow::Result<Self> {
         let job = options.job(cluster.hosts.len()).map_err(BadOption)?;
         let key = match (&options.key_file, &cluster.role) {
@@ -84,8 +92,7 @@ impl Setting {
             (None, Role::Task(step)) => step.key()?,
             (None, _) => JobKey::fresh(),
         };
-        let file = Path::new(&program[0]).file_name().context("the program's name is empty")?;
-        let name = options.name.clone().unwrap_or_else(|| file.to_string_lossy().into_owned());
+        let name = Self::name_of(options, program)?;
         let (port, mtu) = (options.port, options.mtu.map(usize::from));
         let path = options.data.as_ref().map(std::path::absolute).transpose().context("bad --data")?;
         let data = path.map(|path| Data { path, resume: options.resume });
@@ -121,6 +128,7 @@ impl Setting {
             allow_deadlock: options.allow_deadlock,
             is_watched: options.wants_summary() || options.profile,
             key,
+            turn: 0,
             port,
             mtu,
             link: link.transpose().context("cannot set up --link")?,
@@ -153,9 +161,13 @@ impl Setting {
         let description = format!("{:?}", (&self.name, step, names, self.port, incarnation));
         // The key, the build and the job's options do not choose the port, so that a mistake in them can be reported.
         let dice = if self.is_apart() { fingerprint(description.as_bytes()) } else { random() };
-        let offset = u16::from_le_bytes([dice[0], dice[1]]) % FIRST_PORTS.len() as u16;
+        // Jobs that follow each other take two sets of ports in turn.
+        let shift = self.turn % 2 * FIRST_PORTS.len() / 2;
+        let offset =
+            ((usize::from(u16::from_le_bytes([dice[0], dice[1]])) + shift) % FIRST_PORTS.len()) as u16;
         let port = self.port.unwrap_or(FIRST_PORTS.start + offset);
-        let options = (&self.job, self.fill_cores, self.data.is_some(), &self.program[1..], self.salt);
+        let options =
+            (&self.job, self.fill_cores, self.data.is_some(), &self.program[1..], self.salt, self.turn);
         Ok(Plan {
             job: self.job.clone(),
             fill_cores: self.fill_cores,
@@ -224,6 +236,28 @@ impl Setting {
     pub fn wardens_addresses(&self) -> anyhow::Result<Vec<SocketAddr>> {
         let nodes = usize::from(self.job.nodes_per_host);
         Ok(self.all_addresses()?.into_iter().skip(nodes).step_by(nodes + 1).collect())
+    }
+
+    #[must_use]
+    pub fn with_turn(self, turn: usize) -> Self {
+        Self { turn, ..self }
+    }
+
+    /// Where the other machines of the step's last job of this name listen, if that was like this one. There is no such
+    /// place with `--port`, since this job would be found there too.
+    pub fn predecessors_addresses(&self) -> anyhow::Result<Vec<SocketAddr>> {
+        let Some(turn) = self.turn.checked_sub(1).filter(|_| self.port.is_none()) else {
+            return Ok(Vec::new());
+        };
+        let mut last = self.clone().with_turn(turn);
+        let addresses = if last.checkpoints.is_some() {
+            last.fix_port()?;
+            last.wardens_addresses()?
+        } else {
+            last.plan()?.addresses.into_iter().step_by(self.job.nodes_per_host.into()).collect()
+        };
+        let others = (0..).zip(addresses).filter(|&(machine, _)| Some(machine) != self.cluster.own_machine());
+        Ok(others.map(|(_, address)| address).collect())
     }
 
     #[must_use]

@@ -11,6 +11,7 @@ use crate::net::Network;
 use crate::out_of_band::{Farewell, OutOfBand};
 use crate::plan::Plan;
 use crate::profile::{Profiler, Update};
+use crate::scripts::Scripts;
 use crate::seal::{Lane, random};
 use crate::shortage::Gauge;
 use crate::source::Source;
@@ -18,7 +19,7 @@ use crate::trace::Recorder;
 use crate::workers::{Stop, Workers};
 use lockclock_protocol::call::{Answer, Refusal};
 use lockclock_protocol::job::{Exit, Mode, Welcome};
-use lockclock_protocol::node::{Event, Node};
+use lockclock_protocol::node::{Event, Node, linger};
 use lockclock_protocol::request::{Done, Reply, Request};
 use lockclock_protocol::restart::{Chore, Chores, Findings};
 use lockclock_protocol::wire::Peer;
@@ -71,6 +72,7 @@ pub struct Daemon<'a> {
     disk: Option<Disk>,
     launcher: &'a Launcher,
     farewell: Farewell,
+    scripts: Scripts,
     /// With `--profile`, until the job ends.
     profiler: Option<Profiler>,
     /// What goes with this node's last word.
@@ -123,6 +125,7 @@ impl<'a> Daemon<'a> {
             disk,
             launcher,
             farewell: Farewell::default(),
+            scripts: Scripts::default(),
             phase: Phase::Running,
             is_programs_end: false,
             spinner: Spinner::default(),
@@ -172,9 +175,7 @@ impl<'a> Daemon<'a> {
             turned = now();
             if self.workers.sweep_if_due(turned) {
                 self.bury_orphans();
-                if self.awaits_script() {
-                    self.launcher.tell(Notice::AwaitsScript);
-                }
+                self.report_scripts();
             }
             self.disk.iter_mut().for_each(|disk| disk.report(&mut self.node, turned));
             self.gauge.poll(turned).inspect(|&shortage| self.node.handle_shortage(shortage, turned));
@@ -237,7 +238,9 @@ impl<'a> Daemon<'a> {
             Phase::Running | Phase::Ended => false,
             Phase::Finished(since) => {
                 let is_overdue = || now() >= since + EXIT_GRACE && !self.awaits_script();
-                self.farewell.is_over(now()) && (self.workers.count() == 0 || is_overdue())
+                self.farewell.is_over(now())
+                    && (self.scripts.is_over(now()) || !self.is_programs_end)
+                    && (self.workers.count() == 0 || is_overdue())
             }
             Phase::Left => true,
         }
@@ -245,6 +248,35 @@ impl<'a> Daemon<'a> {
 
     fn awaits_script(&self) -> bool {
         self.is_programs_end && self.workers.scripts().any(|(_, is_done)| is_done)
+    }
+
+    /// Tells the launcher which scripts it is to miss if this node is lost, and whether the node stays for any.
+    fn report_scripts(&mut self) {
+        self.workers.scripts().for_each(|(worker, _)| self.launcher.tell(Notice::ScriptRunsOn(worker)));
+        while let Some(worker) = self.scripts.poll_lost(linger(self.plan.job.failure_timeout), now()) {
+            self.launcher.tell(Notice::ScriptFailed(worker, Exit::MachineLost));
+        }
+        if self.awaits_script() || self.is_programs_end && self.scripts.awaits_others() {
+            self.launcher.tell(Notice::AwaitsScript);
+        }
+    }
+
+    /// Where no one launcher hears of all scripts, the nodes tell each other. Wardens agree on the end by themselves.
+    fn share_scripts(&mut self) {
+        if self.plan.apart && self.is_programs_end && self.plan.checkpoint_copies == 0 {
+            let others =
+                self.node.status().nodes.iter().map(|it| it.slot).filter(|&it| it != self.slot).collect();
+            self.scripts.begin(others, self.workers.scripts().next().is_some(), now());
+            // Before the others can learn that this node knows of the end.
+            self.tell_of_scripts(now());
+        }
+    }
+
+    fn tell_of_scripts(&mut self, time: Time) {
+        let own = || self.workers.scripts().map(|(worker, _)| worker).min();
+        if let Some((word, others)) = self.scripts.poll_due(own, time) {
+            others.into_iter().for_each(|other| self.send_out_of_band(other, &word));
+        }
     }
 
     fn finish(&mut self) {
@@ -344,6 +376,7 @@ impl<'a> Daemon<'a> {
         if let Some(gatherer) = self.farewell.poll_due(time) {
             self.send_out_of_band(gatherer, &OutOfBand::Tell(self.snapshot(None), self.last_update.clone()));
         }
+        self.tell_of_scripts(time);
         // Packets before wake-ups: they have further to go, and a worker that wakes may take this core.
         self.workers.post();
         self.network.flush();
@@ -417,7 +450,9 @@ impl<'a> Daemon<'a> {
                 (self.phase, self.is_programs_end) = (Phase::Ended, ending.reason.is_none());
                 self.end_profile();
                 self.launcher.tell(Notice::Snapshot(self.snapshot(None)));
+                self.report_scripts();
                 self.launcher.tell(Notice::Ended(ending));
+                self.share_scripts();
                 self.workers.stop(match self.plan.job.mode {
                     Mode::Threads => Stop::AfterFlush,
                     Mode::Ranks(_) => Stop::AtOnce,
@@ -467,6 +502,7 @@ impl<'a> Daemon<'a> {
         self.node.handle_exit(worker, remains.exit, now());
         if remains.has_script_failed {
             self.launcher.tell(Notice::ScriptFailed(worker, remains.exit));
+            self.scripts.note_own_failure((worker, remains.exit));
         }
         self.launcher.tell(Notice::Exited { worker, exit: remains.exit, died: remains.died });
     }

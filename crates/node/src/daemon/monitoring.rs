@@ -71,6 +71,16 @@ impl Daemon<'_> {
                 }
             }
             OutOfBand::Thanks => self.farewell.handle_answer(from),
+            OutOfBand::ScriptRuns(worker) => self.scripts.handle_running(from, worker, now()),
+            OutOfBand::ScriptsEnded(failure) => {
+                if self.scripts.handle_ended(from)
+                    && let Some((worker, exit)) = failure
+                {
+                    self.launcher.tell(Notice::ScriptFailedElsewhere(worker, exit));
+                }
+                self.send_out_of_band(from, &OutOfBand::ScriptsNoted);
+            }
+            OutOfBand::ScriptsNoted => self.scripts.handle_answer(from),
         }
     }
 

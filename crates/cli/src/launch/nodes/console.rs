@@ -22,6 +22,13 @@ pub fn is_one_place() -> bool {
     rustix::fs::fstat(io::stdout()).map(place) == rustix::fs::fstat(io::stderr()).map(place)
 }
 
+/// Whether a write to standard output or standard error would wait for its reader.
+pub fn is_full() -> bool {
+    [io::stdout().as_fd(), io::stderr().as_fd()]
+        .iter()
+        .any(|stream| poll(&mut [PollFd::new(stream, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0))
+}
+
 /// Writes to standard output, and tells whether it could. A failure is explained, unless the reader has merely left.
 pub fn write_output(bytes: &[u8]) -> bool {
     let result = io::stdout().write_all(bytes).and_then(|()| io::stdout().flush());

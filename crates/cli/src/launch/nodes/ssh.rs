@@ -13,11 +13,11 @@ use anyhow::Context;
 use lockclock_node::control::{self, Order};
 use lockclock_node::version::Version;
 use lockclock_protocol::Slot;
-use rustix::process::{Signal, set_parent_process_death_signal};
+use lockclock_sys::descendants::children;
+use rustix::process::{Pid, Signal, getsid, set_parent_process_death_signal};
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
 use std::collections::BTreeSet;
-use std::env;
 use std::ffi::{OsStr, OsString};
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
@@ -31,12 +31,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
+use std::{env, fs};
 use tracing::debug;
 
 /// Names another remote shell, with any options of its own.
 const SHELL_VARIABLE: &str = "LOCKCLOCK_SSH";
-/// No prompts, which 256 connections cannot share, and no endless wait for a machine that is gone.
-const SSH_OPTIONS: [&str; 3] = ["-T", "-oBatchMode=yes", "-oConnectTimeout=10"];
+/// No prompts, which 256 connections cannot share, and no endless wait for a machine that is gone. A connection ends with
+/// its job, so no other session may travel through it. It can still travel through one that the user has opened.
+const SSH_OPTIONS: [&str; 4] = ["-T", "-oBatchMode=yes", "-oConnectTimeout=10", "-oControlMaster=no"];
 /// How often ssh asks a silent machine whether it is there.
 const PROBE_GAP_S: u64 = 15;
 /// By so much a connection outlasts the failure timeout, since TCP is slow to find that a long cut has healed.
@@ -96,6 +98,13 @@ fn start_with(
     };
     debug!(?command, "connecting");
     command.spawn().with_context(|| format!("cannot run ssh; install it, or set {SHELL_VARIABLE}"))
+}
+
+/// The connections that ssh has left to this process, in sessions of their own. With `ControlPersist` that to a jump host
+/// becomes one, since it does not get [`SSH_OPTIONS`]. Other sessions of the user's may travel through it.
+pub fn masters_in_background() -> Vec<Pid> {
+    let is_ssh = |child: &Pid| fs::read(format!("/proc/{child}/comm")).is_ok_and(|name| name == b"ssh\n");
+    children().into_iter().filter(|&child| getsid(Some(child)) != getsid(None)).filter(is_ssh).collect()
 }
 
 /// At the far end: refuses to serve a launcher of another build, whose messages could mean anything.

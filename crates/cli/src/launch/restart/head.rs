@@ -7,18 +7,18 @@ use super::streams::{Down, Streams, Up, tell};
 use super::warden;
 use crate::launch::cluster::Role;
 use crate::launch::event::Interrupted;
-use crate::launch::nodes::console::{sync_output, write_output};
+use crate::launch::nodes::console::{is_full, sync_output, write_output};
 use crate::launch::nodes::leftovers::{self, Farewell};
-use crate::launch::nodes::local::end_all_that_can_die;
+use crate::launch::nodes::local::{end_all_that_can_die, raise_descriptor_limit};
 use crate::launch::nodes::relay::GREETING;
 use crate::launch::nodes::tether::BEAT_GAP;
 use crate::launch::nodes::{self, ssh};
 use crate::launch::report::{Outcome, Report};
 use crate::launch::setting::Setting;
-use crate::launch::signals;
 use crate::launch::stdin::{self, Appetite};
 use crate::launch::stopwatch::Stopwatch;
 use crate::launch::surroundings::Surroundings;
+use crate::launch::{INTERRUPT_PATIENCE, signals};
 use crate::status::picture::Picture;
 use crate::status::socket;
 use crate::terminal::say;
@@ -104,19 +104,42 @@ struct Head<'a> {
 /// Runs the job to its end.
 pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<Outcome> {
     adopt_orphans();
+    raise_descriptor_limit();
     let (strangers, (sender, events)) = (children(), mpsc::channel());
-    let (mut signals, signalled) = (Signals::new(signals::ending())?, sender.clone());
-    thread::spawn(move || signals.forever().try_for_each(|signal| signalled.send(Event::Signal(signal))));
+    forward_signals(sender.clone(), setting.data.is_some())?;
     let mut sequels = Vec::new();
     let outcome = Head::start(setting, report, &sender).and_then(|mut head| {
         let outcome = head.follow(&events);
         sequels = head.sequels;
         outcome
     });
-    let spared = sequels.iter().flat_map(|it| it.processes.iter().copied());
+    let masters = if setting.cluster.role == Role::Head { ssh::masters_in_background() } else { Vec::new() };
+    let spared = sequels.iter().flat_map(|it| it.processes.iter().copied()).chain(masters);
     end_all_that_can_die(&Vec::from_iter(strangers.into_iter().chain(spared)));
     sequels.into_iter().filter_map(|it| it.output).for_each(leftovers::leave_to_show);
     outcome
+}
+
+/// The loop takes no signal while it waits for the reader of the output. The command then dies of any but the one by which
+/// the job `adjourns`, and the wardens end with their connections.
+fn forward_signals(events: Sender<Event>, adjourns: bool) -> io::Result<()> {
+    let mut signals = Signals::new(signals::ending())?;
+    thread::spawn(move || {
+        for signal in signals.forever() {
+            // The loop may have ended, and its last words be waiting for the reader.
+            let _ = events.send(Event::Signal(signal));
+            if signal == SIGTERM && adjourns {
+                continue;
+            }
+            loop {
+                thread::sleep(INTERRUPT_PATIENCE);
+                if is_full() {
+                    let _ = signal_hook::low_level::emulate_default_handler(signal);
+                }
+            }
+        }
+    });
+    Ok(())
 }
 
 fn tell_all(wardens: &[Sender<Down>], down: &Down) {

@@ -15,6 +15,7 @@ use super::stopwatch::Stopwatch;
 use crate::status::picture::{Failure, Picture, Restarts};
 use crate::status::socket;
 use crate::terminal::say;
+pub use diagnosis::listens;
 use forming::{Forming, Obstacle};
 use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::job::{Death, Ending, Exit, Mode, OnFailure};
@@ -82,8 +83,10 @@ pub struct Supervisor<'a> {
     ending: Option<(Ending, Stopwatch)>,
     /// What befell the first thread that was to flush its streams at the program's end, and could not.
     unflushed: Option<String>,
-    /// The status of the first script to fail after its rank had left.
-    scripts_status: Option<i32>,
+    /// The ranks that have left, and whose scripts have not been heard to end.
+    scripts: BTreeSet<WorkerId>,
+    /// The first script to fail after its rank had left. Launchers that are apart agree on the lowest rank's.
+    failed_script: Option<(WorkerId, Exit)>,
     /// Whether to leave without waiting for the nodes.
     hurried: bool,
     /// In one incarnation of a job that restarts: what to add to each picture. The warden says how the job ends.
@@ -116,7 +119,8 @@ impl<'a> Supervisor<'a> {
             dead: BTreeSet::new(),
             ending: None,
             unflushed: None,
-            scripts_status: None,
+            scripts: BTreeSet::new(),
+            failed_script: None,
             hurried: false,
             restarts: None,
             watcher: None,
@@ -167,6 +171,11 @@ impl<'a> Supervisor<'a> {
             self.nodes.spare_children();
         }
         let ending = self.unless_cut_short(ending);
+        if ending.reason.is_none() && !self.hurried && self.restarts.is_none() {
+            for worker in std::mem::take(&mut self.scripts) {
+                self.handle_script_failure(worker, Exit::MachineLost);
+            }
+        }
         let picture = self.paint();
         let caveat = self.caveat();
         drop(self.nodes);
@@ -181,7 +190,11 @@ impl<'a> Supervisor<'a> {
             say(reason);
         }
         caveat.into_iter().for_each(say);
-        let scripts = self.scripts_status.filter(|_| ending.status == 0);
+        let scripts = self.failed_script.filter(|_| ending.status == 0).map(|(_, exit)| match exit {
+            Exit::Status(status) => status,
+            Exit::Signal(signal) => Interrupted(signal).status(),
+            Exit::MachineLost | Exit::Vanished => Ending::FAILED,
+        });
         let ending = Ending { status: late.or(scripts).unwrap_or(ending.status), ..ending };
         Outcome { ending, picture: Some(picture), has_left }
     }
@@ -309,6 +322,7 @@ impl<'a> Supervisor<'a> {
             }
             Notice::Exited { worker, exit, died } => {
                 self.survey.at(slot).workers.remove(&worker);
+                self.scripts.remove(&worker);
                 // Any other signal may be a crash of a thread that `exit` would have ended by now.
                 let is_too_late =
                     self.ending.is_some() || died && self.setting.job.on_failure() == OnFailure::Stop;
@@ -343,20 +357,24 @@ impl<'a> Supervisor<'a> {
                 self.end(ending);
             }
             Notice::AwaitsScript => self.ending.iter_mut().for_each(|(_, since)| *since = Stopwatch::start()),
-            Notice::ScriptFailed(worker, exit) => {
-                self.warn(
-                    "",
-                    format!("after {} had left the job, its script {exit}", self.setting.worker(worker)),
-                );
-                self.scripts_status.get_or_insert(match exit {
-                    Exit::Status(status) => status,
-                    Exit::Signal(signal) => Interrupted(signal).status(),
-                    Exit::MachineLost | Exit::Vanished => Ending::FAILED,
-                });
-            }
+            Notice::ScriptRunsOn(worker) => _ = self.scripts.insert(worker),
+            Notice::ScriptFailed(worker, exit) => self.handle_script_failure(worker, exit),
+            Notice::ScriptFailedElsewhere(worker, exit) => self.note_script_failure(worker, exit),
             Notice::Left(how) => self.handle_loss(slot, how),
             Notice::Bound | Notice::Unbound { .. } | Notice::Finished => {}
             Notice::Sample(_) | Notice::Profile(_) | Notice::ChoreDone(..) | Notice::OrphanFailed => {}
+        }
+    }
+
+    fn handle_script_failure(&mut self, worker: WorkerId, exit: Exit) {
+        self.warn("", format!("after {} had left the job, its script {exit}", self.setting.worker(worker)));
+        self.note_script_failure(worker, exit);
+    }
+
+    fn note_script_failure(&mut self, worker: WorkerId, exit: Exit) {
+        self.scripts.remove(&worker);
+        if self.failed_script.is_none_or(|(other, _)| self.setting.is_apart() && worker < other) {
+            self.failed_script = Some((worker, exit));
         }
     }
 
