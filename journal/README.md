@@ -324,3 +324,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Renaming without a copy](1030-renaming-without-a-copy.md)
 - [Following private mappings after a child](1210-following-private-mappings.md)
 - [Jobs that follow each other](1190-jobs-that-follow-each-other.md)
+- [A lost machine's locks](1150-a-lost-machines-locks.md)

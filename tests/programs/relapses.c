@@ -415,6 +415,19 @@ static void locked_log(void) {
     CHECK(pthread_create(&thread, NULL, write_log, NULL) == 0 && pthread_join(thread, NULL) == 0);
 }
 
+/* Has a file locked from gate one to gate two, as jobs do that share a list of work. */
+static void with_lock(int (*try_lock)(int)) {
+    int file = open("shot", O_RDWR | O_CREAT, 0644);
+    gate("one");
+    CHECK(lseek(file, 5, SEEK_SET) == 5 && try_lock(file) == 0);
+    gate("two");
+}
+
+static int try_whole(int file) { return flock(file, LOCK_EX | LOCK_NB); }
+static int try_bytes(int file) { return lockf(file, F_TLOCK, 3); }
+static void whole_lock(void) { with_lock(try_whole); }
+static void record_lock(void) { with_lock(try_bytes); }
+
 static void reader(void) {
     fputs("at one\n", stderr);
     while (getchar() != EOF) {}
@@ -433,6 +446,7 @@ int main(int argc, char **argv) {
         SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood), SCENE(errands), SCENE(late_fork),
         SCENE(fork_after_jump), SCENE(claim_file), SCENE(claim_folder), SCENE(claim_rename), SCENE(claim_removal),
         SCENE(locked_log), SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join), SCENE(own_id), SCENE(mapped_volume),
+        SCENE(whole_lock), SCENE(record_lock),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

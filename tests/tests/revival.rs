@@ -407,6 +407,38 @@ fn fortran_finds_the_unit_of_a_file_that_has_come_back_as_a_copy() {
     assert_eq!(play.job.finish().success(), "17\n");
 }
 
+/// Processes that are stopped, and that are killed when this is dropped.
+struct Frozen(Vec<u32>);
+
+impl Drop for Frozen {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|&pid| signal(pid, Signal::KILL));
+    }
+}
+
+#[test]
+fn a_frozen_machines_lock_on_a_file_is_waited_for() {
+    for (options, scene) in [("", "whole_lock"), ("--ranks 1", "record_lock")] {
+        let sandbox = stage();
+        let options = format!("--nodes 4 --on-failure restart --failure-timeout 5s {NEVER} {options}");
+        let job =
+            sandbox.start(&format!("run --name {} {options} -- ./relapses {scene}", sandbox.job_name()));
+        let play = Play { job, sandbox };
+        play.open("one");
+        await_words(&play.job, "at two");
+        let status = await_restart_status(&play.sandbox, |_| true);
+        let [node, worker] = [&status["nodes"][0]["pid"], &status["nodes"][0]["workers"][0]];
+        let frozen =
+            Frozen(vec![warden(&status, 0), node.as_u64().unwrap() as u32, worker.as_u64().unwrap() as u32]);
+        frozen.0.iter().for_each(|&pid| signal(pid, Signal::STOP));
+        let has_said = |words| play.job.stderr().contains(words);
+        eventually("the loss", || (has_said("shot is still locked") || has_said("line ")).then_some(()));
+        drop(frozen);
+        play.open("two");
+        play.assert_right();
+    }
+}
+
 fn has_only_stopped_threads(pid: u32) -> bool {
     let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
     threads.all(|it| fs::read_to_string(it.path().join("stat")).is_ok_and(|stat| stat.contains(") T ")))

@@ -61,7 +61,7 @@ pub enum FromWorker {
     Hello,
     /// It is about to do this, once it has a [`ToWorker::Lease`].
     Change(Change),
-    /// The same for a call that fails if another program takes or frees the name first, with a number of its own.
+    /// The same for a call that fails if another program takes or frees the name first, or has the lock, with a number of its own.
     Attempt(u64, Change),
     /// Not answered: that call has been made, and stands.
     Kept(u64),
@@ -193,6 +193,8 @@ pub enum Change {
     Move(Name, Name),
     /// The offset in a file that the program has inherited, and so shares with its warden.
     InheritedOffset(RawFd),
+    /// The locks on an open file, by a call that fails if another has one.
+    Lock(RawFd, Locking),
     /// Whatever the program that it is about to start will do.
     Spawn,
     /// None, but it has waited for the last of its children.
@@ -206,9 +208,18 @@ impl Change {
     pub fn is_contestable(&self) -> bool {
         match self {
             Self::Creation(name) | Self::Directory(name) | Self::Removal(name) => !name.follows,
-            other => matches!(other, Self::Move(..)),
+            other => matches!(other, Self::Move(..) | Self::Lock(..)),
         }
     }
+}
+
+/// Which lock a call asks for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Locking {
+    /// The first byte and the last, or none for `flock`.
+    pub bytes: Option<[u64; 2]>,
+    /// Whether it is a writer's.
+    pub is_exclusive: bool,
 }
 
 /// A path as a system call takes it.

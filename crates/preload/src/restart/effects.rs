@@ -2,9 +2,10 @@
 //!
 //! Why it is safe. A call is harmless only if it is listed here as such: its effects end with the process, or a checkpoint
 //! keeps them, or a checkpoint is put off while they last. [`files`](super::files) undoes the calls that change files.
+//! A lost machine's processes may not have ended, so going back waits for their [`locks`].
 //! Every other call is irreversible, so that a failure stops the job where it would have done something twice.
 
-use super::{inherited, producers};
+use super::{inherited, locks, producers};
 use crate::base::context::{Flag, is_deputy};
 use crate::base::signals;
 use crate::base::system_call::{SystemCall, borrow};
@@ -151,6 +152,7 @@ pub fn may_matter(call: SystemCall) -> bool {
     let [_, request, _, _, address, _] = call.arguments;
     match kind(call.number) {
         Kind::Harmless if FOLLOWERS.contains(&call.number) => !runtime::inside() || is_deputy(),
+        Kind::Harmless if locks::may_try(call) => !runtime::inside() || is_deputy(),
         Kind::Harmless => HIDES.get() && LOOKS.iter().any(|it| it.0 == call.number) && !runtime::inside(),
         Kind::Judged if call.number == SYS_sendto => address != 0,
         Kind::Judged if call.number == SYS_ioctl => request & IOCTL_WRITES != 0,
@@ -170,7 +172,7 @@ fn talking(what: &str) -> Option<Change> {
 /// What the warden must hear of a call that is not among those that change files.
 pub fn change_of(call: SystemCall) -> Option<Change> {
     match kind(call.number) {
-        Kind::Harmless => look(call),
+        Kind::Harmless => look(call).or_else(|| locks::change_of(call)),
         Kind::Undone => None,
         Kind::Judged => judge(call),
         // A deputy takes a directory of its own before each call that needs one, and so does in a copy too.

@@ -3,7 +3,7 @@
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
 use super::{REQUESTS, ask, close_untrapped, connect, effects, inherited, is_active, or_wait};
-use super::{producers, reaping, termination};
+use super::{locks, producers, reaping, termination};
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::spans::{Span, TO_END};
@@ -131,7 +131,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         }
         let result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
         if let Some(number) = attempt {
-            runtime::privately(|| conclude(number, result));
+            runtime::privately(|| conclude(number, call, result));
         }
         if let (Some(file), Ok(count)) = (source_of(call), result) {
             runtime::privately(|| inherited::note_read(file, count == 0, note_drawn));
@@ -142,8 +142,10 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
 }
 
 /// Tells the warden whether another program may have come before an attempt.
-fn conclude(number: u64, result: Result<usize, Errno>) {
-    if let Err(Errno::EXIST | Errno::NOENT | Errno::NOTEMPTY | Errno::ADDRINUSE) = result {
+fn conclude(number: u64, call: SystemCall, result: Result<usize, Errno>) {
+    if matches!(result, Err(Errno::EXIST | Errno::NOENT | Errno::NOTEMPTY | Errno::ADDRINUSE))
+        || result.is_err() && locks::may_try(call)
+    {
         ask_for_lease(&FromWorker::Refused(number));
     } else {
         with_socket(|socket| or_wait(warden::send(borrow(socket), &encode(&FromWorker::Kept(number)))));

@@ -5,6 +5,7 @@ pub mod aliases;
 pub mod effects;
 pub mod files;
 pub mod inherited;
+mod locks;
 pub mod owners;
 mod producers;
 mod reaping;

@@ -138,6 +138,21 @@ pub struct Attempt {
     pub number: u64,
 }
 
+/// A lock on a file, which a worker has tried to take without waiting.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lock {
+    /// The disks of that worker's machine, and its process id.
+    pub holder: (u64, u32),
+    /// The file's name then.
+    pub path: OsString,
+    /// As in `stat`.
+    pub inode: u64,
+    /// The first byte and the last, or none for `flock`.
+    pub bytes: Option<[u64; 2]>,
+    /// Whether it is a writer's.
+    pub is_exclusive: bool,
+}
+
 /// How far an inherited pipe or socket has been read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Draw {
@@ -196,6 +211,10 @@ pub enum Record {
     Spawned((u64, u32), SystemTime),
     /// None of that parent's children, or of theirs, was running at this time.
     Reaped((u64, u32), SystemTime),
+    /// A worker may have this lock, and keeps it if its machine is frozen or cut off.
+    Locked(Lock),
+    /// It does not have it any more.
+    Unlocked(Lock),
     /// The offset of a descriptor that the job's command was given, by its number.
     Offset(i32, u64),
     /// A worker has read from a pipe or socket that its command was given. This outlasts every checkpoint.
@@ -249,7 +268,7 @@ impl Record {
             Self::Link(..) | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
             Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
             Self::Tentative(_, record) => record.place(),
-            Self::Withdrawn(_) | Self::Workplace(..) => None,
+            Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
         }
     }
 

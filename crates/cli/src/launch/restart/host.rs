@@ -1,7 +1,7 @@
 //! This machine's nodes, workers and files, as a member's orders reach them.
 
 use super::budget::{self, Budget};
-use super::files::{self, Aside, Duty, Recorder, Survey};
+use super::files::{self, Aside, Duty, Recorder, Survey, locks};
 use super::nodes::Running;
 use super::process;
 use super::run::{Phase, Run, Worker};
@@ -28,6 +28,11 @@ use std::time::Duration;
 const CENSUS_PATIENCE: Duration = Duration::from_millis(3);
 /// How long the process of a thread that has ended gets to go.
 const EXIT_PATIENCE: Duration = Duration::from_millis(200);
+/// How long a lost machine's lock on a file is waited for. File servers take some minutes to give a client up.
+const LOCK_PATIENCE: Duration = Duration::from_secs(600);
+/// When the user is told of that wait, and the time between two looks.
+const LOCK_REMARK: Duration = Duration::from_secs(1);
+const LOCK_POLL: Duration = Duration::from_millis(100);
 /// The most threads that read a checkpoint. With more, starting them would take longer than a batch of pages does.
 const MOST_READERS: usize = 8;
 
@@ -167,7 +172,8 @@ impl Machine {
         let mut recorder = recorder.lock().expect("a panic aborts");
         let lacks_names_since = recorder.lacks_names_since();
         if let Some(next) = next {
-            complete(term.log(recorder.interval, recorder.settle()))?;
+            let records = [recorder.settle(), recorder.strike_off_locks()].concat();
+            complete(term.log(recorder.interval, records))?;
             recorder.begin(next);
             let written = term.with(|state| {
                 let places = |it: &Heritage| {
@@ -219,6 +225,23 @@ impl Machine {
             )),
             None => Ok(()),
         }
+    }
+
+    /// Waits until the locks are free that the workers of an earlier incarnation may have had on files.
+    fn await_locks(&self, heritage: &Heritage) -> Result<(), Failure> {
+        let (term, start, mut has_remarked) = (&self.term, self.term.now(), false);
+        for lock in locks::left_behind(&heritage.undo, term.me(), &term.incarnation.members) {
+            let what = format!("{} is still locked, perhaps by a machine that was lost", lock.path.display());
+            while locks::is_taken(lock, term.me()) {
+                let is_stopped = term.wait_for(LOCK_POLL, |state| state.has_had_sigterm().then_some(()))?;
+                if is_stopped.is_some() || term.now() - start > LOCK_PATIENCE {
+                    return Err(Failure::Obstacle(format!("{what}; end that machine's processes")));
+                } else if term.now() - start > LOCK_REMARK && !std::mem::replace(&mut has_remarked, true) {
+                    say(format_args!("{what}; waiting up to {} s for it", LOCK_PATIENCE.as_secs()));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Sees to what going back has set aside, given the names that the job has `changed` since the last checkpoint.
@@ -278,10 +301,14 @@ impl Host for Machine {
 
     fn verify(&mut self, heritage: &Heritage) -> Result<(), Failure> {
         let (Some(survey), incarnation) = (&self.survey, &self.term.incarnation) else { return Ok(()) };
+        let is_trusted = self.term.warden.setting.variable(files::TRUST_VARIABLE).is_some();
+        // The files are looked at after this, since they may change during a long wait.
+        if !is_trusted {
+            self.await_locks(heritage)?;
+        }
         let verify = || {
             let duty = survey.conclude(heritage)?;
             files::verify(&duty)?;
-            let is_trusted = self.term.warden.setting.variable(files::TRUST_VARIABLE).is_some();
             let is_resumed = heritage.manifest.id.founder != incarnation.founder.boot;
             // A machine that has been started again has the old name for its disks, but perhaps not the old files.
             let mut neighbours = incarnation.members.iter().filter(|it| it.disks == self.term.me().disks);

@@ -64,6 +64,10 @@ impl State {
         self.signalled = Some(self.signalled.map_or(time, |earlier| earlier.min(time)));
     }
 
+    pub fn has_had_sigterm(&self) -> bool {
+        self.signalled.or(self.asked_to_stop).is_some()
+    }
+
     /// Whether the program may have seen a child fail by that signal.
     pub fn has_seen_sigterm(&self) -> bool {
         let can_go_back = || self.logic.heritage.iter().all(|it| it.undo.irreversible().is_none());

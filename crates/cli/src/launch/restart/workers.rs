@@ -27,6 +27,8 @@ const CHILDREN_POLL: Duration = Duration::from_millis(100);
 /// How often it is asked whether there are inputs to hash, and how many times longer than each piece took the next waits.
 const HASHING_POLL: Duration = Duration::from_millis(100);
 const HASHING_REST: u32 = 3;
+/// How often it looks which locks on files have been given up. One that is taken again sooner needs no new record.
+const LOCKS_POLL: Duration = Duration::from_millis(100);
 
 /// Where one incarnation's workers find their warden. Dropping this closes it.
 pub struct Door {
@@ -38,8 +40,11 @@ impl Door {
     pub fn open(term: &Term) -> io::Result<Self> {
         let name = format!("lockclock-warden/{:016x}", u64::from_le_bytes(random()));
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
-        let (hashing, term, accepting) = (term.clone(), term.clone(), listener.try_clone()?);
-        thread::spawn(move || hash_inputs(&hashing));
+        let (term, accepting) = (term.clone(), listener.try_clone()?);
+        for chore in [hash_inputs, watch_locks] {
+            let term = term.clone();
+            thread::spawn(move || chore(&term));
+        }
         thread::spawn(move || {
             for socket in accepting.incoming() {
                 match socket {
@@ -275,6 +280,17 @@ fn hash_inputs(term: &Term) -> Result<(), Over> {
             rest = start.elapsed() * HASHING_REST;
         }
         thread::sleep(rest);
+    }
+}
+
+/// Tells the log of the locks that have been given up, until the incarnation is over.
+fn watch_locks(term: &Term) -> Result<(), Over> {
+    loop {
+        let recorder = term.with(|state| state.run.workers.recorder.clone())?;
+        if recorder.lock().expect("a panic aborts").has_locks() {
+            record(term, Recorder::strike_off_locks)?;
+        }
+        thread::sleep(LOCKS_POLL);
     }
 }
 

@@ -9,6 +9,7 @@ mod checks;
 mod durable;
 mod inputs;
 mod links;
+pub mod locks;
 mod own;
 mod owners;
 mod recorder;

@@ -2,6 +2,7 @@
 
 use super::appends::{Account, FLOOD_GAP};
 use super::links::{MAX_LINKS, links_of};
+use super::locks::Locks;
 use super::{birth_of, sight, traits, versions};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record, Seen, Was};
@@ -86,6 +87,7 @@ pub struct Recorder {
     filled: BTreeSet<PathBuf>,
     /// The attempts that have records, and whose outcomes are not yet known.
     pending: BTreeMap<Attempt, Pending>,
+    locks: Locks,
     bytes: u64,
     has_spawned: bool,
     lacks_names_since: Option<SystemTime>,
@@ -138,6 +140,10 @@ impl Recorder {
         }
         self.promptly_hashed = 0;
         self.settle()
+    }
+
+    pub fn has_locks(&self) -> bool {
+        !self.locks.is_empty()
     }
 
     pub fn has_unhashed(&self) -> bool {
@@ -193,6 +199,9 @@ impl Recorder {
         pid: u32,
         change: Change,
     ) -> Vec<Record> {
+        if let Change::Lock(file, how) = change {
+            return self.locks.prepare(attempt, (self.disks, pid), file, how).into_iter().collect();
+        }
         let (mut pending, mut is_any_tentative) = (Pending::default(), false);
         let mut records = self.prepare(worker, pid, change);
         for record in &mut records {
@@ -216,14 +225,19 @@ impl Recorder {
         records
     }
 
+    /// The records of the locks that its workers no longer have.
+    pub fn strike_off_locks(&mut self) -> Vec<Record> {
+        self.locks.strike_off()
+    }
+
     pub fn keep(&mut self, attempt: Attempt) -> Vec<Record> {
         let Pending { known, .. } = self.pending.remove(&attempt).unwrap_or_default();
         known.into_iter().for_each(|(path, known)| _ = self.known.entry(path).or_insert(known));
-        Vec::new()
+        self.locks.note_granted(attempt).into_iter().collect()
     }
 
     pub fn withdraw(&mut self, attempt: Attempt) -> Vec<Record> {
-        let Some(pending) = self.pending.remove(&attempt) else { return Vec::new() };
+        let Some(pending) = self.pending.remove(&attempt) else { return self.locks.note_refused(attempt) };
         self.bytes -= pending.bytes;
         vec![Record::Withdrawn(attempt)]
     }
@@ -296,7 +310,7 @@ impl Recorder {
         let existing = |name: &Name| any(name).filter(|path| !is_free(path));
         let link = |file: RawFd| format!("/proc/{pid}/fd/{file}");
         match change {
-            Change::Look(_) | Change::Follow(_) => {}
+            Change::Look(_) | Change::Follow(_) | Change::Lock(..) => {}
             Change::Read(name) => any(&name).iter().for_each(|path| self.note_read(worker, pid, &name, path)),
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),

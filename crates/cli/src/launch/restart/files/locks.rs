@@ -1,0 +1,235 @@
+//! The locks that the job has on files. A machine that is lost may keep its own, and the program would take them for a rival's.
+//!
+//! Why it is safe. A lock is in the log before it is tried, and is struck off only when the call is over and the kernel no longer
+//! lists it. So the log has all that a lost machine may hold, and the job goes on only when those are free. A call that waits for
+//! its lock is not logged, since it waits for the lost machine by itself.
+//!
+//! The exception is a lock that has been refused. A program may try that again and again, to see whether a rival still runs, and must
+//! not be taken for its holder. So it is logged only just after it has been had.
+
+use lockclock_protocol::restart::{Attempt, Lock, Peer, Record, UndoLog};
+use lockclock_sys::warden::Locking;
+use rustix::fs::{FlockOperation, Mode, OFlags, flock};
+use rustix::io::Errno;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+/// The most refusals that are remembered. At that number all are forgotten.
+const MAX_REFUSED: usize = 10_000;
+
+/// Those of one machine that are in the log.
+#[derive(Default)]
+pub struct Locks {
+    logged: BTreeSet<Lock>,
+    refused: BTreeSet<Lock>,
+    /// The calls that are not known to be over.
+    calls: BTreeMap<Attempt, Lock>,
+}
+
+impl Locks {
+    /// The record that a process needs before it tries to lock an open file.
+    pub fn prepare(
+        &mut self,
+        call: Attempt,
+        holder: (u64, u32),
+        file: RawFd,
+        how: Locking,
+    ) -> Option<Record> {
+        // A call on what is not open is about to fail.
+        let link = format!("/proc/{}/fd/{file}", holder.1);
+        let (path, inode) = (fs::read_link(&link).ok()?.into(), fs::metadata(&link).ok()?.ino());
+        let lock = Lock { holder, path, inode, bytes: how.bytes, is_exclusive: how.is_exclusive };
+        self.calls.insert(call, lock.clone());
+        if self.refused.contains(&lock) { None } else { self.log(lock) }
+    }
+
+    fn log(&mut self, lock: Lock) -> Option<Record> {
+        self.logged.insert(lock.clone()).then_some(Record::Locked(lock))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.logged.is_empty()
+    }
+
+    /// The record that a call needs which has succeeded, if it was one for a lock.
+    pub fn note_granted(&mut self, call: Attempt) -> Option<Record> {
+        let lock = self.calls.remove(&call)?;
+        self.refused.remove(&lock);
+        self.log(lock)
+    }
+
+    /// Those that one needs which has not.
+    pub fn note_refused(&mut self, call: Attempt) -> Vec<Record> {
+        let Some(lock) = self.calls.remove(&call) else { return Vec::new() };
+        if self.refused.len() >= MAX_REFUSED {
+            self.refused.clear();
+        }
+        if self.refused.insert(lock) { self.strike_off() } else { Vec::new() }
+    }
+
+    /// The records of those that have been given up, or were never had.
+    pub fn strike_off(&mut self) -> Vec<Record> {
+        let holders = BTreeSet::from_iter(self.logged.iter().map(|it| it.holder.1));
+        let held = BTreeMap::from_iter(holders.into_iter().map(|pid| (pid, Held::by(pid))));
+        let is_over =
+            |lock: &Lock| !held[&lock.holder.1].has(lock) && self.calls.values().all(|it| it != lock);
+        self.logged.extract_if(.., is_over).map(Record::Unlocked).collect()
+    }
+}
+
+/// The locks that the kernel lists for a process: the inode of each, and its [`Lock::bytes`].
+struct Held(Vec<(u64, Option<[u64; 2]>)>);
+
+impl Held {
+    /// A process that has ended has none, and nor has a descriptor that is closed meanwhile.
+    fn by(pid: u32) -> Self {
+        let mut held = Vec::new();
+        for entry in fs::read_dir(format!("/proc/{pid}/fdinfo")).into_iter().flatten().flatten() {
+            let about = fs::read_to_string(entry.path()).unwrap_or_default();
+            let link = Path::new(&format!("/proc/{pid}/fd")).join(entry.file_name());
+            for line in about.lines().filter(|it| it.starts_with("lock:")) {
+                let mut ends = line.split_whitespace().rev().map(|it| it.parse().unwrap_or(u64::MAX));
+                let bytes = ends.next().zip(ends.next()).map(|(last, first)| [first, last]);
+                held.extend(
+                    fs::metadata(&link).map(|it| (it.ino(), bytes.filter(|_| !line.contains("FLOCK")))),
+                );
+            }
+        }
+        Self(held)
+    }
+
+    fn has(&self, lock: &Lock) -> bool {
+        self.0.iter().filter(|it| it.0 == lock.inode).any(|&(_, bytes)| match (bytes, lock.bytes) {
+            (Some(one), Some(other)) => one[0] <= other[1] && other[0] <= one[1],
+            (one, other) => one == other,
+        })
+    }
+}
+
+/// The locks that this member is to wait for before the job goes back.
+///
+/// The holder of one that was taken on other disks cannot be told from a rival. Many jobs may share a lock on an input for as long
+/// as they run, so a shared one of those counts only if the job has wanted that file for itself too.
+pub fn left_behind<'a>(log: &'a UndoLog, me: Peer, members: &[Peer]) -> BTreeSet<&'a Lock> {
+    let (mut locks, mut wanted) = (BTreeSet::new(), BTreeSet::new());
+    for record in log.outstanding() {
+        match record {
+            Record::Locked(lock) => {
+                wanted.extend(lock.is_exclusive.then_some(lock.inode));
+                locks.insert(lock);
+            }
+            Record::Unlocked(lock) => _ = locks.remove(lock),
+            _ => {}
+        }
+    }
+    locks.retain(|lock| match members.iter().find(|it| it.disks == lock.holder.0) {
+        Some(&neighbour) => neighbour == me,
+        None => members[0] == me && wanted.contains(&lock.inode),
+    });
+    locks
+}
+
+/// Whether one of those may still be held.
+pub fn is_taken(lock: &Lock, me: Peer) -> bool {
+    if lock.holder.0 == me.disks {
+        return Held::by(lock.holder.1).has(lock);
+    }
+    // Another file of that name is this machine's own, and opening a pipe or a device could change it.
+    let is_same =
+        fs::metadata(&lock.path).is_ok_and(|it| it.ino() == lock.inode && (it.is_file() || it.is_dir()));
+    let open = |access| rustix::fs::open(&lock.path, access | OFlags::CLOEXEC, Mode::empty()).map(File::from);
+    // NFS gives an exclusive `flock` only to a writer, but closing one's file tells a watcher that it has been written.
+    let access = if lock.bytes.is_none() && !lock.is_exclusive { OFlags::RDWR } else { OFlags::RDONLY };
+    // What cannot be opened or locked here, the program cannot lock either.
+    is_same && open(access).or_else(|_| open(OFlags::RDONLY)).is_ok_and(|file| is_refused(&file, lock))
+}
+
+/// Whether the weakest lock that conflicts with this one would be refused.
+fn is_refused(file: &File, lock: &Lock) -> bool {
+    let Some([first, last]) = lock.bytes else {
+        let operation = match lock.is_exclusive {
+            true => FlockOperation::NonBlockingLockShared,
+            false => FlockOperation::NonBlockingLockExclusive,
+        };
+        return flock(file, operation) == Err(Errno::WOULDBLOCK);
+    };
+    let mut range = libc::flock {
+        l_type: if lock.is_exclusive { libc::F_RDLCK } else { libc::F_WRLCK } as _,
+        l_whence: libc::SEEK_SET as _,
+        l_start: first as i64,
+        l_len: if last >= i64::MAX as u64 { 0 } else { (last - first + 1) as i64 },
+        l_pid: 0,
+    };
+    // SAFETY: it fills that one structure.
+    let is_answered = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_GETLK, &raw mut range) } == 0;
+    is_answered && range.l_type != libc::F_UNLCK as libc::c_short
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockclock_protocol::restart::CheckpointId;
+
+    const CALL: Attempt = Attempt { connection: 0, number: 0 };
+
+    /// As on a machine with these disks, after the loss of one with disks 0.
+    fn awaits_any(log: &UndoLog, disks: u64) -> bool {
+        let me = Peer { machine: 1, boot: 0, disks };
+        left_behind(log, me, &[me]).iter().any(|lock| is_taken(lock, me))
+    }
+
+    fn lock_bytes(file: &File, kind: libc::c_int, l_start: i64) {
+        let range = libc::flock { l_type: kind as _, l_whence: 0, l_start, l_len: 10, l_pid: 0 };
+        // SAFETY: it reads that one structure.
+        assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &raw const range) }, 0);
+    }
+
+    #[test]
+    fn a_lock_is_waited_for_until_it_is_given_up_though_a_rival_has_other_bytes() {
+        let (own, mut locks, mut log) =
+            (tempfile::NamedTempFile::new().unwrap(), Locks::default(), UndoLog::default());
+        let rival = own.reopen().unwrap();
+        lock_bytes(&rival, libc::F_WRLCK, 20);
+        let how = Locking { bytes: Some([10, 19]), is_exclusive: true };
+        let record = locks.prepare(CALL, (0, std::process::id()), own.as_raw_fd(), how);
+        log.add(CheckpointId::default(), record.into_iter().collect());
+        assert!(locks.strike_off().is_empty());
+        lock_bytes(own.as_file(), libc::F_WRLCK, 10);
+        assert!(locks.note_granted(CALL).is_none());
+        assert!(locks.strike_off().is_empty() && awaits_any(&log, 0) && awaits_any(&log, 1));
+        lock_bytes(own.as_file(), libc::F_UNLCK, 10);
+        assert!(!awaits_any(&log, 0) && !awaits_any(&log, 1));
+        log.add(CheckpointId::default(), locks.strike_off());
+        lock_bytes(&rival, libc::F_WRLCK, 10);
+        assert!(!awaits_any(&log, 0) && !awaits_any(&log, 1));
+    }
+
+    #[test]
+    fn a_rivals_lock_that_is_tried_again_and_again_is_not_waited_for() {
+        let (rival, mut locks, mut log) =
+            (tempfile::NamedTempFile::new().unwrap(), Locks::default(), UndoLog::default());
+        lock_bytes(rival.as_file(), libc::F_WRLCK, 0);
+        let mut child =
+            std::process::Command::new("sleep").arg("1000").stdin(rival.reopen().unwrap()).spawn().unwrap();
+        let (holder, how) = ((0, child.id()), Locking { bytes: Some([0, 9]), is_exclusive: true });
+        log.add(CheckpointId::default(), locks.prepare(CALL, holder, 0, how).into_iter().collect());
+        log.add(CheckpointId::default(), locks.note_refused(CALL));
+        let again = locks.prepare(CALL, holder, 0, how);
+        child.kill().and_then(|()| child.wait()).unwrap();
+        assert!(log.records().count() == 2 && again.is_none() && !awaits_any(&log, 1));
+        assert!(locks.note_granted(CALL).is_some());
+    }
+
+    #[test]
+    fn a_lock_that_readers_share_is_waited_for_only_on_its_holders_machine() {
+        let (own, mut log) = (tempfile::NamedTempFile::new().unwrap(), UndoLog::default());
+        let how = Locking { bytes: None, is_exclusive: false };
+        let record = Locks::default().prepare(CALL, (0, std::process::id()), own.as_raw_fd(), how);
+        log.add(CheckpointId::default(), record.into_iter().collect());
+        flock(&own, FlockOperation::LockShared).unwrap();
+        assert!(awaits_any(&log, 0) && !awaits_any(&log, 1));
+    }
+}
