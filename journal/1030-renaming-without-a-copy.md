@@ -12,6 +12,8 @@ Beyond that the log has only a `Record::Uncopied`, and the file itself is rename
 | another program has removed it, moved it or put a copy in its place | stops before it changes anything |
 | it cannot be given its old name | stops, and has not removed it |
 
+A machine records each piece of such a file once, whatever names it has had, and none beyond its old length.
+
 **Options that lost.** Never to copy would have turned jobs that go back today into ones that stop. To refuse any change after the rename would have needed the same records, and mended less.
 To trust the file's time and length would miss a write in the same tick of the clock.
 

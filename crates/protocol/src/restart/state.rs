@@ -4,7 +4,7 @@
 //! over. From then on it takes no note of that incarnation, and neither its initiator nor its member gets to change anything.
 
 use super::{Agreement, Heritage, Holding, Incarnation, Input, Manifest, Note, Order, Peer, Report};
-use super::{Attempt, CheckpointId, Record, ShareId, Shares, Termination};
+use super::{Attempt, Birth, CheckpointId, Record, ShareId, Shares, Termination};
 use crate::job::{Ending, Job};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -57,8 +57,8 @@ pub struct Run {
     pub is_still: bool,
     /// The initiator wants all that the workers have written, for the next commit. After SIGTERM it may not have shown the last.
     pub is_output_wanted: bool,
-    /// The inodes of the [`Record::Uncopied`] that have come, until this machine's recorder takes them.
-    pub uncopied: Vec<u64>,
+    /// The files and lengths of the [`Record::Uncopied`] that have come, until this machine's recorder takes them.
+    pub uncopied: Vec<(Birth, u64)>,
     /// How many members have kept this one's last [`Note::Undo`].
     pub(super) noted: usize,
     pub(super) pieces_on_their_way: usize,
@@ -265,8 +265,8 @@ impl State {
                     others.for_each(|&to| self.post(to, Note::Undo(origin, interval, records.clone())));
                 }
                 for record in &records {
-                    if let Record::Uncopied(_, birth) = record.unwrapped() {
-                        self.run.uncopied.push(birth.inode);
+                    if let &Record::Uncopied(_, birth, length) = record.unwrapped() {
+                        self.run.uncopied.push((birth, length));
                     }
                 }
                 let heritage = self.heritage.as_mut().expect("workers run only when all have it");

@@ -189,8 +189,8 @@ pub enum Record {
     /// This file or directory is about to get that other name.
     Moved(Place, Birth, OsString),
     /// This file is about to be renamed, and is too large to be copied for that. Its bytes are recorded as they are
-    /// changed, under whatever name it has by then.
-    Uncopied(Place, Birth),
+    /// changed, under whatever name it has by then, up to this length.
+    Uncopied(Place, Birth, u64),
     /// The job is about to take this name away.
     Vacated {
         /// The name.
@@ -260,7 +260,7 @@ impl Record {
             | Self::Grown(place)
             | Self::Vacated { place, .. }
             | Self::Appended { place, .. }
-            | Self::Uncopied(place, _)
+            | Self::Uncopied(place, ..)
             | Self::Moved(place, ..) => Some(place),
             Self::Spawned(..) | Self::Reaped(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => {
                 None

@@ -250,7 +250,8 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
 fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Result<bool, Over> {
     let recorder = term.with(|state| state.run.workers.recorder.clone())?;
     let mut recorder = recorder.lock().expect("a panic aborts");
-    recorder.uncopied.extend(term.with(|state| std::mem::take(&mut state.logic.run.uncopied))?);
+    let uncopied = term.with(|state| std::mem::take(&mut state.logic.run.uncopied))?;
+    uncopied.into_iter().for_each(|file| recorder.uncopied.add(file));
     let records = finds(&mut recorder);
     complete(term.log(recorder.interval, records))?;
     recorder.note_logged();

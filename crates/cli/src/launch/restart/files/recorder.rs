@@ -3,6 +3,7 @@
 use super::appends::{Account, FLOOD_GAP};
 use super::links::{MAX_LINKS, links_of};
 use super::locks::Locks;
+use super::uncopied::Roll;
 use super::{birth_of, sight, traits, versions};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record, Seen, Was};
@@ -59,10 +60,10 @@ pub struct Recorder {
     known: BTreeMap<PathBuf, Known>,
     /// The inodes of the files that lay under those names.
     inodes: BTreeSet<u64>,
-    /// Those of the files that any machine has renamed [without a copy](super::uncopied).
-    pub uncopied: BTreeSet<u64>,
-    /// The pieces of those that have been recorded since, each with its file's device and birth.
-    uncopied_pieces: BTreeSet<(u64, Birth, u64)>,
+    /// The files that any machine has renamed [without a copy](super::uncopied).
+    pub uncopied: Roll,
+    /// The pieces that are in the log for good, under any name. Such a file needs none a second time.
+    saved_pieces: SavedPieces,
     /// The inherited files whose offsets have been recorded, by device and inode.
     offsets: BTreeSet<(u64, u64)>,
     code: BTreeSet<OsString>,
@@ -95,6 +96,9 @@ pub struct Recorder {
     has_given_up: bool,
     records: Vec<Record>,
 }
+
+/// For an inode and the number of a piece, the devices and births of the files that have had that inode.
+type SavedPieces = BTreeMap<(u64, u64), BTreeSet<(u64, Birth)>>;
 
 /// A name that has been recorded.
 struct Known {
@@ -207,9 +211,10 @@ impl Recorder {
         for record in &mut records {
             match &*record {
                 Record::Name(place, _) => pending.known.extend(self.known.remove_entry(place.path())),
-                Record::Bytes(place, _, bytes, inode)
-                    if pending.known.contains_key(place.path()) && !self.uncopied.contains(inode) =>
+                Record::Bytes(place, offset, bytes, inode)
+                    if pending.known.contains_key(place.path()) && !self.uncopied.has_inode(*inode) =>
                 {
+                    self.saved_pieces.remove(&(*inode, offset / PIECE_BYTES));
                     pending.bytes += bytes.len() as u64
                 }
                 Record::Grown(place) if pending.known.contains_key(place.path()) => {}
@@ -523,7 +528,7 @@ impl Recorder {
         self.save_both(from, to);
         // A file that the job has made since is removed anyway.
         if let (Some(known), Ok(it)) = (self.known.get(from), fs::symlink_metadata(from))
-            && (it.is_dir() || self.inodes.contains(&it.ino()) || self.uncopied.contains(&it.ino()))
+            && (it.is_dir() || self.inodes.contains(&it.ino()) || self.uncopied.has_inode(it.ino()))
             && !(to.starts_with(from) || from.starts_with(to) || self.has_given_up)
         {
             self.records.push(Record::Moved(known.place.clone(), birth_of(&it), to.into()));
@@ -554,14 +559,15 @@ impl Recorder {
         };
         let unsaved = known.length.saturating_sub(known.pieces.len() as u64 * PIECE_BYTES);
         let bytes = self.bytes + unsaved + file(to).map_or(0, |it| it.len());
-        let is_left = self.uncopied.contains(&now.ino()) || unsaved > 0 && bytes > MAX_BYTES_FOR_MOVES;
-        if is_left {
+        let is_too_large = unsaved > 0 && bytes > MAX_BYTES_FOR_MOVES;
+        let needed = self.uncopied.length_of(&now).or(is_too_large.then_some(known.length));
+        if let Some(length) = needed {
             // Its bytes go by its inode from now on, and the next file to have this name is a new one.
             known.length = 0;
-            self.uncopied.insert(now.ino());
-            self.records.push(Record::Uncopied(known.place.clone(), birth_of(&now)));
+            self.uncopied.add((birth_of(&now), length));
+            self.records.push(Record::Uncopied(known.place.clone(), birth_of(&now), length));
         }
-        is_left
+        needed.is_some()
     }
 
     fn place_of(&self, path: &Path) -> Place {
@@ -601,20 +607,16 @@ impl Recorder {
         if self.uncopied.is_empty() || self.has_given_up || bytes.is_empty() {
             return Ok(());
         }
-        let is_uncopied = |it: &fs::Metadata| it.is_file() && self.uncopied.contains(&it.ino());
         let found = if source == path { super::look(path)? } else { Some(fs::metadata(source)?) };
-        if !found.is_some_and(|it| is_uncopied(&it)) {
-            return Ok(());
-        }
+        let Some(needed) = found.and_then(|it| self.uncopied.length_of(&it)) else { return Ok(()) };
         let file = File::open(source)?;
         let (now, place) = (file.metadata()?, self.place_of(path));
-        let (device, birth) = (now.dev(), birth_of(&now));
-        for piece in pieces_of(bytes, now.len()) {
-            if self.bytes <= MAX_BYTES && self.uncopied_pieces.insert((device, birth, piece)) {
+        for piece in pieces_of(bytes, now.len().min(needed)) {
+            if self.bytes <= MAX_BYTES && note_piece(&mut self.saved_pieces, &now, piece) {
                 let offset = piece * PIECE_BYTES;
                 let old = read_from(&file, offset..now.len().min(offset + PIECE_BYTES))?;
                 self.bytes += old.len() as u64;
-                self.records.push(Record::Bytes(place.clone(), offset, Arc::new(old.into()), birth.inode));
+                self.records.push(Record::Bytes(place.clone(), offset, Arc::new(old.into()), now.ino()));
             }
         }
         Ok(())
@@ -644,7 +646,7 @@ impl Recorder {
         let pieces = pieces_of(bytes, known.length);
         for offset in pieces.filter(|&piece| known.pieces.insert(piece)).map(|piece| piece * PIECE_BYTES) {
             // What another machine has cut off, removed or replaced meanwhile, it has recorded first.
-            let Some((piece, inode)) = read_piece(path, offset..known.length.min(offset + PIECE_BYTES))?
+            let Some((piece, file)) = read_piece(path, offset..known.length.min(offset + PIECE_BYTES))?
             else {
                 break;
             };
@@ -652,10 +654,18 @@ impl Recorder {
             if self.bytes > MAX_BYTES {
                 break;
             }
-            self.records.push(Record::Bytes(known.place.clone(), offset, Arc::new(piece.into()), inode));
+            if piece.len() as u64 == PIECE_BYTES {
+                note_piece(&mut self.saved_pieces, &file, offset / PIECE_BYTES);
+            }
+            self.records.push(Record::Bytes(known.place.clone(), offset, Arc::new(piece.into()), file.ino()));
         }
         Ok(())
     }
+}
+
+/// Notes that a piece of a file is recorded, and tells whether that is new.
+fn note_piece(saved: &mut SavedPieces, file: &fs::Metadata, piece: u64) -> bool {
+    saved.entry((file.ino(), piece)).or_default().insert((file.dev(), birth_of(file)))
 }
 
 /// The numbers of the pieces that have these bytes of a file of this length.
@@ -702,8 +712,8 @@ fn unresolved(pid: u32, name: &Name) -> Option<PathBuf> {
     (!is_systems(&path)).then(|| PathBuf::from_iter(path.components()))
 }
 
-/// As many of these bytes as the file has, and its inode, if a file is still under that name.
-fn read_piece(path: &Path, bytes: Range<u64>) -> io::Result<Option<(Vec<u8>, u64)>> {
+/// As many of these bytes as the file has, and its status, if a file is still under that name.
+fn read_piece(path: &Path, bytes: Range<u64>) -> io::Result<Option<(Vec<u8>, fs::Metadata)>> {
     // Opening a named pipe would wait, or wake its writer.
     if super::look(path)?.is_none_or(|it| !it.is_file()) {
         return Ok(None);
@@ -712,7 +722,7 @@ fn read_piece(path: &Path, bytes: Range<u64>) -> io::Result<Option<(Vec<u8>, u64
         Err(Errno::NOENT | Errno::LOOP) => return Ok(None),
         file => File::from(file?),
     };
-    Ok(Some((read_from(&file, bytes)?, file.metadata()?.ino())))
+    Ok(Some((read_from(&file, bytes)?, file.metadata()?)))
 }
 
 fn read_from(file: &File, bytes: Range<u64>) -> io::Result<Vec<u8>> {
@@ -771,6 +781,46 @@ pub fn resolve(pid: u32, name: &Name) -> Option<PathBuf> {
 mod tests {
     use super::super::look;
     use super::*;
+
+    fn name(folder: &Path, last: &str) -> Name {
+        Name { directory: libc::AT_FDCWD, path: folder.join(last).into(), follows: false }
+    }
+
+    /// How many pieces a machine records for a change.
+    fn pieces_for(machine: &mut Recorder, change: Change) -> usize {
+        let records = machine.prepare(WorkerId(0), std::process::id(), change);
+        records.iter().filter(|it| matches!(it, Record::Bytes(..))).count()
+    }
+
+    #[test]
+    fn no_piece_of_a_file_that_is_renamed_without_a_copy_is_recorded_twice() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, mut machine, mut other) = (folder.path(), Recorder::default(), Recorder::default());
+        let file = File::create(folder.join("draft")).unwrap();
+        file.set_len(4 * PIECE_BYTES).unwrap();
+        machine.bytes = MAX_BYTES_FOR_MOVES;
+        assert_eq!(pieces_for(&mut machine, Change::Bytes(file.as_raw_fd(), 0..1)), 1);
+        assert_eq!(pieces_for(&mut machine, Change::Move(name(folder, "draft"), name(folder, "ready"))), 0);
+        let birth = birth_of(&file.metadata().unwrap());
+        fs::rename(folder.join("draft"), folder.join("ready")).unwrap();
+        other.uncopied.add((birth, 4 * PIECE_BYTES));
+        assert_eq!(pieces_for(&mut other, Change::Removal(name(folder, "ready"))), 4);
+        file.set_len(8 * PIECE_BYTES).unwrap();
+        assert_eq!(pieces_for(&mut machine, Change::Removal(name(folder, "ready"))), 3);
+    }
+
+    #[test]
+    fn a_new_file_that_has_such_a_ones_inode_needs_no_record() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, mut machine) = (folder.path(), Recorder::default());
+        assert_eq!(pieces_for(&mut machine, Change::Creation(name(folder, "next"))), 0);
+        fs::write(folder.join("next"), "new").unwrap();
+        let birth = birth_of(&fs::metadata(folder.join("next")).unwrap());
+        machine.uncopied.add((Birth { time: Some(SystemTime::UNIX_EPOCH), ..birth }, 3));
+        // Not every file system can tell them apart.
+        let needed = usize::from(birth.time.is_none());
+        assert_eq!(pieces_for(&mut machine, Change::Removal(name(folder, "next"))), needed);
+    }
 
     /// A name with a zero in it stands for any failure to look, such as `ESTALE`.
     #[test]

@@ -13,6 +13,31 @@ use std::io;
 use std::ops::{Bound, Range};
 use std::path::{Path, PathBuf};
 
+/// Those that any machine has renamed in one interval, by inode, each with the length up to which its bytes are needed.
+#[derive(Default)]
+pub struct Roll(BTreeMap<u64, BTreeSet<(Birth, u64)>>);
+
+impl Roll {
+    pub fn add(&mut self, (birth, length): (Birth, u64)) {
+        self.0.entry(birth.inode).or_default().insert((birth, length));
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn has_inode(&self, inode: u64) -> bool {
+        self.0.contains_key(&inode)
+    }
+
+    /// That length, if this is one of them. A new file may have been given the inode of one that is gone.
+    pub(super) fn length_of(&self, file: &Metadata) -> Option<u64> {
+        let birth = birth_of(file);
+        let same = self.0.get(&birth.inode)?.iter().filter(|it| file.is_file() && it.0.may_be(birth));
+        same.map(|it| it.1).max()
+    }
+}
+
 /// One of them.
 pub struct Uncopied {
     /// Where it was at the checkpoint, and its length then.
@@ -60,7 +85,7 @@ fn find(records: &[Record], log: &UndoLog) -> BTreeMap<PathBuf, Uncopied> {
         match record {
             Record::Name(place, was) => _ = earliest.entry(place.path()).or_insert(was),
             Record::Vacated { place, .. } => _ = vacated.insert(place.path()),
-            Record::Uncopied(place, birth) if vacated.insert(place.path()) => {
+            Record::Uncopied(place, birth, _) if vacated.insert(place.path()) => {
                 if let Some(&&Was::File(then, _)) = earliest.get(place.path()) {
                     let (place, birth, names) = (place.clone(), *birth, BTreeSet::new());
                     files.insert(place.path().into(), Uncopied { place, then, birth, names });
