@@ -415,6 +415,71 @@ static void locked_log(void) {
     CHECK(pthread_create(&thread, NULL, write_log, NULL) == 0 && pthread_join(thread, NULL) == 0);
 }
 
+/* A child that is forked after going back knows its parent by the id that the parent gives. */
+static void with_child(int asks_first) {
+    pid_t first = asks_first ? getpid() : 0, child;
+    char command[64];
+    signal(SIGUSR1, count_own_signal);
+    gate("one");
+    pid_t parent = getpid();
+    if ((child = fork()) == 0) _exit(getppid() != parent || kill(getppid(), SIGUSR1) != 0);
+    CHECK(waitpid(child, &child, 0) > 0 && child == 0 && own_signals == 1);
+    CHECK(setpgid(0, 0) == 0 && getpgrp() == parent && getpgid(parent) == parent);
+    CHECK(kill(-parent, SIGUSR1) == 0 && own_signals == 2);
+    sprintf(command, "test $PPID = %d", parent);
+    CHECK(asks_first ? parent == first : system(command) == 0);
+}
+
+static void early_id(void) { with_child(1); }
+static void late_id(void) { with_child(0); }
+
+static sem_t poked;
+static _Atomic pid_t helpers_id;
+
+static void note_poke(int signal) { sem_post(&poked); }
+
+static void *await_pokes(void *unused) {
+    for (helpers_id = gettid();;) pause();
+}
+
+/* Does what libc's `pthread_kill` and `raise` do, but waits between reading the ids and using them. */
+static void slow_poke(void) {
+    pthread_t helper;
+    CHECK(sem_init(&poked, 0, 0) == 0 && signal(SIGUSR1, note_poke) != SIG_ERR);
+    CHECK(pthread_create(&helper, NULL, await_pokes, NULL) == 0);
+    while (!helpers_id) usleep(1000);
+    pid_t process = syscall(SYS_getpid);
+    gate("one");
+    CHECK(tgkill(process, process, SIGUSR1) == 0 && sem_trywait(&poked) == 0);
+    CHECK(tgkill(process, helpers_id, SIGUSR1) == 0 && sem_wait(&poked) == 0);
+}
+
+static pthread_t receiver;
+
+static void note_receiver(int signal) { receiver = pthread_self(), sem_post(&poked); }
+
+static void *await_leave(void *leave) {
+    while (sem_wait(leave) != 0) {}
+    return NULL;
+}
+
+/* The first id goes to a thread, and then to a child. The process must be one that may choose the next id. */
+static void id_dealt_again(void) {
+    pid_t first = getpid(), child;
+    pthread_t helper;
+    sem_t leave;
+    CHECK(sem_init(&poked, 0, 0) == 0 && sem_init(&leave, 0, 0) == 0 && signal(SIGUSR1, note_receiver) != SIG_ERR);
+    gate("one");
+    int last = open("/proc/sys/kernel/ns_last_pid", O_WRONLY);
+    CHECK(dprintf(last, "%d", first - 1) > 0 && pthread_create(&helper, NULL, await_leave, &leave) == 0);
+    CHECK(pthread_kill(helper, SIGUSR1) == 0 && sem_wait(&poked) == 0 && pthread_equal(receiver, helper));
+    CHECK(raise(SIGUSR1) == 0 && sem_wait(&poked) == 0 && pthread_equal(receiver, pthread_self()));
+    CHECK(sem_post(&leave) == 0 && pthread_join(helper, NULL) == 0);
+    CHECK(lseek(last, 0, SEEK_SET) == 0 && dprintf(last, "%d", first - 1) > 0 && (child = fork()) >= 0);
+    while (child == 0) pause();
+    CHECK(kill(child, SIGTERM) == 0 && waitpid(child, NULL, 0) == child);
+}
+
 /* Has a file locked from gate one to gate two, as jobs do that share a list of work. */
 static void with_lock(int (*try_lock)(int)) {
     int file = open("shot", O_RDWR | O_CREAT, 0644);
@@ -446,7 +511,7 @@ int main(int argc, char **argv) {
         SCENE(alarms), SCENE(idle_helper), SCENE(speaker), SCENE(flood), SCENE(errands), SCENE(late_fork),
         SCENE(fork_after_jump), SCENE(claim_file), SCENE(claim_folder), SCENE(claim_rename), SCENE(claim_removal),
         SCENE(locked_log), SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join), SCENE(own_id), SCENE(mapped_volume),
-        SCENE(whole_lock), SCENE(record_lock),
+        SCENE(whole_lock), SCENE(record_lock), SCENE(early_id), SCENE(late_id), SCENE(slow_poke), SCENE(id_dealt_again),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

@@ -125,6 +125,40 @@ fn ranks_that_wait_on_a_futex_in_a_region_are_saved_and_woken() {
 }
 
 #[test]
+fn its_child_knows_it_by_that_and_any_program_does_if_it_had_never_asked() {
+    for scene in ["early_id", "late_id"] {
+        Play::start(RANK, scene).go_back_to_a_checkpoint().assert_right();
+    }
+}
+
+#[test]
+fn a_signal_reaches_a_ranks_thread_whose_id_was_read_before_going_back() {
+    Play::start(RANK, "slow_poke").go_back_to_a_checkpoint().go_back_to_a_checkpoint().assert_right();
+}
+
+/// The job has a process namespace of its own each time, in which the rank may choose the next id.
+#[test]
+fn a_thread_or_child_that_is_given_a_ranks_first_id_gets_its_own_signals() {
+    let sandbox = stage();
+    let run = format!("./lockclock run --name {} {RESTART} {RANK} --data data", sandbox.job_name());
+    let contain = |script: String| {
+        sandbox.shell(&format!(
+            "exec unshare -cmp --keep-caps --kill-child --mount-proc bash -c '{script}; exit $?'"
+        ))
+    };
+    let job = contain(format!(
+        "echo 9000 > /proc/sys/kernel/ns_last_pid; {run} -- ./relapses id_dealt_again < /dev/null &
+         until [ -e stop ]; do sleep 0.05; done; kill $!; wait $!"
+    ));
+    await_words(&job, "at one");
+    fs::write(sandbox.path("stop"), "").unwrap();
+    assert_eq!(job.finish().status.code(), Some(143));
+    fs::write(sandbox.path("one"), "").unwrap();
+    let job = contain(format!("{run} --resume -- ./relapses id_dealt_again < /dev/null"));
+    assert_eq!(job.finish().success(), "right\n");
+}
+
+#[test]
 fn ranks_whose_stores_are_ordered_go_back_to_their_checkpoints() {
     let sandbox = Sandbox::new();
     sandbox.compile_ranks("tests/programs/ranks/flags.c");

@@ -1,6 +1,6 @@
 //! The kernel's names for this process and its threads, and signals to them.
 
-use super::context::{in_program, is_child, is_rank};
+use super::context::{Flag, in_program, is_child, is_rank};
 use super::system_call::SystemCall;
 use libc::{c_int, pid_t};
 use lockclock::runtime;
@@ -13,6 +13,8 @@ static PROGRAMS_THREAD: AtomicI32 = AtomicI32::new(0);
 static MAINS_PROCESS: AtomicI32 = AtomicI32::new(0);
 /// The process that a checkpoint has last been brought back in, if any.
 static COPY: AtomicI32 = AtomicI32::new(0);
+/// Whether a rank has asked for its id. Until then a copy of it can do with the real one.
+pub static KNOWS_ITS_ID: Flag = Flag::new();
 
 /// A signal, and the value that `sigqueue` sends with it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -31,6 +33,11 @@ pub fn own_process() -> pid_t {
     rustix::process::getpid().as_raw_pid()
 }
 
+pub fn is_own_thread(thread: pid_t) -> bool {
+    // SAFETY: it takes no pointer, and sends no signal.
+    unsafe { SystemCall::new(libc::SYS_tgkill, [own_process() as usize, thread as usize]) }.make_raw().is_ok()
+}
+
 /// To be called by the program's thread, before it runs.
 pub fn start() {
     PROGRAMS_THREAD.store(own_thread(), Relaxed);
@@ -40,6 +47,9 @@ pub fn start() {
 /// To be called by the program's thread, in a copy of its process.
 pub fn note_moved() {
     PROGRAMS_THREAD.store(own_thread(), Relaxed);
+    if is_rank() && !KNOWS_ITS_ID.get() {
+        set_mains_process(own_process());
+    }
     COPY.store(if own_process() == mains_process() { 0 } else { own_process() }, Relaxed);
 }
 
@@ -47,6 +57,12 @@ pub fn note_moved() {
 pub fn rank_has_moved() -> bool {
     let copy = COPY.load(Relaxed);
     copy != 0 && is_rank() && copy == own_process()
+}
+
+/// The real id and the first of such a rank, if this process has been forked from one.
+pub fn moved_ancestor() -> Option<(pid_t, pid_t)> {
+    let copy = COPY.load(Relaxed);
+    (copy != 0 && is_rank() && copy != own_process()).then(|| (copy, mains_process()))
 }
 
 pub fn programs_thread() -> pid_t {
@@ -68,8 +84,13 @@ pub fn set_mains_process(process: pid_t) {
 /// All threads give the number that `main`'s process had at first, so a file that is named after it has one name.
 #[unsafe(no_mangle)]
 extern "C" fn getpid() -> pid_t {
-    let is_programs = in_program() && !is_child() || rank_has_moved() && !runtime::inside();
-    if is_programs { mains_process() } else { own_process() }
+    let is_ranks = is_rank() && !runtime::inside();
+    if is_ranks {
+        KNOWS_ITS_ID.set(true);
+    }
+    // A checkpoint may come at any step. A copy made after this one has moved, unless it has the same id.
+    let own = own_process();
+    if in_program() && !is_child() || is_ranks && rank_has_moved() { mains_process() } else { own }
 }
 
 /// Signals a thread of this process.

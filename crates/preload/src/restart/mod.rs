@@ -4,6 +4,7 @@
 pub mod aliases;
 pub mod effects;
 pub mod files;
+pub mod former_ids;
 pub mod inherited;
 mod locks;
 pub mod owners;

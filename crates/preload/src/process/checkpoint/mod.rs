@@ -10,7 +10,7 @@ use crate::base::context::{MAIN, in_program, is_rank, me};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, image, signals};
 use crate::restart::{CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, connect, files, is_active};
-use crate::restart::{inherited, termination};
+use crate::restart::{former_ids, inherited, termination};
 use crate::trap::{dispatch, strays};
 use crate::{atomics, remote};
 use descriptors::Descriptors;
@@ -175,6 +175,9 @@ fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
     CONTROL.store(numbers.pop().expect("it was added"), Relaxed);
     if !copies.is_empty() {
         ask_control(&FromWorker::Copies(copies));
+    }
+    if is_rank() {
+        former_ids::add(threads::renumbered().collect());
     }
     files::forget_socket();
     crate::restart::KNOWS_COPIES.set(false);

@@ -215,6 +215,15 @@ pub fn halt() {
     }
 }
 
+/// In a copy whose threads have yet to be released: the id that each had, and the one that it has.
+pub fn renumbered() -> impl Iterator<Item = (libc::pid_t, libc::pid_t)> {
+    listed().iter().map(|thread| {
+        let word = thread.record.load(SeqCst) + ID_OFFSET.load(SeqCst);
+        // SAFETY: the thread stands still, so its record is there, and [`revive`] has renewed that word.
+        (thread.id.load(SeqCst), unsafe { *(word as *const libc::pid_t) })
+    })
+}
+
 /// Lets the other threads go on.
 pub fn release() {
     ROUND.fetch_add(1, SeqCst);
