@@ -84,6 +84,26 @@ fn two_bad_disks_are_too_many() {
 }
 
 #[test]
+fn a_folder_from_before_a_restore_does_not_overrule_the_newer_ones() {
+    let bank = Bank::used();
+    let work = || bank.run("--resume --ranks 3", "work 1").success();
+    bank.shell("cp -r data monday");
+    work();
+    work();
+    bank.shell("mv data tuesday; cp -r monday data");
+    work();
+    let odd_one = "rm -r data/node-1; cp -r tuesday/node-1 data";
+    bank.shell(odd_one);
+    assert_refused(&bank, "--resume --ranks 3", "machine 1 and those of machines 0");
+    bank.shell("rm -r data/node-1");
+    assert_eq!(bank.count(""), 63);
+    // It is merely old once the others have come further.
+    work();
+    bank.shell(odd_one);
+    assert_eq!(bank.count(""), 66);
+}
+
+#[test]
 fn an_old_disk_of_the_same_run_does_not_stand_in_for_a_missing_one() {
     let bank = Bank::used();
     let job = bank.start("--resume --ranks 3", "work");

@@ -4,7 +4,8 @@
 //! while most machines' disks are good, nothing was confirmed in a later view than the newest on any disk. Only
 //! that view's own whole copies are *heirs*; each has every confirmed change unless its disk is an old one, and
 //! then another heir is ahead of it. A shard with no heir is never taken from an earlier copy, and neither is
-//! one whose only heir is known to be old.
+//! one whose only heir is known to be old. Restoring a backup makes a second history, whose numbers cannot be compared with
+//! the first's. So the newest view counts only if more machines have its history than another.
 
 use super::image::Image;
 use super::record::{Label, Lineage, Metadata, Run};
@@ -68,6 +69,11 @@ pub enum Refusal {
         "the data folders of {0} belong to another job than the rest; put the right ones back, or remove them"
     )]
     Foreign(String),
+    #[error(
+        "the data folders of {0} and those of {1} have gone separate ways, as when a backup is restored, so nothing \
+         was resumed or changed; move away those that are not wanted"
+    )]
+    Forked(String, String),
     #[error("the data folder of node {0} was written by node {1}; put each folder back under its own name")]
     Misplaced(u16, u16),
     #[error(
@@ -126,7 +132,7 @@ impl Census<'_> {
         if let Some(used) = self.machines(|disk| disk.standing.label.is_some() || disk.damage.is_some()) {
             return Err(Refusal::Used(used));
         }
-        let run = Run { lineage: Lineage(nonce), number: 1, nonce };
+        let run = Run::first(nonce);
         Ok((Plan { run, sources: Vec::new(), discarded: Vec::new() }, Vec::new()))
     }
 
@@ -151,6 +157,7 @@ impl Census<'_> {
             return Err(damaged.map_or(Refusal::Nothing, |it| Refusal::TooFew(format!("damaged on {it}"))));
         };
         self.check_shape(&last.job)?;
+        self.check_history(&last.run)?;
         let mut good = BTreeMap::new();
         let mut bad = Vec::new();
         for member in &last.view.members {
@@ -164,7 +171,7 @@ impl Census<'_> {
             return Err(Refusal::TooFew(bad.join(", ")));
         };
         let tried = self.disks.iter().flat_map(|disk| &disk.standing.ready_for).map(|run| run.number);
-        let run = Run { number: tried.fold(last.run.number, u32::max) + 1, nonce, ..last.run };
+        let run = last.run.successor(tried.fold(last.run.number, u32::max) + 1, nonce);
         let discarded = self.disks[sources[usize::from(ShardId::REGISTRY.0)].node.0 as usize].scratch.clone();
         let warnings =
             bad.into_iter().map(|what| format!("{what}; it is being restored from the other copies"));
@@ -179,6 +186,20 @@ impl Census<'_> {
         } else {
             Err(Refusal::Shape { machines, nodes_per_host, memory })
         }
+    }
+
+    fn check_history(&self, last: &Run) -> Result<(), Refusal> {
+        let slots = |is_wanted: &dyn Fn(&Run) -> bool| {
+            Vec::from_iter(self.labels().filter(|(_, label)| is_wanted(&label.run)).map(|(slot, _)| slot))
+        };
+        let machines =
+            |slots: &[Slot]| BTreeSet::from_iter(slots.iter().map(|&it| self.job.machine_of(it))).len();
+        let (own, others) = (slots(&|run| run == last), slots(&|run| !last.may_follow(run)));
+        if machines(&own) > machines(&others) {
+            return Ok(());
+        }
+        let [own, others] = [own, others].map(|slots| self.job.name_machines(slots.into_iter()));
+        Err(Refusal::Forked(own, others))
     }
 
     fn check_belonging(&self) -> Result<(), Refusal> {

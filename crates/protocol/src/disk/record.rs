@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+/// So many runs back, a folder of another history is told from one that is merely old.
+const FORERUNNERS: usize = 32;
+
 /// Names a job that began with empty folders, and all that resume it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lineage(pub u64);
@@ -22,6 +25,41 @@ pub struct Run {
     pub number: u32,
     /// Tells it from an attempt with the same number that never began.
     pub nonce: u64,
+    /// A [mark](Self::mark) for each of the numbers before its own, the latest first: of the run that it descends from, or 0.
+    pub forerunners: [u16; FORERUNNERS],
+}
+
+impl Run {
+    /// That of a job with empty folders.
+    pub fn first(nonce: u64) -> Self {
+        Self { lineage: Lineage(nonce), number: 1, nonce, forerunners: [0; FORERUNNERS] }
+    }
+
+    /// One that resumes this. The numbers between them were those of attempts, which may have begun on a disk that is missing.
+    pub fn successor(&self, number: u32, nonce: u64) -> Self {
+        let skipped = std::iter::repeat_n(0, (number - self.number - 1) as usize);
+        let mut marks = skipped.chain([self.mark()]).chain(self.forerunners);
+        Self {
+            lineage: self.lineage,
+            number,
+            nonce,
+            forerunners: std::array::from_fn(|_| marks.next().unwrap_or(0)),
+        }
+    }
+
+    /// False if the two are known to be of different histories, as they are on either side of a backup that has been restored.
+    pub fn may_follow(&self, earlier: &Self) -> bool {
+        match self.number.checked_sub(earlier.number) {
+            Some(gap @ 1..) => {
+                self.forerunners.get(gap as usize - 1).is_none_or(|it| [0, earlier.mark()].contains(it))
+            }
+            _ => self == earlier,
+        }
+    }
+
+    fn mark(&self) -> u16 {
+        (self.nonce % u64::from(u16::MAX)) as u16 + 1
+    }
 }
 
 /// Whose a folder is, and the last view that it saw.

@@ -97,10 +97,10 @@ impl Startup {
             DiskMessage::Ready => {
                 self.ready += 1;
                 if self.ready == cx.view.members.len() {
-                    cx.broadcast(&Message::Disk(DiskMessage::Open(self.plan().run)));
+                    cx.broadcast(&Message::Disk(DiskMessage::Open(Box::new(self.plan().run))));
                 }
             }
-            DiskMessage::Open(run) => self.run = Some(run),
+            DiskMessage::Open(run) => self.run = Some(*run),
             DiskMessage::Observe(_) => {}
         }
     }

@@ -24,7 +24,7 @@ pub enum DiskMessage {
     /// All my copies are synced.
     Ready,
     /// This run has begun.
-    Open(Run),
+    Open(Box<Run>),
     /// I have synced so many batches of changes. Remember it, so that an old disk of mine is known for one.
     Observe(u64),
 }

@@ -100,7 +100,7 @@ impl Context {
         let Some(run) = self.log_writer.as_ref().map(|log_writer| log_writer.run()) else { return };
         let joiners: Vec<NodeId> =
             self.view.nodes().filter(|&node| self.job.generation_of(node) > 0).collect();
-        joiners.into_iter().for_each(|node| self.send(node, Message::Disk(DiskMessage::Open(run))));
+        joiners.into_iter().for_each(|node| self.send(node, Message::Disk(DiskMessage::Open(Box::new(run)))));
     }
 
     /// At the job's end, observers have not yet been told of the last changes. So all are, through the coordinator.
