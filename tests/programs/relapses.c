@@ -480,6 +480,29 @@ static void id_dealt_again(void) {
     CHECK(kill(child, SIGTERM) == 0 && waitpid(child, NULL, 0) == child);
 }
 
+/* Removes a folder as Python's `rmtree` does. Gate one comes before it is opened, or after. */
+static void remove_folder(int opens_first) {
+    struct stat named, opened, again;
+    CHECK(mkdir("step", 0777) == 0 && lstat("step", &named) == 0);
+    int folder = opens_first ? open("step", O_RDONLY) : -1, ends[2];
+    gate("one");
+    // The pipe puts later checkpoints off.
+    CHECK(pipe(ends) == 0);
+    if (!opens_first) folder = open("step", O_RDONLY);
+    CHECK(fstat(folder, &opened) == 0 && opened.st_dev == named.st_dev && opened.st_ino == named.st_ino);
+    CHECK(stat("step", &again) == 0 && fstat(folder, &opened) == 0 && opened.st_ino == again.st_ino);
+    CHECK(rmdir("step") == 0);
+    gate("two");
+}
+
+static void *remove_opened_folder(void *unused) { return remove_folder(1), NULL; }
+static void named_folder(void) { remove_folder(0); }
+
+static void opened_folder(void) {
+    pthread_t thread;
+    CHECK(pthread_create(&thread, NULL, remove_opened_folder, NULL) == 0 && pthread_join(thread, NULL) == 0);
+}
+
 /* Has a file locked from gate one to gate two, as jobs do that share a list of work. */
 static void with_lock(int (*try_lock)(int)) {
     int file = open("shot", O_RDWR | O_CREAT, 0644);
@@ -512,6 +535,7 @@ int main(int argc, char **argv) {
         SCENE(fork_after_jump), SCENE(claim_file), SCENE(claim_folder), SCENE(claim_rename), SCENE(claim_removal),
         SCENE(locked_log), SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join), SCENE(own_id), SCENE(mapped_volume),
         SCENE(whole_lock), SCENE(record_lock), SCENE(early_id), SCENE(late_id), SCENE(slow_poke), SCENE(id_dealt_again),
+        SCENE(named_folder), SCENE(opened_folder),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

@@ -441,6 +441,21 @@ fn fortran_finds_the_unit_of_a_file_that_has_come_back_as_a_copy() {
     assert_eq!(play.job.finish().success(), "17\n");
 }
 
+#[test]
+fn a_folder_that_has_come_back_as_a_copy_is_not_taken_for_a_link() {
+    for (options, scene) in [(RANK, "named_folder"), (OFTEN, "named_folder"), (OFTEN, "opened_folder")] {
+        let play = Play::start(options, scene);
+        // This keeps its inode from being dealt again.
+        let _first = fs::File::open(play.sandbox.path("step")).unwrap();
+        await_checkpoint(&play.sandbox);
+        play.open("one");
+        await_words(&play.job, "at two");
+        play.go_back();
+        play.open("two");
+        play.assert_right();
+    }
+}
+
 /// Processes that are stopped, and that are killed when this is dropped.
 struct Frozen(Vec<u32>);
 

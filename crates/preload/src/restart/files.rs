@@ -3,7 +3,7 @@
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
 use super::{REQUESTS, ask, close_untrapped, connect, effects, inherited, is_active, or_wait};
-use super::{locks, producers, reaping, termination};
+use super::{folders, locks, producers, reaping, termination};
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::spans::{Span, TO_END};
@@ -50,12 +50,22 @@ pub fn forget_socket() {
 impl SystemCall {
     /// Makes it, from where it is not trapped.
     pub fn make(self) -> Result<usize, Errno> {
-        if concerns(self) || self.sleeps() { make(self) } else { self.make_raw() }
+        let make = |call: Self| if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
+        if is_walk(self) { folders::follow(self, make) } else { make(self) }
     }
 }
 
-/// Whether a call must be made by [`make`].
+/// Whether a call must be made by [`SystemCall::make`].
 pub fn concerns(call: SystemCall) -> bool {
+    needs_care(call) || is_walk(call)
+}
+
+fn is_walk(call: SystemCall) -> bool {
+    is_active() && folders::concerns(call) && !is_child()
+}
+
+/// Whether it must be made by [`make`].
+fn needs_care(call: SystemCall) -> bool {
     let may_be_extra = || inherited::has_extras() && TRANSFERS.contains(&call.number);
     let is_timed = || call.number != SYS_futex || call.arguments[3] != 0;
     is_active()
@@ -89,7 +99,7 @@ pub fn tell_of_readers() {
     }
 }
 
-/// Makes a call that [`concerns`] the warden. Its pointers must be private.
+/// Makes a call that [`needs_care`]. Its pointers must be private.
 fn make(call: SystemCall) -> Result<usize, Errno> {
     if call.sleeps() {
         return outlast_pauses(call, |call| Some(termination::sleep(call))).expect("it is made here");

@@ -4,6 +4,7 @@
 pub mod aliases;
 pub mod effects;
 pub mod files;
+mod folders;
 pub mod former_ids;
 pub mod inherited;
 mod locks;
@@ -30,6 +31,8 @@ pub static DOOR: Mutex<String> = Mutex::new(String::new());
 pub static CONTROL: AtomicI32 = AtomicI32::new(-1);
 /// Whether this worker has asked which files have come back as copies, since it was last brought back.
 pub static KNOWS_COPIES: Flag = Flag::new();
+/// How often this worker has been brought back.
+pub static REVIVALS: AtomicU64 = AtomicU64::new(0);
 /// How often a thread has been asked to pause, or interrupted.
 pub static REQUESTS: AtomicU64 = AtomicU64::new(0);
 

@@ -155,6 +155,7 @@ fn prepare() {
 
 /// In the copy: tells the kernel all that it knew of the original. Gives the description of the new line.
 fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
+    crate::restart::REVIVALS.fetch_add(1, Relaxed);
     surroundings.restore_signals();
     if !is_rank() {
         threads::release();
