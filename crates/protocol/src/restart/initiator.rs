@@ -227,7 +227,8 @@ impl<D: Driver> Initiator<'_, D> {
         loop {
             let start = term.now();
             let is_due = |state: &mut State| {
-                let is_full = state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
+                let is_full = state.run.has_many_readings
+                    || state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
                 (is_full || state.run.is_adjourning() || state.run.ending.is_some()).then_some(())
             };
             let is_urgent = term.watch(interval, is_due).await?.is_some();
@@ -247,6 +248,7 @@ impl<D: Driver> Initiator<'_, D> {
                 }
             }
             let start = term.now();
+            term.change(|state| state.run.has_many_readings = false)?;
             let _warned_of = self.attempt(false).await?;
             // Sending goes on beside the program, but one that needs the network itself then hardly moves.
             let cost = term.now() - start;

@@ -59,6 +59,8 @@ pub struct Run {
     pub is_output_wanted: bool,
     /// The files and lengths of the [`Record::Uncopied`] that have come, until this machine's recorder takes them.
     pub uncopied: Vec<(Birth, u64)>,
+    /// A [`Record::ManyReadings`] has come since the last attempt at a checkpoint.
+    pub(super) has_many_readings: bool,
     /// How many members have kept this one's last [`Note::Undo`].
     pub(super) noted: usize,
     pub(super) pieces_on_their_way: usize,
@@ -265,6 +267,7 @@ impl State {
                     others.for_each(|&to| self.post(to, Note::Undo(origin, interval, records.clone())));
                 }
                 for record in &records {
+                    self.run.has_many_readings |= matches!(record, Record::ManyReadings);
                     if let &Record::Uncopied(_, birth, length) = record.unwrapped() {
                         self.run.uncopied.push((birth, length));
                     }

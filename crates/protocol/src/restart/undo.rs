@@ -204,6 +204,10 @@ pub enum Record {
     Filled(OsString),
     /// It would read this again.
     Read(Reading),
+    /// One machine has recorded so many readings and links that a checkpoint is due.
+    ManyReadings,
+    /// It has reached its limit, which is this, and has left some out.
+    TooManyReadings(usize),
     /// It would follow this symbolic link again, which said that.
     Link(Place, OsString, Seen),
     /// The program has started a child that may be run again, and that may write to its files unseen. Its parent is
@@ -267,6 +271,7 @@ impl Record {
             }
             Self::Link(..) | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
             Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
+            Self::ManyReadings | Self::TooManyReadings(_) => None,
             Self::Tentative(_, record) => record.place(),
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
         }

@@ -80,6 +80,15 @@ fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::
 /// Fails if a file is not as the job has read it, unless the job or a child may have changed it. This member judges those on
 /// its disks, and its own copies of those whose reader `runs_here` now.
 pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> bool) -> Result<(), String> {
+    if let Some(Record::TooManyReadings(limit)) =
+        log.records().find(|it| matches!(it, Record::TooManyReadings(_)))
+    {
+        return Err(format!(
+            "the program has read over {limit} files on one machine since then, too many to tell whether any has changed. If \
+             inputs never change, set {}=1",
+            super::TRUST_VARIABLE
+        ));
+    }
     let own = Own::of(log);
     let readings = Vec::from_iter(
         log.records().filter_map(|it| if let Record::Read(reading) = it { Some(reading) } else { None }),

@@ -28,8 +28,9 @@ pub(super) const PIECE_BYTES: u64 = 64 << 10;
 const MAX_BYTES: u64 = 1 << 30;
 /// A file that is renamed is copied only while that leaves the rest of those for files that are overwritten or removed.
 const MAX_BYTES_FOR_MOVES: u64 = MAX_BYTES / 4 * 3;
-/// The most files whose reading it records in that time, and the most further readers of those, and links.
-const MAX_READ: usize = 100_000;
+/// The most inputs, further readers of those, and links that it records in that time. At half of that it asks for a checkpoint.
+/// Beyond it, the job cannot go back until the next unless its files are trusted.
+const MAX_READ: usize = 400_000;
 /// The program waits while an input up to this length is hashed, for so many bytes in that time. Others are hashed later.
 const PROMPT_FILE_BYTES: u64 = 32 << 20;
 const PROMPT_BYTES: u64 = 128 << 20;
@@ -73,7 +74,8 @@ pub struct Recorder {
     claiming: Option<PathBuf>,
     /// The files that have been read, as they last were then, each with those who have read that.
     read: BTreeMap<PathBuf, (Reading, BTreeSet<WorkerId>)>,
-    further_readers: usize,
+    /// How many have counted against [`MAX_READ`].
+    readings: usize,
     /// The links that have been recorded, each with what it said.
     links: BTreeSet<(OsString, OsString)>,
     /// The working directories that have been recorded.
@@ -435,6 +437,17 @@ impl Recorder {
         self.unsent_since.get_or_insert_with(Instant::now);
     }
 
+    /// Whether there is room for one more such record.
+    fn count_reading(&mut self) -> bool {
+        self.readings += 1;
+        if self.readings == MAX_READ / 2 {
+            self.records.push(Record::ManyReadings);
+        } else if self.readings == MAX_READ + 1 {
+            self.records.push(Record::TooManyReadings(MAX_READ));
+        }
+        self.readings <= MAX_READ
+    }
+
     fn seen_now(&self) -> Seen {
         Seen { disks: self.disks, time: SystemTime::now() }
     }
@@ -457,9 +470,10 @@ impl Recorder {
             let path = Path::new(&link);
             if !is_systems(path)
                 && !self.is_jobs(path)
-                && self.links.len() < MAX_READ
-                && self.links.insert((link.clone(), text.clone()))
+                && !self.links.contains(&(link.clone(), text.clone()))
+                && self.count_reading()
             {
+                self.links.insert((link.clone(), text.clone()));
                 let disks = self.place_of(path.parent().unwrap_or(path)).disks;
                 self.send_soon(Record::Link(Place { disks, path: link }, text, seen));
             }
@@ -474,7 +488,7 @@ impl Recorder {
     }
 
     fn note_version(&mut self, reader: WorkerId, path: PathBuf, target: &Path) {
-        if self.is_jobs(target) || is_systems(target) || self.has_given_up || self.read.len() >= MAX_READ {
+        if self.is_jobs(target) || is_systems(target) || self.has_given_up {
             return;
         }
         let seen = self.seen_now();
@@ -483,15 +497,21 @@ impl Recorder {
             && fs::metadata(target).is_ok_and(|it| versions::is_untouched(&it, &last.version))
         {
             // Each may go to another machine, and find another copy there.
-            if last.place.disks.is_some() && self.further_readers < MAX_READ && readers.insert(reader) {
+            if last.place.disks.is_some() && readers.insert(reader) {
                 let reading = Reading { reader, ..last.clone() };
-                self.further_readers += 1;
-                self.send_soon(Record::Read(reading));
+                if self.count_reading() {
+                    self.send_soon(Record::Read(reading));
+                }
             }
+            return;
+        } else if self.readings > MAX_READ {
             return;
         }
         // What cannot be looked at or read here, the program cannot read either.
         let Some(mut version) = versions::version_of(target) else { return };
+        if !self.read.contains_key(&path) && !self.count_reading() {
+            return;
+        }
         if version.whole.is_none()
             && version.length <= PROMPT_FILE_BYTES
             && self.promptly_hashed < PROMPT_BYTES
@@ -820,6 +840,22 @@ mod tests {
         // Not every file system can tell them apart.
         let needed = usize::from(birth.time.is_none());
         assert_eq!(pieces_for(&mut machine, Change::Removal(name(folder, "next"))), needed);
+    }
+
+    #[test]
+    fn a_checkpoint_is_asked_for_before_readings_are_left_out_and_going_back_is_refused_after() {
+        let (folder, mut machine) = (tempfile::tempdir().unwrap(), Recorder::default());
+        let mut log = lockclock_protocol::restart::UndoLog::default();
+        let mut read_as = |number: usize| {
+            fs::write(folder.path().join(number.to_string()), "").unwrap();
+            let change = Change::Read(name(folder.path(), &number.to_string()));
+            machine.readings = number - 1;
+            log.add(machine.interval, machine.prepare(WorkerId(0), std::process::id(), change));
+            let is_due = log.records().any(|it| matches!(it, Record::ManyReadings));
+            (is_due, super::super::check_inputs(&log, Default::default(), |_| true).is_ok())
+        };
+        let outcomes = [1, MAX_READ / 2, MAX_READ, MAX_READ + 1].map(&mut read_as);
+        assert_eq!(outcomes, [(false, true), (true, true), (true, true), (true, false)]);
     }
 
     /// A name with a zero in it stands for any failure to look, such as `ESTALE`.
