@@ -822,6 +822,12 @@ static void large_result(void) {
     be_killed();
 }
 
+static void given_parameters(void) {
+    char text[8] = "";
+    CHECK(pread(3, text, 7, 0) > 0 && fputs(text, stdout) >= 0);
+    be_killed();
+}
+
 static void namesake(void) {
     struct stat status;
     CHECK(stat("work/mark", &status) == 0 && printf("%ld bytes\n", status.st_size) > 0);
@@ -841,6 +847,7 @@ int main(int count, char **arguments) {
     SCENE(timeouts);
     SCENE(flagged_append);
     SCENE(namesake);
+    SCENE(given_parameters);
     SCENE(large_result);
     SCENE(new_result);
     SCENE(private_folder);

@@ -788,6 +788,17 @@ fn an_input_that_has_changed_is_not_read_again() {
 }
 
 #[test]
+fn nor_is_one_that_was_inherited_unless_only_its_name_has_gone_to_another() {
+    let meddle = |sandbox: &Sandbox, meddling| {
+        set_back_after(sandbox, NO_CHECKPOINTS, "echo 1 > given", "given_parameters 3< given", meddling)
+    };
+    let said = meddle(&Sandbox::new(), "echo 2 > cluster/given").finish().failure();
+    assert!(said.contains("descriptor 3, has changed"), "{said}");
+    let sandbox = Sandbox::new();
+    assert_as_native(&sandbox, meddle(&sandbox, "rm */given; echo 2 | tee native/given > cluster/given"), 0);
+}
+
+#[test]
 fn nor_is_one_that_a_link_now_leads_to_or_that_a_busy_program_has_read() {
     let setup = "echo 1 > one; echo 2 > two; ln -s one parameters; touch control";
     for (scene, meddling) in

@@ -225,6 +225,17 @@ pub enum Record {
     Drawn(Draw),
     /// Before the first checkpoint: a hash of the program, or of a library that it began with.
     Code(Place, [u8; 32]),
+    /// Before the first checkpoint: a file that one machine's command was given open for reading.
+    Given {
+        /// Which machine.
+        machine: u16,
+        /// Of its descriptor.
+        number: i32,
+        /// The file's name then.
+        name: OsString,
+        /// What it held.
+        version: Version,
+    },
     /// Something that cannot be put back. The text follows "the program".
     Irreversible(String),
     /// Every file is as it was at the checkpoint again, so what came before is not to be undone a second time.
@@ -271,7 +282,7 @@ impl Record {
             }
             Self::Link(..) | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
             Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
-            Self::ManyReadings | Self::TooManyReadings(_) => None,
+            Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
         }

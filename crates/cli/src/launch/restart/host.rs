@@ -325,6 +325,9 @@ impl Host for Machine {
                 let runs_here =
                     |worker| incarnation.likely_runner(worker, &heritage.manifest, job) == Some(me);
                 files::check_inputs(&heritage.undo, me, runs_here)?;
+                if heritage.manifest.roster.is_none() {
+                    files::given::check(&heritage.undo, me)?;
+                }
                 files::check_links(&heritage.undo, me, &incarnation.members)?;
             }
             files::check_code(&heritage.undo, self.term.me(), &incarnation.members).map(|()| duty)

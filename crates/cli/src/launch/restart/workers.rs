@@ -222,6 +222,7 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
     let Some(share) = share else {
         // A checkpoint has these hashes itself. What cannot be read here has been replaced, or is of a process that has died.
         if term.with(|state| state.logic.heritage.as_ref().is_some_and(|it| it.manifest.roster.is_none()))? {
+            record(term, |recorder| recorder.note_given(term.me().machine))?;
             let paths = process::code_of(pid).unwrap_or_default();
             record(term, |recorder| {
                 let code = recorder.note_code(paths, |path| hash_of(path).ok());

@@ -7,6 +7,7 @@ mod appends;
 mod aside;
 mod checks;
 mod durable;
+pub mod given;
 mod inputs;
 mod links;
 pub mod locks;

@@ -93,6 +93,7 @@ pub struct Recorder {
     locks: Locks,
     bytes: u64,
     has_spawned: bool,
+    has_noted_given: bool,
     lacks_names_since: Option<SystemTime>,
     /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
     has_given_up: bool,
@@ -262,6 +263,15 @@ impl Recorder {
     pub fn note_beginning(&mut self, pid: u32) -> Vec<Record> {
         self.note_workplace(pid);
         self.settle()
+    }
+
+    /// The records of the files that this machine's command was [given](super::given), unless they have been made.
+    pub fn note_given(&mut self, machine: u16) -> Vec<Record> {
+        if std::mem::replace(&mut self.has_noted_given, true) {
+            Vec::new()
+        } else {
+            super::given::describe(machine)
+        }
     }
 
     /// The records of a program and its libraries, of which `hash` gives the hashes.
