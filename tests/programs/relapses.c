@@ -503,6 +503,16 @@ static void opened_folder(void) {
     CHECK(pthread_create(&thread, NULL, remove_opened_folder, NULL) == 0 && pthread_join(thread, NULL) == 0);
 }
 
+/* Each child has SIGTERM before it has run. */
+static void hasty_kills(void) {
+    gate("one");
+    for (int turn = 0, status; turn < 100; turn++) {
+        pid_t child = fork();
+        while (child == 0) pause();
+        CHECK(child > 0 && kill(child, SIGTERM) == 0 && waitpid(child, &status, 0) == child && status == SIGTERM);
+    }
+}
+
 /* Has a file locked from gate one to gate two, as jobs do that share a list of work. */
 static void with_lock(int (*try_lock)(int)) {
     int file = open("shot", O_RDWR | O_CREAT, 0644);
@@ -535,7 +545,7 @@ int main(int argc, char **argv) {
         SCENE(fork_after_jump), SCENE(claim_file), SCENE(claim_folder), SCENE(claim_rename), SCENE(claim_removal),
         SCENE(locked_log), SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join), SCENE(own_id), SCENE(mapped_volume),
         SCENE(whole_lock), SCENE(record_lock), SCENE(early_id), SCENE(late_id), SCENE(slow_poke), SCENE(id_dealt_again),
-        SCENE(named_folder), SCENE(opened_folder),
+        SCENE(named_folder), SCENE(opened_folder), SCENE(hasty_kills),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

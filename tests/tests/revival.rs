@@ -456,6 +456,11 @@ fn a_folder_that_has_come_back_as_a_copy_is_not_taken_for_a_link() {
     }
 }
 
+#[test]
+fn sigterm_for_a_child_that_has_just_been_forked_does_not_stop_the_job() {
+    Play::start(&format!("{RANK} --data data"), "hasty_kills").assert_right();
+}
+
 /// Processes that are stopped, and that are killed when this is dropped.
 struct Frozen(Vec<u32>);
 

@@ -91,7 +91,9 @@ fn sender(info: &siginfo_t) -> c_int {
 
 /// Only the program's own SIGTERM ends it. Any other asks for a last checkpoint.
 extern "C" fn handle(signal: c_int, info: &siginfo_t, _: &mut ucontext_t) {
-    if sender(info) == process::getpid().as_raw_pid() || !runtime::joined() {
+    // A child that has just been forked has yet to learn that it is no worker.
+    let is_forked = crate::base::context::is_rank() && !signals::is_own_thread(signals::programs_thread());
+    if sender(info) == process::getpid().as_raw_pid() || !runtime::joined() || is_forked {
         actions::restore_default(signal);
         return signals::raise(signal);
     }
