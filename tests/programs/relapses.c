@@ -513,6 +513,15 @@ static void hasty_kills(void) {
     }
 }
 
+static void password(void) {
+    char typed[8] = "";
+    int terminal = open("/dev/tty", O_RDONLY);
+    fputs("Password:\n", stderr);
+    CHECK(read(terminal, typed, 7) == 7 && strcmp(typed, "secret\n") == 0 && close(terminal) == 0);
+    fputs("Name:\n", stderr);
+    CHECK(fgets(typed, sizeof typed, stdin) && strcmp(typed, "me\n") == 0);
+}
+
 /* Has a file locked from gate one to gate two, as jobs do that share a list of work. */
 static void with_lock(int (*try_lock)(int)) {
     int file = open("shot", O_RDWR | O_CREAT, 0644);
@@ -545,7 +554,7 @@ int main(int argc, char **argv) {
         SCENE(fork_after_jump), SCENE(claim_file), SCENE(claim_folder), SCENE(claim_rename), SCENE(claim_removal),
         SCENE(locked_log), SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join), SCENE(own_id), SCENE(mapped_volume),
         SCENE(whole_lock), SCENE(record_lock), SCENE(early_id), SCENE(late_id), SCENE(slow_poke), SCENE(id_dealt_again),
-        SCENE(named_folder), SCENE(opened_folder), SCENE(hasty_kills),
+        SCENE(named_folder), SCENE(opened_folder), SCENE(hasty_kills), SCENE(password),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

@@ -461,6 +461,28 @@ fn sigterm_for_a_child_that_has_just_been_forked_does_not_stop_the_job() {
     Play::start(&format!("{RANK} --data data"), "hasty_kills").assert_right();
 }
 
+#[test]
+fn a_password_is_not_taken_for_standard_input() {
+    if !lockclock_tests::installed(&["script"]) {
+        return;
+    }
+    let sandbox = stage();
+    let run = format!(
+        "./lockclock run --name {} {RESTART} {NEVER} --ranks 1 -- ./relapses password",
+        sandbox.job_name()
+    );
+    let keys = "for word in secret me; do until [ -e $word ] || [ ! -e relapses ]; do sleep 0.05; done; echo $word; done";
+    let job = sandbox.shell(&format!("({keys}) | script -qec '{run}' /dev/null"));
+    job.await_output("Password:");
+    let rank = await_restart_status(&sandbox, |_| true)["nodes"][0]["workers"][0].clone();
+    let sleeps = || fs::read_to_string(format!("/proc/{rank}/stat")).unwrap().contains(") S ");
+    eventually("the read", || sleeps().then_some(()));
+    fs::write(sandbox.path("secret"), "").unwrap();
+    job.await_output("Name:");
+    fs::write(sandbox.path("me"), "").unwrap();
+    assert!(job.finish().success().contains("right"));
+}
+
 /// Processes that are stopped, and that are killed when this is dropped.
 struct Frozen(Vec<u32>);
 

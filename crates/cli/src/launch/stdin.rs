@@ -4,11 +4,12 @@
 //! its offset, and the first piece of a pipe or socket is only looked at, until the program has taken all of that.
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{FileType, OFlags, SeekFrom, fcntl_getfl, fstat, seek, tell};
+use rustix::fs::{FileType, Mode, OFlags, SeekFrom, fcntl_getfl, fstat, seek, tell};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, tee};
 use std::io::{self, IsTerminal};
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Condvar, Mutex, MutexGuard};
@@ -169,11 +170,23 @@ pub fn read(buffer: &mut [u8], appetite: Appetite) -> io::Result<usize> {
             return read(buffer, appetite);
         }
         Place::Untouched | Place::Taken => {
-            (patiently(|| rustix::io::read(io::stdin(), &mut *buffer))?, Place::Taken)
+            let (stdin, terminal) = (io::stdin(), own_terminal());
+            let source = terminal.as_ref().map_or(stdin.as_fd(), AsFd::as_fd);
+            (patiently(|| rustix::io::read(source, &mut *buffer))?, Place::Taken)
         }
     };
     progress().place = place;
     Ok(count)
+}
+
+/// A descriptor of standard input whose reads do not wait, if that is the command's terminal.
+///
+/// A line goes to whoever has first begun to wait in `read`. That must be the program, if it asks `/dev/tty` for a password.
+fn own_terminal() -> Option<OwnedFd> {
+    // SAFETY: neither takes a pointer. Both give 0 for a session that has begun in another process namespace.
+    let is_own = unsafe { libc::tcgetsid(libc::STDIN_FILENO) == libc::getsid(0) };
+    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    is_own.then(|| rustix::fs::open("/dev/tty", flags, Mode::empty()).ok()).flatten()
 }
 
 fn peek_at_pipe(buffer: &mut [u8]) -> io::Result<usize> {
