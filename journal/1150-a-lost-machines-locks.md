@@ -9,7 +9,9 @@ A lock on a file ends with its process, but a machine that is frozen or cut off 
 | on disks that a member has | that very process has it |
 | elsewhere | the first member cannot have a lock that conflicts with it, on the same inode and bytes |
 
-The second can mistake a rival that has just taken over for the lost machine. That costs a wait, and the job stops only after ten minutes. A file server keeps a dead client's locks for longer than the job takes to notice its death, so the job is usually first in line.
+A file that the job has made since the checkpoint is not waited for, since going back removes it. Nor is one that has lost its name since it was locked.
+
+The second row can mistake a rival that has just taken over for the lost machine. That costs a wait, and the job stops only after ten minutes. A file server keeps a dead client's locks for longer than the job takes to notice its death, so the job is usually first in line.
 
 **Options that lost.** To log each unlock and `close` would have cost SQLite several rounds for each transaction. To wait for every file that has been locked since the checkpoint would have held up jobs that share a list of work.
 To log a lock only once it has been had would miss a machine that freezes in that round. That is done only for one that has been refused before, or else a program that polls a producer's lock would be taken for its holder.

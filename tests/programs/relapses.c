@@ -524,7 +524,7 @@ static void password(void) {
 
 /* Has a file locked from gate one to gate two, as jobs do that share a list of work. */
 static void with_lock(int (*try_lock)(int)) {
-    int file = open("shot", O_RDWR | O_CREAT, 0644);
+    int file = open("shot", O_RDWR);
     gate("one");
     CHECK(lseek(file, 5, SEEK_SET) == 5 && try_lock(file) == 0);
     gate("two");

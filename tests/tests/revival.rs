@@ -496,6 +496,7 @@ impl Drop for Frozen {
 fn a_frozen_machines_lock_on_a_file_is_waited_for() {
     for (options, scene) in [("", "whole_lock"), ("--ranks 1", "record_lock")] {
         let sandbox = stage();
+        sandbox.shell("touch shot").finish().success();
         let options = format!("--nodes 4 --on-failure restart --failure-timeout 5s {NEVER} {options}");
         let job =
             sandbox.start(&format!("run --name {} {options} -- ./relapses {scene}", sandbox.job_name()));
@@ -507,8 +508,9 @@ fn a_frozen_machines_lock_on_a_file_is_waited_for() {
         let frozen =
             Frozen(vec![warden(&status, 0), node.as_u64().unwrap() as u32, worker.as_u64().unwrap() as u32]);
         frozen.0.iter().for_each(|&pid| signal(pid, Signal::STOP));
-        let has_said = |words| play.job.stderr().contains(words);
-        eventually("the loss", || (has_said("shot is still locked") || has_said("line ")).then_some(()));
+        let count = |words| play.job.stderr().matches(words).count();
+        let has_tried_again = || count("at two") + count("line ") > 1;
+        eventually("the loss", || (count("shot is still locked") > 0 || has_tried_again()).then_some(()));
         drop(frozen);
         play.open("two");
         play.assert_right();

@@ -7,7 +7,7 @@
 //! The exception is a lock that has been refused. A program may try that again and again, to see whether a rival still runs, and must
 //! not be taken for its holder. So it is logged only just after it has been had.
 
-use lockclock_protocol::restart::{Attempt, Lock, Peer, Record, UndoLog};
+use lockclock_protocol::restart::{Attempt, Lock, Peer, Record, UndoLog, Was};
 use lockclock_sys::warden::Locking;
 use rustix::fs::{FlockOperation, Mode, OFlags, flock};
 use rustix::io::Errno;
@@ -125,6 +125,15 @@ pub fn left_behind<'a>(log: &'a UndoLog, me: Peer, members: &[Peer]) -> BTreeSet
             _ => {}
         }
     }
+    // Going back removes a file that the job has made, and the program will lock another.
+    let (mut made, mut old) = (BTreeSet::new(), BTreeSet::new());
+    for (place, was) in log.earliest() {
+        match was {
+            Was::File(_, traits) | Was::Directory(traits) => _ = old.insert(traits.inode),
+            Was::Nothing | Was::Link(_) => _ = made.insert(&place.path),
+        }
+    }
+    locks.retain(|lock| !made.contains(&lock.path) || old.contains(&lock.inode));
     locks.retain(|lock| match members.iter().find(|it| it.disks == lock.holder.0) {
         Some(&neighbour) => neighbour == me,
         None => members[0] == me && wanted.contains(&lock.inode),
@@ -134,17 +143,17 @@ pub fn left_behind<'a>(log: &'a UndoLog, me: Peer, members: &[Peer]) -> BTreeSet
 
 /// Whether one of those may still be held.
 pub fn is_taken(lock: &Lock, me: Peer) -> bool {
-    if lock.holder.0 == me.disks {
+    // Another file of that name is a later one, or this machine's own. Opening a pipe or a device could change it.
+    if !fs::metadata(&lock.path).is_ok_and(|it| it.ino() == lock.inode && (it.is_file() || it.is_dir())) {
+        return false;
+    } else if lock.holder.0 == me.disks {
         return Held::by(lock.holder.1).has(lock);
     }
-    // Another file of that name is this machine's own, and opening a pipe or a device could change it.
-    let is_same =
-        fs::metadata(&lock.path).is_ok_and(|it| it.ino() == lock.inode && (it.is_file() || it.is_dir()));
     let open = |access| rustix::fs::open(&lock.path, access | OFlags::CLOEXEC, Mode::empty()).map(File::from);
     // NFS gives an exclusive `flock` only to a writer, but closing one's file tells a watcher that it has been written.
     let access = if lock.bytes.is_none() && !lock.is_exclusive { OFlags::RDWR } else { OFlags::RDONLY };
     // What cannot be opened or locked here, the program cannot lock either.
-    is_same && open(access).or_else(|_| open(OFlags::RDONLY)).is_ok_and(|file| is_refused(&file, lock))
+    open(access).or_else(|_| open(OFlags::RDONLY)).is_ok_and(|file| is_refused(&file, lock))
 }
 
 /// Whether the weakest lock that conflicts with this one would be refused.
@@ -171,7 +180,7 @@ fn is_refused(file: &File, lock: &Lock) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lockclock_protocol::restart::CheckpointId;
+    use lockclock_protocol::restart::{CheckpointId, Place};
 
     const CALL: Attempt = Attempt { connection: 0, number: 0 };
 
@@ -231,5 +240,8 @@ mod tests {
         log.add(CheckpointId::default(), record.into_iter().collect());
         flock(&own, FlockOperation::LockShared).unwrap();
         assert!(awaits_any(&log, 0) && !awaits_any(&log, 1));
+        let place = Place { disks: None, path: own.path().canonicalize().unwrap().into() };
+        log.add(CheckpointId::default(), vec![Record::Name(place, Was::Nothing)]);
+        assert!(!awaits_any(&log, 0), "the job has made that file");
     }
 }
