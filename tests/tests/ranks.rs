@@ -305,6 +305,13 @@ fn ranks_that_die_within_their_atomics_hold_nobody_up() {
 }
 
 #[test]
+fn a_call_once_that_throws_within_a_section_passes_that_sections_writes_on() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/thrown_once.cpp");
+    assert_eq!(sandbox.run("run --ranks 2 -- ./thrown_once").success(), "42\n");
+}
+
+#[test]
 fn large_atomics_keep_other_ranks_out_though_libatomic_comes_first() {
     let sandbox = Sandbox::new();
     let flags = ["-Wl,--no-as-needed", "-latomic", "-llockclock"];

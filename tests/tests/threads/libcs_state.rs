@@ -304,3 +304,65 @@ fn the_loaders_complaint_outlasts_the_first_call_of_any_function() {
 fn a_timer_that_is_set_again_has_no_overruns_of_its_last_use() {
     Program::new("timer_anew.c").compare("", "").success();
 }
+
+#[test]
+fn nor_has_a_timer_such_overruns_if_another_thread_or_a_rank_sets_it() {
+    Program::new("timer_anew.c").compare("", "other").success();
+    let Program { sandbox, name } = Program::with_flags("timer_anew.c", &["-DRANK", "-llockclock"]);
+    assert_eq!(sandbox.run(&format!("run --nodes 3 --ranks 1 -- ./{name}")).success(), "0\n");
+}
+
+#[test]
+fn the_runtime_calls_none_of_the_programs_functions_that_have_libcs_names() {
+    let program = Program::with_flags("namesakes.c", &["-fno-builtin"]);
+    for options in ["", "--on-failure restart --data data --checkpoint-every 1h"] {
+        assert_eq!(program.compare(options, "").success(), "3003003 7\n");
+    }
+}
+
+#[test]
+fn every_thread_complains_and_logs_under_the_programs_name() {
+    for flags in [&[][..], &["-D_FORTIFY_SOURCE=2", "-fPIC"]] {
+        let program = Program::with_flags("libcs_globals.c", flags);
+        assert_eq!(program.compare("", "names").stderr, program.run_natively("names").stderr);
+    }
+}
+
+#[test]
+fn the_errors_of_all_threads_are_counted() {
+    let program = Program::new("libcs_globals.c");
+    for consistency in super::EVERY_CONSISTENCY {
+        assert_eq!(program.run(&format!("--consistency {consistency}"), "count").stdout, "6\n");
+    }
+}
+
+#[test]
+fn threads_take_turns_at_the_lists_of_users_and_groups() {
+    Program::new("libcs_globals.c").compare("", "accounts").success();
+}
+
+#[test]
+fn the_step_of_lcong48_holds_for_a_state_of_any_threads_own() {
+    Program::new("libcs_globals.c").compare("", "step").success();
+}
+
+#[test]
+fn the_words_of_a_standard_stream_are_the_whole_programs() {
+    Program::new("stream_words.cpp").compare_under(&["auto", "release"], "");
+}
+
+#[test]
+fn a_thread_closes_anothers_converter_though_free_is_wrapped() {
+    Program::with_flags("marked_malloc.c", &["-fno-builtin"]).compare("", "converter").success();
+}
+
+#[test]
+fn libcs_blocks_are_dealt_again_without_a_publication_though_malloc_is_wrapped() {
+    let program = Program::with_flags("marked_malloc.c", &["-fno-builtin"]);
+    program.run("--consistency release --report report.json", "patterns").success();
+    let report = std::fs::read(program.sandbox.path("report.json")).unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+    let publications = report["waits"]["publication"]["count"].as_u64().unwrap();
+    // It was six for each of a thousand patterns, and is about 160.
+    assert!(publications < 3000, "{publications}");
+}

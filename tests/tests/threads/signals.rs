@@ -178,3 +178,37 @@ fn a_condition_wait_that_is_woken_beneath_a_handler_leaves_the_mutex_free() {
 fn a_mapping_shows_what_a_child_wrote_however_that_is_reaped() {
     Program::new("ordinary_handlers.c").compare("", "reaped").success();
 }
+
+#[test]
+fn the_signal_of_a_trap_reaches_its_handler_if_a_thread_sends_it_to_the_program() {
+    let program = Program::new("own_signals.c");
+    for options in ["", "--on-failure restart --data data --checkpoint-every 1h"] {
+        assert_eq!(program.compare(options, "traps").success(), "1\n2\n3\n");
+    }
+}
+
+#[test]
+fn a_handler_sees_the_section_from_which_a_thread_has_signalled_the_program() {
+    assert_eq!(
+        Program::new("own_signals.c").compare("--on-failure continue", "in_section").success(),
+        "42\n"
+    );
+}
+
+#[test]
+fn a_script_that_outlasts_its_thread_signals_its_group_once_under_nohup() {
+    let Program { sandbox, name } = Program::new("own_signals.c");
+    let script = format!("setsid -w nohup ./lockclock run --nodes 3 -- ./{name} to_group");
+    assert_eq!(sandbox.shell(&script).finish().success(), "1\n");
+}
+
+#[test]
+fn a_handler_that_forks_repeats_no_line() {
+    let output = Program::new("own_signals.c").run("", "forks").success();
+    assert!(output.lines().enumerate().all(|(index, line)| line.parse() == Ok(index)));
+}
+
+#[test]
+fn a_limit_on_processor_time_counts_the_other_threads() {
+    Program::new("time_limit.c").compare_under(&["auto", "release"], "");
+}

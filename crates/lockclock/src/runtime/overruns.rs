@@ -9,6 +9,7 @@ use super::state::joined;
 use libc::{c_int, c_long, siginfo_t};
 use lockclock_sys::channel::Mark;
 use std::cell::Cell;
+use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 
 const OVERRUNS_IN_A_ROW: u32 = 3;
 /// The timer of a quicker handler is not looked at.
@@ -21,10 +22,24 @@ const SECOND: u64 = 1_000_000_000;
 thread_local! {
     /// By signal: how many there have been in a row, and how long they took.
     static OVERRUNS: [Cell<(u32, u64)>; 64] = const { [const { Cell::new((0, 0)) }; 64] };
-    /// By signal: a timer that has been postponed, and how many of its periods no signal has counted yet.
-    static SKIPPED: [Cell<(c_int, u64)>; 64] = const { [const { Cell::new((0, 0)) }; 64] };
     /// The timer whose signal came last, and what was added to that.
     static ADDED: Cell<(c_int, c_int)> = const { Cell::new((0, 0)) };
+}
+
+/// By signal. A deputy clears one, when it sets the timer for another thread.
+static SKIPPED: [Skipped; 64] = [const { Skipped::new() }; 64];
+
+/// A timer that has been postponed, its period then, and how many of those no signal has counted yet.
+struct Skipped {
+    timer: AtomicI32,
+    period: AtomicU64,
+    count: AtomicU64,
+}
+
+impl Skipped {
+    const fn new() -> Self {
+        Self { timer: AtomicI32::new(0), period: AtomicU64::new(0), count: AtomicU64::new(0) }
+    }
 }
 
 /// A timer of this process's.
@@ -69,7 +84,7 @@ pub(super) unsafe fn watch(place: *mut siginfo_t, handler: impl FnOnce()) {
                     if let (Some(left), Timer::Made(number)) = (timer.postpone(period, rest), timer) {
                         // Setting it has cleared the count of those that merged into the pending signal.
                         let merged = (took + left).div_ceil(period).saturating_sub(2);
-                        note_skipped(info.si_signo, number, merged + rest.div_ceil(period));
+                        note_skipped(info.si_signo, number, period, merged + rest.div_ceil(period));
                     }
                 }
                 Some(_) => overruns.set((count + 1, total + took)),
@@ -79,19 +94,17 @@ pub(super) unsafe fn watch(place: *mut siginfo_t, handler: impl FnOnce()) {
     });
 }
 
-fn note_skipped(signal: c_int, timer: c_int, periods: u64) {
-    SKIPPED.with(|skipped| {
-        let skipped = &skipped[signal as usize - 1];
-        let (earlier, count) = skipped.get();
-        skipped.set((timer, periods + if earlier == timer { count } else { 0 }));
-    });
+fn note_skipped(signal: c_int, timer: c_int, period: u64, periods: u64) {
+    let skipped = &SKIPPED[signal as usize - 1];
+    if (skipped.timer.swap(timer, Relaxed), skipped.period.swap(period, Relaxed)) != (timer, period) {
+        skipped.count.store(0, Relaxed);
+    }
+    skipped.count.fetch_add(periods, Relaxed);
 }
 
 /// To be told when the program sets or deletes one of this process's timers, which clears the kernel's count too.
 pub fn forget_skipped(timer: c_int) {
-    privately(|| {
-        SKIPPED.with(|all| all.iter().filter(|it| it.get().0 == timer).for_each(|it| _ = it.take()))
-    });
+    SKIPPED.iter().filter(|it| it.timer.load(Relaxed) == timer).for_each(|it| it.count.store(0, Relaxed));
 }
 
 /// What `timer_getoverrun` must add to the kernel's count for one of this process's timers.
@@ -102,13 +115,18 @@ pub fn skipped_periods(timer: c_int) -> c_int {
 impl Timer {
     /// The periods that it has skipped, once those are over.
     fn take_skipped(self, signal: c_int) -> c_int {
-        SKIPPED.with(|skipped| {
-            let skipped = &skipped[signal as usize - 1];
-            let (timer, count) = skipped.get();
-            let is_over = || self.read().is_some_and(|[period, left]| left <= period);
-            let is_due = count > 0 && matches!(self, Self::Made(own) if own == timer) && is_over();
-            if is_due { skipped.take().1.try_into().unwrap_or(c_int::MAX) } else { 0 }
-        })
+        let skipped = &SKIPPED[signal as usize - 1];
+        let is_its = matches!(self, Self::Made(own) if own == skipped.timer.load(Relaxed));
+        match (is_its && skipped.count.load(Relaxed) > 0).then(|| self.read()).flatten() {
+            // A rank has set it again, which nothing else tells.
+            Some([period, _]) if period != skipped.period.load(Relaxed) => {
+                (skipped.count.store(0, Relaxed), 0).1
+            }
+            Some([period, left]) if left <= period => {
+                skipped.count.swap(0, Relaxed).try_into().unwrap_or(c_int::MAX)
+            }
+            _ => 0,
+        }
     }
 
     fn of(info: &siginfo_t) -> Option<Self> {

@@ -66,6 +66,8 @@ pub enum Place {
     RenewableLoads,
     FileOffsets,
     OptionScan,
+    SystemLog,
+    AccountLists,
     /// Only a lock, like the next.
     StandardOutput,
     StandardError,

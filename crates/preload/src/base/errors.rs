@@ -27,3 +27,11 @@ pub fn status<T>(outcome: Result<T, Refusal>) -> c_int {
 pub fn last_error() -> c_int {
     std::io::Error::last_os_error().raw_os_error().unwrap_or(libc::EIO)
 }
+
+/// Runs `work`, and then puts `errno` back.
+pub fn keeping_error<R>(work: impl FnOnce() -> R) -> R {
+    let error = last_error();
+    let result = work();
+    lockclock::interpose::fail(error);
+    result
+}

@@ -2,9 +2,10 @@
 
 use super::context::{Flag, ProcessWide};
 use super::image::{self, Object};
-use super::interposers::interposers;
+use super::interposers::{interposers, routed};
 use super::layout;
-use libc::c_void;
+use super::stream_words::{Notes, Words};
+use libc::{c_int, c_void};
 use lockclock::interpose::Next;
 use lockclock::runtime;
 use serde::{Deserialize, Serialize};
@@ -67,7 +68,8 @@ struct Ios {
     flags: u32,
     exceptions: u32,
     state: u32,
-    _words: [u8; 172],
+    _callbacks_and_first_words: [usize; 19],
+    words: Words,
     locale: usize,
     tie: usize,
     /// A character of the stream's width, and whether that has been set.
@@ -155,6 +157,7 @@ pub struct Format {
     exceptions: u32,
     state: u32,
     fill: u32,
+    words: Notes,
     /// The character that `unget` would put back, if it reads through stdio.
     last_read: Option<u32>,
     /// The stream that it flushes first.
@@ -402,6 +405,46 @@ interposers! {
     };
 }
 
+static GROW_WORDS: Next = Next::new("_ZNSt8ios_base13_M_grow_wordsEib\0");
+
+/// `ios_base::_M_grow_words`, for a standard stream.
+unsafe extern "C" fn grow_words(ios: *mut Ios, index: c_int, is_number: bool) -> usize {
+    type Grow = unsafe extern "C" fn(*mut Ios, c_int, bool) -> usize;
+    // SAFETY: that is its type, and the stream is set up.
+    unsafe {
+        let word = transmute::<usize, Grow>(library_function(&GROW_WORDS))(ios, index, is_number);
+        (*ios).words.fill_in();
+        word
+    }
+}
+
+routed! {
+    _ZNSt8ios_base13_M_grow_wordsEib = |ios, _| match is_standard_stream(ios) {
+        true => (grow_words as *const ()).addr(),
+        false => library_function(&GROW_WORDS),
+    };
+}
+
+/// `copyfmt` reads one stream's words and replaces another's, so none of those may still be waiting.
+fn before_copying(streams: [usize; 2], function: &Next) -> usize {
+    for ios in streams.into_iter().filter(|&it| is_standard_stream(it)).map(|it| it as *mut Ios) {
+        // SAFETY: it is set up, and its list does not reach that index.
+        unsafe { (*ios).words.last_waiting().map(|index| grow_words(ios, index as c_int, true)) };
+    }
+    library_function(function)
+}
+
+routed! {
+    with_second _ZNSt9basic_iosIcSt11char_traitsIcEE7copyfmtERKS2_ = |to, _, from| {
+        static REAL: Next = Next::new("_ZNSt9basic_iosIcSt11char_traitsIcEE7copyfmtERKS2_\0");
+        before_copying([to, from], &REAL)
+    };
+    with_second _ZNSt9basic_iosIwSt11char_traitsIwEE7copyfmtERKS2_ = |to, _, from| {
+        static REAL: Next = Next::new("_ZNSt9basic_iosIwSt11char_traitsIwEE7copyfmtERKS2_\0");
+        before_copying([to, from], &REAL)
+    };
+}
+
 /// Whether `std::cin` reads ahead into a buffer that no other process has. A deputy may ask.
 pub fn is_input_private() -> bool {
     IS_INPUT_PRIVATE.get()
@@ -412,8 +455,8 @@ impl Format {
     pub fn of(index: usize) -> Option<Self> {
         let streams = LIBRARY.get()?.streams;
         // SAFETY: the stream is set up.
-        let &Ios { precision, width, flags, exceptions, state, locale, tie, fill, buffer, .. } =
-            unsafe { &*(streams[index].0 as *const Ios) };
+        let ios = unsafe { &*(streams[index].0 as *const Ios) };
+        let &Ios { precision, width, flags, exceptions, state, locale, tie, fill, buffer, .. } = ios;
         let is_first = streams.iter().any(|&(_, first)| first == buffer);
         let is_own_output = OWN_BUFFERS.get().is_some_and(|all| all[..CIN].contains(&buffer));
         let buffer = if FIRST_INPUTS.get().is_some_and(|copies| copies.contains(&buffer)) {
@@ -440,6 +483,7 @@ impl Format {
             exceptions,
             state,
             fill,
+            words: ios.words.notes(),
             last_read,
             tie,
             locale,
@@ -454,6 +498,7 @@ impl Format {
         let ios = unsafe { &mut *(library.streams[index].0 as *mut Ios) };
         (ios.precision, ios.width, ios.flags) = (self.precision, self.width, self.flags);
         (ios.exceptions, ios.state, ios.tie) = (self.exceptions, self.state, self.tie);
+        ios.words.adopt(&self.words);
         let bytes = character_bytes(index);
         if let Some((library, locale)) = locales().zip(self.locale.filter(|&locale| locale != ios.locale)) {
             note_kept(locale);

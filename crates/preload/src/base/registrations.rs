@@ -1,4 +1,4 @@
-//! What a program registers with libc for all its threads: conversions for `printf`, and the domains of `gettext`.
+//! What a program registers with libc for all its threads: conversions for `printf`, the domains of `gettext`, and the step of `erand48`.
 //! libc keeps those in its private globals, so the job lists each call, and every process makes them all, in that order.
 //!
 //! A thread learns that the list has grown as it does of any other [setting](crate::services::settings).
@@ -83,6 +83,16 @@ fn register(function: usize, arguments: Vec<Argument>) -> usize {
         IN_FORCE.store(encoded.len(), Relaxed);
         registration.make()
     })
+}
+
+/// Has every process call a `function` that takes an array of 16-bit numbers, such as `lcong48`.
+///
+/// # Safety
+/// It must be such a function of libc's.
+pub unsafe fn register_numbers(function: usize, numbers: &[u16]) {
+    if is_workers() {
+        register(function, vec![Argument::Text(numbers.iter().flat_map(|it| it.to_ne_bytes()).collect())]);
+    }
 }
 
 fn is_workers() -> bool {

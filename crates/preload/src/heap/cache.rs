@@ -32,6 +32,8 @@ const MAX_SPARE_BYTES: usize = 8 << 20;
 const DISCARDED_SHARE: u64 = 1 << 10;
 /// Blocks that can be remembered as recently handed out.
 const RECENT: usize = 1 << 12;
+/// How many of the blocks that were freed last are searched for such a one.
+const SEARCHED: usize = 256;
 
 #[derive(Default)]
 struct Stock {
@@ -92,6 +94,19 @@ impl Cache {
         })?;
         self.large.hand_out(block, class.map_or(size, Class::size));
         Some((block, contents))
+    }
+
+    /// Has the next block of a class be one that was handed out in this generation, if one is near. Any other must be counted as
+    /// written, which takes a showing if stores are ordered.
+    pub fn prefer_recent(&mut self, class: Class) {
+        let (count, generation) = (self.stocks[class.0].used.len(), self.generation);
+        let is_recent = |&index: &usize| {
+            let block = self.stocks[class.0].used[index];
+            *self.recent(block) == (block, generation)
+        };
+        if let Some(index) = (0..count).rev().take(SEARCHED).find(is_recent) {
+            self.stocks[class.0].used.swap(index, count - 1);
+        }
     }
 
     /// That very block, if it has been freed and is still with this worker.

@@ -36,7 +36,12 @@ pub fn allocate(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
     if class.is_none() && (alignment > class::LARGEST || size as u64 > runtime::welcome().job.memory) {
         return None;
     }
-    CACHE.with(|cache| cache.take(class, size)).map(|taken| prepare(taken, size, zeroed))
+    let take = |cache: &mut Cache| {
+        // libc's own blocks then come from here too, and it frees old ones among those that it is about to ask for again.
+        class.filter(|_| malloc::IS_WRAPPED.get()).inspect(|&class| cache.prefer_recent(class));
+        cache.take(class, size)
+    };
+    CACHE.with(take).map(|taken| prepare(taken, size, zeroed))
 }
 
 /// Zeroed pages for a mapping.

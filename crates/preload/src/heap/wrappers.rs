@@ -110,6 +110,14 @@ pub fn bind(library: &Object) {
     unsafe { library.rebind(|name| Some(stubs[NAMES.iter().position(|&it| it == name)?])) };
 }
 
+/// Does so for the modules that libc has loaded for `iconv`. A deputy runs their code when it closes a converter.
+pub fn bind_converters() {
+    if IS_WRAPPED.get() {
+        let is_module = |file: &&Object| file.path().parent().is_some_and(|folder| folder.ends_with("gconv"));
+        runtime::privately(|| image::objects().iter().filter(is_module).for_each(bind));
+    }
+}
+
 fn stubs<const CALLER: u8>() -> [usize; 4] {
     [allocate::<CALLER> as *const (), allocate_zeroed::<CALLER> as _, resize::<CALLER> as _, free as _]
         .map(|stub| stub.addr())

@@ -27,6 +27,7 @@ static FIRST: Constructor = withhold;
 
 /// Not even libc has been initialised, unless another library has taken our turn. Then it is too late.
 unsafe extern "C" fn withhold(_: c_int, _: Strings, environment: Strings) {
+    image::avoid_namesakes();
     // SAFETY: the loader passes the environment, and the process has only this thread.
     let (variables, is_late) =
         unsafe { (strings(environment.cast()).collect::<Vec<_>>(), !environ.is_null()) };

@@ -100,6 +100,11 @@ unsafe fn finish(word: *mut u32) {
     STATE.with(|state| state.seen.insert(word.addr(), mark));
     // SAFETY: the caller's pointer is good.
     unsafe { word.write_volatile(mark) };
+    hand_over(word);
+}
+
+/// Leaves, so that the next caller sees all that this one has written, even within the program's sections.
+fn hand_over(word: *mut u32) {
     if !(is_alone() && in_program()) {
         synchronisation::publish_with(LockId(name_of(word)));
     }
@@ -115,7 +120,7 @@ fn leave(word: *mut u32) {
 
 /// An initialiser has thrown. What it wrote would otherwise be seen only by the next to run it.
 fn abandon(word: *mut u32) {
-    leave(word);
+    hand_over(word);
     if !single_thread::is_single() {
         synchronisation::insist(Call::PublishAroundSections);
     }

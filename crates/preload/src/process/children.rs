@@ -80,7 +80,10 @@ fn fork_and_list(frames: Option<usize>) -> pid_t {
     mappings::transfers::before_spawn();
     random::give_back();
     locales::before_fork();
-    output::flush_streams();
+    // A handler may have interrupted a flush whose bytes are out, but still in the buffer.
+    if !runtime::in_handler() {
+        output::flush_streams();
+    }
     output::before_spawn();
     let (own, private_from) = stack::own();
     let frames = frames.filter(|frames| own.contains(frames));

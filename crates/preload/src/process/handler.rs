@@ -12,7 +12,7 @@ use crate::atomics::{self, spinning};
 use crate::base::context::{MAIN, in_program, is_alone, is_child, is_rank, me};
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::base::{rights, single_thread, stop};
+use crate::base::{rights, signals, single_thread, stop};
 use crate::libraries::loader;
 use crate::remote::vacancies;
 use crate::restart::{effects, files, termination};
@@ -32,6 +32,11 @@ use lockclock_sys::clock;
 
 pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t) {
     if info.si_code != SYS_USER_DISPATCH {
+        // A deputy's is an interrupt.
+        // SAFETY: a signal that has been sent names its sender.
+        if in_program() && info.si_code <= 0 && unsafe { info.si_pid() } == signals::own_process() {
+            runtime::pass_on_sigsys(info, context);
+        }
         return;
     }
     let (registers, call) = (context.uc_mcontext.gregs, trapped_call(context));

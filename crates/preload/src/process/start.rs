@@ -7,12 +7,12 @@ use crate::base::image::{self, Constructor, Identity, Object};
 use crate::base::interposers::interposers;
 use crate::base::neighbours::{self, Neighbours};
 use crate::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
-use crate::base::{arenas, clock, cores, layout, rights, stack, stop};
+use crate::base::{arenas, clock, complaints, cores, layout, rights, stack, stop};
 use crate::remote::descriptors;
 use crate::services::mappings::{transfers, unseen};
 use crate::services::{output, streams};
 use crate::threads::creation::Launch;
-use crate::trap::dispatch;
+use crate::trap::{dispatch, strays};
 use crate::{atomics, duties, heap, libraries, remote, synchronisation};
 use libc::{c_char, c_int, c_void};
 use lockclock::runtime;
@@ -70,9 +70,11 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     clock::start(|| remote::try_ask(MAIN, |()| lockclock_sys::clock::now(), ()));
     output::start();
     streams::note_jobs_files();
+    complaints::start();
     exit::start();
     ending::start();
     children::start();
+    strays::note_ignored();
     runtime::on_trap(atomics::serve);
     share_memory();
     arenas::choose(launch.whole_stack_bytes(), &launch.lenders, |thread| {

@@ -9,7 +9,7 @@ use crate::base::dispositions::Disposition;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::{self, descriptors};
-use crate::trap::{forward, strays};
+use crate::trap::{forward, processor_timers, strays};
 use libc::c_int;
 use lockclock_protocol::WorkerId;
 use lockclock_sys::clock;
@@ -39,9 +39,12 @@ pub fn emulate(call: SystemCall) -> Emulated {
     use libc::*;
     let is_real = call.arguments[0] as c_int == ITIMER_REAL;
     if [SYS_timer_settime, SYS_timer_delete].contains(&call.number)
-        && let Some((_, own)) = maker_of(call.arguments[0] as c_int).filter(|&(maker, _)| maker == me())
+        && let Some((maker, own)) = maker_of(call.arguments[0] as c_int)
     {
-        lockclock::runtime::forget_skipped(own);
+        remote::try_ask(maker, lockclock::runtime::forget_skipped, own);
+    }
+    if call.number == SYS_setitimer && me() == MAIN {
+        processor_timers::before_setting(call.arguments[0] as c_int);
     }
     match call.number {
         SYS_timer_getoverrun => Some(count_overruns(call)),

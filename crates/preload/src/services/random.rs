@@ -13,8 +13,10 @@
 use crate::base::commons::{Place, Record};
 use crate::base::context::{ProcessWide, Solo, in_program, is_alone, is_child, me};
 use crate::base::interposers::interposers;
+use crate::base::registrations;
 use crate::remote::{self, Carried};
 use libc::{c_char, c_double, c_int, c_long, c_uint, c_ushort};
+use lockclock::next;
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
 use lockclock_sys::clock;
@@ -359,6 +361,16 @@ fn is_programs() -> bool {
     in_program() || is_child()
 }
 
+/// Gives the state before, and undoes any `lcong48`.
+fn seed_congruential(state: u64) -> u64 {
+    let (had_own_step, before) = CONGRUENTIAL.seed(|it| (it.has_own_step, it.seed(state)));
+    if had_own_step {
+        // SAFETY: it takes three such numbers.
+        unsafe { registrations::register_numbers(next!(fn seed48(*const c_ushort)) as usize, &[0; 3]) };
+    }
+    before
+}
+
 /// The number that has these parts, the lowest first.
 fn join(parts: &[c_ushort]) -> u64 {
     parts.iter().rev().fold(0, |high, &part| high << 16 | u64::from(part))
@@ -376,17 +388,19 @@ interposers! {
         let error = setstate_r(room, state.ready());
         state.switch_to(room, error)
     });
-    fn [lcong48](parts: &[c_ushort; 7]) where is_programs() => {
+    /// libc's own `erand48` and its kin take that step too.
+    fn [lcong48](parts: &[c_ushort; 7]) as real where is_programs() => {
+        registrations::register_numbers(real as usize, parts);
         let step = [join(&parts[3..6]), parts[6].into()];
         CONGRUENTIAL.seed(|it| *it = Congruential { state: join(&parts[..3]), has_own_step: true, step })
     };
     fn [drand48]() -> c_double where is_programs() => CONGRUENTIAL.draw() as c_double / (1u64 << STATE_BITS) as c_double;
     fn [lrand48]() -> c_long where is_programs() => (CONGRUENTIAL.draw() >> 17) as c_long;
     fn [mrand48]() -> c_long where is_programs() => ((CONGRUENTIAL.draw() >> 16) as i32).into();
-    fn [srand48](seed: c_long) where is_programs() => _ = CONGRUENTIAL.seed(|it| it.seed(u64::from(seed as u32) << 16 | SEED_SUFFIX));
+    fn [srand48](seed: c_long) where is_programs() => _ = seed_congruential(u64::from(seed as u32) << 16 | SEED_SUFFIX);
     fn [seed48](seed: &[c_ushort; 3]) -> *mut u64 where is_programs() => {
         static PREVIOUS: Solo<u64> = Solo::new();
-        let previous = CONGRUENTIAL.seed(|it| it.seed(join(seed)));
+        let previous = seed_congruential(join(seed));
         PREVIOUS.with(|kept| {
             *kept = previous;
             std::ptr::from_mut(kept)

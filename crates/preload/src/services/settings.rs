@@ -4,6 +4,7 @@
 //! OpenMP, whose threads are created once, and then serve regions between which `main` does all sorts of things.
 
 use crate::base::commons::{Place, Record};
+use crate::base::complaints::{Manner, error_message_count};
 use crate::base::context::{Flag, IS_PROGRAMS, Solo, in_program, is_alone};
 use crate::base::dispositions::Disposition;
 use crate::base::interposers::interposers;
@@ -15,7 +16,7 @@ use crate::base::stores::settle;
 use crate::base::stream_fields::{_IO_2_1_stdout_, ARE_REDIRECTED, buffering, stderr, stdin, stdout};
 use crate::base::system_call::SystemCall;
 use crate::base::{registrations, stop};
-use libc::{FILE, c_char, c_int, c_long};
+use libc::{FILE, c_char, c_int, c_long, c_uint};
 use lockclock::runtime;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::Mode;
@@ -68,6 +69,9 @@ enum Setting {
     Registered(usize),
     /// `optind`, `opterr`, `optopt` and `optarg`.
     Options([c_int; 3], usize),
+    Complaints(Manner),
+    /// `error_message_count`.
+    Errors(c_uint),
     Disposition(Disposition),
 }
 
@@ -133,6 +137,8 @@ impl Setting {
             Self::GlobalLocale(0),
             Self::Registered(0),
             Self::Options([0; 3], 0),
+            Self::Complaints(Manner::current()),
+            Self::Errors(0),
         ];
         blanks.extend((0..iostreams::COUNT).map(|index| Self::Iostream(index, None)));
         blanks.extend((0..iostreams::HOOKS.len()).map(|index| Self::Hook(index, 0)));
@@ -178,10 +184,19 @@ impl Setting {
                 Self::GlobalLocale(_) => Self::GlobalLocale(iostreams::global_locale()),
                 Self::Registered(_) => Self::Registered(registrations::in_force()),
                 Self::Options(..) => Self::Options([optind, opterr, optopt], optarg),
+                Self::Complaints(_) => Self::Complaints(Manner::current()),
+                Self::Errors(_) => Self::Errors(error_message_count),
                 Self::Disposition(known) => Self::Disposition(Disposition::of(known.signal())),
             }
         };
         if current == *self { None } else { Some(current) }
+    }
+
+    /// For a count that has grown since it was `before`: the sum of that growth and of what another thread has `posted` meanwhile.
+    fn added_to(&self, before: &Self, posted: &[u8]) -> Option<Self> {
+        let (&Self::Errors(now), &Self::Errors(before)) = (self, before) else { return None };
+        let Ok(Self::Errors(posted)) = postcard::from_bytes(posted) else { return None };
+        Some(Self::Errors(posted.wrapping_add(now.checked_sub(before)?)))
     }
 
     /// Puts it in force, and gives it as it then is here.
@@ -233,6 +248,8 @@ impl Setting {
                     settle(&raw mut optopt, letter);
                     settle(&raw mut optarg, argument);
                 }
+                Self::Complaints(manner) => manner.adopt(),
+                &Self::Errors(count) => settle(&raw mut error_message_count, count),
                 Self::Disposition(disposition) => disposition.adopt(),
                 Self::Folder(..) | Self::Registered(_) | Self::Unsynced(false) | Self::Iostream(_, None) => {}
             }
@@ -336,9 +353,12 @@ impl Settings {
         let may_differ = |setting: &&mut Setting| asks_kernel || !matches!(setting, Setting::Folder(..));
         for (kind, setting) in self.all.iter_mut().take_while(may_differ).enumerate() {
             let Some(successor) = setting.successor() else { continue };
-            *setting = successor;
+            let before = std::mem::replace(setting, successor);
             BOARD.announce(|board| {
-                postcard::to_slice(setting, &mut board.encoded[kind]).expect("there is room for it");
+                let is_behind = board.last_posts[kind] > self.posts;
+                let sum = is_behind.then(|| setting.added_to(&before, &board.encoded[kind])).flatten();
+                postcard::to_slice(sum.as_ref().unwrap_or(setting), &mut board.encoded[kind])
+                    .expect("there is room for it");
                 self.posts += u64::from(self.posts == board.posts);
                 board.posts += 1;
                 board.last_posts[kind] = board.posts;

@@ -6,7 +6,7 @@ use crate::base::errors::last_error;
 use crate::base::interposers::interposers;
 use crate::base::layout::{self, Arena};
 use crate::base::{arenas, stop};
-use crate::remote;
+use crate::{heap, remote};
 use libc::{c_char, c_int};
 use lockclock::interpose::fail;
 use lockclock::next;
@@ -105,6 +105,9 @@ unsafe fn convert_there(
 interposers! {
     fn [iconv_open](to: *const c_char, from: *const c_char) -> usize as real where in_program() && !is_child() => {
         let converter = real(to, from);
+        if converter != FAILED {
+            heap::wrappers::bind_converters();
+        }
         OPEN.with(move |open| open.extend((converter != FAILED).then_some(converter)));
         converter
     };

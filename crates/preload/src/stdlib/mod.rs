@@ -1,5 +1,6 @@
 //! Interposers for the C library's functions on streams, paths and strings.
 
+mod accounts;
 pub mod clocks;
 mod conversions;
 mod cxx_indices;
@@ -10,5 +11,6 @@ pub mod spawn_texts;
 pub mod stdio;
 mod stream_locks;
 mod system;
+mod system_log;
 mod tokens;
 mod whole_calls;

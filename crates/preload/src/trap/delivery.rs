@@ -11,8 +11,8 @@ use crate::base::context::{Flag, MAIN, in_program, is_alone, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::signals::{self, Sent, mains_process, own_process, own_thread, programs_thread, raise};
-use crate::base::single_thread;
 use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::{commons, single_thread};
 use crate::{remote, restart, synchronisation};
 use libc::{c_int, pid_t};
 use lockclock::runtime;
@@ -166,8 +166,14 @@ pub fn send_to_program(call: SystemCall) -> Emulated {
     }
     let sent = Sent { value: call.words(2).map(|[_, _, _, value]| value as usize), ..Sent::plain(signal) };
     let (only, is_blocked) = (Signals(0).with(signal), Signals::blocked().has(signal));
-    // Linux prefers `main`, and programs wake it so.
-    let is_for_main = || wanted_of(only).has(signal) && remote::try_ask(MAIN, accepts, signal) == Some(true);
+    // Linux prefers `main`, and programs wake it so. But a deputy could take the signal of a trap there, since nobody blocks that. And
+    // a handler there would wait for what the sender's section holds back.
+    let is_for_main = || {
+        Signals::ALL_BUT_TRAPS.has(signal)
+            && wanted_of(only).has(signal)
+            && commons::may_publish()
+            && remote::try_ask(MAIN, accepts, signal) == Some(true)
+    };
     if !is_blocked && !is_for_main() {
         sent.deliver(Some(own_thread()));
         return Some(Ok(0));

@@ -16,6 +16,7 @@ pub mod numbers;
 pub mod place;
 pub mod pointers;
 mod polling;
+pub mod processor_timers;
 pub mod record_locks;
 pub mod sequel;
 pub mod shelter;

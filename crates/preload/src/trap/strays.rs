@@ -16,7 +16,7 @@
 //!
 //! Why it is safe. The signal stays pending until a thread has said that it accepts it, and only one can take it from there.
 
-use super::{channels, delivery};
+use super::{channels, delivery, processor_timers};
 use crate::base::context::{Flag, MAIN, ProcessWide, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
@@ -62,6 +62,9 @@ enum Note {
     Wanted(Signals),
     /// To `main`: it is now pending for the program. With whether the thread that has blocked it lives.
     Stray(Sent, Disposition, bool),
+    /// From `main`, while one of its [`processor_timers`] runs, and the answer.
+    AsksForTime,
+    Used(processor_timers::Used),
 }
 
 /// In `main`'s process: the other threads.
@@ -87,19 +90,32 @@ static HAS_THREAD_ENDED: Flag = Flag::new();
 /// The children that this process had when its thread ended.
 static ORPHANS: OnceLock<Vec<Pid>> = OnceLock::new();
 
+/// The signals that this process ignored at its start, as under `nohup`. So does its node, which therefore outlives them.
+static FIRST_IGNORED: AtomicU64 = AtomicU64::new(0);
+
+/// To be called before the program's dispositions are in force.
+pub fn note_ignored() {
+    let ignored = SIGNALS.filter(|&it| runtime::action_of(it).sa_sigaction == libc::SIG_IGN);
+    FIRST_IGNORED.store(ignored.fold(Signals(0), Signals::with).0, Relaxed);
+}
+
 /// To be told when this process's thread has ended, if it has left any.
 pub fn note_orphans() {
     runtime::privately(|| ORPHANS.get_or_init(lockclock_sys::descendants::children));
 }
 
 /// Passes on what those have sent. Anyone else who has signalled this process has done so to `main`'s too, as a terminal does.
+///
+/// So may a child that has signalled its whole group, which nothing here tells apart. That ends the job, unless the signal was
+/// [ignored at first](FIRST_IGNORED). Those are therefore left alone.
 fn pass_on_orphans_signals() {
     use libc::*;
     let Some(orphans) = ORPHANS.get() else { return };
     let usual = [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM]
         .into_iter()
         .fold(Signals(0), Signals::with);
-    while let Some(sent) = delivery::take_here(Signals(usual.0 & !EXPECTED.load(Relaxed))) {
+    let wanted = Signals(usual.0 & !EXPECTED.load(Relaxed) & !FIRST_IGNORED.load(Relaxed));
+    while let Some(sent) = delivery::take_here(wanted) {
         // One that has no origin is known to be a descendant's.
         if sent
             .origin
@@ -155,6 +171,14 @@ fn send_to_main(note: &Note) {
         .first_workers()
         .next()
         .inspect(|&(_, node)| send(Peer { worker: MAIN, node }, note));
+}
+
+/// In `main`'s process.
+fn send_to_others(note: &Note) {
+    THREADS
+        .with(|threads| Vec::from_iter(threads.values().copied()))
+        .into_iter()
+        .for_each(|to| send(to, note));
 }
 
 /// Those of them that are pending, and that no `signalfd` here is for.
@@ -272,6 +296,8 @@ pub fn receive(from: Peer, mail: &[u8], start_watching: impl FnOnce()) {
         Note::HasSources if me() == MAIN => send(from, &Note::HasSources),
         Note::HasSources if !IS_WATCHED.replace(true) => start_watching(),
         Note::HasSources => {}
+        Note::AsksForTime => send(from, &Note::Used(processor_timers::used())),
+        Note::Used(used) => processor_timers::note_used(from.worker, used),
         Note::Unclaimed(offered) => {
             let wanted =
                 SIGNALS.filter(|&it| offered.has(it) && is_wanted(it)).fold(Signals(0), Signals::with);
@@ -338,10 +364,10 @@ pub fn watch() -> ! {
             }
         }
         if due.0 != 0 && (single_thread::allows_offer() || HAS_THREAD_ENDED.get()) {
-            THREADS
-                .with(|threads| Vec::from_iter(threads.values().copied()))
-                .into_iter()
-                .for_each(|to| send(to, &Note::Pending(due, for_any)));
+            send_to_others(&Note::Pending(due, for_any));
+        }
+        if processor_timers::charge() {
+            send_to_others(&Note::AsksForTime);
         }
     }
 }

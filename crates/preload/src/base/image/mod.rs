@@ -2,9 +2,11 @@
 
 mod constructors;
 mod globals;
+mod namesakes;
 mod stubs;
 
 pub use constructors::{Constructor, Withheld, constructors_in_order};
+pub use namesakes::avoid_namesakes;
 pub use stubs::bypass_stubs;
 
 use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Sym, c_int, c_void, dl_phdr_info};

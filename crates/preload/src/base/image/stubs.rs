@@ -26,7 +26,7 @@ pub fn bypass_stubs() {
 }
 
 /// Where a stub leads. This library comes next after the executable.
-fn definition(name: &CStr, ours: &Object) -> usize {
+pub(super) fn definition(name: &CStr, ours: &Object) -> usize {
     // SAFETY: the name is a C string.
     ours.symbol(name).unwrap_or_else(|| unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) }.addr())
 }

@@ -1,4 +1,4 @@
-/* A solver limits its search to 0.2 s of processor time. A thread does the work, for 3 s at most. */
+/* A solver looks up from its search after every 0.2 s of processor time. A thread does the work, for 3 s at most. */
 #include "common.h"
 #include <sys/time.h>
 static volatile sig_atomic_t is_over;
@@ -9,7 +9,7 @@ static void *search(void *unused) {
 }
 int main(int argc, char **argv) {
     signal(SIGPROF, expire);
-    setitimer(ITIMER_PROF, &(struct itimerval){.it_value = {0, 200000}}, 0);
+    setitimer(ITIMER_PROF, &(struct itimerval){{0, 200000}, {0, 200000}}, 0);
     if (IS_CONTROL) search(0);
     else join(spawn(search, 0));
     ANSWER(is_over, "the limit %s", is_over ? "was reached" : "was not reached in 3 s of computing");
