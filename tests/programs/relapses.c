@@ -535,6 +535,25 @@ static int try_bytes(int file) { return lockf(file, F_TLOCK, 3); }
 static void whole_lock(void) { with_lock(try_whole); }
 static void record_lock(void) { with_lock(try_bytes); }
 
+static pthread_mutex_t books = PTHREAD_MUTEX_INITIALIZER;
+static volatile int debit;
+
+// The post saves the section so far.
+static void *end_in_section(void *posted) {
+    CHECK(pthread_mutex_lock(&books) == 0);
+    debit = 5;
+    CHECK(sem_post(posted) == 0);
+    return gate("one"), NULL;
+}
+
+static void half_section(void) {
+    static sem_t posted;
+    pthread_t thread;
+    CHECK(sem_init(&posted, 0, 0) == 0 && pthread_create(&thread, NULL, end_in_section, &posted) == 0);
+    CHECK(pthread_join(thread, NULL) == 0);
+    CHECK(pthread_mutex_timedlock(&books, &(struct timespec){time(NULL) + 2}) == ETIMEDOUT);
+}
+
 static void reader(void) {
     fputs("at one\n", stderr);
     while (getchar() != EOF) {}
@@ -554,7 +573,7 @@ int main(int argc, char **argv) {
         SCENE(fork_after_jump), SCENE(claim_file), SCENE(claim_folder), SCENE(claim_rename), SCENE(claim_removal),
         SCENE(locked_log), SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join), SCENE(own_id), SCENE(mapped_volume),
         SCENE(whole_lock), SCENE(record_lock), SCENE(early_id), SCENE(late_id), SCENE(slow_poke), SCENE(id_dealt_again),
-        SCENE(named_folder), SCENE(opened_folder), SCENE(hasty_kills), SCENE(password),
+        SCENE(named_folder), SCENE(opened_folder), SCENE(hasty_kills), SCENE(password), SCENE(half_section),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

@@ -181,6 +181,22 @@ fn an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked() {
 }
 
 #[test]
+fn an_exec_stops_the_job_only_if_part_of_an_open_section_is_saved() {
+    assert_eq!(run("lives", "exec_in_a_section", "--ranks 2", MECHANISMS[0]).success(), "ok\nok\n");
+    let complaint = run("lives", "exec_in_a_section 1", "--ranks 2", MECHANISMS[0]).failure();
+    assert!(complaint.contains("called exec while it held a lock"), "{complaint}");
+}
+
+#[test]
+fn a_post_or_a_barrier_passes_on_what_an_initialiser_has_written_under_continue() {
+    let options = "--nodes 3 --ranks 2 --on-failure continue --failure-timeout 1h";
+    for way in 0..3 {
+        let job = run("once", &format!("an_initialiser_meets_another_rank {way}"), options, MECHANISMS[0]);
+        assert_eq!(job.success(), "ok\nok\n");
+    }
+}
+
+#[test]
 fn a_program_started_by_itself_says_how_to_start_it() {
     let sandbox = Sandbox::new();
     let mut command = sandbox.command(sandbox.compile_ranks("tests/programs/ranks/lives.c"));

@@ -104,6 +104,14 @@ fn a_command_in_the_background_puts_checkpoints_off() {
 }
 
 #[test]
+fn a_section_that_was_saved_in_part_before_the_checkpoint_keeps_its_lock_when_its_thread_ends() {
+    for consistency in ["release", "entry"] {
+        let play = Play::start(&format!("{OFTEN} --consistency {consistency}"), "half_section");
+        play.go_back_to_a_checkpoint().assert_right();
+    }
+}
+
+#[test]
 fn a_rank_keeps_its_process_id() {
     Play::start(RANK, "own_id").go_back_to_a_checkpoint().go_back_to_a_checkpoint().assert_right();
 }

@@ -58,6 +58,7 @@ unsafe fn look_up(name: *const c_char, find: impl FnOnce(&str) -> Result<NonNull
 
 #[unsafe(no_mangle)]
 extern "C" fn lockclock_barrier() -> c_int {
+    crate::locks::once::before_ranks_handover();
     status(lockclock::barrier())
 }
 

@@ -220,7 +220,23 @@ static void an_exit_discards_a_section_that_has_only_counted_so_far(void) {
     OK(pthread_mutex_unlock(&books->outer));
 }
 
-MAIN(CASE(an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked),
+/* With a size the atomic saves the debit, and the job must stop. */
+static void exec_in_a_section(void) {
+    open_books();
+    if (rank == 1) {
+        OK(pthread_mutex_lock(&books->outer));
+        count_visit(), books->debit = 5;
+        if (size) count_visit();
+        execl("/bin/echo", "echo", "ok", NULL);
+    }
+    BARRIER();
+    OK(pthread_mutex_lock(&books->outer));
+    EQUAL(books->debit, 0);
+    OK(pthread_mutex_unlock(&books->outer));
+}
+
+MAIN(CASE(exec_in_a_section),
+     CASE(an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked),
      CASE(an_exit_lets_another_thread_finish_a_section_that_is_saved_in_part),
      CASE(an_exit_after_part_of_a_readers_section_is_saved_keeps_writers_out),
      CASE(an_exit_discards_a_section_that_has_only_counted_so_far), CASE(exits_publish), CASE(one_fails), CASE(need_no_userfaultfd), CASE(a_handler_exits_in_a_wait),

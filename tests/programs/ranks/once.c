@@ -1,5 +1,6 @@
 /* pthread_once on words in a region. */
 #include "check.h"
+#include <semaphore.h>
 
 enum { TABLES = 16, THREADS = 4, USES = 200000 };
 
@@ -7,6 +8,8 @@ static struct {
     struct { pthread_once_t once; int fillings; } tables[TABLES];
     pthread_mutex_t mutex;
     int is_ready, is_seen;
+    sem_t arrivals[2];
+    pthread_barrier_t barrier;
     char apart[2 * PAGE];
     volatile int result;
 } *shared;
@@ -100,5 +103,26 @@ static void two_threads_may_run_initialisers_at_once(void) {
     }
 }
 
-MAIN(CASE(may_be_called_by_many_threads), CASE(two_threads_may_run_initialisers_at_once),
+/* The size says how. */
+static void meet(void) {
+    if (size == 0) OK(sem_post(&shared->arrivals[rank])), OK(sem_wait(&shared->arrivals[!rank]));
+    if (size == 1) pthread_barrier_wait(&shared->barrier);
+    if (size == 2) BARRIER();
+}
+
+static void write_and_meet(void) { shared->result = 42, meet(), meet(); }
+
+static void an_initialiser_meets_another_rank(void) {
+    shared = region("shared", sizeof *shared);
+    OK(sem_init(&shared->arrivals[rank], 1, 0));
+    if (rank == 0) OK(pthread_barrier_init(&shared->barrier, NULL, 2));
+    BARRIER();
+    if (rank == 0) return OK(pthread_once(&shared->tables[0].once, write_and_meet));
+    meet();
+    EQUAL(shared->result, 42);
+    meet();
+}
+
+MAIN(CASE(an_initialiser_meets_another_rank),
+     CASE(may_be_called_by_many_threads), CASE(two_threads_may_run_initialisers_at_once),
      CASE(a_mutex_passes_on_what_an_initialiser_has_written))

@@ -248,6 +248,16 @@ int main(int argc, char **argv) {
         in_thread(map_for_reading);
         CHECK(system("printf d 1<>final") == 0);
         printf("%c\n", *mapping);
+    } else if (is("stranger")) {
+        mapping = map(file, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED);
+        CHECK(lockf(file, F_LOCK, 0) == 0 && ++mapping[0] && lockf(file, F_ULOCK, 0) == 0);
+        cue("begun"), await_cue("added");
+        CHECK(lockf(file, F_LOCK, 0) == 0 && printf("%d\n", mapping[0]) > 0 && lockf(file, F_ULOCK, 0) == 0);
+        cue("done"), cue("again");
+        in_thread(add_under_lock);
+        await_cue("over");
+        add_under_lock(NULL);
+        printf("%d\n", mapping[0]);
     } else if (is("shortened")) {
         mapping = memset(map(file, BYTES, PROT_READ | PROT_WRITE, MAP_SHARED), 's', BYTES);
         CHECK(system("printf short >data") == 0 && ftruncate(file, BYTES) == 0);

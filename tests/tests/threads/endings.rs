@@ -457,6 +457,21 @@ fn a_thread_takes_turns_at_a_mapping_with_a_shell_that_another_has_started() {
 }
 
 #[test]
+fn a_program_and_another_that_is_not_its_child_take_turns_by_locking_a_mapped_file() {
+    let program = Program::new("mapped_in_step.c");
+    let stranger = "../mapped_in_step helper locks data";
+    let strangers = format!(
+        "until [ -d out/begun ]; do sleep 0.01; done; cd out; {stranger}; \
+         until [ -d again ]; do sleep 0.01; done; rmdir added; {stranger}; mkdir over"
+    );
+    for options in ["", "--consistency auto", "--on-failure continue --failure-timeout 1h"] {
+        let job = format!("./lockclock run --nodes 3 {options} -- ./mapped_in_step stranger");
+        let both = program.sandbox.shell(&format!("rm -rf out; ({strangers}) & {job} && wait"));
+        assert_eq!(both.finish().success(), "11\n41\n", "{options}");
+    }
+}
+
+#[test]
 fn a_large_mapping_is_kept_in_step_with_a_child_that_stores_to_it_too() {
     let program = Program::new("mapped_in_step.c");
     ["", "--consistency auto"]

@@ -78,6 +78,19 @@ fn a_fortran_unit_works_from_any_thread() {
 }
 
 #[test]
+fn the_environment_may_choose_fortrans_standard_units() {
+    if !installed(&["gfortran"]) {
+        return;
+    }
+    let program = Program::with_flags("chosen_units.f90", &["-fopenmp"]);
+    let script = "GFORTRAN_STDOUT_UNIT=8 GFORTRAN_STDERR_UNIT=9 ./lockclock run --nodes 3 -- ./chosen_units";
+    let job = program.sandbox.shell(script).finish();
+    let lines = |unit| format!("{unit} 0\n{unit} 1\n{unit} 2\n");
+    assert!(job.stderr.contains(&lines(9)), "{}", job.stderr);
+    assert_eq!([job.success(), program.read("fort.6"), program.read("fort.0")], [8, 6, 0].map(lines));
+}
+
+#[test]
 fn an_asynchronous_fortran_unit_stops_the_job() {
     if !installed(&["gfortran"]) {
         return;

@@ -1,15 +1,15 @@
-//! A rank that replaces itself with another program never leaves the job, so it [hands in](hand_in) its writes first.
+//! A rank that replaces itself with another program never leaves the job, so it [hands in](before_exec) its writes first.
 //!
 //! Some of these functions are variadic. So each is a jump to libc's own, with the caller's arguments as they were.
 #![cfg(target_arch = "x86_64")]
 
 use super::Next;
-use crate::runtime::hand_in;
+use crate::runtime::before_exec;
 use std::arch::naked_asm;
 use std::ffi::c_void;
 
 extern "C" fn before(function: &Next) -> *mut c_void {
-    hand_in();
+    before_exec();
     function.address()
 }
 

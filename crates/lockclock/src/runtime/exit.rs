@@ -114,13 +114,23 @@ pub(crate) fn is_worker() -> bool {
 
 /// For a rank that may be about to end without leaving. Its node will publish what is in the image then, but its
 /// latest unlocked writes may be in private copies.
-pub(crate) fn hand_in() {
+fn hand_in() {
     if is_worker() && ON_END.get().is_none() {
         turns::await_open_sections();
     }
     if is_worker() && ON_END.get().is_none() && FAREWELL.get().is_none() && !is_in_call() {
         calls::make(Call::PublishAroundSections, None).expect("a publication is never refused");
         with_driver(|driver| driver.show_parting());
+    }
+}
+
+/// The same before `exec`. That may fail, so no lock can be [barred] beforehand, and afterwards nobody is left to do it.
+pub(crate) fn before_exec() {
+    hand_in();
+    if is_worker() && ON_END.get().is_none() && !barred::to_be().is_empty() {
+        fatal(format_args!(
+            "a rank called exec while it held a lock, and part of its section had been saved; unlock before the exec"
+        ));
     }
 }
 

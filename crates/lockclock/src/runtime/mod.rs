@@ -51,7 +51,7 @@ mod waiting;
 
 pub use census::may_be_several;
 pub use exit::{at_exit, give_up_call, is_in_call, on_end, part};
-pub(crate) use exit::{hand_in, is_worker};
+pub(crate) use exit::{before_exec, is_worker};
 pub use fatal::{at_once, fatal, fatal_without_memory, warn};
 pub use fault::{on_real_fault, on_trap, refuse_foreign_locks, time_without_faults};
 pub use freeze::freeze;

@@ -27,11 +27,19 @@ use library::{Function, Reference, function, procedures};
 use lockclock::runtime;
 use parameters::{Block, Form, Parameters, Results, Statement};
 use std::ptr::from_mut;
+use std::sync::OnceLock;
 
-const INPUT_UNIT: c_int = 5;
+/// The units of the standard input, output and error. The library lets the environment choose others.
+fn standard_units() -> [c_int; 3] {
+    static UNITS: OnceLock<[c_int; 3]> = OnceLock::new();
+    let chosen = |name| std::env::var(name).ok().filter(|text| !text.starts_with('+'))?.parse().ok();
+    let usual = [("GFORTRAN_STDIN_UNIT", 5), ("GFORTRAN_STDOUT_UNIT", 6), ("GFORTRAN_STDERR_UNIT", 0)];
+    *UNITS.get_or_init(|| runtime::privately(|| usual.map(|(name, unit)| chosen(name).unwrap_or(unit))))
+}
 
+/// 0 for the standard output, and 1 for the standard error.
 fn standard_index(unit: c_int) -> Option<usize> {
-    [0, 6].iter().position(|&standard| standard == unit)
+    standard_units()[1..].iter().position(|&standard| standard == unit)
 }
 
 // SAFETY: zeroes mean that neither unit has been opened or closed.
@@ -86,9 +94,9 @@ fn execute(statement: Statement) {
              open it without that"
         ));
     }
-    if let Some(index) = standard_index(unit)
-        && in_program()
+    if in_program()
         && matches!(form, Form::Open | Form::Close)
+        && let Some(index) = standard_index(unit)
     {
         // Whoever prints after this has synchronised with this thread, and so sees the mark.
         IS_REDIRECTED.announce(|is_redirected| is_redirected[index] = true);
@@ -101,7 +109,7 @@ fn execute(statement: Statement) {
         place::tell_or_stop();
     }
     // No trap sees the deputy's seek.
-    if unit == INPUT_UNIT && statement.function.0.name() == c"_gfortran_st_rewind" {
+    if unit == standard_units()[0] && statement.function.0.name() == c"_gfortran_st_rewind" {
         streams::before_seek(descriptor_of(unit), 0, libc::SEEK_SET);
     }
     statement.store(ask(run_statement, (statement.function.reference(), statement.copy())));

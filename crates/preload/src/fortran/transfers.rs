@@ -172,8 +172,10 @@ fn end(statement: Statement) {
 
 /// The library writes each record by itself, and would hold the unit's lock in between. So a statement is one call.
 fn begin_printing(statement: &Statement) {
-    let index = [6, 0].iter().position(|&unit| unit == statement.unit());
-    if let Some(index) = index.filter(|_| in_program() && !is_alone()) {
+    if in_program()
+        && !is_alone()
+        && let Some(index) = super::standard_index(statement.unit())
+    {
         PRINTING.with(|printing| printing.insert(statement.address(), index));
         output::begin_call(index);
     }

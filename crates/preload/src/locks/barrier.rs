@@ -61,6 +61,7 @@ impl Settings {
             ));
             return libc::EINVAL;
         }
+        super::once::before_ranks_handover();
         match synchronise(Call::Ask(Question::Barrier(Barrier::At { address, count, instance }))) {
             Ok(Answer::Passed { serial: true }) => libc::PTHREAD_BARRIER_SERIAL_THREAD,
             Ok(_) => 0,

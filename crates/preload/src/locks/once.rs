@@ -142,8 +142,20 @@ pub(super) fn before_programs_lock() {
 
 /// To be told of each call that the program's synchronisation makes. Nor may a post, a barrier or a new thread hold that back.
 pub fn before(call: &Call) {
-    if matches!(call, Call::Publish | Call::Ask(Question::Barrier(_) | Question::Spawn { .. }))
-        && runtime::welcome().job.outlives(me())
+    if matches!(call, Call::Publish | Call::Ask(Question::Barrier(_) | Question::Spawn { .. })) {
+        save_so_far();
+    }
+}
+
+/// A rank has no [duties](crate::duties), so its posts and barriers call this.
+pub fn before_ranks_handover() {
+    if !ACTIVE.get() && GUARDS.get() > 0 && !is_child() {
+        save_so_far();
+    }
+}
+
+fn save_so_far() {
+    if runtime::welcome().job.outlives(me())
         && let Some(section) = initialisers_section()
     {
         runtime::call(Call::PublishSection(section)).expect("the lock is held");

@@ -77,6 +77,7 @@ fn why_given_up(deadline: Option<Deadline>) -> c_int {
 }
 
 fn post(address: Address) -> c_int {
+    super::once::before_ranks_handover();
     synchronisation::publish();
     // SAFETY: the count is in the caller's semaphore.
     with_count(address, |count| unsafe {

@@ -127,7 +127,7 @@ fn see_to(call: SystemCall) -> Emulated {
 }
 
 fn make_for_program(call: SystemCall) -> Emulated {
-    channels::with_children(call, make_anywhere)
+    channels::with_other_lockers(call, |call| channels::with_children(call, make_anywhere))
 }
 
 fn make_anywhere(call: SystemCall) -> Emulated {

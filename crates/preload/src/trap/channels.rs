@@ -85,6 +85,22 @@ pub fn before_foreign(call: SystemCall) {
     }
 }
 
+/// Has `make` make a call. If that locks or unlocks a file, its mappings are kept in step with other programs'.
+pub fn with_other_lockers(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
+    let [descriptor, command, ..] = call.arguments.map(|argument| argument as c_int);
+    let locks = call.number == SYS_flock
+        || call.number == SYS_fcntl && [F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW].contains(&command);
+    let Some(file) = locks.then(|| outsiders::LockedFile::of(descriptor)).flatten() else {
+        return make(call);
+    };
+    file.write_back();
+    let result = make(call).unwrap_or_else(|| call.make_staged());
+    if result.is_ok() {
+        file.catch_up();
+    }
+    Some(result)
+}
+
 /// Has `make` make a call, and keeps mappings in step if a child may be at its other end.
 pub fn with_children(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
     let [descriptor, command, ..] = call.arguments.map(|argument| argument as c_int);

@@ -38,6 +38,8 @@ pub struct Resumption {
     just_unlocked: Option<LockId>,
     /// The program's locks among those held, and whether each one's section has been [cut](Worker::cut_sections).
     programs: Vec<(LockId, bool)>,
+    /// The locks whose sections have been [saved in part](Worker::has_partly_saved_section). No step does those writes again.
+    partly_saved: Vec<LockId>,
     expects_order: bool,
     generation: u64,
     /// It may already have passed its next meeting.
@@ -116,7 +118,10 @@ impl Worker {
         let (just_unlocked, generation, pass) = (self.just_unlocked, self.generation, self.meetings.pass);
         let programs = self.writes.sections.iter().filter(|it| it.is_programs);
         let programs = programs.map(|section| (section.lock, section.is_cut)).collect();
-        Resumption { steps, just_unlocked, programs, expects_order: self.expects_order, generation, pass }
+        let partly_saved =
+            self.writes.sections.iter().filter(|it| it.is_partly_saved).map(|it| it.lock).collect();
+        let expects_order = self.expects_order;
+        Resumption { steps, just_unlocked, programs, partly_saved, expects_order, generation, pass }
     }
 
     /// Has a new worker, which has taken the steps, go on as the old one would have.
@@ -128,6 +133,10 @@ impl Worker {
             if let Some(section) = self.writes.section(lock) {
                 (section.is_programs, section.is_cut) = (true, is_cut);
             }
+        }
+        for section in self.writes.sections.iter_mut().filter(|it| resumption.partly_saved.contains(&it.lock))
+        {
+            (section.has_written, section.is_partly_saved) = (true, true);
         }
         planted::bug!(LastUnlockForgotten => return);
         self.just_unlocked = resumption.just_unlocked;

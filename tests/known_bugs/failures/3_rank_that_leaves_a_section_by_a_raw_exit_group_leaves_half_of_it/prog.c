@@ -9,10 +9,9 @@ int main(int argc, char **argv) {
         pthread_mutex_lock(&s->mutex);
         s->debit = 1, __atomic_add_fetch(&s->count, 1, __ATOMIC_SEQ_CST), s->credit = 1;
         if (IS_CONTROL) exit(0);
-        if (!strcmp(argv[2], "exec")) execl("/bin/true", "true", NULL);
         syscall(SYS_exit_group, 0);
     }
     lockclock_barrier();
     int error = pthread_mutex_trylock(&s->mutex);
-    ANSWER(error || s->debit == s->credit, "after %s the try gave %d, with debit %ld and credit %ld", argv[2], error, s->debit, s->credit);
+    ANSWER(error || s->debit == s->credit, "the try gave %d, with debit %ld and credit %ld", error, s->debit, s->credit);
 }
