@@ -113,6 +113,39 @@ fn tasks_that_have_nothing_to_do_stay_as_long_as_the_job_and_a_wait_time_is_warn
     assert_eq!(finished.success(), "begun\ndone\n");
 }
 
+/// It would be lost with the machine. Here Slurm passes it on after all, so what is tested is that it comes again.
+#[test]
+fn output_that_waits_on_the_first_machine_for_srun_does_not_count_as_shown() {
+    let Some(site) = Site::new() else { return };
+    let sandbox = &site.sandbox;
+    sandbox.compile("tests/programs/rising_lines.c", &[]);
+    let options = format!("--on-failure restart --checkpoint-every 100ms --name {}", sandbox.job_name());
+    let job = site.run(&format!("srun -N4 --no-kill ./lockclock run {options} -- ./rising_lines"));
+    let warden = parent(node_pid(&await_workers(sandbox, 1), 0));
+    // The four machines are one, so only its descriptors tell this connection from the others.
+    let Ok(descriptors) = fs::read_dir(format!("/proc/{}/fd", parent(warden))) else { return };
+    let sockets = Vec::from_iter(descriptors.flatten().flat_map(|it| fs::read_link(it.path())));
+    // Not every kernel tells of connections.
+    if !sandbox.shell("ss -ti").finish().stdout.contains("bytes_acked") {
+        return;
+    }
+    signal(job.pid(), Signal::STOP);
+    fs::write(sandbox.path("go"), "").unwrap();
+    let awaits_room = |row: &str| {
+        let fields = Vec::from_iter(row.split_whitespace());
+        fields[5].starts_with("04:") && sockets.contains(&format!("socket:[{}]", fields[9]).into())
+    };
+    let table = || fs::read_to_string(format!("/proc/{warden}/net/tcp")).unwrap();
+    eventually("the connection to be full", || table().lines().any(awaits_room).then_some(()));
+    signal(warden, Signal::STOP);
+    signal(job.pid(), Signal::CONT);
+    stop(sandbox);
+    eventually("a restart", || job.stderr().contains("was lost; going back to checkpoint").then_some(()));
+    signal(warden, Signal::KILL);
+    let finished = job.finish();
+    assert!(finished.stderr.contains("may have shown the next"), "{}", finished.stderr);
+}
+
 #[test]
 fn a_long_input_that_srun_sends_to_every_task_reaches_the_program() {
     let Some(site) = Site::new() else { return };

@@ -2,19 +2,14 @@
 //!
 //! It stays as long as the first does, since with `--wait`, or a site's `WaitTime`, Slurm ends a step soon after any task has exited.
 
+use super::slurm::is_step_daemon;
 use super::{signals, stdin};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-/// How the name of Slurm's process for a step begins, and that of a task which has yet to run its program.
-const STEP_DAEMON: &str = "slurmstepd";
 /// How long the first task may take to run its program.
 const START_PATIENCE: Duration = Duration::from_secs(30);
 const LOOK_GAP: Duration = Duration::from_millis(50);
-
-fn is_step_daemon(pid: u32) -> bool {
-    fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|name| name.starts_with(STEP_DAEMON))
-}
 
 fn is_first_task(pid: u32) -> bool {
     let environment = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();

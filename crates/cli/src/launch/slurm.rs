@@ -61,10 +61,14 @@ fn has_wait_time(options: &[&str]) -> bool {
     seconds.is_some_and(|it| it.parse::<u32>().is_ok_and(|it| it > 0))
 }
 
+/// Whether this is Slurm's process for a step, or a task of its that has yet to run its program.
+pub fn is_step_daemon(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|name| name.starts_with("slurmstepd"))
+}
+
 /// Whether this command may have been typed at a shell. A step that is started from one has its variables too, but not its terminal.
 fn is_typed() -> bool {
-    let parent = fs::read_to_string(format!("/proc/{}/comm", std::os::unix::process::parent_id()));
-    fs::File::open("/dev/tty").is_ok() && !parent.is_ok_and(|name| name.starts_with("slurmstepd"))
+    fs::File::open("/dev/tty").is_ok() && !is_step_daemon(std::os::unix::process::parent_id())
 }
 
 /// Whether a batch script's `srun` has started this process. If Slurm will not say, it may have.

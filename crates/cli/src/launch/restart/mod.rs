@@ -11,11 +11,13 @@
 //! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
+//! | `relay`, `connections` | whether Slurm has passed the output on |
 //! | `vdso` | the bringing back of a worker under another kernel |
 //! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |
 //! | `folder`, `label`, `writes` | with `--data`, this machine's part of the checkpoint on disk, which job's that is, and whether the disk hangs |
 
 mod budget;
+mod connections;
 mod dismissals;
 mod files;
 mod folder;
@@ -27,6 +29,7 @@ mod lineage;
 mod network;
 mod nodes;
 mod process;
+mod relay;
 mod run;
 mod state;
 mod streams;

@@ -5,6 +5,7 @@
 
 use super::folder::Folder;
 use super::network::Network;
+use super::relay::Relay;
 use super::run::Run;
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::event::Interrupted;
@@ -368,8 +369,12 @@ impl Driver for Term {
         let rest = restart::unshown(output, offset, self.warden.with(|state| state.logic.agreement.shown()));
         let start = offset + (output.len() - rest.len()) as u64;
         // If this machine is lost, the others show again whatever they have not heard of.
-        let note =
-            |count: usize| self.warden.with(|state| state.logic.agreement.note_shown(start + count as u64));
+        let relay = (self.warden.setting.ends.is_slurms && !rest.is_empty()).then(Relay::own).flatten();
+        let note = |count: usize| {
+            if relay.is_none() {
+                self.warden.with(|state| state.logic.agreement.note_shown(start + count as u64));
+            }
+        };
         let outcome = match write_output_in_steps(rest, note) {
             false if self.warden.with(|state| state.signalled.is_some()) => {
                 return self.warden.with(|state| state.logic.is_output_cut = true);
@@ -378,6 +383,12 @@ impl Driver for Term {
             true if self.warden.folder.is_some() && !rest.is_empty() => sync_output().map_err(Ending::failed),
             true => Ok(()),
         };
+        // SIGTERM leaves little time for a last checkpoint.
+        if let (Some(relay), Ok(())) = (relay, &outcome)
+            && let Err(why) = relay.await_delivery(|| self.warden.lock().signalled.is_some())
+        {
+            return self.warden.with(|state| state.logic.agreement.give_up(Ending::failed(why.to_owned())));
+        }
         self.warden.with(|state| match outcome {
             Ok(()) => state.logic.agreement.note_shown(offset + output.len() as u64),
             Err(ending) => state.logic.agreement.end(ending),
