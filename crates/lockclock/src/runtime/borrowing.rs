@@ -8,7 +8,7 @@
 //! still watched. So no other thread of the rank uses that page meanwhile, and each store is bound to the locks then held.
 
 use super::emulator::{self, Bus, Registers};
-use super::inside::{holding_handlers, privately};
+use super::inside::privately;
 use super::memory::SharedMemory;
 use super::space::is_shared;
 use super::state::with_driver;
@@ -49,11 +49,8 @@ impl Bus for Borrowed {
 }
 
 enum Attempt {
-    /// With its stores. Those to private memory have yet to be made.
-    Done {
-        private: Vec<(usize, Vec<u8>)>,
-        shared: Vec<(usize, Vec<u8>)>,
-    },
+    /// With its stores to private memory, which have yet to be made.
+    Done(Vec<(usize, Vec<u8>)>),
     /// Another thread's call has come in between, or no page is watched any more. The instruction is to be tried again.
     Overtaken,
     Refused,
@@ -75,56 +72,24 @@ pub(super) fn run(
     if calls::make_from(None, Call::Borrow { ranges: ranges.into(), overwritten, waits }, None).is_err() {
         return false;
     }
-    let mut run = || {
-        let attempt = with_driver(|driver| match driver.between_calls() {
-            Some((worker, memory)) => attempt(context, &pages, overwrites, worker, memory),
-            None => Attempt::Overtaken,
-        });
-        let Attempt::Done { private, shared } = attempt else { return matches!(attempt, Attempt::Overtaken) };
-        // SAFETY: the program was about to make them.
-        private.iter().for_each(|(to, bytes)| unsafe { probe::copy(bytes.as_ptr(), *to as _, bytes.len()) });
-        if overwrites {
-            hand_in(&shared);
-        }
-        true
-    };
-    if overwrites { holding_handlers(run) } else { run() }
-}
-
-/// Takes stores over held-back bytes to the image, and makes them count. In a section they are bound as they are. Outside, the node would not
-/// find a byte whose value was there already, so it is asked to stamp them all anew. That comes second: were the old bytes stamped, and this
-/// worker then died, they would undo the holder's.
-fn hand_in(stores: &[(usize, Vec<u8>)]) {
-    let take_to_image = || _ = calls::make_from(None, Call::Watched, None).expect("it is never refused");
-    take_to_image();
-    if with_driver(|driver| driver.worker().held().next().is_some()) {
-        return;
-    }
-    for (start, bytes) in stores {
-        let (start, after) = (Address(*start as u64), with_driver(|driver| driver.worker().time()));
-        let range = start..Address(start.0 + bytes.len() as u64);
-        // The page is lost if it is refused, and its next use stops the job with the reason.
-        if calls::make_from(None, Call::Rewrite { range, after }, None).is_err() {
-            return;
-        }
-        // The holder's unlock may have come in between, and replaced the bytes that the node had not found.
-        let mend = |(worker, memory): (&mut Worker, &mut SharedMemory)| {
-            let page = worker.peek(start.page(), memory);
-            let is_intact = page.is_some_and(|page| page[start.offset()..].starts_with(bytes));
-            if !is_intact {
-                worker.poke(start, bytes, true, memory);
+    let attempt = with_driver(|driver| match driver.between_calls() {
+        Some((worker, memory)) => attempt(context, &pages, overwrites, worker, memory),
+        None => Attempt::Overtaken,
+    });
+    match attempt {
+        Attempt::Done(stores) => {
+            // SAFETY: the program was about to make them.
+            stores
+                .iter()
+                .for_each(|(to, bytes)| unsafe { probe::copy(bytes.as_ptr(), *to as _, bytes.len()) });
+            // The node has stamped the old bytes anew. They would undo the holder's, if this worker died before it handed in its own.
+            if overwrites {
+                calls::make_from(None, Call::Watched, None).expect("it is never refused");
             }
-            !is_intact
-        };
-        let has_mended = loop {
-            match with_driver(|driver| driver.between_calls().map(mend)) {
-                Some(has_mended) => break has_mended,
-                None => take_to_image(),
-            };
-        };
-        if has_mended {
-            take_to_image();
+            true
         }
+        Attempt::Overtaken => true,
+        Attempt::Refused => false,
     }
 }
 
@@ -152,5 +117,5 @@ fn attempt(
         .iter()
         .for_each(|(address, bytes)| worker.poke(Address(*address as u64), bytes, overwrites, memory));
     registers.put_back(context);
-    Attempt::Done { private, shared }
+    Attempt::Done(private)
 }

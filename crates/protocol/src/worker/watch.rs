@@ -92,6 +92,13 @@ impl Worker {
         }
         self.plan_awaiting(awaited, waits);
         self.steps.extend(ranges.iter().map(|range| Step::Borrow(range.start)));
+        // In a section the store is bound as it is. Outside, the node would not find one of the value that is there.
+        for range in overwritten.iter().filter(|_| !self.writes.in_section()) {
+            self.has_written = true;
+            self.mappings.note_written(range.start.page().block());
+            self.steps
+                .push_back(Step::Send(Request::Rewrite { range: range.clone(), after: self.time }.into()));
+        }
     }
 
     /// A range in parts, each with the time at which this worker has overwritten it, or zero.
