@@ -1,0 +1,3 @@
+//! Tells marked, trusted and unknown code apart, for the compiler wrapper, the doctor and the runtime.
+
+pub mod note;

@@ -1,0 +1,53 @@
+//! The ELF notes that `lockclock cc` leaves in what it builds.
+//!
+//! Each note's descriptor lists the code whose atomics the runtime cannot see. Code is marked if that list is empty.
+
+/// The name of both notes' owner.
+pub const OWNER: &str = "lockclock";
+
+/// The type of the note in each object file. It survives a link with unmarked objects, so it proves nothing of a linked file.
+pub const OBJECT: u32 = 1;
+
+/// The type of the one note that is written for a whole link, once all its inputs have been checked. It lies in a `PT_NOTE` segment.
+pub const VERDICT: u32 = 2;
+
+/// A part of a file that may synchronise by plain loads and stores.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Unmarked {
+    /// The source file, object file or archive.
+    pub input: String,
+    /// Why it is not marked, as a clause that follows its name.
+    pub reason: String,
+}
+
+/// A note's descriptor: each input and its reason, with a zero byte after both.
+pub fn encode(parts: &[Unmarked]) -> Vec<u8> {
+    parts.iter().flat_map(|part| format!("{}\0{}\0", part.input, part.reason).into_bytes()).collect()
+}
+
+/// Reads what [`encode`] wrote. Only an empty descriptor gives an empty list, so a damaged one is never taken for marked.
+pub fn decode(descriptor: &[u8]) -> Vec<Unmarked> {
+    let text = String::from_utf8_lossy(descriptor);
+    let mut fields = text.split_terminator('\0').map(str::to_owned);
+    std::iter::from_fn(|| Some(Unmarked { input: fields.next()?, reason: fields.next().unwrap_or_default() }))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_descriptor_reads_as_it_was_written() {
+        let part = |input: &str| Unmarked { input: input.into(), reason: "was not built by it".into() };
+        for parts in [vec![], vec![part("a.o"), part("libb.a")]] {
+            assert_eq!(decode(&encode(&parts)), parts);
+        }
+    }
+
+    #[test]
+    fn a_descriptor_that_is_cut_short_is_not_marked() {
+        assert_eq!(decode(b"a").len(), 1);
+        assert_eq!(decode(b"\0").len(), 1);
+    }
+}
