@@ -2,6 +2,12 @@
 //!
 //! Each note's descriptor lists the code whose atomics the runtime cannot see. Code is marked if that list is empty.
 
+use object::elf::FileHeader64;
+use object::read::elf::{FileHeader, NoteIterator, ProgramHeader, SectionHeader};
+use object::{LittleEndian, ReadRef};
+
+type Elf = FileHeader64<LittleEndian>;
+
 /// The name of both notes' owner.
 pub const OWNER: &str = "lockclock";
 
@@ -31,6 +37,41 @@ pub fn decode(descriptor: &[u8]) -> Vec<Unmarked> {
     let mut fields = text.split_terminator('\0').map(str::to_owned);
     std::iter::from_fn(|| Some(Unmarked { input: fields.next()?, reason: fields.next().unwrap_or_default() }))
         .collect()
+}
+
+/// The verdict of an executable or a shared library, given as its bytes or as an [`object::ReadCache`].
+///
+/// `None` if it was linked by other means, or is damaged. Its code is then unknown.
+pub fn verdict<'a>(file: impl ReadRef<'a>) -> Option<Vec<Unmarked>> {
+    let segments = Elf::parse(file).ok()?.program_headers(LittleEndian, file).ok()?;
+    listed(segments.iter().filter_map(|segment| segment.notes(LittleEndian, file).transpose()), VERDICT)
+}
+
+/// The same for a loaded file, given the bytes and the `p_align` of each of its `PT_NOTE` segments.
+pub fn verdict_in_segments<'a>(segments: impl IntoIterator<Item = (&'a [u8], u64)>) -> Option<Vec<Unmarked>> {
+    listed(segments.into_iter().map(|(bytes, align)| NoteIterator::new(LittleEndian, align, bytes)), VERDICT)
+}
+
+/// What all the [`OBJECT`] notes of a file list. `None` if it has no such note, or is damaged.
+pub fn of_objects<'a>(file: impl ReadRef<'a>) -> Option<Vec<Unmarked>> {
+    let sections = Elf::parse(file).ok()?.section_headers(LittleEndian, file).ok()?;
+    listed(sections.iter().filter_map(|section| section.notes(LittleEndian, file).transpose()), OBJECT)
+}
+
+fn listed<'a>(
+    places: impl Iterator<Item = object::Result<NoteIterator<'a, Elf>>>,
+    kind: u32,
+) -> Option<Vec<Unmarked>> {
+    let mut parts: Option<Vec<Unmarked>> = None;
+    for notes in places {
+        for note in notes.ok()? {
+            let note = note.ok()?;
+            if note.name() == OWNER.as_bytes() && note.n_type(LittleEndian) == kind {
+                parts.get_or_insert_default().extend(decode(note.desc()));
+            }
+        }
+    }
+    parts
 }
 
 #[cfg(test)]
