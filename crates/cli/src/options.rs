@@ -3,6 +3,7 @@
 use crate::units::{parse_duration, parse_link, parse_size};
 use anyhow::ensure;
 use clap::{Args, ValueEnum, value_parser};
+use lockclock_marking::policy::Policy;
 use lockclock_memory::{BLOCK_PAGES, PAGE_SIZE};
 use lockclock_node::emulation::LinkSpeed;
 use lockclock_protocol::Limits;
@@ -54,6 +55,14 @@ pub struct RunOptions {
     /// What an unlock passes on to the mutex's next holder [default: release; auto with --ranks or continue]
     #[arg(long, value_enum, overrides_with = "consistency")]
     pub consistency: Option<Consistency>,
+    /// This executable, library or Python package hands nothing between threads by atomic loads and stores;
+    /// `jit` for generated code, or `all`. It may be repeated, and adds to LOCKCLOCK_TRUST
+    #[arg(long, value_name = "NAME")]
+    pub trust: Vec<String>,
+    /// Run marked code as if it were not, which is slower, and forgives the races that one machine forgives
+    // Off, since a page then has one writer at a time; use it for a program with data races (journal 1320).
+    #[arg(long)]
+    pub strict: bool,
     /// What a worker's death does to the job
     #[arg(long, value_enum, default_value_t = OnFailure::Stop)]
     pub on_failure: OnFailure,
@@ -162,6 +171,12 @@ pub enum OnFailure {
     Restart,
 }
 
+/// What the user says of a job's code, by these options and by `LOCKCLOCK_TRUST`.
+pub fn policy(is_strict: bool, trusted: &[String]) -> Policy {
+    let variable = std::env::var_os("LOCKCLOCK_TRUST").unwrap_or_default();
+    Policy::new(is_strict, trusted.iter().map(String::as_str).chain([&*variable.to_string_lossy()]))
+}
+
 impl RunOptions {
     /// Whether a summary is to be shown at exit.
     pub fn wants_summary(&self) -> bool {
@@ -227,6 +242,10 @@ impl RunOptions {
             OnFailure::Restart => Duration::from_secs(5),
         };
         self.check_restart()?;
+        ensure!(
+            !self.strict || self.ranks.is_none() && self.on_failure != OnFailure::Continue,
+            "--strict cannot go with --ranks or --on-failure continue, whose code must be marked or trusted; leave it out"
+        );
         let failure_timeout = self.failure_timeout.unwrap_or(patience);
         let slots = machines * usize::from(self.nodes_per_host);
         ensure!(slots <= MAX_SLOTS, "a job has at most {MAX_SLOTS} nodes, and this one would have {slots}");

@@ -102,8 +102,11 @@ fn prepare(
         let refusal = |port_taken, reason| Notice::Unbound { port_taken, reason };
         let folder = plan.data.as_ref().map(|data| DataFolder::claim(&data.path, slot)).transpose();
         launcher.tell(
-            match (Program::new(command, plan.job.mode), folder, Network::bind(slot, &plan, poll.registry()))
-            {
+            match (
+                Program::new(command, plan.job.mode, &plan.policy),
+                folder,
+                Network::bind(slot, &plan, poll.registry()),
+            ) {
                 (Err(error), ..) => refusal(false, error.to_string()),
                 (_, Err(error), _) => refusal(false, error.to_string()),
                 (.., Err(error)) => {

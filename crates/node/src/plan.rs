@@ -2,6 +2,7 @@
 
 use crate::emulation::EmulatedNetwork;
 use crate::seal::JobKey;
+use lockclock_marking::policy::Policy;
 use lockclock_protocol::job::Job;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -12,6 +13,8 @@ use std::path::PathBuf;
 pub struct Plan {
     /// The job's settings.
     pub job: Job,
+    /// `--strict` and `--trust`, which only the workers need.
+    pub policy: Policy,
     /// Whether `job.workers_per_node` is to be replaced by the number of a node's cores.
     pub fill_cores: bool,
     /// The job's secret.

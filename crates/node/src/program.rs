@@ -1,6 +1,7 @@
 //! The program that a node's workers run, and the surroundings that they run it in.
 
 use crate::version::build_of;
+use lockclock_marking::policy::Policy;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Plug;
@@ -139,10 +140,11 @@ fn has_other_libraries(folder: &Path) -> bool {
 
 impl Program {
     /// Finds the program and, for threads or checkpoints, the library to load into it.
-    pub fn new(command: &[OsString], mode: Mode) -> Result<Self, ProgramError> {
+    pub fn new(command: &[OsString], mode: Mode, policy: &Policy) -> Result<Self, ProgramError> {
         let path = find_program(&command[0])?;
         let threads = mode == Mode::Threads;
         let mut variables: BTreeMap<OsString, OsString> = env::vars_os().collect();
+        variables.insert(Policy::VARIABLE.into(), policy.encode().into());
         let preloads = threads || variables.contains_key(OsStr::new(lockclock_sys::warden::VARIABLE));
         let mut add = |name: &str, ours: &Path, is_first: bool| {
             let theirs = variables.remove(OsStr::new(name)).filter(|theirs| !theirs.is_empty());

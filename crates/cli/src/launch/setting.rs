@@ -6,6 +6,7 @@ use super::ports::Claim;
 use crate::options::{OnFailure, RunOptions};
 use crate::terminal::BadOption;
 use anyhow::{Context, anyhow, ensure};
+use lockclock_marking::policy::Policy;
 use lockclock_node::emulation::EmulatedNetwork;
 use lockclock_node::plan::{Data, Plan};
 use lockclock_node::seal::{JobKey, fingerprint, random};
@@ -38,6 +39,7 @@ pub struct Setting {
     pub cluster: Cluster,
     pub job: Job,
     pub program: Vec<OsString>,
+    pub policy: Policy,
     pub allow_deadlock: bool,
     /// Whether the first machine must always know all nodes' figures, since it is to show them even if it is interrupted.
     pub is_watched: bool,
@@ -125,6 +127,7 @@ impl Setting {
             cluster,
             job,
             program: program.into(),
+            policy: crate::options::policy(options.strict, &options.trust),
             allow_deadlock: options.allow_deadlock,
             is_watched: options.wants_summary() || options.profile,
             key,
@@ -170,9 +173,10 @@ impl Setting {
             (&self.job, self.fill_cores, self.data.is_some(), &self.program[1..], self.salt, self.turn);
         Ok(Plan {
             job: self.job.clone(),
+            policy: self.policy.clone(),
             fill_cores: self.fill_cores,
             key: self.key.clone(),
-            identity: fingerprint(format!("{description} {options:?}").as_bytes()),
+            identity: fingerprint(format!("{description} {options:?} {:?}", self.policy).as_bytes()),
             addresses: match &self.incarnation {
                 Some((_, addresses)) => addresses.clone(),
                 None => self.cluster.addresses(self.job.nodes_per_host, port)?,

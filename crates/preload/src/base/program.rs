@@ -3,6 +3,7 @@
 use super::image::{self, Constructor, Identity, Object};
 use libc::{c_char, c_int, c_void};
 use lockclock::next;
+use lockclock_marking::policy::Policy;
 use lockclock_sys::channel::LINE_VARIABLE;
 use lockclock_sys::process::{GUARD_VARIABLE, MACHINES_VARIABLE, THREADS_VARIABLE};
 use std::env;
@@ -114,5 +115,8 @@ pub fn hide_from_children() {
         None => remove(PRELOAD_VARIABLE),
     }
     let wardens = [VARIABLE, COMMAND_VARIABLE, HIDES_VARIABLE, ADJOURNS_VARIABLE];
-    [THREADS_VARIABLE, GUARD_VARIABLE, LINE_VARIABLE].into_iter().chain(wardens).for_each(remove);
+    [THREADS_VARIABLE, GUARD_VARIABLE, LINE_VARIABLE, Policy::VARIABLE]
+        .into_iter()
+        .chain(wardens)
+        .for_each(remove);
 }

@@ -6,6 +6,7 @@ mod namesakes;
 mod stubs;
 
 pub use constructors::{Constructor, Withheld, constructors_in_order};
+pub use lockclock_marking::names::{file_name, stem};
 pub use namesakes::avoid_namesakes;
 pub use stubs::bypass_stubs;
 
@@ -95,27 +96,6 @@ pub fn code_around(address: usize) -> Range<usize> {
 pub fn loaders_code() -> Range<usize> {
     // SAFETY: it takes no pointer.
     code_around(unsafe { libc::getauxval(libc::AT_BASE) } as usize)
-}
-
-/// The last part of a path.
-pub fn file_name(path: &[u8]) -> &[u8] {
-    path.rsplit(|&byte| byte == b'/').next().unwrap_or_default()
-}
-
-/// A library's name, without its folder, its version, or the hash that a wheel's copy has after a hyphen.
-pub fn stem(path: &[u8]) -> &[u8] {
-    let name = file_name(path);
-    let is_suffix = |&index: &usize| name[index..].starts_with(b".so.") || name[index..] == *b".so";
-    let mut stem = &name[..(0..name.len()).find(is_suffix).unwrap_or(name.len())];
-    let is_version = |part: &[u8]| part.iter().all(|byte| byte.is_ascii_digit() || *byte == b'.');
-    let is_hash = |part: &[u8]| part.len() == 8 && part.iter().all(u8::is_ascii_hexdigit);
-    while let Some(hyphen) = stem.iter().rposition(|&byte| byte == b'-')
-        && (is_version(&stem[hyphen + 1..]) || is_hash(&stem[hyphen + 1..]))
-    {
-        stem = &stem[..hyphen];
-    }
-    // The system's loader.
-    if stem == b"ld-linux-x86" { b"ld" } else { stem }
 }
 
 impl Object {

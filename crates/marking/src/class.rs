@@ -1,0 +1,143 @@
+//! Whether a file is marked, trusted or unknown, and what the user is told of the last.
+
+use crate::names::{file_name, python_package};
+use crate::note::Unmarked;
+use crate::policy::{GENERATED, Policy, Sharing};
+use crate::trusted;
+use std::fmt;
+
+/// The most names that one line offers to `--trust`.
+const MAX_NAMES: usize = 4;
+
+/// What is known of a file's synchronisation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// The runtime sees all of it.
+    Marked,
+    /// It has none that the runtime needs to see, for this reason.
+    Trusted(String),
+    /// It may use plain loads and stores.
+    Unknown(Unknown),
+}
+
+/// Code that may synchronise by plain loads and stores.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Unknown {
+    /// The file at this path, which `lockclock cc` did not link.
+    File(String),
+    /// These inputs of the file at this path. There is at least one.
+    Parts(String, Vec<Unmarked>),
+    /// What the program has generated.
+    Generated,
+}
+
+/// Classifies a file by its [verdict](crate::note::verdict) and its `path`. An executable has an `alias` if it was run by way of a link.
+pub fn classify(
+    path: &str,
+    alias: Option<&str>,
+    verdict: Option<Vec<Unmarked>>,
+    policy: &Policy,
+    sharing: Sharing,
+) -> Class {
+    let reason =
+        |path: &str| trusted::reason(path, sharing).or(policy.trusts(path).then_some("--trust names it"));
+    if verdict.as_ref().is_some_and(Vec::is_empty) {
+        return Class::Marked;
+    } else if let Some(reason) =
+        reason(path).or_else(|| alias.filter(|it| policy.trusts(it)).and_then(reason))
+    {
+        return Class::Trusted(reason.into());
+    }
+    let Some(parts) = verdict else { return Class::Unknown(Unknown::File(path.into())) };
+    let (known, unknown): (Vec<_>, Vec<_>) =
+        parts.into_iter().partition(|part| reason(&part.input).is_some());
+    if !unknown.is_empty() {
+        return Class::Unknown(Unknown::Parts(path.into(), unknown));
+    }
+    Class::Trusted(format!("all of it is marked but the trusted {}", inputs(&known).join(", ")))
+}
+
+fn inputs(parts: &[Unmarked]) -> Vec<&str> {
+    let mut inputs: Vec<_> = parts.iter().map(|part| &*part.input).collect();
+    inputs.dedup();
+    inputs
+}
+
+impl fmt::Display for Unknown {
+    /// Names the code, and says why it is unknown.
+    fn fmt(&self, text: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::File(path) => write!(text, "{path} is neither marked nor trusted"),
+            Self::Generated => write!(text, "generated code is neither marked nor trusted"),
+            Self::Parts(path, parts) => {
+                let Unmarked { input, reason } = &parts[0];
+                let others = match parts.len() - 1 {
+                    0 => String::new(),
+                    count => format!(", and `lockclock doctor` lists {count} more"),
+                };
+                write!(text, "{path} is neither marked nor trusted ({input} {reason}{others})")
+            }
+        }
+    }
+}
+
+impl Unknown {
+    /// The line for a job that this code makes strict.
+    pub fn notice(&self) -> String {
+        format!("{self}, so the job is strict, which is slower; {}", self.remedies())
+    }
+
+    /// The line for a job that cannot be strict.
+    pub fn refusal(&self) -> String {
+        format!("{self}, so ranks and jobs that outlive their workers cannot run it; {}", self.remedies())
+    }
+
+    /// What the user can do about it.
+    pub fn remedies(&self) -> String {
+        let own_name = |path: &str| {
+            python_package(path)
+                .map_or_else(|| String::from_utf8_lossy(file_name(path.as_bytes())).into(), String::from)
+        };
+        let (rebuild, name) = match self {
+            Self::Generated => ("compile it ahead of time", GENERATED.into()),
+            Self::Parts(_, parts) if parts.len() <= MAX_NAMES => ("rebuild it", inputs(parts).join(",")),
+            Self::File(path) | Self::Parts(path, _) => ("rebuild it", own_name(path)),
+        };
+        format!(
+            "{rebuild} with `lockclock cc`, or give `--trust {name}` if it hands nothing between threads by atomic \
+             loads and stores"
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn class_of(inputs: Option<&[&str]>, trusted: &str) -> Class {
+        let part = |&input: &&str| Unmarked { input: input.into(), reason: "is plain".into() };
+        let verdict = inputs.map(|inputs| inputs.iter().map(part).collect());
+        let sharing = Sharing::Everything { mutexes_publish: true };
+        classify("/bin/solver", Some("./link"), verdict, &Policy::new(false, [trusted]), sharing)
+    }
+
+    #[test]
+    fn only_an_empty_verdict_marks_a_file() {
+        assert_eq!(class_of(Some(&[]), ""), Class::Marked);
+        assert_eq!(class_of(None, ""), Class::Unknown(Unknown::File("/bin/solver".into())));
+    }
+
+    #[test]
+    fn a_file_is_trusted_as_a_whole_or_in_all_its_unmarked_parts() {
+        for trusted in ["solver", "link", "a.o", "all"] {
+            assert!(
+                matches!(class_of(Some(&["libfftw3.a", "a.o"]), trusted), Class::Trusted(_)),
+                "{trusted}"
+            );
+        }
+        let Class::Unknown(unknown) = class_of(Some(&["libfftw3.a", "a.o", "b.o"]), "a.o") else {
+            panic!("b.o is unknown")
+        };
+        assert!(unknown.notice().contains("(b.o is plain)") && unknown.refusal().contains("`--trust b.o`"));
+    }
+}
