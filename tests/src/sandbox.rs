@@ -40,6 +40,14 @@ static RUN: LazyLock<String> = LazyLock::new(|| {
     std::env::var("TESTED_CONSISTENCY").map_or("run ".to_owned(), |it| format!("run --consistency {it} "))
 });
 
+/// Whether programs are built by the plain compilers, as `TESTED_BUILD=plain` asks, so that their jobs are strict.
+pub fn builds_are_plain() -> bool {
+    std::env::var_os("TESTED_BUILD").is_some_and(|it| it == "plain")
+}
+
+/// Test programs use `volatile` to force a plain load or store. One that synchronises by it needs `-fatomic-volatile`.
+const PLAIN_VOLATILE: &str = "-fno-atomic-volatile";
+
 /// The root of the source tree.
 pub fn repository() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
@@ -133,15 +141,35 @@ impl Sandbox {
     }
 
     /// Compiles a C, C++ or Fortran file, named from the repository's root, to `./STEM`. `flags` come last.
+    ///
+    /// The program is marked, unless [`builds_are_plain`] and it is not written for lockclock.
     pub fn compile(&self, source: &str, flags: &[&str]) -> PathBuf {
+        self.build(source, flags, !builds_are_plain() || flags.contains(&"-llockclock"))
+    }
+
+    /// Likewise, always with `lockclock cc`.
+    pub fn compile_marked(&self, source: &str, flags: &[&str]) -> PathBuf {
+        self.build(source, flags, true)
+    }
+
+    /// Likewise, always with the plain compiler.
+    pub fn compile_plain(&self, source: &str, flags: &[&str]) -> PathBuf {
+        self.build(source, flags, false)
+    }
+
+    fn build(&self, source: &str, flags: &[&str], marked: bool) -> PathBuf {
         let source = repository().join(source);
         let program = self.0.path().join(source.file_stem().unwrap());
-        let compiler = match source.extension().and_then(OsStr::to_str) {
-            Some("c") => "cc",
-            Some("f90") => "gfortran",
-            _ => "c++",
+        let (wrapper, plain) = match source.extension().and_then(OsStr::to_str) {
+            Some("c") => ("cc", "cc"),
+            Some("f90") => ("fc", "gfortran"),
+            _ => ("c++", "c++"),
         };
-        let mut command = Command::new(compiler);
+        let mut command = Command::new(if marked { self.path("lockclock") } else { plain.into() });
+        if marked {
+            command.args([wrapper, PLAIN_VOLATILE]).env("XDG_CACHE_HOME", &*BUILT);
+        }
+        let flags = flags.iter().filter(|&&flag| marked || flag != "-fatomic-volatile");
         command.args(["-O2", "-g", "-Wall", "-pthread", "-I"]).arg(repository().join("include"));
         succeed(command.arg(source).arg("-o").arg(&program).arg("-L").arg(self.0.path()).args(flags));
         program
@@ -171,10 +199,12 @@ impl Sandbox {
         command
     }
 
-    /// Starts a shell script.
+    /// Starts a shell script, in which `$CC` compiles as [`Self::compile`] does.
     pub fn shell(&self, script: &str) -> Running {
         let script = script.replace("lockclock run ", &format!("lockclock {}", *RUN));
-        Running::start(self.command("bash").args(["-ec", &script]))
+        let marked = format!("{} cc {PLAIN_VOLATILE}", self.path("lockclock").display());
+        let compiler = if builds_are_plain() { "cc" } else { &marked };
+        Running::start(self.command("bash").args(["-ec", &script]).env("CC", compiler))
     }
 
     /// The processes that are running here, by their working directory.

@@ -24,6 +24,7 @@ mod signals;
 use lockclock_tests::{Finished, Running, Sandbox, eventually, installed};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 
 /// A compiled program of `tests/programs/threads`.
 struct Program {
@@ -37,12 +38,21 @@ impl Program {
     }
 
     fn with_flags(source: &str, flags: &[&str]) -> Self {
+        Self::built_by(Sandbox::compile, source, flags)
+    }
+
+    /// Built by the plain compiler, so that its atomics are instructions.
+    fn plain(source: &str, flags: &[&str]) -> Self {
+        Self::built_by(Sandbox::compile_plain, source, flags)
+    }
+
+    fn built_by(compile: fn(&Sandbox, &str, &[&str]) -> PathBuf, source: &str, flags: &[&str]) -> Self {
         let sandbox = Sandbox::new();
         let source = format!("tests/programs/threads/{source}");
         let path = if source.ends_with(".rs") {
             sandbox.compile_rust(&source)
         } else {
-            sandbox.compile(&source, flags)
+            compile(&sandbox, &source, flags)
         };
         Self { sandbox, name: path.file_name().unwrap().to_str().unwrap().to_owned() }
     }

@@ -2,6 +2,7 @@
 
 mod bench;
 mod chaos;
+mod compiler;
 mod doctor;
 mod heap;
 mod launch;
@@ -63,6 +64,8 @@ enum Command {
         #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
         program: Vec<OsString>,
     },
+    #[command(flatten)]
+    Compiler(compiler::CompilerCommand),
     /// Show a running job's nodes, and who holds and who waits for what
     Status(status::StatusOptions),
     /// Watch a running job: rates, waits, traffic, nodes and the busiest locks
@@ -109,6 +112,7 @@ impl Command {
     fn execute(self) -> anyhow::Result<u8> {
         match self {
             Self::Run { options, program } => launch::run(&options, &program),
+            Self::Compiler(command) => command.execute(),
             Self::Status(options) => options.show(),
             Self::Top(choice) => top::watch(&choice),
             Self::Metrics(options) => options.serve(),

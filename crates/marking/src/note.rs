@@ -44,16 +44,22 @@ pub fn decode(descriptor: &[u8]) -> Vec<Unmarked> {
 /// `None` if it was linked by other means, or is damaged. Its code is then unknown.
 pub fn verdict<'a>(file: impl ReadRef<'a>) -> Option<Vec<Unmarked>> {
     let segments = Elf::parse(file).ok()?.program_headers(LittleEndian, file).ok()?;
-    listed(segments.iter().filter_map(|segment| segment.notes(LittleEndian, file).transpose()), VERDICT)
+    joined(listed(
+        segments.iter().filter_map(|segment| segment.notes(LittleEndian, file).transpose()),
+        VERDICT,
+    )?)
 }
 
 /// The same for a loaded file, given the bytes and the `p_align` of each of its `PT_NOTE` segments.
 pub fn verdict_in_segments<'a>(segments: impl IntoIterator<Item = (&'a [u8], u64)>) -> Option<Vec<Unmarked>> {
-    listed(segments.into_iter().map(|(bytes, align)| NoteIterator::new(LittleEndian, align, bytes)), VERDICT)
+    joined(listed(
+        segments.into_iter().map(|(bytes, align)| NoteIterator::new(LittleEndian, align, bytes)),
+        VERDICT,
+    )?)
 }
 
-/// What all the [`OBJECT`] notes of a file list. `None` if it has no such note, or is damaged.
-pub fn of_objects<'a>(file: impl ReadRef<'a>) -> Option<Vec<Unmarked>> {
+/// What each of the [`OBJECT`] notes of a file lists. `None` if it is damaged.
+pub fn of_objects<'a>(file: impl ReadRef<'a>) -> Option<Vec<Vec<Unmarked>>> {
     let sections = Elf::parse(file).ok()?.section_headers(LittleEndian, file).ok()?;
     listed(sections.iter().filter_map(|section| section.notes(LittleEndian, file).transpose()), OBJECT)
 }
@@ -61,17 +67,21 @@ pub fn of_objects<'a>(file: impl ReadRef<'a>) -> Option<Vec<Unmarked>> {
 fn listed<'a>(
     places: impl Iterator<Item = object::Result<NoteIterator<'a, Elf>>>,
     kind: u32,
-) -> Option<Vec<Unmarked>> {
-    let mut parts: Option<Vec<Unmarked>> = None;
+) -> Option<Vec<Vec<Unmarked>>> {
+    let mut lists = Vec::new();
     for notes in places {
         for note in notes.ok()? {
             let note = note.ok()?;
             if note.name() == OWNER.as_bytes() && note.n_type(LittleEndian) == kind {
-                parts.get_or_insert_default().extend(decode(note.desc()));
+                lists.push(decode(note.desc()));
             }
         }
     }
-    parts
+    Some(lists)
+}
+
+fn joined(lists: Vec<Vec<Unmarked>>) -> Option<Vec<Unmarked>> {
+    (!lists.is_empty()).then(|| lists.concat())
 }
 
 #[cfg(test)]

@@ -184,7 +184,7 @@ fn a_thread_that_counts_while_it_polls_sees_the_store() {
 
 #[test]
 fn an_atomic_in_an_inner_loop_is_named_with_its_line() {
-    let program = Program::new("atomics/crawling.c");
+    let program = Program::plain("atomics/crawling.c", &[]);
     let source = include_str!("../../programs/threads/atomics/crawling.c");
     let line = 1 + source.lines().position(|line| line.ends_with("/* here */")).unwrap();
     let job = program.sandbox.start("run --nodes 2 --count-main -- ./crawling");

@@ -1,0 +1,80 @@
+//! Finds the user's compiler, and runs it in the way of its family.
+
+use crate::gcc;
+use crate::step::{self, Step};
+use anyhow::{Context, bail};
+use std::env;
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::process::Stdio;
+
+/// Counts the wrappers above a process, for the compiler that one runs may be a wrapper again.
+const DEPTH_VARIABLE: &str = "LOCKCLOCK_WRAPPER_DEPTH";
+const ATOMIC_VOLATILE: &str = "-fatomic-volatile";
+const PLAIN_VOLATILE: &str = "-fno-atomic-volatile";
+
+/// Which of the user's compilers is wrapped.
+#[derive(Clone, Copy)]
+pub enum Language {
+    /// `lockclock cc`
+    C,
+    /// `lockclock c++`
+    Cxx,
+    /// `lockclock fc`
+    Fortran,
+}
+
+impl Language {
+    /// The variable that names the compiler, the default, and GCC's own name for it.
+    fn names(self) -> [&'static str; 3] {
+        match self {
+            Self::C => ["LOCKCLOCK_CC", "cc", "gcc"],
+            Self::Cxx => ["LOCKCLOCK_CXX", "c++", "g++"],
+            Self::Fortran => ["LOCKCLOCK_FC", "gfortran", "gfortran"],
+        }
+    }
+
+    /// The compiler to run below `depth` wrappers. Each takes the next name, so that they never go round for ever.
+    fn compiler(self, depth: usize) -> anyhow::Result<Step> {
+        let [variable, default, gcc] = self.names();
+        let line = match depth {
+            0 => env::var_os(variable).filter(|named| !named.is_empty()).unwrap_or(default.into()),
+            1 => default.into(),
+            2 => gcc.into(),
+            _ => bail!("{gcc} leads back to this wrapper; set {variable} to the path of the real compiler"),
+        };
+        if Path::new(&line).is_file() {
+            return Ok(Step::new(line));
+        }
+        Step::from_line(line.as_bytes()).with_context(|| format!("{variable} is not a command: {line:?}"))
+    }
+}
+
+/// Runs the compiler with these arguments, and gives its exit status. `library` is the path of `liblockclock.so`.
+pub fn wrap(language: Language, arguments: Vec<OsString>, _library: Option<&Path>) -> anyhow::Result<u8> {
+    let depth = env::var(DEPTH_VARIABLE).ok().and_then(|depth| depth.parse().ok()).unwrap_or(0);
+    let mut compiler = language.compiler(depth)?.with_variable(DEPTH_VARIABLE, (depth + 1).to_string());
+    let mut call = compiler.with(arguments);
+    if depth > 0 {
+        return step::exit_status(call.run());
+    }
+
+    let is_own = |argument: &OsString| argument == ATOMIC_VOLATILE || argument == PLAIN_VOLATILE;
+    let atomic_volatile = call.arguments.iter().rfind(|it| is_own(it)).is_none_or(|it| it == ATOMIC_VOLATILE);
+    call.arguments.retain(|argument| !is_own(argument));
+    compiler.arguments.retain(|argument| !is_own(argument));
+
+    let [variable, ..] = language.names();
+    let version =
+        compiler.with(["--version"]).with_variable("LC_ALL", "C").output(Stdio::piped(), Stdio::inherit());
+    let version = version.with_context(|| format!("install a compiler, or name one in {variable}"))?;
+    let said = String::from_utf8_lossy(&version.stdout);
+    step::exit_status(step::check(version.status).and_then(|()| {
+        if said.contains("Free Software Foundation") {
+            gcc::drive(call, atomic_volatile)
+        } else {
+            bail!("{} is neither GCC nor clang; name one of those in {variable}", compiler.program.display())
+        }
+    }))
+}

@@ -1,0 +1,150 @@
+//! The objects that a linker says it took in, and which of them are not marked.
+
+use crate::text::file_name;
+use anyhow::Context;
+use lockclock_marking::note::{self, Unmarked};
+use object::read::archive::{ArchiveFile, ArchiveMember};
+use object::{Object, ObjectKind, ObjectSection, ObjectSymbol, ReadCache, ReadRef, SectionKind, SymbolKind};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+const NOT_BUILT: &str = "was not compiled by lockclock cc";
+
+/// How a linker names a member of an archive.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Member {
+    /// By the last part of its name, since linkers differ in the rest for thin archives.
+    Named(String),
+    At(u64),
+}
+
+pub struct Inputs<'a> {
+    /// Holds the verdict's object, and those that link-time optimisation makes of other inputs.
+    scratch: &'a Path,
+    /// Whether the verdict's object was traced. If not, this linker's trace is not understood.
+    understood: bool,
+    files: BTreeSet<PathBuf>,
+    members: BTreeMap<PathBuf, BTreeSet<Member>>,
+}
+
+fn path(bytes: &[u8]) -> &Path {
+    OsStr::from_bytes(bytes).as_ref()
+}
+
+impl<'a> Inputs<'a> {
+    pub fn new(scratch: &'a Path) -> Self {
+        Self { scratch, understood: false, files: BTreeSet::new(), members: BTreeMap::new() }
+    }
+
+    /// Takes a line of the linker's output, and says whether it names an input.
+    pub fn add_traced(&mut self, line: &[u8]) -> bool {
+        if path(line).starts_with(self.scratch) {
+            self.understood = true;
+        } else if path(line).is_file() {
+            self.files.insert(path(line).into());
+        } else if let Some((archive, member)) = split_member(line) {
+            self.members.entry(archive.into()).or_default().insert(Member::Named(file_name(member)));
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Takes the inputs of GCC's link-time optimisation, which gold does not trace, from the file in which its plugin lists them.
+    pub fn add_resolved(&mut self, resolutions: &Path) -> anyhow::Result<()> {
+        let text = match fs::read(resolutions) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            read => read.with_context(|| format!("cannot read {}", resolutions.display()))?,
+        };
+        let text = String::from_utf8_lossy(&text);
+        let mut lines = text.lines().skip(1);
+        while let Some(input) = lines.next().and_then(|it| regex!(r"^(.*?)(?:@0x(\w+))? (\d+)$").captures(it))
+        {
+            match input.get(2) {
+                Some(offset) => {
+                    let member = Member::At(u64::from_str_radix(offset.as_str(), 16)?);
+                    self.members.entry(input[1].into()).or_default().insert(member)
+                }
+                None => self.files.insert(input[1].into()),
+            };
+            lines.by_ref().take(input[3].parse()?).for_each(drop);
+        }
+        Ok(())
+    }
+
+    pub fn unmarked(&self) -> Vec<Unmarked> {
+        if !self.understood {
+            let reason = "did not list its inputs as GNU ld, gold and lld do".into();
+            return vec![Unmarked { input: "the linker".into(), reason }];
+        }
+        let files = self.files.iter().filter(|file| !is_clean_file(file));
+        let archives = self.members.iter().filter(|(archive, taken)| are_clean(archive, taken) != Some(true));
+        let names = files.chain(archives.map(|(archive, _)| archive)).map(file_name);
+        names
+            .filter(|name| !is_toolchains(name))
+            .map(|input| Unmarked { input, reason: NOT_BUILT.into() })
+            .collect()
+    }
+}
+
+/// Reads GNU ld's `(ARCHIVE)MEMBER`, or the others' `ARCHIVE(MEMBER)`. Either name may hold brackets.
+fn split_member(line: &[u8]) -> Option<(&Path, &Path)> {
+    [(line.strip_prefix(b"("), b')'), (line.strip_suffix(b")"), b'(')].into_iter().find_map(
+        |(both, bracket)| {
+            let both = both?;
+            let cuts = (0..both.len()).filter(|&at| both[at] == bracket);
+            cuts.map(|at| (path(&both[..at]), path(&both[at + 1..]))).find(|(archive, _)| archive.is_file())
+        },
+    )
+}
+
+/// Whether this is start-up or support code that the compiler adds to every program.
+fn is_toolchains(name: &str) -> bool {
+    regex!(r"^([SMgr]*crt1|crt([in]|(begin|end)[ST]?|fastmath|prec\d+|offload(begin|end|table)S?))\.o$")
+        .is_match(name)
+        || regex!(r"^lib(gcc|gcc_eh|(c|pthread|mvec|ssp)_nonshared)\.a$").is_match(name)
+}
+
+/// Whether these members of an archive are all there, and clean. So must be all others of the same names.
+fn are_clean(archive: &Path, taken: &BTreeSet<Member>) -> Option<bool> {
+    let data = ReadCache::new(File::open(archive).ok()?);
+    let is_clean_member = |member: &ArchiveMember| match member.is_thin() {
+        true => is_clean_file(&archive.with_file_name(path(member.name()))),
+        false => member.data(&data).is_ok_and(is_clean),
+    };
+    let mut found = BTreeSet::new();
+    for member in ArchiveFile::parse(&data).ok()?.members() {
+        let member = member.ok()?;
+        for name in [Member::Named(file_name(path(member.name()))), Member::At(member.file_range().0)] {
+            if taken.contains(&name) {
+                is_clean_member(&member).then(|| found.insert(name))?;
+            }
+        }
+    }
+    Some(found == *taken)
+}
+
+fn is_clean_file(path: &Path) -> bool {
+    File::open(path).is_ok_and(|file| is_clean(&ReadCache::new(file)))
+}
+
+/// Whether an input brings in no code without a note. Shared libraries, scripts and archives bring in none themselves.
+fn is_clean<'a>(data: impl ReadRef<'a>) -> bool {
+    match data.read_bytes_at(0, 4) {
+        Ok(b"\x7fELF") => {}
+        Ok(b"BC\xc0\xde" | b"\xde\xc0\x17\x0b") => return false,
+        _ => return true,
+    }
+    let (Ok(file), Some(notes)) = (object::File::parse(data), note::of_objects(data)) else { return false };
+    let has_code = file.sections().any(|section| {
+        section.kind() == SectionKind::Text && section.size() > 0
+            || section.name().is_ok_and(|name| name.starts_with(".gnu.lto_"))
+    });
+    // A plain `ld -r` joins objects, and keeps the notes of those that have one.
+    let sources = file.symbols().filter(|it| it.kind() == SymbolKind::File && it.name() != Ok("")).count();
+    file.kind() != ObjectKind::Relocatable || !has_code || notes.len() >= sources.max(1)
+}

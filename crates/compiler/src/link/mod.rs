@@ -1,0 +1,100 @@
+//! The link: brings in libatomic, and writes the verdict on all that the linker took in.
+
+mod inputs;
+
+use crate::step::{self, Step};
+use crate::{notes, text};
+use anyhow::Context;
+use lockclock_marking::note::{self, Unmarked};
+use object::{Object, ObjectSection, ReadCache};
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::Stdio;
+
+/// The type of the verdict's note until the inputs have been checked, so that a link that is cut short is never marked.
+const PENDING: u32 = 0;
+
+/// What else the verdict's object must say, or the linker would make the stack executable, and drop control-flow protection.
+const PROPERTIES: &str = r#"
+	.section .note.GNU-stack,"",@progbits
+	.section .note.gnu.property,"a",@note
+	.balign 8
+	.long 4, 16, 5
+	.asciz "GNU"
+	.long 0xc0000002, 4, 3, 0
+"#;
+
+/// Runs `linker`. `assembler` makes an object when it is given `SOURCE -o OBJECT`, and `library` is `liblockclock.so`.
+pub fn link(linker: &Step, assembler: &Step, library: Option<&Path>) -> anyhow::Result<()> {
+    let scratch = step::scratch()?;
+    let (source, object) = (scratch.path().join("verdict.s"), scratch.path().join("verdict.o"));
+    let assemble = |kind, parts: &[Unmarked]| {
+        text::write(&source, &(notes::assembly(kind, parts) + PROPERTIES))?;
+        assembler.with([&source, Path::new("-o"), &object]).run()
+    };
+    let partial = ["-r", "-i", "-Ur", "--relocatable"].iter().any(|option| linker.has(option));
+    let mut linker = linker.with([&object]).with_variable("TMPDIR", scratch.path());
+    if !partial {
+        linker = linker.with(["--push-state", "--as-needed", "-latomic", "--pop-state"]);
+    }
+    if let Some(library) = library {
+        // In a folder of its own, so that no other library is found that the compiler would not find.
+        std::os::unix::fs::symlink(library, scratch.path().join("liblockclock.so"))?;
+        linker = linker.with([Path::new("-L"), scratch.path()]);
+    }
+
+    assemble(PENDING, &[])?;
+    let mut unmarked = link_and_trace(&linker, scratch.path())?;
+    let output = linker.value("-o").unwrap_or("a.out".as_ref());
+    let Some((pending, obstacles)) = examine(output) else { return Ok(()) };
+    unmarked.extend(obstacles);
+    unmarked.sort_by(|one, other| one.input.cmp(&other.input));
+    unmarked.dedup_by(|one, other| one.input == other.input);
+
+    let kind = if partial { note::OBJECT } else { note::VERDICT };
+    if unmarked.is_empty() {
+        let file = File::options().write(true).open(output);
+        let written = file.and_then(|file| file.write_all_at(&notes::bytes(kind, &[]), pending));
+        return written.with_context(|| format!("cannot mark {}", output.display()));
+    }
+    // A longer note needs another link. Its warnings have been shown once.
+    assemble(kind, &unmarked)?;
+    let again = linker.output(Stdio::null(), Stdio::piped())?;
+    if !again.status.success() {
+        io::stderr().write_all(&again.stderr)?;
+    }
+    step::check(again.status)
+}
+
+/// Links, and gives the inputs that have no note.
+fn link_and_trace(linker: &Step, scratch: &Path) -> anyhow::Result<Vec<Unmarked>> {
+    // Given twice, it makes GNU ld name archives' members too.
+    let traced = linker.with(["-t", "-t"]).output(Stdio::piped(), Stdio::inherit())?;
+    let mut inputs = inputs::Inputs::new(scratch);
+    for line in traced.stdout.split_inclusive(|&byte| byte == b'\n') {
+        if !inputs.add_traced(line.trim_ascii_end()) || linker.has("-t") || linker.has("--trace") {
+            io::stdout().write_all(line)?;
+        }
+    }
+    step::check(traced.status)?;
+    if let Some(resolutions) = linker.joined_value("-plugin-opt=-fresolution=") {
+        inputs.add_resolved(resolutions)?;
+    }
+    Ok(inputs.unmarked())
+}
+
+/// Where the pending note lies in the linker's output, and what its objects' notes list.
+///
+/// `None` if there is nothing to mark, as after `-Wl,--version` or `-o /dev/null`.
+fn examine(output: &Path) -> Option<(u64, Vec<Unmarked>)> {
+    let file = ReadCache::new(output.is_file().then(|| File::open(output))?.ok()?);
+    let pending = notes::bytes(PENDING, &[]);
+    let elf = object::File::parse(&file).ok()?;
+    let place = elf.sections().filter(|it| it.kind() == object::SectionKind::Note).find_map(|section| {
+        let within = section.data().ok()?.windows(pending.len()).position(|bytes| bytes == pending)?;
+        Some(section.file_range()?.0 + within as u64)
+    })?;
+    Some((place, note::of_objects(&file)?.concat()))
+}
