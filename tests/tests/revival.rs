@@ -1,5 +1,8 @@
 //! `--on-failure restart`: what a process has when it is brought back, and what it has done that cannot be taken back.
 
+#[path = "revival/file_locks.rs"]
+mod file_locks;
+
 use lockclock_tests::{Running, Sandbox, Signal, eventually, is_alive, signal};
 use lockclock_workloads::chaos::Network;
 use serde_json::Value;
@@ -21,6 +24,13 @@ struct Play {
 fn stage() -> Sandbox {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/relapses.c", &["-lrt"]);
+    sandbox
+}
+
+/// With another program in the place of `relapses`.
+fn stage_of(source: &str) -> Sandbox {
+    let sandbox = Sandbox::new();
+    fs::rename(sandbox.compile(source, &[]), sandbox.path("relapses")).unwrap();
     sandbox
 }
 
@@ -57,6 +67,23 @@ impl Play {
             .start(&format!("run --name {} {RESTART} {options} -- ./relapses {scene}", sandbox.job_name()));
         await_words(&job, "at one");
         Self { job, sandbox }
+    }
+
+    /// Stops a job that has `--data` at a last checkpoint.
+    fn adjourn(self) -> Sandbox {
+        signal(self.job.pid(), Signal::TERM);
+        assert_eq!(self.job.finish().status.code(), Some(143));
+        self.sandbox
+    }
+
+    fn resume(sandbox: Sandbox, options: &str, scene: &str) -> Self {
+        let run =
+            format!("run --name {} {RESTART} {options} --resume -- ./relapses {scene}", sandbox.job_name());
+        Self { job: sandbox.start(&run), sandbox }
+    }
+
+    fn await_times(&self, words: &str, times: usize) {
+        eventually(words, || (self.job.stderr().matches(words).count() >= times).then_some(()));
     }
 
     fn open(&self, gate: &str) {
@@ -347,13 +374,6 @@ fn a_reader_whose_input_was_lost_with_the_first_machine_is_stopped() {
 fn a_program_that_reads_more_input_than_is_kept_is_stopped_however_it_reads() {
     let script = format!("head -c 280M /dev/zero | ./lockclock run {RESTART} -- cksum /dev/stdin");
     assert!(Sandbox::new().shell(&script).finish().failure().contains("keeps 256 MB"));
-}
-
-#[test]
-fn a_lock_on_a_directory_puts_checkpoints_off() {
-    let play = Play::start(OFTEN, "locked_folder");
-    await_words(&play.job, "has locked");
-    play.assert_right();
 }
 
 #[test]

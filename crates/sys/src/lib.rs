@@ -8,6 +8,7 @@ pub mod channel;
 pub mod clock;
 pub mod descendants;
 pub mod descriptor;
+pub mod file_locks;
 pub mod futex;
 pub mod image;
 pub mod pages;

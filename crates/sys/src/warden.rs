@@ -3,6 +3,7 @@
 //! The warden is the process that outlives failures, and keeps checkpoints. Each worker has one socket to it, on which
 //! the worker speaks first.
 
+use crate::file_locks::FileLock;
 use lockclock_memory::PageMap;
 use rustix::mm::ProtFlags;
 use serde::de::DeserializeOwned;
@@ -194,7 +195,7 @@ pub enum Change {
     /// The offset in a file that the program has inherited, and so shares with its warden.
     InheritedOffset(RawFd),
     /// The locks on an open file, by a call that fails if another has one.
-    Lock(RawFd, Locking),
+    Lock(RawFd, FileLock),
     /// Whatever the program that it is about to start will do.
     Spawn,
     /// None, but it has waited for the last of its children.
@@ -211,15 +212,6 @@ impl Change {
             other => matches!(other, Self::Move(..) | Self::Lock(..)),
         }
     }
-}
-
-/// Which lock a call asks for.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Locking {
-    /// The first byte and the last, or none for `flock`.
-    pub bytes: Option<[u64; 2]>,
-    /// Whether it is a writer's.
-    pub is_exclusive: bool,
 }
 
 /// A path as a system call takes it.

@@ -3,7 +3,8 @@
 
 use crate::base::system_call::{SystemCall, borrow};
 use libc::*;
-use lockclock_sys::warden::{Change, Locking};
+use lockclock_sys::file_locks::FileLock;
+use lockclock_sys::warden::Change;
 use rustix::fs::{fstat, tell};
 
 /// Whether it is a call that takes or gives up a lock, and does not wait.
@@ -22,7 +23,8 @@ pub fn change_of(call: SystemCall) -> Option<Change> {
     if !may_try(call) {
         return None;
     } else if call.number == SYS_flock {
-        return Some(Change::Lock(file, Locking { bytes: None, is_exclusive: command & LOCK_EX != 0 }));
+        let is_exclusive = command & LOCK_EX != 0;
+        return Some(Change::Lock(file, FileLock { bytes: None, is_exclusive, is_posix: false }));
     }
     // The type and the origin are two shorts at the start of a `flock`.
     let [kinds, start, length] = call.words(2)?;
@@ -40,5 +42,6 @@ pub fn change_of(call: SystemCall) -> Option<Change> {
         1.. => [start, start.checked_add_signed(length - 1)?],
         _ => [start.checked_add_signed(length)?, start - 1],
     };
-    Some(Change::Lock(file, Locking { bytes: Some(bytes), is_exclusive: kind == F_WRLCK }))
+    let (is_exclusive, is_posix) = (kind == F_WRLCK, command == F_SETLK);
+    Some(Change::Lock(file, FileLock { bytes: Some(bytes), is_exclusive, is_posix }))
 }

@@ -138,7 +138,7 @@ pub struct Attempt {
     pub number: u64,
 }
 
-/// A lock on a file, which a worker has tried to take without waiting.
+/// A lock on a file, which a worker has tried to take without waiting, or has had at a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lock {
     /// The disks of that worker's machine, and its process id.
@@ -219,6 +219,8 @@ pub enum Record {
     Locked(Lock),
     /// It does not have it any more.
     Unlocked(Lock),
+    /// A worker had this lock as the interval began, and takes it again if the job goes back to there.
+    Held(Lock),
     /// The offset of a descriptor that the job's command was given, by its number.
     Offset(i32, u64),
     /// A worker has read from a pipe or socket that its command was given. This outlasts every checkpoint.
@@ -284,6 +286,7 @@ impl Record {
             Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
+            Self::Held(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
         }
     }
@@ -379,6 +382,14 @@ impl UndoLog {
     /// All of them, the earliest first.
     pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
         self.0.iter().map(|(_, record)| record.unwrapped())
+    }
+
+    /// The locks that workers had at this checkpoint.
+    pub fn held_at(&self, checkpoint: CheckpointId) -> impl Iterator<Item = &Lock> {
+        self.0.iter().filter_map(move |(interval, record)| match record {
+            Record::Held(lock) if *interval == checkpoint => Some(lock),
+            _ => None,
+        })
     }
 
     /// Those that were made since this [founder](CheckpointId::founder) began or resumed the job.

@@ -15,6 +15,7 @@ use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::{self, Census, CheckpointId, Chore, Driver, Failure, Findings};
 use lockclock_protocol::restart::{Heritage, Host, LocalCheckpoint, Over, Place, Report, Share, Which};
 use lockclock_protocol::restart::{Record, Was};
+use lockclock_sys::file_locks;
 use lockclock_sys::warden::{Preparation, ToWorker, ask_to_pause};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, OpenOptions};
@@ -28,11 +29,8 @@ use std::time::Duration;
 const CENSUS_PATIENCE: Duration = Duration::from_millis(3);
 /// How long the process of a thread that has ended gets to go.
 const EXIT_PATIENCE: Duration = Duration::from_millis(200);
-/// How long a lost machine's lock on a file is waited for. File servers take some minutes to give a client up.
-const LOCK_PATIENCE: Duration = Duration::from_secs(600);
-/// When the user is told of that wait, and the time between two looks.
+/// When the user is told of a wait for a lock on a file.
 const LOCK_REMARK: Duration = Duration::from_secs(1);
-const LOCK_POLL: Duration = Duration::from_millis(100);
 /// The most threads that read a checkpoint. With more, starting them would take longer than a batch of pages does.
 const MOST_READERS: usize = 8;
 
@@ -139,6 +137,12 @@ impl Machine {
         self.await_workers(|phase| !matches!(phase, Phase::Asked))
     }
 
+    /// Logs the locks that workers have on files. Only now has every machine flushed what it has written to those.
+    fn log_held_locks(&self) -> Result<(), Over> {
+        let workers = self.prepared()?.into_iter().map(|(worker, pid, _)| (worker, pid));
+        super::workers::record(&self.term, |recorder| recorder.note_held_locks(workers)).map(drop)
+    }
+
     /// Waits until every process here is that of a worker which can be saved.
     fn await_prepared(&self) -> Result<(), Failure> {
         let job = &self.term.warden.setting.job;
@@ -230,14 +234,20 @@ impl Machine {
     /// Waits until the locks are free that the workers of an earlier incarnation may have had on files.
     fn await_locks(&self, heritage: &Heritage) -> Result<(), Failure> {
         let (term, start, mut has_remarked) = (&self.term, self.term.now(), false);
-        for lock in locks::left_behind(&heritage.undo, term.me(), &term.incarnation.members) {
-            let what = format!("{} is still locked, perhaps by a machine that was lost", lock.path.display());
-            while locks::is_taken(lock, term.me()) {
-                let is_stopped = term.wait_for(LOCK_POLL, |state| state.has_had_sigterm().then_some(()))?;
-                if is_stopped.is_some() || term.now() - start > LOCK_PATIENCE {
-                    return Err(Failure::Obstacle(format!("{what}; end that machine's processes")));
+        for lock in
+            locks::in_the_way(&heritage.undo, heritage.manifest.id, term.me(), &term.incarnation.members)
+        {
+            let what = format!(
+                "{} is still locked, by a machine that was lost or by another program",
+                lock.path().display()
+            );
+            while lock.remains(term.me()) {
+                let is_stopped =
+                    term.wait_for(file_locks::POLL, |state| state.has_had_sigterm().then_some(()))?;
+                if is_stopped.is_some() || term.now() - start > file_locks::PATIENCE {
+                    return Err(Failure::Obstacle(format!("{what}; end the process that has the lock")));
                 } else if term.now() - start > LOCK_REMARK && !std::mem::replace(&mut has_remarked, true) {
-                    say(format_args!("{what}; waiting up to {} s for it", LOCK_PATIENCE.as_secs()));
+                    say(format_args!("{what}; waiting up to {} s for it", file_locks::PATIENCE.as_secs()));
                 }
             }
         }
@@ -500,6 +510,7 @@ impl Host for Machine {
 
     fn read_workers(&mut self, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
         self.refresh_ranks()?;
+        self.log_held_locks()?;
         let job = &self.term.warden.setting.job;
         // Every node has done a chore since the workers stopped, so it has told of its orphans.
         if self.term.with(|state| state.has_seen_sigterm())? {

@@ -248,7 +248,7 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
 }
 
 /// Returns once every member has what the recorder `finds`, and tells whether that is then settled.
-fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Result<bool, Over> {
+pub fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Result<bool, Over> {
     let recorder = term.with(|state| state.run.workers.recorder.clone())?;
     let mut recorder = recorder.lock().expect("a panic aborts");
     let uncopied = term.with(|state| std::mem::take(&mut state.logic.run.uncopied))?;

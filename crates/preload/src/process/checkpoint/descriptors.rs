@@ -1,5 +1,7 @@
 //! A worker's open files, as a copy of it opens them again. Their contents have been put back by then.
 
+use super::file_locks::Locks;
+use super::proofs::Proof;
 use super::removed::Removed;
 use crate::base::context::is_rank;
 use crate::base::signals;
@@ -9,18 +11,16 @@ use crate::remote::identity::Identity;
 use crate::restart::aliases::{self, Numbers};
 use crate::restart::inherited::{self, identity, open_files};
 use lockclock_sys::descriptor::FIRST_PRIVATE;
-use lockclock_sys::warden::{NODES_FILES, is_systems};
-use rustc_hash::FxBuildHasher;
-use rustix::fs::{Dir, FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
+use lockclock_sys::warden::NODES_FILES;
+use rustix::fs::{FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
 use rustix::io::{DupFlags, Errno, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
 use rustix::process::{Pid, getpid, getppid};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString, OsStr, OsString};
-use std::hash::BuildHasher;
+use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
-use std::{fs, io};
 
 /// Devices that are the same whenever they are opened.
 const STATELESS: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
@@ -41,28 +41,13 @@ enum Source {
         numbers: Option<Numbers>,
         /// The number under which the job's command was given it. Then it has one offset with the shell and other ranks.
         given: Option<RawFd>,
+        /// Another descriptor of the same open file, if this one is a mapping's. They have one `flock`.
+        twin: Option<RawFd>,
     },
     Removed(Removed),
 }
 
-/// What must be as it was, for the program to go on with a file that has been opened again.
-enum Proof {
-    Nothing,
-    Length(i64),
-    /// Of a file that is open only for reading: its length, and either its [`times`] or a [`sample`]. A copy may have any time.
-    Input {
-        length: i64,
-        times: [(i64, u64); 2],
-        sample: u64,
-    },
-    /// A mapping knows its file by this, and keeps a descriptor of it. For a job that resumes, a copy with this length and
-    /// this second of modification will do.
-    Identity(Identity, (i64, i64)),
-    /// A hash of the names that a directory has yet to give. Those that were put back may have other places.
-    Entries(u64),
-}
-
-pub struct Descriptors(Vec<(RawFd, FdFlags, Source)>);
+pub struct Descriptors(Vec<(RawFd, FdFlags, Source, Locks)>);
 
 /// Whether a descriptor has one offset with one of this or another process, if the kernel will say.
 fn compare(own: RawFd, process: Pid, its: RawFd) -> Option<bool> {
@@ -103,13 +88,13 @@ impl Descriptors {
             let path =
                 rustix::fs::readlink(format!("/proc/self/fd/{number}"), Vec::new()).unwrap_or_default();
             let (name, kind) = (path.to_string_lossy().into_owned(), FileType::from_raw_mode(status.st_mode));
+            let locks = Locks::capture(number).ok_or_else(|| format!("has a lease on {name}"))?;
+            let needs_twin = !is_mappings(number) || locks.has(|it| !it.is_posix);
             let is_twin = |(other, its): &&(RawFd, Stat)| {
-                identity(its) == identity(&status) && !is_mappings(number) && share_offset(*other, number)
+                identity(its) == identity(&status) && needs_twin && share_offset(*other, number)
             };
-            let is_locked = || {
-                fs::read_to_string(format!("/proc/self/fdinfo/{number}")).is_ok_and(|it| it.contains("lock:"))
-            };
-            let twin = files[..index].iter().find(is_twin).map(|twin| twin.0);
+            let any_twin = files[..index].iter().find(is_twin).map(|twin| twin.0);
+            let twin = any_twin.filter(|_| !is_mappings(number));
             let source = match (kind, inherited.iter().find(|it| it.1 == identity(&status))) {
                 _ if name.starts_with(NODES_FILES) || name == "anon_inode:[userfaultfd]" => continue,
                 (_, Some(&(original, _))) if original == number && number > libc::STDERR_FILENO => continue,
@@ -122,19 +107,16 @@ impl Descriptors {
                 }
                 _ if status.st_nlink == 0 && kind.is_file() || name.ends_with(" (deleted)") => {
                     let is_alone = || files[..index].iter().all(|it| identity(&it.1) != identity(&status));
-                    let may_be_kept = || {
-                        is_alone()
-                            && !is_mappings(number)
-                            && !is_locked()
-                            && inherited::kind_of_extra(number).is_none()
-                    };
+                    let may_be_kept =
+                        || is_alone() && !is_mappings(number) && inherited::kind_of_extra(number).is_none();
                     let keep = || may_be_kept().then(|| Removed::capture(borrow(number), &name)).flatten();
                     twin.map(Source::SameAs)
                         .or_else(|| keep().map(Source::Removed))
                         .ok_or(format!("has {name} open"))?
                 }
-                (FileType::RegularFile | FileType::Directory, _) if is_locked() => {
-                    return Err(format!("has locked {name}"));
+                // Its proof would open and close it, and so drop the lock.
+                (FileType::Directory, _) if locks.has(|it| it.is_posix) && tell(borrow(number)) != Ok(0) => {
+                    return Err(format!("is listing {name}, and has a record lock on it"));
                 }
                 _ if !matches!(kind, FileType::RegularFile | FileType::Directory)
                     && !STATELESS.contains(&&*name) =>
@@ -145,7 +127,11 @@ impl Descriptors {
                     ));
                 }
                 _ => twin.map(Source::SameAs).unwrap_or(Source::Path {
-                    proof: Proof::of(number, &status, &path),
+                    proof: match kind.is_file() && is_mappings(number) {
+                        true => Proof::of_mapped(borrow(number), &status),
+                        false => Proof::of(number, &status, &path, &locks),
+                    },
+                    twin: any_twin,
                     numbers: kind.is_file().then(|| aliases::shown((status.st_dev, status.st_ino))),
                     given: given_as(number, &status),
                     path: in_own_terms(path),
@@ -153,30 +139,25 @@ impl Descriptors {
                     offset: tell(borrow(number)).unwrap_or(0),
                 }),
             };
-            kept.push((number, fcntl_getfd(borrow(number)).unwrap_or(FdFlags::empty()), source));
+            kept.push((number, fcntl_getfd(borrow(number)).unwrap_or(FdFlags::empty()), source, locks));
         }
         Ok(Self(kept))
     }
 
     /// Notes again what other ranks can change: their threads may have run on after [`Self::capture`].
     pub fn refresh(&mut self) {
-        for (number, _, source) in &mut self.0 {
+        for (number, _, source, _) in &mut self.0 {
             let file = borrow(*number);
             if let Source::Input(offset) | Source::Path { offset, given: Some(_), .. } = source {
                 *offset = tell(file).unwrap_or(*offset);
             }
-            let (Source::Path { path, proof, .. }, Ok(now)) = (source, fstat(file)) else { continue };
-            match proof {
-                Proof::Length(length) => *length = now.st_size,
-                Proof::Input { length, times: old, .. } if (*length, *old) != (now.st_size, times(&now)) => {
-                    *proof = Proof::of(*number, &now, path);
-                }
-                _ => {}
+            if let Source::Path { proof, .. } = source {
+                proof.refresh(file);
             }
         }
     }
 
-    /// Opens them all. The runtime's `own` descriptors are moved out of their way. What the original had inherited, the copy
+    /// Opens and locks them all. The runtime's `own` descriptors are moved out of their way. What the original had inherited, the copy
     /// inherits too if it `is_same_command` that has started it. Gives the mapped files that are copies, each with its old
     /// inode and its new.
     pub fn restore(
@@ -200,7 +181,7 @@ impl Descriptors {
         // The program's standard error may not be open yet.
         let complain = |why: String| (rustix::stdio::dup2_stderr(&streams[2]), io::Error::other(why)).1;
         let (mut renumbered, mut copies) = (Vec::new(), Vec::new());
-        for (number, flags, source) in &self.0 {
+        for (number, flags, source, _) in &self.0 {
             let file = match source {
                 Source::Inherited(original, flags) => {
                     let stream = &streams[*original as usize];
@@ -216,10 +197,11 @@ impl Descriptors {
                     aside(streams[0].as_fd())?
                 }
                 Source::SameAs(other) => aside(borrow(*other))?,
-                Source::Path { path, flags, offset, proof, numbers, given } => {
+                Source::Path { path, flags, offset, proof, numbers, given, twin } => {
                     let explain = |error| complain(format!("{}: {error}", path.to_string_lossy()));
-                    let given = given.and_then(|number| extras.get(&number));
-                    let file = reopen(path, *flags, *offset, proof, given, is_resumed).map_err(explain)?;
+                    let given =
+                        twin.map(borrow).or(given.and_then(|number| extras.get(&number)).map(AsFd::as_fd));
+                    let file = reopen(path, *flags, *offset, given).map_err(explain)?;
                     let now = fstat(&file)?;
                     if let Proof::Identity(old, _) = proof
                         && Identity::of(file.as_fd())? != *old
@@ -239,6 +221,18 @@ impl Descriptors {
             dup3(file, &mut ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(*number) }), flags)?;
         }
         aliases::replace(&renumbered);
+        drop(extras);
+        for (number, _, source, locks) in &self.0 {
+            match source {
+                // Whoever has had the lock meanwhile may have changed the file.
+                Source::Path { path, offset, proof, given, .. } => locks
+                    .take_again(*number, given.is_some())
+                    .and_then(|()| proof.check(borrow(*number), path, *offset, is_resumed))
+                    .map_err(|error| complain(format!("{}: {error}", path.to_string_lossy())))?,
+                Source::SameAs(_) => {}
+                _ => locks.take_again(*number, true)?,
+            }
+        }
         Ok(copies)
     }
 }
@@ -277,58 +271,6 @@ fn is_mappings(number: RawFd) -> bool {
     !is_rank() && number >= FIRST_PRIVATE && !descriptors::is_own(number)
 }
 
-impl Proof {
-    fn of(number: RawFd, status: &Stat, path: &CStr) -> Self {
-        match (FileType::from_raw_mode(status.st_mode), tell(borrow(number))) {
-            (FileType::RegularFile, _) if is_mappings(number) => {
-                let proof = |identity| Self::Identity(identity, (status.st_size, status.st_mtime));
-                Identity::of(borrow(number)).map_or(Self::Length(status.st_size), proof)
-            }
-            (FileType::RegularFile, _) if is_input(number, path) => Self::Input {
-                length: status.st_size,
-                times: times(status),
-                sample: sample(borrow(number), status.st_size as u64),
-            },
-            (FileType::RegularFile, _) => Self::Length(status.st_size),
-            (FileType::Directory, Ok(offset @ 1..)) => {
-                entries_from(path, offset).map_or(Self::Nothing, Self::Entries)
-            }
-            _ => Self::Nothing,
-        }
-    }
-}
-
-fn is_input(number: RawFd, path: &CStr) -> bool {
-    fcntl_getfl(borrow(number)).is_ok_and(|flags| flags & OFlags::RWMODE == OFlags::RDONLY)
-        && !is_systems(OsStr::from_bytes(path.to_bytes()).as_ref())
-}
-
-/// Another file may have been given the first of these, but not the second.
-fn times(status: &Stat) -> [(i64, u64); 2] {
-    [(status.st_mtime, status.st_mtime_nsec), (status.st_ctime, status.st_ctime_nsec)]
-}
-
-/// A hash of a small file, or of pieces from all over a large one. What cannot be read is left out.
-fn sample(file: BorrowedFd, length: u64) -> u64 {
-    const PIECES: u64 = 64;
-    const PIECE_BYTES: u64 = 4096;
-    // With `O_DIRECT`, whether a piece can be read must not depend on where the buffer happens to lie.
-    let mut room = vec![0; 2 * PIECE_BYTES as usize];
-    let start = room.as_ptr().align_offset(PIECE_BYTES as usize);
-    let (piece, last) = (&mut room[start..][..PIECE_BYTES as usize], length.saturating_sub(PIECE_BYTES));
-    let offsets = (0..last).step_by((last / PIECES).max(PIECE_BYTES) as usize).chain([last]);
-    offsets.fold(0, |hash, offset| {
-        let count = rustix::io::pread(file, &mut piece[..], offset).unwrap_or(0);
-        FxBuildHasher.hash_one((hash, &piece[..count]))
-    })
-}
-
-fn entries_from(path: &CStr, offset: u64) -> rustix::io::Result<u64> {
-    let directory = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
-    seek(&directory, SeekFrom::Start(offset))?;
-    Dir::new(directory)?.try_fold(0, |hash, entry| Ok(FxBuildHasher.hash_one((hash, entry?.file_name()))))
-}
-
 /// Opens a file that the program had open, though its mode may forbid that by now, as for a copy that `cp` is making.
 fn open_despite_mode(path: &CStr, flags: OFlags) -> Result<OwnedFd, Errno> {
     /// Other workers may be lending themselves the same rights, and taking them back.
@@ -350,15 +292,8 @@ fn open_despite_mode(path: &CStr, flags: OFlags) -> Result<OwnedFd, Errno> {
 }
 
 /// If the same file has been `given` to this process in the same way, that descriptor is taken.
-fn reopen(
-    path: &CStr,
-    flags: OFlags,
-    offset: u64,
-    proof: &Proof,
-    given: Option<&OwnedFd>,
-    is_resumed: bool,
-) -> io::Result<OwnedFd> {
-    let is_same = |given: &&OwnedFd| {
+fn reopen(path: &CStr, flags: OFlags, offset: u64, given: Option<BorrowedFd>) -> io::Result<OwnedFd> {
+    let is_same = |given: &BorrowedFd| {
         let [its, wanted] = [fstat(given), rustix::fs::stat(path)].map(|it| it.map(|it| identity(&it)));
         let manner = OFlags::ACCMODE | OFlags::APPEND;
         its.is_ok() && its == wanted && fcntl_getfl(given).is_ok_and(|it| it & manner == flags & manner)
@@ -368,30 +303,6 @@ fn reopen(
         || Ok(open_despite_mode(path, flags)?),
         |it| Ok::<_, io::Error>(fcntl_dupfd_cloexec(it, 0)?),
     )?;
-    let (refusal, now) = (|why| Err(io::Error::other(why)), fstat(&file)?);
-    match *proof {
-        // Other programs may append to a log too.
-        Proof::Length(length) if flags.contains(OFlags::APPEND) && now.st_size >= length => {}
-        Proof::Length(length) | Proof::Input { length, .. } if now.st_size != length => {
-            return refusal("it is not as long as it was; every machine needs the same file");
-        }
-        Proof::Input { length, times: old, sample: then }
-            if times(&now) != old && sample(file.as_fd(), length as u64) != then =>
-        {
-            return refusal("it was being read, and has been changed or replaced since");
-        }
-        Proof::Identity(_, likeness) if is_resumed && (now.st_size, now.st_mtime) == likeness => {}
-        Proof::Identity(identity, _) if Identity::of(file.as_fd())? != identity => {
-            return refusal(
-                "it is mapped, and is not the same file: it has been removed or replaced since, is on each machine's own disk, \
-                 or has been copied without its time",
-            );
-        }
-        Proof::Entries(hash) if entries_from(path, offset)? != hash => {
-            return refusal("it was being read, and its entries are not in the order that they had");
-        }
-        _ => {}
-    }
     if offset > 0 || given.is_some() {
         seek(&file, SeekFrom::Start(offset))?;
     }

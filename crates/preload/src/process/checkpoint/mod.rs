@@ -187,6 +187,8 @@ fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
     numbers.iter().map(RawFd::to_string).collect::<Vec<_>>().join(",")
 }
 pub mod descriptors;
+mod file_locks;
+mod proofs;
 pub mod rank;
 mod registrations;
 mod removed;

@@ -6,14 +6,17 @@
 //!
 //! The exception is a lock that has been refused. A program may try that again and again, to see whether a rival still runs, and must
 //! not be taken for its holder. So it is logged only just after it has been had.
+//!
+//! The locks that workers have at a checkpoint are logged too, however they were taken, since their copies need them again.
 
-use lockclock_protocol::restart::{Attempt, Lock, Peer, Record, UndoLog, Was};
-use lockclock_sys::warden::Locking;
-use rustix::fs::{FlockOperation, Mode, OFlags, flock};
-use rustix::io::Errno;
+use super::sight::descriptors_of;
+use lockclock_protocol::restart::{Attempt, CheckpointId, Lock, Peer, Record, UndoLog, Was};
+use lockclock_sys::descriptor::passed_on;
+use lockclock_sys::file_locks::{self, FileLock};
+use rustix::fs::{Mode, OFlags, fstat};
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::os::fd::{AsRawFd, RawFd};
+use std::fs;
+use std::os::fd::{AsFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -36,12 +39,10 @@ impl Locks {
         call: Attempt,
         holder: (u64, u32),
         file: RawFd,
-        how: Locking,
+        how: FileLock,
     ) -> Option<Record> {
         // A call on what is not open is about to fail.
-        let link = format!("/proc/{}/fd/{file}", holder.1);
-        let (path, inode) = (fs::read_link(&link).ok()?.into(), fs::metadata(&link).ok()?.ino());
-        let lock = Lock { holder, path, inode, bytes: how.bytes, is_exclusive: how.is_exclusive };
+        let lock = describe(holder, file, how)?;
         self.calls.insert(call, lock.clone());
         if self.refused.contains(&lock) { None } else { self.log(lock) }
     }
@@ -72,48 +73,93 @@ impl Locks {
 
     /// The records of those that have been given up, or were never had.
     pub fn strike_off(&mut self) -> Vec<Record> {
-        let holders = BTreeSet::from_iter(self.logged.iter().map(|it| it.holder.1));
-        let held = BTreeMap::from_iter(holders.into_iter().map(|pid| (pid, Held::by(pid))));
-        let is_over =
-            |lock: &Lock| !held[&lock.holder.1].has(lock) && self.calls.values().all(|it| it != lock);
+        let holders = BTreeSet::from_iter(self.logged.iter().map(|it| it.holder));
+        let held = BTreeMap::from_iter(holders.into_iter().map(|holder| (holder, Held::by(holder))));
+        let is_over = |lock: &Lock| !held[&lock.holder].has(lock) && self.calls.values().all(|it| it != lock);
         self.logged.extract_if(.., is_over).map(Record::Unlocked).collect()
     }
 }
 
-/// The locks that the kernel lists for a process: the inode of each, and its [`Lock::bytes`].
-struct Held(Vec<(u64, Option<[u64; 2]>)>);
+/// The locks that the kernel lists for a process. One that has ended has none, and nor has a descriptor that is closed meanwhile.
+struct Held(Vec<(RawFd, Lock)>);
 
 impl Held {
-    /// A process that has ended has none, and nor has a descriptor that is closed meanwhile.
-    fn by(pid: u32) -> Self {
-        let mut held = Vec::new();
-        for entry in fs::read_dir(format!("/proc/{pid}/fdinfo")).into_iter().flatten().flatten() {
-            let about = fs::read_to_string(entry.path()).unwrap_or_default();
-            let link = Path::new(&format!("/proc/{pid}/fd")).join(entry.file_name());
-            for line in about.lines().filter(|it| it.starts_with("lock:")) {
-                let mut ends = line.split_whitespace().rev().map(|it| it.parse().unwrap_or(u64::MAX));
-                let bytes = ends.next().zip(ends.next()).map(|(last, first)| [first, last]);
-                held.extend(
-                    fs::metadata(&link).map(|it| (it.ino(), bytes.filter(|_| !line.contains("FLOCK")))),
-                );
-            }
-        }
-        Self(held)
+    fn by(holder: (u64, u32)) -> Self {
+        let through = |file| {
+            let locks = file_locks::held(holder.1, file).into_iter().flatten();
+            locks.filter_map(move |how| Some((file, describe(holder, file, how)?)))
+        };
+        Self(descriptors_of(holder.1).flat_map(through).collect())
     }
 
     fn has(&self, lock: &Lock) -> bool {
-        self.0.iter().filter(|it| it.0 == lock.inode).any(|&(_, bytes)| match (bytes, lock.bytes) {
+        self.0.iter().filter(|it| it.1.inode == lock.inode).any(|(_, held)| match (held.bytes, lock.bytes) {
             (Some(one), Some(other)) => one[0] <= other[1] && other[0] <= one[1],
             (one, other) => one == other,
         })
     }
 }
 
-/// The locks that this member is to wait for before the job goes back.
+/// Nothing, if the file is not open.
+fn describe(holder: (u64, u32), file: RawFd, how: FileLock) -> Option<Lock> {
+    let link = format!("/proc/{}/fd/{file}", holder.1);
+    let (path, inode) = (fs::read_link(&link).ok()?.into(), fs::metadata(&link).ok()?.ino());
+    Some(Lock { holder, path, inode, bytes: how.bytes, is_exclusive: how.is_exclusive })
+}
+
+/// The locks that a worker has as it stands still, each with its descriptor. Those on a file that the job's command was given
+/// outlive the worker, as when `flock` has started the job.
+pub fn held_by(holder: (u64, u32)) -> Vec<(RawFd, Lock)> {
+    let Held(mut held) = Held::by(holder);
+    held.retain(|(_, lock)| !passed_on().any(|it| fstat(it).is_ok_and(|it| it.st_ino == lock.inode)));
+    held
+}
+
+/// What this member is to wait for before the job goes back to this checkpoint.
+pub fn in_the_way<'a>(
+    log: &'a UndoLog,
+    checkpoint: CheckpointId,
+    me: Peer,
+    members: &[Peer],
+) -> Vec<Obstacle<'a>> {
+    let is_mine =
+        |lock: &&Lock| *members.iter().find(|it| it.disks == lock.holder.0).unwrap_or(&members[0]) == me;
+    let needed = log.held_at(checkpoint).filter(is_mine).map(Obstacle::Needed);
+    left_behind(log, me, members).into_iter().map(Obstacle::LeftBehind).chain(needed).collect()
+}
+
+/// A lock that going back may have to wait for.
+#[derive(Clone, Copy)]
+pub enum Obstacle<'a> {
+    /// A lost machine may still have it.
+    LeftBehind(&'a Lock),
+    /// The job had it at the checkpoint. No file is put back under another program that has it now.
+    Needed(&'a Lock),
+}
+
+impl Obstacle<'_> {
+    pub fn path(&self) -> &Path {
+        let (Self::LeftBehind(lock) | Self::Needed(lock)) = self;
+        lock.path.as_ref()
+    }
+
+    pub fn remains(self, me: Peer) -> bool {
+        match self {
+            Self::Needed(lock) => is_refused(lock, lock.is_exclusive),
+            Self::LeftBehind(lock) if lock.holder.0 == me.disks => {
+                has_its_name(lock) && Held::by(lock.holder).has(lock)
+            }
+            // That is the weakest lock which conflicts with it.
+            Self::LeftBehind(lock) => is_refused(lock, !lock.is_exclusive),
+        }
+    }
+}
+
+/// The locks that a lost machine may have, and that this member is to wait for.
 ///
 /// The holder of one that was taken on other disks cannot be told from a rival. Many jobs may share a lock on an input for as long
 /// as they run, so a shared one of those counts only if the job has wanted that file for itself too.
-pub fn left_behind<'a>(log: &'a UndoLog, me: Peer, members: &[Peer]) -> BTreeSet<&'a Lock> {
+fn left_behind<'a>(log: &'a UndoLog, me: Peer, members: &[Peer]) -> BTreeSet<&'a Lock> {
     let (mut locks, mut wanted) = (BTreeSet::new(), BTreeSet::new());
     for record in log.outstanding() {
         match record {
@@ -121,6 +167,7 @@ pub fn left_behind<'a>(log: &'a UndoLog, me: Peer, members: &[Peer]) -> BTreeSet
                 wanted.extend(lock.is_exclusive.then_some(lock.inode));
                 locks.insert(lock);
             }
+            Record::Held(lock) => _ = locks.insert(lock),
             Record::Unlocked(lock) => _ = locks.remove(lock),
             _ => {}
         }
@@ -141,53 +188,38 @@ pub fn left_behind<'a>(log: &'a UndoLog, me: Peer, members: &[Peer]) -> BTreeSet
     locks
 }
 
-/// Whether one of those may still be held.
-pub fn is_taken(lock: &Lock, me: Peer) -> bool {
-    // Another file of that name is a later one, or this machine's own. Opening a pipe or a device could change it.
-    if !fs::metadata(&lock.path).is_ok_and(|it| it.ino() == lock.inode && (it.is_file() || it.is_dir())) {
-        return false;
-    } else if lock.holder.0 == me.disks {
-        return Held::by(lock.holder.1).has(lock);
-    }
-    let open = |access| rustix::fs::open(&lock.path, access | OFlags::CLOEXEC, Mode::empty()).map(File::from);
-    // NFS gives an exclusive `flock` only to a writer, but closing one's file tells a watcher that it has been written.
-    let access = if lock.bytes.is_none() && !lock.is_exclusive { OFlags::RDWR } else { OFlags::RDONLY };
-    // What cannot be opened or locked here, the program cannot lock either.
-    open(access).or_else(|_| open(OFlags::RDONLY)).is_ok_and(|file| is_refused(&file, lock))
+/// Another file of that name is a later one, or this machine's own. Opening a pipe or a device could change it.
+fn has_its_name(lock: &Lock) -> bool {
+    fs::metadata(&lock.path).is_ok_and(|it| it.ino() == lock.inode && (it.is_file() || it.is_dir()))
 }
 
-/// Whether the weakest lock that conflicts with this one would be refused.
-fn is_refused(file: &File, lock: &Lock) -> bool {
-    let Some([first, last]) = lock.bytes else {
-        let operation = match lock.is_exclusive {
-            true => FlockOperation::NonBlockingLockShared,
-            false => FlockOperation::NonBlockingLockExclusive,
-        };
-        return flock(file, operation) == Err(Errno::WOULDBLOCK);
-    };
-    let mut range = libc::flock {
-        l_type: if lock.is_exclusive { libc::F_RDLCK } else { libc::F_WRLCK } as _,
-        l_whence: libc::SEEK_SET as _,
-        l_start: first as i64,
-        l_len: if last >= i64::MAX as u64 { 0 } else { (last - first + 1) as i64 },
-        l_pid: 0,
-    };
-    // SAFETY: it fills that one structure.
-    let is_answered = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_GETLK, &raw mut range) } == 0;
-    is_answered && range.l_type != libc::F_UNLCK as libc::c_short
+/// Whether a lock on the same bytes of the same file would be refused.
+fn is_refused(lock: &Lock, is_exclusive: bool) -> bool {
+    let open = |access| rustix::fs::open(&lock.path, access | OFlags::CLOEXEC, Mode::empty());
+    // NFS gives an exclusive `flock` only to a writer, but closing one's file tells a watcher that it has been written.
+    let access = if lock.bytes.is_none() && is_exclusive { OFlags::RDWR } else { OFlags::RDONLY };
+    let probe = FileLock { bytes: lock.bytes, is_exclusive, is_posix: false };
+    // What cannot be opened or locked here, the program cannot lock either.
+    has_its_name(lock)
+        && open(access)
+            .or_else(|_| open(OFlags::RDONLY))
+            .is_ok_and(|file| probe.is_refused(file.as_fd()).unwrap_or(false))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lockclock_protocol::restart::{CheckpointId, Place};
+    use lockclock_protocol::restart::Place;
+    use rustix::fs::{FlockOperation, flock};
+    use std::fs::File;
+    use std::os::fd::AsRawFd;
 
     const CALL: Attempt = Attempt { connection: 0, number: 0 };
 
     /// As on a machine with these disks, after the loss of one with disks 0.
     fn awaits_any(log: &UndoLog, disks: u64) -> bool {
         let me = Peer { machine: 1, boot: 0, disks };
-        left_behind(log, me, &[me]).iter().any(|lock| is_taken(lock, me))
+        in_the_way(log, CheckpointId::default(), me, &[me]).iter().any(|it| it.remains(me))
     }
 
     fn lock_bytes(file: &File, kind: libc::c_int, l_start: i64) {
@@ -202,7 +234,7 @@ mod tests {
             (tempfile::NamedTempFile::new().unwrap(), Locks::default(), UndoLog::default());
         let rival = own.reopen().unwrap();
         lock_bytes(&rival, libc::F_WRLCK, 20);
-        let how = Locking { bytes: Some([10, 19]), is_exclusive: true };
+        let how = FileLock { bytes: Some([10, 19]), is_exclusive: true, is_posix: false };
         let record = locks.prepare(CALL, (0, std::process::id()), own.as_raw_fd(), how);
         log.add(CheckpointId::default(), record.into_iter().collect());
         assert!(locks.strike_off().is_empty());
@@ -223,7 +255,8 @@ mod tests {
         lock_bytes(rival.as_file(), libc::F_WRLCK, 0);
         let mut child =
             std::process::Command::new("sleep").arg("1000").stdin(rival.reopen().unwrap()).spawn().unwrap();
-        let (holder, how) = ((0, child.id()), Locking { bytes: Some([0, 9]), is_exclusive: true });
+        let (holder, how) =
+            ((0, child.id()), FileLock { bytes: Some([0, 9]), is_exclusive: true, is_posix: false });
         log.add(CheckpointId::default(), locks.prepare(CALL, holder, 0, how).into_iter().collect());
         log.add(CheckpointId::default(), locks.note_refused(CALL));
         let again = locks.prepare(CALL, holder, 0, how);
@@ -235,7 +268,7 @@ mod tests {
     #[test]
     fn a_lock_that_readers_share_is_waited_for_only_on_its_holders_machine() {
         let (own, mut log) = (tempfile::NamedTempFile::new().unwrap(), UndoLog::default());
-        let how = Locking { bytes: None, is_exclusive: false };
+        let how = FileLock { bytes: None, is_exclusive: false, is_posix: false };
         let record = Locks::default().prepare(CALL, (0, std::process::id()), own.as_raw_fd(), how);
         log.add(CheckpointId::default(), record.into_iter().collect());
         flock(&own, FlockOperation::LockShared).unwrap();

@@ -149,6 +149,34 @@ impl Recorder {
         self.settle()
     }
 
+    /// The records of the locks that these workers have as an interval begins, and of what those guard. All machines must have
+    /// flushed their writes.
+    pub fn note_held_locks(&self, workers: impl Iterator<Item = (WorkerId, u32)>) -> Vec<Record> {
+        let mut records = Vec::new();
+        for (reader, pid) in workers {
+            for (file, lock) in super::locks::held_by((self.disks, pid)) {
+                let target = Path::new(&lock.path);
+                // Others may add to a log as soon as it is unlocked.
+                if sight::flags_of(pid, file).is_some_and(|it| it & libc::O_APPEND == 0)
+                    && !self.read.contains_key(target)
+                    && let Some(version) = versions::version_of(target)
+                {
+                    let (place, target, seen) = (self.place_of(target), target.into(), self.seen_now());
+                    records.push(Record::Read(Reading {
+                        place,
+                        links: Vec::new(),
+                        target,
+                        version,
+                        reader,
+                        seen,
+                    }));
+                }
+                records.push(Record::Held(lock));
+            }
+        }
+        records
+    }
+
     pub fn has_locks(&self) -> bool {
         !self.locks.is_empty()
     }
@@ -709,18 +737,13 @@ fn pieces_of(bytes: Range<u64>, length: u64) -> Range<u64> {
 /// A worker compares only what it cannot write, so a small one of those needs no record. Fortran opens even its inputs for
 /// writing too. Such a file is no input if it has been `written`, and another machine may have yet to flush its part.
 fn open_inputs(pid: u32, written: &BTreeSet<PathBuf>) -> impl Iterator<Item = PathBuf> {
-    let input = move |link: fs::DirEntry| {
-        let number: RawFd = link.file_name().to_str()?.parse().ok()?;
+    let input = move |number: RawFd| {
         if !(libc::STDERR_FILENO + 1..FIRST_PRIVATE).contains(&number) {
             return None;
         }
-        let status = fs::metadata(link.path()).ok().filter(fs::Metadata::is_file)?;
-        let (path, about) = (
-            fs::read_link(link.path()).ok()?,
-            fs::read_to_string(format!("/proc/{pid}/fdinfo/{number}")).ok()?,
-        );
-        let flags =
-            i32::from_str_radix(about.lines().find_map(|it| it.strip_prefix("flags:"))?.trim(), 8).ok()?;
+        let link = format!("/proc/{pid}/fd/{number}");
+        let status = fs::metadata(&link).ok().filter(fs::Metadata::is_file)?;
+        let (path, flags) = (fs::read_link(link).ok()?, sight::flags_of(pid, number)?);
         let is_input = match flags & libc::O_ACCMODE {
             libc::O_RDONLY => flags & libc::O_PATH == 0 && status.len() > versions::SMALL_BYTES,
             libc::O_RDWR => flags & libc::O_APPEND == 0 && !written.contains(&path),
@@ -729,7 +752,7 @@ fn open_inputs(pid: u32, written: &BTreeSet<PathBuf>) -> impl Iterator<Item = Pa
         (is_input && path.is_absolute()).then_some(path)
     };
     // A process that cannot be looked into cannot be saved either.
-    fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten().filter_map(input)
+    sight::descriptors_of(pid).filter_map(input)
 }
 
 /// The absolute form of a process's name, with its links still in it, unless it is the system's.

@@ -80,3 +80,15 @@ pub fn as_seen_by(pid: u32, name: &Name) -> PathBuf {
     };
     Path::new(&start).join(&name.path)
 }
+
+/// The numbers of a process's descriptors. One that cannot be looked into has none.
+pub fn descriptors_of(pid: u32) -> impl Iterator<Item = RawFd> {
+    let links = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    links.filter_map(|link| link.file_name().to_str()?.parse().ok())
+}
+
+/// The flags with which a process has a file open.
+pub fn flags_of(pid: u32, file: RawFd) -> Option<i32> {
+    let about = fs::read_to_string(format!("/proc/{pid}/fdinfo/{file}")).ok()?;
+    i32::from_str_radix(about.lines().find_map(|it| it.strip_prefix("flags:"))?.trim(), 8).ok()
+}

@@ -1,0 +1,138 @@
+//! Telling that a file which a copy has opened again is the one that its original had open.
+
+use super::file_locks::Locks;
+use crate::base::system_call::borrow;
+use crate::remote::identity::Identity;
+use lockclock_sys::file_locks::FileLock;
+use lockclock_sys::warden::is_systems;
+use rustc_hash::FxBuildHasher;
+use rustix::fs::{Dir, FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
+use std::ffi::{CStr, OsStr};
+use std::hash::BuildHasher;
+use std::io;
+use std::os::fd::{BorrowedFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
+
+/// What must be as it was, for the program to go on with a file that has been opened again.
+pub enum Proof {
+    Nothing,
+    Length(i64),
+    /// Of a file that is open only for reading, or locked: its length, and either its [`times`] or a [`sample`]. A copy may have
+    /// any time.
+    Input {
+        length: i64,
+        times: [(i64, u64); 2],
+        sample: u64,
+    },
+    /// A mapping knows its file by this, and keeps a descriptor of it. For a job that resumes, a copy with this length and
+    /// this second of modification will do.
+    Identity(Identity, (i64, i64)),
+    /// A hash of the names that a directory has yet to give. Those that were put back may have other places.
+    Entries(u64),
+}
+
+impl Proof {
+    /// For one of the program's descriptors.
+    pub fn of(number: RawFd, status: &Stat, path: &CStr, locks: &Locks) -> Self {
+        match (FileType::from_raw_mode(status.st_mode), tell(borrow(number))) {
+            (FileType::RegularFile, _) if is_input(number, path, locks) => {
+                Self::of_input(borrow(number), status)
+            }
+            (FileType::RegularFile, _) => Self::Length(status.st_size),
+            (FileType::Directory, Ok(offset @ 1..)) => {
+                entries_from(path, offset).map_or(Self::Nothing, Self::Entries)
+            }
+            _ => Self::Nothing,
+        }
+    }
+
+    /// For the one that a mapping keeps.
+    pub fn of_mapped(file: BorrowedFd, status: &Stat) -> Self {
+        let proof = |identity| Self::Identity(identity, (status.st_size, status.st_mtime));
+        Identity::of(file).map_or(Self::Length(status.st_size), proof)
+    }
+
+    fn of_input(file: BorrowedFd, status: &Stat) -> Self {
+        Self::Input {
+            length: status.st_size,
+            times: times(status),
+            sample: sample(file, status.st_size as u64),
+        }
+    }
+
+    /// Takes in what has been written to the file since.
+    pub fn refresh(&mut self, file: BorrowedFd) {
+        let Ok(now) = fstat(file) else { return };
+        match self {
+            Self::Length(length) => *length = now.st_size,
+            Self::Input { length, times: old, .. } if (*length, *old) != (now.st_size, times(&now)) => {
+                *self = Self::of_input(file, &now);
+            }
+            _ => {}
+        }
+    }
+
+    /// Fails unless the program can go on with this file, at this offset.
+    pub fn check(&self, file: BorrowedFd, path: &CStr, offset: u64, is_resumed: bool) -> io::Result<()> {
+        let (refusal, now) = (|why| Err(io::Error::other(why)), fstat(file)?);
+        match *self {
+            // Other programs may append to a log too.
+            Self::Length(length) if fcntl_getfl(file)?.contains(OFlags::APPEND) && now.st_size >= length => {}
+            Self::Length(length) | Self::Input { length, .. } if now.st_size != length => {
+                return refusal("it is not as long as it was; every machine needs the same file");
+            }
+            Self::Input { length, times: old, sample: then }
+                if times(&now) != old && sample(file, length as u64) != then =>
+            {
+                return refusal("it was being read or was locked, and has been changed or replaced since");
+            }
+            Self::Identity(_, likeness) if is_resumed && (now.st_size, now.st_mtime) == likeness => {}
+            Self::Identity(identity, _) if Identity::of(file)? != identity => {
+                return refusal(
+                    "it is mapped, and is not the same file: it has been removed or replaced since, is on each machine's own disk, \
+                 or has been copied without its time",
+                );
+            }
+            Self::Entries(hash) if entries_from(path, offset)? != hash => {
+                return refusal("it was being read, and its entries are not in the order that they had");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// Whether the program relies on what a file holds. Others may add to a log as soon as it is unlocked.
+fn is_input(number: RawFd, path: &CStr, locks: &Locks) -> bool {
+    let relies = |flags: OFlags| {
+        flags & OFlags::RWMODE == OFlags::RDONLY
+            || locks.has(FileLock::is_whole) && !flags.contains(OFlags::APPEND)
+    };
+    fcntl_getfl(borrow(number)).is_ok_and(relies) && !is_systems(OsStr::from_bytes(path.to_bytes()).as_ref())
+}
+
+/// Another file may have been given the first of these, but not the second.
+fn times(status: &Stat) -> [(i64, u64); 2] {
+    [(status.st_mtime, status.st_mtime_nsec), (status.st_ctime, status.st_ctime_nsec)]
+}
+
+/// A hash of a small file, or of pieces from all over a large one. What cannot be read is left out.
+fn sample(file: BorrowedFd, length: u64) -> u64 {
+    const PIECES: u64 = 64;
+    const PIECE_BYTES: u64 = 4096;
+    // With `O_DIRECT`, whether a piece can be read must not depend on where the buffer happens to lie.
+    let mut room = vec![0; 2 * PIECE_BYTES as usize];
+    let start = room.as_ptr().align_offset(PIECE_BYTES as usize);
+    let (piece, last) = (&mut room[start..][..PIECE_BYTES as usize], length.saturating_sub(PIECE_BYTES));
+    let offsets = (0..last).step_by((last / PIECES).max(PIECE_BYTES) as usize).chain([last]);
+    offsets.fold(0, |hash, offset| {
+        let count = rustix::io::pread(file, &mut piece[..], offset).unwrap_or(0);
+        FxBuildHasher.hash_one((hash, &piece[..count]))
+    })
+}
+
+fn entries_from(path: &CStr, offset: u64) -> rustix::io::Result<u64> {
+    let directory = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    seek(&directory, SeekFrom::Start(offset))?;
+    Dir::new(directory)?.try_fold(0, |hash, entry| Ok(FxBuildHasher.hash_one((hash, entry?.file_name()))))
+}

@@ -1,0 +1,110 @@
+//! A lock on a file puts off no checkpoint, and is taken again after going back.
+
+use super::*;
+use lockclock_tests::installed;
+use rustix::fs::{FlockOperation, fcntl_lock, flock};
+
+fn hold(options: &str, how: &str) -> Play {
+    let sandbox = stage_of("tests/programs/locked_files.c");
+    sandbox.shell("printf 0000 > data").finish().success();
+    Play::on(sandbox, options, how)
+}
+
+/// The file, if the test can lock it in the job's manner.
+fn rival(sandbox: &Sandbox, how: &str, operation: FlockOperation) -> Option<fs::File> {
+    let file = fs::File::options().read(true).write(true).open(sandbox.path("data")).unwrap();
+    let outcome = if how.contains("flock") { flock(&file, operation) } else { fcntl_lock(&file, operation) };
+    outcome.ok().map(|()| file)
+}
+
+fn assert_holds_to_its_end(play: Play, how: &str) {
+    play.await_times("at two", 1);
+    assert!(rival(&play.sandbox, how, FlockOperation::NonBlockingLockExclusive).is_none(), "{how}");
+    let is_shared = rival(&play.sandbox, how, FlockOperation::NonBlockingLockShared).is_some();
+    assert_eq!(is_shared, how.contains("shared"), "{how}");
+    play.open("two");
+    assert_eq!(fs::read_to_string(play.assert_right().path("data")).unwrap(), "0010", "{how}");
+}
+
+#[test]
+fn each_kind_of_lock_is_held_again_after_going_back() {
+    let threads = ["flock", "flock,shared", "flock,mapped", "ofd,thread", "posix", "posix,thread"];
+    for (options, how) in threads.map(|it| (OFTEN, it)).into_iter().chain([(RANK, "flock"), (RANK, "posix")])
+    {
+        let play = hold(options, how).go_back_to_a_checkpoint().go_back_to_a_checkpoint();
+        await_checkpoint(&play.sandbox);
+        play.open("one");
+        assert_holds_to_its_end(play, how);
+    }
+}
+
+#[test]
+fn and_after_resume() {
+    for (mode, how) in [("", "flock"), ("", "posix,thread"), ("--ranks 1", "ofd")] {
+        let options = format!("{NEVER} --data saved {mode}");
+        let play = Play::resume(hold(&options, how).adjourn(), &options, how);
+        play.open("one");
+        assert_holds_to_its_end(play, how);
+    }
+}
+
+#[test]
+fn another_programs_lock_is_waited_for_and_the_job_stops_if_that_has_changed_the_file() {
+    let options = format!("{NEVER} --data saved");
+    for (how, changes) in [("flock", false), ("flock", true), ("posix", false), ("posix", true)] {
+        let sandbox = hold(&options, how).adjourn();
+        let mut file = rival(&sandbox, how, FlockOperation::LockExclusive).unwrap();
+        let play = Play::resume(sandbox, &options, how);
+        await_words(&play.job, "data is still locked");
+        if changes {
+            std::io::Write::write_all(&mut file, b"0050").unwrap();
+        }
+        drop(file);
+        play.open("one");
+        if changes {
+            assert!(play.job.finish().failure().contains("data has changed"));
+        } else {
+            assert_holds_to_its_end(play, how);
+        }
+    }
+}
+
+#[test]
+fn a_job_that_flock_has_started_goes_back() {
+    let sandbox = stage();
+    let run =
+        format!("./lockclock run --name {} {RESTART} {OFTEN} -- ./relapses speaker", sandbox.job_name());
+    let job = sandbox.shell(&format!("exec flock -F guard {run}"));
+    await_words(&job, "at one");
+    let play = Play { job, sandbox }.go_back_to_a_checkpoint();
+    play.open("one");
+    assert_eq!(play.job.finish().success(), "after\nright\n");
+}
+
+#[test]
+fn a_lock_on_a_directory_puts_off_no_checkpoint() {
+    Play::start(OFTEN, "locked_folder").go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
+fn a_job_is_resumed_with_its_hdf5_and_netcdf_files_open() {
+    let python = std::env::var("DEVITO_PYTHON")
+        .unwrap_or("a Python with h5py and netCDF4, named by DEVITO_PYTHON".into());
+    if !installed(&[&python]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    fs::copy(
+        lockclock_tests::repository().join("tests/programs/python/gathers.py"),
+        sandbox.path("gathers.py"),
+    )
+    .unwrap();
+    let run = |more| format!("run {RESTART} {NEVER} --data saved {more} -- {python} gathers.py");
+    let job = sandbox.start(&run(""));
+    await_words(&job, "at one");
+    let sandbox = Play { job, sandbox }.adjourn();
+    sandbox.shell("touch one two").finish().success();
+    let finished = sandbox.run(&run("--resume"));
+    assert!(!finished.stderr.contains("at one"), "{}", finished.stderr);
+    assert_eq!(finished.success(), "right\n");
+}
