@@ -121,12 +121,7 @@ fn stand_ins() -> StandIns {
         .chain(wrappers::for_locks())
         .filter(is_wanted)
         .chain(overruled_by(b"libgomp.so", is_openmps_lock, &objects[..own], &objects[own]))
-        .chain(overruled_by(
-            b"libatomic.so",
-            |name| name.starts_with(b"__atomic_"),
-            &objects[..own],
-            &objects[own],
-        ))
+        .chain(overruled_by(b"libatomic.so", crate::atomics::is_libatomics, &objects[..own], &objects[own]))
         .collect()
 }
 

@@ -11,6 +11,7 @@ use lockclock_protocol::call::Call;
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::request::Request;
 use lockclock_protocol::wire::Interruption;
+use lockclock_sys::channel::Interrupt;
 use lockclock_sys::futex::Deadline;
 use rustix::process::getpid;
 use rustix::thread::gettid;
@@ -31,6 +32,8 @@ thread_local! {
     static IS_EXCHANGING: Cell<bool> = const { Cell::new(false) };
     static IS_WANTED: Cell<bool> = const { Cell::new(false) };
     static IS_SERVING: Cell<bool> = const { Cell::new(false) };
+    /// The number of the interrupt after which this thread last gave up the stale pages, though it does not take the signal.
+    static CAUGHT_UP: Cell<Option<(&'static Interrupt, u32)>> = const { Cell::new(None) };
 }
 
 /// Has the calling thread run `serve` for each interrupt. Its handler of the signal must be in place, and call [`handle`].
@@ -101,6 +104,27 @@ pub fn after<T>(work: impl FnOnce() -> T) -> T {
     IS_SERVING.set(was);
     take_chance();
     result
+}
+
+/// Runs `load` on pages that are fresh as of the latest interrupt, and while no other worker's hold is under way. `None` if one has begun
+/// meanwhile. That can happen only to a rank's thread which does not take the signal.
+pub fn between<T>(load: impl FnOnce() -> T) -> Option<T> {
+    if IS_INTERRUPTIBLE.get() {
+        return Some(load());
+    }
+    let is_latest = |&(interrupt, number): &(&Interrupt, u32)| interrupt.latest() == number;
+    let (interrupt, number) = CAUGHT_UP.get().filter(is_latest).unwrap_or_else(catch_up);
+    let value = load();
+    is_latest(&(interrupt, number)).then_some(value)
+}
+
+#[cold]
+fn catch_up() -> (&'static Interrupt, u32) {
+    let interrupt = with_driver(|driver| driver.interrupt());
+    let number = privately(|| interrupt.await_end_of_hold());
+    super::call(Call::Alive(runtime().welcome.worker)).expect("it is never refused");
+    CAUGHT_UP.set(Some((interrupt, number)));
+    (interrupt, number)
 }
 
 /// For a rank's thread that is about to leave, and so reads no more. Its leaving may end the job, after which no call is answered.

@@ -2,7 +2,8 @@
 //!
 //! The processor itself runs the same operation at the same width, so every result and flag is its own.
 
-use iced_x86::{Code, Instruction, Mnemonic, OpKind, Register};
+use super::word::Word;
+use iced_x86::{Instruction, Mnemonic, OpKind, Register};
 use libc::*;
 use std::arch::asm;
 use std::arch::x86_64::__m128i;
@@ -11,8 +12,6 @@ use std::mem::transmute;
 /// Carry, parity, half carry, zero, sign and overflow.
 const ARITHMETIC_FLAGS: u64 = 0x8D5;
 const ZERO_FLAG: u64 = 0x40;
-/// A queue's index moves by one, or by a lap. The bits of a floating-point sum nearly always move by more.
-const LONGEST_STEP: u64 = 1 << 24;
 /// Where the kernel saves each register, in the order of their numbers in instructions.
 const SLOTS: [c_int; 16] = [
     REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP, REG_RSI, REG_RDI, REG_R8, REG_R9, REG_R10, REG_R11,
@@ -21,18 +20,6 @@ const SLOTS: [c_int; 16] = [
 
 /// The registers that a signal's handler is given, and that its return puts back.
 pub struct Registers<'a>(pub &'a mut [greg_t; 23]);
-
-/// What an instruction did, as far as that tells what its thread will do next.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Effect {
-    /// It was a compare-and-swap, and found another value.
-    Failed,
-    /// It put something in the place of a zero, as taking a spin lock does, or it [claimed a slot](Registers::claims_a_slot).
-    Seized,
-    /// It was an exchange, or set a bit, and left the word as it was, as a try of a spin lock that is taken does.
-    Unchanged,
-    Other,
-}
 
 /// All that an operation can read or change, besides the word.
 struct Operands {
@@ -59,8 +46,16 @@ impl Registers<'_> {
         self.0[REG_EFL as usize] = (others | flags & ARITHMETIC_FLAGS) as greg_t;
     }
 
-    /// The address of the word that an atomic instruction changes.
-    pub fn word_of(&self, instruction: &Instruction) -> usize {
+    /// The word that an atomic instruction changes.
+    ///
+    /// # Safety
+    /// The program must have been about to execute it.
+    pub unsafe fn word_of(&self, instruction: &Instruction) -> Word {
+        // SAFETY: the caller's promise.
+        unsafe { Word::new(self.address_in(instruction), instruction.memory_size().size()) }
+    }
+
+    fn address_in(&self, instruction: &Instruction) -> usize {
         let value = |register: Register, _, _| Some(if register.is_gpr() { self.get(register) } else { 0 });
         let address = instruction.virtual_address(0, 0, value).expect("every register has a value") as usize;
         if !is_on_a_bit(instruction) || instruction.op1_kind() != OpKind::Register {
@@ -73,32 +68,16 @@ impl Registers<'_> {
         address.wrapping_add_signed(bit.div_euclid(8 * bytes) * bytes)
     }
 
-    /// Whether an instruction is to advance a 64-bit index by compare-and-swap, as lock-free queues do.
-    pub fn claims_a_slot(&self, instruction: &Instruction) -> bool {
-        instruction.code() == Code::Cmpxchg_rm64_r64
-            && (1..LONGEST_STEP)
-                .contains(&self.get(instruction.op1_register()).wrapping_sub(self.get(Register::RAX)))
-    }
-
+    /// False if it is a compare-and-swap, and has found another value.
+    ///
     /// # Safety
-    /// `word` must be the [`Self::word_of`] the instruction, which the program must have been about to execute.
-    pub unsafe fn execute(&mut self, instruction: &Instruction, word: usize) -> Effect {
-        let claims_a_slot = self.claims_a_slot(instruction);
+    /// `word` must be the address of the [`Self::word_of`] the instruction, or of a stand-in for that.
+    pub unsafe fn execute(&mut self, instruction: &Instruction, word: usize) -> bool {
         // SAFETY: the caller's promise.
-        let (before, after) = unsafe {
-            let before = value_of(instruction, word);
-            self.operate(instruction, word);
-            (before, value_of(instruction, word))
-        };
-        let has_left_zero = before == 0 && after != 0;
-        let has_failed = self.0[REG_EFL as usize] as u64 & ZERO_FLAG == 0;
-        match instruction.mnemonic() {
-            Mnemonic::Cmpxchg | Mnemonic::Cmpxchg8b | Mnemonic::Cmpxchg16b if has_failed => Effect::Failed,
-            Mnemonic::Cmpxchg | Mnemonic::Xchg | Mnemonic::Bts if has_left_zero => Effect::Seized,
-            Mnemonic::Xchg | Mnemonic::Bts if before == after => Effect::Unchanged,
-            _ if claims_a_slot => Effect::Seized,
-            _ => Effect::Other,
-        }
+        unsafe { self.operate(instruction, word) };
+        let compares =
+            matches!(instruction.mnemonic(), Mnemonic::Cmpxchg | Mnemonic::Cmpxchg8b | Mnemonic::Cmpxchg16b);
+        !compares || self.0[REG_EFL as usize] as u64 & ZERO_FLAG != 0
     }
 
     unsafe fn operate(&mut self, instruction: &Instruction, word: usize) {
@@ -149,16 +128,6 @@ pub unsafe fn store(instruction: &Instruction, word: usize, context: &mut uconte
             _ => asm!("movdqa [{}], {}", in(reg) word, in(xmm_reg) transmute::<u128, __m128i>(value)),
         }
     }
-}
-
-/// # Safety
-/// The instruction's word must be readable.
-pub unsafe fn value_of(instruction: &Instruction, word: usize) -> u128 {
-    // SAFETY: the caller's promise.
-    let read = |byte| unsafe { (byte as *const u8).read_volatile() };
-    (word..word + instruction.memory_size().size())
-        .rev()
-        .fold(0, |high, byte| high << 8 | u128::from(read(byte)))
 }
 
 fn slot(register: Register) -> usize {

@@ -1,17 +1,12 @@
-//! Keeps a lock for a little while after an instruction, in two cases, and for a [run](super::runs).
+//! Keeps a word's lock for a little while after a compare-and-swap that has failed, and for a [run](super::runs).
 //!
-//! After a compare-and-swap has failed, another nearly always follows. Without the lock, each success would make all
+//! Another compare-and-swap nearly always follows. Without the lock, each success would make all
 //! the other threads fail again, and a reduction would take a time that grows with the square of their number.
 //!
-//! A spin lock that has been taken is often given back by a plain store, and a slot of a queue that has been claimed is
-//! marked as full by one. The next thread could be shown that store ahead of the writes that it stands for. Under a lock
-//! that the next thread takes too, they all arrive together, as a section.
-//!
-//! Nobody waits long for a thread that does neither. The lock goes at its next atomic instruction, call or system call,
-//! before it waits for bytes that another holds back, or else after a tick or two of its timer.
+//! Nobody waits long for a thread that does something else. The lock goes at its next update, call or system call, when it polls with
+//! atomic loads, before it waits for bytes that another holds back, or else after a tick or two of its timer.
 
-use super::execute::Effect;
-use super::{is_worker, may_save, runs};
+use super::{is_in_discardable_section, is_worker, runs};
 use crate::base::context::{Flag, Solo};
 use crate::heap;
 use crate::synchronisation::insist;
@@ -22,10 +17,24 @@ use lockclock_protocol::call::Call;
 /// The first tick may come at once, so it takes two to be sure of a whole period.
 const TICKS: u32 = 2;
 
+/// More atomic loads than a thread makes between two updates, unless it is waiting for another.
+const LOADS: u32 = 64;
+
+/// What an update did, as far as that tells what its thread will do next.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Effect {
+    /// It was a compare-and-swap, and found another value.
+    Failed,
+    /// It left the word as it was, as a try of a spin lock that is taken does.
+    Unchanged,
+    Changed,
+}
+
 struct Kept {
     lock: LockId,
     effect: Effect,
     ticks: u32,
+    loads: u32,
 }
 
 static KEPT: Solo<Option<Kept>> = Solo::new();
@@ -35,12 +44,12 @@ static MAY_HAVE_ONE: Flag = Flag::new();
 /// Whether a lock can be kept now. A handler may return into a wait, and giving the lock up will save all that is written
 /// meanwhile.
 pub fn is_possible() -> bool {
-    !runtime::in_handler() && may_save()
+    !runtime::in_handler() && !is_in_discardable_section()
 }
 
 /// Keeps a lock that is held, after an instruction with this effect.
 pub fn keep(lock: LockId, effect: Effect) {
-    KEPT.with(|kept| *kept = Some(Kept { lock, effect, ticks: 0 }));
+    KEPT.with(|kept| *kept = Some(Kept { lock, effect, ticks: 0, loads: 0 }));
     MAY_HAVE_ONE.set(true);
     runtime::before_waiting(|must_wait| {
         if MAY_HAVE_ONE.get() && is_worker() && must_wait() {
@@ -74,6 +83,27 @@ pub fn tick() {
         kept.ticks >= TICKS
     };
     give_up_if(is_due, call_quietly);
+}
+
+/// Whether the program's thread may be keeping one.
+pub fn has_one() -> bool {
+    MAY_HAVE_ONE.get()
+}
+
+/// To be told of each atomic load.
+#[inline]
+pub fn note_load() {
+    #[cold]
+    fn count() {
+        let is_due = |kept: &mut Kept| {
+            kept.loads += 1;
+            kept.loads >= LOADS
+        };
+        super::off_shared_stack(move || give_up_if(is_due, call_quietly));
+    }
+    if has_one() {
+        count();
+    }
 }
 
 fn call_quietly(call: Call) {

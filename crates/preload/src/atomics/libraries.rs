@@ -3,6 +3,9 @@
 //! Each worker has its own copy of such a table, which would keep nobody out. These interposers take a lock of the job's
 //! instead. They cannot hand private objects on, since a library that came with `dlopen` cannot be found from here.
 
+use super::calls::with_site;
+use super::operations::{self, Order};
+use super::word::Word;
 use super::{is_jobs, is_worker, lock_of, publish, ranks, with_word};
 use crate::base::context::ACTIVE;
 use crate::base::interposers::interposers;
@@ -92,24 +95,66 @@ fn unlock_pointers() {
     publish();
 }
 
-interposers! {
-    fn [__atomic_load](size: usize, object: *mut u8, result: *mut u8)
-        => giving(result, size, |result| atomically(object, size, [null(); 2], || object.copy_to(result, size)));
-    fn [__atomic_store](size: usize, object: *mut u8, value: *const u8)
-        => atomically(object, size, [value, null()], || object.copy_from(value, size));
-    /// Only the last two pointers may be the same.
-    fn [__atomic_exchange](size: usize, object: *mut u8, value: *const u8, result: *mut u8) => giving(result, size, |result| {
+/// The number in `size` bytes, which are no more than a word has.
+unsafe fn get(place: *const u8, size: usize) -> u128 {
+    let mut bytes = [0; Word::WIDEST];
+    // SAFETY: the caller owes so many bytes there.
+    bytes[..size].copy_from_slice(unsafe { from_raw_parts(place, size) });
+    u128::from_le_bytes(bytes)
+}
+
+unsafe fn put(place: *mut u8, size: usize, value: u128) {
+    // SAFETY: as above.
+    unsafe { from_raw_parts_mut(place, size) }.copy_from_slice(&value.to_le_bytes()[..size]);
+}
+
+/// An object that the functions for one size may be given too.
+unsafe fn as_word(object: *mut u8, size: usize) -> Option<Word> {
+    // SAFETY: the program asks for the access.
+    Word::fits(object.addr(), size).then(|| unsafe { Word::new(object.expose_provenance(), size) })
+}
+
+with_site!("__atomic_store", "r8", |size: usize, object: *mut u8, value: *const u8, order: Order; site| -> () {
+    let Some(word) = as_word(object, size) else {
+        return atomically(object, size, [value, null()], || object.copy_from(value, size));
+    };
+    operations::store(word, get(value, size), order, site);
+});
+
+// Only the last two pointers may be the same.
+with_site!("__atomic_exchange", "r9", |size: usize, object: *mut u8, value: *const u8, result: *mut u8, order: Order; site| -> () {
+    if let Some(word) = as_word(object, size) {
+        let value = get(value, size);
+        return put(result, size, operations::update(word, order, site, move |_| Some(value)));
+    }
+    giving(result, size, |result| {
         result.copy_from(value, size);
         let swap = || from_raw_parts_mut(object, size).swap_with_slice(from_raw_parts_mut(result, size));
         atomically(object, size, [null(); 2], swap);
     });
-    fn [__atomic_compare_exchange](size: usize, object: *mut u8, expected: *mut u8, value: *const u8) -> bool => {
-        let swap = |seen: *mut u8| atomically(object, size, [expected, value], || {
-            let is_equal = from_raw_parts(object, size) == from_raw_parts(expected, size);
-            if is_equal { object.copy_from(value, size) } else { object.copy_to(seen, size) }
-            is_equal
-        });
-        giving_unless(expected, size, swap, |&is_equal| is_equal)
+});
+
+with_site!("__atomic_compare_exchange", "r9", |size: usize, object: *mut u8, expected: *mut u8, value: *const u8, order: Order; site| -> bool {
+    if let Some(word) = as_word(object, size) {
+        let (wanted, value) = (get(expected, size), get(value, size));
+        let found = operations::update(word, order, site, move |old| (old == wanted).then_some(value));
+        if found != wanted {
+            put(expected, size, found);
+        }
+        return found == wanted;
+    }
+    let swap = |seen: *mut u8| atomically(object, size, [expected, value], || {
+        let is_equal = from_raw_parts(object, size) == from_raw_parts(expected, size);
+        if is_equal { object.copy_from(value, size) } else { object.copy_to(seen, size) }
+        is_equal
+    });
+    giving_unless(expected, size, swap, |&is_equal| is_equal)
+});
+
+interposers! {
+    fn [__atomic_load](size: usize, object: *mut u8, result: *mut u8) => match as_word(object, size) {
+        Some(word) => put(result, size, operations::load(word)),
+        None => giving(result, size, |result| atomically(object, size, [null(); 2], || object.copy_to(result, size))),
     };
     /// The constructors of a `std::_Sp_locker`, for one pointer and for two, and its destructor.
     fn [_ZNSt10_Sp_lockerC1EPKv, _ZNSt10_Sp_lockerC1EPKvS1_]() => lock_pointers();

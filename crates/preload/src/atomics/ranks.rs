@@ -1,10 +1,11 @@
-//! Atomic instructions of a rank, on its regions.
+//! Atomic operations of a rank, on its regions.
 //!
-//! They trap as a thread's do, and are safe for the same reason. Nothing is kept from one to the next.
+//! They are called or trap as a [thread's](super::threads) do, and are safe for the same reason. Nothing is kept from one to the next.
 //! A rank that polls with plain loads is interrupted once more, after the change.
 
 use super::execute::Registers;
 use super::scan::Kind;
+use super::word::Word;
 use super::{flags, is_handwritten_fence, sites};
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::signal_set::Signals;
@@ -25,6 +26,8 @@ type Handler = extern "C" fn(c_int, &siginfo_t, &mut ucontext_t);
 
 /// Its name is odd, like that of a word's lock.
 const ALL_WORDS: LockId = LockId(Address(layout::COMMONS.start as u64 + 7));
+
+const TRIES_OF_A_LOAD: u32 = 16;
 
 static IS_LISTENING: Flag = Flag::new();
 /// libc's handler of the interrupts' signal, by which it cancels threads.
@@ -147,9 +150,22 @@ fn refresh() {
 /// A worker awaits one answer by mail at a time, so its threads take turns here too.
 static SENDING: ProcessWide<()> = ProcessWide::new(());
 
-fn pass_on() {
+/// Publishes, and has all other ranks give up their stale pages.
+pub(super) fn pass_on() {
+    static HAS_TOLD: Flag = Flag::new();
+    // Those that wait for this rank go on at its death, which so must not be announced before all that it has saved is written back.
+    if runtime::welcome().job.outlives_workers() && !HAS_TOLD.get() {
+        insist(Call::Ask(Question::HoldsBack));
+        HAS_TOLD.set(true);
+    }
     insist(Call::Publish);
     SENDING.with(|()| runtime::interrupts::send());
+}
+
+/// An atomic load. A thread that does not stand still for other ranks' changes must make it between two of them, or else under their lock.
+pub(super) fn load(word: Word) -> u128 {
+    let between = (0..TRIES_OF_A_LOAD).find_map(|_| runtime::interrupts::between(|| word.load()));
+    between.unwrap_or_else(|| atomically(&[word.range()], || word.load()))
 }
 
 /// Does something to an object in a region as one step, in order with all the rank's other accesses. `work` uses no shared bytes but `operands`.
@@ -157,13 +173,7 @@ fn pass_on() {
 /// The other ranks stand still while the change is published, or two of them could see two changes in opposite orders.
 /// Their other threads do not, so changes are made one at a time.
 pub(super) fn atomically<T>(operands: &[Range<usize>], work: impl FnOnce() -> T) -> T {
-    static HAS_TOLD: Flag = Flag::new();
     runtime::holding_handlers(|| {
-        // They go on at this rank's death, which so must not be announced before all that it has saved is written back.
-        if runtime::welcome().job.outlives_workers() && !HAS_TOLD.get() {
-            insist(Call::Ask(Question::HoldsBack));
-            HAS_TOLD.set(true);
-        }
         pass_on();
         lock_all_words(operands);
         // What is held back from now on was stored in a race with this change.
@@ -206,15 +216,15 @@ fn serve(context: &mut ucontext_t) -> bool {
         return true;
     }
     let mut registers = Registers(&mut context.uc_mcontext.gregs);
-    let word = registers.word_of(&instruction);
-    // SAFETY: the program was about to do just this.
-    let mut execute = || _ = unsafe { registers.execute(&instruction, word) };
-    if runtime::is_shared(word) {
-        let bytes = word..word + instruction.memory_size().size();
-        atomically(&[bytes], execute);
+    // SAFETY: the program was about to execute it.
+    let word = unsafe { registers.word_of(&instruction) };
+    // SAFETY: as above.
+    let mut execute = || _ = unsafe { registers.execute(&instruction, word.address()) };
+    if runtime::is_shared(word.address()) {
+        atomically(&[word.range()], execute);
     } else {
         execute();
-        if is_handwritten_fence(&instruction, &registers, word) {
+        if is_handwritten_fence(&instruction, &registers, word.address()) {
             fence();
         }
     }

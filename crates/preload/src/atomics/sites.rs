@@ -7,7 +7,7 @@ use super::code::{bytes, decoder};
 use super::scan::{self, Kind};
 use super::{flags, polls, unblocking};
 use crate::base::context::ProcessWide;
-use crate::base::image::{self, Object};
+use crate::base::image::{self, Definition, Object};
 use crate::base::stop;
 use crate::heap;
 use iced_x86::Instruction;
@@ -62,6 +62,7 @@ pub fn watch() -> Vec<Found> {
 pub fn watch_in_rank() -> bool {
     let objects = runtime::privately(image::objects);
     forget_unloaded(&objects);
+    let has_calls = runtime::privately(|| objects.iter().any(calls_atomics));
     for object in objects {
         let code = object.span(libc::PF_X);
         if FILES.with(|files| files.iter().all(|file| file.code != code)) {
@@ -82,7 +83,19 @@ pub fn watch_in_rank() -> bool {
             set_traps(Found { code, is_local, may_poll: false, list: (0, 0) }, &found);
         }
     }
-    flags::are_wanted() || runtime::privately(|| !TRAPS.read().expect("never poisoned").is_empty())
+    has_calls
+        || flags::are_wanted()
+        || runtime::privately(|| !TRAPS.read().expect("never poisoned").is_empty())
+}
+
+/// Whether a file uses libatomic's functions.
+fn calls_atomics(object: &Object) -> bool {
+    object.names().any(|(name, definition)| definition == Definition::None && is_libatomics(name.to_bytes()))
+}
+
+/// Whether this is the name of one of those.
+pub fn is_libatomics(name: &[u8]) -> bool {
+    name.starts_with(b"__atomic_") || name.starts_with(b"atomic_flag_")
 }
 
 /// A file that has been unloaded may have come again, or left its place to another.

@@ -10,7 +10,6 @@
 //!
 //! The timer shares its signal with the [interrupts](runtime::interrupts) of other threads' atomics.
 
-use super::execute::Effect;
 use super::unblocking::SIGSETXID;
 use super::{is_worker, kept, ordering, refresh, runs, sites, ticks};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
@@ -45,7 +44,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const SIGHTINGS: u32 = 200;
 /// A thread is polling if it comes to a fence so often in a row, with the same registers and the same top of its stack.
 const FENCES_OF_A_POLL: u32 = 4;
-/// It is also polling if so many tries of a spin lock have failed in a row, or if it has been found yielding so often.
+/// It is also polling if it has been found yielding so often.
 const VAIN_TRIES: u32 = 8;
 type TopOfStack = [u64; 32];
 /// With the value `first`, the user's word that each writer flushes before it stores a flag that another polls.
@@ -54,6 +53,8 @@ const FLUSH_VARIABLE: &str = "LOCKCLOCK_FLUSH";
 static IS_WATCHED: Flag = Flag::new();
 /// Whether the thread has not synchronised since it last slept or yielded, or was found spinning.
 static IS_POLLING: Flag = Flag::new();
+/// Whether it has made an atomic load since it last came to a fence, or was found spinning.
+static HAS_LOADED: Flag = Flag::new();
 /// How often in a row it has come to a fence in one state, with no other call between.
 static SAME_FENCES: AtomicU32 = AtomicU32::new(0);
 /// The ticks since it last synchronised, or passed on its writes.
@@ -127,7 +128,8 @@ pub fn around_fence(context: &ucontext_t, fence: impl FnOnce()) {
     // SAFETY: that is the thread's stack, which has the runtime's frames above the program's.
     let top = unsafe { (register(REG_RSP) as *const TopOfStack).read_unaligned() };
     let state = FxBuildHasher.hash_one((state_of(context), top));
-    let count = if STATE_AT_FENCE.swap(state, Relaxed) == state { SAME_FENCES.load(Relaxed) + 1 } else { 1 };
+    let is_again = (STATE_AT_FENCE.swap(state, Relaxed) == state) & !HAS_LOADED.replace(false);
+    let count = if is_again { SAME_FENCES.load(Relaxed) + 1 } else { 1 };
     if count == FENCES_OF_A_POLL && runs::have_one_lock() && !writers_flush_first() {
         stop(format_args!(
             "waits for a flag in a loop with `flush`, at {}. Across machines a plain store to the flag can overtake the \
@@ -144,15 +146,12 @@ fn writers_flush_first() -> bool {
     runtime::privately(|| std::env::var_os(FLUSH_VARIABLE).is_some_and(|value| value == "first"))
 }
 
-/// To be told of each atomic instruction on a shared word. True if the thread keeps trying a spin lock that is taken.
-pub fn has_tried_in_vain(site: u64, word: usize, effect: Effect) -> bool {
-    static LATEST: Solo<((u64, usize), u32)> = Solo::new();
-    LATEST.with(|(place, count)| {
-        let is_in_vain = matches!(effect, Effect::Unchanged | Effect::Failed);
-        let is_again = std::mem::replace(place, (site, word)) == (site, word);
-        *count = if is_in_vain && is_again { *count + 1 } else { 0 };
-        *count >= VAIN_TRIES
-    })
+/// To be told of each atomic load of marked code. A thread that polls with those sees each store as it is made.
+#[inline]
+pub fn note_atomic_load() {
+    if !HAS_LOADED.get() {
+        HAS_LOADED.set(true);
+    }
 }
 
 /// To be told of each sleep and yield. Such a thread is often waiting for news, and its node may have some.
@@ -269,6 +268,9 @@ impl Watch {
 }
 
 fn note_spin(site: usize) {
+    if HAS_LOADED.replace(false) {
+        return;
+    }
     let sightings = WATCH.with(|watch| {
         let (deadline, sightings) = watch.deadline.get_or_insert_with(|| (Deadline::after(PATIENCE), 0));
         *sightings = sightings.saturating_add(1);

@@ -104,6 +104,17 @@ impl Interrupt {
         true
     }
 
+    /// For another of its threads: sleeps for as long, and gives the number of the latest interrupt.
+    pub fn await_end_of_hold(&self) -> u32 {
+        loop {
+            let (ticket, number) = (self.ticket(), self.latest());
+            if self.is_held.load(SeqCst) == 0 {
+                return number;
+            }
+            ticket.wait(None);
+        }
+    }
+
     /// For the worker: whether another stands still until it has ceded its pages.
     pub fn is_pressed(&self) -> bool {
         self.is_reminded.load(SeqCst) & PRESSED != 0

@@ -1,0 +1,110 @@
+//! libatomic's functions for words, which marked code calls in the place of each atomic access.
+
+use super::operations::{self, Order};
+use super::word::Word;
+use crate::base::interposers::interposers;
+
+/// Defines a function that is given its return address as `site`, in the register after its own arguments.
+macro_rules! with_site {
+    ($name:expr, $register:expr, |$($parameter:ident: $type:ty),*; $site:ident| -> $result:ty $body:block) => {
+        const _: () = {
+            #[allow(clippy::macro_metavars_in_unsafe, reason = "a body is unsafe code")]
+            unsafe extern "C" fn serve($($parameter: $type,)* $site: usize) -> $result {
+                // SAFETY: our caller has promised what libatomic's function asks.
+                unsafe { $body }
+            }
+            #[unsafe(naked)]
+            #[unsafe(export_name = $name)]
+            unsafe extern "C" fn entry() {
+                std::arch::naked_asm!(concat!("mov ", $register, ", [rsp]"), "jmp {}", sym serve)
+            }
+        };
+    };
+}
+pub(super) use with_site;
+
+/// Defines all the functions for words of one size. The registers are those after the order, in an update and in a compare-and-swap.
+macro_rules! sized {
+    ($($bytes:literal: $type:ty, $register:literal, $swaps_register:literal;)*) => {$(
+        const _: () = {
+            #[unsafe(export_name = concat!("__atomic_load_", $bytes))]
+            unsafe extern "C" fn load(word: usize) -> $type {
+                // SAFETY: the program asks for this load.
+                operations::load(unsafe { Word::new(word, $bytes) }) as $type
+            }
+
+            #[inline(always)]
+            unsafe fn update(word: usize, order: Order, site: usize, change: impl Fn($type) -> Option<$type> + Copy) -> $type {
+                // SAFETY: the program asks for this update.
+                let word = unsafe { Word::new(word, $bytes) };
+                operations::update(word, order, site, move |old| change(old as $type).map(u128::from)) as $type
+            }
+
+            with_site!(
+                concat!("__atomic_compare_exchange_", $bytes),
+                $swaps_register,
+                |word: usize, expected: *mut $type, value: $type, order: Order; site| -> bool {
+                    let wanted = expected.read_unaligned();
+                    let found = update(word, order, site, move |old| (old == wanted).then_some(value));
+                    if found != wanted {
+                        expected.write_unaligned(found);
+                    }
+                    found == wanted
+                }
+            );
+            with_site!(concat!("__atomic_test_and_set_", $bytes), "rdx", |flag: usize, order: Order; site| -> bool {
+                swap_flag(flag, true, order, site)
+            });
+            with_site!(concat!("__atomic_store_", $bytes), $register, |word: usize, value: $type, order: Order; site| -> () {
+                operations::store(Word::new(word, $bytes), value.into(), order, site)
+            });
+            sized!(@update $bytes, $type, $register, "exchange", |_old, value| value, old);
+            sized!(@both $bytes, $type, $register, "add", <$type>::wrapping_add);
+            sized!(@both $bytes, $type, $register, "sub", <$type>::wrapping_sub);
+            sized!(@both $bytes, $type, $register, "and", |old, value| old & value);
+            sized!(@both $bytes, $type, $register, "or", |old, value| old | value);
+            sized!(@both $bytes, $type, $register, "xor", |old, value| old ^ value);
+            sized!(@both $bytes, $type, $register, "nand", |old, value| !(old & value));
+        };
+    )*};
+    (@both $bytes:literal, $type:ty, $register:literal, $name:literal, $operation:expr) => {
+        sized!(@update $bytes, $type, $register, concat!("fetch_", $name), $operation, old);
+        sized!(@update $bytes, $type, $register, concat!($name, "_fetch"), $operation, new);
+    };
+    (@update $bytes:literal, $type:ty, $register:literal, $name:expr, $operation:expr, $result:ident) => {
+        with_site!(concat!("__atomic_", $name, "_", $bytes), $register, |word: usize, value: $type, order: Order; site| -> $type {
+            const OPERATION: fn($type, $type) -> $type = $operation;
+            let old = update(word, order, site, move |old| Some(OPERATION(old, value)));
+            sized!(@choose $result, old, OPERATION(old, value))
+        });
+    };
+    (@choose old, $old:expr, $new:expr) => { $old };
+    (@choose new, $old:expr, $new:expr) => { $new };
+}
+
+sized! {
+    1: u8, "rcx", "r8";
+    2: u16, "rcx", "r8";
+    4: u32, "rcx", "r8";
+    8: u64, "rcx", "r8";
+    16: u128, "r8", "r9";
+}
+
+/// Sets or clears an `atomic_flag`, and tells whether it was set.
+unsafe fn swap_flag(flag: usize, value: bool, order: Order, site: usize) -> bool {
+    // SAFETY: the program asks for this update.
+    operations::update(unsafe { Word::new(flag, 1) }, order, site, move |_| Some(value.into())) != 0
+}
+
+with_site!("atomic_flag_test_and_set", "rsi", |flag: usize; site| -> bool { swap_flag(flag, true, Order::SEQ_CST, site) });
+with_site!("atomic_flag_clear", "rsi", |flag: usize; site| -> bool { swap_flag(flag, false, Order::SEQ_CST, site) });
+with_site!("atomic_flag_test_and_set_explicit", "rdx", |flag: usize, order: Order; site| -> bool {
+    swap_flag(flag, true, order, site)
+});
+with_site!("atomic_flag_clear_explicit", "rdx", |flag: usize, order: Order; site| -> bool {
+    swap_flag(flag, false, order, site)
+});
+
+interposers! {
+    fn [atomic_thread_fence](order: Order) => operations::fence(order);
+}

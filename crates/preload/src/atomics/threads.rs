@@ -1,0 +1,119 @@
+//! Changes a shared word for a thread, under a lock of the job's that is named after the word.
+//!
+//! Why it is safe. The lock puts the changes of a word in one order, and shows each its predecessor's result. Before
+//! the change, the thread publishes and then interrupts all others, which give up their stale pages. So whoever sees the
+//! new value sees all that came before, even by a plain load.
+//! All others stand still while the change is published, so they agree on the order of the changes of different words too.
+//! That publication also means that the thread goes on only when the new value is there for all, and that it sees what
+//! others published until then. So each change is a full fence, as it is on one x86-64 machine.
+
+use super::kept::{self, Effect};
+use super::word::Word;
+use super::{crawling, is_jobs, is_worker, lock_of, order_writes, publish, runs, spinning};
+use crate::base::single_thread;
+use crate::heap;
+use crate::synchronisation::insist;
+use lockclock::runtime;
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+
+/// Whether the caller is a thread of the program's, and others may be running.
+pub fn has_company() -> bool {
+    is_worker() && !single_thread::is_single()
+}
+
+/// Whether one of those may use this word.
+pub fn is_contested(word: usize) -> bool {
+    is_jobs(word) && !single_thread::is_single()
+}
+
+/// Has `execute` do the work of the instruction or call at `site`. It gives false if that is a compare-and-swap, and has failed.
+/// An update that `is_relaxed` may be part of a [run](runs).
+pub fn update(word: Word, site: usize, is_relaxed: bool, execute: &mut dyn FnMut() -> bool) {
+    let mut update = || under_lock(word, site as u64, is_relaxed && runs::have_one_lock(), execute);
+    // Where stores are ordered, the holder of a page must be able to cede it.
+    let update =
+        || if runtime::ordering::has_begun() { update() } else { runtime::interrupts::after(update) };
+    crawling::time(site, || runtime::holding_handlers(update));
+}
+
+fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() -> bool) -> Effect {
+    runs::end_gap();
+    let lock = lock_of(word.address());
+    let previous = kept::take(lock, |effect| match effect {
+        _ if runs::is_unordered() && !is_in_run => false,
+        Effect::Failed => true,
+        _ => is_in_run && !runs::is_too_long(),
+    });
+    if is_in_run && previous.is_some_and(|effect| effect != Effect::Failed || runs::is_unordered()) {
+        runs::go_on();
+    } else {
+        // A swap that is tried again has been ordered already, and others are waiting for its lock.
+        if previous != Some(Effect::Failed) || runtime::ordering::has_private_stores() {
+            order_writes();
+        }
+        runs::begin();
+    }
+    if previous.is_none() {
+        await_word(word);
+        insist(Call::Lock(lock));
+    }
+
+    let before = word.load();
+    let effect = match execute() {
+        false => Effect::Failed,
+        true if word.load() == before => Effect::Unchanged,
+        true => Effect::Changed,
+    };
+    let is_unshown = effect == Effect::Changed && must_hold();
+    if is_in_run && is_unshown {
+        runs::go_on();
+    }
+    let is_worth_keeping = match effect {
+        // A thread that keeps failing is waiting for another to change the word.
+        Effect::Failed => previous != Some(Effect::Failed),
+        _ => is_in_run && runs::goes_on_after(site),
+    };
+    if is_worth_keeping && spinning::is_watched() && kept::is_possible() {
+        kept::keep(lock, effect);
+    } else {
+        runs::time_ending(|| {
+            if !runs::end_if_unordered() {
+                unlock(lock, is_unshown);
+            }
+            publish();
+        });
+    }
+    if is_in_run {
+        runs::begin_gap(site);
+    }
+    effect
+}
+
+/// Waits for a word that another worker holds back. That one may need the word's lock before it can unlock, so this comes first.
+fn await_word(word: Word) {
+    let page = Address(word.address() as u64).page();
+    if runtime::welcome().job.outlives_workers()
+        && runtime::inspect(move |worker| worker.has_held_back_bytes(page))
+    {
+        word.load();
+    }
+}
+
+/// Whether others must be held while a change is passed on. Where stores are ordered, any call does that.
+fn must_hold() -> bool {
+    !runtime::ordering::is_on() || runtime::in_handler()
+}
+
+/// Gives up the lock of a word. If its change `is_unshown`, all other threads stand still until that is published. Otherwise two that read
+/// two words by plain loads could see their changes in opposite orders.
+fn unlock(lock: LockId, is_unshown: bool) {
+    if !is_unshown {
+        return insist(Call::UnlockOwn(lock));
+    }
+    let calls = [Call::UnlockOwn(lock), Call::Publish];
+    calls.iter().for_each(heap::before);
+    let make = |call| _ = runtime::call(call).expect("the word's lock is held");
+    runtime::interrupts::holding_others(|| calls.into_iter().for_each(make));
+}
