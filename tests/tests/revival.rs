@@ -212,7 +212,7 @@ fn a_ranks_libraries_are_constructed_once() {
     let source = r#"#include <stdio.h>
         __attribute__((constructor)) static void begin(void) { FILE *log = fopen("log", "a"); fputs("once", log); fclose(log); }"#;
     fs::write(sandbox.path("opener.c"), source).unwrap();
-    sandbox.shell("cc -shared -fPIC opener.c -o libopener.so").finish().success();
+    sandbox.shell("$CC -shared -fPIC opener.c -o libopener.so").finish().success();
     sandbox.compile("tests/programs/relapses.c", &["-lrt", "-Wl,--no-as-needed,-rpath,$ORIGIN", "-lopener"]);
     let sandbox = Play::on(sandbox, RANK, "plain").go_back_to_a_checkpoint().assert_right();
     assert_eq!(fs::read_to_string(sandbox.path("log")).unwrap(), "once");

@@ -1,0 +1,62 @@
+//! From a worker's name for a file to the one that the log has.
+
+use super::links::MAX_LINKS;
+use super::sight;
+use lockclock_sys::warden::{Name, is_systems};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// The kinds of file system that every machine sees alike: NFS, Lustre, GPFS, Ceph, BeeGFS, PanFS, WekaFS and SMB.
+const SHARED_KINDS: [i64; 9] = [
+    0x6969,
+    0x0bd0_0bd0,
+    0x4750_4653,
+    0x00c3_6400,
+    0x1983_0326,
+    0xaad7_aaea,
+    0x1803_1977,
+    0xff53_4d42,
+    0xfe53_4d42,
+];
+
+/// Whether a name, which need not exist, is on one of those.
+pub fn is_shared(path: &Path) -> bool {
+    let kind = path.ancestors().find_map(|it| rustix::fs::statfs(it).ok()).map(|it| it.f_type);
+    kind.is_some_and(|kind| SHARED_KINDS.contains(&kind))
+}
+
+/// The absolute form of a process's name, with its links still in it, unless it is the system's.
+pub fn unresolved(pid: u32, name: &Name) -> Option<PathBuf> {
+    let mut path = PathBuf::from(&name.path);
+    if path.is_relative() {
+        // A directory that has been removed leads to no file by a name that could be used again.
+        path = sight::as_seen_by(pid, &Name { path: ".".into(), ..*name }).canonicalize().ok()?.join(path);
+    }
+    (!is_systems(&path)).then(|| PathBuf::from_iter(path.components()))
+}
+
+/// The one absolute form of a process's name for something, which need not exist.
+pub fn resolve(pid: u32, name: &Name) -> Option<PathBuf> {
+    let mut path = sight::as_seen_by(pid, name);
+    for (own, its) in [("/proc/self", ""), ("/proc/thread-self", ""), ("/dev/fd", "fd")] {
+        if let Ok(rest) = path.strip_prefix(own) {
+            path = Path::new(&format!("/proc/{pid}")).join(its).join(rest);
+        }
+    }
+    for _ in 0..MAX_LINKS {
+        if path.ends_with("..") {
+            return path.canonicalize().ok();
+        }
+        let mut parent = path.parent()?.canonicalize().ok()?;
+        // By `/proc/self` the process means itself, and not its warden.
+        if parent.starts_with(format!("/proc/{}", std::process::id())) {
+            parent = parent.ends_with("fd").then(|| format!("/proc/{pid}/fd").into())?;
+        }
+        path = parent.join(path.file_name()?);
+        match fs::read_link(&path) {
+            Ok(target) if name.follows => path = parent.join(target),
+            _ => return Some(path),
+        }
+    }
+    None
+}

@@ -1,0 +1,373 @@
+//! Finding what the undo log must have before each change on one machine.
+
+mod contents;
+mod readings;
+#[cfg(test)]
+mod tests;
+
+pub use contents::PIECE_BYTES;
+
+use super::appends::{Account, FLOOD_GAP};
+use super::locks::Locks;
+use super::names::{is_shared, resolve};
+use super::sight;
+use super::uncopied::Roll;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record};
+use lockclock_sys::descriptor::passed_on;
+use lockclock_sys::warden::{Change, Name};
+use rustix::fs::{fstat, tell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ffi::OsString;
+use std::fs;
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+/// One machine's, in one incarnation.
+#[derive(Default)]
+pub struct Recorder {
+    /// The attempt at a checkpoint that its records follow.
+    pub interval: CheckpointId,
+    disks: u64,
+    /// The files that take the job's own output, which going back must not touch.
+    outputs: Vec<PathBuf>,
+    reruns_children: bool,
+    known: BTreeMap<PathBuf, Known>,
+    /// The inodes of the files that lay under those names.
+    inodes: BTreeSet<u64>,
+    /// The files that any machine has renamed [without a copy](super::uncopied).
+    pub uncopied: Roll,
+    /// The pieces that are in the log for good, under any name. Such a file needs none a second time.
+    saved_pieces: SavedPieces,
+    /// The inherited files whose offsets have been recorded, by device and inode.
+    offsets: BTreeSet<(u64, u64)>,
+    code: BTreeSet<OsString>,
+    /// The files for which appends may have been claimed ahead.
+    unsettled: BTreeSet<PathBuf>,
+    /// The one whose claim is on its way to the log.
+    claiming: Option<PathBuf>,
+    /// The files that have been read, as they last were then, each with those who have read that.
+    read: BTreeMap<PathBuf, (Reading, BTreeSet<WorkerId>)>,
+    /// How many have counted against [`MAX_READ`].
+    readings: usize,
+    /// The links that have been recorded, each with what it said.
+    links: BTreeSet<(OsString, OsString)>,
+    /// The working directories that have been recorded.
+    workplaces: BTreeSet<PathBuf>,
+    /// The records of all those which the log lacks.
+    unsent: Vec<Record>,
+    unsent_since: Option<Instant>,
+    /// The files that have yet to be hashed whole, and how much has been hashed while the program waited.
+    unhashed: VecDeque<Reading>,
+    promptly_hashed: u64,
+    /// The names under which the log says that the job may put something.
+    filled: BTreeSet<PathBuf>,
+    /// The attempts that have records, and whose outcomes are not yet known.
+    pending: BTreeMap<Attempt, Pending>,
+    locks: Locks,
+    bytes: u64,
+    has_spawned: bool,
+    has_noted_given: bool,
+    lacks_names_since: Option<SystemTime>,
+    /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
+    has_given_up: bool,
+    records: Vec<Record>,
+}
+
+/// For an inode and the number of a piece, the devices and births of the files that have had that inode.
+type SavedPieces = BTreeMap<(u64, u64), BTreeSet<(u64, Birth)>>;
+
+/// A name that has been recorded.
+struct Known {
+    place: Place,
+    /// Of its file then, and the pieces of that which have been recorded too.
+    length: u64,
+    pieces: BTreeSet<u64>,
+    may_grow: bool,
+    appends: Account,
+}
+
+/// What has been recorded for one attempt alone. Other calls record it anew, since it may yet be withdrawn.
+#[derive(Default)]
+struct Pending {
+    known: BTreeMap<PathBuf, Known>,
+    bytes: u64,
+}
+
+impl Recorder {
+    /// How long after a change [`Self::settle`] is due, if no other has come.
+    pub const SETTLING_TIME: Duration = FLOOD_GAP.saturating_mul(2);
+
+    pub fn new(interval: CheckpointId, disks: u64, outputs: &[PathBuf], reruns_children: bool) -> Self {
+        Self { interval, disks, outputs: outputs.into(), reruns_children, ..Self::default() }
+    }
+
+    /// Begins the next interval. It must have been settled.
+    pub fn begin(&mut self, interval: CheckpointId) {
+        *self = Self::new(interval, self.disks, &self.outputs, self.reruns_children);
+    }
+
+    pub fn has_locks(&self) -> bool {
+        !self.locks.is_empty()
+    }
+
+    /// Since when files may have been written in this interval whose names it does not know.
+    pub fn lacks_names_since(&self) -> Option<SystemTime> {
+        self.lacks_names_since
+    }
+
+    /// The records that a change by this worker needs.
+    pub fn prepare(&mut self, worker: WorkerId, pid: u32, change: Change) -> Vec<Record> {
+        if !self.has_given_up
+            && let Some(obstacle) = sight::obstacle(pid, &change)
+        {
+            self.give_up(obstacle.into());
+        }
+        self.note_workplace(pid);
+        match &change {
+            Change::Creation(name)
+            | Change::Directory(name)
+            | Change::Mode(name)
+            | Change::Removal(name)
+            | Change::Follow(name) => self.note_links(pid, name),
+            Change::Move(from, to) => [from, to].into_iter().for_each(|name| self.note_links(pid, name)),
+            _ => {}
+        }
+        self.record(worker, pid, change);
+        self.take_records()
+    }
+
+    /// The same for an attempt, which is then to be [kept](Self::keep) or [withdrawn](Self::withdraw).
+    pub fn prepare_attempt(
+        &mut self,
+        attempt: Attempt,
+        worker: WorkerId,
+        pid: u32,
+        change: Change,
+    ) -> Vec<Record> {
+        if let Change::Lock(file, how) = change {
+            return self.locks.prepare(attempt, (self.disks, pid), file, how).into_iter().collect();
+        }
+        let (mut pending, mut is_any_tentative) = (Pending::default(), false);
+        let mut records = self.prepare(worker, pid, change);
+        for record in &mut records {
+            match &*record {
+                Record::Name(place, _) => pending.known.extend(self.known.remove_entry(place.path())),
+                Record::Bytes(place, offset, bytes, inode)
+                    if pending.known.contains_key(place.path()) && !self.uncopied.has_inode(*inode) =>
+                {
+                    self.saved_pieces.remove(&(*inode, offset / PIECE_BYTES));
+                    pending.bytes += bytes.len() as u64
+                }
+                Record::Grown(place) if pending.known.contains_key(place.path()) => {}
+                Record::Vacated { .. } | Record::Moved(..) | Record::Uncopied(..) => {}
+                _ => continue,
+            }
+            *record = Record::Tentative(attempt, Box::new(record.clone()));
+            is_any_tentative = true;
+        }
+        if is_any_tentative {
+            self.pending.insert(attempt, pending);
+        }
+        records
+    }
+
+    /// The records of the locks that its workers no longer have.
+    pub fn strike_off_locks(&mut self) -> Vec<Record> {
+        self.locks.strike_off()
+    }
+
+    pub fn keep(&mut self, attempt: Attempt) -> Vec<Record> {
+        let Pending { known, .. } = self.pending.remove(&attempt).unwrap_or_default();
+        known.into_iter().for_each(|(path, known)| _ = self.known.entry(path).or_insert(known));
+        self.locks.note_granted(attempt).into_iter().collect()
+    }
+
+    pub fn withdraw(&mut self, attempt: Attempt) -> Vec<Record> {
+        let Some(pending) = self.pending.remove(&attempt) else { return self.locks.note_refused(attempt) };
+        self.bytes -= pending.bytes;
+        vec![Record::Withdrawn(attempt)]
+    }
+
+    fn take_records(&mut self) -> Vec<Record> {
+        if !self.records.is_empty() || self.unsent_since.is_some_and(|it| it.elapsed() > Self::SETTLING_TIME)
+        {
+            self.unsent_since = None;
+            self.records.append(&mut self.unsent);
+        }
+        std::mem::take(&mut self.records)
+    }
+
+    /// The record of the directory in which a worker begins.
+    pub fn note_beginning(&mut self, pid: u32) -> Vec<Record> {
+        self.note_workplace(pid);
+        self.settle()
+    }
+
+    /// The records of the files that this machine's command was [given](super::given), unless they have been made.
+    pub fn note_given(&mut self, machine: u16) -> Vec<Record> {
+        if std::mem::replace(&mut self.has_noted_given, true) {
+            Vec::new()
+        } else {
+            super::given::describe(machine)
+        }
+    }
+
+    /// The records of a program and its libraries, of which `hash` gives the hashes.
+    pub fn note_code(
+        &mut self,
+        paths: Vec<OsString>,
+        hash: impl Fn(&OsString) -> Option<[u8; 32]>,
+    ) -> Vec<Record> {
+        let new = Vec::from_iter(paths.into_iter().filter(|path| self.code.insert(path.clone())));
+        new.iter().filter_map(|path| Some(Record::Code(self.place_of(path.as_ref()), hash(path)?))).collect()
+    }
+
+    /// To be called when all members have its last records.
+    pub fn note_logged(&mut self) {
+        if let Some(known) = self.claiming.take().and_then(|path| self.known.get_mut(&path)) {
+            known.appends.note_granted(Instant::now());
+        }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.unsettled.is_empty() && self.unsent.is_empty()
+    }
+
+    /// The records that give back what has been claimed ahead, and those of reads.
+    pub fn settle(&mut self) -> Vec<Record> {
+        self.unsent_since = None;
+        let give_back = |path: PathBuf| {
+            let known = self.known.get_mut(&path)?;
+            let unused = Some(known.appends.settle()).filter(|&unused| unused > 0)?;
+            Some(Record::Appended { place: known.place.clone(), unused, length: 0, claimed: 0 })
+        };
+        std::mem::take(&mut self.unsettled)
+            .into_iter()
+            .filter_map(give_back)
+            .chain(self.unsent.drain(..))
+            .collect()
+    }
+
+    fn give_up(&mut self, what: String) {
+        self.lacks_names_since.get_or_insert_with(SystemTime::now);
+        if !std::mem::replace(&mut self.has_given_up, true) {
+            self.records.retain(|record| matches!(record, Record::Name(..)));
+            self.records.push(Record::Irreversible(what));
+        }
+    }
+
+    fn record(&mut self, worker: WorkerId, pid: u32, change: Change) {
+        // A call on a name that cannot be resolved is about to fail, and so is one that needs what is not there. Going
+        // back would remove whatever another program put under such a name later.
+        let any = |name: &Name| resolve(pid, name);
+        let is_free =
+            |path: &PathBuf| fs::symlink_metadata(path).is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        let existing = |name: &Name| any(name).filter(|path| !is_free(path));
+        let link = |file: RawFd| format!("/proc/{pid}/fd/{file}");
+        match change {
+            Change::Look(_) | Change::Follow(_) | Change::Lock(..) => {}
+            Change::Read(name) => any(&name).iter().for_each(|path| self.note_read(worker, pid, &name, path)),
+            Change::Irreversible(what) => self.give_up(what),
+            Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
+            Change::Spawn => {
+                self.has_spawned = true;
+                self.lacks_names_since.get_or_insert_with(SystemTime::now);
+                self.records.push(Record::Spawned((self.disks, pid), SystemTime::now()));
+            }
+            Change::Reaped if self.has_spawned && self.reruns_children => {
+                self.records.push(Record::Reaped((self.disks, pid), SystemTime::now()))
+            }
+            Change::Reaped => {}
+            Change::InheritedOffset(file) => {
+                fs::metadata(link(file)).iter().for_each(|it| self.save_offsets(it))
+            }
+            Change::Bytes(file, bytes) => fs::read_link(link(file)).iter().for_each(|path| {
+                self.save(path, bytes.clone());
+                if self.known.get(path).is_some_and(|it| bytes.is_empty() || bytes.end > it.length) {
+                    self.let_grow(path);
+                }
+            }),
+            Change::Append(file, bytes) => {
+                fs::read_link(link(file)).iter().for_each(|path| self.claim(path, bytes.clone()))
+            }
+            Change::Creation(name) | Change::Directory(name) => any(&name).iter().for_each(|path| {
+                if fs::symlink_metadata(path).is_err() {
+                    self.save(path, 0..0);
+                }
+                self.note_filled(path);
+            }),
+            Change::Mode(name) => existing(&name).iter().for_each(|path| self.save(path, 0..0)),
+            // A call that follows links empties or makes the file, and leaves it its name.
+            Change::Removal(name) if name.follows => any(&name).iter().for_each(|path| {
+                self.save(path, 0..u64::MAX);
+                self.let_grow(path);
+                self.note_filled(path);
+            }),
+            Change::Removal(name) => existing(&name).iter().for_each(|path| self.save_name(path)),
+            Change::Move(from, to) => {
+                existing(&from).zip(any(&to)).iter().for_each(|(from, to)| self.save_move(from, to))
+            }
+        }
+    }
+
+    fn save_offsets(&mut self, file: &fs::Metadata) {
+        if self.offsets.insert((file.dev(), file.ino())) {
+            let own = passed_on()
+                .filter(|it| fstat(it).is_ok_and(|it| (it.st_dev, it.st_ino) == (file.dev(), file.ino())));
+            self.records.extend(own.filter_map(|it| Some(Record::Offset(it.as_raw_fd(), tell(it).ok()?))));
+        }
+    }
+
+    fn let_grow(&mut self, path: &Path) {
+        if let Some(known) = self.known.get_mut(path)
+            && !std::mem::replace(&mut known.may_grow, true)
+            && !self.has_given_up
+        {
+            self.records.push(Record::Grown(known.place.clone()));
+        }
+    }
+
+    /// For an append of these bytes, which begin at the file's end as the worker has seen it.
+    fn claim(&mut self, path: &Path, bytes: Range<u64>) {
+        self.save(path, 0..0);
+        if let Some(known) = self.known.get_mut(path).filter(|it| !it.may_grow && !self.has_given_up)
+            && let Some((unused, claimed)) = known.appends.spend(bytes.end - bytes.start, Instant::now())
+        {
+            self.records.push(Record::Appended {
+                place: known.place.clone(),
+                unused,
+                length: bytes.start,
+                claimed,
+            });
+            self.claiming = Some(path.into());
+            if claimed > bytes.end - bytes.start {
+                self.unsettled.insert(path.into());
+            }
+        }
+    }
+
+    fn note_filled(&mut self, path: &Path) {
+        if !self.has_given_up && self.filled.insert(path.into()) {
+            self.records.push(Record::Filled(path.into()));
+        }
+    }
+
+    fn is_jobs(&self, path: &Path) -> bool {
+        self.known.contains_key(path) || self.outputs.iter().any(|output| output == path)
+    }
+
+    /// The program need not wait for such a record. It goes with the next others, or when it has waited for a while.
+    fn send_soon(&mut self, record: Record) {
+        self.unsent.push(record);
+        self.unsent_since.get_or_insert_with(Instant::now);
+    }
+
+    fn place_of(&self, path: &Path) -> Place {
+        Place { disks: (!is_shared(path)).then_some(self.disks), path: path.into() }
+    }
+}

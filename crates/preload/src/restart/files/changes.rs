@@ -1,0 +1,191 @@
+//! What a system call would change or read, in the terms in which the warden hears of it.
+
+use crate::base::context::is_deputy;
+use crate::base::spans::{Span, TO_END};
+use crate::base::system_call::{SystemCall, borrow};
+use crate::restart::{effects, inherited};
+use libc::*;
+use lockclock_sys::warden::{self, Change, Name};
+use rustix::fs::{AtFlags, FileType, OFlags, fcntl_getfl, fstat, statat, tell};
+use rustix::io::Errno;
+use std::ffi::OsStr;
+use std::os::fd::RawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+/// These matter only on standard input, and on what else the program has inherited.
+pub(super) const TRANSFERS: [i64; 7] =
+    [SYS_read, SYS_readv, SYS_lseek, SYS_recvfrom, SYS_recvmsg, SYS_sendto, SYS_sendmsg];
+
+/// The descriptor from which a call takes bytes, if that could be a pipe or socket.
+pub(super) fn source_of(call: SystemCall) -> Option<RawFd> {
+    [SYS_read, SYS_readv, SYS_recvfrom, SYS_recvmsg, SYS_splice]
+        .contains(&call.number)
+        .then_some(call.arguments[0] as RawFd)
+}
+
+/// What a call does to a file, pipe or socket that the job's command was given besides its three streams.
+pub(super) fn use_of_extras(call: SystemCall) -> impl Iterator<Item = Change> {
+    let indices: &[usize] = match call.number {
+        SYS_sendfile => &[0, 1],
+        SYS_copy_file_range | SYS_splice => &[0, 2],
+        SYS_write | SYS_writev => &[0],
+        number if TRANSFERS.contains(&number) => &[0],
+        _ => &[],
+    };
+    indices.iter().map(move |&index| call.arguments[index] as RawFd).filter_map(|file| {
+        Some(match inherited::kind_of_extra(file)? {
+            FileType::RegularFile => Change::InheritedOffset(file),
+            _ => Change::Irreversible("used a pipe or socket that it inherited".into()),
+        })
+    })
+}
+
+/// A call that finds nothing changes nothing, and another program may be about to put a file there.
+fn exists(name: &Name) -> bool {
+    let directory = if name.directory < 0 { rustix::fs::CWD } else { borrow(name.directory) };
+    statat(directory, &name.path, AtFlags::empty()).err() != Some(Errno::NOENT)
+}
+
+/// The change that writing these bytes makes, if the descriptor is that of a file. A checkpoint has all of one without a name.
+/// The `flags` are those of `pwritev2`.
+pub(super) fn bytes(Span { descriptor: file, offset, length }: Span, flags: c_int) -> Option<Change> {
+    let status = fstat(borrow(file)).ok()?;
+    if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile {
+        return None;
+    } else if status.st_nlink == 0 {
+        let is_inherited = inherited::kind_of_extra(file).is_some();
+        return is_inherited
+            .then(|| Change::Irreversible("changed an inherited file that has no name".into()));
+    }
+    let appends = fcntl_getfl(borrow(file)).ok()?.contains(OFlags::APPEND) || flags & RWF_APPEND != 0;
+    if appends && flags & RWF_NOAPPEND == 0 && ![0, TO_END].contains(&length) {
+        let end = status.st_size as u64;
+        return Some(Change::Append(file, end..end.saturating_add(length)));
+    }
+    let start = offset.or_else(|| tell(borrow(file)).ok())?;
+    Some(Change::Bytes(file, start..start.saturating_add(length)))
+}
+
+/// The name that a call has at this index.
+fn name_in(call: SystemCall, directory: usize, path: usize, follows: bool) -> Option<Name> {
+    let mut path = PathBuf::from(OsStr::from_bytes(call.text(path)?.to_bytes()));
+    // A deputy may be in its caller's directory, and the warden looks in the process's. One that is gone has no file to change.
+    if is_deputy() && directory as RawFd == AT_FDCWD && path.is_relative() {
+        path = std::env::current_dir().ok()?.join(path);
+    }
+    Some(Name { directory: directory as RawFd, path: path.into(), follows })
+}
+
+/// Whether it is a rename that must not replace what is there. To record that would have another program's file put back.
+pub(super) fn is_refused_rename(call: SystemCall) -> bool {
+    let is_there = |index: usize| {
+        let directory = call.arguments[index - 1] as RawFd;
+        let directory = if directory < 0 { rustix::fs::CWD } else { borrow(directory) };
+        call.text(index).is_some_and(|path| statat(directory, path, AtFlags::SYMLINK_NOFOLLOW).is_ok())
+    };
+    call.number == SYS_renameat2
+        && call.arguments[4] as c_uint == RENAME_NOREPLACE
+        && is_there(1)
+        && is_there(3)
+}
+
+/// The file that a call opens in order to read it, or else the name whose links it uses, unless that is the system's.
+pub(super) fn reading(call: SystemCall) -> Option<Change> {
+    let [a, b, c, ..] = call.arguments;
+    let link = |directory, path| {
+        name_in(call, directory, path, true).filter(|it| !warden::is_systems(it.path.as_ref()) && is_link(it))
+    };
+    let (directory, path, flags) = match call.number {
+        SYS_open => (AT_FDCWD as usize, 0, b as c_int),
+        SYS_openat => (a, 1, c as c_int),
+        SYS_openat2 => (a, 1, call.words::<1>(2)?[0] as c_int),
+        SYS_chdir => (AT_FDCWD as usize, 0, O_DIRECTORY),
+        SYS_readlink => return link(AT_FDCWD as usize, 0).map(Change::Follow),
+        SYS_readlinkat => return link(a, 1).map(Change::Follow),
+        _ => return None,
+    };
+    let is_read = flags & O_ACCMODE != O_WRONLY && flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY) == 0;
+    // These are announced as changes.
+    if !is_read && flags & (O_CREAT | O_TRUNC) != 0 {
+        return None;
+    }
+    let name = name_in(call, directory, path, true)
+        .filter(|it| !warden::is_systems(it.path.as_ref()) && exists(it))?;
+    Some(if is_read { Change::Read(name) } else { Change::Follow(name) })
+}
+
+fn is_link(Name { directory, path, .. }: &Name) -> bool {
+    let directory = if *directory < 0 { rustix::fs::CWD } else { borrow(*directory) };
+    statat(directory, path, AtFlags::SYMLINK_NOFOLLOW)
+        .is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_symlink())
+}
+
+/// Whether a call would remove or rename what is not there. It must then not be made, since another program may put a file
+/// there first, of which the log would have nothing.
+pub(super) fn takes_nothing(call: SystemCall) -> bool {
+    let name = match call.number {
+        SYS_unlink | SYS_rmdir | SYS_rename => name_in(call, AT_FDCWD as usize, 0, false),
+        SYS_unlinkat | SYS_renameat | SYS_renameat2 => name_in(call, call.arguments[0], 1, false),
+        _ => None,
+    };
+    name.is_some_and(|Name { directory, path, .. }| {
+        let directory = if directory < 0 { rustix::fs::CWD } else { borrow(directory) };
+        statat(directory, &path, AtFlags::SYMLINK_NOFOLLOW).err() == Some(Errno::NOENT)
+    })
+}
+
+pub(super) fn change_of(call: SystemCall) -> Option<Change> {
+    if let Some(span) = call.target() {
+        return bytes(span, if call.number == SYS_pwritev2 { call.arguments[5] as c_int } else { 0 });
+    }
+    let [a, b, c, d, e, _] = call.arguments;
+    let name = |directory, path, follows| name_in(call, directory, path, follows);
+    let open = |name: Option<Name>, flags: usize| {
+        let (name, flags) = (name?, flags as c_int);
+        effects::opening(&name, flags).or(match flags {
+            // This never touches what is there, whatever else it asks for.
+            _ if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => {
+                Some(Change::Creation(Name { follows: false, ..name }))
+            }
+            _ if flags & O_TRUNC != 0 => {
+                (flags & O_CREAT != 0 || exists(&name)).then_some(Change::Removal(name))
+            }
+            _ if flags & O_CREAT != 0 => Some(Change::Creation(name)),
+            _ => None,
+        })
+    };
+    let (here, own_link) = (AT_FDCWD as usize, || format!("/proc/self/fd/{}", a as RawFd).into());
+    match call.number {
+        SYS_fchmod => Some(Change::Mode(Name { directory: AT_FDCWD, path: own_link(), follows: true })),
+        SYS_open => open(name(here, 0, true), b),
+        SYS_openat => open(name(a, 1, true), c),
+        SYS_openat2 => open(name(a, 1, true), call.words::<1>(2)?[0] as usize),
+        SYS_creat => open(name(here, 0, true), (O_WRONLY | O_CREAT | O_TRUNC) as usize),
+        SYS_truncate => name(here, 0, true).filter(exists).map(Change::Removal),
+        SYS_unlink | SYS_rmdir => name(here, 0, false).map(Change::Removal),
+        SYS_unlinkat => name(a, 1, false).map(Change::Removal),
+        SYS_rename => Some(Change::Move(name(here, 0, false)?, name(here, 1, false)?)),
+        SYS_renameat | SYS_renameat2 if call.number == SYS_renameat || e as c_uint & RENAME_EXCHANGE == 0 => {
+            Some(Change::Move(name(a, 1, false)?, name(c, 3, false)?))
+        }
+        SYS_mkdir => name(here, 0, false).map(Change::Directory),
+        SYS_mkdirat => name(a, 1, false).map(Change::Directory),
+        SYS_mknod => name(here, 0, false).map(Change::Creation),
+        SYS_mknodat => name(a, 1, false).map(Change::Creation),
+        SYS_utimensat | SYS_futimesat if b == 0 => {
+            Some(Change::Mode(Name { directory: AT_FDCWD, path: own_link(), follows: true }))
+        }
+        SYS_utimensat => name(a, 1, d as c_int & AT_SYMLINK_NOFOLLOW == 0).map(Change::Mode),
+        SYS_futimesat => name(a, 1, true).map(Change::Mode),
+        SYS_chmod | SYS_utime | SYS_utimes => name(here, 0, true).map(Change::Mode),
+        SYS_fchmodat2 if d as c_int & AT_EMPTY_PATH != 0 && call.text(1)?.is_empty() => {
+            Some(Change::Mode(Name { directory: AT_FDCWD, path: own_link(), follows: true }))
+        }
+        SYS_fchmodat | SYS_fchmodat2 => name(a, 1, true).map(Change::Mode),
+        SYS_symlink => name(here, 1, false).map(Change::Creation),
+        SYS_symlinkat => name(b, 2, false).map(Change::Creation),
+        SYS_renameat2 => Some(Change::Irreversible("exchanged two names".into())),
+        _ => effects::change_of(call),
+    }
+}

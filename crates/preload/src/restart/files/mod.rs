@@ -1,0 +1,253 @@
+//! The system calls that a job which restarts must see: those that change files, and sleeps that a pause would end.
+//!
+//! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
+
+mod changes;
+mod line;
+mod sleeps;
+
+pub use line::{copies, forget_socket, hold_lease, socket};
+pub use sleeps::outlast_pauses;
+
+use super::{
+    close_untrapped, effects, folders, inherited, is_active, locks, producers, reaping, termination,
+};
+use crate::base::context::{is_child, is_deputy};
+use crate::base::signal_set::Signals;
+use crate::base::spans::Span;
+use crate::base::system_call::{Emulated, SystemCall, borrow};
+use changes::{
+    TRANSFERS, bytes, change_of, is_refused_rename, reading, source_of, takes_nothing, use_of_extras,
+};
+use libc::*;
+use line::{Verdict, announce, ask_for_lease, drawn_before, note_drawn, notify, tell_warden};
+use lockclock::runtime::{self, pause};
+use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL};
+use rustix::fs::{AtFlags, FileType, fstat, statat};
+use rustix::io::Errno;
+use std::os::fd::{FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// The number of the next [`FromWorker::Attempt`].
+static ATTEMPTS: AtomicU64 = AtomicU64::new(0);
+
+/// The threads that are reading standard input.
+static READERS: AtomicU64 = AtomicU64::new(0);
+
+impl SystemCall {
+    /// Makes it, from where it is not trapped.
+    pub fn make(self) -> Result<usize, Errno> {
+        let make = |call: Self| if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
+        if is_walk(self) { folders::follow(self, make) } else { make(self) }
+    }
+}
+
+/// Whether a call must be made by [`SystemCall::make`].
+pub fn concerns(call: SystemCall) -> bool {
+    needs_care(call) || is_walk(call)
+}
+
+fn is_walk(call: SystemCall) -> bool {
+    is_active() && folders::concerns(call) && !is_child()
+}
+
+/// Whether it must be made by [`make`].
+fn needs_care(call: SystemCall) -> bool {
+    let may_be_extra = || inherited::has_extras() && TRANSFERS.contains(&call.number);
+    let is_timed = || call.number != SYS_futex || call.arguments[3] != 0;
+    is_active()
+        && (effects::may_matter(call)
+            || call.sleeps() && is_timed()
+            || is_input(call)
+            || may_be_extra()
+            || producers::concerns(call)
+            || reaping::concerns(call)
+            || effects::is_cut_short_by_signals(call))
+        && !is_child()
+}
+
+fn is_input(call: SystemCall) -> bool {
+    [SYS_read, SYS_readv].contains(&call.number) && call.arguments[0] == 0
+}
+
+/// Reads standard input. The warden must know of that, in case it has no more to give.
+fn read_input(call: SystemCall) -> Result<usize, Errno> {
+    READERS.fetch_add(1, Relaxed);
+    runtime::privately(tell_of_readers);
+    let result = call.make_raw();
+    READERS.fetch_sub(1, Relaxed);
+    result
+}
+
+/// In a copy, the kernel makes a read again without a word, so this is called there too.
+pub fn tell_of_readers() {
+    if READERS.load(Relaxed) > 0 {
+        notify(&FromWorker::Starving);
+    }
+}
+
+/// Makes a call that [`needs_care`]. Its pointers must be private.
+fn make(call: SystemCall) -> Result<usize, Errno> {
+    if call.sleeps() {
+        return outlast_pauses(call, |call| Some(termination::sleep(call))).expect("it is made here");
+    } else if reaping::concerns(call) {
+        return reaping::wait(call, tell_warden);
+    } else if !effects::may_matter(call)
+        && !effects::is_cut_short_by_signals(call)
+        && runtime::privately(|| use_of_extras(call).next().is_none())
+    {
+        return if is_input(call) { read_input(call) } else { make_plainly(call) };
+    }
+    // A pause would begin a new interval of the log, which knows nothing of this change. Even a request for one would
+    // cut a write to a pipe short.
+    let is_programs = !runtime::inside() || is_deputy();
+    let make = || {
+        if is_refused_rename(call) {
+            return Err(Errno::EXIST);
+        } else if runtime::privately(|| takes_nothing(call)) {
+            return Err(Errno::NOENT);
+        } else if source_of(call)
+            .is_some_and(|file| runtime::privately(|| inherited::is_used_up(file, drawn_before)))
+        {
+            return Ok(0);
+        }
+        let read = || is_programs.then(|| reading(call)).flatten();
+        let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
+        let mut attempt = None;
+        let announce = |change: Change| match change.is_contestable() {
+            true => {
+                ask_for_lease(&FromWorker::Attempt(*attempt.insert(ATTEMPTS.fetch_add(1, Relaxed)), change))
+            }
+            false => announce(change),
+        };
+        match runtime::privately(|| changes().map(announce).last()) {
+            None => return make_plainly(call),
+            Some(Verdict::IsMade) => return Ok(0),
+            Some(Verdict::IsHidden) => return Err(Errno::NOENT),
+            Some(Verdict::MayBeMade) => hold_lease(),
+        }
+        let result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
+        if let Some(number) = attempt {
+            runtime::privately(|| conclude(number, call, result));
+        }
+        if let (Some(file), Ok(count)) = (source_of(call), result) {
+            runtime::privately(|| inherited::note_read(file, count == 0, note_drawn));
+        }
+        result
+    };
+    Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
+}
+
+/// Tells the warden whether another program may have come before an attempt.
+fn conclude(number: u64, call: SystemCall, result: Result<usize, Errno>) {
+    if matches!(result, Err(Errno::EXIST | Errno::NOENT | Errno::NOTEMPTY | Errno::ADDRINUSE))
+        || result.is_err() && locks::may_try(call)
+    {
+        ask_for_lease(&FromWorker::Refused(number));
+    } else {
+        notify(&FromWorker::Kept(number));
+    }
+}
+
+/// Makes a call, and tells the warden if it finds the end of another program's pipe or socket.
+fn make_plainly(call: SystemCall) -> Result<usize, Errno> {
+    let result = call.make_raw();
+    if let Some(suspicion) = producers::suspicion(call, result) {
+        tell_warden(&FromWorker::ChildFailed(suspicion, warden::since_boot()));
+    }
+    result
+}
+
+/// Makes a call that cuts a file which it finds by name. Finding it can wait for long, as for a file server, and the
+/// kernel would take that up again after a freeze. So the lease is checked once more when the file is open.
+fn make_in_two_steps(call: SystemCall) -> Emulated {
+    let [first, second, third, fourth, ..] = call.arguments;
+    let (directory, path, flags, mode, length) = match call.number {
+        SYS_open => (AT_FDCWD as usize, first, second as c_int, third, 0),
+        SYS_openat => (first, second, third as c_int, fourth, 0),
+        SYS_creat => (AT_FDCWD as usize, first, O_WRONLY | O_CREAT | O_TRUNC, second, 0),
+        SYS_truncate if second as i64 >= 0 => {
+            (AT_FDCWD as usize, first, O_WRONLY | O_TRUNC | O_CLOEXEC, 0, second as u64)
+        }
+        _ => return None,
+    };
+    let folder = if (directory as c_int) < 0 { rustix::fs::CWD } else { borrow(directory as c_int) };
+    let name = call.text(usize::from(call.number == SYS_openat))?;
+    let is_file =
+        statat(folder, name, AtFlags::empty()).map(|it| FileType::from_raw_mode(it.st_mode).is_file());
+    if flags & (O_TRUNC | O_PATH) != O_TRUNC || flags & O_ACCMODE == O_RDONLY || is_file == Ok(false) {
+        return None;
+    }
+    // SAFETY: the path is the program's own, and the other arguments are numbers.
+    let open = unsafe { SystemCall::new(SYS_openat, [directory, path, (flags & !O_TRUNC) as usize, mode]) };
+    Some(open.make_raw().and_then(|number| {
+        // SAFETY: it has just been opened, and nothing else knows of it.
+        let file = unsafe { OwnedFd::from_raw_fd(number as RawFd) };
+        hold_lease();
+        // One that has just been made needs no cut.
+        let is_new = flags & O_CREAT != 0 && is_file.is_err() && fstat(&file).is_ok_and(|it| it.st_size == 0);
+        let cut = if is_new { Ok(()) } else { rustix::fs::ftruncate(&file, length) };
+        if cut.is_ok() && call.number != SYS_truncate {
+            return Ok(file.into_raw_fd() as usize);
+        }
+        close_untrapped(file);
+        cut.map(|()| 0)
+    }))
+}
+
+/// To be told before the runtime itself stores these bytes of a file, or at its offset. No pause may come between.
+pub fn before_write(file: RawFd, offset: Option<u64>, length: usize) {
+    if is_active() {
+        let tell = move || {
+            runtime::privately(|| {
+                bytes(Span { descriptor: file, offset, length: length as u64 }, 0).map(announce)
+            })
+        };
+        if runtime::on_private_stack(tell).is_some() {
+            hold_lease();
+        }
+    }
+}
+
+/// To be told before the program makes a change that is no such call.
+pub fn before(change: Change) {
+    if is_active() {
+        if matches!(change, Change::Spawn) {
+            effects::note_spawning();
+            if termination::adjourns() {
+                tell_warden(&FromWorker::Spawning(crate::base::signals::own_thread()));
+            }
+            if termination::misses_ends() {
+                tell_warden(&FromWorker::UnwatchedChild);
+            }
+        }
+        runtime::privately(|| announce(change));
+        hold_lease();
+    }
+}
+
+/// To be told before the loader opens a library for the program, which going back would load again.
+pub fn before_loading(call: SystemCall) {
+    if is_active()
+        && !is_child()
+        && let Some(change) = reading(call)
+    {
+        tell_warden(&FromWorker::Change(change));
+    }
+}
+
+/// Tells the warden of the links on the way to the program and its libraries, which going back to the start would follow again.
+pub fn tell_of_code() {
+    // SAFETY: the kernel has left this string on the first stack.
+    let program = unsafe { std::ffi::CStr::from_ptr(getauxval(AT_EXECFN) as *const c_char) };
+    let objects = crate::base::image::objects();
+    let libraries = objects.iter().skip(1).filter(|it| !it.is_this_library()).map(|it| it.path());
+    for path in libraries.chain([std::ffi::OsStr::from_bytes(program.to_bytes()).as_ref()]) {
+        if !warden::is_systems(path) && path.canonicalize().is_ok_and(|real| real != path) {
+            let name = Name { directory: AT_FDCWD, path: path.into(), follows: true };
+            tell_warden(&FromWorker::Change(Change::Follow(name)));
+        }
+    }
+}
