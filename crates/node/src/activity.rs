@@ -90,6 +90,7 @@ impl Activity {
             Request::Fetch { .. }
             | Request::Sift(..)
             | Request::Rewrite { .. }
+            | Request::Overwrite(..)
             | Request::Discard(_)
             | Request::Exclusive(_)
             | Request::Refresh => Wait::Page,

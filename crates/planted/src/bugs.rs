@@ -124,6 +124,10 @@ pub enum Bug {
     SeatHidesHeldBackBytes,
     /// Such bytes are let go at their worker's death, though it had saved them and they are not yet in their pages.
     HeldBackBytesDieUnpublished,
+    /// The old bytes are stamped anew before a store over such bytes is made, so a death in between leaves them the latest.
+    StampedBeforeOverwritten,
+    /// Such a store is left to be found by comparing, which misses the values that were there.
+    OverwriteUnstamped,
     /// Outer sections forget the bytes of a large release that has not been published.
     RepeatsForgottenUnpublished,
     /// A node whose waiters have given up refuses a try.

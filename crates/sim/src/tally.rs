@@ -58,6 +58,8 @@ tally! {
     bytes_checked,
     /// Owned pages that went back to their homes.
     recalls,
+    /// Stores over bytes that another worker held back.
+    overwrites,
     /// Discards that returned.
     discards,
     /// Freed blocks that could not be used again, for a lost page.

@@ -86,6 +86,11 @@ fn a_thread_that_stores_over_held_back_bytes_and_crashes_brings_no_older_value_b
 }
 
 #[test]
+fn nor_does_one_that_is_killed_in_the_middle_of_such_a_store() {
+    Program::new("handed_early.c").run("--on-failure continue --failure-timeout 1h", "killed").success();
+}
+
+#[test]
 fn a_semaphore_waits_for_a_held_back_count_without_its_lock() {
     Program::new("handed_early.c").run("--on-failure continue --failure-timeout 1h", "semaphore").success();
 }

@@ -82,7 +82,7 @@ pub(super) fn run(
             stores
                 .iter()
                 .for_each(|(to, bytes)| unsafe { probe::copy(bytes.as_ptr(), *to as _, bytes.len()) });
-            // The node has stamped the old bytes anew. They would undo the holder's, if this worker died before it handed in its own.
+            // Outside a section the store goes to the node now, as any other would go to the image.
             if overwrites {
                 calls::make_from(None, Call::Watched, None).expect("it is never refused");
             }

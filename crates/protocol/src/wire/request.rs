@@ -36,6 +36,8 @@ pub enum Request {
         /// Their stamp must be later than this.
         after: Stamp,
     },
+    /// Store these bytes for me, outside any section, and count them as written now even where their values are there already.
+    Overwrite(Page, PageDiff),
     /// Make these pages as new, at every node.
     Discard(Vec<Range<Page>>),
     /// Give me this lock.
@@ -192,6 +194,7 @@ impl Request {
             Self::Fetch { address, .. } => address.page() < Page::END,
             Self::Sift(page, _) => *page < Page::END,
             Self::Rewrite { range, after } => range.end.page() < Page::END && *after <= LAST_STAMP,
+            Self::Overwrite(page, bytes) => *page < Page::END && bytes.latest() <= LAST_STAMP,
             Self::Discard(pages) => pages.iter().all(super::WellFormed::is_well_formed),
             Self::HoldBack(pages) => pages.iter().all(|(page, held)| {
                 *page < Page::END && held.written.as_ref().is_none_or(|it| it.latest() <= LAST_STAMP)

@@ -211,15 +211,20 @@ impl Worker {
             let page = self.writes.unlocked.pages().next()?;
             let is_posted = self.writes.posted.get(page).is_some();
             planted::bug!(StoreOvertakesPostedBytes => let is_posted = false);
-            if is_posted || !self.mappings.allows(page, Access::Write) {
+            let overwrites = self.has_overwritten_in(page);
+            if is_posted || !(overwrites || self.mappings.allows(page, Access::Write)) {
                 self.steps.push_front(Step::StoreUnlocked);
                 return Some(Request::Fetch { address: page.start(), access: Access::Write });
             }
             let diff = self.writes.unlocked.remove(page).expect("the page was listed");
-            memory.image().store(page, &diff);
-            *self.written.entry(page.block()).or_default() |= PageSet::of(page);
             self.mappings.note_written(page.block());
             self.has_written = true;
+            if overwrites {
+                self.steps.push_front(Step::StoreUnlocked);
+                return Some(Request::Overwrite(page, diff));
+            }
+            memory.image().store(page, &diff);
+            *self.written.entry(page.block()).or_default() |= PageSet::of(page);
         }
     }
 

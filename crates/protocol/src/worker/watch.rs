@@ -13,6 +13,8 @@
 //!
 //! A store over held-back bytes need not wait either. They may be what returned calls have left in a buffer that is now lent. It is
 //! stamped later than they are, whatever its value, so they lose at their release, and their worker [sifts](super::renewal) them out.
+//! In a section it is bound as it is. Outside, the node would not find a store of the value that is there, so the bytes go to it in a
+//! [`Request::Overwrite`].
 
 use super::Worker;
 use super::plan::Step;
@@ -58,6 +60,11 @@ impl Worker {
         !self.watch.overwritten.is_empty()
     }
 
+    /// The same for one page.
+    pub(super) fn has_overwritten_in(&self, page: Page) -> bool {
+        self.watch.overwritten.range(page.start()..page.next().start()).next().is_some()
+    }
+
     /// The pages that are watched for others' sake.
     pub(super) fn held_back_pages(&self) -> impl Iterator<Item = Page> {
         self.watch.held_back.iter().copied().filter(|page| !self.watch.passing.contains(page))
@@ -92,13 +99,9 @@ impl Worker {
         }
         self.plan_awaiting(awaited, waits);
         self.steps.extend(ranges.iter().map(|range| Step::Borrow(range.start)));
-        // In a section the store is bound as it is. Outside, the node would not find one of the value that is there.
-        for range in overwritten.iter().filter(|_| !self.writes.in_section()) {
-            self.has_written = true;
-            self.mappings.note_written(range.start.page().block());
-            self.steps
-                .push_back(Step::Send(Request::Rewrite { range: range.clone(), after: self.time }.into()));
-        }
+        planted::bug!(StampedBeforeOverwritten => self.steps.extend(overwritten.iter().map(|range| {
+            Step::Send(Request::Rewrite { range: range.clone(), after: self.time }.into())
+        })));
     }
 
     /// A range in parts, each with the time at which this worker has overwritten it, or zero.

@@ -273,6 +273,26 @@ impl Oracle {
         true
     }
 
+    /// Whether another worker has handed some of these bytes over from its open section, and none of them is in a race.
+    pub fn is_handed_over(&self, id: WorkerId, range: Range<Address>) -> bool {
+        let Worker { known, batch, .. } = self.worker(id);
+        let is_stored_twice = |at| self.history.writes(at).next().is_some_and(|it| Some(it.batch) == *batch);
+        !self.is_dead(id)
+            && self.is_in_others_section(id, range.clone())
+            && addresses(range).all(|at| self.history.is_settled(at, known) && !is_stored_twice(at))
+    }
+
+    /// Records a store over such bytes, which counts whatever its values.
+    pub fn overwrite(&mut self, id: WorkerId, start: Address, values: &[u8]) {
+        self.touch(id, start.page(), Access::Write);
+        let batch = self.batch_of(id);
+        for (at, &value) in (start.0..).map(Address).zip(values) {
+            self.history.record(at, batch, Some(value));
+            self.note_change(id, batch, at);
+        }
+        self.tally.overwrites += 1;
+    }
+
     fn may_change(&self, id: WorkerId, at: Address) -> bool {
         self.history.is_settled(at, &self.worker(id).known)
             && !self.is_in_others_section(id, at..Address(at.0 + 1))

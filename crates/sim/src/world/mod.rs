@@ -11,6 +11,7 @@ mod pause;
 mod process;
 mod revival;
 mod station;
+mod watch;
 
 pub(crate) use agenda::Agenda;
 pub(crate) use disks::Data;

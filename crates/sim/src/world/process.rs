@@ -25,9 +25,6 @@ const MOST_FAULTS: u32 = 50;
 /// How often a waiter looks whether those it waits for are still alive.
 const VIGIL: Duration = Duration::from_millis(50);
 
-/// How long an access waits for held-back bytes before it asks whether it races with their section.
-const WATCH_PATIENCE: Duration = Duration::from_millis(100);
-
 /// How long a worker waits on a seat before it goes to the registry.
 const SEAT_PATIENCE: Duration = Duration::from_millis(200);
 
@@ -43,7 +40,7 @@ pub struct Process {
     pub thread: Thread,
     task: Option<Task>,
     /// Whether it exits when its task is done.
-    is_main: bool,
+    pub(super) is_main: bool,
     pub state: State,
     pub calls: u64,
     /// The last call in which it waited on a seat, and in which it asked its node for a barrier.
@@ -68,6 +65,10 @@ pub enum State {
     Faulting(Step, u32),
     /// That was at a watched page, and it has named its bytes.
     Watching(Step, u32),
+    /// It is a store over bytes that are held back, and needs their page.
+    Borrowing(Step, u32),
+    /// That store has been made to this page, and goes to the node.
+    Overwriting(Page),
     /// It has ended, perhaps while it waited for these pages.
     Gone(Vec<Page>),
 }
@@ -80,6 +81,8 @@ impl Process {
     pub fn wanted_pages(&self) -> Vec<Page> {
         match &self.state {
             State::Faulting(Step::Load(at, _) | Step::Store(at, _), _) => vec![at.page()],
+            State::Borrowing(Step::Store(at, _), _) => vec![at.page()],
+            State::Overwriting(page) => vec![*page],
             State::Gone(pages) => pages.clone(),
             _ => Vec::new(),
         }
@@ -282,7 +285,7 @@ impl World {
                 return self.agenda.after(VIGIL, Event::Deadline(id, call));
             }
             State::Calling(_, patience) => patience,
-            State::Watching(..) => &Patience::Endless,
+            State::Watching(..) | State::Borrowing(..) => &Patience::Endless,
             _ => return,
         };
         if matches!(patience, Patience::WhileAlive(others) if !others.iter().any(|&other| self.oracle().may_be_dead(other)))
@@ -362,7 +365,11 @@ impl World {
             State::Faulting(access, faults) if outcome == Ok(Answer::Watched) => {
                 self.watch(id, access, faults)
             }
-            State::Watching(access, faults) if outcome.is_err() => self.give_up_race(id, access, faults),
+            State::Watching(access, faults) | State::Borrowing(access, faults) if outcome.is_err() => {
+                self.give_up_race(id, access, faults)
+            }
+            State::Borrowing(access, faults) => self.overwrite(id, access, faults),
+            State::Overwriting(_) => self.agenda.after(Duration::ZERO, Event::Resume(id)),
             State::Faulting(access, faults) | State::Watching(access, faults) => {
                 assert!(outcome.is_ok(), "a fault of {id:?} ended with {outcome:?}");
                 self.access(id, access, faults);
@@ -455,24 +462,6 @@ impl World {
         self.follow_up(id);
     }
 
-    fn watch(&mut self, id: WorkerId, step: Step, faults: u32) {
-        self.process(id).calls += 1;
-        self.set_deadline(id, &Patience::For(WATCH_PATIENCE));
-        self.begin(id, Call::Watch(vec![bytes_of(&step)]), State::Watching(step, faults));
-    }
-
-    /// A random program uses bytes of others' open sections, and those may be waiting for it. It then does without.
-    fn give_up_race(&mut self, id: WorkerId, step: Step, faults: u32) {
-        let (range, _) = bytes_of(&step);
-        if !(self.process(id).is_main && self.oracle().is_in_others_section(id, range)) {
-            return self.watch(id, step, faults);
-        }
-        if let Step::Load(_, length) = step {
-            self.process(id).thread.mailbox.loaded.set(vec![0; length]);
-        }
-        self.agenda.after(Duration::ZERO, Event::Resume(id));
-    }
-
     pub(super) fn access(&mut self, id: WorkerId, step: Step, faults: u32) {
         assert!(faults < MOST_FAULTS, "{id:?} faults for ever on {step:?}");
         let (Range { start: at, .. }, needed) = bytes_of(&step);
@@ -517,7 +506,7 @@ impl World {
     }
 }
 
-fn bytes_of(step: &Step) -> (Range<Address>, Access) {
+pub(super) fn bytes_of(step: &Step) -> (Range<Address>, Access) {
     match *step {
         Step::Load(at, length) => (at..Address(at.0 + length as u64), Access::Read),
         Step::Store(at, ref values) => (at..Address(at.0 + values.len() as u64), Access::Write),

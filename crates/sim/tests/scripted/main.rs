@@ -16,6 +16,7 @@ mod meshes;
 mod neighbours;
 mod nested;
 mod overtaking;
+mod overwrites;
 #[cfg(feature = "planted-bugs")]
 mod planted_bugs;
 mod promises;

@@ -1,9 +1,9 @@
 //! The stories' own test: each of these must fail when its bug is switched on. `make planted-bugs` runs them.
 
 macro_rules! catches {
-    ($($name:ident: $bug:ident by $story:path,)*) => {$(
+    ($($name:ident: $bug:ident by $story:ident $(saying $message:literal)?,)*) => {$(
         #[test]
-        #[should_panic]
+        #[should_panic$((expected = $message))?]
         fn $name() {
             planted::switch_on(Some(planted::Bug::$bug));
             $story();
@@ -22,6 +22,7 @@ use crate::loans::*;
 use crate::meshes::*;
 use crate::neighbours::*;
 use crate::overtaking::*;
+use crate::overwrites::*;
 use crate::promises::*;
 use crate::races::*;
 use crate::restarts::*;
@@ -40,6 +41,8 @@ catches! {
     held_back_read: HeldBackBytesRead by a_reader_waits_for_the_unlock_but_not_for_a_neighbour,
     held_back_on_a_seat: SeatHidesHeldBackBytes by the_word_of_them_passes_through_a_seat,
     held_back_by_the_dead: HeldBackBytesDieUnpublished by a_reader_finds_what_was_saved_just_before_its_holder_died,
+    early_stamp: StampedBeforeOverwritten by a_kill_at_any_moment_of_the_store_leaves_the_saved_write_or_the_store saying "wrong byte",
+    unstamped_store: OverwriteUnstamped by a_store_of_the_value_from_before_the_section_counts saying "wrong byte",
     torn_word: TornWord by an_inner_unlock_saves_what_it_stored_to_and_no_neighbour_in_the_word,
     stale_bias: BiasHidesStalePages by an_acquire_of_a_biased_lock_shows_what_has_been_published,
     missed_post: FlushMissesPostedReleases by a_round_waits_for_a_posted_release_whose_page_has_yet_to_get_home,

@@ -8,7 +8,7 @@ use lockclock_sim::program::Thread;
 
 const MAIN: WorkerId = WorkerId(0);
 
-fn threads_program() -> Story {
+pub fn threads_program() -> Story {
     Story::with(5, 1, |setup| setup.job.mode = Mode::Threads)
 }
 
@@ -16,7 +16,7 @@ fn stall_registry(story: &mut Story) {
     story.crash(story.chain_of(ShardId::REGISTRY)[1]);
 }
 
-async fn create(creator: &Thread, count: u32) {
+pub async fn create(creator: &Thread, count: u32) {
     for _ in 0..count {
         let start = Start { bytes: vec![1], place: None };
         assert_eq!(creator.ask(Question::Spawn { start }).await, Ok(Answer::Done));

@@ -10,7 +10,7 @@ use crate::types::job::Exit;
 use crate::wire::RequestId;
 use crate::wire::request::{Done, Release, Request, Within, WriteBack};
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Address, Block, Changes, Clock, Page, PageMap, Stamp};
+use lockclock_memory::{Address, Block, Changes, Clock, Page, PageDiff, PageMap, Stamp};
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -28,6 +28,8 @@ pub(crate) enum Task {
         range: Range<Address>,
         after: Stamp,
     },
+    /// For the page that these bytes are to be stored in.
+    Overwrite(Page, PageDiff),
     /// For the requests through this one, since a claim among them may leave these pages with this node alone.
     Discard(Vec<Range<Page>>, RequestId),
     /// For every node to have discarded them.

@@ -257,6 +257,9 @@ impl Agent {
             Task::Rewrite { range, .. } if range.is_empty() => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
+            Task::Overwrite(page, ref bytes) if self.pages.overwrite(worker, page, bytes, cx) => {
+                (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
+            }
             Task::Release(release @ Release { is_posted: true, joined, .. }, _) => {
                 let task = Task::SavePosted(release.lock, self.commit(worker, release, cx));
                 self.pages.accounts.press(worker);

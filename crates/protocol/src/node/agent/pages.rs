@@ -37,6 +37,9 @@ impl Agent {
                 (Task::Fault(fault), Some((page, owner))) if fault.page() == page => {
                     cx.stop_for_loss(page, owner)
                 }
+                (&Task::Overwrite(wanted, _), Some((page, owner))) if wanted == page => {
+                    cx.stop_for_loss(page, owner)
+                }
                 _ => self.advance(worker, cx),
             }
         }

@@ -77,6 +77,7 @@ impl Agent {
                 });
             }
             Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after },
+            Request::Overwrite(page, bytes) => client.task = Task::Overwrite(page, bytes),
             Request::Discard(pages) => client.task = Task::Discard(pages, self.pages.in_flight.last()),
             Request::Acquire { lock, wait, written, .. } if !self.pages.stamp_writes(&written, cx) => {
                 client.task =

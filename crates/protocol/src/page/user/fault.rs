@@ -285,11 +285,35 @@ impl PageUser {
         }
     }
 
+    /// Makes a worker's unlocked store, and counts it as written now. False if it must first wait for the page.
+    ///
+    /// The two are one step. Bytes that were stamped before they were stored would undo a saved write if the worker died
+    /// in between. The other way round, the stamp could go to what another worker has stored in answer.
+    pub fn overwrite(&mut self, worker: WorkerId, page: Page, bytes: &PageDiff, cx: &mut Context) -> bool {
+        let (block, pages) = (page.block(), PageSet::of(page));
+        if !self.block(block).whole().contains(page) {
+            self.block(block).add_waiter(worker);
+            self.make_homed(block, pages, cx);
+            self.request(block, pages, pages, false, cx);
+            return false;
+        }
+        cx.time = cx.time.max(bytes.latest());
+        let stamp = cx.next_stamp();
+        self.fill_image(block, pages, cx);
+        cx.image.store(page, bytes);
+        planted::bug!(OverwriteUnstamped => return true);
+        bytes.runs().for_each(|(at, run)| self.count_as_written(page, PageDiff::written(at, run, stamp), cx));
+        true
+    }
+
     fn rewrite_within_page(&mut self, range: Range<Address>, stamp: Stamp, cx: &mut Context) {
         let (page, offset) = (range.start.page(), range.start.offset());
         self.fill_image(page.block(), PageSet::of(page), cx);
         let bytes = &cx.image.page(page)[offset..][..(range.end.0 - range.start.0) as usize];
-        let diff = PageDiff::written(offset, bytes, stamp);
+        self.count_as_written(page, PageDiff::written(offset, bytes, stamp), cx);
+    }
+
+    fn count_as_written(&mut self, page: Page, diff: PageDiff, cx: &mut Context) {
         self.block(page.block()).change_twin(page, |frame| _ = frame.merge(&diff), cx);
         self.unpublished.add(page, diff);
         self.recharge(page.block(), cx);
