@@ -404,3 +404,10 @@ fn an_idle_threads_handler_sees_what_main_has_stored_since_the_last_region() {
     }
     program.compare("--consistency auto", "sent").success();
 }
+
+#[test]
+fn a_task_knows_that_it_is_explicit() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/openmp/explicit_tasks.c", &["-fopenmp"]);
+    assert_eq!(sandbox.run("run -- ./explicit_tasks").success(), "0 1 0\n");
+}

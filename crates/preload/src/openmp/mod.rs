@@ -73,6 +73,7 @@ struct Task {
     scratch: Option<*mut c_void>,
     reductions: Reductions,
     is_final: bool,
+    is_explicit: bool,
 }
 
 impl Task {
@@ -89,6 +90,7 @@ impl Task {
             scratch: None,
             reductions: Reductions::NONE,
             is_final: false,
+            is_explicit: false,
         }
     }
 

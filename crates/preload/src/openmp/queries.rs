@@ -46,6 +46,7 @@ getters! {
     omp_get_cancellation, omp_get_cancellation_: |_| false;
     omp_in_parallel, omp_in_parallel_: |task| (task.lineage.active_level > 0);
     omp_in_final, omp_in_final_: |task| task.is_final;
+    omp_in_explicit_task, omp_in_explicit_task_: |task| task.is_explicit;
     omp_get_level, omp_get_level_: |task| task.lineage.level;
     omp_get_active_level, omp_get_active_level_: |task| task.lineage.active_level;
     omp_get_nested, omp_get_nested_: |task| (task.settings.max_active_levels > task.lineage.active_level.max(1));

@@ -62,7 +62,7 @@ impl Template {
         }
         let parent = with_task(|task| *task);
         DEPTH.fetch_add(1, Relaxed);
-        Task { is_final: parent.is_final || self.flags & FINAL != 0, ..parent }
+        Task { is_final: parent.is_final || self.flags & FINAL != 0, is_explicit: true, ..parent }
             .run(|| Body(function, variables).run());
         DEPTH.fetch_sub(1, Relaxed);
         if is_copied {
