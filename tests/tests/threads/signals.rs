@@ -210,5 +210,8 @@ fn a_handler_that_forks_repeats_no_line() {
 
 #[test]
 fn a_limit_on_processor_time_counts_the_other_threads() {
-    Program::new("time_limit.c").compare_under(&["auto", "release"], "");
+    let program = Program::new("time_limit.c");
+    program.compare_under(&["auto", "release"], "");
+    program.compare_under(&["auto", "release"], "repeat");
+    program.is_stopped("create", "CLOCK_PROCESS_CPUTIME_ID");
 }

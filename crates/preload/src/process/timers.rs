@@ -19,6 +19,8 @@ use std::time::Duration;
 /// The numbers from here on stand for the timers that threads other than `main` have made.
 const FIRST_NUMBER: usize = 1 << 30;
 const MAX_TIMERS: usize = 1 << 24;
+/// The clock of the whole program's processor time, and the name by which libc passes that on.
+const PROGRAMS_CLOCK: [c_int; 2] = [libc::CLOCK_PROCESS_CPUTIME_ID, -6];
 const REAL: usize = libc::ITIMER_REAL as usize;
 
 /// An `itimerval`: the seconds and microseconds of a period, and of the time that is left.
@@ -43,12 +45,18 @@ pub fn emulate(call: SystemCall) -> Emulated {
     {
         remote::try_ask(maker, lockclock::runtime::forget_skipped, own);
     }
-    if call.number == SYS_setitimer && me() == MAIN {
-        processor_timers::before_setting(call.arguments[0] as c_int);
+    let is_processors = [ITIMER_VIRTUAL, ITIMER_PROF].contains(&(call.arguments[0] as c_int));
+    if call.number == SYS_setitimer && is_processors {
+        remote::try_ask(MAIN, |()| processor_timers::before_setting(), ());
     }
     match call.number {
         SYS_timer_getoverrun => Some(count_overruns(call)),
+        SYS_timer_create if PROGRAMS_CLOCK.contains(&(call.arguments[0] as c_int)) => {
+            processor_timers::before_creating();
+            None
+        }
         _ if is_alone() => None,
+        SYS_setitimer | SYS_getitimer if is_processors && me() != MAIN => forward::make_in(MAIN, call),
         SYS_alarm | SYS_setitimer if (is_real || call.number == SYS_alarm) && !is_keeper() => {
             take_over();
             None
@@ -145,8 +153,7 @@ fn create(call: SystemCall) -> Result<usize, Errno> {
     if manner == libc::SIGEV_SIGNAL {
         strays::expect(signal);
     }
-    let is_processors =
-        |clock| clock < 0 || [libc::CLOCK_PROCESS_CPUTIME_ID, libc::CLOCK_THREAD_CPUTIME_ID].contains(&clock);
+    let is_processors = |clock| clock < 0 || clock == libc::CLOCK_THREAD_CPUTIME_ID;
     if manner != libc::SIGEV_THREAD_ID && !is_processors(call.arguments[0] as c_int) {
         LASTING.with(move |lasting| lasting.push(own));
     }

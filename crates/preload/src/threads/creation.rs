@@ -138,6 +138,7 @@ fn create(
     blocked: Option<Signals>,
 ) -> Result<(), Refusal> {
     rights::refuse_own_root();
+    crate::trap::processor_timers::refuse_threads();
     let launch = Launch {
         handle,
         blocked: blocked.unwrap_or_else(Signals::blocked),

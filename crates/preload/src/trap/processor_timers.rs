@@ -1,13 +1,14 @@
-//! `ITIMER_VIRTUAL` and `ITIMER_PROF`, if `main` has set one to fire once, as a limit on the program's processor time.
+//! `ITIMER_VIRTUAL` and `ITIMER_PROF`, which count the whole program's processor time. They run in `main`'s process.
 //!
 //! The kernel counts only `main`'s process. So the thread that [looks](super::strays::watch) there asks the other threads for their times,
 //! and takes what those have grown by off the timer. A thread's time before its first answer and after its last is missed, so the
 //! timer may be late.
 //!
-//! A repeating one is left alone. It is a profiler's, whose handler would lay the others' time to where `main` waits.
+//! A timer that `timer_create` has made on that clock is refused in a program with threads.
 
-use crate::base::context::{Flag, ProcessWide};
+use crate::base::context::{Flag, ProcessWide, is_alone};
 use crate::base::signals::Sent;
+use crate::base::stop;
 use crate::base::system_call::SystemCall;
 use libc::c_int;
 use lockclock::runtime;
@@ -29,12 +30,29 @@ struct Accounts {
 
 static ACCOUNTS: ProcessWide<Accounts> = ProcessWide::new(Accounts { latest: BTreeMap::new(), owed: [0; 2] });
 static HAS_BEEN_SET: Flag = Flag::new();
+static HAS_CREATED: Flag = Flag::new();
 
-/// To be told in `main`'s process before the program sets an interval timer. No earlier time is then charged to it.
-pub fn before_setting(timer: c_int) {
-    if TIMERS.iter().any(|&(kind, _)| kind == timer) {
-        ACCOUNTS.with(|accounts| *accounts = Accounts { latest: BTreeMap::new(), owed: [0; 2] });
-        HAS_BEEN_SET.set(true);
+/// To be told in `main`'s process before the program sets one of them. No earlier time is then charged to it.
+pub fn before_setting() {
+    ACCOUNTS.with(|accounts| *accounts = Accounts { latest: BTreeMap::new(), owed: [0; 2] });
+    HAS_BEEN_SET.set(true);
+}
+
+/// To be told before a `timer_create` on `CLOCK_PROCESS_CPUTIME_ID`.
+pub fn before_creating() {
+    HAS_CREATED.set(true);
+    if !is_alone() {
+        refuse_threads();
+    }
+}
+
+/// Stops the job if it has made such a timer, which would not count another thread.
+pub fn refuse_threads() {
+    if HAS_CREATED.get() {
+        stop(format_args!(
+            "has both threads and a timer_create on CLOCK_PROCESS_CPUTIME_ID, which would count only one of them; use \
+             setitimer with ITIMER_PROF, or CLOCK_THREAD_CPUTIME_ID"
+        ));
     }
 }
 
@@ -72,25 +90,24 @@ pub fn charge() -> bool {
 
 fn charge_to((timer, signal): (c_int, c_int), owed: u64) -> bool {
     let [period, left] = exchange(timer, None);
-    if period != 0 || left == 0 {
-        return false;
-    } else if owed == 0 {
-        return true;
+    if left == 0 || owed == 0 {
+        return left > 0;
     }
     // It is stopped first, since it may have fired meanwhile.
-    let [_, left] = exchange(timer, Some(0));
-    if left > owed {
-        exchange(timer, Some(left - owed));
-    } else if left > 0 {
+    let [period, left] = exchange(timer, Some([period, 0]));
+    let next = if left > owed { left - owed } else { period };
+    exchange(timer, Some([period, next]));
+    if (1..=owed).contains(&left) {
         runtime::handlers::always_publish();
         Sent::plain(signal).deliver(None);
     }
-    left > owed
+    next > 0
 }
 
-/// Gives a timer's period and the time that it has left, and then sets it to fire once after `time`, if that is given.
-fn exchange(timer: c_int, time: Option<u64>) -> [u64; 2] {
-    let (new, mut old) = (time.map(|it| [0, 0, it / MICROSECONDS, it % MICROSECONDS]), [0_u64; 4]);
+/// Gives a timer's period and the time that it has left, and then sets those to `times`, if they are given.
+fn exchange(timer: c_int, times: Option<[u64; 2]>) -> [u64; 2] {
+    let (new, mut old) =
+        (times.map(|times| times.map(|it| [it / MICROSECONDS, it % MICROSECONDS])), [0_u64; 4]);
     let (timer, place) = (timer as usize, old.as_mut_ptr().expose_provenance());
     // SAFETY: each is the four words of an `itimerval`, and private.
     let call = unsafe {
