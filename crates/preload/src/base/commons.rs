@@ -64,6 +64,7 @@ pub enum Place {
     ThreadNames,
     FutexWaiters,
     RenewableLoads,
+    UsersOfThreadData,
     FileOffsets,
     OptionScan,
     SystemLog,

@@ -4,10 +4,10 @@
 
 use super::catalogue::{self, Load, Request};
 use super::loader::{self, Arrival, DLOPEN, original};
-use super::{HANDLES, bypasses, construct, handle_of, is_programs, load_all, load_each, renewal, take_in};
+use super::{HANDLES, bypasses, handle_of, is_programs, load_all, load_each, renewal, take_in, users};
 use crate::base::commons::Place;
 use crate::base::context::{in_program, me};
-use crate::base::image::{Constructor, Definition};
+use crate::base::image::Definition;
 use crate::base::interposers::{interposers, routed};
 use crate::base::{image, layout, single_thread};
 use crate::synchronisation;
@@ -59,6 +59,7 @@ fn choose_search(handle: usize, name: usize, caller: usize, ours: *const (), lib
             if bypasses::would_pass_us_by(name, is_next, std::ptr::eq(libcs, &DLVSYM), caller) {
                 return (interposer as *const ()).addr();
             }
+            renewal::note_search(name);
         }
     }
     choose_by_handle(handle, ours, libcs)
@@ -91,7 +92,8 @@ fn as_only_loader<R>(work: impl FnOnce() -> R) -> R {
 fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Option<usize> {
     let earlier =
         HANDLES.with(|handles| handles.iter().find(|(_, known)| **known == handle).map(|(&index, _)| index));
-    if request.mode & libc::RTLD_NOLOAD != 0 && earlier.is_some_and(renewal::is_closed) {
+    let (root, mode) = (users::file_of(handle), request.mode);
+    if mode & libc::RTLD_NOLOAD != 0 && renewal::is_closed(&root) {
         return None;
     }
     if let Some(index) = earlier {
@@ -100,11 +102,7 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Option
     if let Some(index) = earlier
         && request.mode & libc::RTLD_GLOBAL == 0
     {
-        if request.mode & libc::RTLD_NODELETE == 0 {
-            renewal::open_again(index)
-        } else {
-            renewal::keep(index)
-        }
+        renewal::open(&root, mode, &[]);
         synchronisation::publish_with(Place::Loading.lock());
         return Some(index);
     }
@@ -121,12 +119,11 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Option
     });
     needs.extend(earlier);
     let files = arrivals.iter().filter_map(|arrival| arrival.new_file.clone()).collect();
-    let (load, constructors) = (Load { request, maker: me(), files, needs }, constructors_of(&arrivals));
+    let load = Load { request, maker: me(), files, needs };
     let index = catalogue::add(&load);
     HANDLES.with(|handles| handles.insert(index, handle));
-    earlier.into_iter().for_each(renewal::keep);
-    renewal::note_load(index, &load, &arrivals, &constructors);
-    construct(&constructors);
+    renewal::note_arrivals(index, &arrivals);
+    renewal::open(&root, mode, &arrivals);
     synchronisation::publish_with(Place::Loading.lock());
     earlier.or(Some(index))
 }
@@ -144,12 +141,6 @@ fn rivals_of(arrivals: &[Arrival], mode: c_int) -> Vec<usize> {
         is_loaded_later && !names.is_empty() && file.names().any(|(name, _)| names.contains(name))
     };
     image::objects().iter().filter(|file| is_rival(file)).map(|file| file.extent().start).collect()
-}
-
-fn constructors_of(arrivals: &[Arrival]) -> Vec<Constructor> {
-    let withheld =
-        arrivals.iter().filter_map(|arrival| Some((&arrival.object, arrival.constructors.as_ref()?)));
-    image::constructors_in_order(withheld.collect())
 }
 
 /// Calls one of libc's functions with this process's own handle for a load.
@@ -188,7 +179,8 @@ unsafe extern "C" fn information(handle: usize, request: usize, answer: usize) -
 extern "C" fn close(handle: usize) -> c_int {
     if in_program() {
         as_only_loader(|| {
-            renewal::close(handle - layout::HANDLES.start);
+            load_all();
+            renewal::close(&users::file_of(handle_of(handle - layout::HANDLES.start)));
             synchronisation::publish_with(Place::Loading.lock());
         });
     }

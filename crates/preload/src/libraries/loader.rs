@@ -66,7 +66,9 @@ pub fn open(request: &Request, expected: Vec<File>) -> Option<(*mut c_void, Vec<
         (request.name.as_deref().map_or(std::ptr::null(), CStr::as_ptr), ret_near(request.caller));
     let outer = PROGRESS.with(|progress| progress.replace(Progress { expected, ..Progress::default() }));
     // SAFETY: these are `dlopen` and its arguments.
-    let handle = unsafe { call_from(name, request.mode, original(&DLOPEN), way_back) };
+    let load = || unsafe { call_from(name, request.mode, original(&DLOPEN), way_back) };
+    // It runs the constructors of private libraries, whose blocks a deputy must be able to use.
+    let handle = crate::heap::malloc::unshared(load);
     let progress = PROGRESS.with(|progress| std::mem::replace(progress, outer))?;
     if handle.is_null() { None } else { Some((handle, progress.arrivals)) }
 }

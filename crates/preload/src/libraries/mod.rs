@@ -12,11 +12,14 @@ mod bypasses;
 mod calls;
 mod catalogue;
 mod compilers;
+mod first_values;
+mod fortrans_runtime;
 pub mod loader;
 pub mod renewal;
 pub mod startup;
 mod statics;
 mod thread_data;
+mod users;
 
 use crate::base::context::{IS_PROGRAMS, Solo, is_alone, is_child};
 use crate::base::image::{self, Constructor, Object};

@@ -1,186 +1,216 @@
-//! A library that is closed and loaded again begins anew, as it does natively. It stays mapped: its destructors run at the last
-//! `dlclose`, and the next `dlopen` gives its globals their first values and runs its constructors.
+//! A library that is closed and loaded again begins anew, as it does natively. It stays mapped: its destructors run when libc would
+//! have unloaded it, and the next `dlopen` that needs it gives its globals their first values and runs its constructors.
 //!
-//! Why it is safe. That is done only to a load that libc would have unloaded, so the program cannot be using it. Wherever that
-//! is in doubt the load is left as it is, which POSIX allows. The caller holds the lock for loading.
+//! Why it is safe. Each file is counted as libc counts it. It is closed only when no handle, no destructor of a thread-local object and
+//! no [other file](super::users) needs it, so the program cannot be using it. Whoever opens or closes holds the lock for loading.
 
-use super::catalogue::{self, Load, Stored};
+use super::first_values::FirstValues;
 use super::loader::Arrival;
-use super::thread_data;
+use super::{catalogue, fortrans_runtime, thread_data, users};
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::{Flag, is_alone};
-use crate::base::image::{self, Constructor, Definition, Object};
-use crate::base::layout;
-use crate::synchronisation::insist;
-use lockclock::runtime;
-use lockclock_memory::{Address, PAGE_SIZE};
-use lockclock_protocol::call::Call;
-use lockclock_protocol::job::Consistency;
-use serde::{Deserialize, Serialize};
-use std::ops::Range;
+use crate::base::context::{Flag, in_program};
+use crate::base::image::{self, Definition, Object, Withheld};
+use crate::base::interposers::interposers;
+use crate::base::{layout, stop};
+use libc::c_int;
+use std::ffi::CStr;
 
-/// A later load is never begun anew.
-const MAX_RENEWABLE: usize = 1 << 16;
+const MAX_FILES: usize = 1 << 20;
 
+type ThreadDestructor = unsafe extern "C" fn(usize);
+
+/// A file that was loaded with `dlopen`.
 #[derive(Clone, Copy)]
-struct Renewable {
-    /// In the catalogue.
-    load: usize,
-    /// How many times it is open.
-    references: usize,
-    /// An encoded [`Beginning`].
-    beginning: Stored,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Beginning {
-    /// An address in the load's one file whose globals are shared.
+struct Life {
+    /// Its first address.
     file: usize,
-    link_name: Vec<u8>,
-    /// Each stretch of those globals, with its first bytes. The rest of it is zeroes.
-    globals: Vec<(Range<usize>, Stored)>,
-    constructors: Vec<usize>,
+    /// The load of the catalogue that brought it.
+    load: usize,
+    /// Its handles, and its thread-local objects whose destructors have yet to run.
+    references: usize,
+    is_open: bool,
+    is_global: bool,
+    /// Whether libc would never unload it.
+    stays: bool,
+    /// `None` for a private library.
+    constructors: Option<Withheld>,
+    globals: Option<FirstValues>,
 }
 
 // SAFETY: zeroes are an empty list.
-static RENEWABLE: Record<List<Renewable, MAX_RENEWABLE>> = unsafe { Record::at(Place::RenewableLoads) };
+static LIVES: Record<List<Life, MAX_FILES>> = unsafe { Record::at(Place::RenewableLoads) };
 static IS_EXITING: Flag = Flag::new();
 
-impl Renewable {
-    fn beginning(&self) -> Beginning {
-        postcard::from_bytes(self.beginning.bytes()).expect("the same library wrote it")
-    }
-
-    /// `None` unless this process has made the load.
-    fn file(&self) -> Option<Object> {
-        image::around(self.beginning().file)
-    }
+struct Files {
+    /// Each file of this process, in the order of loading. Those that came with the program have no life.
+    all: Vec<(Object, Option<Life>)>,
+    needs: users::Needs,
 }
 
-/// Whether libc may keep this file, as it does for the destructors of thread-local objects, or it has handlers for `fork`.
-fn must_stay(file: &Object) -> bool {
-    file.is_never_unloaded()
-        || [c"__cxa_thread_atexit", c"__cxa_thread_atexit_impl"].into_iter().any(|name| file.imports(name))
-        || file.names().any(|(_, definition)| definition == Definition::Unique)
-        || [c"__register_atfork", c"pthread_atfork"].into_iter().any(|name| file.imports(name))
-}
+impl Files {
+    fn now() -> Self {
+        let lives = LIVES.with(|lives| lives.to_vec());
+        let with_life = |file: Object| {
+            let start = file.extent().start;
+            (file, lives.iter().find(|life| life.file == start).copied())
+        };
+        let loaded = image::objects();
+        Self { needs: users::Needs::among(&loaded), all: loaded.into_iter().map(with_life).collect() }
+    }
 
-fn first_values(file: &Object) -> Vec<(Range<usize>, Stored)> {
-    let mut stretches = Vec::new();
-    for globals in file.globals(|_| false) {
-        let (mut start, end) = (globals.pages.start, globals.pages.end);
-        for private in globals.private_parts.into_iter().chain(std::iter::once(end..end)) {
-            if start < private.start {
-                let length = globals.initialised_end.clamp(start, private.start) - start;
-                // SAFETY: they are part of the file.
-                let bytes = unsafe { std::slice::from_raw_parts(start as *const u8, length) };
-                stretches.push((start..private.start, Stored::copy_of(bytes)));
+    fn select(&self, is_wanted: impl Fn(Option<Life>) -> bool) -> Vec<&Object> {
+        self.all.iter().filter(|(_, life)| is_wanted(*life)).map(|(file, _)| file).collect()
+    }
+
+    fn life_of(&self, file: &Object) -> Option<Life> {
+        self.all.iter().find(|(other, _)| other.base == file.base)?.1
+    }
+
+    /// Where the loader looks for the symbols of a file of this load.
+    fn scope(&self, load: Option<usize>) -> Vec<&Object> {
+        self.select(|life| life.is_none_or(|life| life.is_global || Some(life.load) == load))
+    }
+
+    fn uses(&self, user: &Object, file: &Object) -> bool {
+        let scope = self.scope(self.life_of(user).map(|life| life.load));
+        self.needs.has(user, file)
+            || user.base != file.base && users::bound_names(user, file, &scope).next().is_some()
+    }
+
+    /// The open files that libc would unload now.
+    fn unused(&self) -> Vec<&Object> {
+        let is_idle = |life: Life| life.references == 0 && !life.stays;
+        let mut idle = self.select(|life| life.is_some_and(|life| life.is_open && is_idle(life)));
+        let mut kept = self.select(|life| life.is_none_or(|life| life.is_open && !is_idle(life)));
+        users::take_used(&mut kept, &mut idle, |user, file| self.needs.has(user, file));
+        // Comparing symbols costs far more, and few files are left for it.
+        users::take_used(&mut kept, &mut idle, |user, file| self.uses(user, file));
+        idle
+    }
+
+    /// A global file that is closed still offers its symbols, which would take the place of those that `user` is meant to get.
+    fn refuse_closed_definitions(&self, user: &Object) {
+        for closed in self.select(|life| life.is_some_and(|life| life.is_global && !life.is_open)) {
+            let scope = self.scope(None);
+            if let Some(name) = users::bound_names(user, closed, &scope).find(|name| !closed.is_weak(name)) {
+                refuse_closed_definition(closed, name);
             }
-            start = start.max(private.end);
         }
     }
-    stretches
 }
 
-/// To be told of a new load before its `constructors` run. One that brings other libraries with it stays, since a later load may
-/// come to share those. So does one that needs the runtime of Fortran or C++ where the program does not: libc would
-/// reset the first with it, and keeps it for the sake of the second.
-pub fn note_load(index: usize, load: &Load, arrivals: &[Arrival], constructors: &[Constructor]) {
-    let needed = Vec::from_iter(arrivals.iter().flat_map(|it| it.object.needed()).map(image::file_name));
-    let earlier = RENEWABLE.with(|list| list.to_vec());
-    earlier.iter().filter(|it| needed.contains(&&*it.beginning().link_name)).for_each(|it| keep(it.load));
-    let loaded = image::objects();
-    // The loader has matched that name by its inode, so any open library may be the one.
-    if needed.iter().any(|name| loaded.iter().all(|it| it.link_name() != *name && it.file_name() != *name)) {
-        RENEWABLE.with(|list| list.retain(|it| it.references == 0));
-    }
-    let files = Vec::from_iter(arrivals.iter().filter(|it| it.constructors.is_some()).map(|it| &it.object));
-    let [file] = files[..] else { return };
-    let has_own_runtime = loaded.iter().any(|it| {
-        let has_state = [&b"libgfortran"[..], b"libstdc++"].contains(&image::stem(it.file_name()));
-        has_state && needed.contains(&it.link_name()) && layout::LIBRARIES.contains(&it.extent().start)
-    });
-    if load.request.mode & (libc::RTLD_GLOBAL | libc::RTLD_NODELETE) != 0
-        || has_own_runtime
-        || must_stay(file)
-    {
-        return;
-    }
-    let beginning = Beginning {
-        file: file.extent().start,
-        link_name: file.link_name().into(),
-        globals: first_values(file),
-        constructors: constructors.iter().map(|&constructor| constructor as usize).collect(),
-    };
-    let beginning = Stored::copy_of(&postcard::to_stdvec(&beginning).expect("it can be encoded"));
-    RENEWABLE.with(|list| _ = list.try_push(Renewable { load: index, references: 1, beginning }));
+fn refuse_closed_definition(file: &Object, name: &CStr) -> ! {
+    // Either may lie in shared memory, which a stop cannot read.
+    let (path, name) = (file.path().to_owned(), name.to_owned());
+    stop(format_args!(
+        "needs {name:?} after the dlclose of {path:?}, whose symbols cannot be taken back; load that library without RTLD_GLOBAL"
+    ))
 }
 
-/// Changes how many times a load is open, and gives it as it was.
-fn recount(load: usize, change: isize) -> Option<Renewable> {
-    RENEWABLE.with(|list| {
-        let entry = list.iter_mut().find(|it| it.load == load)?;
-        let before = *entry;
-        entry.references = entry.references.saturating_add_signed(change);
-        Some(before)
-    })
+fn change(file: usize, change: impl FnOnce(&mut Life)) {
+    LIVES.with(|lives| lives.iter_mut().find(|life| life.file == file).map(change));
+}
+
+/// To be told of the files of a new load before they are [opened](open).
+pub fn note_arrivals(load: usize, arrivals: &[Arrival]) {
+    for Arrival { object, constructors, .. } in arrivals {
+        let stays = object.is_never_unloaded() || object.names().any(|(_, it)| it == Definition::Unique);
+        let is_renewed = !stays && (constructors.is_some() || fortrans_runtime::is(object));
+        let life = Life {
+            file: object.extent().start,
+            load,
+            references: 0,
+            is_open: false,
+            is_global: false,
+            stays,
+            constructors: *constructors,
+            globals: is_renewed.then(|| FirstValues::of(object)),
+        };
+        if LIVES.with(|lives| lives.try_push(life)).is_err() {
+            stop(format_args!("has loaded more than {MAX_FILES} libraries"));
+        }
+    }
 }
 
 /// Whether libc would have unloaded it.
-pub fn is_closed(load: usize) -> bool {
-    recount(load, 0).is_some_and(|it| it.references == 0)
+pub fn is_closed(file: &Object) -> bool {
+    LIVES.with(|lives| lives.iter().any(|life| life.file == file.extent().start && !life.is_open))
 }
 
-/// Counts a `dlopen` of a load that has been made before.
-pub fn open_again(load: usize) {
-    if let Some(closed) = recount(load, 1).filter(|it| it.references == 0) {
-        let Beginning { globals, constructors, .. } = closed.beginning();
-        globals.into_iter().for_each(|(stretch, bytes)| restore(stretch, bytes.bytes()));
-        // SAFETY: they were taken from functions of that type.
-        let function = |address| unsafe { std::mem::transmute::<usize, Constructor>(address) };
-        super::construct(&Vec::from_iter(constructors.into_iter().map(function)));
+/// Counts a `dlopen` of `root`, and runs the constructors of its `arrivals` and of the closed files that it needs.
+pub fn open(root: &Object, mode: c_int, arrivals: &[Arrival]) {
+    let files = Files::now();
+    let is_new = |file: &Object| arrivals.iter().any(|arrival| arrival.object.base == file.base);
+    let (mut needed, mut others): (Vec<_>, _) =
+        files.select(|life| life.is_some()).into_iter().partition(|it| it.base == root.base || is_new(it));
+    users::take_used(&mut needed, &mut others, |user, file| files.needs.has(user, file));
+    LIVES.with(|lives| {
+        for life in lives.iter_mut().filter(|life| needed.iter().any(|it| it.extent().start == life.file)) {
+            life.is_open = true;
+            life.is_global |= mode & libc::RTLD_GLOBAL != 0;
+            if life.file == root.extent().start {
+                life.references += 1;
+                life.stays |= mode & libc::RTLD_NODELETE != 0;
+            }
+        }
+    });
+
+    let if_closed = |file| Some((file, files.life_of(file).filter(|life| !life.is_open)?));
+    let (woken, opened) = (Vec::from_iter(needed.into_iter().filter_map(if_closed)), Files::now());
+    for (file, life) in &woken {
+        opened.refuse_closed_definitions(file);
+        match (life.globals.filter(|_| !is_new(file)), life.constructors) {
+            (Some(globals), Some(_)) => globals.restore(),
+            (Some(_), None) => fortrans_runtime::refuse_old_state(woken.iter().map(|(file, _)| *file)),
+            (None, _) => {}
+        }
     }
+    let withheld = woken.iter().filter_map(|(file, life)| Some((*file, life.constructors.as_ref()?)));
+    super::construct(&image::constructors_in_order(withheld.collect()));
 }
 
-/// Leaves a load open for good.
-pub fn keep(load: usize) {
-    open_again(load);
-    RENEWABLE.with(|list| list.retain(|it| it.load != load));
-}
-
-/// Leaves the pages that are right already unwritten.
-fn restore(stretch: Range<usize>, first: &[u8]) {
-    let job = &runtime::welcome().job;
-    if job.consistency != Consistency::Release || job.outlives_workers() {
-        // The library's own locks may still carry bytes of its last life.
-        insist(Call::Renew(Address(stretch.start as u64)..Address(stretch.end as u64)));
-    }
-    // SAFETY: they are globals of a library that nobody has open.
-    let (data, zeroes) = unsafe {
-        std::slice::from_raw_parts_mut(stretch.start as *mut u8, stretch.len()).split_at_mut(first.len())
-    };
-    let changed = data.chunks_mut(PAGE_SIZE).zip(first.chunks(PAGE_SIZE)).filter(|(now, first)| now != first);
-    changed.for_each(|(now, first)| now.copy_from_slice(first));
-    zeroes.chunks_mut(PAGE_SIZE).filter(|it| it.iter().any(|&byte| byte != 0)).for_each(|it| it.fill(0));
-}
-
-/// Counts a `dlclose`.
-pub fn close(load: usize) {
+/// Counts a `dlclose` of `root`, and runs the destructors of all that libc would unload. This process must have made every load.
+pub fn close(root: &Object) {
     if IS_EXITING.get() {
         return;
     }
-    if let Some(last) = recount(load, -1).filter(|it| it.references == 1) {
-        super::handle_of(load);
-        let Some(file) = last.file() else { return };
-        // Other threads' data is out of reach.
-        if !is_alone() && thread_data::has_any(&file) {
-            return RENEWABLE.with(|list| list.retain(|it| it.load != load));
-        }
+    change(root.extent().start, |life| life.references = life.references.saturating_sub(1));
+    // One at a time, since a destructor may open or close a library itself.
+    loop {
+        let files = Files::now();
+        let unused = files.unused();
+        let is_outermost = |file: &&&Object| !unused.iter().any(|user| files.uses(user, file));
+        let Some(file) = unused.iter().find(is_outermost).or(unused.first()) else { return };
+        end(file, files.life_of(file).expect("only a file with a life is unused"));
+    }
+}
+
+fn end(file: &Object, life: Life) {
+    // What it needs stays open while its destructors run.
+    change(life.file, |life| life.references += 1);
+    if life.constructors.is_some() {
         // SAFETY: the loader would have made these calls, and after them nothing uses the library.
         unsafe {
             file.destructors().into_iter().for_each(|destroy| destroy());
-            thread_data::reset(&file);
+            thread_data::reset_everywhere(file);
         }
+    } else if let Some(globals) = life.globals {
+        fortrans_runtime::renew(file, globals);
+    }
+    change(life.file, |life| (life.references, life.is_open) = (0, false));
+}
+
+/// To be told of a `dlsym` in the global scope. Libc keeps the file in which that finds its symbol.
+pub fn note_search(name: &CStr) {
+    if catalogue::find_all(catalogue::Load::is_global).is_empty() {
+        return;
+    }
+    let files = Files::now();
+    let Some(file) = files.scope(None).into_iter().find(|file| file.symbol(name).is_some()) else { return };
+    match files.life_of(file) {
+        Some(life) if !life.is_open => refuse_closed_definition(file, name),
+        Some(life) if !life.stays => change(life.file, |life| life.stays = true),
+        _ => {}
     }
 }
 
@@ -188,8 +218,25 @@ pub fn close(load: usize) {
 pub fn before_exit() {
     IS_EXITING.set(true);
     if !catalogue::find_all(|_| true).is_empty() {
-        let closed =
-            RENEWABLE.with(|list| Vec::from_iter(list.iter().copied().filter(|it| it.references == 0)));
-        closed.iter().filter_map(Renewable::file).for_each(|file| _ = file.withhold_destructors());
+        let has_ended = |life: Option<Life>| life.is_some_and(|it| !it.is_open && it.constructors.is_some());
+        Files::now().select(has_ended).into_iter().for_each(|file| _ = file.withhold_destructors());
     }
+}
+
+unsafe extern "C" fn note_destroyed(file: usize) {
+    if in_program() {
+        change(file, |life| life.references = life.references.saturating_sub(1));
+    }
+}
+
+interposers! {
+    /// Destructors run in reverse, so ours follows the object's.
+    fn [__cxa_thread_atexit_impl](destructor: ThreadDestructor, object: usize, owner: usize) -> c_int as real
+        where in_program() && layout::LIBRARIES.contains(&owner) => {
+        if let Some(file) = image::around(owner).map(|file| file.extent().start) {
+            change(file, |life| life.references += 1);
+            real(note_destroyed, file, owner);
+        }
+        real(destructor, object, owner)
+    };
 }

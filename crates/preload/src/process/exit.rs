@@ -178,6 +178,9 @@ interposers! {
         => add(Handler::WithStatus(handler, argument));
     fn [__cxa_finalize](owner: usize) as real where owner != 0 && is_shared_file(owner) => {
         finalize(owner);
+        if !IS_EXITING.get() {
+            super::fork_handlers::forget(owner);
+        }
         real(owner);
     };
     /// And `at_quick_exit` here.

@@ -15,6 +15,8 @@ struct Handlers {
     before: Handler,
     in_parent: Handler,
     in_child: Handler,
+    /// The address by which their file names itself to `__cxa_finalize`.
+    owner: usize,
 }
 
 // SAFETY: zeroes are an empty list.
@@ -34,10 +36,15 @@ pub fn around(fork: impl FnOnce() -> pid_t) -> pid_t {
     if child < 0 { lockclock::interpose::fail(error) } else { child }
 }
 
+/// Drops the handlers of a file whose destructors have run.
+pub fn forget(owner: usize) {
+    HANDLERS.with(|all| all.retain(|it| it.owner != owner));
+}
+
 interposers! {
     /// `pthread_atfork` comes here. The handlers of private libraries stay with their globals, in each worker.
     fn [__register_atfork](before: Handler, in_parent: Handler, in_child: Handler, owner: usize) -> c_int
         where in_program() && (owner == 0 || libraries::is_programs(owner)) => {
-        HANDLERS.with(|all| all.try_push(Handlers { before, in_parent, in_child })).map_or(libc::ENOMEM, |()| 0)
+        HANDLERS.with(|all| all.try_push(Handlers { before, in_parent, in_child, owner })).map_or(libc::ENOMEM, |()| 0)
     };
 }

@@ -12,6 +12,7 @@ use rustix::mm::{MprotectFlags, mprotect};
 pub type Constructor = unsafe extern "C" fn(c_int, *mut *mut c_char, *mut *mut c_char);
 
 /// What a file said of its constructors, before it was made to say that it has none.
+#[derive(Clone, Copy)]
 pub struct Withheld {
     first: Option<usize>,
     others: usize,

@@ -109,6 +109,17 @@ impl Object {
         slots.any(|(used, _)| used == name) && self.symbol(name).is_none()
     }
 
+    /// The symbols whose addresses the loader looks up for it, be they its own or another file's.
+    pub fn relocated_names(&self) -> impl Iterator<Item = &'static CStr> {
+        let kinds = [R_X86_64_JUMP_SLOT, R_X86_64_GLOB_DAT, R_X86_64_64, R_X86_64_DTPMOD64];
+        kinds.into_iter().flat_map(|kind| self.named_places(kind)).map(|(name, _)| name)
+    }
+
+    /// Whether its symbol of this name is weak, as an inline function's is.
+    pub fn is_weak(&self, name: &CStr) -> bool {
+        self.symbols().iter().any(|it| it.st_info >> 4 == STB_WEAK && self.text(it.st_name as usize) == name)
+    }
+
     fn named_places(&self, kind: u32) -> impl Iterator<Item = (&'static CStr, Range<usize>)> {
         let symbols = self.address(DT_SYMTAB).unwrap_or(0) as *const Elf64_Sym;
         self.relocations().filter(move |it| it.r_info as u32 == kind).map(move |relocation| {
