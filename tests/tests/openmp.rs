@@ -375,7 +375,7 @@ fn any_fortran_thread_can_seed_the_program_read_its_input_and_run_a_command() {
     }
     let sandbox = Sandbox::new();
     sandbox
-        .shell("echo '#include <stdio.h>\nint peek(void) { return getc(stdin); }' | cc -c -xc - -o peek.o")
+        .shell("echo '#include <stdio.h>\nint peek(void) { return getc(stdin); }' | $CC -c -xc - -o peek.o")
         .finish()
         .success();
     sandbox.compile(
