@@ -10,8 +10,10 @@ WHEEL_PROFILE  ?= release
 SEEDS          ?= 5000
 # Every rule takes what it has built from here, whatever the environment or Cargo's configuration says.
 export CARGO_TARGET_DIR := $(CURDIR)/target
+WRAPPERS  := lockclock-cc lockclock-c++ lockclock-fc
+MARKED_CC := LOCKCLOCK_CC="$(CC)" target/quick/lockclock cc
 
-.PHONY: all quick demo product install wheel uninstall test needs privileged-tests known-bugs known-issues planted-bugs random fuzz lint advisories yardsticks comparisons clean
+.PHONY: all quick quick-product demo product install wheel uninstall test needs privileged-tests known-bugs known-issues planted-bugs random fuzz lint advisories yardsticks comparisons clean
 
 # With link-time optimisation, which takes minutes: for benchmarks.
 all:
@@ -21,8 +23,10 @@ all:
 quick:
 	$(CARGO) build --profile quick --workspace
 
-demo: build/rtm_openmp
+quick-product:
 	$(CARGO) build --profile quick -p lockclock-cli -p lockclock-preload
+
+demo: build/rtm_openmp
 	@examples/demo.sh
 
 # The command and its library, without the simulator and the other tools of the tests.
@@ -31,6 +35,7 @@ product:
 
 install: product
 	install -D -m 755 -t $(DESTDIR)$(PREFIX)/bin $(RELEASE)/lockclock
+	for name in $(WRAPPERS); do install -m 755 crates/cli/one-word.sh $(DESTDIR)$(PREFIX)/bin/$$name || exit; done
 	install -D -m 755 -t $(DESTDIR)$(PREFIX)/lib $(RELEASE)/liblockclock.so
 	install -D -m 644 -t $(DESTDIR)$(PREFIX)/include include/lockclock.h
 	install -d $(DESTDIR)$(PREFIX)/lib/pkgconfig $(DESTDIR)$(PREFIX)/lib/lockclock
@@ -39,17 +44,19 @@ install: product
 		include/lockclock.pc.in > $(DESTDIR)$(PREFIX)/lib/pkgconfig/lockclock.pc
 	$(RELEASE)/lockclock manual $(DESTDIR)$(PREFIX)/share
 
-# For `pip install`. maturin builds the command, and adds the library and the header from build/wheel.
+# For `pip install`. maturin builds the command, and adds the library, the header and the scripts from build/wheel.
 wheel:
 	$(CARGO) build --profile $(WHEEL_PROFILE) --workspace
 	install -D -m 755 -t build/wheel/data/lib target/$(WHEEL_PROFILE)/liblockclock.so
 	strip --strip-debug build/wheel/data/lib/liblockclock.so
 	install -D -m 755 -t build/wheel/data/lib/lockclock build/wheel/data/lib/liblockclock.so
 	install -D -m 644 -t build/wheel/data/include include/lockclock.h
+	for name in $(WRAPPERS); do install -D -m 755 crates/cli/one-word.sh build/wheel/scripts/$$name || exit; done
 	$(MATURIN) build --profile $(WHEEL_PROFILE) --out build/wheels
 
 uninstall:
-	cd $(DESTDIR)$(PREFIX) && rm -f bin/lockclock lib/liblockclock.so lib/lockclock/liblockclock.so include/lockclock.h lib/pkgconfig/lockclock.pc \
+	cd $(DESTDIR)$(PREFIX) && rm -f bin/lockclock $(addprefix bin/,$(WRAPPERS)) \
+		lib/liblockclock.so lib/lockclock/liblockclock.so include/lockclock.h lib/pkgconfig/lockclock.pc \
 		share/man/man1/lockclock.1 share/man/man1/lockclock-*.1 share/bash-completion/completions/lockclock \
 		share/zsh/site-functions/_lockclock share/fish/vendor_completions.d/lockclock.fish
 
@@ -98,7 +105,7 @@ lint:
 advisories:
 	$(CARGO) deny check advisories
 
-# Plain threads programs that stand for solvers. They run natively too.
+# Ordinary threads programs that stand for solvers. They run natively too.
 YARDSTICKS := $(addprefix build/,wave survey model hoard barriers one_record shapes)
 yardsticks: $(YARDSTICKS)
 
@@ -113,29 +120,29 @@ clean:
 build:
 	mkdir -p build
 
-build/rtm: examples/rtm.c $(wildcard examples/rtm/*.h) | all build
-	$(CC) $(CFLAGS) -Iinclude -o $@ $< -L$(RELEASE) -llockclock -lm
+build/rtm: examples/rtm.c $(wildcard examples/rtm/*.h) | quick-product build
+	$(MARKED_CC) $(CFLAGS) -o $@ $< -llockclock -lm
 
-build/rtm_openmp: examples/rtm_openmp.c $(wildcard examples/rtm/*.h) | build
-	$(CC) $(CFLAGS) -Wno-unused-function -fopenmp -o $@ $< -lm
+build/rtm_openmp: examples/rtm_openmp.c $(wildcard examples/rtm/*.h) | quick-product build
+	$(MARKED_CC) $(CFLAGS) -Wno-unused-function -fopenmp -o $@ $< -lm
 
-build/rtm_threads: examples/rtm_threads.c $(wildcard examples/rtm/*.h) | build
-	$(CC) $(CFLAGS) -pthread -o $@ $< -lm
+build/rtm_threads: examples/rtm_threads.c $(wildcard examples/rtm/*.h) | quick-product build
+	$(MARKED_CC) $(CFLAGS) -pthread -o $@ $< -lm
 
-$(YARDSTICKS) build/cliffs: build/%: benchmarks/%.c benchmarks/common.h | build
-	$(CC) $(CFLAGS) -pthread -o $@ $< -lm
+$(YARDSTICKS) build/cliffs: build/%: benchmarks/%.c benchmarks/common.h | quick-product build
+	$(MARKED_CC) $(CFLAGS) -pthread -o $@ $< -lm
 
 # The same for OpenMP.
 OPENMP_YARDSTICKS := build/solver build/gradient
 yardsticks: $(OPENMP_YARDSTICKS)
-$(OPENMP_YARDSTICKS): build/%: benchmarks/%.c benchmarks/common.h | build
-	$(CC) $(CFLAGS) -fopenmp -o $@ $< -lm
+$(OPENMP_YARDSTICKS): build/%: benchmarks/%.c benchmarks/common.h | quick-product build
+	$(MARKED_CC) $(CFLAGS) -fopenmp -o $@ $< -lm
 
 build/wire_floor: benchmarks/wire_floor.c | build
 	$(CC) $(CFLAGS) -o $@ $< -lm
 
-build/threads_records: benchmarks/threads_records.c benchmarks/records.h | build
-	$(CC) $(CFLAGS) -pthread -o $@ $< -lm
+build/threads_records: benchmarks/threads_records.c benchmarks/records.h | quick-product build
+	$(MARKED_CC) $(CFLAGS) -pthread -o $@ $< -lm
 
 build/redis_records: benchmarks/redis_records.c benchmarks/records.h | build
 	$(CC) $(CFLAGS) -o $@ $< -lhiredis -lm
@@ -146,5 +153,5 @@ build/mpi_records: benchmarks/mpi_records.c benchmarks/records.h | build
 build/mpi_wave: benchmarks/mpi_wave.c benchmarks/common.h | build
 	mpicc $(CFLAGS) -o $@ $< -lm
 
-build/sweep: benchmarks/sweep.c | all build
-	$(CC) $(CFLAGS) -Iinclude -o $@ $< -L$(RELEASE) -llockclock
+build/sweep: benchmarks/sweep.c | quick-product build
+	$(MARKED_CC) $(CFLAGS) -o $@ $< -llockclock

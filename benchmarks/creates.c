@@ -1,6 +1,6 @@
 // Times pthread_create, while the threads made so far either wait or work.
 //
-//   cc -O2 -pthread benchmarks/creates.c -o creates
+//   lockclock cc -O2 -pthread benchmarks/creates.c -o creates
 //   lockclock run --consistency auto --nodes 64 -- ./creates 1024 work
 
 #include <pthread.h>

@@ -1,6 +1,6 @@
 // How long a job takes to resume much data: `fill` saves it, `start` does nothing, and `check` reads it all.
 //
-//   cc -O2 -Iinclude -o resume benchmarks/resume.c -Ltarget/release -llockclock
+//   lockclock cc -O2 -o resume benchmarks/resume.c -llockclock
 //   job="lockclock run --nodes 4 --ranks 8 --cache 256M --data DIR"
 //   $job -- ./resume fill 8192; time $job --resume -- ./resume start 8192; $job --resume -- ./resume check 8192
 #include <lockclock.h>

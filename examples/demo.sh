@@ -35,7 +35,7 @@ follow() {
 }
 
 echo "examples/rtm_openmp.c pictures the rock under a sea floor from $shots seismic shots."
-echo "It is a plain OpenMP program, built without lockclock, and does nothing about failures."
+echo "It is an ordinary OpenMP program, built with lockclock cc, and does nothing about failures."
 echo
 echo "1. Natively: ${job[*]}"
 "${job[@]}" --out native.png 2>&1 >native.txt | follow

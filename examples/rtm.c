@@ -1,6 +1,6 @@
 // Reverse time migration, the way seismic surveys picture the rock below them, as a program of ranks.
 //
-//   cc -O3 -Iinclude -o rtm examples/rtm.c -Ltarget/release -llockclock -lm
+//   lockclock cc -O3 -o rtm examples/rtm.c -llockclock -lm
 //   lockclock run --nodes 4 --ranks 8 --on-failure continue -- ./rtm --progress
 //
 // Teams of ranks take shots from a queue, step each shot's wavefields together, and stack the result

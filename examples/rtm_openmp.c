@@ -1,6 +1,6 @@
 // The imaging job of rtm.c as a plain OpenMP program. It expects no failure, and does nothing about one.
 //
-//   cc -O3 -fopenmp -o rtm_openmp examples/rtm_openmp.c -lm
+//   lockclock cc -O3 -fopenmp -o rtm_openmp examples/rtm_openmp.c -lm
 //   ./rtm_openmp --threads 8
 //   lockclock run --nodes 4 --on-failure restart -- ./rtm_openmp --threads 8
 #include "rtm/picture.h"

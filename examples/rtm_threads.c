@@ -1,6 +1,6 @@
 // The imaging job of rtm.c as a plain POSIX threads program, which does not need lockclock.
 //
-//   cc -O3 -pthread -o rtm_threads examples/rtm_threads.c -lm
+//   lockclock cc -O3 -pthread -o rtm_threads examples/rtm_threads.c -lm
 //   ./rtm_threads --threads 8
 //   lockclock run --nodes 4 --on-failure continue -- ./rtm_threads --threads 8
 //

@@ -1,7 +1,7 @@
 """A seismic shot over a buried dome, in Devito. Nothing here knows of lockclock.
 
     pip install devito
-    DEVITO_LANGUAGE=openmp lockclock run --nodes 4 -- python shot.py [CELLS_A_SIDE [STEPS]]
+    CC=lockclock-cc DEVITO_LANGUAGE=openmp lockclock run --nodes 4 -- python shot.py [CELLS_A_SIDE [STEPS]]
 """
 import hashlib
 import sys

@@ -1,6 +1,6 @@
 ! A shot is fired above a faster layer of rock, and the program draws the wavefronts. It is plain OpenMP:
 !
-!     gfortran -O3 -fopenmp quake.f90 && lockclock run --nodes 4 -- ./a.out [CELLS]
+!     lockclock fc -O3 -fopenmp quake.f90 && lockclock run --nodes 4 -- ./a.out [CELLS]
 program quake
   implicit none
   integer, parameter :: columns = 96, rows = 24

@@ -1,6 +1,6 @@
 // Waves pass through two slits, and the program draws where they are loud. It is plain OpenMP:
 //
-//     cc -O3 -fopenmp slits.c -lm && lockclock run --nodes 4 -- ./a.out [CELLS]
+//     lockclock cc -O3 -fopenmp slits.c -lm && lockclock run --nodes 4 -- ./a.out [CELLS]
 #include <math.h>
 #include <stdio.h>
 #include <stdlib.h>

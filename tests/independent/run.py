@@ -26,7 +26,7 @@ import scenes
 import selftest
 import wire
 import witnesses
-from machines import BUILT, ROOT, Violation, ip
+from machines import BUILT, Violation, ip
 from scenarios import FULL, SHORT
 
 HERE = Path(__file__).resolve().parent
@@ -37,7 +37,7 @@ NOT_IN_SHORT = ("atlas", "chains", "drawers", "folios", "gates", "mosaics_openmp
 
 
 def compile_clients(build, is_wanted):
-    ranks = [f"-I{ROOT / 'include'}", f"-L{BUILT}", "-llockclock"]
+    ranks = ["-llockclock"]
     clients = {
         "ledger": ["ledger.c", *ranks],
         "ledger_threads": ["ledger.c", "-DTHREADS"],
@@ -109,7 +109,7 @@ def compile_clients(build, is_wanted):
         "scenes_no_teams": ["scenes.c", *ranks, "-include", "no_teams.h"],
         "echo": ["echo.c"],
     }
-    compiler = ["cc", "-O2", "-Wall", "-Wextra", "-pthread", "-o"]
+    compiler = [BUILT / "lockclock", "cc", "-fno-atomic-volatile", "-O2", "-Wall", "-Wextra", "-pthread", "-o"]
     commands = ([*compiler, build / name, *clients[name]] for name in filter(is_wanted, clients))
     with ThreadPoolExecutor() as pool:
         list(pool.map(partial(subprocess.run, cwd=HERE, check=True), commands))

@@ -12,6 +12,6 @@ export PATH=$venv/bin:/usr/bin:/bin
 
 threads=$repository/tests/programs/python/threads.py
 diff <(python "$threads") <(timeout 60 lockclock run -- python "$threads")
-cc -Iinclude "$repository/tests/programs/counter.c" -Llib -llockclock
+lockclock-cc "$repository/tests/programs/counter.c" -llockclock
 [[ $(timeout 60 lockclock run --ranks 3 -- ./a.out 5) == "total 15" ]]
 echo "the wheel works"

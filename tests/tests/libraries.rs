@@ -59,8 +59,8 @@ fn a_library_that_is_closed_and_loaded_again_begins_anew() {
     fs::rename(library, sandbox.path("librenewed.so")).unwrap();
     sandbox.compile("tests/programs/libraries/renewed.c", &["-ldl"]);
     let others = "ln -s librenewed.so liblink.so && echo 'int add;' > other.c \
-        && cc -shared -fPIC other.c -o libnamesake.so \
-        && cc -shared -fPIC other.c -o libplugin.so -L. -Wl,--no-as-needed,-rpath,$PWD -lrenewed";
+        && $CC -shared -fPIC other.c -o libnamesake.so \
+        && $CC -shared -fPIC other.c -o libplugin.so -L. -Wl,--no-as-needed,-rpath,$PWD -lrenewed";
     sandbox.shell(others).finish().success();
     for (options, story) in
         [("", ""), ("", "kept"), ("", "closed"), ("", "helper"), ("--on-failure continue", "")]
@@ -193,7 +193,7 @@ fn a_thread_of_python_3_13_stops_the_job_with_the_reason() {
     sandbox.compile("tests/programs/libraries/extended.c", &["-ldl"]);
     for (version, is_stopped) in [("0x030C00F0", false), ("0x030D00F0", true)] {
         let build =
-            format!("echo '{source} long Py_Version = {version};' | cc -shared -fPIC -xc - -o python.so");
+            format!("echo '{source} long Py_Version = {version};' | $CC -shared -fPIC -xc - -o python.so");
         let job = sandbox.shell(&format!("{build}; ./lockclock run -- ./extended ./python.so")).finish();
         assert_eq!(
             (job.stderr.contains("Python 3.13"), job.status.success()),
@@ -222,9 +222,9 @@ fn constructors_run_in_the_loaders_order() {
     let sandbox = Sandbox::new();
     let build = r#"
         library() { echo "int puts(); __attribute__((constructor)) static void say(void) { puts(\"$1\"); }" |
-            cc -shared -fPIC -xc - -o lib$1.so -L. -Wl,--no-as-needed,-rpath,"$PWD" $2; }
+            $CC -shared -fPIC -xc - -o lib$1.so -L. -Wl,--no-as-needed,-rpath,"$PWD" $2; }
         library third; library second; library first -lthird
-        echo 'int main(void) {}' | cc -xc - -o ordered -L. -Wl,--no-as-needed,-rpath,"$PWD" -lthird -lsecond -lfirst"#;
+        echo 'int main(void) {}' | $CC -xc - -o ordered -L. -Wl,--no-as-needed,-rpath,"$PWD" -lthird -lsecond -lfirst"#;
     sandbox.shell(build).finish().success();
     compare_in(&sandbox, "./ordered");
 }

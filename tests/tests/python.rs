@@ -13,6 +13,8 @@ fn compare(python: &str, script: &str, arguments: &[&str]) {
         std::fs::copy(repository().join(script), sandbox.path("script.py")).unwrap();
         let mut command = command(&sandbox);
         command.args([python, "script.py"]).args(arguments).env("TMPDIR", sandbox.path(""));
+        sandbox.install("lockclock-cc");
+        command.env("CC", sandbox.path("lockclock-cc"));
         (Running::start(command.envs([("DEVITO_LANGUAGE", "openmp"), ("OMP_NUM_THREADS", "6")])), sandbox)
     };
     let (native, _folder) = start(|sandbox| sandbox.command("env"));

@@ -514,7 +514,7 @@ fn ranks_that_find_different_builds_of_a_library_in_different_folders_are_stoppe
     let sandbox = Sandbox::new();
     for (folder, factor) in [("old", 2), ("same", 2), ("new", 3)] {
         let build = format!(
-            "mkdir {folder} && echo 'int factor = {factor};' | cc -shared -xc - -o {folder}/libmodel.so"
+            "mkdir {folder} && echo 'int factor = {factor};' | $CC -shared -xc - -o {folder}/libmodel.so"
         );
         sandbox.shell(&build).finish().success();
     }
@@ -543,7 +543,7 @@ fn a_rank_that_is_killed_fails_the_job_unless_the_program_handles_deaths() {
 fn ranks_with_different_builds_of_a_library_are_stopped() {
     let sandbox = Sandbox::new();
     sandbox.compile_ranks("tests/programs/ranks/plugin_user.c");
-    let build = "echo 'int factor = 2;' | cc -shared -xc - -o plugin.so && echo 'int factor = 3;' | cc -shared -xc - -o other.so";
+    let build = "echo 'int factor = 2;' | $CC -shared -xc - -o plugin.so && echo 'int factor = 3;' | $CC -shared -xc - -o other.so";
     sandbox.shell(build).finish().success();
     sandbox.run("run --ranks 2 -- ./plugin_user loads").success();
     let complaint = sandbox.run("run --ranks 2 -- ./plugin_user loads 1").failure();
@@ -641,7 +641,7 @@ fn ranks_work_alike_when_only_a_library_of_theirs_needs_lockclock() {
     ] {
         let flags = ["-shared", "-fPIC", "-llockclock", "-Wl,-z,now", "-Wl,-z,relro"];
         sandbox.compile(&format!("tests/programs/ranks/{program}.c"), &flags);
-        let build = format!("mv {program} libwork.so && echo | cc -xc - -o thin -L. -lwork -Wl,-rpath,$PWD");
+        let build = format!("mv {program} libwork.so && echo | $CC -xc - -o thin -L. -lwork -Wl,-rpath,$PWD");
         sandbox.shell(&build).finish().success();
         assert_eq!(sandbox.run(&format!("run --ranks 4 -- ./thin {case}")).success(), "ok\n".repeat(4));
     }
@@ -656,7 +656,7 @@ fn python_ranks_that_load_lockclock_with_ctypes_lose_no_update() {
     std::fs::copy(repository().join("tests/programs/ranks/through_ctypes.py"), sandbox.path("rank.py"))
         .unwrap();
     let source = "int lock(void *it) { return pthread_mutex_lock(it); } int unlock(void *it) { return pthread_mutex_unlock(it); }";
-    let build = format!("echo '{source}' | cc -include pthread.h -shared -fPIC -xc - -o liblater.so");
+    let build = format!("echo '{source}' | $CC -include pthread.h -shared -fPIC -xc - -o liblater.so");
     sandbox.shell(&build).finish().success();
     for mode in ["stop", "restart"] {
         let job = sandbox.run(&format!("run --ranks 3 --on-failure {mode} -- /usr/bin/python3 rank.py"));

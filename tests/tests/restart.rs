@@ -825,7 +825,7 @@ fn nor_is_the_last_of_several_versions_unless_it_has_only_grown() {
 #[test]
 fn a_plugin_is_loaded_again_only_if_it_is_the_same() {
     let build =
-        |value| format!("echo 'int velocity = {value};' | cc -shared -xc - -o new.so; mv new.so kernel.so");
+        |value| format!("echo 'int velocity = {value};' | $CC -shared -xc - -o new.so; mv new.so kernel.so");
     ends_as_natively(NO_CHECKPOINTS, &build(1), "plugin");
     let meddling = format!("cd cluster; {}", build(2));
     let said =
@@ -1420,7 +1420,8 @@ fn devito_weathers_them_with_a_kernel_that_it_has_compiled() {
         let sandbox = Sandbox::new();
         fs::copy(repository().join("examples/devito/shot.py"), sandbox.path("shot.py")).unwrap();
         let storm = "chaos restart --failure-timeout 2s --machines 5 --seed 5 --faults 3 --rerun-children";
-        let variables = "TMPDIR=$PWD DEVITO_LANGUAGE=openmp OMP_NUM_THREADS=4";
+        sandbox.install("lockclock-cc");
+        let variables = "TMPDIR=$PWD CC=$PWD/lockclock-cc DEVITO_LANGUAGE=openmp OMP_NUM_THREADS=4";
         let job = sandbox.shell(&format!("{variables} ./lockclock {storm} {python} $PWD/shot.py 64 3000"));
         assert!(job.finish().success().contains("PASSED"));
     }

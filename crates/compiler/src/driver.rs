@@ -6,7 +6,7 @@ use anyhow::{Context, bail};
 use std::env;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 /// Counts the wrappers above a process, for the compiler that one runs may be a wrapper again.
@@ -38,6 +38,8 @@ impl Language {
     /// The compiler to run below `depth` wrappers. Each takes the next name, so that they never go round for ever.
     fn compiler(self, depth: usize) -> anyhow::Result<Step> {
         let [variable, default, gcc] = self.names();
+        // GCC calls itself by the name that it was run by, and tools such as Devito know it only as `gcc`.
+        let default = if found(default) == found(gcc) { gcc } else { default };
         let line = match depth {
             0 => env::var_os(variable).filter(|named| !named.is_empty()).unwrap_or(default.into()),
             1 => default.into(),
@@ -49,6 +51,11 @@ impl Language {
         }
         Step::from_line(line.as_bytes()).with_context(|| format!("{variable} is not a command: {line:?}"))
     }
+}
+
+/// The file that a program's name leads to.
+fn found(name: &str) -> Option<PathBuf> {
+    env::split_paths(&env::var_os("PATH")?).find_map(|folder| folder.join(name).canonicalize().ok())
 }
 
 /// Runs the compiler with these arguments, and gives its exit status. `library` is the path of `liblockclock.so`.

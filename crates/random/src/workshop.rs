@@ -84,7 +84,10 @@ impl Workshop {
             Outcome::Wrong(fault) => fault,
             right => return fs::remove_dir_all(folder).map(|()| right),
         };
-        let build = case.build.as_ref().map_or(String::new(), |arguments| format!("cc -g {arguments}\n"));
+        let build = case
+            .build
+            .as_ref()
+            .map_or(String::new(), |arguments| format!("{} {arguments}\n", self.compiler().join(" ")));
         fs::write(folder.join("commands"), format!("{build}{command}\n"))?;
         let errors = String::from_utf8_lossy(&fs::read(folder.join("stderr"))?).into_owned();
         let errors: String = errors.lines().take(8).map(|line| format!("    {line}\n")).collect();
@@ -95,13 +98,21 @@ impl Workshop {
         fs::remove_dir_all(self.folder)
     }
 
-    fn compile(&self, folder: &Path, arguments: &str) -> io::Result<()> {
-        let mut compiler = Command::new("cc");
-        compiler.current_dir(folder).arg("-g").args(arguments.split_whitespace());
-        if let Runner::Native = self.runner {
-            compiler.arg("-fsanitize=thread");
+    fn compiler(&self) -> Vec<String> {
+        match &self.runner {
+            // The programs use `volatile` only to force a plain load or store.
+            Runner::Lockclock(path, _) => {
+                [&*path.to_string_lossy(), "cc", "-fno-atomic-volatile", "-g"].map(str::to_owned).into()
+            }
+            Runner::Native => ["cc", "-fsanitize=thread", "-g"].map(str::to_owned).into(),
         }
-        let output = compiler.output()?;
+    }
+
+    fn compile(&self, folder: &Path, arguments: &str) -> io::Result<()> {
+        let compiler = self.compiler();
+        let mut command = Command::new(&compiler[0]);
+        let output =
+            command.args(&compiler[1..]).args(arguments.split_whitespace()).current_dir(folder).output()?;
         if output.status.success() {
             return Ok(());
         }

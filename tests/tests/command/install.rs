@@ -24,11 +24,12 @@ fn an_installed_copy_is_enough_to_build_and_run_a_program() {
     let script = r#"rm lockclock liblockclock.so
         export PATH=$PWD/local/bin:$PATH PKG_CONFIG_PATH=$PWD/local/lib/pkgconfig
         cc counter.c $(pkg-config --cflags --libs lockclock)
+        lockclock-cc counter.c -llockclock
         lockclock run --ranks 3 -- ./a.out 5
         mkdir own; cp -R local shared
-        echo 'int speed = 0;' | cc -x c -shared -o own/libmodel.so -
-        echo 'int speed = 1;' | cc -x c -shared -o shared/lib/libmodel.so -
-        echo 'extern int speed; int main(void) { return speed; }' | cc -x c - -Lown -lmodel -Wl,-rpath,$PWD/own,--enable-new-dtags
+        echo 'int speed = 0;' | lockclock-cc -x c -shared -o own/libmodel.so -
+        echo 'int speed = 1;' | lockclock-cc -x c -shared -o shared/lib/libmodel.so -
+        echo 'extern int speed; int main(void) { return speed; }' | lockclock-cc -x c - -Lown -lmodel -Wl,-rpath,$PWD/own,--enable-new-dtags
         shared/bin/lockclock run -- ./a.out
         shared/bin/lockclock run --ranks 2 -- ./a.out
         grep -q 'nodes.-per.-host' local/share/man/man1/lockclock-run.1
