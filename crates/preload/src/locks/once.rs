@@ -3,6 +3,7 @@
 //! Each is a word under a lock at its own address. The initialiser runs in that lock's section, so if its
 //! worker dies, its writes are discarded and the next caller runs it. A worker may read a fresh word beside
 //! stale data, so it trusts only a word that it has itself read under the lock.
+//! Code that tests a guard inline does so by a plain load, so the byte that it tests is set only before a program's first thread.
 
 use super::{name_of, private_guard};
 use crate::base::commons::{Place, Record};
@@ -19,6 +20,9 @@ use lockclock_protocol::job::Consistency;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::arch::naked_asm;
 use std::cell::Cell;
+use std::hash::BuildHasher;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
 
 /// The bit of the unwinder's actions which says that frames are now being left.
 const CLEANUP_PHASE: c_int = 2;
@@ -49,6 +53,9 @@ static STATE: ProcessWide<State> = ProcessWide::new(State {
     marks: 0,
 });
 
+/// Some of [`State::seen`], which can be read with no lock: marked code asks at every use of a static.
+static LATELY_SEEN: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; _];
+
 thread_local! {
     /// How many of the initialisers' locks this thread has taken.
     static GUARDS: Cell<usize> = const { Cell::new(0) };
@@ -67,7 +74,7 @@ fn is_ours<T>(object: *mut T) -> bool {
 unsafe fn begin(word: *mut u32) -> bool {
     // SAFETY: the caller's pointer is good.
     let read = || unsafe { word.read_volatile() };
-    if STATE.with(|state| state.seen.get(&word.addr()).copied()) == Some(read()) {
+    if has_seen(word.addr(), read()) {
         return false;
     }
     if synchronise(Call::Lock(LockId(name_of(word)))).is_err() {
@@ -81,6 +88,15 @@ unsafe fn begin(word: *mut u32) -> bool {
         leave(word);
     }
     mark == 0
+}
+
+/// Whether this worker has read this mark in this word under its lock.
+fn has_seen(word: usize, mark: u32) -> bool {
+    let place = &LATELY_SEEN[FxBuildHasher.hash_one(word) as usize % LATELY_SEEN.len()];
+    let entry = (word as u64) << u32::BITS | u64::from(mark);
+    let look_up =
+        || STATE.with(|state| state.seen.get(&word) == Some(&mark)).then(|| place.store(entry, Release));
+    mark != 0 && (place.load(Acquire) == entry || look_up().is_some())
 }
 
 /// A number that no finished word has ever held, so that nobody takes a new word for one that it has seen.
@@ -243,10 +259,11 @@ fn word_of(guard: *mut u64) -> *mut u32 {
 
 interposers! {
     fn [__cxa_guard_acquire](guard: *mut u64) -> c_int
-        => match is_ours(guard) {
-        true => begin(word_of(guard)).into(),
-        false if is_child() && *word_of(guard) != 0 => 0,
-        false => private_guard::acquire(&*guard.cast()).into(),
+        => match guard.cast::<u8>().read_volatile() {
+        1.. => 0,
+        0 if is_ours(guard) => begin(word_of(guard)).into(),
+        0 if is_child() && *word_of(guard) != 0 => 0,
+        0 => private_guard::acquire(&*guard.cast()).into(),
     };
     fn [__cxa_guard_release](guard: *mut u64) => {
         if !is_ours(guard) {
