@@ -12,6 +12,8 @@ mod files;
 mod kept_pages;
 #[path = "threads/libcs_state.rs"]
 mod libcs_state;
+#[path = "threads/marked_atomics.rs"]
+mod marked_atomics;
 #[path = "threads/memory.rs"]
 mod memory;
 #[path = "threads/one_process.rs"]

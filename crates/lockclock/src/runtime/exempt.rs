@@ -2,8 +2,7 @@
 //!
 //! A worker that has a page must be able to cede it, and cannot while it sleeps in a call, in a trapped system call or in an RPC. So it
 //! cedes all before those, and takes none until they are over. What the runtime stores there is no atomic of the program's,
-//! and is merged by bytes. So is what a library's own thread stores, or a signal's handler: one that waited for a page would have to cede the
-//! one that its thread had just got, and under a fast timer that thread would never use any.
+//! and is merged by bytes. So is what a library's own thread stores. A signal's handler [asks for its pages](end_for_handler) as its thread does.
 
 use super::inside::{EXEMPTION, Exemption};
 use super::state::{on_private_stack, with_driver};
@@ -31,21 +30,26 @@ fn with<T>(exemption: Exemption, work: impl FnOnce() -> T) -> T {
 
 /// Runs one of the program's handlers, which may never return.
 pub(super) fn in_handler<T>(work: impl FnOnce() -> T) -> T {
-    with(Exemption::Handler, work)
+    with(Exemption::Handler { asks_for_pages: false }, work)
+}
+
+/// For a handler that can make calls. Its stores may be atomic ones, which must not be mixed with another thread's.
+pub(super) fn end_for_handler() {
+    restore(Exemption::Handler { asks_for_pages: true });
 }
 
 /// To be told of each fault, and whether its thread was on the handlers' stack. If not, it has left any handler by a jump.
 pub(super) fn note_fault(was_on_handlers_stack: bool) {
     match EXEMPTION.get() {
-        Exemption::None => {}
-        Exemption::Handler if !was_on_handlers_stack => restore(Exemption::None),
-        _ => HAS_UNGUARDED.set(true),
+        Exemption::Handler { .. } if !was_on_handlers_stack => restore(Exemption::None),
+        exemption if exemption.covers_stores() => HAS_UNGUARDED.set(true),
+        _ => {}
     }
 }
 
 /// The thread has been found to have left its handler by a jump.
 pub(super) fn leave_handler() {
-    if EXEMPTION.get() == Exemption::Handler {
+    if let Exemption::Handler { .. } = EXEMPTION.get() {
         restore(Exemption::None);
     }
 }
@@ -53,7 +57,7 @@ pub(super) fn leave_handler() {
 fn restore(exemption: Exemption) {
     EXEMPTION.set(exemption);
     compiler_fence(SeqCst);
-    if exemption == Exemption::None && HAS_UNGUARDED.replace(false) {
+    if !exemption.covers_stores() && HAS_UNGUARDED.replace(false) {
         on_private_stack(|| with_driver(|driver| driver.guard_copies()));
     }
 }

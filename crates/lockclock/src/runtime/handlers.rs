@@ -8,12 +8,14 @@
 //! showing before a call until that waits for another worker, or is over. What is left of a call after its wait passes none on.
 //!
 //! Why nobody waits for ever. To show stores can take longer than a timer's period, and one handler would then follow another for good. So
-//! after each time there is a *rest*, in which they are only owed. The [`alarm`] ends that, or else the wait's own end. A timer whose
-//! handler is slow by its own calls is [postponed](super::overruns).
+//! after each time there is a *rest*, in which they are only owed. The [`alarm`] ends that, or else the wait's own end. Only a handler
+//! that returns with a page to a call has no rest, and that call goes on between handlers. A timer whose handler is slow by its own calls or faults
+//! is [postponed](super::overruns). So is one whose handler keeps ceding the page that its thread has just got, since it waits for that fault too.
 
+use super::driver::Driver;
 use super::inside::{IS_INTERRUPTIBLE, putting_off, serve_interrupts};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime, with_driver};
-use super::{alarm, interrupts, ordering, pause};
+use super::{alarm, exempt, interrupts, ordering, pause};
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Mark;
@@ -61,6 +63,21 @@ pub fn may_call() -> bool {
     applies() && !pause::is_at_work() && !interrupts::is_interrupting()
 }
 
+/// A handler that is refused a page must show its stores, which it cannot beside a call that it cannot adjourn. A rank has no alarm to cede by.
+fn may_ask_for_pages() -> bool {
+    let is_between_calls = || !interrupts::is_interrupting() && !with_driver(|driver| driver.is_in_call());
+    ordering::is_on()
+        && runtime().welcome.job.mode == Mode::Threads
+        && (may_call() || on_private_stack(is_between_calls))
+}
+
+/// Whether the handler would return with a page to a call that waits. Neither a checkpoint nor an exit could have that ceded.
+fn would_wait_with_pages() -> bool {
+    let would =
+        |it: &mut Driver| it.worker().has_exclusive_pages() && (it.is_in_call() || it.has_set_aside());
+    on_private_stack(|| with_driver(would))
+}
+
 fn applies() -> bool {
     UNBLOCK_INTERRUPTS.get().is_some() && IS_INTERRUPTIBLE.get() && joined() && !is_child_of_vfork()
 }
@@ -93,6 +110,9 @@ pub(super) fn run(handler: &dyn Fn()) {
             interrupts::serve_soon();
         }
         serve_interrupts();
+        if may_ask_for_pages() {
+            exempt::end_for_handler();
+        }
         handler();
         IS_WAITING.set(was_waiting);
         // It may have forked.
@@ -149,7 +169,7 @@ fn pass_on_soon(is_waiting: bool) {
         }
     } else if !may_call() {
         alarm::set(Duration::from_nanos(rest.max(SHORTEST_REST_NANOSECONDS)));
-    } else if rest == 0 || !alarm::set(Duration::from_nanos(rest)) {
+    } else if rest == 0 || would_wait_with_pages() || !alarm::set(Duration::from_nanos(rest)) {
         alarm::clear();
         pass_on();
     }

@@ -11,7 +11,15 @@ pub(super) enum Exemption {
     None,
     Runtime,
     /// It runs a handler, or has jumped out of one.
-    Handler,
+    Handler {
+        asks_for_pages: bool,
+    },
+}
+
+impl Exemption {
+    pub fn covers_stores(self) -> bool {
+        !matches!(self, Self::None | Self::Handler { asks_for_pages: true })
+    }
 }
 
 thread_local! {
@@ -109,6 +117,12 @@ pub(super) fn serve_interrupts() {
     }
 }
 
+/// Whether a store that faults now need not have its page.
+pub(super) fn is_store_exempt() -> bool {
+    EXEMPTION.get().covers_stores() || !IS_INTERRUPTIBLE.get()
+}
+
+/// Whether this is anything but the program's thread, outside its handlers.
 pub(super) fn is_exempt() -> bool {
     EXEMPTION.get() != Exemption::None || !IS_INTERRUPTIBLE.get()
 }

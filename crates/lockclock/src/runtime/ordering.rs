@@ -135,9 +135,13 @@ pub fn has_private_stores() -> bool {
 /// Shows all workers this one's stores, if those are ordered, and cedes their pages. A [handler](super::handlers) first adjourns the
 /// wait that it has interrupted.
 pub fn show() {
-    if !is_on() || interrupts::is_interrupting() || IS_WITHHOLDING.get() {
-        return;
+    if is_on() && !interrupts::is_interrupting() && !IS_WITHHOLDING.get() {
+        // A handler that ran after the publication would store to a page that is about to be ceded.
+        interrupts::undisturbed(show_and_cede);
     }
+}
+
+fn show_and_cede() {
     let may_be_anywhere = EXEMPTION.get() != Exemption::Runtime;
     // Only a publication drops copies, and stores that change nothing make them too.
     let is_due = || {

@@ -439,7 +439,7 @@ impl Driver {
         if census::are_several() {
             self.worker.expect_bystanders();
         }
-        self.worker.set_exempt(inside::is_exempt() && matches!(call, Call::Touch { .. }));
+        self.worker.set_exempt(inside::is_store_exempt() && matches!(call, Call::Touch { .. }));
         self.worker.begin(call, &mut self.memory);
     }
 

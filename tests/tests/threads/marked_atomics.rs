@@ -1,0 +1,82 @@
+//! Atomics that are calls, as in the code that `lockclock cc` builds. `litmus.rs` has the tests of their order.
+
+use super::{EVERY_CONSISTENCY, Program};
+use lockclock_tests::{Sandbox, installed};
+
+const CONTINUE: &str = "--on-failure continue --failure-timeout 1h";
+
+fn marked(source: &str, flags: &[&str]) -> Program {
+    Program::built_by(Sandbox::compile_marked, &format!("atomics/{source}"), flags)
+}
+
+#[test]
+fn every_function_of_libatomics_gives_what_its_own_would() {
+    let program = marked("calls.c", &["-latomic"]);
+    for options in ["", "--strict"] {
+        program.compare(options, "").success();
+    }
+}
+
+#[test]
+fn operations_that_change_no_shared_word_take_no_lock() {
+    let program = marked("quiet.c", &[]);
+    program.compare("--report report.json", "").success();
+    let report = std::fs::read(program.sandbox.path("report.json")).unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+    assert!(report["sections"].as_u64().unwrap() < 100, "{report}");
+}
+
+#[test]
+fn statics_initialisers_and_assembly_hand_data_over() {
+    if !installed(&["c++"]) {
+        return;
+    }
+    let program = marked("hand_overs.cpp", &["-std=c++17"]);
+    for options in ["--consistency entry", "--workers-per-node 2", CONTINUE] {
+        let job = program.compare(options, "");
+        assert_eq!((job.stdout.as_str(), job.stderr.as_str()), ("0 stale\n", ""), "{options}");
+    }
+}
+
+#[test]
+fn openmps_atomic_reads_and_writes_hand_data_over() {
+    marked("turns.c", &["-fopenmp"]).compare_under(EVERY_CONSISTENCY, "");
+    if installed(&["gfortran"]) {
+        marked("turns_in_fortran.f90", &["-fopenmp"]).compare_under(EVERY_CONSISTENCY, "");
+    }
+}
+
+#[test]
+fn only_an_atomic_store_outlives_its_dead_holder() {
+    let program = marked("dead_holder.c", &["-fatomic-volatile"]);
+    for (manner, attempts) in [("fence", 0), ("mfence", 0), ("volatile", 0), ("atomic", 1)] {
+        let expected = format!("died 1, accounts 100 and 0, transfers 0, attempts {attempts}\n");
+        assert_eq!(program.run(CONTINUE, manner).success(), expected, "{manner}");
+    }
+}
+
+#[test]
+fn a_volatile_store_in_a_section_that_could_be_discarded_is_seen_after_the_unlock() {
+    marked("dead_holder.c", &["-fatomic-volatile"]).compare(CONTINUE, "polled").success();
+}
+
+fn race_with_handler(program: &Program) {
+    for activity in ["sleeps", "joins", "waits", "stores"] {
+        for period in [100, 3000] {
+            program.compare("", &format!("{activity} {period}")).success();
+        }
+    }
+    program
+        .compare("--on-failure restart --checkpoint-every 100ms --failure-timeout 1h", "waits 1000")
+        .success();
+}
+
+#[test]
+fn a_handlers_store_is_not_mixed_with_another_threads() {
+    race_with_handler(&marked("racing_handler.c", &[]));
+}
+
+#[test]
+fn nor_is_it_in_a_strict_job() {
+    race_with_handler(&Program::plain("atomics/racing_handler.c", &[]));
+}
