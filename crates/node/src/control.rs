@@ -12,6 +12,7 @@ use lockclock_protocol::job::{Death, Ending, Exit};
 use lockclock_protocol::restart::{Chore, Findings};
 use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{Slot, WorkerId};
+use lockclock_sys::user_signal::UserSignal;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io::{self, BufReader, Read, Write};
@@ -42,6 +43,8 @@ pub enum Order {
     GiveUp(Ending),
     /// Do this for a checkpoint, while every worker stands still. The next follows [`Notice::ChoreDone`].
     Chore(Chore),
+    /// Pass this on to `main`, or to each rank.
+    Signal(UserSignal),
 }
 
 /// From a node to its launcher.

@@ -203,6 +203,8 @@ impl Program {
             inherited: &plug.descriptors(),
             niceness: NICENESS,
             layout: self.layout,
+            // Until a thread has its creator's mask and handlers, one that is sent to every process would kill it.
+            blocks_user_signals: !self.is_rank && worker != WorkerId(0),
         };
         recipe.start()
     }

@@ -19,6 +19,8 @@ use lockclock_sys::descendants::reap_orphans;
 use lockclock_sys::image::ImageFile;
 use lockclock_sys::process::Process;
 use lockclock_sys::spin::{Manner, Spinner};
+use lockclock_sys::user_signal::{Mark, UserSignal};
+use lockclock_sys::warden::since_boot;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Waker};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -39,6 +41,8 @@ const SWEEP_GAP: Duration = Duration::from_secs(1);
 const SHORT_SECTION: Duration = Duration::from_millis(1);
 /// How much further a team stands back for each turn that comes before its own. This halves its share of a core.
 const TURN_NICENESS: i32 = 3;
+/// Beyond this a signal for a worker replaces the last, as the kernel keeps only one of those that are pending.
+const MAX_WAITING_SIGNALS: usize = 64;
 
 struct Worker {
     line: LineId,
@@ -52,6 +56,8 @@ struct Worker {
     is_given_up: bool,
     /// It has been told to stand still.
     is_held: bool,
+    /// Those that are to be forwarded to it, and when each came.
+    signals: Vec<(UserSignal, Duration)>,
 }
 
 impl Worker {
@@ -115,6 +121,8 @@ pub struct Workers {
     spinner: Spinner,
     stopping: Option<Stop>,
     next_sweep: Time,
+    /// Whether any worker may have a signal waiting.
+    has_signals: bool,
     tally: Tally,
     /// With `--trace` or `--profile`.
     pub recorder: Option<Recorder>,
@@ -167,6 +175,7 @@ impl Workers {
             spinner: Spinner::default(),
             stopping: None,
             next_sweep: Time(0),
+            has_signals: false,
             tally,
             recorder: None,
         })
@@ -213,6 +222,7 @@ impl Workers {
                 wrapped: Wrapped::default(),
                 is_given_up: false,
                 is_held: false,
+                signals: Vec::new(),
             },
         );
         self.switchboard.set_manner(self.room.manner(self.workers.len()));
@@ -496,6 +506,36 @@ impl Workers {
             self.interrupt(id, false);
         }
         self.workers.values().filter(|it| !self.is_script_running_on(it)).for_each(|worker| worker.stop(how));
+    }
+
+    /// Has a signal passed on to `main`, or to each rank.
+    pub fn forward(&mut self, signal: UserSignal) {
+        for (_, worker) in self.workers.iter_mut().filter(|(id, _)| self.has_ranks || **id == WorkerId(0)) {
+            worker.signals.truncate(MAX_WAITING_SIGNALS - 1);
+            worker.signals.push((signal, since_boot()));
+            self.has_signals = true;
+        }
+    }
+
+    /// Sends those that need wait no longer, and tells whether any are left. Where a script has started a rank's program, that
+    /// program gets them.
+    pub fn send_signals(&mut self) -> bool {
+        if !std::mem::take(&mut self.has_signals) {
+            return false;
+        }
+        let receiver = |worker: &Worker| {
+            let wrapped = self.wrapped_program(worker).filter(|it| it.namespace == self.namespace);
+            wrapped.map(|it| it.process).or(worker.process.as_ref().map(|it| it.pid))
+        };
+        let in_job = self.workers.iter().filter(|(_, it)| !self.is_script_running_on(it));
+        for (id, pid) in Vec::from_iter(in_job.map(|(&id, worker)| (id, receiver(worker)))) {
+            let signals = &mut self.workers.get_mut(&id).expect("it has just been listed").signals;
+            signals.retain(|&(signal, came)| {
+                !pid.is_some_and(|pid| signal.try_send(pid.as_raw_pid(), Mark::Forwarded, came))
+            });
+            self.has_signals |= !signals.is_empty();
+        }
+        self.has_signals
     }
 
     /// A worker that a signal has stopped.

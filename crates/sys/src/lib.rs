@@ -3,6 +3,7 @@
 //! Whatever a worker uses goes straight to the kernel and not through libc, whose functions
 //! `liblockclock.so` replaces and whose `errno` belongs to the program.
 
+pub mod ancestry;
 pub mod caller;
 pub mod channel;
 pub mod clock;
@@ -16,4 +17,5 @@ pub mod process;
 pub mod source;
 pub mod spin;
 pub mod stack;
+pub mod user_signal;
 pub mod warden;

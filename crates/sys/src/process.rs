@@ -47,6 +47,8 @@ pub struct Recipe<'a> {
     pub niceness: i32,
     /// Where its code, heap and stack lie.
     pub layout: Layout,
+    /// Whether it starts with SIGUSR1 and SIGUSR2 blocked.
+    pub blocks_user_signals: bool,
 }
 
 /// Whether a process's addresses are randomised. Containers often do not allow that to be turned off.
@@ -162,6 +164,7 @@ impl Birth<'_> {
             libc::nice(recipe.niceness);
             // A Rust program ignores this signal, and the worker would inherit that.
             libc::signal(libc::SIGPIPE, libc::SIG_DFL);
+            crate::user_signal::set_blocked(recipe.blocks_user_signals);
             libc::execve(recipe.path.as_ptr(), self.arguments.as_ptr(), self.environment.as_ptr());
         }
         Err(io::Error::last_os_error())

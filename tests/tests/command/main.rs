@@ -15,4 +15,5 @@ mod ssh;
 mod support;
 mod surroundings;
 mod trace;
+mod user_signals;
 mod watching;

@@ -182,3 +182,20 @@ fn a_machine_that_leaves_one_job_of_a_loop_waits_for_the_next() {
     let ends = sandbox.shell("sort ends").finish().success();
     assert_eq!(ends, ["1 0\n".repeat(3), "1 137\n".into(), "2 0\n".repeat(4)].concat());
 }
+
+#[test]
+fn the_warning_of_a_time_limit_reaches_the_program_once() {
+    let Some(site) = Site::new() else { return };
+    crate::user_signals::with_programs(&site.sandbox);
+    for mode in ["stop", "restart"] {
+        for (program, receivers) in [("-- ./warned", 1), ("--ranks 4 -- ./ranks", 4)] {
+            let options = format!("--on-failure {mode} --failure-timeout 60s --workers-per-node 1 {program}");
+            let job = site.run(&format!("srun -N4 -n8 --no-kill ./lockclock run {options}"));
+            crate::user_signals::warn_thrice(job, receivers, |name| {
+                site.run(&format!("scancel --signal={name} $(squeue -h --steps --format=%i)"))
+                    .finish()
+                    .success();
+            });
+        }
+    }
+}

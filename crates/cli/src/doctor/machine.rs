@@ -49,6 +49,7 @@ fn processes() -> Finding {
         let arguments = [path.clone(), c"examine".into()];
         let input = Some(std::os::fd::AsFd::as_fd(&nothing));
         let recipe = Recipe {
+            blocks_user_signals: false,
             path: &path,
             arguments: &arguments,
             environment: &[],

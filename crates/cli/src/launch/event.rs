@@ -2,6 +2,7 @@
 
 use lockclock_node::control::Notice;
 use lockclock_protocol::Slot;
+use lockclock_sys::user_signal::UserSignal;
 use serde::{Deserialize, Serialize};
 use std::os::unix::net::UnixStream;
 
@@ -13,6 +14,8 @@ pub enum Event {
     Query(UnixStream),
     /// The job is to end as if by this signal.
     Signal(i32),
+    /// The program is to get this signal.
+    Forward(UserSignal),
     /// The job must stop, for this reason.
     Stop(String),
     /// The connection to a node's machine has ended. The node may not know that, and run on.

@@ -52,6 +52,7 @@ const INTERRUPT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Runs `program` (its path, then its arguments) as a job, and gives the job's exit status.
 pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
+    signals::block_user_signals();
     logging::start("launcher".into())?;
     let file = ReportFile::prepare(options)?;
     launch(options, program, file.clone()).inspect_err(|error| {
@@ -142,6 +143,9 @@ fn supervise(setting: &Setting, report: &Arc<Report>, quiet: bool) -> anyhow::Re
 
 fn forward_signals(events: Sender<Event>) -> io::Result<()> {
     let mut signals = Signals::new(signals::ending())?;
+    let forwarded = events.clone();
+    // Nobody listens once the job has ended.
+    signals::forward_user_signals(move |signal| drop(forwarded.send(Event::Forward(signal))));
     thread::spawn(move || {
         if let Some(signal) = signals.forever().next() {
             let _ = events.send(Event::Signal(signal));

@@ -1,5 +1,6 @@
-//! The signals that end a command, and those that it must not inherit as they are.
+//! The signals that end a command, those that it passes on, and those that it must not inherit as they are.
 
+use lockclock_sys::user_signal::UserSignal;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
 /// The signals by which users, terminals and schedulers end a job. Each is caught, so that nothing of the job is left.
@@ -22,4 +23,18 @@ fn is_ignored(signal: i32) -> bool {
 pub fn await_children() {
     // SAFETY: the default disposition runs no code of ours.
     unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
+}
+
+/// Keeps SIGUSR1 and SIGUSR2 from killing this process, or any helper that it starts. It must have no other thread yet.
+pub fn block_user_signals() {
+    lockclock_sys::user_signal::set_blocked(true);
+}
+
+/// Has a thread `forward` each of those from now on.
+pub fn forward_user_signals(forward: impl Fn(UserSignal) + Send + 'static) {
+    std::thread::spawn(move || {
+        loop {
+            forward(UserSignal::wait());
+        }
+    });
 }

@@ -77,6 +77,8 @@ fn await_answers(
         let (slot, news) = match event {
             Event::News(slot, news) => (slot, news),
             Event::Signal(signal) => bail!(Interrupted(signal)),
+            // Natively too a program dies of one that comes before it has begun.
+            Event::Forward(signal) => bail!(Interrupted(signal.number)),
             Event::Stop(reason) => bail!(reason),
             Event::Disconnected(_) => continue,
             // Closed without an answer, which `status` takes to mean that the job is not running yet.

@@ -47,6 +47,7 @@ mod space;
 mod state;
 mod step;
 mod turns;
+pub mod user_signals;
 mod waiting;
 
 pub use census::may_be_several;

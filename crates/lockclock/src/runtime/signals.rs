@@ -9,10 +9,11 @@ use super::fork_safe::ForkSafe;
 use super::inside::{defer, holding_handlers, holds_handlers, inside, privately, put_off, puts_off_handlers};
 use super::mask::{FAULTS, SIGNALS, change_mask};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime};
-use super::{alarm, exempt, overruns, pause, prologue};
+use super::{alarm, exempt, overruns, pause, prologue, user_signals};
 use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::stack::{self, Stack};
+use lockclock_sys::user_signal::{self, Header, Mark};
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use std::cell::Cell;
 use std::io;
@@ -276,7 +277,7 @@ fn relayed(signal: c_int, action: sigaction) -> sigaction {
     {
         sigaction { sa_sigaction: on_fault as usize, sa_flags: flags | libc::SA_NODEFER, ..DEFAULT }
     } else if reserved_handler(signal).is_some()
-        || action.sa_sigaction == SIG_DFL && (has_last_words(signal) || is_diverted(signal))
+        || action.sa_sigaction == SIG_DFL && is_relayed_by_default(signal)
     {
         sigaction { sa_sigaction: relay as Handler as usize, sa_flags: flags | libc::SA_RESTART, ..DEFAULT }
     } else if has_handler(&action) {
@@ -289,6 +290,11 @@ fn relayed(signal: c_int, action: sigaction) -> sigaction {
     } else {
         action
     }
+}
+
+/// Whether the runtime must see a signal that the program has no handler for, and then has the process die of it.
+fn is_relayed_by_default(signal: c_int) -> bool {
+    has_last_words(signal) || is_diverted(signal) || user_signal::BOTH.contains(&signal)
 }
 
 fn has_last_words(signal: c_int) -> bool {
@@ -341,6 +347,10 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
         return answer_alarm();
     }
     // SAFETY: likewise.
+    if is_dropped(unsafe { &mut *info }) {
+        return;
+    }
+    // SAFETY: likewise.
     if signal == libc::SIGTERM && joined() && DIVERSION.get().is_some_and(|divert| divert(unsafe { &*info }))
     {
         return;
@@ -374,15 +384,24 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     change_mask(libc::SIG_UNBLOCK, FAULTS);
     // SAFETY: the kernel passes it.
     let is_taken = reserved_handler(signal).is_some_and(|handler| as_handler(|| handler(unsafe { &*info })));
-    let is_fatal = || has_last_words(signal) || reserved_handler(signal).is_some() || is_diverted(signal);
+    let is_fatal = || is_relayed_by_default(signal) || reserved_handler(signal).is_some();
     if !is_taken
         && !run_handler(signal, info, context)
         && is_fatal()
         && action_of(signal).sa_sigaction == SIG_DFL
     {
-        say_last_words();
+        if has_last_words(signal) || !user_signal::BOTH.contains(&signal) {
+            say_last_words();
+        }
         die(signal);
     }
+}
+
+/// Whether a signal is a duplicate, or has been replayed to a program that has yet to install its handler.
+fn is_dropped(info: &mut siginfo_t) -> bool {
+    let signal = info.si_signo as usize;
+    Header::of(info).is(Mark::Replayed) && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal]))
+        || !user_signals::admit(info)
 }
 
 fn as_handler<R>(work: impl FnOnce() -> R) -> R {

@@ -176,6 +176,7 @@ impl<'a> Daemon<'a> {
             if self.workers.sweep_if_due(turned) {
                 self.bury_orphans();
                 self.report_scripts();
+                self.workers.send_signals();
             }
             self.disk.iter_mut().for_each(|disk| disk.report(&mut self.node, turned));
             self.gauge.poll(turned).inspect(|&shortage| self.node.handle_shortage(shortage, turned));
@@ -300,7 +301,8 @@ impl<'a> Daemon<'a> {
         let protocol = self.node.poll_timeout().map(|due| due - now());
         let ending = (self.phase != Phase::Running).then_some(ENDING_PACE);
         let sample = self.workers.recorder.as_ref().map(Recorder::sleep);
-        let sleep = [protocol, self.network.due(), ending, sample].into_iter().flatten().min();
+        let signal = self.workers.send_signals().then_some(lockclock_sys::user_signal::DELAY);
+        let sleep = [protocol, self.network.due(), ending, sample, signal].into_iter().flatten().min();
         if sleep == Some(Duration::ZERO) || self.workers.may_sleep() { sleep } else { Some(Duration::ZERO) }
     }
 
@@ -524,6 +526,7 @@ impl<'a> Daemon<'a> {
                 Order::Shun(slot) => _ = self.shunned.insert(slot),
                 Order::GiveUp(ending) => self.stop_as(None, ending),
                 Order::Chore(chore) => self.chore = Some(chore),
+                Order::Signal(signal) => self.workers.forward(signal),
                 Order::Bind(_) | Order::Go => {}
             }
         }

@@ -18,6 +18,7 @@ use libc::{c_int, pid_t};
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
+use lockclock_sys::user_signal;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
 use std::sync::atomic::AtomicU64;
@@ -146,6 +147,9 @@ pub(super) fn take_here(wanted: Signals) -> Option<Sent> {
     unsafe {
         let mut info: libc::siginfo_t = std::mem::zeroed();
         let signal = libc::sigtimedwait(&wanted.into(), &mut info, &std::mem::zeroed());
+        if signal > 0 && !runtime::user_signals::admit(&mut info) {
+            return take_here(wanted);
+        }
         let origin = Some((&raw const info).cast::<[usize; 6]>().read());
         match restart::termination::divert_early(&info) {
             _ if signal <= 0 => None,
@@ -252,8 +256,38 @@ pub fn report_pending(call: SystemCall) -> Emulated {
     Some(Ok(0))
 }
 
-/// Does a thread's `sigwait` in `main`'s process, until a signal comes for that thread alone.
+/// Does a thread's `sigwait`. One that has taken a duplicate of SIGUSR1 or SIGUSR2 is made again.
 pub fn wait_in_main(call: SystemCall) -> Emulated {
+    let [wanted] = call.words(0)?;
+    if !user_signal::BOTH.iter().any(|&it| Signals(wanted).has(it)) {
+        return wait_by_rpc(call);
+    }
+    loop {
+        let mut info = [0_usize; size_of::<libc::siginfo_t>() / size_of::<usize>()];
+        // SAFETY: it is large enough, and outlives the call.
+        let own = unsafe { call.with(1, info.as_mut_ptr().expose_provenance()) };
+        let (result, is_mains) = wait_by_rpc(own).map_or_else(|| (own.make_staged(), false), |it| (it, true));
+        synchronisation::refresh();
+        if result.is_err() {
+            return Some(result);
+        }
+        let verdict = if is_mains { remote::try_ask(MAIN, admitted, info) } else { Some(admitted(info)) };
+        if let Some(info) = verdict.unwrap_or(Some(info)) {
+            let bytes = info.map(usize::to_ne_bytes);
+            call.places(1).for_each(|place| place.copy_from_slice(bytes.as_flattened()));
+            return Some(result);
+        }
+    }
+}
+
+/// A `siginfo_t` that was pending in this process, as the program is to get it, if it is.
+fn admitted(mut info: [usize; 16]) -> Option<[usize; 16]> {
+    // SAFETY: it has that size and alignment.
+    runtime::user_signals::admit(unsafe { &mut *info.as_mut_ptr().cast() }).then_some(info)
+}
+
+/// Waits in `main`'s process, until a signal comes for this thread alone.
+fn wait_by_rpc(call: SystemCall) -> Emulated {
     let [wanted] = call.words(0)?;
     let has_own = || Signals::pending().0 & wanted != 0;
     if me() == MAIN || has_own() {

@@ -129,6 +129,7 @@ impl Sink for Head {
 
 /// Serves the head until it hangs up.
 pub fn serve() -> anyhow::Result<u8> {
+    crate::launch::signals::block_user_signals();
     io::stdout().write_all(GREETING.as_bytes())?;
     let mut messages = control::messages(io::stdin());
     let Some(Down::Start(start)) = messages.next() else {

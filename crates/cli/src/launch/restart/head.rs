@@ -406,6 +406,7 @@ fn spawn(setting: &Setting, machine: u16) -> anyhow::Result<Child> {
 
 /// Is a warden for the head at the other end of standard input and output.
 pub fn serve() -> anyhow::Result<u8> {
+    signals::block_user_signals();
     io::stdout().write_all(GREETING.as_bytes())?;
     let Start { setting, surroundings } =
         receive(io::stdin()).context("a warden is started by `lockclock run`")?;

@@ -10,6 +10,7 @@
 //! | `host`, `nodes`, `workers` | the running of this machine's nodes, and the talk with their workers |
 //! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
+//! | `user_signals` | SIGUSR1 and SIGUSR2, until a checkpoint has what the program made of them |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
 //! | `relay`, `connections` | whether Slurm has passed the output on |
 //! | `vdso` | the bringing back of a worker under another kernel |
@@ -33,6 +34,7 @@ mod relay;
 mod run;
 mod state;
 mod streams;
+mod user_signals;
 mod vdso;
 pub mod warden;
 mod workers;
@@ -60,6 +62,7 @@ pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome
         Role::Emulating | Role::Head => head::run(&setting, report)?,
         Role::Member(_) | Role::Task(_) => {
             die_if_interrupted(report.clone(), &setting)?;
+            signals::forward_user_signals(user_signals::add);
             let report = report.clone();
             let hear = Box::new(move |progress| report.hear(progress));
             let (outcome, leftovers) = warden::run(setting, streams::Streams::Own, hear)?;

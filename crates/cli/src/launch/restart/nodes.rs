@@ -4,7 +4,7 @@
 //! of one, the incarnation is over.
 
 use super::input;
-use super::run::Run;
+use super::run::{Phase, Run};
 use super::state::{State, Term, Warden};
 use super::streams::{Streams, Up, tell};
 use super::workers::Door;
@@ -26,7 +26,7 @@ use lockclock_protocol::Slot;
 use lockclock_protocol::job::{Exit, Mode};
 use lockclock_protocol::restart::{Chore, Driver, Findings, Note, Over, Which};
 use lockclock_sys::warden;
-use signal_hook::consts::{SIGKILL, SIGTERM};
+use signal_hook::consts::{SIGKILL, SIGTERM, SIGUSR1, SIGUSR2};
 use std::io::{self, Write};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
@@ -272,6 +272,17 @@ impl Tap {
                 if *died || !is_by_node =>
             {
                 Some(format!("{} on {host} {exit}", setting.worker(*worker)))
+            }
+            // It was sent to every process, and this one had yet to get the program's handlers back.
+            News::Notice(Notice::Exited { worker, exit: exit @ Exit::Signal(SIGUSR1 | SIGUSR2), .. })
+                if state
+                    .run
+                    .workers
+                    .all
+                    .get(worker)
+                    .is_some_and(|it| matches!(it.phase, Phase::Unborn(_))) =>
+            {
+                Some(format!("{} on {host} {exit} while it was brought back", setting.worker(*worker)))
             }
             _ => None,
         }

@@ -41,7 +41,7 @@ impl Door {
         let name = format!("lockclock-warden/{:016x}", u64::from_le_bytes(random()));
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
         let (term, accepting) = (term.clone(), listener.try_clone()?);
-        for chore in [hash_inputs, watch_locks] {
+        for chore in [hash_inputs, watch_locks, super::user_signals::pass_on] {
             let term = term.clone();
             thread::spawn(move || chore(&term));
         }

@@ -303,7 +303,12 @@ impl<'a> Supervisor<'a> {
             Event::Disconnected(slot) if self.ending.is_none() => {
                 self.survey.living().into_iter().for_each(|other| self.nodes.order(other, &Order::Shun(slot)))
             }
-            Event::Stop(_) | Event::Disconnected(_) => {}
+            Event::Forward(signal) if self.ending.is_none() => self
+                .survey
+                .living()
+                .into_iter()
+                .for_each(|slot| self.nodes.order(slot, &Order::Signal(signal))),
+            Event::Forward(_) | Event::Stop(_) | Event::Disconnected(_) => {}
             Event::Signal(signal) => {
                 // Whatever has not been shown by now never will be, so a good end no longer counts.
                 self.ending.take_if(|(ending, _)| ending.status == 0 && self.restarts.is_none());

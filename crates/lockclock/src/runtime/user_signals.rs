@@ -1,0 +1,110 @@
+//! Gives the program each sending of SIGUSR1 or SIGUSR2 once, however many of the job's processes it was sent to.
+//!
+//! Slurm, or a `kill` of the process group, signals them all. `main` or a rank then gets the signal directly, and again from
+//! the command. The two name the same sender, and whichever comes second is dropped. So is what another thread's process gets.
+//!
+//! Why it is safe. `main` and ranks drop a signal only against one that they have admitted from the same sender by the other
+//! route. Signals that all take one route are never dropped.
+
+use super::state::{is_child_of_vfork, joined};
+use libc::{c_int, siginfo_t};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::job::Mode;
+use lockclock_sys::ancestry;
+use lockclock_sys::user_signal::{BOTH, Header, Mark};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+/// Signals that come by the two routes further apart than this are two sendings.
+const PAIRING_SECONDS: i16 = 10;
+
+/// So many senders are remembered.
+const SENDERS: usize = 8;
+
+/// For each of the two signals, packed [`Unpaired`]s. A handler can take no lock.
+static UNPAIRED: [[AtomicU64; SENDERS]; BOTH.len()] = [const { [const { AtomicU64::new(0) }; _] }; _];
+static NEXT_SLOT: AtomicUsize = AtomicUsize::new(0);
+
+/// One sender's signals that have come by one route alone.
+#[derive(Clone, Copy, Default)]
+struct Unpaired {
+    sender: c_int,
+    /// Direct ones count up, and forwarded ones down.
+    count: i16,
+    /// When the last came.
+    second: u16,
+}
+
+impl Unpaired {
+    fn pack(self) -> u64 {
+        u64::from(self.sender as u32) << 32 | u64::from(self.count as u16) << 16 | u64::from(self.second)
+    }
+
+    fn unpack(word: u64) -> Self {
+        Self { sender: (word >> 32) as c_int, count: (word >> 16) as i16, second: word as u16 }
+    }
+
+    /// Adds the `next` signal, and tells whether that is a new sending.
+    fn add(self, next: Self) -> (Self, bool) {
+        let is_related =
+            self.sender == next.sender && next.second.wrapping_sub(self.second) as i16 <= PAIRING_SECONDS;
+        let before = if is_related { self.count } else { 0 };
+        (Self { count: before.saturating_add(next.count), ..next }, before.signum() != -next.count)
+    }
+}
+
+/// Whether the program is to get a signal that this process has taken from the kernel. If so, it then looks as if `kill` had
+/// sent it here, and is admitted wherever it is sent on.
+pub fn admit(info: &mut siginfo_t) -> bool {
+    let header = Header::of(info);
+    let Some(index) = BOTH.iter().position(|&it| it == header.number) else { return true };
+    let is_forwarded = header.is(Mark::Forwarded) || header.is(Mark::Replayed);
+    let is_direct = header.code == libc::SI_USER && !header.is(Mark::Admitted);
+    if !(is_forwarded || is_direct) || !joined() || is_child_of_vfork() {
+        return true;
+    }
+    header.code = libc::SI_USER;
+    header.set(Mark::Admitted);
+    let (sender, own, welcome) = (header.sender, rustix::process::getpid().as_raw_pid(), super::welcome());
+    if welcome.job.mode == Mode::Threads && welcome.worker != WorkerId(0) {
+        return may_descend(sender, own);
+    }
+    let second = if is_direct { lockclock_sys::warden::since_boot().as_secs() } else { header.second } as u16;
+    let add =
+        |word| Unpaired::unpack(word).add(Unpaired { sender, count: if is_direct { 1 } else { -1 }, second });
+    let known = UNPAIRED[index].iter().find(|slot| Unpaired::unpack(slot.load(Relaxed)).sender == sender);
+    let slot = known.unwrap_or_else(|| &UNPAIRED[index][NEXT_SLOT.fetch_add(1, Relaxed) % SENDERS]);
+    let before = slot.fetch_update(Relaxed, Relaxed, |word| Some(add(word).0.pack()));
+    add(before.expect("it always changes")).1 || is_direct && sender == own
+}
+
+/// A thread's script that signals its parent means the program, and signals no other process.
+fn may_descend(sender: c_int, own: c_int) -> bool {
+    match ancestry::line_of(sender).find(|&it| it == own || it == 0) {
+        Some(found) => found == own,
+        None => ancestry::has_children() || ancestry::has_reaped(own),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn admitted(signals: &[(c_int, i16, u16)]) -> usize {
+        let verdicts = signals.iter().scan(0, |word, &(sender, count, second)| {
+            let (after, is_new) = Unpaired::unpack(*word).add(Unpaired { sender, count, second });
+            *word = after.pack();
+            Some(is_new)
+        });
+        verdicts.filter(|&is_new| is_new).count()
+    }
+
+    #[test]
+    fn only_one_senders_signals_by_both_routes_at_one_time_are_paired() {
+        assert_eq!(admitted(&[(7, 1, 5), (7, -1, 5), (7, -1, 6), (7, 1, 6)]), 2);
+        assert_eq!(admitted(&[(7, 1, 5), (7, 1, 5), (7, -1, 6), (7, -1, 6)]), 2);
+        assert_eq!(admitted(&[(7, -1, 5), (7, -1, 5), (7, -1, 5)]), 3);
+        assert_eq!(admitted(&[(7, 1, 5), (8, -1, 5)]), 2);
+        assert_eq!(admitted(&[(7, 1, 5), (7, -1, 60)]), 2);
+    }
+}

@@ -1,0 +1,77 @@
+//! SIGUSR1 and SIGUSR2 reach the program once for each sending, whichever of the job's processes they are sent to.
+
+use crate::support::*;
+use lockclock_tests::{Running, Sandbox, Signal, eventually, signal};
+
+/// Builds `./warned`, and the same as a program of ranks in `./ranks`.
+pub fn with_programs(sandbox: &Sandbox) {
+    let ranks = sandbox.compile("tests/programs/warned.c", &["-DRANKS", "-llockclock"]);
+    std::fs::rename(ranks, sandbox.path("ranks")).unwrap();
+    sandbox.compile("tests/programs/warned.c", &[]);
+}
+
+fn await_lines(job: &Running, line: &str, count: usize) {
+    eventually(line, || (job.stderr().matches(line).count() >= count).then_some(()));
+}
+
+/// Has `send` send SIGUSR1 three times and then SIGUSR2, to a job of so many ranks, or of 1 if it is one of threads.
+pub fn warn_thrice(job: Running, receivers: usize, send: impl Fn(&str)) {
+    await_lines(&job, "ready\n", receivers);
+    for count in 1..=3 {
+        send("USR1");
+        await_lines(&job, "warned\n", count * receivers);
+    }
+    send("USR2");
+    let finished = job.finish();
+    assert_eq!(finished.stderr.matches("warned\n").count(), 3 * receivers, "{finished:?}");
+    assert_eq!(finished.success(), "3 warnings\n".repeat(receivers));
+}
+
+/// `target` comes before the command's id in the arguments of `kill`.
+fn in_every_mode(machines: &str, argument: &str, target: &str) {
+    let sandbox = Sandbox::new();
+    with_programs(&sandbox);
+    for mode in ["stop", "continue"] {
+        for (program, receivers) in [("-- ./warned", 1), ("--ranks 3 -- ./ranks", 3)] {
+            let options =
+                format!("{machines} --on-failure {mode} --failure-timeout 60s {program} {argument}");
+            let job = remote_shell(&sandbox, &format!("exec setsid ./lockclock run {options}"));
+            let pid = job.pid();
+            warn_thrice(job, receivers, |name| {
+                sandbox.shell(&format!("kill -{name} -- {target}{pid}")).finish().success();
+            });
+        }
+    }
+}
+
+#[test]
+fn those_for_the_command_are_passed_on() {
+    in_every_mode("", "", "");
+}
+
+#[test]
+fn those_for_every_process_come_once() {
+    in_every_mode("", "", "-");
+}
+
+#[test]
+fn those_for_every_process_end_one_sigwait() {
+    in_every_mode("", "sigwait", "-");
+}
+
+#[test]
+fn they_are_passed_on_over_ssh() {
+    in_every_mode(REMOTE, "", "");
+}
+
+#[test]
+fn one_that_the_program_does_not_handle_ends_it() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/patient.c", &[]);
+    for mode in ["stop", "continue"] {
+        let job = sandbox.start(&format!("run --on-failure {mode} --failure-timeout 60s -- ./patient"));
+        await_lines(&job, "ready", 1);
+        signal(job.pid(), Signal::USR1);
+        assert_eq!(job.finish().status.code(), Some(138));
+    }
+}
