@@ -10,7 +10,7 @@ WHEEL_PROFILE  ?= release
 SEEDS          ?= 5000
 # Every rule takes what it has built from here, whatever the environment or Cargo's configuration says.
 export CARGO_TARGET_DIR := $(CURDIR)/target
-WRAPPERS  := lockclock-cc lockclock-c++ lockclock-fc
+WRAPPERS  := $(shell cat crates/cli/one-word.names)
 MARKED_CC := LOCKCLOCK_CC="$(CC)" target/quick/lockclock cc
 
 .PHONY: all quick quick-product demo product install wheel uninstall test needs privileged-tests known-bugs known-issues planted-bugs random fuzz lint advisories yardsticks comparisons clean

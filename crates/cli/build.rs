@@ -13,7 +13,7 @@ fn main() {
 
     // Cargo allows no binary to be called `lockclock-c++`. `OUT_DIR` is `PROFILE/build/PACKAGE/out`.
     let profile = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets it")).join("../../..");
-    for name in ["lockclock-cc", "lockclock-c++", "lockclock-fc"] {
+    for name in include_str!("one-word.names").lines() {
         if let Err(error) = fs::copy(SCRIPT, profile.join(name)) {
             println!("cargo::warning=cannot put {name} beside the command: {error}");
         }

@@ -19,6 +19,7 @@ needs "iproute2 and util-linux" "cutting machines off" has ip tc nsenter setpriv
 ((status)) || needs "the kernel's tbf queue" "flooding a link" unshare -rn tc qdisc add dev lo root tbf rate 1mbit burst 8k limit 8k
 wants g++ "the C++ library" c++
 wants gfortran "OpenMP in Fortran" gfortran
+wants "clang, lld and cmake" "the compiler wrappers" clang ld.lld cmake
 wants "a Python with Devito, named by DEVITO_PYTHON" "Devito" "${DEVITO_PYTHON:-DEVITO_PYTHON}"
 wants "lbzip2, x264, xz-utils and zstd" "packaged programs" lbzip2 x264 xz zstd
 wants nftables "the diagnosis of firewalls" nft

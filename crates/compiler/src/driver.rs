@@ -1,7 +1,7 @@
 //! Finds the user's compiler, and runs it in the way of its family.
 
-use crate::gcc;
 use crate::step::{self, Step};
+use crate::{clang, gcc};
 use anyhow::{Context, bail};
 use std::env;
 use std::ffi::OsString;
@@ -59,7 +59,7 @@ fn found(name: &str) -> Option<PathBuf> {
 }
 
 /// Runs the compiler with these arguments, and gives its exit status. `library` is the path of `liblockclock.so`.
-pub fn wrap(language: Language, arguments: Vec<OsString>, _library: Option<&Path>) -> anyhow::Result<u8> {
+pub fn wrap(language: Language, arguments: Vec<OsString>, library: Option<&Path>) -> anyhow::Result<u8> {
     let depth = env::var(DEPTH_VARIABLE).ok().and_then(|depth| depth.parse().ok()).unwrap_or(0);
     let mut compiler = language.compiler(depth)?.with_variable(DEPTH_VARIABLE, (depth + 1).to_string());
     let mut call = compiler.with(arguments);
@@ -80,6 +80,8 @@ pub fn wrap(language: Language, arguments: Vec<OsString>, _library: Option<&Path
     step::exit_status(step::check(version.status).and_then(|()| {
         if said.contains("Free Software Foundation") {
             gcc::drive(call, atomic_volatile)
+        } else if said.contains("InstalledDir: ") {
+            clang::drive(&compiler, &call, atomic_volatile, library)
         } else {
             bail!("{} is neither GCC nor clang; name one of those in {variable}", compiler.program.display())
         }

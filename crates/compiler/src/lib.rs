@@ -16,18 +16,16 @@ macro_rules! regex {
     }};
 }
 
+mod clang;
 mod driver;
 mod gcc;
 mod handwritten;
 mod header;
 mod link;
 mod notes;
+mod orders;
 mod step;
 mod text;
 
 pub use driver::{Language, wrap};
 pub use gcc::{STEP_COMMAND, run_step};
-
-/// The memory order of a `volatile` store: release, and a bit that libatomic ignores. It tells the runtime that the store
-/// belongs to the critical section that it is made in, as an atomic's does not.
-const VOLATILE_RELEASE: u32 = 0x103;

@@ -2,6 +2,9 @@
 
 use lockclock_marking::note::{self, Unmarked};
 
+/// Stands for the note in an object of LLVM's bitcode, where only the names of symbols can be read without LLVM.
+pub const BITCODE_SYMBOL: &str = "lockclock.marked";
+
 /// An ELF note of ours that lists `parts`.
 pub fn bytes(kind: u32, parts: &[Unmarked]) -> Vec<u8> {
     let (name, descriptor) = (format!("{}\0", note::OWNER).into_bytes(), note::encode(parts));

@@ -14,12 +14,30 @@ impl<'a> Escapes<'a> {
         Self(named.collect())
     }
 
-    /// Whether `function` never takes the address of anything that is called `variable`.
-    pub fn is_private(&self, function: &str, variable: &str) -> bool {
-        let body = self.0.get(function.strip_suffix(".cold").unwrap_or(function));
-        body.is_some_and(|body| {
-            let mut after = body.split('&').skip(1).filter_map(|taken| taken.strip_prefix(variable));
-            after.all(|rest| rest.starts_with(|letter: char| letter.is_alphanumeric() || letter == '_'))
-        })
+    /// Whether no other thread can reach what the RTL of `function` calls `expression`, which lies in its frame.
+    pub fn is_private(&self, function: &str, expression: &str) -> bool {
+        let Some(body) = self.0.get(function.strip_suffix(".cold").unwrap_or(function)) else { return false };
+        let is_lent = |name| {
+            body.split('&').skip(1).any(|taken| taken.starts_with(name) && words(taken).next() == Some(name))
+        };
+        match regex!(r"^MEM.*\*\)(_\d+)").captures(expression) {
+            // Variables that share a place lose their names to a pointer that the dump does not know. It may be any of them.
+            Some(pointer) => {
+                let accesses = body.lines().filter(|line| line.contains("={v}") && !line.contains("CLOBBER"));
+                let mut operands = accesses.flat_map(|line| line.split("={v}"));
+                words(body).all(|word| *word != pointer[1])
+                    && !operands.any(|it| it.contains('&') || variable(it).is_some_and(is_lent))
+            }
+            None => variable(expression).is_some_and(|name| !is_lent(name)),
+        }
     }
+}
+
+/// The variable that an expression is a part of, unless it goes through a pointer.
+fn variable(expression: &str) -> Option<&str> {
+    words(expression).next().filter(|&first| first != "MEM" && !expression.contains(['*', '>']))
+}
+
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    regex!(r"\w+").find_iter(text).map(|word| word.as_str())
 }

@@ -131,7 +131,10 @@ impl<'a> Marker<'a> {
             // Their alias set is -1.
             let built_in = operand.contains(" [-1 ");
             // `BLK` is a barrier to the optimiser, or the copy of a whole array, which is never one access.
-            (mode != "BLK" && (built_in || self.atomic_volatile) && self.is_shared(operand)).then(|| {
+            (mode != "BLK"
+                && !is_thread_local(operand)
+                && (built_in || self.atomic_volatile && self.is_shared(operand)))
+            .then(|| {
                 let before = &pattern[..whole.start()];
                 let replaces = before.ends_with("(set ");
                 let changes = regex!(r"\(set \((zero_extract|strict_low_part)\S* $").is_match(before);
@@ -148,20 +151,10 @@ impl<'a> Marker<'a> {
     /// `operand` is an address, and then `[ALIAS_SET EXPRESSION+OFFSET SIZE ALIGNMENT ADDRESS_SPACE]`.
     fn is_shared(&self, operand: &str) -> bool {
         let (address, attributes) = operand.split_at(bracketed(operand).len());
-        if attributes.ends_with(" AS1])") || address.contains("UNSPEC_TP)") {
-            // Thread-local.
-            return false;
-        }
         let in_frame = address.contains("(reg/f:DI 7 sp)") || address.contains("(reg/f:DI 6 bp)");
-        let private = || match regex!(r"^ \[\d+ (\w+| )").captures(attributes).map(|it| it.extract().1) {
-            // A probe of the stack, which belongs to no variable.
-            Some([" "]) => true,
-            Some(["MEM"]) | None => false,
-            Some([variable]) => {
-                !attributes.contains("->") && self.escapes.is_private(self.function, variable)
-            }
-        };
-        !(in_frame && private())
+        let expression = attributes.trim_start().split_once(' ').unwrap_or_default().1;
+        // A probe of the stack has no expression.
+        !(in_frame && (expression.starts_with(' ') || self.escapes.is_private(self.function, expression)))
     }
 
     fn leave_unknown(&mut self, file: Option<&'a str>, reason: String) {
@@ -169,6 +162,10 @@ impl<'a> Marker<'a> {
         let file = file.filter(|_| self.source == Some("<artificial>"));
         self.obstacle.get_or_insert((file, reason));
     }
+}
+
+fn is_thread_local(operand: &str) -> bool {
+    operand.ends_with(" AS1])") || operand.contains("UNSPEC_TP)")
 }
 
 /// The expression in round brackets that `text` begins with.

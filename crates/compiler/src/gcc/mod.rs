@@ -73,8 +73,8 @@ fn compile(step: &Step, reads_headers: bool) -> anyhow::Result<()> {
         // It was only asked for help.
         return Ok(());
     }
-    let dump = if dump.exists() { text::read(&dump)? } else { String::new() };
     let atomic_volatile = env::var_os(VOLATILE_VARIABLE).is_none_or(|value| value != "false");
+    let dump = if dump.exists() { text::read(&dump)? } else { String::new() };
     text::write(
         output,
         &listing::mark(&text::read(&listing)?, &escapes::Escapes::new(&dump), atomic_volatile),

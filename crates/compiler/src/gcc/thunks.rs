@@ -4,7 +4,7 @@
 //! before it, or empties it by `__atomic_store_N` after it. From the stack pointer up lie the buffer, the address of the
 //! access, a word in which `%rax` is kept meanwhile, and the red zone.
 
-use crate::VOLATILE_RELEASE;
+use crate::orders::{ACQUIRE, RELEASE, SEQ_CST, VOLATILE_RELEASE};
 use std::collections::BTreeSet;
 
 /// Where the address lies, after a buffer for the widest access.
@@ -12,10 +12,6 @@ const ADDRESS: isize = 64;
 const SPARE: isize = ADDRESS + 8;
 const RED_ZONE: isize = 128;
 const FRAME: isize = SPARE + 8 + RED_ZONE;
-
-const ACQUIRE: u32 = 2;
-const RELEASE: u32 = 3;
-const SEQ_CST: u32 = 5;
 
 /// What one instruction does with its operand in memory.
 #[derive(Clone, Copy)]

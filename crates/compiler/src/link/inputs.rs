@@ -1,5 +1,6 @@
 //! The objects that a linker says it took in, and which of them are not marked.
 
+use crate::notes::BITCODE_SYMBOL;
 use crate::text::file_name;
 use anyhow::Context;
 use lockclock_marking::note::{self, Unmarked};
@@ -76,9 +77,14 @@ impl<'a> Inputs<'a> {
         Ok(())
     }
 
+    /// Says that the linker has left inputs out of its trace.
+    pub fn doubt(&mut self) {
+        self.understood = false;
+    }
+
     pub fn unmarked(&self) -> Vec<Unmarked> {
         if !self.understood {
-            let reason = "did not list its inputs as GNU ld, gold and lld do".into();
+            let reason = "did not list all its inputs, as GNU ld and lld would".into();
             return vec![Unmarked { input: "the linker".into(), reason }];
         }
         let files = self.files.iter().filter(|file| !is_clean_file(file));
@@ -107,6 +113,7 @@ fn is_toolchains(name: &str) -> bool {
     regex!(r"^([SMgr]*crt1|crt([in]|(begin|end)[ST]?|fastmath|prec\d+|offload(begin|end|table)S?))\.o$")
         .is_match(name)
         || regex!(r"^lib(gcc|gcc_eh|(c|pthread|mvec|ssp)_nonshared)\.a$").is_match(name)
+        || regex!(r"^(lib)?clang_rt\.(builtins|crtbegin|crtend)").is_match(name)
 }
 
 /// Whether these members of an archive are all there, and clean. So must be all others of the same names.
@@ -136,7 +143,10 @@ fn is_clean_file(path: &Path) -> bool {
 fn is_clean<'a>(data: impl ReadRef<'a>) -> bool {
     match data.read_bytes_at(0, 4) {
         Ok(b"\x7fELF") => {}
-        Ok(b"BC\xc0\xde" | b"\xde\xc0\x17\x0b") => return false,
+        Ok(b"BC\xc0\xde" | b"\xde\xc0\x17\x0b") => {
+            let bitcode = data.len().and_then(|length| data.read_bytes_at(0, length)).unwrap_or_default();
+            return bitcode.windows(BITCODE_SYMBOL.len()).rev().any(|name| name == BITCODE_SYMBOL.as_bytes());
+        }
         _ => return true,
     }
     let (Ok(file), Some(notes)) = (object::File::parse(data), note::of_objects(data)) else { return false };
@@ -144,7 +154,14 @@ fn is_clean<'a>(data: impl ReadRef<'a>) -> bool {
         section.kind() == SectionKind::Text && section.size() > 0
             || section.name().is_ok_and(|name| name.starts_with(".gnu.lto_"))
     });
-    // A plain `ld -r` joins objects, and keeps the notes of those that have one.
+    file.kind() != ObjectKind::Relocatable || !has_code || notes.len() >= parts(&file)
+}
+
+/// How many objects a plain `ld -r` has joined into this one, going by the sources and the compilers that it names.
+fn parts<'a>(file: &object::File<'a, impl ReadRef<'a>>) -> usize {
     let sources = file.symbols().filter(|it| it.kind() == SymbolKind::File && it.name() != Ok("")).count();
-    file.kind() != ObjectKind::Relocatable || !has_code || notes.len() >= sources.max(1)
+    let comments =
+        file.section_by_name(".comment").and_then(|section| section.data().ok()).unwrap_or_default();
+    let compilers = regex!("GCC: |clang version ").find_iter(&String::from_utf8_lossy(comments)).count();
+    sources.max(compilers).max(1)
 }

@@ -1,5 +1,6 @@
 //! The link: brings in libatomic, and writes the verdict on all that the linker took in.
 
+mod binding;
 mod inputs;
 
 use crate::step::{self, Step};
@@ -7,7 +8,7 @@ use crate::{notes, text};
 use anyhow::Context;
 use lockclock_marking::note::{self, Unmarked};
 use object::{Object, ObjectSection, ReadCache};
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -54,13 +55,23 @@ pub fn link(linker: &Step, assembler: &Step, library: Option<&Path>) -> anyhow::
     unmarked.dedup_by(|one, other| one.input == other.input);
 
     let kind = if partial { note::OBJECT } else { note::VERDICT };
-    if unmarked.is_empty() {
+    let is_library = ["-shared", "--shared", "-Bshareable"].iter().any(|option| linker.has(option));
+    let binds_itself = linker.has("-Bsymbolic") || linker.has("-Bsymbolic-functions");
+    let interposable = if is_library && !binds_itself { binding::interposable(output)? } else { None };
+    if unmarked.is_empty() && interposable.is_none() {
         let file = File::options().write(true).open(output);
         let written = file.and_then(|file| file.write_all_at(&notes::bytes(kind, &[]), pending));
         return written.with_context(|| format!("cannot mark {}", output.display()));
     }
-    // A longer note needs another link. Its warnings have been shown once.
+    // A longer note or other bindings need another link. Its warnings have been shown once.
     assemble(kind, &unmarked)?;
+    if let Some(symbols) = interposable {
+        let list = scratch.path().join("interposable");
+        fs::write(&list, symbols)?;
+        // The list alone makes the other linkers bind what is not in it.
+        linker =
+            linker.with([Path::new("--dynamic-list"), &list]).with(is_gold(&linker)?.then_some("-Bsymbolic"));
+    }
     let again = linker.output(Stdio::null(), Stdio::piped())?;
     if !again.status.success() {
         io::stderr().write_all(&again.stderr)?;
@@ -82,7 +93,16 @@ fn link_and_trace(linker: &Step, scratch: &Path) -> anyhow::Result<Vec<Unmarked>
     if let Some(resolutions) = linker.joined_value("-plugin-opt=-fresolution=") {
         inputs.add_resolved(resolutions)?;
     }
+    let has_llvm_plugin = linker.value("-plugin").is_some_and(|plugin| plugin.ends_with("LLVMgold.so"));
+    if has_llvm_plugin && is_gold(linker)? {
+        inputs.doubt();
+    }
     Ok(inputs.unmarked())
+}
+
+fn is_gold(linker: &Step) -> anyhow::Result<bool> {
+    let version = linker.with(["--version"]).output(Stdio::piped(), Stdio::null())?;
+    Ok(version.stdout.starts_with(b"GNU gold"))
 }
 
 /// Where the pending note lies in the linker's output, and what its objects' notes list.

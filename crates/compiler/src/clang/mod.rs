@@ -1,0 +1,77 @@
+//! clang, whose driver prints its steps when it is given `-###`. They are run here, and each compilation is cut in two, so
+//! that its LLVM IR can be rewritten before it is optimised.
+
+mod calls;
+mod escapes;
+mod ir;
+mod syntax;
+
+use crate::step::{self, Step};
+use crate::{handwritten, header, link, text};
+use anyhow::{Context, ensure};
+use std::io::{self, Write};
+use std::path::Path;
+use std::process::Stdio;
+
+/// The options by which the driver asks for code of some kind.
+const EMITTERS: [&str; 4] = ["-emit-obj", "-S", "-emit-llvm", "-emit-llvm-bc"];
+
+/// Runs the steps of `call`, which is `compiler` with the user's arguments.
+pub fn drive(
+    compiler: &Step,
+    call: &Step,
+    atomic_volatile: bool,
+    library: Option<&Path>,
+) -> anyhow::Result<()> {
+    let scratch = step::scratch()?;
+    let plan =
+        call.with(["-###"]).with_variable("TMPDIR", scratch.path()).output(Stdio::null(), Stdio::piped())?;
+    let lines = || plan.stderr.split_inclusive(|&byte| byte == b'\n');
+    let is_step = |line: &[u8]| line.starts_with(b" \"");
+    let says = |line: &[u8], word| !is_step(line) && String::from_utf8_lossy(line).contains(word);
+    if call.has("-###") || !lines().any(is_step) || lines().any(|line| says(line, "error: ")) {
+        // It will build nothing.
+        return call.run();
+    }
+    for line in lines() {
+        if call.has("-v") || call.has("--verbose") || says(line, "warning: ") {
+            io::stderr().write_all(line)?;
+        }
+        if !is_step(line) {
+            continue;
+        }
+        let step = Step::from_line(line).context("cannot read the steps that clang plans")?;
+        let name = text::file_name(&step.program);
+        if step.has("-cc1") {
+            compile(&step, scratch.path(), atomic_volatile)?;
+        } else if step.has("-cc1as") || regex!(r"(^|-)as$").is_match(&name) {
+            handwritten::assemble(&step)?;
+        } else if regex!(r"(^|-)(l?ld|mold)\b").is_match(&name) {
+            link::link(&step, &compiler.with(["-c", "-Qunused-arguments"]), library)?;
+        } else {
+            step.run()?;
+        }
+    }
+    Ok(())
+}
+
+fn compile(step: &Step, scratch: &Path, atomic_volatile: bool) -> anyhow::Result<()> {
+    ensure!(
+        !step.has("-fopenmp"),
+        "only GCC's OpenMP is served, and not clang's; build with gcc, g++ or gfortran, or without -fopenmp"
+    );
+    let mut front = step.with(["-idirafter".into(), header::folder(scratch)?]);
+    if !EMITTERS.iter().any(|option| step.has(option)) {
+        return front.run();
+    }
+    let module = scratch.join("module.ll");
+    front.arguments.retain(|argument| !EMITTERS.iter().any(|option| argument == option));
+    front.with_value("-o", &module).with(["-emit-llvm", "-disable-llvm-passes"]).run()?;
+
+    text::write(&module, &ir::mark(&text::read(&module)?, atomic_volatile))?;
+
+    let mut back = step.with_value("-x", "ir").with_value("-dependency-file", "/dev/null");
+    back.arguments.retain(|argument| argument != "-discard-value-names");
+    back.arguments.pop();
+    back.with([module]).run()
+}
