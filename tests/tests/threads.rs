@@ -2,6 +2,8 @@
 
 #[path = "threads/atomics.rs"]
 mod atomics;
+#[path = "threads/discarded.rs"]
+mod discarded;
 #[path = "threads/endings.rs"]
 mod endings;
 #[path = "threads/failures.rs"]

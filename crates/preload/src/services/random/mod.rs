@@ -10,12 +10,15 @@
 //! A recall takes several round trips, in which nobody draws. So a thread that has lost the generator in the midst of its draws leaves it
 //! with the others for a while, as long as they go on drawing. That changes only when it asks, and it holds no lock of ours meanwhile.
 
+mod additive;
+
 use crate::base::commons::{Place, Record};
 use crate::base::context::{ProcessWide, Solo, in_program, is_alone, is_child, me};
 use crate::base::interposers::interposers;
 use crate::base::registrations;
 use crate::remote::{self, Carried};
-use libc::{c_char, c_double, c_int, c_long, c_uint, c_ushort};
+use additive::{Additive, Contents};
+use libc::{c_char, c_double, c_long, c_uint, c_ushort};
 use lockclock::next;
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
@@ -38,28 +41,9 @@ const MULTIPLIER: u64 = 0x5_DEEC_E66D;
 const INCREMENT: u64 = 0xB;
 const STATE_BITS: u32 = 48;
 const SEED_SUFFIX: u64 = 0x330E;
-/// That of `random`, if it has room for only one word.
-const SMALLEST_MULTIPLIER: u32 = 1_103_515_245;
-const SMALLEST_INCREMENT: u32 = 12_345;
 /// Park and Miller's generator.
 const FORTRANS_MULTIPLIER: u64 = 16807;
 pub const FORTRANS_MODULUS: u64 = (1 << 31) - 1;
-
-/// glibc's `struct random_data`, and the state that it starts with.
-#[repr(C)]
-struct Additive {
-    front: *mut u32,
-    rear: *mut u32,
-    words: *mut u32,
-    _kind: c_int,
-    /// How many words there are, or 0 for the kind that has one.
-    degree: c_int,
-    _separation: c_int,
-    _end: usize,
-    first_state: [c_char; 128],
-    /// The room that is in use.
-    room: *mut c_char,
-}
 
 /// The generator of `drand48`, with the multiplier and the increment that `lcong48` may have given it.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -77,29 +61,6 @@ impl Congruential {
     }
 }
 
-unsafe extern "C" {
-    fn initstate_r(seed: c_uint, state: *mut c_char, size: usize, data: *mut Additive) -> c_int;
-    fn setstate_r(state: *mut c_char, data: *mut Additive) -> c_int;
-    fn srandom_r(seed: c_uint, data: *mut Additive) -> c_int;
-    fn random_r(data: *mut Additive, result: *mut i32) -> c_int;
-}
-
-impl Additive {
-    fn ready(&mut self) -> *mut Self {
-        if self.room.is_null() {
-            // SAFETY: the state lasts as long as the job.
-            unsafe { initstate_r(1, self.first_state.as_mut_ptr(), self.first_state.len(), self) };
-            self.room = self.first_state.as_mut_ptr();
-        }
-        self
-    }
-
-    /// Notes that `room` is in use, unless there has been an `error`, and gives the one before.
-    fn switch_to(&mut self, room: *mut c_char, error: c_int) -> *mut c_char {
-        if error == 0 { std::mem::replace(&mut self.room, room) } else { std::ptr::null_mut() }
-    }
-}
-
 /// The state of a generator, as it lies in the job's record.
 pub trait Generator: 'static {
     /// The same state, apart from shared memory.
@@ -109,49 +70,13 @@ pub trait Generator: 'static {
     fn step_copy(copy: &mut Self::Copy) -> u64;
     fn copy(&mut self) -> Self::Copy;
     fn restore(&mut self, copy: Self::Copy);
-}
 
-/// The words of an [`Additive`], and the two places among them that its next step adds.
-#[derive(Clone, Serialize, Deserialize)]
-struct Table {
-    words: Vec<u32>,
-    front: usize,
-    rear: usize,
-}
+    /// A thread is about to use it, perhaps in a section that its death would discard.
+    fn begin_use(&mut self, _is_discardable: bool) {}
 
-impl Generator for Additive {
-    type Copy = Table;
-
-    fn step(&mut self) -> u64 {
-        let mut result = 0;
-        // SAFETY: both pointers are good.
-        unsafe { random_r(self.ready(), &mut result) };
-        result as u64
-    }
-
-    fn step_copy(Table { words, front, rear }: &mut Table) -> u64 {
-        if let [word] = &mut words[..] {
-            *word = word.wrapping_mul(SMALLEST_MULTIPLIER).wrapping_add(SMALLEST_INCREMENT) & i32::MAX as u32;
-            return (*word).into();
-        }
-        let sum = words[*front].wrapping_add(words[*rear]);
-        words[*front] = sum;
-        (*front, *rear) = ((*front + 1) % words.len(), (*rear + 1) % words.len());
-        (sum >> 1).into()
-    }
-
-    fn copy(&mut self) -> Table {
-        self.ready();
-        let index = |place: *mut u32| place.addr().wrapping_sub(self.words.addr()) / size_of::<u32>();
-        // SAFETY: the room has that many words.
-        let words = unsafe { std::slice::from_raw_parts(self.words, self.degree.max(1) as usize) };
-        Table { words: words.to_vec(), front: index(self.front), rear: index(self.rear) }
-    }
-
-    fn restore(&mut self, Table { words, front, rear }: Table) {
-        // SAFETY: the copy was made of this room, which nothing has changed during the loan.
-        unsafe { self.words.copy_from_nonoverlapping(words.as_ptr(), words.len()) };
-        (self.front, self.rear) = (self.words.wrapping_add(front), self.words.wrapping_add(rear));
+    /// What the program's memory is to show of it.
+    fn contents(&self) -> Option<Contents> {
+        None
     }
 }
 
@@ -234,7 +159,7 @@ impl<T: Generator> Sequence<T> {
 
     pub fn draw(&'static self) -> u64 {
         if is_alone() {
-            return self.record.with(|it| it.state.step());
+            return self.seed(T::step);
         }
         self.with_loan(T::step_copy).unwrap_or_else(|| {
             let began = clock::now();
@@ -299,17 +224,34 @@ impl<T: Generator> Sequence<T> {
     }
 
     /// Runs `work` on the record, once any loan has been recalled.
+    ///
+    /// The record's unlock saves all that is written under it. So in a section that may yet be discarded, the program's memory is
+    /// written after that.
     fn with_record<R>(&'static self, work: impl FnOnce(&mut Lendable<T>) -> R) -> R {
-        self.record.with(|record| {
-            let borrower = std::mem::take(&mut record.borrower).checked_sub(1).map(WorkerId);
-            let address = std::ptr::from_ref(self).expose_provenance();
-            // A child's parent has given its own loan back, and no other can be recalled from there.
-            let borrower = borrower.filter(|_| !is_child());
-            if let Some(state) = borrower.and_then(|it| remote::ask(it, Self::end_loan, (address, me()))?) {
-                record.state.restore(state);
+        let (is_discardable, mut put_off) = (is_in_discardable_section(), None);
+        let result = self.record.with(|record| {
+            record.state.begin_use(is_discardable);
+            self.recall(record);
+            let result = work(record);
+            match record.state.contents() {
+                Some(contents) if is_discardable => put_off = Some(contents),
+                Some(contents) => contents.store(),
+                None => {}
             }
-            work(record)
-        })
+            result
+        });
+        put_off.into_iter().for_each(Contents::store);
+        result
+    }
+
+    fn recall(&'static self, record: &mut Lendable<T>) {
+        let borrower = std::mem::take(&mut record.borrower).checked_sub(1).map(WorkerId);
+        let address = std::ptr::from_ref(self).expose_provenance();
+        // A child's parent has given its own loan back, and no other can be recalled from there.
+        let borrower = borrower.filter(|_| !is_child());
+        if let Some(state) = borrower.and_then(|it| remote::ask(it, Self::end_loan, (address, me()))?) {
+            record.state.restore(state);
+        }
     }
 
     /// For the borrower's deputy.
@@ -328,6 +270,28 @@ impl<T: Generator> Sequence<T> {
             self.with_record(|_| ());
         }
     }
+}
+
+fn is_in_discardable_section() -> bool {
+    !is_alone()
+        && !is_child()
+        && runtime::welcome().job.outlives(me())
+        && runtime::inspect(|worker| worker.held().next().is_some())
+}
+
+/// Has `random` change its array, and gives the one before.
+fn switch(change: impl FnOnce(&mut Additive) -> additive::Switch) -> *mut c_char {
+    let is_discardable = is_in_discardable_section();
+    let (before, put_off) = ADDITIVE.seed(|state| {
+        let (before, mut stores) = change(state);
+        state.note_writer(is_discardable);
+        if !is_discardable {
+            stores.drain(..).for_each(Contents::store);
+        }
+        (before, stores)
+    });
+    put_off.into_iter().for_each(Contents::store);
+    before
 }
 
 /// Warns, once, when this thread has waited long for its numbers.
@@ -378,16 +342,10 @@ fn join(parts: &[c_ushort]) -> u64 {
 
 interposers! {
     fn [rand, random]() -> c_long where is_programs() => ADDITIVE.draw() as c_long;
-    fn [srand, srandom](seed: c_uint) where is_programs() => ADDITIVE.seed(|state| _ = srandom_r(seed, state.ready()));
-    /// The caller gives up that room to the generator.
-    fn [initstate](seed: c_uint, room: *mut c_char, size: usize) -> *mut c_char where is_programs() => ADDITIVE.seed(|state| {
-        let error = initstate_r(seed, room, size, state.ready());
-        state.switch_to(room, error)
-    });
-    fn [setstate](room: *mut c_char) -> *mut c_char where is_programs() => ADDITIVE.seed(|state| {
-        let error = setstate_r(room, state.ready());
-        state.switch_to(room, error)
-    });
+    fn [srand, srandom](seed: c_uint) where is_programs() => ADDITIVE.seed(|state| state.seed(seed));
+    fn [initstate](seed: c_uint, array: *mut c_char, size: usize) -> *mut c_char where is_programs()
+        => switch(|state| state.set_up(seed, array, size));
+    fn [setstate](array: *mut c_char) -> *mut c_char where is_programs() => switch(|state| state.take_up(array));
     /// libc's own `erand48` and its kin take that step too.
     fn [lcong48](parts: &[c_ushort; 7]) as real where is_programs() => {
         registrations::register_numbers(real as usize, parts);
