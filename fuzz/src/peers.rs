@@ -185,6 +185,7 @@ fn program(worker: WorkerId, step: u64) -> Request {
             stack: lockclock_memory::Page(0)..lockclock_memory::Page(0),
             time: Stamp::ZERO,
             keep: false,
+            leaves_cut_section: false,
             promise: lockclock_protocol::request::Promise::IfChanged,
             unlocked: Unlocked::PassedOn(Within::NOWHERE),
             is_posted: false,

@@ -1,5 +1,10 @@
 //! Ranks programs in C and Rust on a real local cluster, under both ways of finding writes.
 
+#[path = "ranks/beside_sections.rs"]
+mod beside_sections;
+#[path = "ranks/unwatched.rs"]
+mod unwatched;
+
 use lockclock_tests::{Finished, Running, Sandbox, installed, repository};
 
 const MECHANISMS: [&str; 2] = ["userfaultfd", "mprotect"];

@@ -119,6 +119,7 @@ fn stand_ins() -> StandIns {
         .chain((!is_rank()).then(wrappers::all).into_iter().flatten())
         .chain((!is_rank()).then(long_texts::stand_in))
         .chain(wrappers::for_locks())
+        .chain(wrappers::for_timers())
         .filter(is_wanted)
         .chain(overruled_by(b"libgomp.so", is_openmps_lock, &objects[..own], &objects[own]))
         .chain(overruled_by(b"libatomic.so", crate::atomics::is_libatomics, &objects[..own], &objects[own]))

@@ -2,6 +2,7 @@
 
 mod bank;
 mod checkpoints;
+mod locks;
 mod refusals;
 mod rejoining;
 mod resuming;

@@ -1,12 +1,10 @@
 //! Locks that the kernel keeps for the ranks of one machine: those of files, and semaphores and queues outside any region.
 //!
 //! A program may guard a region with one. So a rank publishes before it gives one up, and looks for news once it has taken one.
-//!
-//! Why nobody waits for ever. A worker makes one call at a time, so a thread or a handler could wait behind the very call that its unlock
-//! was to end. A handler therefore passes nothing on, and nor does a thread while another holds a lock in a region or waits for the job.
+//! It does so [out of turn](out_of_turn), whatever its other threads hold or wait for, and for all of them at once.
 
 use crate::next;
-use crate::runtime;
+use crate::runtime::{self, out_of_turn};
 use libc::c_int;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::Mode;
@@ -20,7 +18,7 @@ thread_local! {
     static IS_APART: Cell<bool> = const { Cell::new(false) };
 }
 
-/// To be called by a thread that may never use a region, and so has nothing to pass on.
+/// To be called by a thread that never takes its rank's pauses.
 pub fn keep_apart() {
     IS_APART.set(true);
 }
@@ -28,25 +26,27 @@ pub fn keep_apart() {
 /// Whether the caller is the program of one of several ranks, and may make a call.
 pub fn order_memory() -> bool {
     runtime::joined()
-        && !IS_APART.get()
         && !matches!(runtime::welcome().job.mode, Mode::Threads | Mode::Ranks(1))
-        && !runtime::may_be_in_handler()
-        && !runtime::pause::is_busy()
-        && runtime::is_worker()
+        && out_of_turn::is_possible()
+}
+
+fn synchronise(call: impl FnOnce() -> Call) {
+    if order_memory() {
+        out_of_turn::make(&call());
+        if !IS_APART.get() {
+            runtime::pause::catch_up();
+        }
+    }
 }
 
 /// To be called before such a lock may be given up.
 pub fn before_giving() {
-    if order_memory() {
-        runtime::call_if_free(Call::PublishAroundSections);
-    }
+    synchronise(|| Call::Publish);
 }
 
 /// To be called when one may have been taken.
 pub fn after_taking() {
-    if order_memory() {
-        runtime::call_if_free(Call::Alive(runtime::welcome().worker));
-    }
+    synchronise(|| Call::Alive(runtime::welcome().worker));
 }
 
 /// To be told of a descriptor by which a file may be about to be locked.

@@ -3,6 +3,7 @@
 use super::driver::{Progress, Turn};
 use super::inside::putting_off;
 use super::marks::Origin;
+use super::space::FRONTIER;
 use super::state::{on_private_stack, runtime, with_driver};
 use super::{handlers, ordering, pause, signals, site, turns};
 use lockclock_memory::Address;
@@ -10,7 +11,7 @@ use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
 use lockclock_protocol::job::SHARED_BASE;
 use lockclock_sys::futex::Deadline;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 /// The least time that a timed lock allows for learning whether its mutex is free.
@@ -19,9 +20,6 @@ const REACH_TIME: Duration = Duration::from_secs(1);
 const LATENESS: Duration = Duration::from_millis(10);
 /// A deadline may be too far off to add to.
 const LONGEST_WAIT: Duration = Duration::from_secs(1 << 32);
-
-/// The job's address space is known to have been dealt out up to here.
-static FRONTIER: AtomicU64 = AtomicU64::new(SHARED_BASE.0);
 
 /// The program has said so, and the job has yet to be told.
 pub(super) static HANDLES_DEATHS: AtomicBool = AtomicBool::new(false);

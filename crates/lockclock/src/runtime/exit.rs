@@ -9,6 +9,7 @@ use libc::{c_int, c_void};
 use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::job::Mode;
 use lockclock_sys::futex::Deadline;
+use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -18,6 +19,11 @@ const GIVING_UP_PACE: Duration = Duration::from_millis(1);
 
 static ON_END: OnceLock<fn(i32, bool)> = OnceLock::new();
 static FAREWELL: OnceLock<fn(i32)> = OnceLock::new();
+
+thread_local! {
+    /// Whether this thread of a rank has only the system call left to make, for which the runtime stands in too.
+    static HAS_PARTED: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Has `farewell` called with the exit status when a rank exits, instead of leaving.
 ///
@@ -108,7 +114,7 @@ static CONSTRUCTOR: extern "C" fn() = {
 };
 
 /// Whether the caller is the worker's program, and not the runtime or a child.
-pub(crate) fn is_worker() -> bool {
+pub(super) fn is_worker() -> bool {
     joined() && !inside() && rustix::process::getpid().as_raw_pid() == runtime().process.load(Relaxed)
 }
 
@@ -157,6 +163,9 @@ fn end_waits() -> bool {
 
 /// What the worker does when its process is about to exit with this status.
 pub fn part(status: c_int) {
+    if HAS_PARTED.get() {
+        return;
+    }
     if status & 0xFF == 0 && is_worker() && ON_END.get().is_none() {
         // The rest of a section that is discarded would count as unlocked writes.
         turns::close();
@@ -170,6 +179,7 @@ pub fn part(status: c_int) {
         _ if status & 0xFF == 0 => leave(0),
         _ => {}
     }
+    HAS_PARTED.set(is_worker() && ON_END.get().is_none());
 }
 
 #[unsafe(no_mangle)]

@@ -37,6 +37,7 @@ mod memory;
 mod notes;
 mod operands;
 pub mod ordering;
+pub(crate) mod out_of_turn;
 mod overruns;
 pub mod pause;
 mod probe;
@@ -51,8 +52,8 @@ pub mod user_signals;
 mod waiting;
 
 pub use census::may_be_several;
+pub(crate) use exit::before_exec;
 pub use exit::{at_exit, give_up_call, is_in_call, on_end, part};
-pub(crate) use exit::{before_exec, is_worker};
 pub use fatal::{at_once, fatal, fatal_without_memory, warn};
 pub use fault::{on_real_fault, on_trap, refuse_foreign_locks, time_without_faults};
 pub use freeze::freeze;
@@ -110,11 +111,6 @@ pub fn call_until(call: Call, deadline: Option<Deadline>) -> Outcome {
     }
     join::ensure();
     calls::make(call, deadline)
-}
-
-/// Makes a call that is never refused, unless another of the rank's threads holds a lock or waits for the job.
-pub(crate) fn call_if_free(call: Call) {
-    turns::if_free(|| calls::make(call.clone(), None));
 }
 
 /// Tells the job that the program can go on without a dead worker: now, or with this process's first call if it ever joins.

@@ -5,8 +5,10 @@
 //! the ticks that come while a handler is slow merge into one. Those that are skipped are added to a later signal's count of overruns.
 
 use super::inside::privately;
-use super::state::joined;
+use super::space::has_region;
+use super::state::{joined, runtime};
 use libc::{c_int, c_long, siginfo_t};
+use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Mark;
 use std::cell::Cell;
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
@@ -59,7 +61,9 @@ type Times = [u64; 2];
 pub(super) unsafe fn watch(place: *mut siginfo_t, handler: impl FnOnce()) {
     // SAFETY: the caller's promise.
     let info = unsafe { *place };
-    let Some(timer) = Timer::of(&info).filter(|_| joined()) else { return handler() };
+    // Only shared memory makes a handler slower than it is natively.
+    let may_be_slowed = joined() && (runtime().welcome.job.mode == Mode::Threads || has_region());
+    let Some(timer) = Timer::of(&info).filter(|_| may_be_slowed) else { return handler() };
     if let Timer::Made(number) = timer {
         let added = privately(|| timer.take_skipped(info.si_signo));
         ADDED.set((number, added));
@@ -118,7 +122,7 @@ impl Timer {
         let skipped = &SKIPPED[signal as usize - 1];
         let is_its = matches!(self, Self::Made(own) if own == skipped.timer.load(Relaxed));
         match (is_its && skipped.count.load(Relaxed) > 0).then(|| self.read()).flatten() {
-            // A rank has set it again, which nothing else tells.
+            // A rank in Rust has set it again, which nothing else tells.
             Some([period, _]) if period != skipped.period.load(Relaxed) => {
                 (skipped.count.store(0, Relaxed), 0).1
             }

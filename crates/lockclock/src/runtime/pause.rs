@@ -12,14 +12,16 @@ use lockclock_sys::futex::Deadline;
 use lockclock_sys::warden::{Standing, Tally};
 use std::cell::Cell;
 use std::os::fd::RawFd;
-use std::sync::OnceLock;
 use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
+use std::sync::{OnceLock, RwLock};
 use std::time::Duration;
 
 /// The longest that a call which must first get further sleeps, since a seat does not wake the line.
 const SETTLING_PACE: Duration = Duration::from_millis(1);
 
 static ON_PAUSE: OnceLock<fn()> = OnceLock::new();
+/// Locked for writing during a pause.
+static PAUSED: RwLock<()> = RwLock::new(());
 
 thread_local! {
     static IS_WANTED: Cell<bool> = const { Cell::new(false) };
@@ -101,6 +103,14 @@ pub fn forbidden<T>(work: impl FnOnce() -> T) -> T {
     within(2, work)
 }
 
+/// The same for any thread of a rank. The others are stopped wherever they are when the first pauses, and must not have the driver then.
+pub(super) fn forbidden_to_all<T>(work: impl FnOnce() -> T) -> T {
+    forbidden(|| {
+        let _unpaused = PAUSED.read().expect("never poisoned");
+        work()
+    })
+}
+
 pub(super) fn within<T>(depth: u32, work: impl FnOnce() -> T) -> T {
     DEPTH.set(DEPTH.get() + depth);
     compiler_fence(SeqCst);
@@ -113,6 +123,7 @@ pub(super) fn within<T>(depth: u32, work: impl FnOnce() -> T) -> T {
 
 pub(super) fn take_chance() {
     if IS_WANTED.get() && DEPTH.get() == 1 {
+        let _paused = PAUSED.write().expect("never poisoned");
         note(Note::Paused(true));
         ON_PAUSE.get().inspect(|stand_still| forbidden(|| alarm::without(|| exempt::during(stand_still))));
         note(Note::Paused(false));

@@ -1,13 +1,22 @@
 //! Which addresses are shared. Every interposed function asks, so the answer takes no lock.
 
+use lockclock_protocol::job::SHARED_BASE;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::Acquire, Ordering::Release};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Acquire, Ordering::Release};
 
 /// The most separate ranges: the job's space and the stacks need a few, and each library's globals one more.
 const MAX_RANGES: usize = 1 << 16;
 
 static RANGES: [[AtomicUsize; 2]; MAX_RANGES] = [const { [const { AtomicUsize::new(0) }; 2] }; MAX_RANGES];
 static COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// The job's address space is known to have been dealt out up to here.
+pub(super) static FRONTIER: AtomicU64 = AtomicU64::new(SHARED_BASE.0);
+
+/// Whether this rank has been given a region.
+pub(super) fn has_region() -> bool {
+    FRONTIER.load(Acquire) > SHARED_BASE.0
+}
 
 /// Whether `address` is in the shared address space. Nothing is, until the process has joined a job.
 pub fn is_shared(address: usize) -> bool {

@@ -13,7 +13,7 @@
 use super::census;
 use super::fatal::{fatal, warn};
 use super::inside::privately;
-use super::state::{on_private_stack, runtime, with_driver};
+use super::state::{runtime, with_driver};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
 use lockclock_protocol::job::Mode;
@@ -303,19 +303,6 @@ fn with_turn(me: u32, deadline: Option<Deadline>, work: impl FnOnce() -> Outcome
     NEEDS_TURN.set(needed);
     give_up_if_idle(me);
     outcome
-}
-
-/// Has `make` make a call in this thread's turn, unless another holds a lock or waits for a worker, which could be for ever.
-pub(super) fn if_free(make: impl Fn() -> Outcome) {
-    let Some(me) = enrol() else { return };
-    let is_taken =
-        || holders(|it| it.locks.iter().any(|&(_, holder)| holder != me) || !it.waiting.is_empty());
-    let is_blocked = || on_private_stack(|| with_driver(|it| it.worker().may_await_another()));
-    let now = Some(Deadline::Monotonic(Duration::ZERO));
-    let attempt = || if is_taken() || is_blocked() { Err(Refusal::Busy) } else { make() };
-    while with_turn(me, now, attempt) == Err(Refusal::TimedOut) && !is_taken() && !is_blocked() {
-        Deadline::after(POLL).sleep();
-    }
 }
 
 /// Makes a call that may wait, once no other thread holds a lock. Until then `meanwhile` is asked for another outcome.

@@ -432,9 +432,9 @@ impl<'a> Daemon<'a> {
                 self.interrupts.push((sender, self.workers.owed_interrupts()));
                 self.answer_interrupts();
             }
-            Event::Start { worker, start } if self.phase == Phase::Running => {
+            Event::Start { worker, start, run } if self.phase == Phase::Running => {
                 let job = self.node.job().clone();
-                if let Err(error) = self.workers.start(&Welcome { worker, job, start }) {
+                if let Err(error) = self.workers.start(&Welcome { worker, job, start, run }) {
                     self.fail_to_start(worker, &error);
                 }
             }

@@ -69,7 +69,9 @@ fn kind(lock: Address) -> *mut u32 {
 #[repr(C)]
 struct Writers {
     /// Those for whom there was no place below. One of these that dies stays counted.
-    unnamed: u32,
+    unnamed: u16,
+    /// The run of the job that they are of. A region may outlive that, with its bytes but not its holders.
+    run: u16,
     /// Each is a worker's number plus one, or 0.
     named: [u32; NAMED_WRITERS],
 }
@@ -90,7 +92,7 @@ fn with_writers<R>(lock: Address, work: impl FnOnce(&mut Writers) -> R) -> R {
     runtime::holding_handlers(|| {
         // SAFETY: they are in the caller's lock.
         synchronisation::locked(writers_lock(lock), || unsafe {
-            let mut now = writers(lock).read_volatile();
+            let mut now = read_writers(lock);
             let result = work(&mut now);
             settle_writers(lock, now);
             result
@@ -100,8 +102,18 @@ fn with_writers<R>(lock: Address, work: impl FnOnce(&mut Writers) -> R) -> R {
 
 /// # Safety
 /// The lock must be the caller's.
-unsafe fn settle_writers(lock: Address, Writers { unnamed, named }: Writers) {
-    for (index, word) in std::iter::once(unnamed).chain(named).enumerate() {
+unsafe fn read_writers(lock: Address) -> Writers {
+    // SAFETY: the caller's promise.
+    let (found, run) = (unsafe { writers(lock).read_volatile() }, runtime::welcome().run as u16);
+    if found.run == run { found } else { Writers { run, ..Writers::default() } }
+}
+
+/// # Safety
+/// The lock must be the caller's.
+unsafe fn settle_writers(lock: Address, Writers { unnamed, run, named }: Writers) {
+    for (index, word) in
+        std::iter::once(u32::from(run) << u16::BITS | u32::from(unnamed)).chain(named).enumerate()
+    {
         // SAFETY: the caller's promise.
         unsafe { settle(writers(lock).cast::<u32>().add(index), word) };
     }
@@ -131,11 +143,11 @@ fn has_writer(lock: Address, deadline: Option<Deadline>) -> bool {
     let look = || {
         synchronisation::synchronise_until(Call::Lock(writers_lock(lock)), deadline).ok()?;
         // SAFETY: they are in the caller's lock.
-        let now = unsafe { writers(lock).read_volatile() };
+        let now = unsafe { read_writers(lock) };
         synchronisation::insist(Call::UnlockOwn(writers_lock(lock)));
         Some(now)
     };
-    let Some(Writers { unnamed, named }) = runtime::holding_handlers(look) else { return true };
+    let Some(Writers { unnamed, named, .. }) = runtime::holding_handlers(look) else { return true };
     let may_ask = runtime::welcome().job.outlives_workers();
     let lives = |name: u32| {
         let is_dead = may_ask && runtime::call(Call::Alive(WorkerId(name - 1))) == Ok(Answer::Alive(false));

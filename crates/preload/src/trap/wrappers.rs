@@ -29,6 +29,8 @@ const CANCELLED: [i64; 15] = [
     SYS_waitid, SYS_msgsnd, SYS_msgrcv, SYS_mq_timedsend, SYS_mq_timedreceive, SYS_fcntl,
 ];
 
+const LOCKING_COMMANDS: [c_int; 4] = [F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW];
+
 /// The six arguments in registers, the return address, and the seventh argument.
 type Frame = [usize; 8];
 
@@ -160,7 +162,6 @@ pub fn all() -> impl Iterator<Item = (&'static CStr, StandIn)> {
         sched_setaffinity: SYS_sched_setaffinity, 3;
     };
     let others = [
-        stand_in!(syscall, |&[number, a, b, c, d, e, _, f]| make(number as i64, &[a, b, c, d, e, f])),
         stand_in!(wait, with_real, |frame, real| {
             // SAFETY: that is libc's `wait`, and its argument.
             let wait = |call: SystemCall| unsafe { call_libc(real, [call.arguments[1], 0, 0, 0, 0, 0]) };
@@ -203,12 +204,54 @@ pub fn for_locks() -> impl Iterator<Item = (&'static CStr, StandIn)> {
     };
     let on_files = stand_ins! { control_as => fcntl, fcntl64: SYS_fcntl, 3; };
     let others = [
+        stand_in!(syscall, with_real, by_number),
         stand_in!(lockf, with_real, lock_file),
         stand_in!(lockf64, with_real, lock_file),
         stand_in!(dup2, replace_descriptor),
         stand_in!(dup3, replace_descriptor),
     ];
     plain.into_iter().chain(on_files).chain(others)
+}
+
+/// A rank's timers are its own, but the runtime may have [postponed](runtime::forget_skipped) one.
+pub fn for_timers() -> [(&'static CStr, StandIn); 2] {
+    [
+        stand_in!(timer_settime, |frame| {
+            kernels_timer(frame[0]).into_iter().for_each(runtime::forget_skipped);
+            None
+        }),
+        stand_in!(timer_getoverrun, with_real, |frame, real| {
+            let skipped = runtime::skipped_periods(kernels_timer(frame[0])?);
+            // SAFETY: that is libc's function, and its argument.
+            let counted = unsafe { call_libc(real, [frame[0], 0, 0, 0, 0, 0]) };
+            Some(counted.map(|counted| skipped.saturating_add(counted as c_int) as usize))
+        }),
+    ]
+}
+
+/// The kernel's number for a `timer_t` that sends a signal. Before glibc 2.34 that points to a record, whose second word is the number.
+fn kernels_timer(timer: usize) -> Option<c_int> {
+    // SAFETY: libc gives a C string that lasts.
+    let version = unsafe { CStr::from_ptr(gnu_get_libc_version()) };
+    // SAFETY: the program got the pointer from `timer_create`.
+    if version < c"2.34" { Some(unsafe { *(timer as *const c_int).add(1) }) } else { timer.try_into().ok() }
+}
+
+/// `syscall`, which must do for the job what libc's function of that call does.
+fn by_number(frame @ &[number, a, b, c, d, e, _, f]: &Frame, real: usize) -> Emulated {
+    let (number, arguments) = (number as i64, [a, b, c, d, e, f]);
+    let staged = || if is_rank() { None } else { make(number, &arguments) };
+    match number {
+        SYS_exit_group => {
+            runtime::part(a as c_int);
+            return None;
+        }
+        SYS_fcntl if !LOCKING_COMMANDS.contains(&(b as c_int)) => return staged(),
+        SYS_fcntl | SYS_flock => kernel_locks::note_descriptor(a as c_int),
+        SYS_semop | SYS_semtimedop | SYS_msgsnd | SYS_msgrcv | SYS_mq_timedsend | SYS_mq_timedreceive => {}
+        _ => return staged(),
+    }
+    meet(real, frame, staged)
 }
 
 fn lock_file(frame: &Frame, real: usize) -> Emulated {
@@ -224,7 +267,7 @@ fn replace_descriptor(frame: &Frame) -> Emulated {
 }
 
 fn control_as(real: usize, number: i64, frame: &Frame, count: usize) -> Emulated {
-    if ![F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW].contains(&(frame[1] as c_int)) {
+    if !LOCKING_COMMANDS.contains(&(frame[1] as c_int)) {
         return make_unless_trapped(real, number, frame, count);
     }
     kernel_locks::note_descriptor(frame[0] as c_int);

@@ -42,6 +42,8 @@ pub enum Event {
         worker: WorkerId,
         /// What its creator handed to it. Empty for a rank, and for `main`.
         start: Vec<u8>,
+        /// As in its [`Welcome`](crate::types::job::Welcome).
+        run: u32,
     },
     /// Tell the user.
     Warning(String),

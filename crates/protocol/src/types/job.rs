@@ -143,6 +143,8 @@ pub struct Welcome {
     pub job: Job,
     /// What a thread's creator handed over. Empty for ranks and `main`.
     pub start: Vec<u8>,
+    /// Tells the job from the earlier ones whose regions it has resumed. Zero if regions are not kept on disk.
+    pub run: u32,
 }
 
 /// The two ways to write a program.

@@ -103,7 +103,7 @@ pub enum Request {
     Interrupt(Interruption),
     /// Not answered: refuse my `Acquire`, `Sleep`, `AwaitBytes` or join, if it is still waiting.
     Cancel,
-    /// Not answered: refuse my `Acquire`, `Sleep`, `Arrive` or `AwaitTeam` as busy, if it is waiting. I will take it up again, so I keep
+    /// Not answered: refuse my `Acquire`, `Sleep`, `AwaitBytes`, `Arrive` or `AwaitTeam` as busy, if it is waiting. I will take it up again, so I keep
     /// my place in a queue, and my arrival stays counted.
     Adjourn,
     /// Tell every node that these are now the bytes of these pages which I hold back.
@@ -143,6 +143,8 @@ pub struct Release {
     pub time: Stamp,
     /// Go on holding the lock.
     pub keep: bool,
+    /// Afterwards the worker has an open section of the program's that is saved in part, and so cannot be discarded.
+    pub leaves_cut_section: bool,
     /// What promise 4 demands for it.
     pub promise: Promise,
     /// What becomes of the worker's unlocked writes.
@@ -182,6 +184,7 @@ impl Request {
             first.stack = next.stack.clone();
             first.time = first.time.max(next.time);
             first.unlocked.join(&next.unlocked);
+            first.leaves_cut_section = next.leaves_cut_section;
             first.joined += 1;
         }
         are_such

@@ -50,7 +50,7 @@ impl Step {
 }
 
 impl Worker {
-    /// Begins to adjourn a wait for a lock, a signal or a team, if that is where its call is and `next` can be made meanwhile. Ask again
+    /// Begins to adjourn a wait for a lock, a signal, a team or held-back bytes, if that is where its call is and `next` can be made meanwhile. Ask again
     /// after each reply, until the call has ended or [been set aside](Self::poll_adjourned).
     pub fn adjourn(&mut self, next: &Call, memory: &mut impl Memory) {
         if self.adjourning.is_some() || self.adjourns_for.is_some() {
@@ -62,13 +62,21 @@ impl Worker {
                 self.adjourning = Some(Adjourning::OutOfQueue);
                 self.requests.push_back(Request::Cancel);
             }
-            Some(step @ (Step::Sleep | Step::Acquire { .. } | Step::Arrive(_) | Step::AwaitTeam(_)))
-                if step.admits(next) && matches!(self.stance(), Stance::Blocked { .. }) =>
-            {
+            Some(step) if step.admits(next) && self.can_adjourn(step) => {
                 self.adjourning = Some(Adjourning::InPlace);
                 self.requests.push_back(Request::Adjourn);
             }
             _ => {}
+        }
+    }
+
+    fn can_adjourn(&self, step: &Step) -> bool {
+        match step {
+            Step::Acquire { .. } | Step::Arrive(_) | Step::AwaitTeam(_) => {
+                matches!(self.stance(), Stance::Blocked { .. })
+            }
+            Step::Sleep | Step::Send(_) => self.may_await_another(),
+            _ => false,
         }
     }
 

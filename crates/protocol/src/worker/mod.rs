@@ -520,6 +520,7 @@ impl Worker {
             stack,
             time: self.time,
             keep,
+            leaves_cut_section: self.cut_sections().next().is_some(),
             promise,
             unlocked,
             is_posted,

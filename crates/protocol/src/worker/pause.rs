@@ -84,6 +84,7 @@ impl Worker {
             Some(Step::Sleep | Step::Send(_) | Step::Acquire { timed: true, .. }) if self.deadline_passed => {
                 false
             }
+            Some(Step::Sleep | Step::Send(_)) if self.adjourning.is_some() => false,
             Some(Step::Send(request)) => matches!(**request, Request::AwaitBytes { .. }),
             Some(Step::Acquire { wait, .. }) => *wait,
             Some(Step::Sleep | Step::Arrive(_) | Step::AwaitTeam(_) | Step::Exclusive(_)) => true,

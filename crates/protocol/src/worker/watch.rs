@@ -18,7 +18,7 @@
 
 use super::Worker;
 use super::plan::Step;
-use crate::types::call::{Access, Memory};
+use crate::types::call::{Access, Memory, Refusal};
 use crate::wire::request::{Done, Request};
 use lockclock_memory::{Address, Block, Page, PageBytes, PageDiff, PageSet, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
@@ -197,6 +197,7 @@ impl Worker {
         {
             match done.outcome {
                 Ok(_) => asked.extend(ranges.iter().map(|(range, _)| range.start.page())),
+                Err(Refusal::Busy) => {}
                 Err(_) => self.steps.clear(),
             }
         }

@@ -325,7 +325,7 @@ impl Driver {
 
     /// Makes a call that waits for no other worker, without letting go of the driver. One in progress is finished first, or adjourned
     /// meanwhile. `None` if neither can be.
-    fn interpose(&mut self, call: Call) -> Option<Outcome> {
+    pub fn interpose(&mut self, call: Call) -> Option<Outcome> {
         let waiting = self.current.as_mut().map(|current| {
             current.has_lost_pages = true;
             current.number

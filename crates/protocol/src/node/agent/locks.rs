@@ -8,6 +8,7 @@ use crate::page::PageUser;
 use crate::registry::Ask;
 use crate::types::bias::Bias;
 use crate::types::call::{Answer, Refusal};
+use crate::types::job::Exit;
 use crate::wire::ToLockUser;
 use crate::wire::request::{Done, Promise, Release, Reply, Unlocked};
 use crate::{LockId, WorkerId};
@@ -88,6 +89,7 @@ impl Agent {
     pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
         let lock = release.lock;
         cx.time = cx.time.max(release.time);
+        self.clients.of(worker).has_cut_section = release.leaves_cut_section;
         cx.counters.sections += u64::from(release.joined) + u64::from(!release.keep);
         if self.locks.held_by(worker).all(|held| held == lock) {
             let pages = release.changes.page_count();
@@ -174,6 +176,15 @@ impl Agent {
             let reason =
                 format!("{} ended inside an unlock, with its section half saved", cx.job.name_of(worker));
             return cx.ask_registry(Ask::Stop(reason));
+        }
+        // After any other status the job ends, or goes back.
+        let client = self.clients.of(worker);
+        let has_vanished = client.has_cut_section && client.exit == Some(Exit::Status(0));
+        if has_vanished && self.locks.holds_any(worker) {
+            return cx.ask_registry(Ask::Stop(format!(
+                "{} ended without libc's exit while it held a lock, and part of its section had been saved; unlock first",
+                cx.job.name_of(worker)
+            )));
         }
         while self.locks.holds_any(worker) {
             let lock = self.locks.abandon(worker, &mut merge_into(&mut self.pages), cx);

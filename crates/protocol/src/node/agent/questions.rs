@@ -231,7 +231,8 @@ impl Agent {
     pub(super) fn start(&mut self, worker: WorkerId, start: Vec<u8>, cx: &mut Context) {
         self.clients.add(worker, Task::Wake(None), cx);
         self.clients.of(worker).held_back.extend(self.held_back.pages());
-        cx.emit(Event::Start { worker, start });
+        let run = cx.log_writer.as_ref().map_or(0, |log_writer| log_writer.run().number);
+        cx.emit(Event::Start { worker, start, run });
         self.ordering.add(worker, cx);
         self.advance(worker, cx);
     }

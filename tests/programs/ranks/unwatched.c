@@ -1,0 +1,48 @@
+/* What a rank does without a call that the runtime would otherwise see. */
+#include "check.h"
+#include <signal.h>
+#include <sys/syscall.h>
+
+/* Rank 0 ends with status 0 in a section that a barrier has saved so far. With a size it passes no function at all. */
+static void raw_exit(void) {
+    struct { pthread_mutex_t mutex; volatile long debit, credit; } *bank = region("bank", sizeof *bank);
+    if (rank == 0) OK(pthread_mutex_lock(&bank->mutex)), bank->debit = 1;
+    BARRIER();
+    if (rank == 0) {
+        bank->credit = 1;
+        if (size) __asm__ volatile("syscall" : : "a"(SYS_exit_group), "D"(0));
+        syscall(SYS_exit_group, 0);
+    }
+    BARRIER();
+    EQUAL(pthread_mutex_trylock(&bank->mutex), EBUSY);
+}
+
+enum { PERIOD_MS = 20, SLOW_TICKS = 3 };
+
+static timer_t timer;
+static volatile sig_atomic_t ticks, is_anew, overruns = -1;
+
+static void tick(int signal, siginfo_t *info, void *context) {
+    if (!is_anew && ++ticks <= SLOW_TICKS) usleep(15 * PERIOD_MS * 1000);
+    else if (is_anew && overruns < 0) overruns = info->si_overrun;
+}
+
+/* However late its first tick is, no more periods can have passed than the clock shows. */
+static void timer_set_again(void) {
+    struct itimerspec times = {{0, PERIOD_MS * 1000000}, {0, PERIOD_MS * 1000000}};
+    if (size) region("any", size);
+    BARRIER();
+    OK(sigaction(SIGUSR1, &(struct sigaction){.sa_sigaction = tick, .sa_flags = SA_SIGINFO}, NULL));
+    OK(timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGUSR1}, &timer));
+    OK(timer_settime(timer, 0, &times, NULL));
+    while (ticks < SLOW_TICKS) usleep(1000);
+    OK(timer_settime(timer, 0, &(struct itimerspec){0}, NULL));
+    struct timespec began = from_now(CLOCK_MONOTONIC, 0);
+    is_anew = 1;
+    OK(timer_settime(timer, 0, &times, NULL));
+    while (overruns < 0) usleep(1000);
+    struct timespec now = from_now(CLOCK_MONOTONIC, 0);
+    CHECK(overruns * PERIOD_MS <= (now.tv_sec - began.tv_sec) * 1000 + (now.tv_nsec - began.tv_nsec) / 1000000);
+}
+
+MAIN(CASE(raw_exit), CASE(timer_set_again))

@@ -1,0 +1,24 @@
+//! A rank's system calls are not trapped, and some of them matter to the runtime all the same.
+
+use super::{MECHANISMS, passes, run};
+
+#[test]
+fn a_raw_exit_leaves_a_half_saved_section_locked() {
+    for mode in ["stop", "restart"] {
+        let options = format!("--ranks 2 --on-failure {mode} --failure-timeout 1h");
+        assert_eq!(run("unwatched", "raw_exit", &options, MECHANISMS[0]).success(), "ok\n");
+    }
+}
+
+#[test]
+fn one_that_passes_no_function_stops_the_job() {
+    let job = run("unwatched", "raw_exit 1", "--ranks 2", MECHANISMS[0]);
+    assert_eq!(job.status.code(), Some(70), "{}", job.stderr);
+    assert!(job.stderr.contains("part of its section had been saved"), "{}", job.stderr);
+}
+
+#[test]
+fn a_timer_that_is_set_again_has_no_overruns_from_its_last_use() {
+    passes("unwatched", "timer_set_again", 2, 1);
+    passes("unwatched", "timer_set_again 1", 2, 1);
+}
