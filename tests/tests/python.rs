@@ -19,7 +19,9 @@ fn compare(python: &str, script: &str, arguments: &[&str]) {
     };
     let (native, _folder) = start(|sandbox| sandbox.command("env"));
     let (job, _other_folder) = start(|sandbox| sandbox.lockclock("run --nodes 4 --"));
-    assert_eq!(job.finish().success(), native.finish().success());
+    let job = job.finish();
+    assert!(!job.stderr.contains("strict"), "{}", job.stderr);
+    assert_eq!(job.success(), native.finish().success());
 }
 
 fn devito() -> String {

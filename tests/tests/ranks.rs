@@ -392,7 +392,7 @@ fn a_flag_shows_what_a_team_mate_has_written_in_a_section() {
 }
 
 #[test]
-fn ranks_that_ask_for_release_consistency_have_their_stores_ordered() {
+fn a_ranks_release_store_is_seen_after_its_data_by_a_load_that_looks_once() {
     let job = run("unpolled", "look_once", "--ranks 2 --consistency release", MECHANISMS[0]);
     assert_eq!(job.success(), "ok\nok\n");
 }
@@ -477,7 +477,7 @@ fn one_threads_step_shows_another_no_stale_bytes() {
 #[test]
 fn ranks_with_several_threads_wait_only_for_the_held_back_bytes_that_they_use() {
     for mechanism in MECHANISMS {
-        let options = "--ranks 2 --on-failure continue --failure-timeout 1h";
+        let options = "--ranks 2 --on-failure continue --failure-timeout 1h --trust held_back.c";
         let job = run("held_back", "threads_wait_only_for_the_bytes_that_they_use", options, mechanism);
         assert_eq!(job.success(), "ok\nok\n", "under {mechanism}");
     }
@@ -714,7 +714,7 @@ fn under_release_a_flag_that_is_stored_in_a_section_is_seen_after_its_data() {
 
 #[test]
 fn a_wait_for_held_back_bytes_keeps_their_holder_from_no_atomic() {
-    let options = "--nodes 3 --ranks 3 --on-failure continue --failure-timeout 1h";
+    let options = "--nodes 3 --ranks 3 --on-failure continue --failure-timeout 1h --trust held_back.c";
     for case in
         ["an_atomic_that_waits_for_its_word_stops_no_other", "nor_does_a_thread_that_waits_beside_an_atomic"]
     {

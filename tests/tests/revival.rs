@@ -194,7 +194,7 @@ fn a_thread_or_child_that_is_given_a_ranks_first_id_gets_its_own_signals() {
 }
 
 #[test]
-fn ranks_whose_stores_are_ordered_go_back_to_their_checkpoints() {
+fn ranks_that_take_turns_by_flags_go_back_to_their_checkpoints() {
     let sandbox = Sandbox::new();
     sandbox.compile_ranks("tests/programs/ranks/flags.c");
     let options = format!("--name {} {RESTART} {OFTEN} --nodes 4 --ranks 2", sandbox.job_name());

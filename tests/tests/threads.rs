@@ -260,7 +260,8 @@ fn an_inner_publishing_mutex_hands_over_what_was_written_under_an_outer_lock() {
 fn no_call_lets_half_a_section_outlive_its_holder() {
     let program = Program::new("half_section.c");
     for call in ["post", "barrier", "atomic", "create", "queue", "once", "dlopen"] {
-        let job = program.run("--on-failure continue --failure-timeout 1h", &format!("{call} dies"));
+        let job = program
+            .run("--on-failure continue --failure-timeout 1h --trust libresolv", &format!("{call} dies"));
         assert_eq!(job.success(), "100 100\n", "{call}");
     }
 }
@@ -686,7 +687,7 @@ fn many_locks_freed_scratch_and_large_blocks_send_about_what_is_kept() {
         for on_failure in ["stop", "continue"] {
             // Where stores are ordered, a long section is passed on in parts, with what it will yet free.
             let job = format!(
-                "LOCKCLOCK_STORES=unordered ./lockclock run --nodes 4 --count-main --on-failure {on_failure} \
+                "LOCKCLOCK_TRUST=all ./lockclock run --nodes 4 --count-main --on-failure {on_failure} \
                  --report report.json -- ./cliffs {pattern}"
             );
             assert_eq!(

@@ -30,7 +30,7 @@ Examples:
   lockclock top                                    watch it
 
 LOCKCLOCK_SSH names another remote shell, with its options.
-LOCKCLOCK_STORES=unordered is faster, but only for a program whose atomic stores are all sequentially consistent.
+LOCKCLOCK_TRUST lists names for --trust, with commas.
 LOCKCLOCK_LOG=info, debug or trace makes the launcher and the nodes log to standard error.";
 
 static VERSION: LazyLock<String> =

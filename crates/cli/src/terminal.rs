@@ -1,5 +1,6 @@
 //! How the command speaks to its user: remarks on standard error, answers on standard output.
 
+use lockclock_protocol::job::Ending;
 use std::io::{self, Write};
 
 /// The exit status when lockclock itself cannot do what it was asked.
@@ -19,9 +20,20 @@ impl std::fmt::Display for BadOption {
 
 impl std::error::Error for BadOption {}
 
+/// A job that its workers would stop, for this reason. It has the same status as if they had.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refused(pub String);
+
 /// The exit status for an error of the command's own.
 pub fn status_for(error: &anyhow::Error) -> u8 {
-    if error.is::<BadOption>() { MISUSED } else { FAILED }
+    if error.is::<BadOption>() {
+        MISUSED
+    } else if error.is::<Refused>() {
+        Ending::FAILED as u8
+    } else {
+        FAILED
+    }
 }
 
 /// Tells the user something, in one write so that it is never torn.

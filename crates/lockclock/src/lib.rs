@@ -17,6 +17,7 @@ mod condvar;
 mod heap;
 #[doc(hidden)]
 pub mod interpose;
+mod marked;
 mod mutex;
 mod region;
 pub mod runtime;

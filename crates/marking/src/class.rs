@@ -92,6 +92,11 @@ impl Unknown {
         format!("{self}, so ranks and jobs that outlive their workers cannot run it; {}", self.remedies())
     }
 
+    /// The inputs that make a file unknown, if `lockclock cc` has linked it.
+    pub fn parts(&self) -> &[Unmarked] {
+        if let Self::Parts(_, parts) = self { parts } else { &[] }
+    }
+
     /// What the user can do about it.
     pub fn remedies(&self) -> String {
         let own_name = |path: &str| {

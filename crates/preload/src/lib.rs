@@ -30,6 +30,7 @@ mod stdlib;
 mod synchronisation;
 mod threads;
 mod trap;
+mod trust;
 
 #[global_allocator]
 static HEAP: lockclock::Heap = lockclock::Heap;

@@ -4,7 +4,7 @@ use crate::atomics;
 use crate::base::context::{ACTIVE, ProcessWide};
 use crate::base::{image, stop};
 use crate::process::rank_calls;
-use crate::stand_ins;
+use crate::{stand_ins, trust};
 use lockclock::interpose::rebind;
 use lockclock::runtime;
 use lockclock_protocol::call::{Call, Question};
@@ -39,15 +39,19 @@ pub fn prepare() {
         return;
     }
     runtime::welcome();
-    rebind::on_new_files(watch_atomics);
+    rebind::on_new_files(watch_code);
     stand_ins::install();
     stand_ins::guard_libcs_locks();
     compare_libraries();
-    watch_atomics();
+    watch_code();
 }
 
-fn watch_atomics() {
+fn watch_code() {
     PREPARING.with(|()| atomics::ranks::watch());
+    runtime::on_real_fault(trust::serve);
+    if trust::survey_in_rank() {
+        atomics::unblocking::in_all_threads();
+    }
     rank_calls::start();
 }
 

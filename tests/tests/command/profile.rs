@@ -25,7 +25,7 @@ fn assert_found(program: &str, options: &str, advice: &str) -> Value {
     let mut command =
         sandbox.lockclock(&format!("run --nodes 4 --profile --report r.json {options} -- ./{program}"));
     // Ordered stores would be a second cause.
-    command.env("LOCKCLOCK_STORES", "unordered");
+    command.env("LOCKCLOCK_TRUST", "all");
     let finished = Running::start(command.env("OMP_NUM_THREADS", "4")).finish();
     let (table, report) = (finished.stderr.clone(), report(&sandbox));
     finished.success();

@@ -163,9 +163,9 @@ fn a_thread_that_sees_a_flag_by_a_plain_load_sees_what_it_guards() {
 
 #[test]
 fn a_thread_that_spins_for_long_is_named_with_its_line() {
-    let program = Program::new("atomics/spinning.c");
+    let program = Program::plain("atomics/spinning.c", &[]);
     let source = include_str!("../../programs/threads/atomics/spinning.c");
-    let job = program.sandbox.start("run --nodes 4 -- ./spinning unanswered");
+    let job = program.sandbox.start("run --nodes 4 --trust spinning -- ./spinning unanswered");
     for (thread, mark) in [(2, "/* busily */"), (3, "/* yielding */")] {
         let line = 1 + source.lines().position(|line| line.ends_with(mark)).unwrap();
         let words = format!("thread {thread} has been spinning at spinning.c:{line} ");
@@ -196,7 +196,7 @@ fn an_atomic_in_an_inner_loop_is_named_with_its_line() {
 
 #[test]
 fn a_program_that_polls_has_its_stores_seen_in_order() {
-    let program = Program::new("atomics/released.c");
+    let program = Program::plain("atomics/released.c", &[]);
     for story in ["flag", "spin-lock"] {
         program.compare("", story).success();
     }
@@ -209,7 +209,7 @@ fn a_program_that_polls_has_its_stores_seen_in_order() {
 fn so_it_has_under_continue() {
     let program = Program::new("atomics/released.c");
     for story in ["flag", "spin-lock"] {
-        program.compare("--on-failure continue --failure-timeout 1h", story).success();
+        program.compare("--on-failure continue --failure-timeout 1h --trust released.c", story).success();
     }
     run_unpolled("--nodes 3 --count-main --on-failure continue --failure-timeout 1h", "look");
 }
@@ -217,8 +217,7 @@ fn so_it_has_under_continue() {
 #[test]
 fn a_move_that_a_fence_follows_is_seen_after_earlier_stores_though_others_are_not_ordered() {
     let Program { sandbox, .. } = Program::new("atomics/released.c");
-    let job =
-        "LOCKCLOCK_STORES=unordered ./lockclock run --nodes 3 --count-main -- ./released move-and-fence";
+    let job = "LOCKCLOCK_TRUST=all ./lockclock run --nodes 3 --count-main -- ./released move-and-fence";
     sandbox.shell(job).finish().success();
 }
 
@@ -250,7 +249,7 @@ fn membarrier_is_not_offered_and_stops_the_job() {
 #[test]
 fn all_readers_see_sequentially_consistent_stores_in_one_order() {
     let Program { sandbox, .. } = Program::new("atomics/two_readers.c");
-    sandbox.shell("LOCKCLOCK_STORES=unordered ./lockclock run --nodes 4 -- ./two_readers").finish().success();
+    sandbox.shell("LOCKCLOCK_TRUST=all ./lockclock run --nodes 4 -- ./two_readers").finish().success();
 }
 
 #[test]
@@ -258,15 +257,22 @@ fn so_they_do_any_atomic_change_though_each_shares_a_node_with_a_writer() {
     let Program { sandbox, .. } = Program::new("atomics/two_readers.c");
     for (mode, manner) in [("stop", "add"), ("stop", "swap"), ("continue", "store"), ("continue", "add")] {
         let options = format!("--nodes 3 --workers-per-node 2 --on-failure {mode} --failure-timeout 1h");
-        let job = format!("LOCKCLOCK_STORES=unordered ./lockclock run {options} -- ./two_readers {manner}");
+        let job = format!("LOCKCLOCK_TRUST=all ./lockclock run {options} -- ./two_readers {manner}");
         sandbox.shell(&job).finish().success();
     }
 }
 
-/// Runs a story of a program that gives no sign of needing its stores ordered.
+/// A marked build, and a plain one, whose job is strict.
+fn both_builds(source: &str) -> [Program; 2] {
+    [Program::new(source), Program::plain(source, &[])]
+}
+
+/// Runs a story of a program that has no loop which polls. With `continue`, a plain build would be refused.
 fn run_unpolled(options: &str, story: &str) {
-    let Program { sandbox, .. } = Program::new("atomics/unpolled.c");
-    sandbox.run(&format!("run --consistency release {options} -- ./unpolled {story}")).success();
+    let builds = if options.contains("continue") { 1 } else { 2 };
+    for Program { sandbox, .. } in &both_builds("atomics/unpolled.c")[..builds] {
+        sandbox.run(&format!("run --consistency release {options} -- ./unpolled {story}")).success();
+    }
 }
 
 #[test]
@@ -293,7 +299,7 @@ fn an_atomic_store_and_an_add_come_in_some_order() {
 
 #[test]
 fn a_count_that_is_read_under_another_mutex_is_seen_after_its_items() {
-    run_unpolled("--nodes 3 --workers-per-node 2", "count");
+    run_unpolled("--nodes 3 --workers-per-node 2 --strict", "count");
 }
 
 #[test]
@@ -310,19 +316,24 @@ fn a_page_comes_from_its_last_writer_whatever_that_is_doing() {
 
 #[test]
 fn threads_that_take_turns_by_release_stores_print_in_turn_though_no_loop_is_known_to_poll() {
-    let program = Program::new("atomics/handed_over.c");
-    for story in ["lines", "words", "ticket"] {
-        program.compare("--consistency release", story).success();
+    for program in both_builds("atomics/handed_over.c") {
+        for story in ["lines", "words", "ticket"] {
+            program.compare("--consistency release", story).success();
+        }
     }
 }
 
 #[test]
 fn a_flag_hands_over_a_stream_that_has_been_rewound() {
-    Program::new("atomics/handed_over.c").compare("--consistency release", "stream").success();
+    for program in both_builds("atomics/handed_over.c") {
+        program.compare("--consistency release", "stream").success();
+    }
 }
 
 fn compare_handlers_stores(story: &str) {
-    Program::new("atomics/handlers_stores.c").compare("--consistency release", story).success();
+    for program in both_builds("atomics/handlers_stores.c") {
+        program.compare("--consistency release", story).success();
+    }
 }
 
 #[test]

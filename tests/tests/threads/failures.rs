@@ -104,7 +104,7 @@ fn an_atomic_waits_for_a_held_back_word_without_its_lock() {
 fn held_back_bytes_are_copied_rightly_to_and_from_a_local_variable() {
     let program = Program::new("local_copies.c");
     for story in ["", "reads"] {
-        program.compare("--on-failure continue --failure-timeout 1h", story).success();
+        program.compare("--on-failure continue --failure-timeout 1h --trust local_copies.c", story).success();
     }
 }
 

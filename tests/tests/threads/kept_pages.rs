@@ -1,4 +1,4 @@
-//! Where stores are ordered, nodes keep pages for their writers, and tell only those that may read them.
+//! In a strict job, nodes keep pages for their writers, and tell only those that may read them.
 
 use super::Program;
 use lockclock_tests::{Sandbox, eventually, signal};
@@ -12,7 +12,8 @@ fn compile() -> Sandbox {
 /// Runs a story, and gives the job's counters.
 fn run(options: &str, story: &str) -> impl Fn(&str) -> u64 + use<> {
     let sandbox = compile();
-    let job = format!("run --consistency release --report report.json {options} -- ./kept_pages {story}");
+    let job =
+        format!("run --consistency release --strict --report report.json {options} -- ./kept_pages {story}");
     assert_eq!(sandbox.run(&job).success(), "done\n");
     let report: Value = serde_json::from_slice(&std::fs::read(sandbox.path("report.json")).unwrap()).unwrap();
     move |name| report["counters"][name].as_u64().unwrap()
@@ -52,8 +53,9 @@ fn threads_that_want_each_others_pages_at_once_all_go_on() {
 fn contend(options: &str, victim: usize, is_ready: impl Fn(&Value) -> bool) -> String {
     let sandbox = compile();
     let name = sandbox.job_name();
-    let job =
-        sandbox.start(&format!("run --consistency release --name {name} {options} -- ./kept_pages contend"));
+    let job = sandbox.start(&format!(
+        "run --consistency release --strict --name {name} {options} -- ./kept_pages contend"
+    ));
     let wishes = |status: &Value| status["counters"]["wishes_sent"].as_u64().unwrap_or(0);
     let first = eventually("contention", || sandbox.status().filter(|it| wishes(it) > 50 && is_ready(it)));
     let pid = &first["nodes"][victim]["pid"];

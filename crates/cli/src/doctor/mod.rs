@@ -1,18 +1,22 @@
-//! `lockclock doctor`: checks machines and the paths between them, and says what to do about each fault.
+//! `lockclock doctor`: checks machines and the paths between them, or a [`program`], and says what to do about each fault.
 //!
 //! With `--hosts`, a copy of the command runs on each over ssh. Each examines its machine and listens;
 //! then each tries the path to the next, so the cost grows only in step with the cluster.
 
 mod machine;
 mod path;
+mod program;
 
 use crate::launch::cluster::{Cluster, Role};
 use crate::launch::nodes::relay::GREETING;
 use crate::launch::nodes::ssh;
 use crate::launch::setting::FIRST_PORTS;
+use crate::options::{self, Consistency};
+use lockclock_marking::policy::Sharing;
 use lockclock_node::control;
 use lockclock_node::seal::random;
 use serde::{Deserialize, Serialize};
+use std::ffi::OsString;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::net::SocketAddr;
@@ -30,6 +34,18 @@ pub struct DoctorOptions {
     /// The port to try [default: one of those that jobs choose from]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
+    /// Say instead which of this program's files are marked, trusted and unknown
+    #[arg(conflicts_with_all = ["hosts", "port"])]
+    program: Option<OsString>,
+    /// As the program's job will have it
+    #[arg(long, value_name = "NAME", requires = "program")]
+    trust: Vec<String>,
+    /// Likewise
+    #[arg(long, value_name = "N", requires = "program")]
+    ranks: Option<u32>,
+    /// Likewise
+    #[arg(long, value_enum, default_value_t = Consistency::Release, requires = "program")]
+    consistency: Consistency,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -137,6 +153,11 @@ impl Examined {
 
 impl DoctorOptions {
     pub fn examine(&self) -> anyhow::Result<u8> {
+        if let Some(program) = &self.program {
+            let threads = Sharing::Everything { mutexes_publish: self.consistency == Consistency::Release };
+            let sharing = self.ranks.map_or(threads, |_| Sharing::Regions);
+            return program::examine(program, &options::policy(false, &self.trust), sharing);
+        }
         let (mark, dice) = (random(), u16::from_le_bytes(random()));
         let port = self.port.unwrap_or(FIRST_PORTS.start + dice % FIRST_PORTS.len() as u16);
         let Some(list) = &self.hosts else {

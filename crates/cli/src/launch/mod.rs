@@ -12,7 +12,7 @@ mod key;
 mod names;
 pub mod nodes;
 mod ports;
-mod preflight;
+pub mod preflight;
 mod profile;
 mod report;
 pub mod restart;
@@ -90,6 +90,9 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
         }
         Ok(path) if setting.checkpoints.is_some() => drop(preflight::read_loadable(&path)?),
         _ => {}
+    }
+    if let (Mode::Ranks(2..), Ok(path)) = (setting.job.mode, find_program(&program[0])) {
+        preflight::refuse_unknown_ranks(&path, &setting.policy)?;
     }
     if turn.is_early {
         await_predecessor(&setting)?;

@@ -1,6 +1,10 @@
-//! What can be told of a threads program before it starts: whether it can run at all.
+//! What can be told of a program before it starts: whether it can run at all.
 
+use crate::terminal::Refused;
 use anyhow::{Context, bail, ensure};
+use lockclock_marking::class::{Class, classify};
+use lockclock_marking::note;
+use lockclock_marking::policy::{Policy, Sharing};
 use lockclock_protocol::job::OnFailure;
 use object::elf::PT_INTERP;
 use object::read::elf::{ElfFile64, ProgramHeader};
@@ -66,10 +70,35 @@ pub fn inspect(path: &Path, on_failure: OnFailure) -> anyhow::Result<()> {
         "{name} uses <threads.h>, which libc serves by itself; use the same functions of <pthread.h>"
     );
     ensure!(
-        !imports(&program).any(|import| import.starts_with("lockclock_")
-            && !["lockclock_handles_deaths", "lockclock_mark_scratch"].contains(&import)),
+        !is_of_ranks(&bytes)?,
         "{name} uses lockclock.h, so it runs as ranks; say how many with --ranks N"
     );
+    Ok(())
+}
+
+/// Whether the program with these bytes calls functions that only ranks have.
+pub fn is_of_ranks(bytes: &[u8]) -> anyhow::Result<bool> {
+    const FOR_THREADS: [&str; 2] = ["lockclock_handles_deaths", "lockclock_mark_scratch"];
+    let program = Program::parse(bytes)?;
+    Ok(imports(&program).any(|import| import.starts_with("lockclock_") && !FOR_THREADS.contains(&import)))
+}
+
+/// Refuses an unknown program of ranks that uses regions. The ranks would too, but by then `--data` has a job in it.
+pub fn refuse_unknown_ranks(path: &Path, policy: &Policy) -> anyhow::Result<()> {
+    // It may be a script, or a program that can only be executed.
+    let Ok(bytes) = std::fs::read(path) else { return Ok(()) };
+    if Program::parse(&*bytes)
+        .is_ok_and(|program| imports(&program).any(|import| import == "lockclock_region"))
+        && let Class::Unknown(code) = classify(
+            &path.canonicalize()?.to_string_lossy(),
+            path.to_str(),
+            note::verdict(&*bytes),
+            policy,
+            Sharing::Regions,
+        )
+    {
+        bail!(Refused(code.refusal()));
+    }
     Ok(())
 }
 

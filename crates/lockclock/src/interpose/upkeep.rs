@@ -6,6 +6,9 @@ use crate::runtime;
 use libc::{c_int, c_uint, c_void};
 use lockclock_protocol::job::Mode;
 use lockclock_sys::descriptor::{FIRST_PRIVATE, is_runtimes};
+use std::sync::OnceLock;
+
+static ON_NEW_CODE: OnceLock<fn()> = OnceLock::new();
 
 /// A threads program's system calls are trapped, and dealt with there.
 fn is_ranks_own() -> bool {
@@ -24,12 +27,31 @@ pub fn refuse(call: &str) -> ! {
     ))
 }
 
+/// Has `see_to` run whenever a rank's program has made memory executable.
+pub fn on_new_code(see_to: fn()) {
+    ON_NEW_CODE.get_or_init(|| see_to);
+}
+
+/// Whether a call that asks for this `access` must be made by way of [`granting`].
+pub fn makes_code(access: c_int) -> bool {
+    access & libc::PROT_EXEC != 0 && is_ranks_own()
+}
+
+/// Has `call` give private memory this `access`.
+pub fn granting<T>(access: c_int, call: impl FnOnce() -> T) -> T {
+    let result = call();
+    ON_NEW_CODE.get().filter(|_| makes_code(access)).inspect(|see_to| see_to());
+    result
+}
+
 /// Protection is ignored, as in a threads program. That matters only to one that means to handle the faults, or to run code there.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn mprotect(start: *mut c_void, length: usize, access: c_int) -> c_int {
     match is_on_region(start, length) {
         // SAFETY: our caller has promised what libc's function asks.
-        false => unsafe { next!(fn mprotect(*mut c_void, usize, c_int) -> c_int)(start, length, access) },
+        false => granting(access, || unsafe {
+            next!(fn mprotect(*mut c_void, usize, c_int) -> c_int)(start, length, access)
+        }),
         true if access == libc::PROT_READ | libc::PROT_WRITE => 0,
         true if access & libc::PROT_EXEC == 0
             && runtime::action_of(libc::SIGSEGV).sa_sigaction == libc::SIG_DFL =>

@@ -36,10 +36,8 @@ pub(super) fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
         Call::Ask(Question::Region { bytes, .. } | Question::Scratch { bytes, .. }) => bytes,
         _ => 0,
     };
-    let make = |call| {
-        turns::in_turn(call, deadline, |call, deadline| make_from(site::origin_of(&call), call, deadline))
-    };
-    let outcome = ordering::between_sections(call, make);
+    let outcome =
+        turns::in_turn(call, deadline, |call, deadline| make_from(site::origin_of(&call), call, deadline));
     if let Ok(Answer::Address(start)) = outcome {
         FRONTIER.fetch_max(start.0 + size, Relaxed);
         site::note_allocation(start.0 as usize..(start.0 + size) as usize);

@@ -52,6 +52,7 @@ pub mod user_signals;
 mod waiting;
 
 pub use census::may_be_several;
+pub use emulator::emulators_page;
 pub(crate) use exit::before_exec;
 pub use exit::{at_exit, give_up_call, is_in_call, on_end, part};
 pub use fatal::{at_once, fatal, fatal_without_memory, warn};

@@ -1,6 +1,6 @@
 //! Ordered stores: no other worker sees a store of this one's before those that came ahead of it, and none is torn.
 //!
-//! A release store is a plain move, and cannot be found. So once this has [begun](begin), a store goes to a private copy of its page, and
+//! In unknown code a release store is a plain move. So once a strict job's thread has [begun](begin), a store goes to a private copy of its page, and
 //! the copies are [shown](show) before each call, while all that may read those pages stand still. A worker has each page that it stores
 //! to exclusively until then, and shows its stores early if another waits for one. If no other may read a page, the worker has it *alone*
 //! and stores to it in the image. Whoever comes to read it stands still, and *presses* the worker to show its stores.
@@ -20,9 +20,7 @@ use super::driver::Driver;
 use super::inside::{BENEATH_HANDLER, EXEMPTION, Exemption, IS_INTERRUPTIBLE, holding_handlers, is_exempt};
 use super::state::{joined, may_fault, on_private_stack, runtime, with_driver};
 use super::{exempt, interrupts, mail, pause};
-use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
-use lockclock_protocol::job::{Consistency, Mode};
 use lockclock_sys::channel::Mark;
 use lockclock_sys::warden::Standing;
 use std::cell::Cell;
@@ -44,14 +42,9 @@ const LONGEST_TURN_NANOSECONDS: u64 = 200_000_000;
 
 static BEFORE_SHOWING: OnceLock<fn(bool)> = OnceLock::new();
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
-static IS_ON: AtomicBool = AtomicBool::new(false);
 static IS_SUSPENDED: AtomicBool = AtomicBool::new(false);
 /// Whether the image may have stores from before they were ordered.
 static HAS_EARLIER: AtomicBool = AtomicBool::new(false);
-/// Whether the stores will be ordered again once it holds no lock.
-static IS_IN_SECTION: AtomicBool = AtomicBool::new(false);
-/// Whether it may have learnt of a section's stores since it last showed its own: by holding a lock, at a barrier or in a join.
-static HAS_HAD_SECTION: AtomicBool = AtomicBool::new(false);
 /// How long the worker may keep its pages, when it got the first, and when that ends. The last is zero if it has none.
 static TURN_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 static TURN_BEGAN: AtomicU64 = AtomicU64::new(0);
@@ -68,19 +61,15 @@ thread_local! {
     static IS_WITHHOLDING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Orders this worker's stores from now on, or [once it holds no lock](between_sections).
+/// Orders this worker's stores from now on.
 pub fn begin() {
-    if !HAS_BEGUN.swap(true, Relaxed) {
+    if !has_begun() {
         HAS_EARLIER.store(true, Relaxed);
         interrupts::on_reminder(|must| if must { show_at_all_costs() } else { give_way() });
         let begin = |driver: &mut Driver| {
+            HAS_BEGUN.store(true, Relaxed);
             driver.expect_order();
-            if spares_sections() && driver.worker().held().any(leaves_order_off) {
-                IS_IN_SECTION.store(true, Relaxed);
-            } else {
-                IS_ON.store(true, Relaxed);
-                driver.keep_stores_private();
-            }
+            driver.keep_stores_private();
         };
         on_private_stack(|| with_driver(begin));
     }
@@ -93,7 +82,7 @@ pub fn has_begun() -> bool {
 
 /// Whether they are ordered now.
 pub fn is_on() -> bool {
-    IS_ON.load(Relaxed) && !IS_SUSPENDED.load(Relaxed)
+    has_begun() && !IS_SUSPENDED.load(Relaxed)
 }
 
 /// Leaves them unordered until the worker's next barrier or thread, before which no other worker may run the program. Those then see
@@ -150,12 +139,8 @@ fn show_and_cede() {
             !driver.is_in_call() && (has_too_many || HAS_EARLIER.load(Relaxed) || driver.has_private_stores())
         })
     };
-    let may_be_of_any_page = || HAS_EARLIER.swap(false, Relaxed) | HAS_HAD_SECTION.swap(false, Relaxed);
-    let pages = || (!may_be_of_any_page()).then(|| with_driver(|it| it.privately_stored()));
-    let publish = || {
-        save_atomics();
-        super::call(Call::Show).expect("a publication is never refused");
-    };
+    let pages = || (!HAS_EARLIER.swap(false, Relaxed)).then(|| with_driver(|it| it.privately_stored()));
+    let publish = || _ = super::call(Call::Show).expect("a publication is never refused");
     on_private_stack(|| {
         exempt::during(|| {
             finish_fault();
@@ -176,19 +161,6 @@ fn show_and_cede() {
             cede(false);
         })
     });
-}
-
-/// Saves what has been stored under the locks of atomic words alone. A showing would hold that back, and cede its pages all the same:
-/// the next store to such a word would then be concurrent with it, and the two could be mixed.
-fn save_atomics() {
-    let welcome = &runtime().welcome;
-    if welcome.job.outlives(welcome.worker) {
-        // The oldest section has the writes of all.
-        let oldest = with_driver(|driver| {
-            driver.worker().held().next().filter(|_| !driver.worker().held().any(leaves_order_off))
-        });
-        oldest.inspect(|&lock| _ = super::call(Call::PublishSection(lock)).expect("it is held"));
-    }
 }
 
 /// Has `send` pass on what must be out before any store is seen, since each could be a flag. It is told whether the thread may be
@@ -359,101 +331,4 @@ pub(super) fn around<T>(call: Call, make: impl FnOnce(Call) -> T) -> T {
         }
         _ => aside(|| make(call)),
     }
-}
-
-/// For a rank: shows its stores, and leaves them unordered for good.
-pub fn end() {
-    leave_off();
-    IS_IN_SECTION.store(false, Relaxed);
-}
-
-/// False if they were not ordered, or must stay so since they cannot be shown now.
-fn leave_off() -> bool {
-    let stop = || {
-        let is_free = with_driver(|driver| !driver.is_in_call() && !driver.worker().has_exclusive_pages());
-        if is_free {
-            with_driver(|driver| driver.stop_keeping_private());
-            IS_ON.store(false, Relaxed);
-        }
-        is_free
-    };
-    is_on() && holding_handlers(|| aside(|| pause::forbidden(stop)))
-}
-
-/// A showing in a section would save a part of it, or else hold its bytes back.
-fn spares_sections() -> bool {
-    let job = &runtime().welcome.job;
-    job.mode != Mode::Threads || job.outlives_workers()
-}
-
-/// The locks of atomic words have odd names.
-fn leaves_order_off(lock: LockId) -> bool {
-    lock.0.0.is_multiple_of(2)
-}
-
-/// Under `release`, saves and shows a section that is about to end, while all other workers stand still. One that loads a flag without
-/// the lock could otherwise see that page ahead of the others. The outer sections are handed over first, as the unlock would have them.
-fn show_section(lock: LockId) {
-    let may_show = IS_IN_SECTION.load(Relaxed)
-        && runtime().welcome.job.consistency == Consistency::Release
-        && IS_INTERRUPTIBLE.get()
-        && !pause::is_busy()
-        && !interrupts::is_interrupting();
-    let depth = |driver: &mut Driver| {
-        let is_due = !driver.is_in_call() && driver.worker().holds(lock) && driver.has_private_stores();
-        is_due.then(|| driver.worker().held().count())
-    };
-    let Some(depth) = may_show.then(|| on_private_stack(|| with_driver(depth))).flatten() else { return };
-    on_private_stack(|| {
-        interrupts::holding_others(|| {
-            if depth > 1 {
-                super::call(Call::Publish).expect("a publication is never refused");
-            }
-            super::call(Call::PublishSection(lock)).expect("it is held");
-        })
-    });
-}
-
-/// Has `make` make a call. In a rank, and in a job that outlives its workers, stores are not ordered within sections, which so stay whole
-/// and cost no more. The next showing passes their bytes on too, and so holds all workers. So does that of a worker which they may have been handed to.
-pub(super) fn between_sections<T>(call: Call, make: impl FnOnce(Call) -> T) -> T {
-    if !spares_sections() {
-        return make(call);
-    }
-    let may_end_section =
-        matches!(call, Call::Lock(_) | Call::TryLock(_) | Call::Unlock(_) | Call::UnlockOwn(_));
-    let hands_over =
-        matches!(call, Call::Ask(Question::Barrier(_) | Question::Join(_) | Question::TryJoin(_)));
-    // Whoever is then told by a pipe or a signal makes no such call, so this showing must not be left to it.
-    if call == Call::Publish && is_on() && HAS_HAD_SECTION.load(Relaxed) {
-        HAS_EARLIER.store(true, Relaxed);
-    }
-    if matches!(call, Call::Lock(lock) | Call::TryLock(lock) if leaves_order_off(lock))
-        && is_on()
-        && on_private_stack(leave_off)
-    {
-        IS_IN_SECTION.store(true, Relaxed);
-    }
-    if let Call::Unlock(lock) | Call::Wait { lock, publishes: true, .. } = call {
-        show_section(lock);
-    }
-    let outcome = make(call);
-    if hands_over {
-        HAS_HAD_SECTION.store(true, Relaxed);
-    }
-    let resume = |driver: &mut Driver| {
-        if !driver.is_in_call()
-            && !driver.has_set_aside()
-            && driver.worker().held().next().is_none()
-            && IS_IN_SECTION.swap(false, Relaxed)
-        {
-            driver.keep_stores_private();
-            HAS_HAD_SECTION.store(true, Relaxed);
-            IS_ON.store(true, Relaxed);
-        }
-    };
-    if may_end_section && IS_IN_SECTION.load(Relaxed) {
-        on_private_stack(|| with_driver(resume));
-    }
-    outcome
 }

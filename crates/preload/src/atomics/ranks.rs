@@ -4,9 +4,8 @@
 //! A rank that polls with plain loads is interrupted once more, after the change.
 
 use super::execute::Registers;
-use super::scan::Kind;
+use super::sites;
 use super::word::Word;
-use super::{flags, is_handwritten_fence, sites};
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, layout, signals, stop};
@@ -76,7 +75,6 @@ fn hand_on_at_end() {
 pub fn restart() {
     if IS_LISTENING.get() {
         listen();
-        flags::restart();
     }
 }
 
@@ -131,11 +129,7 @@ extern "C" fn interrupted(signal: c_int, info: &siginfo_t, context: &mut ucontex
     // SAFETY: that is set for a signal with this code.
     let is_cancellation =
         info.si_code == libc::SI_TKILL && unsafe { info.si_pid() } == signals::own_process();
-    if info.si_code == libc::SI_TIMER {
-        let [place, stack] =
-            [REG_RIP, libc::REG_RSP].map(|name| context.uc_mcontext.gregs[name as usize] as usize);
-        flags::tick(place, stack);
-    } else if !is_cancellation {
+    if !is_cancellation {
         runtime::interrupts::handle();
     } else if ![libc::SIG_DFL, libc::SIG_IGN].contains(&libcs) {
         // SAFETY: libc has installed it, with `SA_SIGINFO`.
@@ -204,17 +198,7 @@ fn lock_all_words(operands: &[Range<usize>]) {
 
 fn serve(context: &mut ucontext_t) -> bool {
     let address = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
-    let Some((instruction, kind)) = sites::instruction_at(address) else { return false };
-    let fence = || {
-        if is_listener() && runtime::joined() {
-            runtime::ordering::show();
-        }
-    };
-    if kind == Kind::Fence {
-        fence();
-        context.uc_mcontext.gregs[REG_RIP as usize] = instruction.next_ip() as i64;
-        return true;
-    }
+    let Some((instruction, _)) = sites::instruction_at(address) else { return false };
     let mut registers = Registers(&mut context.uc_mcontext.gregs);
     // SAFETY: the program was about to execute it.
     let word = unsafe { registers.word_of(&instruction) };
@@ -224,9 +208,6 @@ fn serve(context: &mut ucontext_t) -> bool {
         atomically(&[word.range()], execute);
     } else {
         execute();
-        if is_handwritten_fence(&instruction, &registers, word.address()) {
-            fence();
-        }
     }
     context.uc_mcontext.gregs[REG_RIP as usize] = instruction.next_ip() as i64;
     true

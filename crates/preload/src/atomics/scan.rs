@@ -25,13 +25,10 @@ pub enum Kind {
     Other,
 }
 
-/// The addresses of all that have to trap. Each piece of the file's code is shown to `visit` too.
-pub fn atomics_in(object: &Object, mut visit: impl FnMut(&[Instruction])) -> Vec<(usize, Kind)> {
+/// The addresses of all that have to trap.
+pub fn atomics_in(object: &Object) -> Vec<(usize, Kind)> {
     let (functions, mut found) = (functions(object).unwrap_or_default(), Vec::new());
-    let mut visit = |code: &[Instruction]| {
-        found.extend(atomics_among(code));
-        visit(code);
-    };
+    let mut visit = |code: &[Instruction]| found.extend(atomics_among(code));
     for code in object.code() {
         let code = without_constants(code, object, &functions);
         let (mut stretches, mut leads) =

@@ -5,7 +5,7 @@
 
 use super::code::{bytes, decoder};
 use super::scan::{self, Kind};
-use super::{flags, polls, unblocking};
+use super::unblocking;
 use crate::base::context::ProcessWide;
 use crate::base::image::{self, Definition, Object};
 use crate::base::stop;
@@ -32,8 +32,6 @@ const LOCAL_FILES: [&str; 7] =
 pub struct Found {
     code: Range<usize>,
     is_local: bool,
-    /// Whether it is the executable, and has a loop that [polls].
-    pub may_poll: bool,
     /// A list of addresses and kinds in the shared heap, and its length.
     list: (usize, usize),
 }
@@ -49,16 +47,16 @@ pub fn watch() -> Vec<Found> {
     for object in runtime::privately(image::objects) {
         let code = object.span(libc::PF_X);
         if FILES.with(|files| files.iter().all(|file| file.code != code)) {
-            let (found, may_poll) = if is_local(&object) { Default::default() } else { search(&object) };
+            let found = if is_local(&object) { Vec::new() } else { search(&object) };
             let is_local = is_local(&object) || object.is_python() && found.is_empty();
             let list = if found.is_empty() { 0 } else { heap::copy_of(&found).addr() };
-            set_traps(Found { code, is_local, may_poll, list: (list, found.len()) }, &found);
+            set_traps(Found { code, is_local, list: (list, found.len()) }, &found);
         }
     }
     FILES.with(|files| files.clone())
 }
 
-/// The same in a rank, whose fences need none unless its stores are ordered. Tells whether it must take interrupts.
+/// The same in a rank, whose fences need none. Tells whether it must take interrupts.
 pub fn watch_in_rank() -> bool {
     let objects = runtime::privately(image::objects);
     forget_unloaded(&objects);
@@ -68,24 +66,15 @@ pub fn watch_in_rank() -> bool {
         if FILES.with(|files| files.iter().all(|file| file.code != code)) {
             let is_local =
                 is_local(&object) || object.is_python() || object.file_name().starts_with(b"libstdc++");
-            let (is_executable, mut loops) = (object.name.is_empty(), Vec::new());
-            let visit = |code: &[Instruction]| {
-                if is_executable {
-                    loops.extend(polls::through_pointers(code, &object));
-                }
-            };
-            let mut found = if is_local { Vec::new() } else { scan::atomics_in(&object, visit) };
-            let has_fences = is_executable && flags::choose(loops);
-            found.retain(|&(_, kind)| kind != Kind::Store && (kind != Kind::Fence || has_fences));
+            let mut found = if is_local { Vec::new() } else { scan::atomics_in(&object) };
+            found.retain(|&(_, kind)| kind != Kind::Store && kind != Kind::Fence);
             if !found.is_empty() {
                 unblocking::in_all_threads();
             }
-            set_traps(Found { code, is_local, may_poll: false, list: (0, 0) }, &found);
+            set_traps(Found { code, is_local, list: (0, 0) }, &found);
         }
     }
-    has_calls
-        || flags::are_wanted()
-        || runtime::privately(|| !TRAPS.read().expect("never poisoned").is_empty())
+    has_calls || runtime::privately(|| !TRAPS.read().expect("never poisoned").is_empty())
 }
 
 /// Whether a file uses libatomic's functions.
@@ -148,19 +137,13 @@ fn is_local(object: &Object) -> bool {
         || object.is_python() && !object.name.is_empty()
 }
 
-/// A file's atomics, and whether it may poll. The Python interpreter's need no traps, since its threads take turns under one mutex.
-fn search(object: &Object) -> (Vec<(usize, Kind)>, bool) {
-    let mut polls = Vec::new();
-    let mut found = scan::atomics_in(object, |code| {
-        if object.name.is_empty() {
-            polls.extend(polls::among(code, object));
-        }
-    });
+/// A file's atomics. The Python interpreter's need no traps, since its threads take turns under one mutex.
+fn search(object: &Object) -> Vec<(usize, Kind)> {
+    let mut found = scan::atomics_in(object);
     if object.is_python() {
         found.retain(|&(site, _)| !object.is_interpreter_at(site));
-        polls.retain(|&site| !object.is_interpreter_at(site));
     }
-    (found, !polls.is_empty())
+    found
 }
 
 fn set_traps(file: Found, found: &[(usize, Kind)]) {

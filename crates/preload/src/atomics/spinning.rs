@@ -11,11 +11,12 @@
 //! The timer shares its signal with the [interrupts](runtime::interrupts) of other threads' atomics.
 
 use super::unblocking::SIGSETXID;
-use super::{is_worker, kept, ordering, refresh, runs, sites, ticks};
+use super::{is_worker, kept, refresh, runs, sites, ticks};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, commons, image, single_thread, stop};
 use crate::services::{output, settings, streams};
+use crate::trust::strict;
 use crate::{heap, restart};
 use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
@@ -44,8 +45,6 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const SIGHTINGS: u32 = 200;
 /// A thread is polling if it comes to a fence so often in a row, with the same registers and the same top of its stack.
 const FENCES_OF_A_POLL: u32 = 4;
-/// It is also polling if it has been found yielding so often.
-const VAIN_TRIES: u32 = 8;
 type TopOfStack = [u64; 32];
 /// With the value `first`, the user's word that each writer flushes before it stores a flag that another polls.
 const FLUSH_VARIABLE: &str = "LOCKCLOCK_FLUSH";
@@ -61,8 +60,6 @@ static SAME_FENCES: AtomicU32 = AtomicU32::new(0);
 static QUIET_TICKS: AtomicU32 = AtomicU32::new(0);
 /// The ticks in a row that have found it in a handler, since that last passed its stores on.
 static HANDLERS_TICKS: AtomicU32 = AtomicU32::new(0);
-/// How often a tick has ever found it getting nowhere. Once may be chance.
-static STANDSTILLS: AtomicU32 = AtomicU32::new(0);
 static STATE_AT_FENCE: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
@@ -92,7 +89,7 @@ pub fn start() {
         if is_worker() {
             streams::note_news();
             refresh();
-            ordering::follow();
+            strict::follow();
             settings::note_interrupt();
         }
     });
@@ -234,9 +231,6 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
         refresh();
         IS_POLLING.set(true);
         note_spin(site);
-        if STANDSTILLS.fetch_add(1, Relaxed) > 0 {
-            ordering::note_polling();
-        }
     }
 }
 
@@ -271,7 +265,7 @@ fn note_spin(site: usize) {
     if HAS_LOADED.replace(false) {
         return;
     }
-    let sightings = WATCH.with(|watch| {
+    WATCH.with(|watch| {
         let (deadline, sightings) = watch.deadline.get_or_insert_with(|| (Deadline::after(PATIENCE), 0));
         *sightings = sightings.saturating_add(1);
         if deadline.has_passed() && *sightings >= SIGHTINGS && !watch.is_named {
@@ -283,11 +277,7 @@ fn note_spin(site: usize) {
                 place_of(site)
             ));
         }
-        *sightings
     });
-    if sightings >= VAIN_TRIES {
-        ordering::note_polling();
-    }
 }
 
 pub(super) fn place_of(site: usize) -> String {

@@ -13,6 +13,7 @@ use super::{crawling, is_jobs, is_worker, lock_of, order_writes, publish, runs, 
 use crate::base::single_thread;
 use crate::heap;
 use crate::synchronisation::insist;
+use crate::trust::strict;
 use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
@@ -31,11 +32,8 @@ pub fn is_contested(word: usize) -> bool {
 /// Has `execute` do the work of the instruction or call at `site`. It gives false if that is a compare-and-swap, and has failed.
 /// An update that `is_relaxed` may be part of a [run](runs).
 pub fn update(word: Word, site: usize, is_relaxed: bool, execute: &mut dyn FnMut() -> bool) {
-    let mut update = || under_lock(word, site as u64, is_relaxed && runs::have_one_lock(), execute);
-    // Where stores are ordered, the holder of a page must be able to cede it.
-    let update =
-        || if runtime::ordering::has_begun() { update() } else { runtime::interrupts::after(update) };
-    crawling::time(site, || runtime::holding_handlers(update));
+    let update = || under_lock(word, site as u64, is_relaxed && runs::have_one_lock(), execute);
+    crawling::time(site, || runtime::holding_handlers(|| strict::around_update(update)));
 }
 
 fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() -> bool) -> Effect {

@@ -51,7 +51,7 @@ pub enum Place {
     FortransRandom,
     Tokens,
     Crawling,
-    Polling,
+    Strictness,
     IntervalTimer,
     Timers,
     ScratchBlocks,

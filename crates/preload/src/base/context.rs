@@ -2,6 +2,7 @@
 
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
+use lockclock_protocol::job::Consistency;
 use std::cell::{Cell, RefCell};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
@@ -25,6 +26,12 @@ pub fn in_program() -> bool {
 
 pub fn me() -> WorkerId {
     runtime::welcome().worker
+}
+
+/// Whether the job is to answer as one process would. Under any other, the program was written for this memory model.
+pub fn is_posix() -> bool {
+    let job = &runtime::welcome().job;
+    job.consistency == Consistency::Release && !job.outlives_workers()
 }
 
 pub fn is_alone() -> bool {

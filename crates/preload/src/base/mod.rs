@@ -39,4 +39,4 @@ pub mod system_call;
 pub mod trampolines;
 pub mod unlisted_children;
 
-pub use stop::stop;
+pub use stop::{stop, stop_with};

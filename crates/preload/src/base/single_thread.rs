@@ -48,12 +48,22 @@ pub fn is_single() -> bool {
 }
 
 fn has_ended_for_good() -> bool {
-    HAS_IDLE_HANDLERS.get() || HAS_OWN_THREADS.glance_at(|&has| has)
+    HAS_IDLE_HANDLERS.get() || may_have_own_threads()
+}
+
+/// False only if the program has never called `pthread_create`, as far as that has been published to the caller.
+pub fn may_have_own_threads() -> bool {
+    HAS_OWN_THREADS.glance_at(|&has| has)
+}
+
+/// Whether this worker is leading a region.
+pub fn is_leading() -> bool {
+    IS_LEADING.get()
 }
 
 /// To be called before any `pthread_create`, which passes the news on.
 pub fn end() {
-    if !HAS_OWN_THREADS.glance_at(|&has| has) {
+    if !may_have_own_threads() {
         HAS_OWN_THREADS.announce(|has| *has = true);
     }
 }

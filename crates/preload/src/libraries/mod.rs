@@ -149,6 +149,7 @@ fn take_in(arrivals: &[loader::Arrival], mode: c_int, is_first: bool) {
     }
     if !is_alone() {
         atomics::watch();
+        crate::trust::survey();
     }
 }
 

@@ -4,12 +4,12 @@
 //! can: the section is discarded, and the lock is granted again. In one process that mutex would stay locked, and a program can tell
 //! so without hanging: by trying it, or unlocking it.
 //!
-//! A section that has been saved in part, as any is where stores are ordered, cannot be discarded. Nobody may then be granted
+//! A section that has been saved in part, as any is in a strict job, cannot be discarded. Nor is any under `release`. Nobody may then be granted
 //! its lock, which is *barred*: whoever takes it gives it up again and waits, until it is unlocked or set up anew.
 //! A rank's is [barred] by a mark alone, and a rank that would wait for it for ever is stopped.
 
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::{ACTIVE, MAIN, Solo, in_program, me};
+use crate::base::context::{ACTIVE, MAIN, Solo, in_program, is_posix, me};
 use crate::base::patience::Patience;
 use crate::base::{stack, stop};
 use crate::restart::owners::kind_of;
@@ -82,6 +82,7 @@ pub fn note_held() {
     call(Call::PublishAroundSections);
     // The unlock of one lock saves what was written under the others too.
     let are_saved = me() == MAIN
+        || is_posix()
         || held.iter().any(|&(_, is_robust)| is_robust)
         || runtime::inspect(|worker| worker.has_partly_saved_section());
     // What `main` wrote while it was alone is in no section.

@@ -11,6 +11,7 @@ use crate::base::context::MAIN;
 use crate::base::single_thread;
 use crate::libraries::refuse_private_routine;
 use crate::trap::delivery;
+use crate::trust;
 use libc::c_void;
 use lockclock::runtime::{self, Note};
 use lockclock_memory::PAGE_SIZE;
@@ -23,7 +24,10 @@ impl Region {
         let (settings, lineage) = with_task(|task| (task.settings, task.lineage));
         let team = match settings.team_size(threads, &lineage) {
             1 => Team::ALONE,
-            size => pool::team_of(size, lineage.active_level, &settings),
+            size => {
+                trust::before_team(body.0 as usize);
+                pool::team_of(size, lineage.active_level, &settings)
+            }
         };
         Self {
             body,
@@ -44,6 +48,7 @@ impl Region {
         runtime::note_region(self.address(), true);
         further_down(|| {
             single_thread::in_company(|| {
+                trust::before_company();
                 pool::fork(self, self.lineage.active_level);
                 self.take_part(0, false);
             })

@@ -194,7 +194,9 @@ extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: &mut libc
     }
     // SAFETY: the kernel passes an address with every fault.
     let address = unsafe { info.si_addr() }.addr();
-    if !CHILD.get().is_some_and(|child| child.is_shared(address) && child.fetch(address)) {
+    if !crate::trust::serve(address, context)
+        && !CHILD.get().is_some_and(|child| child.is_shared(address) && child.fetch(address))
+    {
         change_action(signal, |action| action.handler = libc::SIG_DFL);
     }
 }

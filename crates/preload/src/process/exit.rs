@@ -10,7 +10,7 @@ use crate::base::interposers::interposers;
 use crate::base::layout::{self, Arena};
 use crate::base::{arenas, iostreams, locales, stack, stop, trampolines};
 use crate::services::streams;
-use crate::{fortran, libraries};
+use crate::{fortran, libraries, trust};
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
 
@@ -72,7 +72,8 @@ fn end(status: c_int, is_by_exit: bool) {
 
 /// Whether a fault outside shared memory has been served, so that the program can go on.
 fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
-    let is_served = libraries::reach(address)
+    let is_served = trust::serve(address, context)
+        || libraries::reach(address)
         || in_program()
             && (stack::grow_to(address)
                 || trampolines::follow(address, context)
@@ -122,6 +123,7 @@ unsafe extern "C" fn run_handlers(status: c_int, _: *mut c_void) {
         return;
     }
     IS_EXITING.set(true);
+    trust::note_exit();
     // The loader runs the destructors of those libraries that it knows.
     libraries::load_all();
     fortran::keep_units_open();

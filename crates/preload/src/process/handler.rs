@@ -65,7 +65,7 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
             .or_else(|| loader::steer(call, site as usize))
             .or_else(|| mappings::private::emulate(call, site as usize))
             .or_else(|| atomics::asymmetric::emulate(call))
-            .or_else(|| consider(call)),
+            .or_else(|| crate::trust::around_system_call(call, consider)),
     });
     let registers = &mut context.uc_mcontext.gregs;
     match emulated {

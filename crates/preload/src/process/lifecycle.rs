@@ -13,6 +13,7 @@ use crate::services::{mappings, streams};
 use crate::threads::creation::{self, Launch};
 use crate::threads::{handles, join};
 use crate::trap::{dispatch, strays};
+use crate::trust::company::{self, Role};
 use crate::{duties, heap, restart, synchronisation};
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock::interpose::IS_STAGED_BELOW;
@@ -93,6 +94,7 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
     // SAFETY: the only such function is libc's `start_thread`, which ends with a system call.
     unsafe { guards::set_canary(launch.canary) };
     signals::start();
+    company::set_role(launch.role);
     deputy::start();
     streams::start();
     adopt_thread();
@@ -140,6 +142,7 @@ fn leave(value: u64) -> ! {
     timers::before_leaving();
     usage::before_leaving();
     disown_thread();
+    company::set_role(Role::Idle);
     stalled::note_held();
     mappings::before_leaving();
     let (has_files, has_children) = (descriptors::give_back(), children::are_left());

@@ -26,6 +26,7 @@ interposers! {
     ) -> c_int as real where is_set(THREADS_VARIABLE) || is_set(lockclock_sys::warden::VARIABLE) => {
         unsafe extern "C" fn nothing(_: c_int, _: Strings, _: Strings) {}
         Program::record(main, (count, arguments.addr()), libraries::startup::constructors(), construct);
+        crate::trust::policy();
         dispatch::choose(handler::handle);
         let main = if is_set(THREADS_VARIABLE) { become_worker } else { rank::main };
         real(main, count, arguments, Some(nothing), destruct, unload, stack_end)

@@ -19,17 +19,18 @@ pub mod vacancies;
 
 pub use caller::{forget_nodes, locate, located, suppose_at};
 
-use crate::base::context::me;
+use crate::base::context::{MAIN, me};
 use crate::base::signal_set::Signals;
 use crate::synchronisation;
 use caller::Caller;
 use libc::c_int;
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::call::{Call, Question, Refusal};
+use lockclock_protocol::call::{Answer, Call, Question, Refusal};
 use pieces::{Line, Message};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::collections::BTreeSet;
 use std::mem::transmute;
 
 /// What can go with an RPC, or come back from one.
@@ -98,6 +99,13 @@ pub fn ask_with<A: Carried, R: Carried>(
 /// Whether a thread of this number has been created.
 pub fn exists(worker: WorkerId) -> bool {
     locate(worker).is_some()
+}
+
+/// The other threads that have not ended, and `main`.
+pub fn others() -> BTreeSet<WorkerId> {
+    let is_alive = |&thread: &WorkerId| runtime::call(Call::Alive(thread)) == Ok(Answer::Alive(true));
+    let living = (1..).map(WorkerId).filter(is_alive).take_while(|&thread| exists(thread));
+    living.chain([MAIN]).filter(|&thread| thread != me()).collect()
 }
 
 /// If a worker's end is the job's, the program must not see an error and report it as the cause.

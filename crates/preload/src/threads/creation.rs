@@ -10,6 +10,7 @@ use crate::synchronisation::synchronise;
 use crate::threads::surroundings::Surroundings;
 use crate::threads::{handles, join};
 use crate::trap::confinement::Confinement;
+use crate::trust::company::{self, Role};
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock_protocol::call::{Call, Question, Refusal, Start};
 use lockclock_protocol::job::Place;
@@ -32,6 +33,7 @@ pub struct Launch {
     pub routine: usize,
     pub argument: usize,
     pub handle: pthread_t,
+    pub role: Role,
     stack_bytes: usize,
     pub blocked: Signals,
     pub confinement: Confinement,
@@ -52,6 +54,7 @@ impl Launch {
             routine,
             argument,
             handle,
+            role: Role::Programs,
             stack_bytes,
             blocked,
             confinement: Confinement::capture(),
@@ -113,7 +116,7 @@ pub unsafe fn create_for_program(
     let handle = handles::next();
     // SAFETY: the caller's pointer is good.
     unsafe { thread.write(handle) };
-    match create(handle, routine, argument, stack_bytes, None, blocked) {
+    match create(handle, company::role_for(routine as usize), routine, argument, stack_bytes, None, blocked) {
         Err(_) => libc::EAGAIN,
         Ok(()) if detached => join::detach(handle),
         Ok(()) => 0,
@@ -124,13 +127,14 @@ pub unsafe fn create_for_program(
 pub fn spawn(routine: Routine, argument: *mut c_void, stack_bytes: Option<usize>, place: Option<Place>) {
     // SAFETY: null stands for the default attributes.
     let stack_bytes = stack_bytes.unwrap_or_else(|| unsafe { read_attributes(std::ptr::null()) }.0);
-    if let Err(refusal) = create(handles::next(), routine, argument, stack_bytes, place, None) {
+    if let Err(refusal) = create(handles::next(), Role::Idle, routine, argument, stack_bytes, place, None) {
         stop(format_args!("cannot start a thread: {refusal}"));
     }
 }
 
 fn create(
     handle: pthread_t,
+    role: Role,
     routine: Routine,
     argument: *mut c_void,
     stack_bytes: usize,
@@ -141,8 +145,9 @@ fn create(
     crate::trap::processor_timers::refuse_threads();
     let launch = Launch {
         handle,
+        role,
         blocked: blocked.unwrap_or_else(Signals::blocked),
-        surroundings: Some(Surroundings::capture()),
+        surroundings: Some(Surroundings::capture(role)),
         lenders: stack::lend(),
         ..Launch::new(routine, argument, stack_bytes)
     };

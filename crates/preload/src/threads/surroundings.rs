@@ -5,9 +5,9 @@ use crate::base::context::in_program;
 use crate::base::interposers::interposers;
 use crate::base::program::program;
 use crate::base::signals;
-use crate::services::output;
 use crate::services::settings::Settings;
-use crate::{atomics, fortran};
+use crate::trust::company::Role;
+use crate::{atomics, fortran, trust};
 use libc::{c_int, c_long};
 use serde::{Deserialize, Serialize};
 use std::arch::asm;
@@ -22,17 +22,14 @@ pub struct Surroundings {
     fortran: Option<fortran::Options>,
     atomics: Vec<atomics::Found>,
     atomics_have_one_lock: bool,
-    stores: atomics::ordering::Stores,
-}
-
-fn note_polls(files: &[atomics::Found]) {
-    output::POLLS.set(files.iter().any(|file| file.may_poll));
+    is_strict: bool,
 }
 
 impl Surroundings {
-    pub fn capture() -> Self {
+    /// For a thread that is to have this role.
+    pub fn capture(role: Role) -> Self {
         let (mut vector, mut x87, files) = (0, 0, atomics::watch());
-        note_polls(&files);
+        let is_strict = trust::before_thread(role);
         // SAFETY: each only reads the process's state.
         unsafe {
             asm!("stmxcsr [{}]", "fnstcw [{}]", in(reg) &raw mut vector, in(reg) &raw mut x87, options(nostack));
@@ -41,7 +38,7 @@ impl Surroundings {
                 mains_process: signals::mains_process(),
                 floating_point: (vector, x87),
                 fortran: fortran::Options::capture(),
-                stores: atomics::ordering::choose(files.iter().any(|file| file.may_poll)),
+                is_strict,
                 atomics: files,
                 atomics_have_one_lock: atomics::runs::have_one_lock(),
             }
@@ -51,8 +48,7 @@ impl Surroundings {
     /// To be called by the program's thread.
     pub fn restore(&self) {
         atomics::adopt(&self.atomics, self.atomics_have_one_lock);
-        atomics::ordering::adopt(self.stores);
-        note_polls(&self.atomics);
+        trust::adopt(self.is_strict);
         self.settings.restore();
         self.fortran.inspect(fortran::Options::restore);
         // SAFETY: the creator had all these in force, in the same program.

@@ -36,7 +36,6 @@ pub fn begin() {
     // SAFETY: it takes no pointer.
     THREAD.store(unsafe { pthread_self() } as usize, SeqCst);
     THREAD_ID.store(signals::own_thread(), SeqCst);
-    atomics::flags::begin();
     if is_rank() {
         return;
     }
@@ -50,7 +49,6 @@ pub fn begin() {
 /// To be called before a thread of the rank's creates another.
 pub fn before_thread() {
     if atomics::ranks::is_listener() {
-        runtime::ordering::end();
         start_stand_in();
     }
 }
@@ -91,10 +89,6 @@ pub fn is_needed_for(call: SystemCall) -> bool {
 pub fn whole<R>(call: SystemCall, make: impl FnOnce(SystemCall) -> R) -> R {
     if !is_needed_for(call) {
         return make(call);
-    }
-    // The call may wait for a rank that polls for one of this one's stores, or that needs its page.
-    if runtime::joined() && !runtime::inside() {
-        runtime::ordering::show();
     }
     let may_block = !runtime::inside() && (is_rank() || HAS_STAND_IN.get() || !runtime::may_be_several());
     let has_blocked = may_block && !INTERRUPTS.change_mask(SIG_BLOCK).has(INTERRUPT_SIGNAL);

@@ -3,9 +3,9 @@
 //! It is pending in `main`'s process, and no thread of the program knows of it. So a thread of the runtime's looks there now and
 //! then. That can make no call, and so no RPC: it offers the signal by notes, which nobody waits for.
 //!
-//! A thread that has blocked a signal may only be putting it off, and must then see what a handler has stored elsewhere. It does where stores
-//! are ordered. Otherwise a handler's stores must be published, which cannot be done for a section's. So there the signal goes only to
-//! a thread that asks for it, or is [at ease](is_at_ease). Any other gets it only while `main` waits for other threads, or has ended.
+//! A thread that has blocked a signal may only be putting it off, and must then see what a handler has stored elsewhere. It does in a strict
+//! job, and if those stores are marked code's atomics. Plain ones must be published, which cannot be done for a section's. So except under
+//! `release` the signal goes only to a thread that asks for it, or is [at ease](is_at_ease). Any other gets it only while `main` waits for other threads, or has ended.
 //!
 //! Nothing is offered while `main` takes itself to be [single](single_thread), since its stores are then neither ordered nor published.
 //!
@@ -17,7 +17,7 @@
 //! Why it is safe. The signal stays pending until a thread has said that it accepts it, and only one can take it from there.
 
 use super::{channels, delivery, processor_timers};
-use crate::base::context::{Flag, MAIN, ProcessWide, me};
+use crate::base::context::{Flag, MAIN, ProcessWide, is_posix, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::signals::{Sent, programs_thread};
@@ -236,7 +236,7 @@ fn is_wanted(signal: c_int) -> bool {
 
 /// Whether all would see what a handler stored in the program's thread.
 fn is_at_ease() -> bool {
-    if runtime::ordering::is_on() {
+    if runtime::ordering::is_on() || is_posix() && (me() != MAIN || single_thread::allows_handlers()) {
         return true;
     }
     // A process that has changed its user may not look, and then its thread has to ask.

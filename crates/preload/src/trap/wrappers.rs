@@ -361,7 +361,6 @@ pub fn futex(call: SystemCall) -> Result<usize, Errno> {
         end => end,
     };
     let signals = runtime::signals_relayed();
-    runtime::ordering::show();
     let has_changed = || {
         runtime::call(Call::Alive(runtime::welcome().worker)).expect("it is never refused");
         // SAFETY: the word is the caller's.

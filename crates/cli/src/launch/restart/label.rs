@@ -25,6 +25,7 @@ impl Label {
             ("another --consistency", format!("{:?}", job.consistency)),
             ("another --memory", job.memory.to_string()),
             ("other --nodes-per-host", job.nodes_per_host.to_string()),
+            ("other --trust or --strict", setting.policy.encode()),
         ];
         Self(items.map(|(name, value)| (name.into(), value)).into())
     }

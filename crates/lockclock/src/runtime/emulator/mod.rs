@@ -10,6 +10,8 @@ mod registers;
 
 pub(super) use registers::{GENERAL, Registers};
 
+pub use registers::emulators_page;
+
 use iced_x86::Register::{RAX, RBP, RCX, RDI, RSI, RSP};
 use iced_x86::{
     Code, ConditionCode, CpuidFeature, Encoder, FlowControl, Instruction, InstructionInfo,

@@ -28,6 +28,11 @@ const VECTOR_PARTS: u32 = 0xE7;
 /// The address of a page for the instruction, or zero.
 static CODE: Mutex<usize> = Mutex::new(0);
 
+/// The address of the page on which the emulator runs instructions, once it has one.
+pub fn emulators_page() -> Option<usize> {
+    privately(|| Some(*CODE.lock().expect("never poisoned")).filter(|&page| page != 0))
+}
+
 /// Aligned for any instruction.
 #[derive(Clone, Copy, PartialEq)]
 #[repr(C, align(64))]

@@ -97,12 +97,6 @@ impl Object {
         self.unsealed(|| words.for_each(|word| replace(word as _)));
     }
 
-    /// The symbol whose address the loader puts in this word, now or at its first call.
-    pub fn name_in_slot(&self, slot: usize) -> Option<&'static CStr> {
-        let mut slots = self.named_places(R_X86_64_JUMP_SLOT).chain(self.named_places(R_X86_64_GLOB_DAT));
-        slots.find(|(_, place)| place.start == slot).map(|(name, _)| name)
-    }
-
     /// Whether it uses something of this name that it does not define.
     pub fn imports(&self, name: &CStr) -> bool {
         let mut slots = self.named_places(R_X86_64_JUMP_SLOT).chain(self.named_places(R_X86_64_GLOB_DAT));

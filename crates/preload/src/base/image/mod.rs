@@ -275,10 +275,16 @@ impl Object {
         Some(count as usize)
     }
 
+    /// The bytes of each segment of notes, and their alignment.
+    pub fn notes(&self) -> impl Iterator<Item = (&'static [u8], u64)> {
+        self.segments(PT_NOTE).filter_map(|(header, place)| {
+            Some((self.loaded_from(place.start)?.get(..place.len())?, header.p_align))
+        })
+    }
+
     fn build_id(&self) -> Option<&'static [u8]> {
-        self.segments(PT_NOTE).find_map(|(header, place)| {
-            let notes = self.loaded_from(place.start)?.get(..place.len())?;
-            let mut notes = NoteIterator::<Elf>::new(NativeEndian, header.p_align, notes).ok()?.flatten();
+        self.notes().find_map(|(notes, align)| {
+            let mut notes = NoteIterator::<Elf>::new(NativeEndian, align, notes).ok()?.flatten();
             let is_id =
                 |it: &Note<Elf>| it.name() == ELF_NOTE_GNU && it.n_type(NativeEndian) == NT_GNU_BUILD_ID;
             notes.find(is_id).map(|note| note.desc())

@@ -1,7 +1,7 @@
 //! What the kernel knows of a worker besides its memory, threads and descriptors.
 
 use super::threads;
-use crate::atomics::{flags, spinning};
+use crate::atomics::spinning;
 use crate::base::context::is_rank;
 use crate::base::signal_set::Signals;
 use crate::base::signals;
@@ -93,7 +93,7 @@ impl Surroundings {
             return Err("has changed its user or group".into());
         } else if !lockclock_sys::descendants::children().is_empty() {
             return Err("has a child process".into());
-        } else if timers > 2 * usize::from(spinning::is_watched() || flags::has_timer()) {
+        } else if timers > 2 * usize::from(spinning::is_watched()) {
             return Err("has a timer that it made with timer_create".into());
         } else if pending.without(PAUSE_SIGNAL).without(spinning::TICK).0 != 0 {
             return Err("has a signal pending".into());

@@ -26,7 +26,7 @@ use crate::{atomics, fortran, remote, restart};
 use halt::{Order, Progress};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::call::{Answer, Call, Question, Refusal};
+use lockclock_protocol::call::{Call, Question, Refusal};
 use lockclock_protocol::job::{Ending, OnFailure};
 use lockclock_sys::warden::FromWorker;
 use std::collections::BTreeSet;
@@ -156,7 +156,7 @@ fn conduct(order: Order, absent: WorkerId, has_succeeded: bool) {
             halt::publish();
         }
         let mut patience = HALT_PATIENCE;
-        for thread in others().into_iter().rev().filter(|&thread| thread != absent) {
+        for thread in remote::others().into_iter().rev().filter(|&thread| thread != absent) {
             match see_through(thread, order, patience) {
                 Ok(Progress::Running) => patience = Duration::ZERO,
                 Ok(Progress::AtBarrier) => at_barriers.push(thread),
@@ -179,13 +179,6 @@ fn conduct(order: Order, absent: WorkerId, has_succeeded: bool) {
             note_unflushed(thread, "did not answer");
         }
     }
-}
-
-/// The other threads that have not ended, and `main`.
-fn others() -> BTreeSet<WorkerId> {
-    let is_alive = |&thread: &WorkerId| runtime::call(Call::Alive(thread)) == Ok(Answer::Alive(true));
-    let living = (1..).map(WorkerId).filter(is_alive).take_while(|&thread| remote::exists(thread));
-    living.chain([MAIN]).filter(|&thread| thread != me()).collect()
 }
 
 /// Has a thread carry out an order, and gives how far it came, or what befell it.

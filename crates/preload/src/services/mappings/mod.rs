@@ -440,12 +440,14 @@ fn replaces_region(place: *mut c_void, length: usize, flags: c_int) -> bool {
 
 interposers! {
     fn [mmap, mmap64](place: *mut c_void, length: usize, access: c_int, flags: c_int, file: c_int, offset: off_t) -> *mut c_void
-        as real where in_program() && access & libc::PROT_EXEC == 0 || replaces_region(place, length, flags) => {
+        as real where in_program() && access & libc::PROT_EXEC == 0 || replaces_region(place, length, flags) || upkeep::makes_code(access) => {
         if replaces_region(place, length, flags) {
             upkeep::refuse("mmap with MAP_FIXED");
         }
         let by_kernel = |place| real(place, length, access, flags, file, offset);
-        if flags & libc::MAP_STACK == 0 {
+        if upkeep::makes_code(access) {
+            return upkeep::granting(access, || by_kernel(place));
+        } else if flags & libc::MAP_STACK == 0 {
             return map_for_program(place, length, access, flags, file, offset).map_or_else(|| by_kernel(place), mapped);
         }
         let Some(start) = place.is_null().then(|| private::place(length)).flatten() else { return by_kernel(place) };

@@ -63,9 +63,7 @@ static LINES: ProcessWide<[Held; 2]> = ProcessWide::new([Held::EMPTY; 2]);
 static SENDING_FROM: AtomicUsize = AtomicUsize::new(0);
 /// Whether this thread is printing, which takes as long as the reader of the job's output likes.
 pub static IS_AWAITING_READER: Flag = Flag::new();
-/// Whether the program has a loop that polls.
-pub static POLLS: Flag = Flag::new();
-/// Whether it is emptying a buffer only for that. That write is not the program's, and waits for no thread.
+/// Whether it is emptying a buffer only because, in a strict job, any store may hand over what was printed. That write is not the program's, and waits for no thread.
 pub static IS_PRINTING_EARLY: Flag = Flag::new();
 static PRINTS_UNLOCKED: Flag = Flag::new();
 static IS_PAST_MAIN: Flag = Flag::new();
@@ -291,9 +289,9 @@ pub fn end_call(index: usize) {
     let sends_all = || !holds_unfinished && sends_lines() || ARE_REDIRECTED[index].get();
     let is_due = |line: &Held| line.len() > 0 && (sends_all() || line.is_due(buffered));
     if CALLS[index].load(Relaxed) == 1 {
-        if POLLS.get() && index == 0 && !sends_lines() && !may_wait_for_a_thread() {
+        if runtime::ordering::has_begun() && index == 0 && !sends_lines() && !may_wait_for_a_thread() {
             take_finished(buffered);
-        } else if POLLS.get() {
+        } else if runtime::ordering::has_begun() {
             IS_PRINTING_EARLY.during(|| flush_stream(index));
             send_unasked(index, |line| line.len());
         } else if LINES.with(|lines| is_due(&lines[index])) {
@@ -326,7 +324,7 @@ fn take_finished(buffered: &[u8]) {
 }
 
 fn send_finished() {
-    if POLLS.get() && LINES.with(|[line, _]| line.finished > 0) {
+    if runtime::ordering::has_begun() && LINES.with(|[line, _]| line.finished > 0) {
         send_unasked(0, |line| line.finished);
     }
 }
@@ -459,7 +457,7 @@ pub fn write_output(call: SystemCall) -> Emulated {
     let earlier = SENDING_FROM.swap(call.arguments[1], Relaxed);
     let sent = send(index, |line| {
         line.add(&bytes);
-        if !is_in_call && !is_rank() && (ARE_REDIRECTED[index].get() || POLLS.get()) {
+        if !is_in_call && !is_rank() && (ARE_REDIRECTED[index].get() || runtime::ordering::has_begun()) {
             // The program may go on to read that file, or to hand over by a store.
             line.len()
         } else if index != 0 && !is_in_call || is_rank() {

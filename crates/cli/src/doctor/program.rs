@@ -1,0 +1,84 @@
+//! `lockclock doctor PROGRAM`: which of a program's files are marked, trusted and unknown, and what follows for its jobs.
+
+use crate::launch::preflight;
+use crate::terminal;
+use anyhow::{Context, bail, ensure};
+use lockclock_marking::class::{Class, classify};
+use lockclock_marking::note;
+use lockclock_marking::policy::{Policy, Sharing};
+use lockclock_node::program::find_program;
+use std::ffi::OsStr;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+/// Prints that, and gives the exit status. A program that uses `lockclock.h` is taken for ranks, whatever `sharing` says.
+pub fn examine(name: &OsStr, policy: &Policy, sharing: Sharing) -> anyhow::Result<u8> {
+    let found = find_program(name)?;
+    let sharing =
+        if preflight::is_of_ranks(&preflight::read_loadable(&found)?)? { Sharing::Regions } else { sharing };
+    let executable = found.canonicalize().with_context(|| format!("cannot find {}", found.display()))?;
+    let class_of = |path: &Path| {
+        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let alias = found.to_str().filter(|_| path == executable);
+        let verdict = note::verdict(&object::ReadCache::new(file));
+        anyhow::Ok(classify(&path.to_string_lossy(), alias, verdict, policy, sharing))
+    };
+    let files = [vec![executable.clone()], libraries_of(&executable)?].concat();
+    let classes = files.iter().map(|path| class_of(path)).collect::<anyhow::Result<Vec<_>>>()?;
+    let lines: String = files.iter().zip(&classes).map(|(path, class)| describe(path, class)).collect();
+
+    let first_unknown = classes.iter().position(|class| matches!(class, Class::Unknown(_)));
+    let status = terminal::print(&format!(
+        "{lines}{}\nWhat it loads with dlopen, or generates, is judged when that runs.\n",
+        conclusion(first_unknown, sharing)
+    ));
+    Ok(if (first_unknown, sharing) == (Some(0), Sharing::Regions) { terminal::FAILED } else { status })
+}
+
+/// The libraries that the loader would give it here. A job finds `liblockclock.so` by itself.
+fn libraries_of(executable: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let listing =
+        Command::new("ldd").arg(executable).env("LC_ALL", "C").output().context("cannot run ldd")?;
+    ensure!(listing.status.success(), "ldd failed: {}", String::from_utf8_lossy(&listing.stderr).trim());
+    let mut libraries = Vec::new();
+    for line in String::from_utf8_lossy(&listing.stdout).lines().map(str::trim) {
+        match line.split_once(" => ").unwrap_or((line, line)) {
+            ("liblockclock.so", _) => {}
+            (name, "not found") => bail!("cannot find {name}, which {} needs", executable.display()),
+            (_, place) => {
+                let path = place.rsplit_once(" (0x").map(|(path, _)| path).filter(|path| path.contains('/'));
+                libraries.extend(path.map(PathBuf::from));
+            }
+        }
+    }
+    Ok(libraries)
+}
+
+fn describe(path: &Path, class: &Class) -> String {
+    match class {
+        Class::Marked => format!("  marked   {}\n", path.display()),
+        Class::Trusted(reason) => format!("  trusted  {}: {reason}\n", path.display()),
+        Class::Unknown(code) => {
+            let parts =
+                code.parts().iter().map(|part| format!("           {} {}\n", part.input, part.reason));
+            format!("  unknown  {}: {}\n{}", path.display(), code.remedies(), String::from_iter(parts))
+        }
+    }
+}
+
+/// `first_unknown` is an index among the files, of which the executable is the first.
+fn conclusion(first_unknown: Option<usize>, sharing: Sharing) -> &'static str {
+    match (first_unknown, sharing) {
+        (None, _) => "All of it is marked or trusted, so many workers can write to a page at once.",
+        (Some(0), Sharing::Regions) => "Its ranks will be refused.",
+        (Some(_), Sharing::Regions) => {
+            "Its ranks are refused if they call an unknown library once they have a region."
+        }
+        (Some(0), _) => "Its job will be strict, which is slower, or refused with --on-failure continue.",
+        (Some(_), _) => {
+            "Its job turns strict if an unknown library runs beside another thread, or is refused then with \
+             --on-failure continue."
+        }
+    }
+}

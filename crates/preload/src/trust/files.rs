@@ -1,0 +1,110 @@
+//! Which of the loaded files are marked, trusted and unknown.
+
+use crate::base::context::is_alone;
+use crate::base::image::{self, Object};
+use lockclock::runtime;
+use lockclock_marking::class::{Class, Unknown, classify};
+use lockclock_marking::note;
+use lockclock_marking::policy::{Policy, Sharing};
+use lockclock_memory::PAGE_SIZE;
+use lockclock_protocol::job::{Consistency, Mode};
+use rustc_hash::FxHashSet;
+use std::ffi::CStr;
+use std::ops::Range;
+use std::sync::LazyLock;
+
+static POLICY: LazyLock<Policy> = LazyLock::new(|| {
+    std::env::var(Policy::VARIABLE).ok().and_then(|value| Policy::decode(&value)).unwrap_or_default()
+});
+
+static EXECUTABLE: LazyLock<Class> = LazyLock::new(|| {
+    // SAFETY: the kernel gives every process the name by which it was run.
+    let alias = unsafe { CStr::from_ptr(libc::getauxval(libc::AT_EXECFN) as _) }.to_string_lossy();
+    let path = std::env::current_exe().map_or(alias.to_string(), |path| path.to_string_lossy().into());
+    class_at(&path, Some(&alias), &image::objects()[0])
+});
+
+/// `--strict` and `--trust`. The first call must come before the runtime's variables are hidden.
+pub fn policy() -> &'static Policy {
+    runtime::privately(|| &*POLICY)
+}
+
+fn class_of(file: &Object) -> Class {
+    if file.name.is_empty() { EXECUTABLE.clone() } else { class_at(&file.name.to_string_lossy(), None, file) }
+}
+
+fn class_at(path: &str, alias: Option<&str>, file: &Object) -> Class {
+    classify(path, alias, note::verdict_in_segments(file.notes()), &POLICY, sharing())
+}
+
+fn sharing() -> Sharing {
+    let job = &runtime::welcome().job;
+    match job.mode {
+        Mode::Ranks(_) => Sharing::Regions,
+        Mode::Threads => Sharing::Everything { mutexes_publish: job.consistency == Consistency::Release },
+    }
+}
+
+fn unknown(file: &Object) -> Option<Unknown> {
+    if let Class::Unknown(code) = class_of(file) { Some(code) } else { None }
+}
+
+/// The runtime has the note of the Rust crate.
+fn is_marked(file: &Object) -> bool {
+    !file.is_this_library() && class_of(file) == Class::Marked
+}
+
+pub fn unknown_at(address: usize) -> Option<Unknown> {
+    runtime::privately(|| unknown(&image::around(address)?))
+}
+
+/// Whether the file at this path is trusted.
+pub fn is_trusted(path: &str) -> bool {
+    matches!(classify(path, None, None, &POLICY, sharing()), Class::Trusted(_))
+}
+
+/// The whole pages that some bytes lie on.
+pub fn pages_of(bytes: Range<usize>) -> Range<usize> {
+    bytes.start / PAGE_SIZE * PAGE_SIZE..bytes.end.next_multiple_of(PAGE_SIZE)
+}
+
+pub fn is_marked_at(address: usize) -> bool {
+    runtime::privately(|| image::around(address).is_some_and(|file| is_marked(&file)))
+}
+
+/// The unknown files, each with what is unknown of it. The marked ones are added if `has_marked`.
+pub fn needing_gates(has_marked: bool) -> Vec<(Object, Option<Unknown>)> {
+    let with_code = |file: Object| {
+        let code = unknown(&file);
+        (code.is_some() || has_marked && is_marked(&file)).then_some((file, code))
+    };
+    runtime::privately(|| image::objects().into_iter().filter_map(with_code).collect())
+}
+
+/// Unknown code that will run beside the worker that is about to start, so that no gate need find it. The executable will, if that worker
+/// `is_programs` own.
+pub fn sure_to_run(is_programs: bool) -> Option<Unknown> {
+    runtime::privately(|| match &*EXECUTABLE {
+        Class::Unknown(code) if is_programs => Some(code.clone()),
+        _ if is_alone() => in_libcs_place(|file| unknown(file).is_some()).as_ref().and_then(unknown),
+        _ => None,
+    })
+}
+
+/// Whether the runtime may call marked code, which then can have no gate.
+pub fn is_marked_in_libcs_place() -> bool {
+    runtime::privately(|| in_libcs_place(is_marked).is_some())
+}
+
+/// One of the wanted files that the runtime's own threads may call in place of libc, where they could take no fault. An executable
+/// at a fixed address has stubs that stand for libc's functions.
+fn in_libcs_place(is_wanted: impl Fn(&Object) -> bool) -> Option<Object> {
+    let (wanted, others): (Vec<_>, Vec<_>) = image::objects().into_iter().partition(is_wanted);
+    let names = LazyLock::new(|| {
+        let libcs = others.iter().filter(|file| image::stem(file.file_name()) == b"libc");
+        let libcs: FxHashSet<_> = libcs.flat_map(Object::names).map(|(name, _)| name).collect();
+        let used = others.iter().filter(|file| file.is_this_library()).flat_map(Object::names);
+        used.map(|(name, _)| name).filter(|name| libcs.contains(name)).collect::<FxHashSet<_>>()
+    });
+    wanted.into_iter().find(|file| file.base == 0 || file.functions().any(|(name, _)| names.contains(name)))
+}

@@ -1,0 +1,168 @@
+//! The code of this process that may be kept from running. A gate is *closed* while its code can be read, but not executed.
+//!
+//! A checkpoint keeps each mapping's protection, so a copy of the process has the same gates closed.
+
+use super::{files, generated};
+use crate::base::context::ProcessWide;
+use crate::base::image::Object;
+use crate::base::stop;
+use lockclock_marking::class::Unknown;
+use lockclock_memory::PAGE_SIZE;
+use rangemap::RangeMap;
+use rustix::io::Errno;
+use rustix::mm::{MprotectFlags, mprotect};
+use std::ops::Range;
+
+/// Pages of code.
+struct Segment {
+    pages: Range<usize>,
+    /// What they allow besides being read and executed.
+    more: MprotectFlags,
+}
+
+struct File {
+    segments: Vec<Segment>,
+    /// `None` for a marked one.
+    code: Option<Unknown>,
+    is_closed: bool,
+}
+
+struct Gates {
+    files: Vec<File>,
+    /// All generated code that has been closed. The program may have unmapped it since, so a page is opened only if it is jumped to.
+    generated: RangeMap<usize, MprotectFlags>,
+    /// Whether some may be executable.
+    has_open_generated: bool,
+    closings: u64,
+}
+
+static GATES: ProcessWide<Gates> = ProcessWide::new(Gates {
+    files: Vec::new(),
+    generated: RangeMap::new(),
+    has_open_generated: false,
+    closings: 0,
+});
+
+/// A gate, as a fault has found it.
+pub struct Gate {
+    /// `None` for marked code.
+    pub code: Option<Unknown>,
+    closings: u64,
+}
+
+impl Segment {
+    fn allow(&self, execution: MprotectFlags) {
+        // SAFETY: only the right to execute changes, and a fault for want of that is served.
+        let outcome = unsafe {
+            mprotect(self.pages.start as _, self.pages.len(), MprotectFlags::READ | self.more | execution)
+        };
+        match outcome {
+            // Another thread of a rank has unmapped it.
+            Ok(()) | Err(Errno::NOMEM) => {}
+            Err(error) => stop(format_args!("cannot change the protection of its code ({error})")),
+        }
+    }
+}
+
+impl File {
+    fn new((object, code): (Object, Option<Unknown>)) -> Self {
+        let segments = object.segments(libc::PT_LOAD).filter(|(header, _)| header.p_flags & libc::PF_X != 0);
+        let segments = segments.map(|(header, bytes)| Segment {
+            pages: files::pages_of(bytes),
+            more: if header.p_flags & libc::PF_W == 0 {
+                MprotectFlags::empty()
+            } else {
+                MprotectFlags::WRITE
+            },
+        });
+        Self { segments: segments.collect(), code, is_closed: false }
+    }
+
+    fn has(&self, address: usize) -> bool {
+        self.segments.iter().any(|segment| segment.pages.contains(&address))
+    }
+
+    fn set(&mut self, is_closed: bool) {
+        let execution = if is_closed { MprotectFlags::empty() } else { MprotectFlags::EXEC };
+        if std::mem::replace(&mut self.is_closed, is_closed) != is_closed {
+            self.segments.iter().for_each(|segment| segment.allow(execution));
+        }
+    }
+}
+
+impl Gates {
+    fn close_all(&mut self) {
+        self.closings += 1;
+        self.files.iter_mut().for_each(|file| file.set(true));
+        if std::mem::take(&mut self.has_open_generated) {
+            for (pages, more) in generated::find() {
+                self.generated.insert(pages.clone(), more);
+                Segment { pages, more }.allow(MprotectFlags::empty());
+            }
+        }
+    }
+
+    fn open(&mut self, address: usize) {
+        if let Some(file) = self.files.iter_mut().find(|file| file.has(address)) {
+            file.set(false);
+        } else if let Some(&more) = self.generated.get(&address) {
+            let page = address / PAGE_SIZE * PAGE_SIZE;
+            Segment { pages: page..page + PAGE_SIZE, more }.allow(MprotectFlags::EXEC);
+            self.generated.remove(page..page + PAGE_SIZE);
+            self.has_open_generated = true;
+        }
+    }
+}
+
+/// Gives these files gates, and no others. All are then closed.
+pub fn replace(files: Vec<(Object, Option<Unknown>)>) {
+    GATES.with(|gates| {
+        gates.files.iter_mut().filter(|file| file.code.is_none()).for_each(|file| file.set(false));
+        gates.files = files.into_iter().map(File::new).collect();
+        gates.close_all();
+    });
+}
+
+/// To be called once memory may have been made executable.
+pub fn note_generated() {
+    if !files::policy().trusts_generated() {
+        GATES.with(|gates| gates.has_open_generated = true);
+    }
+}
+
+pub fn close_all() {
+    GATES.with(Gates::close_all);
+}
+
+pub fn count() -> usize {
+    GATES.with(|gates| gates.files.len() + gates.generated.len())
+}
+
+/// The gate of the code at `address`, if it has one.
+pub fn at(address: usize) -> Option<Gate> {
+    GATES.with(|gates| {
+        let code = match gates.files.iter().find(|file| file.has(address)) {
+            Some(file) => file.code.clone(),
+            None => gates.generated.get(&address).map(|_| Some(Unknown::Generated))?,
+        };
+        Some(Gate { code, closings: gates.closings })
+    })
+}
+
+pub fn open(address: usize) {
+    GATES.with(|gates| gates.open(address));
+}
+
+/// Leaves it closed if another thread has had them all closed since the fault, which then comes again.
+pub fn open_unless_closed_since(&Gate { closings, .. }: &Gate, address: usize) {
+    GATES.with(|gates| {
+        if gates.closings == closings {
+            gates.open(address);
+        }
+    });
+}
+
+/// Opens those of all files, for good.
+pub fn remove_files() {
+    GATES.with(|gates| gates.files.drain(..).for_each(|mut file| file.set(false)));
+}

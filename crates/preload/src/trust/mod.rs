@@ -1,0 +1,184 @@
+//! Keeps unknown code from running beside other workers while stores are unordered.
+//!
+//! Marked code calls the runtime for each atomic access, and trusted code needs none seen. Other [`files`], and [`generated`] code, may hand data
+//! over by plain stores. So their [`gates`] are closed whenever another worker may run: they cannot be executed. The fault that follows finds the
+//! moment at which one is needed. If `main` has no [`company`] then, that gate opens until it next lets another thread run. Otherwise the job
+//! turns [`strict`], or is refused if it cannot.
+//!
+//! Why it is safe. Only `main` ever runs unknown code with its stores unordered, and only while all other threads have ended, wait for a
+//! region, or run nothing but trusted code. Whatever ends that closes its gates first.
+
+pub mod company;
+mod files;
+mod gates;
+mod generated;
+pub mod strict;
+
+pub use files::policy;
+
+use crate::base::context::{ACTIVE, Flag, IS_PROGRAMS, in_program, is_alone, is_child};
+use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::{image, trampolines};
+use company::Role;
+use libc::{REG_ERR, REG_RSP, c_int, ucontext_t};
+use lockclock::runtime;
+use lockclock_marking::class::Unknown;
+use lockclock_protocol::job::Mode;
+
+/// The bit of a fault's error code that says it came of fetching an instruction.
+const FETCH: i64 = 1 << 4;
+
+static IS_EXITING: Flag = Flag::new();
+
+/// To be called before a thread with this role is created, once the atomics have their traps. Tells whether the job is strict.
+pub fn before_thread(role: Role) -> bool {
+    if is_alone() && files::policy().is_strict {
+        strict::begin();
+    }
+    if !strict::is_complete() {
+        if let Some(code) = files::sure_to_run(role == Role::Programs) {
+            strict::owe(code);
+        }
+        if role == Role::Programs {
+            company::join();
+        }
+        if is_alone() && !strict::is_owed() {
+            survey();
+        }
+        before_company();
+    }
+    strict::is_complete()
+}
+
+/// For a new thread, once its atomics have their traps.
+pub fn adopt(is_strict: bool) {
+    if is_strict {
+        strict::begin();
+    } else {
+        survey();
+        // The job may have turned strict while this process was starting.
+        strict::follow();
+    }
+    strict::tell();
+}
+
+/// To be called before a team is formed for a region whose body is at this address. If that makes the job strict, its threads begin so.
+pub fn before_team(body: usize) {
+    if is_alone()
+        && let Some(code) = files::unknown_at(body)
+    {
+        strict::owe(code);
+    }
+}
+
+/// To be called before the caller lets other threads run.
+pub fn before_company() {
+    strict::settle();
+    if !strict::is_complete() {
+        gates::close_all();
+    }
+}
+
+/// Closes the gates of all that is loaded now. To be called once that has its traps, if there is more than one worker.
+pub fn survey() {
+    if !strict::is_complete() {
+        gates::replace(files::needing_gates(company::is_in_background()));
+    }
+}
+
+/// The same in a rank, which is refused at once if it is sure to run unknown code. Tells whether any code would fault.
+pub fn survey_in_rank() -> bool {
+    static HAS_BEGUN: Flag = Flag::new();
+    extern "C" fn at_exit() {
+        note_exit();
+    }
+    if runtime::welcome().job.mode == Mode::Ranks(1) {
+        return false;
+    }
+    if !HAS_BEGUN.replace(true) {
+        files::sure_to_run(true).inspect(|code| strict::refuse(code));
+        gates::note_generated();
+        lockclock::interpose::upkeep::on_new_code(|| {
+            gates::note_generated();
+            survey();
+        });
+    }
+    let before = gates::count();
+    survey();
+    // Handlers run in reverse order, and this one must come before those of the new files.
+    // SAFETY: it takes no argument.
+    if gates::count() > before && unsafe { libc::atexit(at_exit) } != 0 {
+        crate::base::stop(format_args!("has no memory for an exit handler"));
+    }
+    gates::count() > 0
+}
+
+/// To be called before the program's exit handlers run.
+pub fn note_exit() {
+    IS_EXITING.set(true);
+}
+
+/// Has `make` make a thread's system call, and closes what that may have made executable.
+pub fn around_system_call(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
+    let has = |flag| call.arguments[2] as c_int & flag != 0;
+    let may_add_code = match call.number {
+        libc::SYS_mmap | libc::SYS_mprotect | libc::SYS_pkey_mprotect => has(libc::PROT_EXEC),
+        libc::SYS_shmat => has(libc::SHM_EXEC),
+        _ => false,
+    };
+    if !may_add_code || !in_program() || is_child() || strict::is_complete() {
+        return make(call);
+    }
+    let result = make(call).unwrap_or_else(|| call.make_staged());
+    gates::note_generated();
+    if !company::is_surely_absent() {
+        gates::close_all();
+    }
+    Some(result)
+}
+
+/// Sees to a fault at a closed gate, so that the thread can go on. False for any other.
+pub fn serve(address: usize, context: &mut ucontext_t) -> bool {
+    let register = |name| context.uc_mcontext.gregs[name as usize];
+    let Some(gate) = (register(REG_ERR) & FETCH != 0).then(|| gates::at(address)).flatten() else {
+        return false;
+    };
+    let stack = register(REG_RSP) as *const usize;
+    let is_no_worker = is_child() || !runtime::joined();
+    match &gate.code {
+        _ if is_no_worker => gates::open(address),
+        Some(Unknown::Generated) if trampolines::step_over(context) => {}
+        // SAFETY: that is the thread's stack.
+        Some(_) if is_taken_down_by(|| unsafe { stack.read_unaligned() }) => gates::open(address),
+        Some(code) if !ACTIVE.get() => strict::refuse(code),
+        Some(_) if company::is_surely_absent() => gates::open(address),
+        Some(code) if !may_call() => {
+            // The runtime has called it, or a handler that has interrupted the runtime.
+            strict::owe(code.clone());
+            gates::open(address);
+            if IS_PROGRAMS.get() {
+                runtime::interrupts::serve_soon();
+            }
+        }
+        Some(_) if company::is_absent() => gates::open_unless_closed_since(&gate, address),
+        Some(code) => {
+            strict::turn(code);
+            gates::open(address);
+        }
+        None => {
+            company::join();
+            survey();
+        }
+    }
+    true
+}
+
+fn may_call() -> bool {
+    in_program() && (!runtime::in_handler() || runtime::handlers::may_call())
+}
+
+/// Whether a file is only being made to run its destructors, as even one that was never used is. `caller` gives the return address.
+fn is_taken_down_by(caller: impl FnOnce() -> usize) -> bool {
+    let is_loaders = |caller| runtime::privately(image::loaders_code).contains(&caller);
+    if IS_EXITING.get() { !files::is_marked_at(caller()) } else { !ACTIVE.get() && is_loaders(caller()) }
+}

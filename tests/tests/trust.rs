@@ -1,0 +1,227 @@
+//! Unknown code: when it makes a job strict, when it is refused, and what the doctor says of it.
+
+use lockclock_tests::{Finished, Running, Sandbox, Signal, eventually, installed, repository, signal};
+use std::fs;
+
+const PYTHON: &str = "/usr/bin/python3";
+const PLUGIN: &str = "tests/programs/trust/plugin.c";
+const CALLER: &str = "tests/programs/trust/caller.c";
+const SHARED: &[&str] = &["-shared", "-fPIC"];
+const LINKED: &[&str] = &["-fopenmp", "-lplugin", "-Wl,-rpath,$ORIGIN"];
+/// The two kinds of unknown code that the programs can call, each with its name for `--trust`.
+const KINDS: [(&str, &str); 2] = [("library", "libplugin.so"), ("generated", "jit")];
+
+/// A sandbox with two unknown copies of the plugin, one to be linked and one to be loaded.
+fn with_plugins() -> Sandbox {
+    let sandbox = Sandbox::new();
+    for name in ["libplugin.so", "libloaded.so"] {
+        fs::rename(sandbox.compile_plain(PLUGIN, SHARED), sandbox.path(name)).unwrap();
+    }
+    sandbox
+}
+
+fn with_caller() -> Sandbox {
+    let sandbox = with_plugins();
+    sandbox.compile_marked(CALLER, LINKED);
+    sandbox
+}
+
+fn with_script(name: &str) -> Sandbox {
+    let sandbox = with_plugins();
+    fs::copy(repository().join("tests/programs/trust").join(name), sandbox.path(name)).unwrap();
+    sandbox
+}
+
+#[track_caller]
+fn assert_not_strict(job: Finished) {
+    assert!(!job.stderr.contains("--trust"), "{}", job.stderr);
+    assert_eq!(job.success(), "done\n");
+}
+
+/// The one line that gives both remedies for the code that `--trust` knows by this name.
+#[track_caller]
+fn line_about<'a>(job: &'a Finished, name: &str) -> &'a str {
+    let lines: Vec<_> = job.stderr.lines().filter(|line| line.contains("--trust")).collect();
+    let has_remedies =
+        |line: &str| line.contains("`lockclock cc`") && line.contains(&format!("`--trust {name}`"));
+    assert!(matches!(lines[..], [line] if has_remedies(line)), "{:?}: {}", job.status, job.stderr);
+    lines[0]
+}
+
+#[track_caller]
+fn assert_strict(job: Finished, name: &str) {
+    assert!(line_about(&job, name).contains("the job is strict"));
+    assert_eq!(job.success(), "done\n");
+}
+
+#[track_caller]
+fn assert_refused(job: &Finished, name: &str) {
+    assert!(line_about(job, name).contains("cannot run it"));
+    assert_eq!((job.status.code(), &*job.stdout), (Some(70), ""));
+}
+
+#[test]
+fn unknown_code_that_runs_beside_no_other_thread_makes_no_job_strict() {
+    let sandbox = with_caller();
+    for (kind, _) in KINDS {
+        for scene in ["serial-phases", "exit-beside-a-thread", "in-a-child"] {
+            assert_not_strict(sandbox.run(&format!("run -- ./caller {kind} {scene}")));
+        }
+    }
+}
+
+#[test]
+fn unknown_code_that_runs_beside_another_thread_makes_the_job_strict() {
+    let sandbox = with_caller();
+    for (kind, name) in KINDS {
+        let scenes = ["beside-a-thread", "in-threads", "in-a-leader", "in-a-team", "in-a-handler"];
+        for (scene, consistency) in scenes.into_iter().zip(["release", "auto", "entry"].into_iter().cycle()) {
+            assert_strict(
+                sandbox.run(&format!("run --consistency {consistency} -- ./caller {kind} {scene}")),
+                name,
+            );
+        }
+    }
+}
+
+#[test]
+fn the_user_can_trust_code_by_an_option_or_a_variable() {
+    let sandbox = with_caller();
+    for (kind, name) in KINDS {
+        let program = format!("-- ./caller {kind} in-threads");
+        assert_not_strict(sandbox.run(&format!("run --trust other --trust {name} {program}")));
+        assert_not_strict(sandbox.run(&format!("run --trust all {program}")));
+        assert_not_strict(
+            sandbox.shell(&format!("LOCKCLOCK_TRUST=other,{name} ./lockclock run {program}")).finish(),
+        );
+        assert_strict(sandbox.run(&format!("run --trust caller {program}")), name);
+    }
+}
+
+#[test]
+fn a_plain_program_is_strict_and_so_is_one_with_a_plain_object() {
+    let sandbox = with_plugins();
+    let run = |options| sandbox.run(&format!("run {options} -- ./caller library serial-phases"));
+    sandbox.compile_plain(CALLER, LINKED);
+    assert_strict(run(""), "caller");
+    assert_not_strict(run("--trust ./caller"));
+
+    let object = sandbox.path("plugin.o");
+    fs::rename(sandbox.compile_plain(PLUGIN, &["-c"]), &object).unwrap();
+    sandbox.compile_marked(CALLER, &["-fopenmp", object.to_str().unwrap()]);
+    assert_strict(run(""), "plugin.o");
+    assert_not_strict(run("--trust plugin.o"));
+}
+
+#[test]
+fn unknown_code_that_is_loaded_in_mid_run_passes_messages_in_order() {
+    let sandbox = with_plugins();
+    sandbox.compile_marked("tests/programs/trust/late_load.c", &[]);
+    for options in
+        ["", "--consistency auto", "--consistency entry --workers-per-node 2", "--on-failure restart"]
+    {
+        assert_strict(sandbox.run(&format!("run --nodes 4 {options} -- ./late_load")), "libloaded.so");
+    }
+    assert_not_strict(sandbox.run("run --nodes 4 --strict --trust all -- ./late_load"));
+    assert_refused(
+        &sandbox.run("run --on-failure continue --failure-timeout 60s -- ./late_load"),
+        "libloaded.so",
+    );
+}
+
+/// Runs a scene that waits at a gate, and has it go back to a checkpoint that was taken there.
+fn run_with_a_restart(options: &str, arguments: &str) -> Finished {
+    let sandbox = with_caller();
+    let restart = "--on-failure restart --failure-timeout 20s --checkpoint-every 100ms";
+    let job = sandbox
+        .start(&format!("run --name {} {restart} {options} -- ./caller {arguments}", sandbox.job_name()));
+    let await_words = |job: &Running, words| eventually(words, || job.stderr().contains(words).then_some(()));
+    let with_checkpoints = |least: u64| {
+        let has_them = |status: &serde_json::Value| status["restart"]["checkpoints"].as_u64() >= Some(least);
+        eventually("checkpoints", || {
+            sandbox.status().filter(has_them).filter(|it| it["nodes"][1]["pid"].is_u64())
+        })
+    };
+    await_words(&job, "at the gate");
+    let status = with_checkpoints(with_checkpoints(0)["restart"]["checkpoints"].as_u64().unwrap() + 2);
+    signal(status["nodes"][1]["pid"].as_u64().unwrap() as u32, Signal::KILL);
+    await_words(&job, "restart 1:");
+    fs::write(sandbox.path("gate"), "").unwrap();
+    job.finish()
+}
+
+#[test]
+fn unknown_code_is_still_found_after_going_back() {
+    for (kind, name) in KINDS {
+        assert_strict(run_with_a_restart("", &format!("{kind} late-beside-a-thread")), name);
+    }
+    assert_not_strict(run_with_a_restart("", "library late-alone"));
+}
+
+#[test]
+fn ranks_refuse_unknown_code_when_it_is_about_to_run() {
+    let (sandbox, source) = (with_plugins(), "tests/programs/trust/calling_rank.c");
+    let flags = [LINKED, &["-llockclock"]].concat();
+    let run = |options: &str, kind| sandbox.run(&format!("run --ranks 3 {options} -- ./calling_rank {kind}"));
+    sandbox.compile_marked(source, &flags);
+    for options in ["", "--on-failure continue --failure-timeout 60s", "--on-failure restart"] {
+        assert_not_strict(run(options, "nothing"));
+        for (kind, name) in KINDS.into_iter().chain([("loaded", "libloaded.so")]) {
+            assert_refused(&run(options, kind), name);
+            assert_not_strict(run(&format!("{options} --trust {name}"), kind));
+        }
+    }
+    sandbox.compile_plain(source, &flags);
+    assert_refused(&run("--data saved", "nothing"), "calling_rank");
+    assert_not_strict(run("--data saved --trust calling_rank", "nothing"));
+    assert!(run("--strict", "nothing").failure().contains("--strict cannot go with --ranks"));
+}
+
+#[test]
+fn a_thread_of_pythons_counts_once_it_has_left_trusted_code() {
+    if installed(&[PYTHON]) {
+        let sandbox = with_script("background.py");
+        fs::rename(sandbox.compile_marked(PLUGIN, SHARED), sandbox.path("libmarked.so")).unwrap();
+        let run = |kind| sandbox.run(&format!("run -- {PYTHON} background.py {kind}"));
+        assert_not_strict(run("idle"));
+        assert_strict(run("marked"), "libloaded.so");
+        assert_strict(run("unknown"), "libloaded.so");
+    }
+}
+
+#[test]
+fn pythons_ranks_may_use_its_own_libraries_but_no_unknown_one() {
+    if installed(&[PYTHON]) {
+        let sandbox = with_script("rank.py");
+        assert_not_strict(sandbox.run(&format!("run --ranks 2 -- {PYTHON} rank.py")));
+        assert_refused(
+            &sandbox.run(&format!("run --ranks 2 -- {PYTHON} rank.py ./libloaded.so")),
+            "libloaded.so",
+        );
+    }
+}
+
+#[test]
+fn the_doctor_says_what_each_file_is_and_what_follows() {
+    let sandbox = with_caller();
+    let examine = |arguments: &str| sandbox.run(&format!("doctor {arguments}")).success();
+    let has = |report: &str, class, name| {
+        report.lines().any(|it| it.trim().starts_with(class) && it.contains(name))
+    };
+    let report = examine("./caller");
+    assert!(has(&report, "marked", "caller") && has(&report, "trusted", "libc.so"), "{report}");
+    assert!(
+        has(&report, "unknown", "--trust libplugin.so") && report.contains("turns strict if"),
+        "{report}"
+    );
+    let report = examine("--trust plugin ./caller");
+    assert!(has(&report, "trusted", "libplugin.so") && !report.contains("strict"), "{report}");
+
+    sandbox.compile_plain(CALLER, LINKED);
+    let report = examine("./caller");
+    assert!(has(&report, "unknown", "--trust caller") && report.contains("will be strict"), "{report}");
+    sandbox.install("examples/histogram");
+    assert!(has(&examine("./histogram"), "marked", "histogram"));
+    fs::remove_file(sandbox.path("libplugin.so")).unwrap();
+    assert!(sandbox.run("doctor ./caller").failure().contains("libplugin.so"));
+}
