@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <signal.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 
 enum { TURNS = 30 };
@@ -112,5 +111,18 @@ static void beside_a_wait(void) {
     OK(pthread_mutex_unlock(shared->own));
 }
 
-MAIN(CASE(taken_by_a_second_thread), CASE(taken_by_syscall), CASE(taken_by_a_handler), CASE(beside_atomics),
+static void *unlock_until_told(void *unused) {
+    while (access("told", F_OK)) directly(LOCK_UN);
+    return unused;
+}
+
+static void beside_checkpoints(void) {
+    set_up();
+    pthread_t second = start(unlock_until_told, 0);
+    fputs("ready\n", stderr);
+    OK(pthread_join(second, NULL));
+    count(NULL), check();
+}
+
+MAIN(CASE(beside_checkpoints), CASE(taken_by_a_second_thread), CASE(taken_by_syscall), CASE(taken_by_a_handler), CASE(beside_atomics),
      CASE(beside_one_long_section), CASE(beside_short_sections), CASE(within_a_section), CASE(beside_a_wait))

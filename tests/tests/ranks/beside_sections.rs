@@ -1,6 +1,7 @@
 //! A file's lock guards a region whatever the rank's other threads do, and whoever takes it.
 
 use super::{MECHANISMS, run};
+use lockclock_tests::{Sandbox, Signal, eventually, signal};
 
 fn passes_under(modes: &[&str], case: &str, ranks: usize) {
     for (mode, mechanism) in modes.iter().zip(MECHANISMS.iter().cycle()) {
@@ -41,4 +42,23 @@ fn it_is_given_up_while_another_thread_waits_for_a_signal_a_mutex_or_held_back_b
     for wait in 0..3 {
         passes_under(&["continue", "stop"], &format!("beside_a_wait {wait}"), 2);
     }
+}
+
+#[test]
+fn a_second_thread_that_does_little_else_stands_still_for_a_checkpoint_and_comes_back() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/beside_sections.c");
+    let options = "--ranks 2 --on-failure restart --failure-timeout 1h --checkpoint-every 100ms";
+    let job = sandbox.start(&format!(
+        "run --name {} {options} -- ./beside_sections beside_checkpoints",
+        sandbox.job_name()
+    ));
+    eventually("both threads", || (job.stderr().matches("ready").count() == 2).then_some(()));
+    let checkpoints = || sandbox.status()?["restart"]["checkpoints"].as_u64();
+    let before = eventually("the status", checkpoints);
+    eventually("a new checkpoint", || checkpoints().filter(|&count| count >= before + 2));
+    signal(eventually("a node", || sandbox.status()?["nodes"][1]["pid"].as_u64()) as u32, Signal::KILL);
+    eventually("the restart", || job.stderr().contains("restart 1:").then_some(()));
+    std::fs::write(sandbox.path("told"), "").unwrap();
+    assert_eq!(job.finish().success(), "ok\nok\n");
 }

@@ -26,7 +26,7 @@ pub(crate) fn make(call: &Call) {
             (!is_in_atomic && !turns::must_stand_aside()).then(|| driver.interpose(call.clone()))?
         })
     };
-    let unpaused = || inside::holding_handlers(|| pause::forbidden_to_all(attempt));
+    let unpaused = || inside::holding_handlers(|| pause::forbidden_to_all(attempt)?);
     on_private_stack(|| {
         while ordering::aside(unpaused).map(|outcome| outcome.expect("neither call is refused")).is_none() {
             turns::stand_aside();

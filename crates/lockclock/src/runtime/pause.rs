@@ -103,12 +103,10 @@ pub fn forbidden<T>(work: impl FnOnce() -> T) -> T {
     within(2, work)
 }
 
-/// The same for any thread of a rank. The others are stopped wherever they are when the first pauses, and must not have the driver then.
-pub(super) fn forbidden_to_all<T>(work: impl FnOnce() -> T) -> T {
-    forbidden(|| {
-        let _unpaused = PAUSED.read().expect("never poisoned");
-        work()
-    })
+/// The same for any thread of a rank. `None` if the first has paused: that waits for the others to be no longer busy, so they must not
+/// wait for it here.
+pub(super) fn forbidden_to_all<T>(work: impl FnOnce() -> T) -> Option<T> {
+    forbidden(|| PAUSED.try_read().ok().map(|_unpaused| work()))
 }
 
 pub(super) fn within<T>(depth: u32, work: impl FnOnce() -> T) -> T {
