@@ -60,14 +60,19 @@ pub fn signal_again() {
 pub fn stand_in() -> ! {
     forbid_faults();
     let interrupt = with_driver(|driver| driver.interrupt());
-    let refresh = || with_driver(|driver| driver.serve_for_others(Call::Alive(runtime().welcome.worker)));
     loop {
-        let (ticket, mut rest) = (interrupt.ticket(), FIRST_LOOK);
-        while !refresh() {
-            Deadline::after(rest).sleep();
-            rest = LAST_LOOK.min(2 * rest);
-        }
+        let ticket = interrupt.ticket();
+        refresh_for_all();
         ticket.wait(None);
+    }
+}
+
+/// Gives up a rank's stale pages, even while another of its threads waits for a lock or at a barrier.
+fn refresh_for_all() {
+    let mut rest = FIRST_LOOK;
+    while !with_driver(|driver| driver.serve_for_others(Call::Alive(runtime().welcome.worker))) {
+        Deadline::after(rest).sleep();
+        rest = LAST_LOOK.min(2 * rest);
     }
 }
 
@@ -122,7 +127,7 @@ pub fn between<T>(load: impl FnOnce() -> T) -> Option<T> {
 fn catch_up() -> (&'static Interrupt, u32) {
     let interrupt = with_driver(|driver| driver.interrupt());
     let number = privately(|| interrupt.await_end_of_hold());
-    super::call(Call::Alive(runtime().welcome.worker)).expect("it is never refused");
+    refresh_for_all();
     CAUGHT_UP.set(Some((interrupt, number)));
     (interrupt, number)
 }

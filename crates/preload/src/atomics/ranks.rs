@@ -158,8 +158,15 @@ pub(super) fn pass_on() {
 
 /// An atomic load. A thread that does not stand still for other ranks' changes must make it between two of them, or else under their lock.
 pub(super) fn load(word: Word) -> u128 {
-    let between = (0..TRIES_OF_A_LOAD).find_map(|_| runtime::interrupts::between(|| word.load()));
-    between.unwrap_or_else(|| atomically(&[word.range()], || word.load()))
+    loop {
+        if let Some(value) = (0..TRIES_OF_A_LOAD).find_map(|_| runtime::interrupts::between(|| word.load())) {
+            return value;
+        }
+        // The thread whose turn it is may be waiting for what this one will do next.
+        if !runtime::is_another_threads_turn() {
+            return atomically(&[word.range()], || word.load());
+        }
+    }
 }
 
 /// Does something to an object in a region as one step, in order with all the rank's other accesses. `work` uses no shared bytes but `operands`.
