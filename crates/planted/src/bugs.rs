@@ -224,6 +224,14 @@ pub enum Bug {
     OutputLetOutEarly,
     /// Only the members that have taken a commit count as knowing its checkpoint, and they may all be lost.
     ProposalIgnored,
+    /// A checkpoint is given up as soon as every holder of one share is silent.
+    AbsentHolderGivenUp,
+    /// After an outage, the first machines that hear each other and have the checkpoint go on without the rest.
+    FirstMajorityGoesOn,
+    /// Of two members, the one that does not hear the other is left out, whatever the rest have heard.
+    ListenerBlamed,
+    /// A machine that is left out drops its shares, though they have yet to get their copies again.
+    SpareForgetsShares,
     /// A file is changed while the record of what was there is on its way to the other members.
     ChangedBeforeLogged,
     /// A commit empties the undo log, though the workers have changed files since they were let go.

@@ -26,16 +26,28 @@ const NEED_FAULTS: &[Bug] = &[
 
 /// Bugs in checkpoints, which only a job that takes them can show, and those that such jobs show soonest.
 const NEED_RESTARTS: &[Bug] = &[
+    Bug::AbsentHolderGivenUp,
     Bug::ChangedBeforeLogged,
     Bug::CheckpointKeepsDeadBytes,
     Bug::CommitForgetsLaterChanges,
     Bug::CountedBeforeWhole,
     Bug::CutMissesRelease,
     Bug::CutSplitsBarrier,
+    Bug::FirstMajorityGoesOn,
     Bug::ForgottenBlockAwaited,
+    Bug::ListenerBlamed,
     Bug::OutputLetOutEarly,
     Bug::ProposalIgnored,
     Bug::PutOffForgetsWrites,
+    Bug::SpareForgetsShares,
+];
+
+/// Bugs that count as caught only by a failure with these words.
+const MESSAGES: &[(Bug, &str)] = &[
+    (Bug::AbsentHolderGivenUp, "whose holders were only cut off"),
+    (Bug::FirstMajorityGoesOn, "dropped for an outage of the whole network"),
+    (Bug::ListenerBlamed, "dropped in place of a bad one"),
+    (Bug::SpareForgetsShares, "whose missing share a spare had"),
 ];
 
 /// Bugs in large sections.
@@ -84,6 +96,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::SerialPhaseEndsAsTwoMeetings,
     Bug::SharersWritesStampedLate,
     Bug::SmallNestedReleaseDirty,
+    Bug::SpareForgetsShares,
     Bug::StampedBeforeOverwritten,
     Bug::TeamNotPublished,
     Bug::TeamPartlyPublished,
@@ -130,10 +143,7 @@ fn remembered() -> impl Iterator<Item = Case> {
 fn catch(bug: Bug, seeds: u64, options: &Options) -> Option<Case> {
     let again = remembered().find(|case| case.bug == Some(bug)).and_then(|case| {
         let vary = |turn| Case { seed: variation(case.seed, turn), ..case };
-        case.run_quietly()
-            .err()
-            .map(|reason| (case, reason))
-            .or_else(|| first_failure(VARIATIONS, vary, options))
+        failure_of(case).map(|reason| (case, reason)).or_else(|| first_failure(VARIATIONS, vary, options))
     });
     let kinds = kinds_for(bug);
     let count = kinds.len() as u64;
@@ -151,6 +161,12 @@ fn catch(bug: Bug, seeds: u64, options: &Options) -> Option<Case> {
     }
     println!("{:<66} {:.60}", case.to_string(), reason.lines().next().unwrap_or_default());
     Some(case)
+}
+
+/// Why a case fails, unless that is not what its bug should cause.
+fn failure_of(case: Case) -> Option<String> {
+    let expected = MESSAGES.iter().find(|(bug, _)| Some(*bug) == case.bug);
+    case.run_quietly().err().filter(|reason| expected.is_none_or(|(_, words)| reason.contains(words)))
 }
 
 /// The kinds of run that take turns in a bug's hunt.
@@ -174,7 +190,7 @@ fn first_failure(count: u64, case: impl Fn(u64) -> Case + Sync, options: &Option
     let failures = options.in_parallel(|| {
         let turns = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         turns.take_while(|&turn| turn < end.load(Relaxed)).find_map(|turn| {
-            let reason = case(turn).run_quietly().err()?;
+            let reason = failure_of(case(turn))?;
             end.fetch_min(turn, Relaxed);
             Some((turn, reason))
         })

@@ -9,6 +9,11 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 /// A beat takes one step, and every warden beats to all in each fifth.
 const STEP: Duration = Duration::from_millis(50);
 
+/// What a member holds before the first checkpoint.
+fn start() -> Holding {
+    Holding { checkpoint: Some(Default::default()), ..Holding::default() }
+}
+
 /// Each of Raft's messages once brought a beat to every machine, and each member proposed at every tick. The leader
 /// was then not heard in time, and going back took 20 s and more.
 #[test]
@@ -24,7 +29,7 @@ fn a_successor_is_chosen_in_a_few_messages_for_each_machine() {
         for machine in living {
             let warden = &mut wardens[usize::from(machine)];
             if warden.current().is_some_and(|it| it.number == 0) && warden.must_stop(now) {
-                warden.vote(None, Holding::default(), now);
+                warden.vote(None, start(), now);
             }
             warden.advance(now);
             beats_for_raft += warden.receivers().count();
@@ -51,11 +56,7 @@ fn successor_among_four(misses: impl Fn(u16, u16) -> bool) -> Vec<u16> {
             if step == 20 {
                 let unreached = peers.into_iter().filter(|&it| it != me && misses(me.machine, it.machine));
                 wardens[from].note_unreached(unreached.collect());
-                wardens[from].vote(
-                    None,
-                    Holding { checkpoint: Some(Default::default()), ..Holding::default() },
-                    now,
-                );
+                wardens[from].vote(None, start(), now);
             }
             wardens[from].advance(now);
             for to in (0..4).filter(|&to| to != me.machine) {

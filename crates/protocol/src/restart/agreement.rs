@@ -6,12 +6,19 @@
 //! it has killed its workers, and from then on it confirms no checkpoint and renews no lease. A successor is composed
 //! from the votes of a majority, so it starts from any checkpoint that all had confirmed. And it is composed only when
 //! each member has voted, or has been silent at a majority for longer than a lease lasts.
+//!
+//! Silence does not tell a death from an outage. So a successor that lacks a part of the checkpoint, and would end the job,
+//! is put off while a machine that may hold that part may come back, for up to [`STRANDED_PATIENCE`]. After that, one that
+//! is cut off gives up too. And nobody is left out while links are coming back.
 
 use super::election::Election;
+use super::lapses::Lapses;
+use super::selection::{Candidate, Selection, Vote};
 use super::{Holding, Incarnation, Peer};
+use crate::membership::STRANDED_PATIENCE;
 use crate::types::job::Ending;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The part of the failure timeout for which a lease lasts, so that clocks may run at different rates.
@@ -19,18 +26,6 @@ const LEASE_SHARE: f64 = 0.8;
 /// A warden looks at its state many times in each failure timeout, and at least four times in this time, unless it is
 /// suspended.
 const LEAST_SLEEP: Duration = Duration::from_secs(1);
-
-/// A stopped member's part in choosing the successor.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Vote {
-    /// What it saw go wrong, if it was not only following others.
-    cause: Option<String>,
-    holding: Holding,
-    /// The members that it has not heard for the whole failure timeout.
-    silent: Vec<Peer>,
-    /// Those that its nodes could not reach, in an incarnation that never formed. Wardens use TCP, and nodes need UDP too.
-    unreached: Vec<Peer>,
-}
 
 /// What a warden tells every other, several times in each failure timeout.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -49,6 +44,8 @@ pub struct Beat {
     /// Whether the sender hears too few members to go on.
     is_stranded: bool,
     vote: Option<Vote>,
+    /// What the sender holds, if it is a spare.
+    offer: Option<Holding>,
     /// Bytes of the job's output that are known to have been shown.
     shown: u64,
     ending: Option<Ending>,
@@ -81,6 +78,12 @@ pub struct Agreement {
     election: Option<Election>,
     /// For this member's [`Vote`].
     unreached: Vec<Peer>,
+    lapses: Lapses,
+    /// The machines that are known never to come back.
+    gone: BTreeSet<u16>,
+    /// When this member first found a part of the checkpoint missing, and the machines that may have it.
+    lacking_since: Option<Duration>,
+    awaited: BTreeSet<Peer>,
     /// How this warden ends, if the job may go on without it.
     given_up: Option<Ending>,
 }
@@ -90,7 +93,7 @@ impl Agreement {
     pub fn new(me: Peer, machines: u16, copies: usize, timeout: Duration) -> Self {
         let promise = (me.machine == 0).then_some(me);
         let own = Beat { from: me, promise, ..Beat::default() };
-        Self { own, machines, copies, timeout, ..Self::default() }
+        Self { own, machines, copies, timeout, lapses: Lapses::new(timeout), ..Self::default() }
     }
 
     /// The latest incarnation that is known to have been chosen.
@@ -170,6 +173,9 @@ impl Agreement {
 
     /// Takes another warden's beat.
     pub fn handle_beat(&mut self, beat: Beat, now: Duration) {
+        if self.gone.contains(&beat.from.machine) {
+            return;
+        }
         let is_other_job = match (self.own.name, beat.name) {
             (Some((ours, _)), Some((theirs, _))) => ours != theirs,
             // A machine that was cut off may not know that its job has ended, and that this warden is of the next.
@@ -200,8 +206,29 @@ impl Agreement {
             self.note_shown(beat.shown);
             beat.ending.iter().for_each(|ending| self.end(ending.clone()));
         }
+        self.note_lapses(&beat, now);
         self.heard.insert(beat.from, (beat, now));
         self.advance(now);
+    }
+
+    /// Compares a member's beat with its last.
+    fn note_lapses(&mut self, beat: &Beat, now: Duration) {
+        if !self.members().contains(&beat.from) {
+            return;
+        }
+        if let Some((last, _)) = self.heard.get(&beat.from)
+            && let (Some(earlier), Some(later)) = (&last.vote, &beat.vote)
+            && last.name == self.own.name
+            && later.silent.len() < earlier.silent.len()
+        {
+            self.lapses.note_healed_link(now);
+        }
+        self.lapses.note_beat(beat.from, self.gap(beat.from, now), now);
+    }
+
+    /// Notes that a machine is out of the job for good. Its beats no longer count, and it is not waited for.
+    pub fn note_gone(&mut self, machine: u16) {
+        self.gone.insert(machine);
     }
 
     /// Notes that this warden runs. Time for which it was suspended is nobody's silence: the whole job may have been.
@@ -211,6 +238,7 @@ impl Agreement {
         if slept > LEAST_SLEEP.min(self.timeout / 2) {
             self.heard.values_mut().for_each(|(_, came)| *came = now.min(*came + slept));
             self.entered = now.min(self.entered + slept);
+            self.lacking_since = self.lacking_since.map(|since| now.min(since + slept));
         }
     }
 
@@ -227,8 +255,22 @@ impl Agreement {
     /// Says that this member's workers are dead, and that it will hold just this until there is a successor.
     pub fn vote(&mut self, cause: Option<String>, holding: Holding, now: Duration) {
         let unreached = std::mem::take(&mut self.unreached);
-        self.own.vote.get_or_insert(Vote { cause, holding, silent: Vec::new(), unreached });
+        self.own.vote.get_or_insert(Vote { cause, holding, unreached, ..Vote::default() });
+        self.testify(now);
         self.advance(now);
+    }
+
+    /// Says that this warden is no member, and that it will hold just this until there is a successor.
+    pub fn offer(&mut self, holding: Holding) {
+        self.own.offer = Some(holding);
+    }
+
+    /// The machines that are being waited for, since they may have a part of the checkpoint that no other has. Only the first
+    /// member that can be heard names them, and not while they are coming back.
+    pub fn awaited(&self, now: Duration) -> Vec<u16> {
+        let is_due =
+            !self.awaited.is_empty() && !self.lapses.is_healing(now) && self.turn(&self.silent(now)) == 0;
+        self.awaited.iter().filter(|_| is_due).map(|peer| peer.machine).collect()
     }
 
     /// The rest of its lease, if it has one. No successor can be chosen within that time, unless this warden votes.
@@ -265,19 +307,31 @@ impl Agreement {
         if self.current.is_none() {
             return self.found(now);
         }
-        let (me, silent) = (self.own.from, self.silent(now));
-        let turn =
-            self.members().iter().take_while(|&&it| it != me).filter(|it| !silent.contains(it)).count();
-        match &mut self.own.vote {
-            Some(vote) => vote.silent = silent,
+        let silent = self.silent(now);
+        let turn = self.turn(&silent);
+        match &self.own.vote {
+            Some(vote) if vote.silent != silent => self.testify(now),
             None if self.election.is_none() => return,
-            None => {}
+            _ => {}
         }
         let has_turn = self.election().is_some_and(|election| election.take_turn(turn));
         let proposal = if has_turn { self.compose(now) } else { None };
         if let Some(next) = self.election().and_then(|election| election.advance(turn, proposal, now)) {
             self.enter(&next, now);
         }
+    }
+
+    /// Renews what its vote says of the others. That is news for all, so a lapse alone is no occasion for it.
+    fn testify(&mut self, now: Duration) {
+        let (silent, gaps) = (self.silent(now), Vec::from_iter(self.gaps(now)));
+        let vote = self.own.vote.as_mut().expect("it has voted");
+        vote.silent = silent;
+        self.lapses.count(&mut vote.lapses, &gaps, now);
+    }
+
+    /// How many members come before this one, and are not `silent`.
+    fn turn(&self, silent: &[Peer]) -> usize {
+        self.members().iter().take_while(|&&it| it != self.own.from).filter(|it| !silent.contains(it)).count()
     }
 
     /// Only a member takes part.
@@ -300,68 +354,56 @@ impl Agreement {
 
     fn enter(&mut self, incarnation: &Incarnation, now: Duration) {
         if self.current().is_none_or(|current| current.number < incarnation.number) {
-            (self.current, self.own.vote) = (Some(incarnation.clone()), None);
+            (self.current, self.own.vote, self.own.offer) = (Some(incarnation.clone()), None, None);
             self.own.name = Some((incarnation.founder, incarnation.number));
             (self.entered, self.election, self.unreached) = (now, None, Vec::new());
+            (self.lacking_since, self.awaited) = (None, BTreeSet::new());
+            self.lapses.end_healing();
             self.own.promise = Some(incarnation.founder);
             self.heard.retain(|_, (_, came)| now < *came + self.timeout);
         }
     }
 
-    /// The successor, once no member can be running any more. It does without members whose nodes cannot reach the others,
-    /// unless it needs them. Then it may as well try again, since the network may have healed.
-    fn compose(&self, now: Duration) -> Option<Incarnation> {
-        let is_split = self.votes().any(|(_, vote)| !vote.unreached.is_empty());
-        let reduced = is_split.then(|| self.compose_among(true, now)).flatten();
-        reduced.filter(|it| it.obstacle.is_none()).or_else(|| self.compose_among(false, now))
+    /// The successor, once no member can be running any more, and there is no better one to wait for.
+    fn compose(&mut self, now: Duration) -> Option<Incarnation> {
+        self.awaited.clear();
+        let selection = Selection::new(self.current()?, self.votes().collect(), self.timeout)?;
+        let machines = selection.machines(&self.spares(now))?;
+        let (is_whole, mut absent) = (selection.is_whole(&machines), selection.absent(&machines));
+        absent.retain(|&peer| self.may_come_back(peer, now));
+        planted::bug!(AbsentHolderGivenUp if !is_whole => return Some(selection.successor(&machines, self.copies)));
+        let is_healing = self.lapses.is_healing(now);
+        planted::bug!(FirstMajorityGoesOn => let is_healing = false);
+        if is_whole || absent.is_empty() {
+            let is_hasty = is_healing && self.members().iter().any(|it| absent.contains(it));
+            return (!is_hasty).then(|| selection.successor(&machines, self.copies));
+        }
+        let since = self.lacking_since.unwrap_or(now);
+        if now < since + STRANDED_PATIENCE || is_healing {
+            (self.lacking_since, self.awaited) = (Some(since), absent);
+            return None;
+        }
+        let next = selection.successor(&machines, self.copies);
+        let patience = STRANDED_PATIENCE.as_secs();
+        let obstacle =
+            next.obstacle.map(|it| format!("{it}, and no machine came back with one in {patience} s"));
+        Some(Incarnation { obstacle, ..next })
     }
 
-    /// If it `heeds_nodes`, it takes no spares. One may have been left out for the same reason, and two could take turns for ever.
-    fn compose_among(&self, heeds_nodes: bool, now: Duration) -> Option<Incarnation> {
-        let (current, votes) = (self.current()?, self.votes().collect::<BTreeMap<_, _>>());
-        let misses = |peer: &Peer, other: &Peer| {
-            votes[peer].silent.contains(other) || heeds_nodes && votes[peer].unreached.contains(other)
-        };
-        let is_expired =
-            |peer: &Peer| self.is_majority(votes.values().filter(|it| it.silent.contains(peer)).count());
-        if !self.is_majority(votes.len())
-            || !current.members.iter().all(|it| votes.contains_key(it) || is_expired(it))
-        {
-            return None;
-        }
-        let mut voters: Vec<Peer> = votes.keys().copied().filter(|peer| !is_expired(peer)).collect();
-        let cuts = |peer: &Peer| match heeds_nodes {
-            true => votes.keys().filter(|other| misses(peer, other) || misses(other, peer)).count(),
-            false => votes[peer].silent.len(),
-        };
-        voters.sort_by_cached_key(|peer| (cuts(peer), current.place_of(*peer)));
-        let mut machines: Vec<(Peer, Holding)> = Vec::new();
-        for peer in voters {
-            let is_cut = |other: &Peer| misses(other, &peer) || misses(&peer, other);
-            if !machines.iter().any(|(other, _)| is_cut(other)) {
-                machines.push((peer, votes[&peer].holding.clone()));
-            }
-        }
-        // Too few hear each other. The network may heal.
-        if !self.is_majority(machines.len()) {
-            return None;
-        }
-        machines.sort_by_key(|(peer, _)| current.place_of(*peer));
-        let is_spare = |beat: &&Beat| current.place_of(beat.from).is_none() && beat.name == self.own.name;
-        let fresh = self.heard.values().filter(|(_, came)| now < *came + self.timeout / 2);
-        let mut spares = Vec::from_iter(fresh.filter(|(beat, _)| is_spare(&beat) && !heeds_nodes));
-        spares.sort_by_key(|(_, came)| std::cmp::Reverse(*came));
-        for (Beat { from, .. }, _) in spares {
-            if machines.iter().all(|(peer, _)| peer.machine != from.machine) {
-                machines.push((*from, Holding::default()));
-            }
-        }
-        let latest = votes.values().map(|vote| &vote.holding).max_by_key(|it| (it.era, it.checkpoint))?;
-        let mut next = current.successor(&machines, latest, self.copies);
-        next.silent = current.members.iter().copied().filter(|&it| next.place_of(it).is_none()).collect();
-        next.has_lost = !next.silent.is_empty() || current.has_lost && next.checkpoint == current.checkpoint;
-        next.cause = votes.values().filter_map(|vote| vote.cause.clone()).max().unwrap_or_default();
-        Some(next)
+    /// Those that have just been heard, the latest first.
+    fn spares(&self, now: Duration) -> Vec<Candidate<'_>> {
+        let is_fresh =
+            |(beat, came): &&(Beat, Duration)| beat.name == self.own.name && now < *came + self.timeout / 2;
+        let mut fresh = Vec::from_iter(self.heard.values().filter(is_fresh));
+        fresh.sort_by_key(|(_, came)| std::cmp::Reverse(*came));
+        fresh.into_iter().filter_map(|(beat, _)| Some((beat.from, beat.offer.as_ref()?))).collect()
+    }
+
+    /// A warden has died if another speaks in its place.
+    fn may_come_back(&self, peer: Peer, now: Duration) -> bool {
+        let speakers =
+            Vec::from_iter(self.recent(now).map(|it| it.from).filter(|it| it.machine == peer.machine));
+        !self.gone.contains(&peer.machine) && (speakers.is_empty() || speakers.contains(&peer))
     }
 
     fn members(&self) -> &[Peer] {
@@ -369,7 +411,7 @@ impl Agreement {
     }
 
     fn is_majority(&self, count: usize) -> bool {
-        2 * count > self.members().len()
+        self.current().is_none_or(|current| current.is_majority(count))
     }
 
     fn recent(&self, now: Duration) -> impl Iterator<Item = &Beat> {
@@ -388,9 +430,19 @@ impl Agreement {
         self.colleagues().filter_map(|beat| Some((beat.from, beat.vote.as_ref()?)))
     }
 
-    fn silent(&self, now: Duration) -> Vec<Peer> {
-        let came = |peer| self.heard.get(peer).map_or(self.entered, |(_, came)| self.entered.max(*came));
+    /// The time since a member's last beat.
+    fn gap(&self, peer: Peer, now: Duration) -> Duration {
+        now.saturating_sub(self.heard.get(&peer).map_or(self.entered, |(_, came)| *came))
+    }
+
+    /// That of each other member.
+    fn gaps(&self, now: Duration) -> impl Iterator<Item = (Peer, Duration)> {
         let others = self.members().iter().filter(|&&peer| peer != self.own.from);
-        others.filter(|&peer| now >= came(peer) + self.timeout).copied().collect()
+        others.map(move |&peer| (peer, self.gap(peer, now)))
+    }
+
+    fn silent(&self, now: Duration) -> Vec<Peer> {
+        let age = now.saturating_sub(self.entered);
+        self.gaps(now).filter(|&(_, gap)| gap.min(age) >= self.timeout).map(|(peer, _)| peer).collect()
     }
 }

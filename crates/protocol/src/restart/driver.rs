@@ -54,6 +54,8 @@ pub struct Rules<'a> {
     pub every: Option<Duration>,
     /// Whether the job has `--data`.
     pub has_data: bool,
+    /// If so, a hash of the builds of lockclock and the program with which this machine labels its folder.
+    pub builds: Option<[u8; 32]>,
     /// Whether it has `--resume`.
     pub is_resuming: bool,
     /// Whether all output goes through one command, which drops what it has seen before.

@@ -126,6 +126,7 @@ impl<D: Driver> Initiator<'_, D> {
         };
         incarnation.obstacle.clone().map_or(Ok(()), |what| Err(stop(what)))?;
         let reports = self.ask(Order::Inspect).await?.map_err(stop)?;
+        self.compare_builds(&reports).map_err(stop)?;
         let has_parted = reports.iter().any(|it| it.has_parted);
         let unmade = reports.into_iter().flat_map(|it| it.unmade);
         self.manifest = term.until(|state| Some(state.heritage.as_ref()?.manifest.clone())).await?;
@@ -172,6 +173,16 @@ impl<D: Driver> Initiator<'_, D> {
         Ok(())
     }
 
+    /// Folders that were written with different builds could never be resumed together, so none may be.
+    fn compare_builds(&self, reports: &[Report]) -> Outcome<()> {
+        let Some(place) = reports.iter().position(|it| it.builds != reports[0].builds) else { return Ok(()) };
+        let [first, other] = [0, place].map(|place| self.term.host(self.term.incarnation().members[place]));
+        Err(format!(
+            "{other} has another build of the program or of liblockclock.so than {first}, or one of them has none; \
+             install the same on every machine"
+        ))
+    }
+
     /// How the program has ended, if it has, and whether the job has been asked to stop at a checkpoint.
     fn news(&self) -> Result<(Option<Ending>, bool), Over> {
         self.term.change(|state| (state.run.ending.clone(), state.run.is_adjourning()))
@@ -214,7 +225,7 @@ impl<D: Driver> Initiator<'_, D> {
         }
         let shown = term.change(|state| state.agreement.shown())?;
         let doubtful = unshown(manifest.due_output(), manifest.output_offset, shown).len() as u64;
-        if doubtful > 0 && (rules.is_resuming || !rules.has_head && term.incarnation().has_lost) {
+        if doubtful > 0 && (rules.is_resuming || !rules.has_head && term.incarnation().has_lost()) {
             term.say(Remark::MayRepeat(doubtful));
         }
         Ok(())

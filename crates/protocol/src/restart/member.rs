@@ -93,6 +93,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         }
         report.unmade = self.term.change(|state| state.unmade.iter().copied().collect())?;
         report.has_parted = self.term.change(|state| state.has_parted)?;
+        report.builds = self.term.rules().builds;
         self.host.inspect(&heritage)
     }
 

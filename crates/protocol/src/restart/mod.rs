@@ -2,7 +2,7 @@
 //!
 //! Each machine has a *warden*, a process that outlives failures. The wardens run the job as a series of
 //! [`Incarnation`]s, each an ordinary job with fresh nodes. They agree on the next when one fails (`agreement`, `election`), and
-//! choose its checkpoint (`succession`), and where each part of that is to be held and run (`custody`).
+//! choose its machines (`selection`, `lapses`), its checkpoint (`succession`), and where each part of that is to be held and run (`custody`).
 //!
 //! In each incarnation, the first member is the `initiator`. It gives one order at a time to every `member`, itself
 //! included, by `notes`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
@@ -20,9 +20,11 @@ mod driver;
 mod election;
 mod initiator;
 mod input;
+mod lapses;
 mod local_checkpoint;
 mod member;
 mod notes;
+mod selection;
 mod shares;
 mod state;
 mod succession;
@@ -39,6 +41,7 @@ pub use driver::{
 };
 pub use initiator::{conduct, unshown};
 pub use input::{Digest, Input, Rest, Source};
+pub use lapses::beat_gap;
 pub use local_checkpoint::LocalCheckpoint;
 pub use member::serve;
 pub use notes::{Cost, Heritage, Manifest, Note, Order, Report, Termination};

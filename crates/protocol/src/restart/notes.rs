@@ -102,6 +102,8 @@ pub enum Order {
 pub struct Report {
     /// Why the order could not be carried out.
     pub obstacle: Option<String>,
+    /// As in [`Rules::builds`](super::Rules::builds).
+    pub builds: Option<[u8; 32]>,
     /// Where its workers stand.
     pub census: Census,
     /// What they may have written since the last checkpoint.

@@ -184,8 +184,8 @@ impl Shares {
         parcels.filter(|(id, _)| id.0 == attempt).map(|(_, parcel)| Arc::unwrap_or_clone(parcel)).collect()
     }
 
-    pub(super) fn keep_only(&mut self, checkpoint: Option<CheckpointId>) {
-        self.whole.retain(|id, _| Some(id.0) == checkpoint);
+    pub(super) fn keep_only(&mut self, checkpoint: CheckpointId) {
+        self.whole.retain(|id, _| id.0 == checkpoint);
         self.partial.clear();
     }
 

@@ -153,7 +153,7 @@ impl State {
     }
 
     /// To follow every change. Acts on what the agreement has come to, and tells whether that is a new incarnation.
-    /// Whatever that does not begin from is dropped.
+    /// Whatever that does not begin from is dropped. A spare keeps the shares that it does, in case their other copies are lost.
     pub fn follow(&mut self, now: Duration) -> bool {
         let new = self.agreement.current().filter(|current| Some(current.number) != self.number()).cloned();
         let is_new = new.map(|incarnation| self.enter(incarnation)).is_some();
@@ -175,7 +175,11 @@ impl State {
             self.disk = None;
             let given_up = if is_heir { None } else { self.heritage.take() };
             self.reserve = if incarnation.reserves.contains(&self.me) { given_up } else { None };
-            self.shares.keep_only(checkpoint);
+            self.shares.keep_only(incarnation.checkpoint);
+        }
+        if checkpoint.is_none() {
+            planted::bug!(SpareForgetsShares => self.shares = Shares::default());
+            self.agreement.offer(Holding { shares: self.shares.sizes(), ..Holding::default() });
         }
         let is_over = is_resuming || checkpoint.is_none();
         self.run = Run { incarnation: Some(Arc::new(incarnation)), is_over, ..Run::default() };
@@ -187,7 +191,7 @@ impl State {
         heritage.manifest = self.run.proposal.take().expect("one has been proposed");
         heritage.undo.forget_before(heritage.manifest.resumes_from());
         self.kept.retain(|id| id.0 == heritage.manifest.id);
-        self.shares.keep_only(Some(heritage.manifest.id));
+        self.shares.keep_only(heritage.manifest.id);
         heritage
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::iter::repeat_n;
 
-/// Restarts in a row that may go back to one checkpoint although no machine was lost.
+/// Restarts in a row that may go back to one checkpoint although no machine was lost that had not been before.
 const MAX_FUTILE: u8 = 10;
 
 /// One run of one machine's warden. It remembers nothing of any other.
@@ -36,7 +36,7 @@ pub struct CheckpointId {
 /// A share of a checkpoint, by its number. That stays the same from one checkpoint to the next. The first has `main`.
 pub type ShareId = (CheckpointId, usize);
 
-/// What a member has, once it has stopped.
+/// What a member has, once it has stopped. A spare has only shares.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Holding {
     /// The last checkpoint that it knows to be whole.
@@ -55,6 +55,16 @@ pub struct Holding {
     pub shares: BTreeMap<ShareId, Size>,
     /// The bytes of memory that its machine has to spare beside those, if that is known.
     pub room: Option<u64>,
+}
+
+impl Holding {
+    /// Whether it has the manifest and the undo log of the checkpoint that the best informed member holds.
+    pub(super) fn knows(&self, latest: &Self) -> bool {
+        planted::bug!(ProposalIgnored if self.checkpoint != latest.checkpoint => return false);
+        latest.checkpoint.is_some()
+            && self.era == latest.era
+            && [self.checkpoint, self.proposal].contains(&latest.checkpoint)
+    }
 }
 
 /// One attempt to run the job to its end.
@@ -78,13 +88,15 @@ pub struct Incarnation {
     pub shares: Vec<Keeping>,
     /// The members of the one before that were left out.
     pub silent: Vec<Peer>,
-    /// Whether any has been left out since the checkpoint was taken. It may have shown that checkpoint's output.
-    pub has_lost: bool,
+    /// How often each machine has been left out since the checkpoint was taken. It keeps its shares, if it lives.
+    pub(super) drops: BTreeMap<Peer, usize>,
+    /// The member whose links seemed to be at fault when the one before failed.
+    pub(super) suspect: Option<Peer>,
     /// What else went wrong in that one.
     pub cause: String,
     /// Why the job cannot go on after all.
     pub obstacle: Option<String>,
-    futile: u8,
+    pub(super) futile: u8,
 }
 
 impl Incarnation {
@@ -113,7 +125,7 @@ impl Incarnation {
         let job = self.job(whole);
         let machine = job.machine_of(job.slot_of_place(job.place_of(worker)));
         let is_first = job.mode != Mode::Threads || worker == WorkerId(0);
-        (is_first || self.has_lost).then(|| self.members[usize::from(machine.0)])
+        (is_first || self.has_lost()).then(|| self.members[usize::from(machine.0)])
     }
 
     /// The name of one of its attempts at a checkpoint. Its beginning counts as attempt 0.
@@ -124,6 +136,16 @@ impl Incarnation {
     /// A member's place.
     pub fn place_of(&self, peer: Peer) -> Option<usize> {
         self.members.iter().position(|&member| member == peer)
+    }
+
+    /// Whether any machine has been left out since the checkpoint was taken. It may have shown that checkpoint's output.
+    pub fn has_lost(&self) -> bool {
+        !self.drops.is_empty()
+    }
+
+    /// Whether so many are most of its members.
+    pub fn is_majority(&self, count: usize) -> bool {
+        2 * count > self.members.len()
     }
 
     /// For each share of the checkpoints that it takes, the members that hold it. The first is the one that saves it.
@@ -155,15 +177,11 @@ impl Incarnation {
     pub(super) fn successor(&self, machines: &[(Peer, Holding)], latest: &Holding, copies: usize) -> Self {
         let checkpoint = latest.checkpoint;
         let members: Vec<Peer> = machines.iter().map(|(peer, _)| *peer).collect();
-        let is_futile =
-            checkpoint == Some(self.checkpoint) && self.members.iter().all(|it| members.contains(it));
-        let knows = |has: &Holding| {
-            planted::bug!(ProposalIgnored if has.checkpoint != checkpoint => return false);
-            checkpoint.is_some()
-                && has.era == latest.era
-                && [has.checkpoint, has.proposal].contains(&checkpoint)
-        };
-        let knowing = || machines.iter().filter(|(_, has)| knows(has));
+        let silent = Vec::from_iter(self.members.iter().copied().filter(|it| !members.contains(it)));
+        let mut drops = self.drops_since(latest);
+        let is_futile = checkpoint == Some(self.checkpoint) && silent.iter().all(|it| drops.contains_key(it));
+        silent.iter().for_each(|&peer| *drops.entry(peer).or_default() += 1);
+        let knowing = || machines.iter().filter(|(_, has)| has.knows(latest));
         let longest = knowing().map(|(_, has)| has.records).max();
         let heirs: Vec<Peer> = knowing().filter(|it| Some(it.1.records) == longest).map(|it| it.0).collect();
         let reserves = knowing().map(|it| it.0).filter(|peer| !heirs.contains(peer)).collect();
@@ -175,6 +193,8 @@ impl Incarnation {
             founder: self.founder,
             origin: origin.clone().unwrap_or_default(),
             checkpoint,
+            silent,
+            drops,
             futile: if is_futile { self.futile + 1 } else { 0 },
             ..Self::first(members)
         };
@@ -192,6 +212,12 @@ impl Incarnation {
         let mains = next.shares.first().map(|share| share.runner);
         next.members.sort_by_key(|&member| Some(member) != mains);
         next
+    }
+
+    /// Its [`drops`](Self::drops), unless it has taken a checkpoint, of which those machines have nothing.
+    pub(super) fn drops_since(&self, latest: &Holding) -> BTreeMap<Peer, usize> {
+        let is_same = latest.checkpoint.is_none_or(|it| it == self.checkpoint);
+        if is_same { self.drops.clone() } else { BTreeMap::new() }
     }
 
     /// That of the disks which these machines have read, if they have. It must be the same for all.

@@ -3,6 +3,7 @@
 //! Checkpoints are taken as the initiator takes them, though with no contents. `RESTART_SEEDS` sets how many seeds run.
 
 use super::*;
+use crate::membership::STRANDED_PATIENCE;
 use fastrand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -154,6 +155,14 @@ impl World {
         }
     }
 
+    /// Once all is quiet, wardens may wait only for a part of the checkpoint that has died. That wait is let pass.
+    fn outwait_the_dead(&mut self) {
+        let waits = |it: &&Warden| !it.agreement.awaited(self.now - it.born).is_empty();
+        let Some(number) = self.wardens.iter().flatten().find(waits).and_then(|it| it.number) else { return };
+        (0..STRANDED_PATIENCE.div_duration_f64(STEP) as u32).for_each(|_| self.step(0));
+        assert!(self.chosen.get(&(number + 1)).is_none_or(|it| it.obstacle.is_some()), "a wait was needless");
+    }
+
     /// Once all is quiet, the last incarnation to be chosen runs, if most of its members live.
     fn check_progress(&self) {
         let living = |of: &Incarnation| {
@@ -192,7 +201,10 @@ impl Warden {
         if let Some(current) = self.agreement.current().filter(|it| Some(it.number) != self.number) {
             (self.number, self.is_running) = (Some(current.number), current.place_of(self.me).is_some());
             self.holding.checkpoint.take_if(|it| *it != current.checkpoint || !self.is_running);
-            self.holding.shares.retain(|it, _| it.0 == current.checkpoint && self.is_running);
+            self.holding.shares.retain(|it, _| it.0 == current.checkpoint);
+            if !self.is_running {
+                self.agreement.offer(Holding { shares: self.holding.shares.clone(), ..Holding::default() });
+            }
         }
         if self.agreement.must_stop(now - self.born) {
             self.stop(now);
@@ -211,6 +223,7 @@ fn run(seed: u64) {
         world.step(loss);
     }
     (0..200).for_each(|_| world.step(0));
+    world.outwait_the_dead();
     world.check_progress();
 }
 

@@ -5,9 +5,10 @@
 
 use super::Twist;
 use super::fleet::{Event, Fleet, Input};
+use super::outages::Loss;
 use crate::{Dice, trace};
-use lockclock_protocol::Machine;
 use lockclock_protocol::restart::{Note, Order, Peer, Termination};
+use std::collections::BTreeSet;
 
 /// The blows that are yet to fall. Each seed leaves out some moments and some harms, so that the others go deeper.
 pub struct Aim {
@@ -25,6 +26,7 @@ pub enum Blow {
     Boot(u16),
     /// A cut is over.
     Mend,
+    Stall(Loss),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,7 +37,11 @@ pub enum Harm {
     Pause,
     /// The rest of the machines cannot reach it, or be reached by it, or both.
     Isolation,
+    /// The same for several machines, or all. It heals link by link.
+    Outage,
     Cut,
+    /// Its link loses packets, one way or both.
+    Loss,
     /// These two need `--data`.
     Blackout,
     Adjournment,
@@ -75,7 +81,7 @@ impl Moment {
 impl Aim {
     pub fn draw(has_data: bool, dice: &mut Dice) -> Self {
         use {Harm::*, Moment::*};
-        let mut harms = vec![Crash, Crash, Kill, Harm::Pause, Isolation, Cut];
+        let mut harms = vec![Crash, Crash, Kill, Harm::Pause, Isolation, Outage, Cut, Harm::Loss];
         harms.extend([Blackout, Blackout, Adjournment].into_iter().filter(|_| has_data));
         let mut moments = vec![Recovery, Recovery, Launch, Moment::Pause, Save, Store, Commit, Other];
         harms.retain(|_| dice.chance(50));
@@ -101,7 +107,7 @@ impl Aim {
 impl Fleet {
     /// A note is sent or arrives, and the next blow may have been waiting for that.
     pub fn watch_for(&mut self, note: &Note, from: Peer, to: Peer) {
-        if self.plan.twist == Some(Twist::LoneCommit) {
+        if matches!(self.plan.twist, Some(Twist::LoneCommit | Twist::SecondLoss)) {
             return;
         }
         let (aim, dice, moment) = (&mut self.aim, &mut self.dice, Moment::of(note));
@@ -126,9 +132,27 @@ impl Fleet {
 
     /// Whether the twist keeps a note from arriving.
     pub fn intercepts(&mut self, note: &Note, from: Peer, number: u32) -> bool {
-        if self.plan.twist != Some(Twist::LoneCommit) {
-            return false;
+        match self.plan.twist {
+            Some(Twist::LoneCommit) => self.intercepts_commit(note, from, number),
+            Some(Twist::SecondLoss) => {
+                self.lose_two_in_turn(note, number);
+                false
+            }
+            _ => false,
         }
+    }
+
+    fn lose_two_in_turn(&mut self, note: &Note, number: u32) {
+        match (note, number, self.tally.faults) {
+            (Note::Order(Order::Commit), 0, 0) => self.harm(Harm::Isolation, 3, 3),
+            (Note::Order(Order::Inspect), 1, 1) => {
+                self.agenda.at(self.now(), Event::Blow(Blow::Strike(Harm::Crash, 4, 4)))
+            }
+            _ => {}
+        }
+    }
+
+    fn intercepts_commit(&mut self, note: &Note, from: Peer, number: u32) -> bool {
         let is_leaders = self.latest().is_some_and(|it| it.members[0] == from);
         match (number, self.tally.faults) {
             (0, 0) if matches!(note, Note::Order(Order::Commit)) => {
@@ -155,6 +179,7 @@ impl Fleet {
             }
             Blow::Boot(_) => {}
             Blow::Mend => self.apply_cuts(),
+            Blow::Stall(loss) => self.stall(loss),
             Blow::Strike(harm, one, other) => {
                 self.aim.choose_moment(true, &mut self.dice);
                 self.harm(harm, one, other);
@@ -169,7 +194,14 @@ impl Fleet {
             return;
         }
         let time = self.dice.up_to(self.job().failure_timeout) * self.dice.pick(&[1, 2, 3]);
-        let (until, all) = (self.now() + time, 0..self.job().machines);
+        // Only the first may be long, so that several in a row do not outlast the wardens' patience.
+        let is_long = matches!(harm, Harm::Outage | Harm::Loss) && self.judge.is_unharmed();
+        let until = self.now() + time * if is_long { self.dice.pick(&[1, 3, 8]) } else { 1 };
+        // The judge can tell who is to blame only while there has been no other fault.
+        if is_long && self.dice.chance(40) {
+            self.aim.blows = 0;
+        }
+        let mut culprits = BTreeSet::from([machine]);
         (self.disturbed, self.tally.faults) = (self.disturbed.max(until), self.tally.faults + 1);
         match harm {
             Harm::Crash => {
@@ -192,15 +224,24 @@ impl Fleet {
                 let nodes = self.latest_world(me).filter(|_| nodes_too);
                 nodes.into_iter().for_each(|(world, at)| world.pause(at, time, workers_too));
             }
-            Harm::Isolation if self.dice.chance(50) => {
-                self.cut(all.flat_map(|it| [(machine, it), (it, machine)]), until)
+            Harm::Isolation => {
+                let paths = self.paths_around(&culprits);
+                self.cut(paths, until);
             }
-            Harm::Isolation if self.dice.chance(50) => self.cut(all.map(|it| (it, machine)), until),
-            Harm::Isolation => self.cut(all.map(|it| (machine, it)), until),
-            Harm::Cut => self.cut(
-                [(machine, other), (other, machine)].into_iter().take(1 + usize::from(other % 2)),
-                until,
-            ),
+            Harm::Outage => culprits = self.begin_outage(machine, until),
+            Harm::Cut => {
+                culprits.insert(other);
+                self.cut(
+                    [(machine, other), (other, machine)].into_iter().take(1 + usize::from(other % 2)),
+                    until,
+                );
+            }
+            Harm::Loss => {
+                // If only one path has stalled so far, either of its ends may be at fault.
+                if !self.begin_loss(machine, until) {
+                    culprits.extend(0..self.job().machines);
+                }
+            }
             Harm::Blackout => self.black_out(),
             Harm::Adjournment => self.with(me, |state, _| {
                 tracing::info!("m{machine} is told to adjourn");
@@ -209,6 +250,9 @@ impl Fleet {
                     .into_iter()
                     .for_each(|it| state.post(it.members[0], Note::Adjourn(Termination::Command)));
             }),
+        }
+        if harm != Harm::Kill {
+            self.judge.see_harm(culprits);
         }
     }
 
@@ -219,29 +263,6 @@ impl Fleet {
         // Its last notes reach some, or none.
         let loss = self.dice.pick(&[0, 50, 100]);
         self.links.retain(|&(from, ..), _| from != me || !self.dice.chance(loss));
-    }
-
-    fn cut(&mut self, paths: impl Iterator<Item = (u16, u16)>, until: std::time::Duration) {
-        let paths = Vec::from_iter(paths.filter(|(from, to)| from != to));
-        tracing::info!("{paths:?} are cut until {until:?}");
-        self.cuts.extend(paths.into_iter().map(|path| (path, until)));
-        self.agenda.at(until, Event::Blow(Blow::Mend));
-        self.apply_cuts();
-    }
-
-    /// Gives the nodes the same network as their wardens have.
-    pub fn apply_cuts(&mut self) {
-        let now = self.now();
-        self.cuts.retain(|_, until| now < *until);
-        let Some((incarnation, world)) = &mut self.world else { return };
-        let place = |machine| {
-            incarnation.members.iter().position(|it| it.machine == machine).map(|it| Machine(it as u16))
-        };
-        world.mend();
-        self.cuts
-            .keys()
-            .filter_map(|&(from, to)| place(from).zip(place(to)))
-            .for_each(|(from, to)| world.cut(from, to));
     }
 
     /// Stops every machine, and resumes the job from their disks.
@@ -258,5 +279,8 @@ impl Fleet {
         (self.shown_by_head, self.disturbed) = (0, self.disturbed.max(self.now()));
         self.tally.resumes += 1;
         (0..self.job().machines).for_each(|machine| self.boot(machine));
+        for (disk, warden) in self.disks.iter().zip(self.wardens.iter().flatten()) {
+            disk.shares.iter().for_each(|(&id, share)| self.judge.see_share(id, share, warden.me));
+        }
     }
 }

@@ -1,10 +1,11 @@
 //! The machines of a job that restarts: their wardens, disks and clocks, and the latest incarnation's world.
 
-use super::Plan;
 use super::faults::{Aim, Blow};
 use super::files::Files;
 use super::judge::Judge;
 use super::links::Link;
+use super::outages::Path;
+use super::{Plan, Twist};
 use crate::world::Agenda;
 use crate::{Dice, Tally, World, trace};
 use lockclock_protocol::Machine;
@@ -17,6 +18,8 @@ use std::time::Duration;
 
 /// The status of a job that has stopped at a checkpoint, since it was asked to.
 const ADJOURNED: i32 = 143;
+/// What a job says that stops after too many restarts.
+const FUTILE: &str = "failed 10 times";
 
 pub struct Fleet {
     pub plan: Rc<Plan>,
@@ -29,7 +32,7 @@ pub struct Fleet {
     pub world: Option<(Incarnation, World)>,
     pub links: BTreeMap<(Peer, Peer, u32), Link>,
     /// Until when nothing gets from one machine to another.
-    pub cuts: BTreeMap<(u16, u16), Duration>,
+    pub cuts: BTreeMap<Path, Duration>,
     pub is_resuming: bool,
     /// Bytes of output that the command which started the wardens has seen, if there is one.
     pub shown_by_head: u64,
@@ -37,6 +40,8 @@ pub struct Fleet {
     pub judge: Judge,
     /// When the last fault ended, or the last world began.
     pub disturbed: Duration,
+    /// Whether wardens have waited for the holders of a share since the last world began.
+    pub has_waited: bool,
     /// Counts the changes to any warden's state.
     pub changes: u64,
     pub tally: Tally,
@@ -110,6 +115,7 @@ impl Fleet {
             is_resuming: false,
             shown_by_head: 0,
             disturbed: Duration::ZERO,
+            has_waited: false,
             changes: 0,
             tally: Tally::default(),
             plan,
@@ -192,7 +198,7 @@ impl Fleet {
             world.delay_word_of_end(2 * self.job().failure_timeout);
         }
         self.world = Some((incarnation.clone(), world));
-        self.disturbed = self.disturbed.max(self.now());
+        (self.disturbed, self.has_waited) = (self.disturbed.max(self.now()), false);
         self.apply_cuts();
     }
 
@@ -264,8 +270,18 @@ impl Fleet {
     pub fn has_majority(&self) -> bool {
         self.latest().is_some_and(|latest| {
             let living = self.wardens.iter().flatten().filter(|it| latest.place_of(it.me).is_some());
-            2 * living.count() > latest.members.len()
+            latest.is_majority(living.count())
         })
+    }
+
+    /// Judges an ending for want of a part of the checkpoint. Where memory is short, a machine that has had a share may
+    /// have given it up.
+    pub fn check_loss(&self) {
+        let is_loss = |it: &&Incarnation| it.obstacle.as_ref().is_some_and(|what| !what.contains(FUTILE));
+        if let Some(last) = self.latest().filter(is_loss).filter(|_| self.plan.twist != Some(Twist::Shortage))
+        {
+            self.judge.check_loss(last, |peer| self.wardens.iter().flatten().any(|it| it.me == *peer));
+        }
     }
 
     /// Whether a job that has ended like this, or has lost its majority, must be able to go on from its disks.
@@ -295,8 +311,8 @@ impl Fleet {
                 Tally { finished: 1, ..Tally::default() }
             }
             Some(ending) => {
-                let is_futile = self.tally.faults >= 10
-                    && ending.reason.as_ref().is_some_and(|it| it.contains("failed 10 times"));
+                let is_futile =
+                    self.tally.faults >= 10 && ending.reason.as_ref().is_some_and(|it| it.contains(FUTILE));
                 assert!(self.judge.may_stop() || is_futile, "the job stopped without need: {ending:?}");
                 Tally { stopped: 1, ..Tally::default() }
             }

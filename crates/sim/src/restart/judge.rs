@@ -2,7 +2,8 @@
 //!
 //! A checkpoint counts only when it is whole on all its machines, and holds just what had been written. Output that is
 //! shown is never undone, and all of it comes once. Files are put back.
-//! The job stops only if as many machines are lost as there are copies.
+//! The job stops only if as many machines are lost as there are copies, and never while each share is on one that lives.
+//! No sound machine is dropped for another's fault.
 
 use super::files::Files;
 use crate::World;
@@ -27,10 +28,14 @@ pub struct Judge {
     /// The members of the last incarnation to be launched, which had all its copies, and the machines lost since.
     holders: Vec<Peer>,
     lost: BTreeSet<u16>,
+    /// The first incarnation since then that each of them was not in.
+    left_out: BTreeMap<Peer, u32>,
     /// Its checkpoint and the fewest copies that a share of that has, if it has said that memory is short.
     shortfall: Option<(CheckpointId, usize)>,
     /// Until a job that resumes has been launched: how many disks had the latest commit, and all who have been members.
     resuming: Option<(usize, BTreeSet<Peer>)>,
+    /// For each fault of a machine or of the network, the machines that may be dropped for it.
+    culprits: Vec<BTreeSet<u16>>,
 }
 
 /// Whether each worker's file has just the lines that it has printed.
@@ -101,8 +106,43 @@ impl Judge {
         moment.oracle.check_checkpoint(&pages);
     }
 
+    pub fn see_harm(&mut self, culprits: BTreeSet<u16>) {
+        self.culprits.push(culprits);
+    }
+
+    pub fn is_unharmed(&self) -> bool {
+        self.culprits.is_empty()
+    }
+
+    /// After several faults, the evidence may point to any machine.
+    fn check_blame(&self, incarnation: &Incarnation) {
+        let ([culprits], None) = (&self.culprits[..], &incarnation.obstacle) else { return };
+        let Some(sound) = incarnation.silent.iter().find(|it| !culprits.contains(&it.machine)) else {
+            return;
+        };
+        assert!(!culprits.is_empty(), "a machine is dropped for an outage of the whole network: {sound:?}");
+        panic!("a sound machine is dropped in place of a bad one: {sound:?}, and not {culprits:?}");
+    }
+
+    /// The job has ended, since this incarnation lacks a part of its checkpoint. Every cut heals in time, so that part
+    /// must have died.
+    pub fn check_loss(&self, last: &Incarnation, lives: impl Fn(&Peer) -> bool) {
+        let has_stayed = |peer: &Peer| self.left_out.get(peer).is_none_or(|&number| number == last.number);
+        // The undo log grows while the job runs, so that of a machine which has once been left out is of no use.
+        if self.resuming.is_some() || !self.holders.iter().any(|it| lives(it) && has_stayed(it)) {
+            return;
+        }
+        let is_whole_on = |counts: &dyn Fn(&Peer) -> bool| {
+            let mut shares = self.shares.iter().filter(|(id, _)| id.0 == last.checkpoint);
+            shares.all(|(_, (_, holders))| holders.iter().any(|it| lives(it) && counts(it)))
+        };
+        assert!(!is_whole_on(&has_stayed), "a checkpoint is given up whose holders were only cut off");
+        assert!(!is_whole_on(&|_| true), "a checkpoint is given up whose missing share a spare had");
+    }
+
     /// A warden has learned of an incarnation.
     pub fn enter(&mut self, incarnation: &Incarnation) {
+        self.check_blame(incarnation);
         if incarnation.number == 0 {
             // Machines that resume have their disks.
             self.holders
@@ -111,13 +151,16 @@ impl Judge {
         }
         self.resuming.iter_mut().for_each(|(_, members)| members.extend(&incarnation.members));
         let lost = self.holders.iter().filter(|&&holder| incarnation.place_of(holder).is_none());
-        self.lost.extend(lost.map(|holder| holder.machine));
+        for &holder in lost {
+            self.lost.insert(holder.machine);
+            self.left_out.entry(holder).or_insert(incarnation.number);
+        }
     }
 
     /// An incarnation is launched. Gives the moment that it begins from, unless that is the job's start.
     pub fn go_back(&mut self, incarnation: &Incarnation, files: &Files) -> Option<Moment> {
         (self.holders, self.lost, self.whole_output) = (incarnation.members.clone(), BTreeSet::new(), None);
-        self.resuming = None;
+        (self.resuming, self.left_out) = Default::default();
         let id = incarnation.checkpoint;
         let moment = (id != CheckpointId::default()).then(|| {
             assert!(self.committed.contains(&id), "the job goes back to {id:?}, which was never committed");

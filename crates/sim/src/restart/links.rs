@@ -1,12 +1,10 @@
 //! What passes between wardens. Beats may be lost or overtaken. Notes come in order, until their connection breaks.
 
 use super::fleet::{Event, Fleet, Input};
-use lockclock_protocol::restart::{Beat, Note, Peer};
+use lockclock_protocol::restart::{Beat, Note, Peer, beat_gap};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Beats in each failure timeout.
-const BEATS: u32 = 10;
 /// How long a connection waits before it tries a cut path again, and its chance in a hundred of then breaking.
 const RETRY: Duration = Duration::from_millis(200);
 const BREAKAGE: u32 = 5;
@@ -22,23 +20,22 @@ pub struct Link {
 }
 
 impl Fleet {
-    pub fn is_cut(&self, from: u16, to: u16) -> bool {
-        self.cuts.get(&(from, to)).is_some_and(|&until| self.now() < until)
-    }
-
     pub fn beat(&mut self, me: Peer, is_regular: bool) {
         let others = Vec::from_iter(self.wardens.iter().flatten().map(|it| it.me).filter(|&it| it != me));
-        let beats: Vec<_> = self.with(me, |state, now| {
+        let (beats, is_waiting) = self.with(me, |state, now| {
             state.agreement.advance(now);
-            others.iter().map(|&to| (to, state.agreement.beat_for(to.machine, now))).collect()
+            let beats =
+                Vec::from_iter(others.iter().map(|&to| (to, state.agreement.beat_for(to.machine, now))));
+            (beats, !state.agreement.awaited(now).is_empty())
         });
+        self.has_waited |= is_waiting;
         for (to, beat) in beats {
             if !self.is_cut(me.machine, to.machine) && !self.dice.chance(self.plan.setup.weather.loss) {
                 self.soon(to, Input::Beat(Box::new(beat)));
             }
         }
         if is_regular {
-            self.agenda.after(self.job().failure_timeout / BEATS, Event::For(me, Input::Tick(true)));
+            self.agenda.after(beat_gap(self.job().failure_timeout), Event::For(me, Input::Tick(true)));
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The wardens' agreement, state, initiator and member are the real ones, and so are the nodes and workers of each
 //! incarnation, which is a [`World`](crate::World). A `fleet` of machines gives them what they ask of a driver (`term`) and of a `host`,
-//! and they share `files`. The `faults` are aimed at the steps of checkpoints and restarts, and the `judge` sees what is saved and what is shown.
+//! and they share `files`. The `faults` and `outages` are aimed at the steps of checkpoints and restarts, and the `judge` sees what is saved and what is shown.
 
 mod faults;
 mod files;
@@ -10,6 +10,7 @@ mod fleet;
 mod host;
 mod judge;
 mod links;
+mod outages;
 mod term;
 
 use crate::program::{RandomProgram, Task, Thread};
@@ -20,6 +21,7 @@ use fleet::Fleet;
 use host::Machinery;
 use lockclock_protocol::Limits;
 use lockclock_protocol::job::{Consistency, Ending, Mode, Regime};
+use lockclock_protocol::node::STRANDED_PATIENCE;
 use lockclock_protocol::restart::{self, Driver, Peer};
 use std::cell::RefCell;
 use std::num::NonZeroU16;
@@ -44,6 +46,8 @@ pub enum Twist {
     Shortage,
     /// A commit reaches only the leader, which then crashes before it has told the next incarnation anything.
     LoneCommit,
+    /// The fourth of five machines is cut off and dropped, and the fifth crashes before any share has been copied again.
+    SecondLoss,
 }
 
 /// All that is fixed about a seed's job.
@@ -149,6 +153,9 @@ pub fn run_twisted(seed: u64, twist: Option<Twist>, program: fn(Thread) -> Task)
     if twist == Some(Twist::KillAtEnd) {
         (job.machines, job.nodes_per_host, job.copies) = (2, 1, 2);
     }
+    if twist == Some(Twist::SecondLoss) {
+        (job.machines, job.copies) = (5, 2);
+    }
     let plan = Plan::draw(setup, Box::new(move || Box::new(move |thread| Some(program(thread)))), &mut dice);
     play(Plan { twist, ..plan }, dice)
 }
@@ -159,6 +166,7 @@ fn play(plan: Plan, dice: Dice) -> Tally {
     loop {
         let ending = run.await_ending();
         let mut fleet = run.fleet.borrow_mut();
+        fleet.check_loss();
         if !fleet.may_resume(ending.as_ref()) {
             return fleet.verdict(ending);
         }
@@ -182,7 +190,8 @@ impl Run {
             if fleet.stalled_for() > timeout * TIMEOUTS_TO_GIVE_UP && !fleet.has_majority() {
                 return None;
             }
-            assert!(fleet.stalled_for() < timeout * TIMEOUTS_TO_HANG, "the job hangs{}", fleet.describe());
+            let patience = timeout * TIMEOUTS_TO_HANG + STRANDED_PATIENCE * fleet.has_waited.into();
+            assert!(fleet.stalled_for() < patience, "the job hangs{}", fleet.describe());
         }
     }
 

@@ -101,6 +101,7 @@ impl Driver for Term {
             job: &setup.job,
             every: Some(every),
             has_data,
+            builds: None,
             is_resuming: self.is_resuming,
             has_head,
             is_output_relayed: !has_head,

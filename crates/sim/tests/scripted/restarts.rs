@@ -137,6 +137,14 @@ pub fn a_checkpoint_outlives_the_only_member_that_took_its_commit() {
 }
 
 #[test]
+pub fn a_machine_that_was_dropped_brings_back_the_last_copy_of_a_share() {
+    let run = |seed| run_twisted(seed, Some(Twist::SecondLoss), writers);
+    let tallies = Vec::from_iter((0..SEEDS / 10).map(run));
+    assert!(tallies.iter().all(|tally| tally.finished == 1));
+    assert!(tallies.iter().any(|tally| tally.faults == 2));
+}
+
+#[test]
 pub fn a_job_goes_on_with_fewer_copies_where_memory_is_short() {
     assert!(
         (0..SEEDS).map(|seed| run_twisted(seed, Some(Twist::Shortage), writers).restarts).sum::<u64>() > 0

@@ -37,7 +37,7 @@ pub struct Folder {
     /// Those that it has read besides, of machines that had other places then.
     adopted: Mutex<Vec<Claim>>,
     pub writes: Writes,
-    label: Label,
+    pub label: Label,
     /// That of the first file that was read, or why this job may not use that file.
     origin: OnceLock<Result<u64, String>>,
 }

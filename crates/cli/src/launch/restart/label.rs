@@ -2,6 +2,7 @@
 
 use crate::launch::setting::Setting;
 use lockclock_node::program::{find_library, find_program_on};
+use lockclock_node::seal::fingerprint;
 use lockclock_node::version::{Version, build_of};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,11 @@ impl Label {
             ("other --trust or --strict", setting.policy.encode()),
         ];
         Self(items.map(|(name, value)| (name.into(), value)).into())
+    }
+
+    /// A hash of the first two things, which a job's machines compare. Their working directories may differ.
+    pub fn builds(&self) -> [u8; 32] {
+        fingerprint(format!("{:?}", &self.0[..2]).as_bytes())
     }
 
     /// The first thing that is not the same.

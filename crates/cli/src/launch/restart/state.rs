@@ -19,7 +19,6 @@ use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{self, Driver, Entry, Incarnation, Note, Over, Peer, Remark, Rules, Saved};
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGPIPE;
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
@@ -48,8 +47,6 @@ pub struct Warden {
 pub struct State {
     pub logic: restart::State,
     pub run: Run,
-    /// The machines that the head can no longer reach, which count as cut off.
-    pub shunned: BTreeSet<u16>,
     /// What the program has left running here. It is spared only if that end of the program's stands.
     pub leftovers: Option<Leftovers>,
     /// When a SIGTERM first reached this warden or a worker of its, since boot.
@@ -103,7 +100,6 @@ impl Warden {
         let state = Mutex::new(State {
             logic,
             run: Run::default(),
-            shunned: BTreeSet::new(),
             leftovers: None,
             signalled: None,
             asked_to_stop: None,
@@ -294,6 +290,7 @@ impl Driver for Term {
             job: &setting.job,
             every: setting.checkpoints.and_then(|it| it.every),
             has_data: self.warden.folder.is_some(),
+            builds: self.warden.folder.as_ref().map(|folder| folder.label.builds()),
             is_resuming: setting.data.as_ref().is_some_and(|data| data.resume),
             has_head: self.warden.streams == Streams::Heads,
             is_output_relayed: setting.ends.is_relayed,

@@ -21,7 +21,8 @@ use anyhow::Context;
 use lockclock_node::control;
 use lockclock_node::seal::{fingerprint, random};
 use lockclock_protocol::job::Ending;
-use lockclock_protocol::restart::{Beat, Driver, Note, Peer, Termination};
+use lockclock_protocol::node::STRANDED_PATIENCE;
+use lockclock_protocol::restart::{Beat, Driver, Note, Peer, Termination, beat_gap};
 use lockclock_sys::descendants::end_descendants;
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGTERM;
@@ -36,14 +37,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
-/// Beats in each failure timeout, and the longest time between two.
-const BEATS: u32 = 10;
-const MAX_BEAT_GAP: Duration = Duration::from_millis(250);
+/// The time between two tries, or two looks at the disk.
+const RETRY_GAP: Duration = Duration::from_millis(250);
 /// How long the machines may take to start.
 const FORMING_PATIENCE: Duration = Duration::from_secs(60);
 const FORMING_REMARK: Duration = Duration::from_secs(8);
-/// How long a warden goes on after it has lost the majority.
-const MAJORITY_PATIENCE: Duration = Duration::from_secs(30);
 /// How long it stays to tell the others of the job's end.
 const FAREWELL_PATIENCE: Duration = Duration::from_secs(2);
 const LAST_BEAT_TIME: Duration = Duration::from_millis(20);
@@ -161,7 +159,7 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
             return Err(error)
                 .with_context(|| format!("cannot listen at {address}; check --hosts and --port"));
         }
-        thread::sleep(MAX_BEAT_GAP);
+        thread::sleep(RETRY_GAP);
     }
     if streams == Streams::Heads {
         input::note_source(&warden);
@@ -210,7 +208,7 @@ fn adjourn(warden: &Arc<Warden>) {
                 false => Termination::Workers,
             });
             let _ = warden.term().map(|term| term.send(term.initiator(), Note::Adjourn(termination)));
-            thread::sleep(MAX_BEAT_GAP);
+            thread::sleep(RETRY_GAP);
         }
     });
 }
@@ -232,7 +230,7 @@ fn obey_head(warden: &Arc<Warden>) {
                 Down::OutputCut => state.logic.is_output_cut = true,
                 Down::Beat => {}
                 Down::Query => describe(state),
-                Down::Shun(machine) => _ = state.shunned.insert(machine),
+                Down::Shun(machine) => state.logic.agreement.note_gone(machine),
                 Down::End(ending) => state.logic.agreement.end(ending),
                 Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
             });
@@ -263,11 +261,7 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
         match (message, &sender) {
             (Message::Beat(beat), _) => {
                 let (from, number) = (beat.from, Beat::incarnation(&beat));
-                warden.with(|state| {
-                    if !state.shunned.contains(&from.machine) {
-                        state.logic.agreement.handle_beat(*beat, warden.now());
-                    }
-                });
+                warden.with(|state| state.logic.agreement.handle_beat(*beat, warden.now()));
                 let is_its = |term: &Term| {
                     Some(term.incarnation.number) == number && term.incarnation.place_of(from).is_some()
                 };
@@ -290,7 +284,7 @@ fn wait_while_disk_hangs(warden: &Warden) {
         say(format_args!("the disk of --data on {host} does not answer, so that machine leaves the job"));
     }
     while hangs() {
-        thread::sleep(MAX_BEAT_GAP);
+        thread::sleep(RETRY_GAP);
     }
 }
 
@@ -300,19 +294,29 @@ fn beat(warden: &Warden) {
     let others = (0..warden.setting.job.machines).filter(|&machine| machine != warden.me.machine);
     let links: Vec<_> = others.map(|machine| (machine, network.beats_to(machine))).collect();
     let (mut waited, mut patience, mut has_remarked) = (Stopwatch::start(), FORMING_PATIENCE, false);
+    let names = |machines: Vec<u16>| {
+        let hosts = &warden.setting.cluster.hosts;
+        Vec::from_iter(machines.into_iter().map(|it| &*hosts[usize::from(it)].name)).join(", ")
+    };
+    // The incarnation after which it has last told of a wait for other machines.
+    let mut told = None;
     loop {
         wait_while_disk_hangs(warden);
         let (news, is_formed) = warden.with(|state| {
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
             agreement.advance(now);
             links.iter().for_each(|(machine, link)| drop(link.send(agreement.beat_for(*machine, now))));
-            let hosts = &warden.setting.cluster.hosts;
-            let missing = || {
-                Vec::from_iter(agreement.missing(now).into_iter().map(|it| &*hosts[usize::from(it)].name))
-                    .join(", ")
-            };
+            let missing = || names(agreement.missing(now));
+            let (awaited, number) = (agreement.awaited(now), agreement.current().map(|it| it.number));
+            if !awaited.is_empty() && std::mem::replace(&mut told, number) != number {
+                say(format_args!(
+                    "waiting up to {} s for {}, since no other machine has a part of the checkpoint",
+                    STRANDED_PATIENCE.as_secs(),
+                    names(awaited)
+                ));
+            }
             if agreement.hears_majority(now) {
-                (waited, patience) = (Stopwatch::start(), MAJORITY_PATIENCE);
+                (waited, patience) = (Stopwatch::start(), STRANDED_PATIENCE);
             } else if waited.elapsed() > patience {
                 let reason = format!("giving up, since too many machines do not answer: {}", missing());
                 agreement.give_up(Ending { status: Ending::FAILED, reason: Some(reason) });
@@ -327,7 +331,7 @@ fn beat(warden: &Warden) {
             }
             (agreement.news(), agreement.current().is_some())
         });
-        let gap = if is_formed { (timeout / BEATS).min(MAX_BEAT_GAP) } else { LAST_BEAT_TIME };
+        let gap = if is_formed { beat_gap(timeout) } else { LAST_BEAT_TIME };
         // Among many machines, a beat to all for each of Raft's messages would keep the leader from being heard in time.
         warden.wait(gap, |state| {
             let agreement = &mut state.logic.agreement;
