@@ -6,7 +6,7 @@ use super::inside::privately;
 use super::marks::Origin;
 use super::space::is_shared;
 use super::state::{may_fault, runtime, with_driver};
-use super::{calls, exempt, operands, ordering, signals, site, step, turns};
+use super::{calls, exempt, operands, ordering, own_time, signals, site, step, turns};
 use iced_x86::Mnemonic;
 use libc::{SIGSEGV, c_int, c_void, siginfo_t, ucontext_t};
 use lockclock_memory::{Address, PAGE_SIZE};
@@ -16,14 +16,11 @@ use lockclock_sys::channel::Mark;
 use rustix::mm::{MprotectFlags, mprotect};
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 /// The `si_code` of a `SIGSEGV` at an address where nothing is mapped.
 const SEGV_MAPERR: c_int = 1;
 
 static ON_REAL_FAULT: OnceLock<fn(usize, &mut ucontext_t) -> bool> = OnceLock::new();
-static FAULTING_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 static ON_TRAP: OnceLock<fn(&mut ucontext_t) -> bool> = OnceLock::new();
 static FOREIGN_LOCKS: OnceLock<Vec<Range<usize>>> = OnceLock::new();
 
@@ -34,11 +31,6 @@ pub fn refuse_foreign_locks(code: impl FnOnce() -> Vec<Range<usize>>) {
         let code = privately(code);
         FOREIGN_LOCKS.get_or_init(|| code);
     }
-}
-
-/// A clock that stands still while this worker waits for pages.
-pub fn time_without_faults() -> Duration {
-    Duration::from_nanos(Mark::clock().saturating_sub(FAULTING_NANOSECONDS.load(Relaxed)))
 }
 
 /// Has `serve` shown each instruction that the processor refuses to run. If it gives true, the thread goes on with the
@@ -109,14 +101,13 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
         let (registers, stack) = registers(unsafe { &*context.cast() });
         exempt::note_fault(signals::is_on_handlers_stack(stack));
         ordering::before_fault(registers);
-        match calls::make_from(origin, touch, None) {
+        own_time::uncounted(|| match calls::make_from(origin, touch, None) {
             // SAFETY: as above.
             Ok(Answer::Watched) => step::begin(address, unsafe { &mut *context.cast() }),
             Ok(_) => ordering::after_fault(began),
             // Another worker has the page. This one may wait for it at the next fault, since it will then have none.
             Err(_) => ordering::show(),
-        }
-        FAULTING_NANOSECONDS.fetch_add(Mark::clock().saturating_sub(began), Relaxed);
+        });
         return;
     }
     if !signals::is_handled(SIGSEGV) {

@@ -5,7 +5,7 @@
 
 use super::inside::{INTERRUPT, IS_INTERRUPTIBLE};
 use super::state::{forbid_faults, on_private_stack, runtime, with_driver};
-use super::{exempt, holding_handlers, mail, pause, privately, turns};
+use super::{exempt, holding_handlers, mail, own_time, pause, privately, turns};
 use lockclock_memory::PageMap;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::Mode;
@@ -198,7 +198,7 @@ fn take_chance() {
     compiler_fence(SeqCst);
     while INTERRUPT.get().is_some() && !pause::is_at_work() && !IS_SERVING.get() {
         // A handler that ran half way through would find some pages fresh and others stale.
-        undisturbed(serve_one);
+        undisturbed(|| own_time::uncounted(serve_one));
     }
 }
 

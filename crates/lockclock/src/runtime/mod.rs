@@ -39,6 +39,7 @@ mod operands;
 pub mod ordering;
 pub(crate) mod out_of_turn;
 mod overruns;
+mod own_time;
 pub mod pause;
 mod probe;
 mod prologue;
@@ -56,7 +57,7 @@ pub use emulator::emulators_page;
 pub(crate) use exit::before_exec;
 pub use exit::{at_exit, give_up_call, is_in_call, on_end, part};
 pub use fatal::{at_once, fatal, fatal_without_memory, warn};
-pub use fault::{on_real_fault, on_trap, refuse_foreign_locks, time_without_faults};
+pub use fault::{on_real_fault, on_trap, refuse_foreign_locks};
 pub use freeze::freeze;
 pub use hints::called_from;
 pub use inside::{deferred, holding_handlers, inside, leaving_deferred, privately};
@@ -64,6 +65,7 @@ pub use lockclock_sys::channel::Note;
 pub use lockclock_sys::futex::Deadline;
 pub use notes::note;
 pub use overruns::{forget_skipped, skipped_periods};
+pub use own_time::own_time;
 pub use signals::{
     action_of, adopt_thread, deferred_fatal, die, divert_termination, in_handler, is_in_handler, keep_sigsys,
     may_be_in_handler, note_programs_stack, on_crash, on_exhaustion, on_own_crash, pass_on_sigsys,

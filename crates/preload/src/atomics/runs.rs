@@ -118,7 +118,7 @@ pub(super) fn time_ending(end: impl FnOnce()) {
 
 /// The program goes on from the instruction at `site`.
 pub(super) fn begin_gap(site: u64) {
-    PACE.with(|pace| pace.latest = (site, runtime::time_without_faults()));
+    PACE.with(|pace| pace.latest = (site, runtime::own_time()));
     IS_IN_GAP.set(true);
 }
 
@@ -127,7 +127,7 @@ pub(super) fn end_gap() {
     if IS_IN_GAP.get() && super::is_worker() {
         IS_IN_GAP.set(false);
         PACE.with(|Pace { owed, latest: (site, ended), short_gap, .. }| {
-            let is_short = runtime::time_without_faults().saturating_sub(*ended) < *short_gap;
+            let is_short = runtime::own_time().saturating_sub(*ended) < *short_gap;
             let owed = owed.entry(*site).or_insert(PROBATION);
             *owed = if is_short { owed.saturating_sub(1) } else { (*owed + PROBATION).min(2 * PROBATION) };
         });

@@ -12,7 +12,7 @@
 use super::decks::{Card, Deal, Name};
 use super::schedule::share;
 use super::team::Team;
-use lockclock::runtime::time_without_faults;
+use lockclock::runtime::own_time;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -40,10 +40,10 @@ impl Hand {
 
     /// The chunks that this member is to run next, and whether it is then to draw again.
     pub fn draw(&mut self, team: Team, chunks: u64) -> (Range<u64>, bool) {
-        let took = self.began.map(|began| time_without_faults().saturating_sub(began));
+        let took = self.began.map(|began| own_time().saturating_sub(began));
         match team.when(|guarded| guarded.decks.draw(self.deal, took, team.size, chunks)) {
             Card::Chunk(chunk) => {
-                self.began = Some(time_without_faults());
+                self.began = Some(own_time());
                 (chunk..chunk + 1, true)
             }
             Card::Verdict { is_long, dealt, must_wake } => {
