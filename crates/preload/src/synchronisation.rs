@@ -61,7 +61,12 @@ pub fn publish() {
 /// The same, and saves the section so far of a lock of the runtime's own, if that is held. It may lie within the program's.
 pub fn publish_with(lock: LockId) {
     if runtime::welcome().job.outlives(me()) && runtime::inspect(move |worker| worker.holds(lock)) {
-        insist(Call::PublishSection(lock));
+        // The locks of atomic words have odd names. Under any other, the program's own code has run.
+        insist(if lock.0.0.is_multiple_of(2) {
+            Call::PublishInitialiser(lock)
+        } else {
+            Call::PublishSection(lock)
+        });
     }
     publish();
 }

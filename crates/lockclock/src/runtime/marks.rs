@@ -115,9 +115,11 @@ impl Marks {
             Call::Unlock(lock) | Call::UnlockOwn(lock) => State::Unlock(lock.0.0),
             Call::Wait { cond, .. } | Call::Enqueue { cond, .. } => State::Wait(cond.0.0),
             Call::Signal { cond, .. } => State::Signal(cond.0.0),
-            Call::Publish | Call::Show | Call::PublishAroundSections | Call::PublishSection(_) => {
-                State::Publish
-            }
+            Call::Publish
+            | Call::Show
+            | Call::PublishAroundSections
+            | Call::PublishSection(_)
+            | Call::PublishInitialiser(_) => State::Publish,
             Call::Ask(Question::Barrier(barrier)) => {
                 let passes = self.passes.entry(*barrier).or_default();
                 *passes += 1;

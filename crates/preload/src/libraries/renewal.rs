@@ -8,7 +8,7 @@ use super::first_values::FirstValues;
 use super::loader::Arrival;
 use super::{catalogue, fortrans_runtime, thread_data, users};
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::{Flag, in_program};
+use crate::base::context::{Flag, in_program, me};
 use crate::base::image::{self, Definition, Object, Withheld};
 use crate::base::interposers::interposers;
 use crate::base::{layout, stop};
@@ -29,12 +29,22 @@ struct Life {
     /// Its handles, and its thread-local objects whose destructors have yet to run.
     references: usize,
     is_open: bool,
+    /// One more than the number of the worker that is running its constructors, or 0. That is written under the same locks as all that
+    /// they write, so it stays set if those writes are discarded with the worker.
+    constructor: u32,
     is_global: bool,
     /// Whether libc would never unload it.
     stays: bool,
     /// `None` for a private library.
     constructors: Option<Withheld>,
     globals: Option<FirstValues>,
+}
+
+impl Life {
+    /// For the holder of the lock for loading, to whom another worker's construction can only be one that has died.
+    fn needs_constructing(&self) -> bool {
+        !self.is_open || ![0, me().0 + 1].contains(&self.constructor)
+    }
 }
 
 // SAFETY: zeroes are an empty list.
@@ -121,6 +131,7 @@ pub fn note_arrivals(load: usize, arrivals: &[Arrival]) {
             load,
             references: 0,
             is_open: false,
+            constructor: 0,
             is_global: false,
             stays,
             constructors: *constructors,
@@ -146,6 +157,9 @@ pub fn open(root: &Object, mode: c_int, arrivals: &[Arrival]) {
     users::take_used(&mut needed, &mut others, |user, file| files.needs.has(user, file));
     LIVES.with(|lives| {
         for life in lives.iter_mut().filter(|life| needed.iter().any(|it| it.extent().start == life.file)) {
+            if life.needs_constructing() {
+                life.constructor = me().0 + 1;
+            }
             life.is_open = true;
             life.is_global |= mode & libc::RTLD_GLOBAL != 0;
             if life.file == root.extent().start {
@@ -155,7 +169,7 @@ pub fn open(root: &Object, mode: c_int, arrivals: &[Arrival]) {
         }
     });
 
-    let if_closed = |file| Some((file, files.life_of(file).filter(|life| !life.is_open)?));
+    let if_closed = |file| Some((file, files.life_of(file).filter(Life::needs_constructing)?));
     let (woken, opened) = (Vec::from_iter(needed.into_iter().filter_map(if_closed)), Files::now());
     for (file, life) in &woken {
         opened.refuse_closed_definitions(file);
@@ -167,6 +181,12 @@ pub fn open(root: &Object, mode: c_int, arrivals: &[Arrival]) {
     }
     let withheld = woken.iter().filter_map(|(file, life)| Some((*file, life.constructors.as_ref()?)));
     super::construct(&image::constructors_in_order(withheld.collect()));
+    // SAFETY: only the holder of the lock for loading adds to the list, or writes that field.
+    for life in unsafe { &mut *LIVES.pointer() } {
+        if woken.iter().any(|(_, woken)| woken.file == life.file) {
+            life.constructor = 0;
+        }
+    }
 }
 
 /// Counts a `dlclose` of `root`, and runs the destructors of all that libc would unload. This process must have made every load.

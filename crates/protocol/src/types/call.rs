@@ -82,6 +82,9 @@ pub enum Call {
     PublishAroundSections,
     /// Saves what an unlock of this lock would, and publishes that too. The lock stays held.
     PublishSection(LockId),
+    /// The same for the lock under which an initialiser or a constructor has run. One that has stored over bytes of an outer section
+    /// is part of that: its writes are left to the outer locks, and nothing is saved.
+    PublishInitialiser(LockId),
     /// Counts these bytes as written now, later than `after`, whatever they hold: for reused memory. Stops
     /// with [`Refusal::Lost`] at the first page that has died with a node.
     Rewrite {

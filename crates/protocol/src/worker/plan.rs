@@ -38,6 +38,8 @@ pub(super) enum Step {
         lock: LockId,
         ending: Ending,
     },
+    /// Leaves what has been written under this lock bound only to the others.
+    LeaveToOuter(LockId),
     /// Follows a release that was posted.
     Rest,
     /// Saves the open sections so far or [holds their bytes back](super::held_back), but for this publishing mutex's.
@@ -161,8 +163,15 @@ impl Worker {
                 self.plan_comparison();
                 self.then(Step::Publish(None));
             }
-            Call::PublishSection(lock) if !self.holds(lock) => return Err(Refusal::NotHeld),
-            Call::PublishSection(lock) => {
+            Call::PublishSection(lock) | Call::PublishInitialiser(lock) if !self.holds(lock) => {
+                return Err(Refusal::NotHeld);
+            }
+            Call::PublishInitialiser(lock)
+                if self.writes.section(lock).is_some_and(|it| it.builds_on_outer) =>
+            {
+                self.steps.extend([Step::Compare, Step::LeaveToOuter(lock)]);
+            }
+            Call::PublishSection(lock) | Call::PublishInitialiser(lock) => {
                 self.plan_comparison();
                 self.steps.extend([Step::Release { lock, ending: Ending::Keep }, Step::Publish(None)]);
             }

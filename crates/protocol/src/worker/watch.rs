@@ -172,7 +172,7 @@ impl Worker {
     pub(super) fn pass(&mut self, uses: &[(Range<Address>, Access)], memory: &mut impl Memory) {
         self.time = self.time.next(self.id.0);
         for (range, _) in uses.iter().filter(|(_, access)| *access == Access::Write) {
-            self.writes.note_store(range, self.time);
+            self.writes.note_store(range, self.time, memory.stack().contains(&range.start.page()));
             if self.copies.has(range.start.page()) {
                 memory.guard(range.start.page(), false);
             }

@@ -32,6 +32,8 @@ pub(super) struct Section {
     /// Part of what the program wrote in it, or in such a section within it, has been saved before its end. An atomic's own change
     /// does not count.
     pub is_cut: bool,
+    /// It has stored over unsaved bytes of an outer section, other than on the worker's stack. Only watched stores are seen.
+    pub builds_on_outer: bool,
     /// How many instructions have been watched while it was the innermost.
     watched: u64,
     /// The pages on which it may have stored to other sections' bytes without changing them, and without being watched.
@@ -82,6 +84,7 @@ impl Writes {
             is_partly_saved: false,
             is_programs: false,
             is_cut: false,
+            builds_on_outer: false,
             watched: 0,
             unseen,
             pages,
@@ -111,13 +114,20 @@ impl Writes {
     }
 
     /// An instruction will store to these bytes of a page. Those that outer sections have written are now the innermost's too.
-    pub fn note_store(&mut self, range: &Range<Address>, stamp: Stamp) {
+    pub fn note_store(&mut self, range: &Range<Address>, stamp: Stamp, is_on_stack: bool) {
         planted::bug!(TornWord => return);
         let page = range.start.page();
         let Some(outer) = self.outside(self.sections.last(), page) else { return };
         let (start, end) =
             (range.start.offset(), range.start.offset() + (range.end.0 - range.start.0) as usize);
-        for (at, run) in outer.runs().filter(|&(at, run)| at < end && start < at + run.len()) {
+        let is_met = |&(at, run): &(usize, &[u8])| at < end && start < at + run.len();
+        let builds = !is_on_stack && outer.runs().any(|run| is_met(&run));
+        for index in (1..self.sections.len()).filter(|_| builds) {
+            let earlier = self.outside(self.sections.get(index), page);
+            self.sections[index].builds_on_outer |=
+                earlier.is_some_and(|it| it.runs().any(|run| is_met(&run)));
+        }
+        for (at, run) in outer.runs().filter(is_met) {
             let bytes = &run[start.saturating_sub(at)..run.len().min(end - at)];
             self.bind(page, PageDiff::written(at.max(start), bytes, stamp));
         }
@@ -151,6 +161,15 @@ impl Writes {
 
     pub fn leave(&mut self, lock: LockId) {
         self.sections.retain(|section| section.lock != lock);
+    }
+
+    /// Unbinds a section's writes from its own lock, unless that has become the outermost.
+    pub fn leave_to_outer(&mut self, lock: LockId) {
+        let index = self.sections.iter().position(|it| it.lock == lock).expect("the lock is held");
+        if let [.., outer, section] = &mut self.sections[..=index] {
+            outer.has_unsaved |= std::mem::take(&mut section.has_unsaved);
+            section.pages.clear();
+        }
     }
 
     /// Forgets the open sections, with their writes.
