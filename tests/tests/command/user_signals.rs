@@ -31,7 +31,7 @@ pub fn warn_thrice(job: Running, receivers: usize, send: impl Fn(&str)) {
 fn in_every_mode(machines: &str, argument: &str, target: &str) {
     let sandbox = Sandbox::new();
     with_programs(&sandbox);
-    for mode in ["stop", "continue"] {
+    for mode in ["stop", "continue", "restart"] {
         for (program, receivers) in [("-- ./warned", 1), ("--ranks 3 -- ./ranks", 3)] {
             let options =
                 format!("{machines} --on-failure {mode} --failure-timeout 60s {program} {argument}");
@@ -68,10 +68,51 @@ fn they_are_passed_on_over_ssh() {
 fn one_that_the_program_does_not_handle_ends_it() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/patient.c", &[]);
-    for mode in ["stop", "continue"] {
+    for mode in ["stop", "restart"] {
         let job = sandbox.start(&format!("run --on-failure {mode} --failure-timeout 60s -- ./patient"));
         await_lines(&job, "ready", 1);
         signal(job.pid(), Signal::USR1);
         assert_eq!(job.finish().status.code(), Some(138));
     }
+}
+
+#[test]
+fn one_that_going_back_undoes_comes_again_and_one_that_a_checkpoint_has_does_not() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/warned.c", &[]);
+    let start = |options: &str| {
+        let name = sandbox.job_name();
+        sandbox.start(&format!(
+            "run --name {name} --on-failure restart --failure-timeout 60s {options} -- ./warned"
+        ))
+    };
+    let go_back = |job: &Running| {
+        signal(node_pid(&await_workers(&sandbox, 4), 0), Signal::KILL);
+        await_lines(job, "going back to checkpoint", 1);
+    };
+    let finish = |job: Running| {
+        signal(job.pid(), Signal::USR2);
+        assert_eq!(job.finish().success(), "1 warnings\n");
+    };
+
+    let job = start("--checkpoint-every 1h --data data");
+    await_lines(&job, "ready\n", 1);
+    signal(job.pid(), Signal::TERM);
+    assert_eq!(job.finish().status.code(), Some(143));
+    let job = start("--checkpoint-every 1h --data data --resume");
+    await_workers(&sandbox, 4);
+    signal(job.pid(), Signal::USR1);
+    await_lines(&job, "warned\n", 1);
+    go_back(&job);
+    finish(job);
+
+    let job = start("--checkpoint-every 100ms");
+    await_lines(&job, "ready\n", 1);
+    signal(job.pid(), Signal::USR1);
+    await_lines(&job, "warned\n", 1);
+    let count = || sandbox.status()?["restart"]["checkpoints"].as_u64();
+    let first = eventually("a count", count);
+    eventually("later checkpoints", || count().filter(|&it| it > first + 2));
+    go_back(&job);
+    finish(job);
 }

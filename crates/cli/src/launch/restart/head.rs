@@ -165,7 +165,8 @@ impl<'a> Head<'a> {
         let surroundings = Surroundings::own(nodes::environment(setting))?;
         let wardens = machines.iter().map(|&machine| start(setting, &surroundings, machine, events.clone()));
         let wardens = wardens.collect::<anyhow::Result<Vec<_>>>()?;
-        let readers = wardens.clone();
+        let (readers, signalled) = (wardens.clone(), wardens.clone());
+        signals::forward_user_signals(move |signal| tell_all(&signalled, &Down::Signal(signal)));
         // A job that resumes must compare its input with the checkpoint's before the program can ask for any.
         let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
         input::read(

@@ -6,6 +6,7 @@ use crate::launch::report::Progress;
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::Rest;
+use lockclock_sys::user_signal::UserSignal;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::io;
@@ -30,6 +31,8 @@ pub enum Down {
     Adjourn,
     /// Since then, the output's reader has gone.
     OutputCut,
+    /// For the program.
+    Signal(UserSignal),
     /// Another warden has reported this end.
     End(Ending),
     /// The connection to this machine is lost, so the job must do without it.

@@ -229,6 +229,7 @@ fn obey_head(warden: &Arc<Warden>) {
                 }
                 Down::OutputCut => state.logic.is_output_cut = true,
                 Down::Beat => {}
+                Down::Signal(signal) => super::user_signals::add(signal),
                 Down::Query => describe(state),
                 Down::Shun(machine) => state.logic.agreement.note_gone(machine),
                 Down::End(ending) => state.logic.agreement.end(ending),
