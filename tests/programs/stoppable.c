@@ -154,7 +154,7 @@ int main(int count, char **arguments) {
     }
     for (int turn = 0; has("watchdog") && turn < 50; turn++) {
         signal(SIGTERM, leave_soon);
-        CHECK(system(turn % 2 ? "kill $PPID" : "sh -c \"kill $PPID\"; :") == 0);
+        CHECK(system(turn % 2 || has("children_only") ? "kill $PPID" : "sh -c \"kill $PPID\"; :") == 0);
         while (!is_told_to_leave) usleep(1000);
         is_told_to_leave = 0;
     }

@@ -72,11 +72,9 @@ pub enum FromWorker {
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
     Signalled(Duration),
-    /// The program was given a SIGTERM at this time, though it may have come from outside. Answered by a lease.
-    Doubted(Duration),
     /// With `--data`: this thread is about to start a child. Answered by a lease.
     Spawning(i32),
-    /// The process with this id has sent SIGTERM, and is gone. Answered by [`ToWorker::Descends`].
+    /// The process with this id has sent SIGTERM, or is an ancestor of that. Answered by [`ToWorker::Descends`].
     AskDescent(u32),
     /// At this time a child has failed, or another program's pipe has ended, and the program sees that.
     /// Answered by a lease.

@@ -309,7 +309,8 @@ fn nor_is_the_failure_of_a_child_that_has_handled_it_first() {
 
 #[test]
 fn a_sigterm_from_a_child_that_has_gone_reaches_the_programs_handler() {
-    let job = Stoppable::new("20 watchdog");
+    // Otherwise nothing can show whose grandchild a sender was, once it has been reaped.
+    let job = Stoppable::new(if may_follow() { "20 watchdog" } else { "20 watchdog children_only" });
     job.shell("touch go");
     job.start(NO_CHECKPOINTS).finish().success();
 }

@@ -7,4 +7,5 @@ mod refusals;
 mod rejoining;
 mod resuming;
 mod running;
+mod senders;
 mod stoppable;

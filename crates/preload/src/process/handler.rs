@@ -15,7 +15,7 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{rights, signals, single_thread, stop};
 use crate::libraries::loader;
 use crate::remote::vacancies;
-use crate::restart::{effects, files, termination};
+use crate::restart::{effects, files};
 use crate::services::output::{self, write_output};
 use crate::services::{mappings, settings, streams};
 use crate::stdlib::clocks;
@@ -45,9 +45,6 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
         runtime::note_programs_stack(registers[libc::REG_RSP as usize] as usize);
     }
     effects::note_call(number, registers[libc::REG_RSP as usize] as usize);
-    if in_program() && !is_child() && number != libc::SYS_rt_sigreturn {
-        termination::keep_watch();
-    }
     if number == libc::SYS_sched_yield && !is_watched() && atomics::is_worker() {
         spinning::note_yield(context);
     }

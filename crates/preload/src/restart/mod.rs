@@ -11,6 +11,7 @@ mod locks;
 pub mod owners;
 mod producers;
 mod reaping;
+mod senders;
 pub mod termination;
 
 use crate::base::context::Flag;

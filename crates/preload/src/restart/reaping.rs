@@ -31,14 +31,10 @@ pub fn wait(mut call: SystemCall, tell: fn(&FromWorker)) -> Result<usize, Errno>
     // SAFETY: the kernel has just written there. A `wait4` that gives 0 has not.
     let told = |place| unsafe { (call.arguments[index] as *const c_int).add(place).read_unaligned() };
     if if is_wait4 { result > 0 } else { told(CHILD) > 0 } {
-        let is_last = !termination::has_children();
+        let is_last = !lockclock_sys::ancestry::has_children();
         let exposure = exposure.unwrap_or(Some(Suspicion::Slight));
         if let Some(suspicion) = termination::note_end(told(status), exposure, is_last) {
             tell(&FromWorker::ChildFailed(suspicion, since_boot()));
-        }
-        // This worker may end before it is next saved.
-        if let Some(doubt) = termination::take_doubt() {
-            tell(&doubt);
         }
         if is_last {
             tell(&FromWorker::Change(Change::Reaped));

@@ -39,8 +39,6 @@ pub struct ChildFailures {
     slight: Option<Duration>,
     brief: Option<Duration>,
     strong: Option<Duration>,
-    /// When the program was last given a SIGTERM that may have come from outside.
-    doubted: Option<Duration>,
     /// The workers that ignore their children's ends, and had some at the last look.
     heedless: BTreeSet<u32>,
 }
@@ -53,15 +51,6 @@ impl ChildFailures {
             Suspicion::Strong => &mut self.strong,
         };
         *last = Some(time).max(*last);
-    }
-
-    pub fn note_doubt(&mut self, time: Duration) {
-        self.doubted = Some(time).max(self.doubted);
-    }
-
-    /// Whether the program may have been given the SIGTERM for which the job was asked to stop at this time.
-    pub fn has_doubt(&self, asked: Duration) -> bool {
-        self.doubted.is_some_and(|it| it + SIGNALLING_TIME > asked)
     }
 
     /// Notes whether a worker that ignores its children's ends has any. Each such end counts as a failure.

@@ -70,11 +70,6 @@ impl State {
     pub fn has_seen_sigterm(&self) -> bool {
         let can_go_back = || self.logic.heritage.iter().all(|it| it.undo.irreversible().is_none());
         self.signalled.is_some_and(|time| self.run.failures.spoil_checkpoints(time, can_go_back()))
-            || self
-                .asked_to_stop
-                .into_iter()
-                .chain(self.signalled)
-                .any(|time| self.run.failures.has_doubt(time))
     }
 }
 

@@ -131,9 +131,6 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 settle(is_settled)?;
             }
             FromWorker::Signalled(time) => term.with(|state| state.note_sigterm(time)).and_then(|()| go())?,
-            FromWorker::Doubted(time) => {
-                term.with(|state| state.run.failures.note_doubt(time)).and_then(|()| grant())?
-            }
             FromWorker::ChildFailed(suspicion, time) => {
                 term.with(|state| state.run.failures.note(suspicion, time)).and_then(|()| grant())?
             }
@@ -169,7 +166,9 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 grant()?
             }
             FromWorker::AskDescent(sender) => {
-                let descends = term.with(|state| state.run.workers.lineage.clone())?.descends(sender);
+                let lineage = term.with(|state| state.run.workers.lineage.clone())?;
+                let descends =
+                    if bears_mark(sender, founder) { Some(true) } else { lineage.descends(sender) };
                 warden::send(socket, &encode(&ToWorker::Descends(descends))).map_err(|_| Over)?
             }
             FromWorker::Renew => grant()?,
@@ -204,6 +203,14 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             }
         }
     }
+}
+
+/// Whether a process was started as a node or worker of the job that has this `founder`, by any warden under this kernel.
+fn bears_mark(pid: u32, founder: u64) -> bool {
+    let (start, end) = (format!("{}=", warden::COMMAND_VARIABLE), format!(" {founder}"));
+    let is_mark =
+        |variable: &[u8]| variable.starts_with(start.as_bytes()) && variable.ends_with(end.as_bytes());
+    std::fs::read(format!("/proc/{pid}/environ")).is_ok_and(|all| all.split(|&byte| byte == 0).any(is_mark))
 }
 
 /// Lets a new worker begin, or sends it the process that it is to become.
