@@ -16,7 +16,7 @@ The count is per task and job name, in a small file under `/tmp/lockclock-steps-
 its last bit chooses between two sets of ports. So a command whose predecessor left early can knock at that job's ports, and wait until it has ended everywhere. With `--port` it cannot, and fails instead.
 
 The cost is that a task cannot rejoin its job by running the command again, which was promised only for `--host-index`. There that promise rules the count out, and the
-[bug stays](../tests/known_bugs/launch/2_loop_of_jobs_with_host_index_mixes_their_inputs_after_a_failure/README.md). A script that skips a command on one machine is still out of step, and a container with a fresh `/tmp` for each command counts nothing.
+bug stayed until [1371](1371-a-returning-command-or-the-next.md). A script that skips a command on one machine is still out of step, and a container with a fresh `/tmp` for each command counts nothing.
 
 ## Waiting for scripts
 

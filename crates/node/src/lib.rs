@@ -9,6 +9,7 @@ pub mod control;
 mod daemon;
 mod disk;
 pub mod emulation;
+pub mod enquiry;
 pub mod figures;
 mod keepalive;
 mod launcher;
@@ -97,8 +98,7 @@ fn prepare(
     let mut ready = None;
     while let Ok(Order::Bind(mut plan)) = launcher.orders.recv() {
         drop(ready.take());
-        let builds = program::builds(&command[0], plan.job.mode);
-        plan.identity = seal::fingerprint(&[&plan.identity, builds.as_flattened()].concat());
+        add_builds(&mut plan, &command[0]);
         let refusal = |port_taken, reason| Notice::Unbound { port_taken, reason };
         let folder = plan.data.as_ref().map(|data| DataFolder::claim(&data.path, slot)).transpose();
         launcher.tell(
@@ -120,6 +120,12 @@ fn prepare(
         );
     }
     ready.ok_or_else(|| io::Error::other("the launcher said go before this node could listen"))
+}
+
+/// Makes the builds of the library and the program part of the job's identity.
+fn add_builds(plan: &mut Plan, program: &std::ffi::OsStr) {
+    let builds = program::builds(program, plan.job.mode);
+    plan.identity = seal::fingerprint(&[&plan.identity, builds.as_flattened()].concat());
 }
 
 fn explain(slot: Slot, plan: &Plan, error: &io::Error) -> String {

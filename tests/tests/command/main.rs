@@ -5,6 +5,7 @@ mod hostile;
 mod hosts;
 mod install;
 mod link;
+mod loops;
 mod placement;
 mod profile;
 mod refusals;

@@ -14,6 +14,7 @@ pub mod nodes;
 mod ports;
 pub mod preflight;
 mod profile;
+mod rejoining;
 mod report;
 pub mod restart;
 pub mod setting;
@@ -97,6 +98,10 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     if turn.is_early {
         await_predecessor(&setting)?;
     }
+    let record = match setting.cluster.role {
+        Role::Member(machine) => rejoining::Record::take(&setting, machine)?,
+        _ => None,
+    };
     let report = Arc::new(Report::prepare(options, &setting, file)?);
     let outcome = if setting.checkpoints.is_some() {
         restart::run(setting, &report)
@@ -105,6 +110,7 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     }?;
     if !outcome.has_left {
         turn.end();
+        record.into_iter().for_each(rejoining::Record::end);
     }
     stdin::leave_rest()
         .unwrap_or_else(|error| say(format_args!("cannot move on in standard input: {error}")));

@@ -253,12 +253,17 @@ impl Setting {
         let Some(turn) = self.turn.checked_sub(1).filter(|_| self.port.is_none()) else {
             return Ok(Vec::new());
         };
-        let mut last = self.clone().with_turn(turn);
-        let addresses = if last.checkpoints.is_some() {
-            last.fix_port()?;
-            last.wardens_addresses()?
+        self.clone().with_turn(turn).others_addresses()
+    }
+
+    /// Where each other machine listens for as long as it is in the job.
+    pub fn others_addresses(&self) -> anyhow::Result<Vec<SocketAddr>> {
+        let addresses = if self.checkpoints.is_some() {
+            let mut fixed = self.clone();
+            fixed.fix_port()?;
+            fixed.wardens_addresses()?
         } else {
-            last.plan()?.addresses.into_iter().step_by(self.job.nodes_per_host.into()).collect()
+            self.plan()?.addresses.into_iter().step_by(self.job.nodes_per_host.into()).collect()
         };
         let others = (0..).zip(addresses).filter(|&(machine, _)| Some(machine) != self.cluster.own_machine());
         Ok(others.map(|(_, address)| address).collect())

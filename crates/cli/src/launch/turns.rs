@@ -52,21 +52,10 @@ impl Turn {
     }
 
     fn count(task: u32, step: &Step, name: &str) -> io::Result<Self> {
-        let key = fingerprint(format!("{:?}", (start_of(task), &step.id, step.machine, name)).as_bytes());
-        let key = u64::from_le_bytes(*key.first_chunk().expect("a hash is longer"));
-        let path = folder().join(format!("{task}-{key:016x}"));
+        let key = key_of(&(start_of(task), &step.id, step.machine, name));
         // The task itself has no command after it, and leaves no file.
         let is_last = task == process::id();
-        if !is_last {
-            match fs::DirBuilder::new().mode(0o700).create(folder()) {
-                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-                _ => {}
-            }
-        }
-        let status = fs::symlink_metadata(folder())?;
-        if !status.is_dir() || status.uid() != geteuid().as_raw() {
-            return Err(io::Error::other("it is not your folder"));
-        }
+        let path = own_folder(!is_last)?.join(format!("{task}-{key:016x}"));
         let mut record = File::options().append(true).create(!is_last).open(&path)?;
         let marks = fs::read(&path)?;
         record.write_all(&[BEGUN])?;
@@ -83,6 +72,28 @@ impl Turn {
             debug!("the next command will look whether this job still runs: {error}");
         }
     }
+}
+
+/// A number to name a record by.
+pub fn key_of(things: &impl std::fmt::Debug) -> u64 {
+    u64::from_le_bytes(
+        *fingerprint(format!("{things:?}").as_bytes()).first_chunk().expect("a hash is longer"),
+    )
+}
+
+/// The folder of this user's records. It is made if it is missing and `is_needed`.
+pub fn own_folder(is_needed: bool) -> io::Result<PathBuf> {
+    if is_needed {
+        match fs::DirBuilder::new().mode(0o700).create(folder()) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+    }
+    let status = fs::symlink_metadata(folder())?;
+    if !status.is_dir() || status.uid() != geteuid().as_raw() {
+        return Err(io::Error::other("it is not your folder"));
+    }
+    Ok(folder())
 }
 
 /// Not in `$TMPDIR`, which a script may change from job to job.

@@ -50,9 +50,10 @@ use super::signals;
 use crate::terminal::say;
 use lockclock_protocol::job::Ending;
 use lockclock_sys::descendants::{adopt_orphans, children, end_descendants};
+use network::{Message, Network};
 use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::Signals;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 /// Runs a job that restarts.
 pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome> {
@@ -72,6 +73,18 @@ pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome
     };
     outcome.ending.reason.iter().for_each(say);
     Ok(outcome)
+}
+
+/// Listens in the place of `machine`'s warden, and sends nothing. Tells of each beat whether its sender's job has formed.
+pub fn overhear(mut setting: Setting, machine: u16) -> anyhow::Result<std::io::Result<mpsc::Receiver<bool>>> {
+    setting.fix_port()?;
+    let (sender, beats) = mpsc::channel();
+    let listening = Network::of(&setting, machine)?.listen(machine, move |messages| {
+        while let Some(Message::Beat(beat)) = messages.next()
+            && sender.send(beat.incarnation().is_some()).is_ok()
+        {}
+    });
+    Ok(listening.map(|()| beats))
 }
 
 /// A warden with no head dies of a signal, as its machine might. With `--data`, SIGTERM ends the job in good order instead.

@@ -3,9 +3,12 @@
 //! Beats go to every machine, and may be lost. Notes go by connections of their own, which last for one incarnation.
 //! When one of those breaks, the incarnation has failed.
 
+use crate::launch::setting::Setting;
+use anyhow::Context;
 use lockclock_node::emulation::Interface;
 use lockclock_node::net::listening_address;
-use lockclock_node::seal::{JobKey, SealedStream};
+use lockclock_node::seal::{JobKey, SealedStream, fingerprint};
+use lockclock_node::version::Version;
 use lockclock_protocol::restart::{Beat, Note};
 use std::collections::VecDeque;
 use std::io;
@@ -67,6 +70,23 @@ impl Strangers {
 }
 
 impl Network {
+    /// As `machine`'s warden has it.
+    pub fn of(setting: &Setting, machine: u16) -> anyhow::Result<Self> {
+        let plan = setting.plan()?;
+        Ok(Self {
+            addresses: setting.wardens_addresses()?,
+            identity: fingerprint(format!("{:?} {}", plan.identity, Version::own()).as_bytes()),
+            key: plan.key,
+            timeout: setting.job.failure_timeout,
+            link: plan
+                .link
+                .map(|link| link.interface(machine))
+                .transpose()
+                .context("cannot set up --link")?,
+            mtu: plan.mtu,
+        })
+    }
+
     /// Hands each connection's messages to `serve`, on a thread of its own.
     pub fn listen(
         &self,

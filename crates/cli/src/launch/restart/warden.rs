@@ -129,27 +129,16 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     let machine = setting.cluster.own_machine().expect("a warden is one machine's");
     let terminations =
         setting.data.as_ref().map(|_| SignalsInfo::<WithRawSiginfo>::new([SIGTERM])).transpose()?;
-    let plan = setting.plan()?;
-    let (addresses, timeout) = (setting.wardens_addresses()?, setting.job.failure_timeout);
-    let address = addresses[usize::from(machine)];
-    afford_connections(machine, addresses.len())?;
-    let identity =
-        fingerprint(format!("{:?} {}", plan.identity, lockclock_node::version::Version::own()).as_bytes());
+    let network = Network::of(&setting, machine)?;
+    let address = network.addresses[usize::from(machine)];
+    afford_connections(machine, network.addresses.len())?;
     std::sync::LazyLock::force(&super::files::STARTED);
     std::sync::LazyLock::force(&super::files::FIRST_DIRECTORY);
     let me =
         Peer { machine, boot: u64::from_le_bytes(random()), disks: name_of_disks(setting.data.is_some()) };
     let folder = setting.data.as_ref().map(|data| Folder::open(&data.path, machine, Label::of(&setting)));
     let folder = folder.transpose()?.inspect(|_| files::note_sound_disks());
-    let link = plan.link.map(|link| link.interface(machine)).transpose().context("cannot set up --link")?;
-    let warden = Arc::new(Warden::new(
-        setting,
-        me,
-        Network { addresses, key: plan.key, identity, timeout, link, mtu: plan.mtu },
-        streams,
-        report,
-        folder,
-    ));
+    let warden = Arc::new(Warden::new(setting, me, network, streams, report, folder));
     let listen = || {
         let listener = warden.clone();
         warden.network.listen(machine, move |messages| hear(&listener, messages))
