@@ -1,15 +1,10 @@
 //! The runtime's own file descriptors, in a process that belongs to someone else.
 
 use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_getfd, fcntl_setfd, retry_on_intr};
-use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
-use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
-    SendFlags, recvmsg, sendmsg,
-};
-use std::io::{self, IoSlice, IoSliceMut};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
-use std::os::unix::net::UnixStream;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Where the runtime keeps its descriptors: above those of most programs, below the usual limit of 1,024.
@@ -52,38 +47,10 @@ fn bit_of(file: RawFd) -> u64 {
 
 /// Sends one byte, and a descriptor with it.
 pub fn send_file(socket: BorrowedFd, file: BorrowedFd) -> io::Result<()> {
-    send_files(socket, &[file])
-}
-
-/// The same with one or two.
-fn send_files(socket: BorrowedFd, files: &[BorrowedFd]) -> io::Result<()> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+    let files = [file];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(files));
+    control.push(SendAncillaryMessage::ScmRights(&files));
     retry_on_intr(|| sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL))?;
     Ok(())
-}
-
-/// Asks the reader of a job's output for the file to which it writes that. The question is a socket for the answer. If the
-/// output is a pipe, it is sent to the socket of this `name` instead, with the pipe as the proof of who asks.
-pub fn ask_for_output(output: BorrowedFd, name: Option<&str>) -> io::Result<OwnedFd> {
-    let (ours, theirs) = UnixStream::pair()?;
-    if let Some(name) = name {
-        let socket = net::socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
-        net::connect(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
-        send_files(socket.as_fd(), &[output, theirs.as_fd()])?;
-    } else {
-        send_file(output, theirs.as_fd())?;
-    }
-    drop(theirs);
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let mut control = RecvAncillaryBuffer::new(&mut space);
-    retry_on_intr(|| {
-        recvmsg(&ours, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)
-    })?;
-    let file = control.drain().find_map(|message| match message {
-        RecvAncillaryMessage::ScmRights(mut files) => files.next(),
-        _ => None,
-    });
-    file.ok_or(io::ErrorKind::Unsupported.into())
 }

@@ -16,6 +16,7 @@ pub mod pages;
 pub mod process;
 pub mod source;
 pub mod spin;
+pub mod spool;
 pub mod stack;
 pub mod user_signal;
 pub mod warden;

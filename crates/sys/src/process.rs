@@ -21,8 +21,8 @@ pub const GUARD_BYTES: usize = 8;
 pub const MACHINES_VARIABLE: &str = "LOCKCLOCK_MACHINES";
 /// The digits of those of the job's standard input and output that are files, although a worker may have a pipe instead.
 pub const FILES_VARIABLE: &str = "LOCKCLOCK_STANDARD_FILES";
-/// If the job's output is a pipe: the socket at which its reader can be [asked](crate::descriptor::ask_for_output) for its file.
-pub const OUTPUT_VARIABLE: &str = "LOCKCLOCK_OUTPUT";
+/// It has this too, if workers can only append to an output in which they could natively seek.
+pub const MADE_A_LOG: char = 'L';
 /// Set if the job's command was started with its standard input closed.
 pub const NO_INPUT_VARIABLE: &str = "LOCKCLOCK_NO_INPUT";
 /// The signal that has a threads program's worker flush its output and exit: the last of the real-time ones. A worker

@@ -6,6 +6,7 @@ mod hosts;
 mod install;
 mod link;
 mod loops;
+mod output_file;
 mod placement;
 mod profile;
 mod refusals;

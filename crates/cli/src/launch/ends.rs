@@ -1,5 +1,7 @@
 //! Where a command's standard streams lead, which a job that restarts must know on every machine.
 
+use super::nodes::console::is_one_place;
+use super::nodes::spool::Shape;
 use lockclock_node::seal::fingerprint;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
@@ -20,6 +22,8 @@ pub struct Ends {
     outputs: Vec<OsString>,
     /// The name of the file that takes its output, if it is one. That may be by way of an `srun` on its machine.
     pub output_file: Option<OsString>,
+    /// How its own output is, if that is a file. One that takes errors too is a log, since those wait for no checkpoint.
+    pub output_shape: Option<Shape>,
     /// That file was empty and not open for appending, as the shell's `>` leaves it.
     pub is_emptied: bool,
     /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
@@ -44,8 +48,11 @@ impl Ends {
         let step = super::slurm::Step::current().filter(|it| it.machine == 0 && is_piped && adjourns);
         let printer = step.and_then(|it| it.local_printer()).map_or("self".into(), |pid| pid.to_string());
         let (output_file, is_emptied) = output_file_of(&printer).unzip();
+        let mut output_shape = Shape::own();
+        output_shape.iter_mut().for_each(|it| it.is_log |= is_one_place());
         Self {
             output_file,
+            output_shape,
             is_emptied: is_emptied == Some(true),
             input: InputFile::own(),
             is_write_only: super::stdin::is_write_only(),

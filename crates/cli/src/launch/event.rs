@@ -18,6 +18,8 @@ pub enum Event {
     Forward(UserSignal),
     /// The job must stop, for this reason.
     Stop(String),
+    /// The output is not what the program has written, so the job has failed even if that has ended well.
+    Spoilt(String),
     /// The connection to a node's machine has ended. The node may not know that, and run on.
     Disconnected(Slot),
 }

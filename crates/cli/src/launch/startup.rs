@@ -79,7 +79,7 @@ fn await_answers(
             Event::Signal(signal) => bail!(Interrupted(signal)),
             // Natively too a program dies of one that comes before it has begun.
             Event::Forward(signal) => bail!(Interrupted(signal.number)),
-            Event::Stop(reason) => bail!(reason),
+            Event::Stop(reason) | Event::Spoilt(reason) => bail!(reason),
             Event::Disconnected(_) => continue,
             // Closed without an answer, which `status` takes to mean that the job is not running yet.
             Event::Query(_) => continue,

@@ -13,7 +13,7 @@ use crate::remote::descriptors::{self, is_channel, own_numbers};
 use crate::remote::handover::{Name, Parcel, Parcels, lift};
 use crate::services::output;
 use crate::services::output::stand_ins::{self, Role};
-use libc::{STDERR_FILENO, STDIN_FILENO, STDOUT_FILENO, c_int};
+use libc::{STDERR_FILENO, STDIN_FILENO, c_int};
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use lockclock_sys::descriptor::FIRST_PRIVATE;
@@ -65,9 +65,7 @@ fn bequeath(inbox: Option<Name>) -> Vec<(c_int, Bequest, (u64, u64))> {
             Some(stream) if matches!(kind, FileType::Socket | FileType::Fifo) => Bequest::Stream(stream),
             _ if is_channel(number) => Bequest::StandIn(Role::Others),
             _ if parcel.as_ref().is_some_and(|parcel| parcel.add(file, number).is_ok()) => Bequest::Handed,
-            _ if output::real_file::is_jobs_file((status.st_dev, status.st_ino)) => {
-                Bequest::Stream(STDOUT_FILENO)
-            }
+            Some(stream) if kind.is_file() => Bequest::Stream(stream),
             _ if kind == FileType::CharacterDevice && status.st_rdev == DEV_NULL => Bequest::Null,
             _ if number == STDIN_FILENO => Bequest::StandIn(Role::Input),
             _ if number > STDERR_FILENO => Bequest::StandIn(Role::Others),

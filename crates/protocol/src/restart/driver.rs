@@ -135,6 +135,10 @@ pub trait Driver {
     /// Lets out the output that begins at `offset`, but for what this warden has let out before. The agreement is told
     /// once it is known to be out.
     fn show(&self, offset: u64, output: &[u8]);
+    /// Returns once the file that takes the output has been changed so. Only a driver whose output is a file is asked.
+    fn rewrite(&self, _rewrites: &[super::Rewrite]) -> Result<(), Over> {
+        unreachable!("this driver's output is no file")
+    }
 
     /// Writes to this machine's disk, if the job has `--data`.
     fn keep(&self, entry: Entry) -> Result<(), String>;

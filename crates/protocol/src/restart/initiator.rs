@@ -327,6 +327,9 @@ impl<D: Driver> Initiator<'_, D> {
             }
         };
         term.keep(Entry::Shown(end)).map_err(|what| term.stop(what))?;
+        if !self.manifest.rewrites.is_empty() {
+            term.rewrite(&std::mem::take(&mut self.manifest.rewrites))?;
+        }
         let rest = unshown(&self.manifest.output, self.manifest.output_offset, end).to_vec();
         (self.manifest.output_offset, self.manifest.output) = (end, Arc::new(rest.into()));
         let Some(ending) = self.manifest.ending.clone() else { return Ok(()) };
@@ -347,6 +350,11 @@ impl<D: Driver> Initiator<'_, D> {
         let input = self.term.change(|state| state.input.digest(manifest.input_read))?;
         let (output_offset, output_file) =
             (self.manifest.output_offset, self.term.rules().output_file.map(Into::into));
+        let mut rewrites = self.manifest.rewrites.to_vec();
+        // The program may have ended since the cut.
+        let is_covered = |it: &mut super::Rewrite| it.final_length.is_none() || manifest.ending.is_some();
+        self.term.change(|state| rewrites.extend(state.run.rewrites.extract_if(.., is_covered)))?;
+        let manifest = Manifest { rewrites: Arc::new(rewrites), ..manifest };
         self.manifest = Manifest { input, output, unfinished, output_offset, output_file, ..manifest };
         let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
         planted::bug!(OutputLetOutEarly => self.let_out().await?);

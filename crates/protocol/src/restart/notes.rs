@@ -149,6 +149,8 @@ pub struct Manifest {
     pub output: Arc<ByteBuf>,
     /// So many of its last bytes begin a line, and wait for a later checkpoint to finish that.
     pub unfinished: usize,
+    /// What is to be changed in its file once that has been shown.
+    pub rewrites: Arc<Vec<super::Rewrite>>,
     /// The file that took it, if one did.
     pub output_file: Option<OsString>,
     /// Bytes of standard input that had been read.

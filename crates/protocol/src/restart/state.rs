@@ -55,6 +55,8 @@ pub struct Run {
     pub ending: Option<Ending>,
     /// At the initiator: every worker seems to be blocked for good. The nodes must stay quiet until that is certain.
     pub is_still: bool,
+    /// At the initiator, which runs `main`: what that has changed in its earlier output since the last commit.
+    pub rewrites: Vec<super::Rewrite>,
     /// The initiator wants all that the workers have written, for the next commit. After SIGTERM it may not have shown the last.
     pub is_output_wanted: bool,
     /// The files and lengths of the [`Record::Uncopied`] that have come, until this machine's recorder takes them.

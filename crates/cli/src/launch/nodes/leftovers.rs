@@ -6,29 +6,33 @@
 use super::output::Stream;
 use crate::terminal::say;
 use lockclock_node::control;
-use lockclock_sys::descendants::{children, children_of, end_descendants};
+use lockclock_sys::descendants::{children, children_of, end_descendants, numbered};
+use lockclock_sys::spool::{is_spool, path_of};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::Pid;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::process::{Pid, getpid};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::fs::{self, File};
 use std::io::{self, PipeReader, Write};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{ChildStdout, Command, Stdio};
+use std::process::{Child, ChildStdout, Command, Stdio};
 use std::thread;
+use std::time::Duration;
 
 /// The hidden subcommands.
 pub const SEND_COMMAND: &str = "send-rest";
 pub const SHOW_COMMAND: &str = "show-rest";
 pub const HOLD_COMMAND: &str = "hold-input";
 const PIECE_BYTES: usize = 64 << 10;
+const SPOOL_POLL: Duration = Duration::from_secs(1);
 
 /// Those of one machine.
 pub struct Leftovers {
     /// Where their output and their errors come, unless both streams are one or none of them has those open.
-    pub sockets: Vec<OwnedFd>,
+    pub sockets: Vec<(Stream, OwnedFd)>,
     /// This process's children from before the job.
     pub strangers: Vec<Pid>,
 }
@@ -58,9 +62,16 @@ impl Leftovers {
 
     /// Has their output shown on this process's own streams.
     pub fn show_here(self) {
-        for (socket, place) in self.sockets.into_iter().zip([Stdio::from(io::stdout()), io::stderr().into()])
-        {
-            leave(Command::new("cat").stdin(socket).stdout(place).stderr(Stdio::null()));
+        for (stream, socket) in self.sockets {
+            let place = if stream == Stream::Out { Stdio::from(io::stdout()) } else { io::stderr().into() };
+            if is_spool(socket.as_fd()) {
+                // `cat` would stop at its present end.
+                let mut sender = own_command(SEND_COMMAND);
+                sender.stdin(socket).stdout(Stdio::piped()).stderr(Stdio::null());
+                leave(&mut sender).and_then(|it| it.stdout).into_iter().for_each(leave_to_show);
+            } else {
+                leave(Command::new("cat").stdin(socket).stdout(place).stderr(Stdio::null()));
+            }
         }
     }
 
@@ -74,10 +85,19 @@ impl Leftovers {
         let mut connection = std::mem::ManuallyDrop::new(io::stdout().lock());
         let has_output = !self.sockets.is_empty();
         control::send(&mut *connection, &message(Farewell { processes: self.processes(), has_output }))?;
-        let mut sockets = self.sockets.into_iter();
-        let Some(output) = sockets.next() else { return Ok(()) };
-        let errors = sockets.next().map_or_else(|| File::open("/dev/null").map(OwnedFd::from), Ok)?;
-        Err(own_command(SEND_COMMAND).stdin(output).stderr(errors).exec())
+        if !has_output {
+            return Ok(());
+        }
+        let mut sender = own_command(SEND_COMMAND);
+        sender.stdin(Stdio::null()).stderr(File::open("/dev/null")?);
+        for (stream, socket) in self.sockets {
+            if stream == Stream::Out {
+                sender.stdin(socket)
+            } else {
+                sender.stderr(socket)
+            };
+        }
+        Err(sender.exec())
     }
 }
 
@@ -89,6 +109,22 @@ pub fn is_awaiting_input(pipe: &PipeReader, strangers: &[Pid]) -> bool {
     let is_complete =
         poll(&mut state, Some(&Timespec::default())).is_ok() && state[0].revents().contains(PollFlags::HUP);
     !is_complete && any_descendant(strangers, &holds)
+}
+
+/// Whether a descendant of this process has a spool open.
+pub fn is_held(spool: BorrowedFd, strangers: &[Pid]) -> bool {
+    // One look can miss a process whose parent is just ending.
+    (0..2).any(|_| any_descendant(strangers, &|process| holds(process, spool)))
+}
+
+fn holds(process: Pid, spool: BorrowedFd) -> bool {
+    fs::read_link(path_of(spool)).is_ok_and(|name| entries(process, "fd").any(|file| leads_to(&file, &name)))
+}
+
+/// Whether this is a spool, and another process may yet write to it.
+fn may_grow(file: BorrowedFd) -> bool {
+    let others = || numbered(c"/proc").into_iter().filter_map(Pid::from_raw).filter(|&it| it != getpid());
+    is_spool(file) && (0..2).any(|_| others().any(|process| holds(process, file)))
 }
 
 /// Whether a descendant of this process waits in a call that reads a pipe.
@@ -146,12 +182,14 @@ fn own_command(subcommand: &str) -> Command {
     command
 }
 
-fn leave(command: &mut Command) {
-    if let Err(error) = command.spawn() {
+fn leave(command: &mut Command) -> Option<Child> {
+    let started = command.spawn();
+    let explain = |error| {
         say(format_args!(
             "the output of the program's children will be lost: cannot start {command:?} ({error})"
-        ));
-    }
+        ))
+    };
+    started.map_err(explain).ok()
 }
 
 /// At the head: has the rest of a connection shown, which a [`Farewell`] has announced.
@@ -163,10 +201,20 @@ pub fn leave_to_show(connection: ChildStdout) {
 pub fn send() -> anyhow::Result<u8> {
     fn copy(socket: impl AsFd, stream: Stream) -> io::Result<()> {
         let mut buffer = vec![0; PIECE_BYTES];
-        while let count @ 1.. = rustix::io::retry_on_intr(|| rustix::io::read(&socket, &mut buffer[..]))? {
-            control::send(io::stdout().lock(), &(stream, ByteBuf::from(&buffer[..count])))?;
+        loop {
+            let may_grow = may_grow(socket.as_fd());
+            while let count @ 1.. = rustix::io::retry_on_intr(|| rustix::io::read(&socket, &mut buffer[..]))?
+            {
+                control::send(io::stdout().lock(), &(stream, ByteBuf::from(&buffer[..count])))?;
+            }
+            if !may_grow {
+                return Ok(());
+            }
+            if let sent @ 1.. = rustix::fs::tell(&socket)? {
+                fallocate(&socket, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, sent)?;
+            }
+            thread::sleep(SPOOL_POLL);
         }
-        Ok(())
     }
     let errors = thread::spawn(|| copy(io::stderr(), Stream::Err));
     let outcome = copy(io::stdin(), Stream::Out).and_then(|()| errors.join().expect("a panic aborts"));

@@ -3,7 +3,8 @@
 use super::Nodes;
 use super::leftovers::{self, Leftovers};
 use super::output::{self, Gatherer, Stream, Style, Tags};
-use super::pipes::{self, Questions};
+use super::pipes;
+use super::spool::{Shape, Spool};
 use crate::launch::event::News;
 use crate::shortage;
 use anyhow::Context;
@@ -11,10 +12,10 @@ use lockclock_node::control::{self, Notice, Order};
 use lockclock_node::program::own_path;
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Exit;
+use lockclock_protocol::restart::Rewrite;
 use lockclock_sys::descendants::{
     adopt_orphans, children, children_of, end_descendants, end_descendants_within, reap_orphans,
 };
-use lockclock_sys::process::OUTPUT_VARIABLE;
 use lockclock_sys::warden::ADJOURNS_VARIABLE;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
@@ -22,7 +23,7 @@ use signal_hook::consts::{SIGKILL, SIGTERM};
 use std::ffi::OsString;
 use std::io::PipeReader;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -84,6 +85,12 @@ impl NodeOptions {
 pub trait Sink: Send + Sync + 'static {
     fn hear(&self, slot: Slot, news: News);
     fn show(&self, stream: Stream, bytes: &[u8]);
+    /// The program has changed output that has been shown. An error says why the job must stop instead.
+    fn rewrite(&self, rewrite: Result<Rewrite, String>);
+    /// Whether `main` is to be brought back here from a checkpoint, with what its [`Spool`] held.
+    fn revives_main(&self) -> bool {
+        false
+    }
     /// All that was written before [`Local::flush_output`] has been shown.
     fn note_flushed(&self) {}
     /// Whether output is shown at once on this process's own streams, so that a worker could write there itself.
@@ -109,9 +116,10 @@ pub struct Local {
     pids: Vec<Pid>,
     /// Children from before the job, such as a shell's `>(tee log)`.
     strangers: Vec<Pid>,
-    gatherers: Vec<Gatherer>,
+    gatherers: Vec<(Stream, Gatherer)>,
     /// Where a byte has all of standard output shown.
     output: Option<OwnedFd>,
+    spool: Option<Arc<Spool>>,
     /// Then none of them may outlast this, since another incarnation is to have their files.
     restarts: bool,
     spares_children: bool,
@@ -139,7 +147,7 @@ impl Local {
     pub fn start(
         slots: Range<u16>,
         program: &[OsString],
-        mut environment: Vec<(OsString, OsString)>,
+        environment: Vec<(OsString, OsString)>,
         style: Style,
         input: Stdio,
         audience: Arc<dyn Sink>,
@@ -156,33 +164,13 @@ impl Local {
             strangers,
             gatherers,
             output: None,
+            spool: None,
             restarts,
             spares_children: false,
             audience: audience.clone(),
         };
         let tags = Arc::<Tags>::default();
-        let mut gather = |stream| {
-            let (shown, flushed) = (audience.clone(), audience.clone());
-            let show = move |bytes: &[u8]| shown.show(stream, bytes);
-            let style = Style { redraws: style.redraws || stream == Stream::Err, ..style };
-            let gives_file = stream == Stream::Out && audience.is_own_streams() && !style.tagged;
-            let flushed = move || flushed.note_flushed();
-            let (end, questions, thread) = if style.is_piped {
-                pipes::gather(gives_file, show, flushed)?
-            } else {
-                let (socket, thread) = output::gather(style, gives_file, tags.clone(), show, flushed)?;
-                (socket.try_clone()?.into(), Questions::Own(socket.into()), thread)
-            };
-            local.gatherers.push(thread);
-            std::io::Result::Ok((end, questions))
-        };
-        let (out, questions) = gather(Stream::Out)?;
-        let err = if style.merged { out.try_clone()? } else { gather(Stream::Err)?.0 };
-        environment.retain(|(name, _)| name != OUTPUT_VARIABLE);
-        match questions {
-            Questions::Own(socket) => local.output = Some(socket),
-            Questions::Named(name) => environment.push((OUTPUT_VARIABLE.into(), name.into())),
-        }
+        let [out, err] = local.open_streams(style, &tags)?;
         let mut input = if slots.start == 0 { Some(input) } else { None };
         for slot in slots.map(Slot) {
             let (ours, theirs) = UnixStream::pair()?;
@@ -202,9 +190,51 @@ impl Local {
         Ok(local)
     }
 
+    /// Gives the workers' standard output and error.
+    fn open_streams(&mut self, style: Style, tags: &Arc<Tags>) -> std::io::Result<[OwnedFd; 2]> {
+        let out = match style.file {
+            Some(_) if self.audience.is_own_streams() => std::io::stdout().as_fd().try_clone_to_owned()?,
+            Some(shape) => {
+                let shape = if self.first == 0 { shape } else { Shape::ELSEWHERE };
+                let (spool, end) = Spool::start(shape, self.audience.clone())?;
+                self.spool = Some(spool);
+                end
+            }
+            None => self.gather(Stream::Out, style, tags)?,
+        };
+        let err = if style.merged { out.try_clone()? } else { self.gather(Stream::Err, style, tags)? };
+        Ok([out, err])
+    }
+
+    fn gather(&mut self, stream: Stream, style: Style, tags: &Arc<Tags>) -> std::io::Result<OwnedFd> {
+        let (shown, flushed) = (self.audience.clone(), self.audience.clone());
+        let (show, flushed) = (move |bytes: &[u8]| shown.show(stream, bytes), move || flushed.note_flushed());
+        let style = Style { redraws: style.redraws || stream == Stream::Err, ..style };
+        let (end, bell, gatherer) = if style.is_piped {
+            pipes::gather(show, flushed)?
+        } else {
+            let (socket, gatherer) = output::gather(style, tags.clone(), show, flushed)?;
+            (socket.try_clone()?.into(), socket.into(), gatherer)
+        };
+        if stream == Stream::Out {
+            self.output = Some(bell);
+        }
+        self.gatherers.push((stream, gatherer));
+        Ok(end)
+    }
+
+    /// What takes standard output, if that stands in for a file.
+    pub fn spool(&self) -> Option<Arc<Spool>> {
+        self.spool.clone()
+    }
+
     /// Has all that the workers have written to standard output shown, even unfinished lines.
     pub fn flush_output(&self) {
         self.output.iter().for_each(|socket| _ = rustix::io::write(socket, b"\n"));
+        if let Some(spool) = &self.spool {
+            spool.flush();
+            self.audience.note_flushed();
+        }
     }
 
     /// Waits while a child of the program's has an input open that is not complete. It would take our going for its end.
@@ -230,20 +260,35 @@ impl Local {
         }
     }
 
-    /// Waits for the workers' last output, and gives the sockets if a child of the program's keeps one open.
-    fn await_output(&mut self) -> Vec<OwnedFd> {
+    /// Waits for the workers' last output, and gives the streams if a child of the program's keeps one open.
+    fn await_output(&mut self) -> Vec<(Stream, OwnedFd)> {
         let since = Instant::now();
         loop {
             reap_orphans(|child| self.pids.contains(&child));
-            if self.gatherers.iter().all(|gatherer| gatherer.thread.is_finished()) {
+            let is_held = |spool: &Arc<Spool>| leftovers::is_held(spool.as_fd(), &self.strangers);
+            if self.gatherers.iter().all(|(_, it)| it.thread.is_finished()) && !self.spool.iter().any(is_held)
+            {
                 return Vec::new();
             } else if since.elapsed() > HANDING_OVER
                 && children().iter().any(|it| !self.strangers.contains(it))
             {
-                return self.gatherers.drain(..).map(Gatherer::relieve).collect();
+                let spooled = self.close_spool().map(|rest| (Stream::Out, rest));
+                return self
+                    .gatherers
+                    .drain(..)
+                    .map(|(stream, it)| (stream, it.relieve()))
+                    .chain(spooled)
+                    .collect();
             }
             thread::sleep(since.elapsed().min(CHILDREN_POLL));
         }
+    }
+
+    fn close_spool(&mut self) -> Option<OwnedFd> {
+        let explain = |error| {
+            crate::terminal::say(format_args!("the output of the program's children will be lost: {error}"))
+        };
+        self.spool.take()?.close().map_err(explain).ok()
     }
 
     /// The nodes' children that have not ended: their workers, and the orphans that they have adopted.
@@ -356,9 +401,10 @@ impl Drop for Local {
             end_descendants(&self.strangers);
         } else if !end_all_that_can_die(&self.strangers) {
             // Those that are left keep the output open.
-            return;
+            self.gatherers.clear();
         }
-        for gatherer in self.gatherers.drain(..) {
+        self.close_spool();
+        for (_, gatherer) in self.gatherers.drain(..) {
             let _ = gatherer.thread.join();
         }
     }

@@ -6,6 +6,8 @@ pub mod local;
 pub mod output;
 mod pipes;
 pub mod relay;
+pub mod rewrites;
+pub mod spool;
 pub mod ssh;
 pub mod tether;
 
@@ -19,7 +21,8 @@ use local::{Local, Sink};
 use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Mode;
-use lockclock_sys::process::{FILES_VARIABLE, MACHINES_VARIABLE, NO_INPUT_VARIABLE};
+use lockclock_protocol::restart::Rewrite;
+use lockclock_sys::process::{FILES_VARIABLE, MACHINES_VARIABLE, MADE_A_LOG, NO_INPUT_VARIABLE};
 use output::{Stream, Style};
 use rustix::fs::FileType;
 use std::collections::BTreeSet;
@@ -80,8 +83,11 @@ pub fn start(
 
 /// How a job's output is treated, if its two streams are kept apart.
 pub fn style(setting: &Setting) -> Style {
+    let whole_lines = matches!(setting.job.mode, Mode::Ranks(2..));
+    let file = if setting.checkpoints.is_some() { setting.ends.output_shape } else { spool::Shape::own() };
     Style {
-        whole_lines: matches!(setting.job.mode, Mode::Ranks(2..)),
+        file: file.filter(|_| !whole_lines && !setting.tags_output),
+        whole_lines,
         tagged: setting.tags_output,
         merged: false,
         is_piped: setting.job.mode == Mode::Threads && !setting.tags_output,
@@ -98,8 +104,11 @@ pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
     let statuses = [rustix::fs::fstat(io::stdin()), rustix::fs::fstat(io::stdout())];
     let are_files =
         statuses.map(|status| status.is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file()));
-    let files: String =
+    let mut files: String =
         ('0'..).zip(are_files).filter_map(|(digit, is_file)| is_file.then_some(digit)).collect();
+    let is_made_log = setting.ends.output_shape.is_some_and(|it| it.is_log)
+        && spool::Shape::own().is_some_and(|it| !it.is_log);
+    files.extend(is_made_log.then_some(MADE_A_LOG));
     let own = || {
         env::vars_os()
             .filter(|(name, _)| name != NO_INPUT_VARIABLE)
@@ -139,6 +148,10 @@ impl Sink for Here {
             News::Notice(Notice::Profile(update)) => self.report.hear(Progress::Profile(update)),
             news => self.tell(Event::News(slot, news)),
         }
+    }
+
+    fn rewrite(&self, rewrite: Result<Rewrite, String>) {
+        rewrite.and_then(|it| rewrites::apply(&it)).unwrap_or_else(|reason| self.tell(Event::Spoilt(reason)));
     }
 
     fn is_own_streams(&self) -> bool {

@@ -3,15 +3,15 @@
 //! All of them write to one socket. That keeps the order of their writes, which a pipe for each would
 //! lose, and the kernel says which process wrote each piece. Where that does not matter, they have [`pipes`](super::pipes).
 
+use super::spool::Shape;
 use lockclock_protocol::WorkerId;
-use lockclock_sys::descriptor::send_file;
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg, sockopt};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -48,6 +48,8 @@ pub struct Style {
     pub redraws: bool,
     /// The streams are pipes, and not sockets. Lines are then neither kept whole nor tagged.
     pub is_piped: bool,
+    /// Standard output is to stay a file, like this one.
+    pub file: Option<Shape>,
 }
 
 /// Which worker each process is. A process that is none, such as a worker's child, has no tag.
@@ -96,11 +98,9 @@ impl Gatherer {
 
 /// Makes a socket for processes to write to, and a thread that hands their lines to `sink`.
 /// The thread ends when the last copy of the socket is closed. When this process writes a byte there itself, all that
-/// came before is handed on, and then `flushed` is called. If it `gives_file`, a process may then
-/// [ask](lockclock_sys::descriptor::ask_for_output) for this one's standard output.
+/// came before is handed on, and then `flushed` is called.
 pub fn gather(
     style: Style,
-    gives_file: bool,
     tags: Arc<Tags>,
     sink: impl Fn(&[u8]) + Send + 'static,
     flushed: impl Fn() + Send + 'static,
@@ -112,16 +112,12 @@ pub fn gather(
         let mut lines = Lines { style, tags, unfinished: BTreeMap::new() };
         let mut buffer = vec![0; CHUNK_BYTES];
         let mut left = None;
-        while let Some((pid, count, asker)) = receive(&reader, &mut buffer, leaves, &mut left) {
+        while let Some((pid, count)) = receive(&reader, &mut buffer, leaves, &mut left) {
             if pid == std::process::id() {
                 sink(&lines.finish());
                 flushed();
             } else {
-                sink(&lines.take(pid, &buffer[..count - usize::from(asker.is_some())]));
-            }
-            if let Some(asker) = asker.filter(|_| gives_file) {
-                // With no answer it goes on writing here.
-                _ = send_file(asker.as_fd(), io::stdout().as_fd());
+                sink(&lines.take(pid, &buffer[..count]));
             }
         }
         sink(&lines.finish());
@@ -132,14 +128,13 @@ pub fn gather(
 }
 
 /// The next bytes that one process wrote: who, and how many. Once it is relieved, it counts down what was `left` then.
-/// The last may be a question, with the socket for its answer.
 fn receive(
     reader: &UnixStream,
     buffer: &mut [u8],
     is_relieved: &AtomicBool,
     left: &mut Option<u64>,
-) -> Option<(u32, usize, Option<OwnedFd>)> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1), ScmRights(1))];
+) -> Option<(u32, usize)> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let count = loop {
         let waiting = || rustix::io::ioctl_fionread(reader).expect("it is a socket");
@@ -152,15 +147,11 @@ fn receive(
         }
     };
     *left = left.map(|it| it.saturating_sub(count as u64));
-    let (mut pid, mut asker) = (0, None);
-    for message in control.drain() {
-        match message {
-            RecvAncillaryMessage::ScmCredentials(writer) => pid = writer.pid.as_raw_pid() as u32,
-            RecvAncillaryMessage::ScmRights(mut files) => asker = files.next(),
-            _ => {}
-        }
-    }
-    Some((pid, count, asker))
+    let pid = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmCredentials(writer) => Some(writer.pid.as_raw_pid() as u32),
+        _ => None,
+    });
+    Some((pid.unwrap_or(0), count))
 }
 
 struct Lines {

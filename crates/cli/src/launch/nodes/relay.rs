@@ -14,6 +14,7 @@ use crate::status::socket;
 use anyhow::bail;
 use lockclock_node::control::{self, Order};
 use lockclock_protocol::Slot;
+use lockclock_protocol::restart::Rewrite;
 use lockclock_sys::descendants::end_descendants;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
@@ -79,6 +80,7 @@ pub enum Input {
 pub enum Up {
     News(Slot, News),
     Output(Stream, ByteBuf),
+    Rewrite(Result<Rewrite, String>),
     InputTaken,
     /// The program has read so many bytes of its input.
     InputUsed(u64),
@@ -112,6 +114,13 @@ impl Sink for Head {
 
     fn show(&self, stream: Stream, bytes: &[u8]) {
         Self::tell(&Up::Output(stream, ByteBuf::from(bytes)));
+    }
+
+    fn rewrite(&self, rewrite: Result<Rewrite, String>) {
+        match rewrite {
+            Ok(whole) => super::rewrites::in_pieces(&[whole]).for_each(|it| Self::tell(&Up::Rewrite(Ok(it)))),
+            failure => Self::tell(&Up::Rewrite(failure)),
+        }
     }
 
     fn input_pipe(&self) -> Option<PipeReader> {

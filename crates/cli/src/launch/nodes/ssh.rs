@@ -279,6 +279,7 @@ impl Listener {
                 Up::News(slot, news) if self.slots.contains(&slot.0) => self.audience.hear(slot, news),
                 Up::News(..) => break,
                 Up::Output(stream, bytes) => self.audience.show(stream, &bytes),
+                Up::Rewrite(rewrite) => self.audience.rewrite(rewrite),
                 Up::InputTaken => drop(self.input_taken.send(())),
                 Up::InputUsed(bytes) => stdin::note_used(bytes),
                 Up::Left(farewell) => {

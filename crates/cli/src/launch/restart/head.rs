@@ -3,7 +3,7 @@
 //! Each piece of output says where it belongs, so one that a new initiator sends again is shown only once.
 
 use super::input;
-use super::streams::{Down, Streams, Up, tell};
+use super::streams::{Down, Streams, Up, apply, tell};
 use super::warden;
 use crate::launch::cluster::Role;
 use crate::launch::event::Interrupted;
@@ -95,6 +95,8 @@ struct Head<'a> {
     sequels: Vec<Sequel>,
     /// Bytes of output.
     shown: u64,
+    /// The latest incarnation to have changed what was shown.
+    last_rewriter: u32,
     is_adjourning: bool,
     /// Who wants a picture, and the warden that has been asked for it.
     query: Option<(Vec<UnixStream>, u16, Stopwatch)>,
@@ -185,6 +187,7 @@ impl<'a> Head<'a> {
             parents: BTreeSet::new(),
             sequels: Vec::new(),
             shown: 0,
+            last_rewriter: 0,
             is_adjourning: false,
             query: None,
             end: None,
@@ -268,6 +271,17 @@ impl<'a> Head<'a> {
                 }
             }
             Event::Up(_, Up::Unheld(bytes)) => return Ok((!write_output(&bytes)).then_some(SIGPIPE)),
+            // An initiator that has been replaced must not undo its successor's.
+            Event::Up(_, Up::Rewrite(number, _)) if number < self.last_rewriter => {}
+            Event::Up(_, Up::Rewrite(number, rewrite)) => {
+                match apply(&rewrite, self.setting.data.is_some()) {
+                    Ok(()) => {
+                        self.last_rewriter = number;
+                        tell_all(&self.wardens, &Down::Rewritten(number));
+                    }
+                    Err(reason) => self.handle_end(Ending::failed(reason), None),
+                }
+            }
             Event::Up(_, Up::Progress(progress)) => self.report.hear(progress),
             Event::Up(_, Up::Beat) => {}
             Event::Up(_, Up::InputUsed(bytes)) => stdin::note_used(bytes),

@@ -23,8 +23,8 @@ use crate::status::picture::{Picture, Restarts};
 use crate::status::socket;
 use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::Slot;
-use lockclock_protocol::job::{Exit, Mode};
-use lockclock_protocol::restart::{Chore, Driver, Findings, Note, Over, Which};
+use lockclock_protocol::job::{Ending, Exit, Mode};
+use lockclock_protocol::restart::{Chore, Driver, Findings, Note, Over, Rewrite, Which};
 use lockclock_sys::warden;
 use signal_hook::consts::{SIGKILL, SIGTERM, SIGUSR1, SIGUSR2};
 use std::io::{self, Write};
@@ -82,6 +82,7 @@ impl Running {
         let tap = Arc::new(Tap { term: term.clone(), setting: setting.clone(), events: sender.clone() });
         let style = nodes::style(&term.warden.setting);
         let mut local = Local::start(setting.own_slots(), &setting.program, environment, style, input, tap)?;
+        let _ = term.with(|state| state.run.nodes.spool = local.spool());
         let plan = startup::start(&setting, &mut local, &events, true)?;
         let _ = term.with(|state| state.run.nodes.supervisor = Some(sender.clone()));
         let local = Arc::new(Mutex::new(Some(local)));
@@ -336,6 +337,18 @@ impl Sink for Tap {
             Stream::Out => _ = self.hold(bytes),
             Stream::Err => drop(io::stderr().write_all(bytes)),
         }
+    }
+
+    fn rewrite(&self, rewrite: Result<Rewrite, String>) {
+        // If the incarnation is over, the program will do it again.
+        match rewrite {
+            Ok(rewrite) => drop(self.term.with(|state| state.logic.run.rewrites.push(rewrite))),
+            Err(reason) => drop(self.term.with(|state| state.logic.agreement.end(Ending::failed(reason)))),
+        }
+    }
+
+    fn revives_main(&self) -> bool {
+        self.term.place() == 0 && !self.term.incarnation.shares.is_empty()
     }
 
     fn take_over(&self, leftovers: Leftovers) {

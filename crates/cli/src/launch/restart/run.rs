@@ -3,6 +3,7 @@
 use super::files::{Recorder, Watch};
 use super::lineage::Lineage;
 use crate::launch::event::Event;
+use crate::launch::nodes::spool::Spool;
 use lockclock_memory::PageMap;
 use lockclock_protocol::restart::{Census, Findings, Note, Peer, Share};
 use lockclock_protocol::{Slot, WorkerId};
@@ -80,6 +81,9 @@ pub struct NodeState {
     pub finished: BTreeSet<Slot>,
     pub chores_done: Vec<(Findings, PathBuf)>,
     pub is_flushed: bool,
+    /// The head has made the last change to the output that it was asked for.
+    pub is_rewritten: bool,
+    pub spool: Option<Arc<Spool>>,
     pub is_gone: bool,
     pub supervisor: Option<Sender<Event>>,
 }

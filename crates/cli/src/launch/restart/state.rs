@@ -387,6 +387,10 @@ impl Driver for Term {
         });
     }
 
+    fn rewrite(&self, rewrites: &[restart::Rewrite]) -> Result<(), Over> {
+        super::streams::rewrite(self, rewrites)
+    }
+
     fn commit(&self) -> Result<Result<(), String>, Over> {
         let _journal = self.lock_journal();
         let heritage = self.change(|state| {

@@ -1,11 +1,13 @@
 //! The job's standard input and output. If a head started the wardens, they are the head's, and travel in messages
 //! over each warden's own.
 
+use super::state::Term;
 use crate::launch::nodes::leftovers::Farewell;
+use crate::launch::nodes::{console, rewrites};
 use crate::launch::report::Progress;
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
-use lockclock_protocol::restart::Rest;
+use lockclock_protocol::restart::{Driver, Over, Rest, Rewrite};
 use lockclock_sys::user_signal::UserSignal;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -28,6 +30,8 @@ pub enum Streams {
 pub enum Down {
     Input(usize, ByteBuf, Rest),
     Shown(u64),
+    /// The answer to this incarnation's [`Up::Rewrite`].
+    Rewritten(u32),
     Adjourn,
     /// Since then, the output's reader has gone.
     OutputCut,
@@ -49,6 +53,8 @@ pub enum Up {
     Output(u64, ByteBuf),
     /// Output for a terminal, which has waited for no checkpoint.
     Unheld(ByteBuf),
+    /// Changes to the output's file, from this incarnation.
+    Rewrite(u32, Rewrite),
     Progress(Progress),
     /// The program has read so many bytes of its input.
     InputUsed(u64),
@@ -68,4 +74,23 @@ pub enum Up {
 /// Tells the head something.
 pub fn tell(message: &Up) {
     let _ = control::send(io::stdout().lock(), message);
+}
+
+/// Returns once the file that takes the job's output has been changed so.
+pub fn rewrite(term: &Term, all: &[Rewrite]) -> Result<(), Over> {
+    for rewrite in rewrites::in_pieces(all) {
+        if term.warden.streams == Streams::Own {
+            apply(&rewrite, term.warden.folder.is_some()).map_err(|why| term.stop(why))?;
+        } else {
+            tell(&Up::Rewrite(term.incarnation.number, rewrite));
+            term.wait(|state| std::mem::take(&mut state.run.nodes.is_rewritten).then_some(()))?;
+        }
+    }
+    Ok(())
+}
+
+/// Changes this process's own standard output. An error says why the job must stop.
+pub fn apply(rewrite: &Rewrite, is_durable: bool) -> Result<(), String> {
+    rewrites::apply(rewrite)?;
+    if is_durable { console::sync_output() } else { Ok(()) }
 }

@@ -218,6 +218,9 @@ fn obey_head(warden: &Arc<Warden>) {
                 }
                 Down::OutputCut => state.logic.is_output_cut = true,
                 Down::Beat => {}
+                Down::Rewritten(number) => {
+                    state.run.nodes.is_rewritten = state.logic.number() == Some(number)
+                }
                 Down::Signal(signal) => super::user_signals::add(signal),
                 Down::Query => describe(state),
                 Down::Shun(machine) => state.logic.agreement.note_gone(machine),

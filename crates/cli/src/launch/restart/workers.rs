@@ -185,7 +185,16 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 let worker = state.run.workers.all.get_mut(&id).expect("it has said hello");
                 worker.thread = Some(thread);
                 match worker.phase {
-                    Phase::Unborn(_) => worker.phase = Phase::Restored,
+                    Phase::Unborn(_) => {
+                        worker.phase = Phase::Restored;
+                        state
+                            .run
+                            .nodes
+                            .spool
+                            .iter()
+                            .filter(|_| id == WorkerId(0))
+                            .for_each(|it| it.note_restored());
+                    }
                     _ => drop(go()),
                 }
             })?,

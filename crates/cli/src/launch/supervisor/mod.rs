@@ -83,6 +83,8 @@ pub struct Supervisor<'a> {
     ending: Option<(Ending, Stopwatch)>,
     /// What befell the first thread that was to flush its streams at the program's end, and could not.
     unflushed: Option<String>,
+    /// Why the output is not what the program has written, if that was found after its end.
+    spoilt: Option<String>,
     /// The ranks that have left, and whose scripts have not been heard to end.
     scripts: BTreeSet<WorkerId>,
     /// The first script to fail after its rank had left. Launchers that are apart agree on the lowest rank's.
@@ -119,6 +121,7 @@ impl<'a> Supervisor<'a> {
             dead: BTreeSet::new(),
             ending: None,
             unflushed: None,
+            spoilt: None,
             scripts: BTreeSet::new(),
             failed_script: None,
             hurried: false,
@@ -180,10 +183,15 @@ impl<'a> Supervisor<'a> {
         let caveat = self.caveat();
         drop(self.nodes);
         // Output that was still on its way may have found its reader gone, or the disk full.
-        let late = events.try_iter().find_map(|event| match event {
-            Event::Signal(signal) if ending.status == 0 => Some(Interrupted(signal).status()),
-            _ => None,
-        });
+        let mut late = None;
+        for event in events.try_iter().filter(|_| ending.status == 0) {
+            match event {
+                Event::Signal(signal) => _ = late.get_or_insert(Interrupted(signal).status()),
+                Event::Spoilt(reason) => _ = self.spoilt.get_or_insert(reason),
+                _ => {}
+            }
+        }
+        let ending = self.spoilt.filter(|_| ending.status == 0).map_or(ending, Ending::failed);
         if self.restarts.is_none()
             && let Some(reason) = &ending.reason
         {
@@ -299,7 +307,8 @@ impl<'a> Supervisor<'a> {
             Event::News(slot, News::Notice(notice)) => self.handle_notice(slot, notice),
             Event::News(slot, News::Gone(how)) => self.handle_loss(slot, how),
             Event::Query(asker) => self.queued.push(asker),
-            Event::Stop(reason) if self.ending.is_none() => self.stop(reason),
+            Event::Stop(reason) | Event::Spoilt(reason) if self.ending.is_none() => self.stop(reason),
+            Event::Spoilt(reason) => _ = self.spoilt.get_or_insert(reason),
             Event::Disconnected(slot) if self.ending.is_none() => {
                 self.survey.living().into_iter().for_each(|other| self.nodes.order(other, &Order::Shun(slot)))
             }

@@ -3,7 +3,8 @@
 use super::file_locks::Locks;
 use super::proofs::Proof;
 use super::removed::Removed;
-use crate::base::context::is_rank;
+use super::spooled::Spooled;
+use crate::base::context::{MAIN, is_rank};
 use crate::base::signals;
 use crate::base::system_call::{SystemCall, borrow};
 use crate::remote::descriptors;
@@ -45,6 +46,8 @@ enum Source {
         twin: Option<RawFd>,
     },
     Removed(Removed),
+    /// The first of `main`'s descriptors of the job's output, if that is a spool.
+    Spool(Spooled),
 }
 
 pub struct Descriptors(Vec<(RawFd, FdFlags, Source, Locks)>);
@@ -102,6 +105,13 @@ impl Descriptors {
                     Source::Input(tell(borrow(number)).unwrap_or(0))
                 }
                 (FileType::RegularFile, _) if twin == Some(0) => Source::SameAs(0),
+                (FileType::RegularFile, Some((1, _))) if status.st_nlink == 0 => match twin {
+                    None if lockclock::runtime::welcome().worker == MAIN => Source::Spool(
+                        Spooled::capture(borrow(number))
+                            .map_err(|error| format!("cannot read its output ({error})"))?,
+                    ),
+                    _ => Source::Inherited(libc::STDOUT_FILENO, OFlags::empty()),
+                },
                 (_, Some(&(original @ 0..=2, _))) if !kind.is_file() && !STATELESS.contains(&&*name) => {
                     Source::Inherited(original, fcntl_getfl(borrow(number)).unwrap_or(OFlags::empty()))
                 }
@@ -195,6 +205,10 @@ impl Descriptors {
                     let advice = "its standard input was a file; redirect it from that file again";
                     seek(&streams[0], SeekFrom::Start(*offset)).map_err(|_| complain(advice.into()))?;
                     aside(streams[0].as_fd())?
+                }
+                Source::Spool(spooled) => {
+                    spooled.restore(streams[1].as_fd())?;
+                    aside(streams[1].as_fd())?
                 }
                 Source::SameAs(other) => aside(borrow(*other))?,
                 Source::Path { path, flags, offset, proof, numbers, given, twin } => {

@@ -193,5 +193,6 @@ pub mod rank;
 mod registrations;
 mod removed;
 pub mod script;
-pub mod surroundings;
+pub mod spooled;
+mod surroundings;
 pub mod threads;

@@ -47,6 +47,7 @@ pub unsafe extern "C" fn main(count: c_int, arguments: Strings, _: Strings) -> c
     hide_from_children();
     signals::start();
     first_id::start();
+    output::real_file::start();
     runtime::at_exit(end);
     runtime::on_own_crash(output::flush_own);
     IS_RANK.store(true, SeqCst);
@@ -120,6 +121,7 @@ pub fn create_thread(
 /// Sees a system call of any of the rank's threads.
 pub fn consider(call: SystemCall) -> Emulated {
     output::before_other_write(call);
+    output::real_file::before(call);
     let ([first, second, ..], output) = (call.arguments, STDOUT_FILENO as usize);
     match call.number {
         _ if runtime::inside() => {}

@@ -68,7 +68,9 @@ pub fn open(
     let Some((number, command)) = duplication(call.text(path)?, flags) else {
         return (me() != MAIN && !is_for_stream).then(|| open_in_thread(call, path, make));
     };
-    Some(match make(call) {
+    // A second offset in a spool would not outlast a checkpoint.
+    let is_spooled = number == libc::STDOUT_FILENO && super::real_file::is_spooled();
+    Some(match if is_spooled { Err(Errno::NXIO) } else { make(call) } {
         // libc's own stream cannot have another thread's descriptor.
         Err(Errno::NXIO | Errno::ACCESS) if me() == MAIN || !is_for_stream => {
             // SAFETY: it takes no pointer.

@@ -431,7 +431,6 @@ pub fn is_duplicate(descriptor: c_int) -> bool {
 pub fn before_spawn() {
     files::before(lockclock_sys::warden::Change::Spawn);
     flush_own();
-    real_file::before_spawn();
 }
 
 fn index_of(descriptor: c_int) -> Option<usize> {
@@ -536,6 +535,7 @@ fn print((index, text, may_be_mapped): (usize, ByteBuf, bool)) -> Result<Option<
 fn write_all(index: usize, mut rest: &[u8]) -> Result<(), c_int> {
     let stream = [rustix::stdio::stdout(), rustix::stdio::stderr()][index];
     while !rest.is_empty() {
+        real_file::await_room();
         files::before_write(stream.as_raw_fd(), None, rest.len());
         match rustix::io::write(stream, rest) {
             Ok(count) => rest = &rest[count..],

@@ -1,0 +1,287 @@
+//! Passes on what a machine's workers write to their [spool](lockclock_sys::spool).
+//!
+//! What lengthens the spool is shown as any output is. A copy is kept of its first and last pieces, and of all once the program
+//! has sought, to find what is overwritten later. The other pieces are freed.
+//!
+//! Why it is safe. At each checkpoint and at the end, every piece is either compared with its copy, or is a hole. One that has been
+//! freed and is no hole stops the job. The program locks the spool before it seeks, and pieces are freed under that lock.
+
+use super::local::Sink;
+use super::output::Stream;
+use lockclock_node::seal::random;
+use lockclock_protocol::restart::Rewrite;
+use lockclock_sys::spool::{MAX_KEPT_BYTES, NAME, extents, path_of};
+use rustix::fs::{FallocateFlags, FlockOperation, MemfdFlags, OFlags, fallocate, flock, memfd_create};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
+use std::time::Duration;
+
+/// The size of a huge page, so that a freed piece is a hole whatever backs the file.
+const PIECE_BYTES: u64 = 2 << 20;
+/// The first piece and the last two.
+const ALWAYS_KEPT: usize = 3;
+/// How often the spool's length is looked at. The kernel announces no write to such a file.
+const LOOK_GAP: Duration = Duration::from_millis(10);
+
+/// How the output's file is when a job begins.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Shape {
+    length: u64,
+    /// It is only appended to, and perhaps by others too.
+    pub is_log: bool,
+}
+
+impl Shape {
+    /// That of a machine which does not run `main`, and so knows no offsets.
+    pub const ELSEWHERE: Self = Self { length: 0, is_log: true };
+
+    /// That of this process's standard output, if it is a file that is written at its end.
+    pub fn own() -> Option<Self> {
+        let length = std::fs::metadata("/proc/self/fd/1").ok().filter(|it| it.is_file())?.len();
+        let is_log = rustix::fs::fcntl_getfl(io::stdout()).ok()?.contains(OFlags::APPEND);
+        (is_log || rustix::fs::tell(io::stdout()).ok()? >= length).then_some(Self { length, is_log })
+    }
+}
+
+/// The reading end.
+pub struct Spool {
+    file: File,
+    mirror: Mutex<Mirror>,
+    audience: Arc<dyn Sink>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// `main` has yet to put back what it held at the checkpoint.
+    Restoring,
+    Open,
+    Closed,
+}
+
+struct Mirror {
+    stage: Stage,
+    /// The workers' descriptor.
+    writer: Option<File>,
+    is_log: bool,
+    /// How far it has been shown.
+    shown: u64,
+    /// The pieces that are kept, by their offsets, as the output's file is known to get them.
+    copies: BTreeMap<u64, Vec<u8>>,
+    /// The changes that have been found and not passed on, and whether there have ever been any.
+    found: Rewrite,
+    has_changed: bool,
+}
+
+impl Spool {
+    /// Gives the workers' descriptor too.
+    pub fn start(
+        Shape { length, is_log }: Shape,
+        audience: Arc<dyn Sink>,
+    ) -> io::Result<(Arc<Self>, OwnedFd)> {
+        let name = format!("{NAME}{:016x}", u64::from_le_bytes(random()));
+        let file = File::from(memfd_create(name, MemfdFlags::CLOEXEC)?);
+        file.set_len(length)?;
+        let mut writer = File::options().write(true).append(is_log).open(path_of(file.as_fd()))?;
+        writer.seek(SeekFrom::End(0))?;
+        let mirror = Mirror {
+            stage: if audience.revives_main() { Stage::Restoring } else { Stage::Open },
+            writer: Some(writer.try_clone()?),
+            is_log,
+            shown: length,
+            copies: BTreeMap::new(),
+            found: Rewrite::default(),
+            has_changed: false,
+        };
+        let spool = Arc::new(Self { file, mirror: mirror.into(), audience });
+        let watched = spool.clone();
+        thread::Builder::new().name("spool".into()).spawn(move || {
+            while watched.attempt(|mirror| watched.show_rest(mirror)) != Stage::Closed {
+                thread::sleep(LOOK_GAP);
+            }
+        })?;
+        Ok((spool, writer.into()))
+    }
+
+    fn mirror(&self) -> MutexGuard<'_, Mirror> {
+        self.mirror.lock().expect("a panic aborts")
+    }
+
+    /// Does some work if it is open, and has the job stopped if that fails.
+    fn attempt(&self, work: impl FnOnce(&mut Mirror) -> io::Result<()>) -> Stage {
+        let mut mirror = self.mirror();
+        if mirror.stage == Stage::Open
+            && let Err(error) = work(&mut mirror)
+        {
+            mirror.stage = Stage::Closed;
+            self.audience.rewrite(Err(format!("cannot pass the program's output on: {error}")));
+        }
+        mirror.stage
+    }
+
+    /// Takes what `main` has put back for shown.
+    pub fn note_restored(&self) {
+        let mut mirror = self.mirror();
+        let Some(writer) = mirror.writer.take().filter(|_| mirror.stage == Stage::Restoring) else { return };
+        let mut adopt = || {
+            mirror.is_log = rustix::fs::fcntl_getfl(&writer)?.contains(OFlags::APPEND);
+            mirror.shown = self.file.metadata()?.len();
+            for start in self.filled_pieces(mirror.shown)? {
+                let copy = self.read(start..mirror.shown.min(start + PIECE_BYTES))?;
+                mirror.copies.insert(start, copy);
+            }
+            io::Result::Ok(())
+        };
+        adopt().expect("a file in memory can be read");
+        mirror.extend(&[]);
+        mirror.stage = Stage::Open;
+    }
+
+    /// Passes on all that has been written or changed.
+    pub fn flush(&self) {
+        self.attempt(|mirror| self.pass_all_on(mirror, false));
+    }
+
+    /// The same for the last time. Gives a descriptor from which what children still write can be read.
+    pub fn close(&self) -> io::Result<OwnedFd> {
+        self.attempt(|mirror| {
+            mirror.stage = Stage::Closed;
+            self.pass_all_on(mirror, true)
+        });
+        let mut mirror = self.mirror();
+        (mirror.stage, mirror.writer) = (Stage::Closed, None);
+        let mut rest = self.file.try_clone()?;
+        rest.seek(SeekFrom::Start(mirror.shown))?;
+        Ok(rest.into())
+    }
+
+    /// What lies beyond the spool's end reads as zeroes.
+    fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.file.read_at(&mut bytes, range.start)?;
+        Ok(bytes)
+    }
+
+    fn show_rest(&self, mirror: &mut Mirror) -> io::Result<()> {
+        let length = self.file.metadata()?.len();
+        if mirror.is_log && self.was_emptied(mirror, length)? {
+            (mirror.shown, mirror.copies) = Default::default();
+        }
+        while mirror.shown < length {
+            let mut bytes = self.read(mirror.shown..length.min(mirror.shown + PIECE_BYTES))?;
+            // The output of other machines comes between two batches, so those end with a line if they can.
+            if mirror.shown + PIECE_BYTES < length {
+                bytes.truncate(bytes.iter().rposition(|&it| it == b'\n').map_or(bytes.len(), |it| it + 1));
+            }
+            self.audience.show(Stream::Out, &bytes);
+            mirror.extend(&bytes);
+            self.free_old_pieces(mirror)?;
+        }
+        Ok(())
+    }
+
+    /// A child's `>/dev/stdout` does that. In a log, what it writes then follows what was there.
+    fn was_emptied(&self, mirror: &Mirror, length: u64) -> io::Result<bool> {
+        const SAMPLE_BYTES: usize = 64;
+        let last = mirror.copies.last_key_value().map_or(&[][..], |it| it.1);
+        let sample = &last[last.len().saturating_sub(SAMPLE_BYTES)..];
+        Ok(length < mirror.shown || self.read(mirror.shown - sample.len() as u64..mirror.shown)? != sample)
+    }
+
+    fn free_old_pieces(&self, mirror: &mut Mirror) -> io::Result<()> {
+        if mirror.copies.len() <= ALWAYS_KEPT {
+            return Ok(());
+        }
+        let has_sought = flock(&self.file, FlockOperation::NonBlockingLockExclusive).is_err();
+        let most = if has_sought { (MAX_KEPT_BYTES / PIECE_BYTES) as usize } else { ALWAYS_KEPT };
+        while mirror.copies.len() > most {
+            let start = *mirror.copies.keys().nth(1).expect("there are several");
+            self.compare(mirror, start)?;
+            fallocate(
+                &self.file,
+                FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+                start,
+                PIECE_BYTES,
+            )?;
+            mirror.copies.remove(&start);
+        }
+        Ok(flock(&self.file, FlockOperation::Unlock)?)
+    }
+
+    fn compare(&self, mirror: &mut Mirror, start: u64) -> io::Result<()> {
+        let copy = mirror.copies.get_mut(&start).expect("it is kept");
+        let now = self.read(start..start + copy.len() as u64)?;
+        if now != *copy && !mirror.is_log {
+            let mut changed = (0..now.len()).filter(|&at| now[at] != copy[at]);
+            let first = changed.next().expect("they differ");
+            let bytes = now[first..=changed.next_back().unwrap_or(first)].to_vec();
+            mirror.found.patches.push((start + first as u64, bytes.into()));
+            *copy = now;
+        }
+        Ok(())
+    }
+
+    /// The offsets of the pieces below `end` that are no holes.
+    fn filled_pieces(&self, end: u64) -> io::Result<Vec<u64>> {
+        let pieces = |it: Range<u64>| {
+            (it.start - it.start % PIECE_BYTES..it.end.min(end)).step_by(PIECE_BYTES as usize)
+        };
+        Ok(extents(&self.file)?.into_iter().filter(|it| it.start < end).flat_map(pieces).collect())
+    }
+
+    fn pass_all_on(&self, mirror: &mut Mirror, is_last: bool) -> io::Result<()> {
+        self.show_rest(mirror)?;
+        if mirror.is_log {
+            return Ok(());
+        }
+        mirror.extend(&[]);
+        if let Some(start) =
+            self.filled_pieces(mirror.shown)?.iter().find(|it| !mirror.copies.contains_key(it))
+        {
+            return Err(io::Error::other(format!(
+                "it has been overwritten from about byte {start} on, which is too far back; open its file by name"
+            )));
+        }
+        Vec::from_iter(mirror.copies.keys().copied())
+            .into_iter()
+            .try_for_each(|it| self.compare(mirror, it))?;
+        let final_length = is_last.then_some(self.file.metadata()?.len().min(mirror.shown));
+        let rewrite = Rewrite { extent: mirror.shown, final_length, ..std::mem::take(&mut mirror.found) };
+        // The checkpoint that was to have an earlier one may have been abandoned, and the file is longer now.
+        mirror.has_changed |= rewrite.is_needed();
+        if mirror.has_changed {
+            self.audience.rewrite(Ok(rewrite));
+        }
+        Ok(())
+    }
+}
+
+impl AsFd for Spool {
+    fn as_fd(&self) -> std::os::fd::BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+}
+
+impl Mirror {
+    /// Counts the next bytes as shown. Afterwards the piece in which they end has a copy.
+    fn extend(&mut self, mut bytes: &[u8]) {
+        while let within = self.shown % PIECE_BYTES
+            && (within > 0 || !bytes.is_empty())
+        {
+            let copy = self.copies.entry(self.shown - within).or_insert_with(|| vec![0; within as usize]);
+            let now =
+                bytes.split_off(..bytes.len().min((PIECE_BYTES - within) as usize)).expect("it is so long");
+            copy.extend_from_slice(now);
+            self.shown += now.len() as u64;
+            if bytes.is_empty() {
+                return;
+            }
+        }
+    }
+}

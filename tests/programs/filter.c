@@ -1,0 +1,56 @@
+/* Treats its standard output as seismic filters do, in the way that its argument names. */
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+static char line[10001];
+
+static void print_traces(int count) {
+    for (int trace = 0; trace < count; trace++) printf("%09999d\n", trace);
+}
+
+static void *describe(void *unused) {
+    struct stat output;
+    fstat(1, &output);
+    printf("file %d at %ld\n", S_ISREG(output.st_mode), ftell(stdout));
+    return unused;
+}
+
+static void rest(void) {
+    fflush(stdout), fputs("ready\n", stderr);
+    while (!access("hold", F_OK)) usleep(10000);
+}
+
+int main(int count, char **arguments) {
+    const char *way = arguments[1];
+    if (!strcmp(way, "ask")) {
+        pthread_t thread;
+        describe(NULL);
+        pthread_create(&thread, NULL, describe, NULL), pthread_join(thread, NULL);
+    } else if (!strcmp(way, "header")) {
+        printf("traces=????????\n");
+        print_traces(900);
+        rest();
+        print_traces(100);
+        long length = ftell(stdout);
+        fseek(stdout, 7, SEEK_SET), printf("%8ld", length);
+        fseek(stdout, 0, SEEK_END), puts("end");
+    } else if (!strcmp(way, "backwards")) {
+        for (int trace = 999; trace >= 0; trace--)
+            if (pwrite(1, line, sprintf(line, "%09999d\n", trace), trace * 10000L) < 0) return 1;
+        return ftruncate(1, 9000000);
+    } else if (!strcmp(way, "middle")) {
+        print_traces(1200);
+        rest();
+        return pwrite(1, "x", 1, 3000000) != 1;
+    } else if (!strcmp(way, "records")) {
+        memset(line, arguments[2][0], 10000), line[10000] = '\n';
+        for (int turn = 0; turn < 1000; turn++)
+            if (write(1, line, sizeof line) != sizeof line) return 1;
+    } else {
+        return system(way) != 0;
+    }
+}

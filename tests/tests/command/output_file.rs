@@ -1,0 +1,110 @@
+//! Standard output that is a file stays a file.
+
+use crate::support::*;
+use lockclock_tests::{Running, Sandbox, Signal, eventually, signal};
+use std::fs;
+
+const RESTART: &str = "--on-failure restart --failure-timeout 60s";
+
+fn with_filter() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/filter.c", &[]);
+    sandbox
+}
+
+/// Runs a script with `$run` set to each way of starting a job.
+fn in_every_mode(script: &str) {
+    let sandbox = with_filter();
+    for machines in ["", REMOTE] {
+        for mode in ["--on-failure stop", RESTART] {
+            let run = format!("./lockclock run {machines} {mode} --");
+            let finished = remote_shell(&sandbox, &format!("run='{run}'; {script}")).finish();
+            assert!(finished.status.success(), "{run}: {finished:?}");
+        }
+    }
+}
+
+#[test]
+fn a_filter_finds_a_file_and_its_place_in_it() {
+    in_every_mode(
+        "for it in '' \"$run\"; do (echo before; $it ./filter ask; echo after) > out${it:+2}; done; cmp out out2",
+    );
+}
+
+#[test]
+fn it_may_fill_its_header_in_last_or_write_backwards() {
+    in_every_mode(
+        "for way in header backwards; do ./filter $way > native; $run ./filter $way > out; cmp native out; done",
+    );
+}
+
+#[test]
+fn so_may_a_single_rank() {
+    in_every_mode("./filter header > native; ${run%--} --ranks 1 -- ./filter header > out; cmp native out");
+}
+
+#[test]
+fn so_may_a_child() {
+    in_every_mode("./filter header > native; $run ./filter './filter header' > out; cmp native out");
+}
+
+#[test]
+fn the_long_lines_of_children_stay_whole() {
+    in_every_mode(
+        "children='for letter in a b c d; do ./filter records $letter & done; wait'
+        $run ./filter \"$children\" > out; $run ./filter \"$children\" >> out
+        [ $(wc -l < out) = 8000 ]; [ $(sort -u out | wc -l) = 4 ]",
+    );
+}
+
+#[test]
+fn a_child_that_outlasts_the_job_still_writes_there() {
+    in_every_mode(
+        "$run ./filter 'echo early; (until rm over 2> /dev/null; do sleep 0.05; done; echo late) &' > out 2> errors
+        touch over; until grep -q late out; do sleep 0.05; done; [ \"$(echo $(cat out))\" = 'early late' ]",
+    );
+}
+
+/// Returns once a checkpoint has all that the filter prints before it rests.
+fn start_resting(sandbox: &Sandbox, options: &str, way: &str, length: u64) -> Running {
+    sandbox.shell(&format!("./filter {way} > native; touch hold")).finish().success();
+    let options = format!("{RESTART} --checkpoint-every 200ms --name {} {options}", sandbox.job_name());
+    let job = sandbox.shell(&format!("exec ./lockclock run {options} -- ./filter {way} > out"));
+    eventually("a checkpoint", || fs::metadata(sandbox.path("out")).ok().filter(|it| it.len() == length));
+    job
+}
+
+#[test]
+fn the_file_is_that_of_one_run_though_mains_node_dies() {
+    let sandbox = with_filter();
+    let job = start_resting(&sandbox, "", "header", 9_000_016);
+    signal(node_pid(&await_workers(&sandbox, 1), 0), Signal::KILL);
+    eventually("a restart", || job.stderr().contains("going back to checkpoint").then_some(()));
+    fs::remove_file(sandbox.path("hold")).unwrap();
+    job.finish().success();
+    sandbox.shell("cmp native out").finish().success();
+}
+
+#[test]
+fn or_the_job_is_stopped_and_resumed() {
+    let sandbox = with_filter();
+    let job = start_resting(&sandbox, "--data data", "header", 9_000_016);
+    signal(job.pid(), Signal::TERM);
+    assert_eq!(job.finish().status.code(), Some(143));
+    let resume = format!("./lockclock run {RESTART} --data data --resume -- ./filter header >> out");
+    sandbox.shell(&format!("rm hold; {resume}; cmp native out")).finish().success();
+}
+
+#[test]
+fn a_change_that_cannot_be_made_in_the_file_stops_the_job() {
+    for (way, length, meanwhile, words) in [
+        ("middle", 12_000_000, ":", "too far back"),
+        ("header", 9_000_016, "truncate -s 20M out", "does not hold just"),
+    ] {
+        let sandbox = with_filter();
+        let job = start_resting(&sandbox, "", way, length);
+        sandbox.shell(&format!("{meanwhile}; rm hold")).finish().success();
+        let finished = job.finish();
+        assert!(finished.status.code() == Some(70) && finished.stderr.contains(words), "{finished:?}");
+    }
+}
