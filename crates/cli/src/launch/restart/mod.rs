@@ -12,7 +12,7 @@
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
 //! | `user_signals` | SIGUSR1 and SIGUSR2, until a checkpoint has what the program made of them |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
-//! | `relay`, `connections` | whether Slurm has passed the output on |
+//! | `relay`, `pipeline`, `connections` | whether Slurm has passed the output on |
 //! | `vdso` | the bringing back of a worker under another kernel |
 //! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |
 //! | `folder`, `label`, `writes` | with `--data`, this machine's part of the checkpoint on disk, which job's that is, and whether the disk hangs |
@@ -29,6 +29,7 @@ mod label;
 mod lineage;
 mod network;
 mod nodes;
+mod pipeline;
 mod process;
 mod relay;
 mod run;

@@ -1,14 +1,15 @@
 //! Whether the output that a task has written has left its machine.
 //!
-//! It goes through a pipe to Slurm's process for the step, and from there over TCP to `srun`. If the reader is behind, megabytes
+//! It goes through a pipe, or a script's [`Pipeline`], to Slurm's process for the step, and from there over TCP to `srun`. If the reader is behind, megabytes
 //! wait in that process and in the kernel, and would be lost with the machine. So they must not count as shown.
 //!
 //! Slurm tells nothing of its queue. But that has bytes only while the connection takes none, and the kernel tells of that.
 
 use super::connections::Connection;
+use super::pipeline::{self, Pipeline};
 use crate::launch::slurm::is_step_daemon;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::geteuid;
+use rustix::process::{Pid, geteuid};
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::sync::LazyLock;
@@ -25,14 +26,31 @@ const QUEUE_BYTES: u64 = 4 << 20;
 
 /// Slurm's connection to `srun`.
 pub struct Relay {
-    connection: Connection,
-    /// The process that has it.
+    /// With it, those of the user's other steps on this machine, if they cannot be told from it.
+    connections: Vec<Connection>,
+    /// The process that has it, and its child from which this one descends.
     daemon: u32,
+    task: Pid,
 }
 
 fn parent_of(pid: u32) -> Option<u32> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     status.lines().find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok())
+}
+
+/// The task of Slurm's that this process is a part of, unless a container hides that.
+fn own_task() -> Option<Pid> {
+    let mut lineage = std::iter::successors(Some(std::process::id()), |&pid| parent_of(pid));
+    Pid::from_raw(lineage.find(|&pid| parent_of(pid).is_some_and(is_step_daemon))? as i32)
+}
+
+/// Whether Slurm may keep an unfinished line of this process's. It does not if that goes to another program, nor with `--unbuffered`,
+/// which gives the task a terminal.
+pub fn may_keep_lines() -> bool {
+    static IS_SO: LazyLock<bool> = LazyLock::new(|| {
+        own_task().is_none_or(|task| pipeline::is_pipe(task, 1) && Pipeline::to(task).is_some())
+    });
+    *IS_SO
 }
 
 /// The inodes of a process's sockets.
@@ -61,18 +79,16 @@ fn has_unread() -> bool {
 }
 
 impl Relay {
-    /// The one that takes this process's standard output, if one does and can be told from others.
+    /// The one that takes this process's standard output, if one does.
     pub fn own() -> Option<&'static Self> {
         static OWN: LazyLock<Option<Relay>> = LazyLock::new(Relay::find);
         OWN.as_ref()
     }
 
     fn find() -> Option<Self> {
-        let mut lineage = std::iter::successors(Some(std::process::id()), |&pid| parent_of(pid));
-        let task = lineage.find(|&pid| parent_of(pid).is_some_and(is_step_daemon))?;
-        let output = |pid: u32| fs::read_link(format!("/proc/{pid}/fd/1")).ok();
-        (output(task)? == output(std::process::id())?).then_some(())?;
-        let (mut all, daemon) = (Connection::all().ok()?, parent_of(task)?);
+        let task = own_task()?;
+        Pipeline::to(task)?;
+        let (mut all, daemon) = (Connection::all().ok()?, parent_of(task.as_raw_pid() as u32)?);
         match sockets_of(daemon) {
             Ok(daemons) => all.retain(|it| daemons.contains(&it.inode)),
             // Slurm's process is root's, but has connected in the user's name.
@@ -82,8 +98,7 @@ impl Relay {
             }
         }
         all.retain(|it| it.now().is_some());
-        // Another step's may be waiting for this job to read on, so it must never be waited for.
-        (all.len() == 1).then(|| Self { connection: all[0], daemon })
+        Some(Self { connections: all, daemon, task })
     }
 
     /// Whether Slurm's process has yet to do all that it can.
@@ -97,7 +112,20 @@ impl Relay {
     /// Waits until `srun`'s machine has all that has been written, or the connection has ended, or it `must_hurry`.
     /// Fails if Slurm's process here has died meanwhile, with whatever it had.
     pub fn await_delivery(&self, must_hurry: impl Fn() -> bool) -> Result<(), &'static str> {
-        let look = || self.connection.now().filter(|_| !must_hurry());
+        if let [connection] = self.connections[..] {
+            return self.await_on(connection, &must_hurry);
+        }
+        // In `srun a | srun b`, the other step's may be waiting for this job to read on.
+        let must_hurry =
+            || must_hurry() || rustix::io::ioctl_fionread(io::stdin()).is_ok_and(|count| count > 0);
+        self.connections
+            .iter()
+            .filter(|it| it.now().is_some())
+            .try_for_each(|&it| self.await_on(it, &must_hurry))
+    }
+
+    fn await_on(&self, connection: Connection, must_hurry: &dyn Fn() -> bool) -> Result<(), &'static str> {
+        let look = || connection.now().filter(|_| !must_hurry());
         let await_that = |is_so: &dyn Fn(Connection) -> bool| {
             while !is_so(look()?) {
                 thread::sleep(LOOK_GAP);
@@ -105,7 +133,8 @@ impl Relay {
             look().map(|now| now.written)
         };
         let wait = || {
-            let first = await_that(&|_| !has_unread())?;
+            let first =
+                await_that(&|_| !has_unread() && Pipeline::to(self.task).is_none_or(|it| it.is_drained()))?;
             let (mut written, is_through) = (first, |written| written > first + QUEUE_BYTES);
             loop {
                 await_that(&|now| now.has_delivered(written))?;

@@ -289,7 +289,7 @@ impl Driver for Term {
             is_resuming: setting.data.as_ref().is_some_and(|data| data.resume),
             has_head: self.warden.streams == Streams::Heads,
             is_output_relayed: setting.ends.is_relayed,
-            needs_whole_lines: setting.ends.is_slurms,
+            needs_whole_lines: setting.ends.is_slurms && super::relay::may_keep_lines(),
             output_file: setting.ends.output_file.as_deref(),
             empties_output: setting.ends.is_emptied,
         }
