@@ -42,6 +42,8 @@ int main(int count, char **arguments) {
         for (int trace = 999; trace >= 0; trace--)
             if (pwrite(1, line, sprintf(line, "%09999d\n", trace), trace * 10000L) < 0) return 1;
         return ftruncate(1, 9000000);
+    } else if (!strcmp(way, "plain")) {
+        print_traces(100), rest(), print_traces(1);
     } else if (!strcmp(way, "middle")) {
         print_traces(1200);
         rest();

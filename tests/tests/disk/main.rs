@@ -3,6 +3,7 @@
 mod bank;
 mod checkpoints;
 mod locks;
+mod readers;
 mod refusals;
 mod rejoining;
 mod resuming;

@@ -9,7 +9,7 @@ use rustix::fs::{FileType, fstat};
 use signal_hook::consts::SIGPIPE;
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, FromRawFd};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -31,7 +31,11 @@ pub fn is_full() -> bool {
 
 /// Writes to standard output, and tells whether it could. A failure is explained, unless the reader has merely left.
 pub fn write_output(bytes: &[u8]) -> bool {
-    let result = io::stdout().write_all(bytes).and_then(|()| io::stdout().flush());
+    // The standard library would write an unfinished line by itself, which takes a second place in a pipe.
+    let _turn = io::stdout().lock();
+    // SAFETY: it stays open, and is not closed here.
+    let result =
+        std::mem::ManuallyDrop::new(unsafe { File::from_raw_fd(libc::STDOUT_FILENO) }).write_all(bytes);
     if let Err(error) = &result
         && error.kind() != ErrorKind::BrokenPipe
     {
@@ -40,23 +44,48 @@ pub fn write_output(bytes: &[u8]) -> bool {
     result.is_ok()
 }
 
-/// The same, but before each wait for the reader of a pipe, `note` is told how many bytes are out.
-pub fn write_output_in_steps(bytes: &[u8], note: impl Fn(usize)) -> bool {
+/// Why not all of some output has been written.
+pub enum Cut {
+    /// Its reader has gone, or its disk is full.
+    Broken,
+    /// The job is stopping, and the reader has taken only so many bytes.
+    Stalled(usize),
+}
+
+/// The same, but before each wait for the reader of a pipe, `note` is told how many bytes are out. Once the job `is_stopping`, a
+/// reader that takes nothing is given up.
+pub fn write_output_in_steps(
+    bytes: &[u8],
+    note: impl Fn(usize),
+    is_stopping: impl Fn() -> bool,
+) -> Result<(), Cut> {
     /// A pipe that has any room takes so many at once.
     const STEP_BYTES: usize = libc::PIPE_BUF;
+    const PATIENCE_SECONDS: i64 = 2;
     let is_file = fstat(io::stdout()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
-    // An error in waiting shows again in the write.
-    let has_room = |patience| poll(&mut [PollFd::new(&io::stdout(), PollFlags::OUT)], patience) != Ok(0);
-    if is_file {
-        return write_output(bytes);
-    }
-    (0..).step_by(STEP_BYTES).zip(bytes.chunks(STEP_BYTES)).all(|(count, step)| {
-        if !has_room(Some(&Timespec { tv_sec: 0, tv_nsec: 0 })) {
+    // Any other error in waiting shows again in the write.
+    let has_room = |tv_sec| {
+        let patience = Timespec { tv_sec, tv_nsec: 0 };
+        !matches!(
+            poll(&mut [PollFd::new(&io::stdout(), PollFlags::OUT)], Some(&patience)),
+            Ok(0) | Err(rustix::io::Errno::INTR)
+        )
+    };
+    let step_bytes = if is_file { usize::MAX } else { STEP_BYTES };
+    let write_step = |count, step: &[u8]| {
+        if !has_room(0) {
             note(count);
-            has_room(None);
+            while let was_stopping = is_stopping()
+                && !has_room(PATIENCE_SECONDS)
+            {
+                if was_stopping {
+                    return Err(Cut::Stalled(count));
+                }
+            }
         }
-        write_output(step)
-    })
+        write_output(step).then_some(count + step.len()).ok_or(Cut::Broken)
+    };
+    bytes.chunks(step_bytes).try_fold(0, write_step).map(drop)
 }
 
 /// Makes what has been written to standard output durable, if that is a file. An error says why the job must stop.

@@ -7,7 +7,7 @@ use super::streams::{Down, Streams, Up, apply, tell};
 use super::warden;
 use crate::launch::cluster::Role;
 use crate::launch::event::Interrupted;
-use crate::launch::nodes::console::{is_full, sync_output, write_output};
+use crate::launch::nodes::console::{Cut, is_full, sync_output, write_output, write_output_in_steps};
 use crate::launch::nodes::leftovers::{self, Farewell};
 use crate::launch::nodes::local::{end_all_that_can_die, raise_descriptor_limit};
 use crate::launch::nodes::relay::GREETING;
@@ -36,8 +36,9 @@ use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::process::{Child, ChildStderr, ChildStdout, Command, Stdio};
-use std::sync::atomic::AtomicUsize;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 use std::{env, thread};
@@ -98,6 +99,10 @@ struct Head<'a> {
     /// The latest incarnation to have changed what was shown.
     last_rewriter: u32,
     is_adjourning: bool,
+    /// The same with `--data`, but set even while the loop waits for the reader of the output.
+    has_sigterm: Arc<AtomicBool>,
+    /// That reader has been given up since.
+    is_stalled: bool,
     /// Who wants a picture, and the warden that has been asked for it.
     query: Option<(Vec<UnixStream>, u16, Stopwatch)>,
     end: Option<Outcome>,
@@ -176,6 +181,10 @@ impl<'a> Head<'a> {
             setting.data.is_some(),
             move |offset, bytes, rest| tell_all(&readers, &Down::Input(offset, bytes.to_vec().into(), rest)),
         );
+        let has_sigterm = Arc::<AtomicBool>::default();
+        if setting.data.is_some() {
+            signal_hook::flag::register(SIGTERM, has_sigterm.clone())?;
+        }
         Ok(Self {
             setting,
             report,
@@ -189,6 +198,8 @@ impl<'a> Head<'a> {
             shown: 0,
             last_rewriter: 0,
             is_adjourning: false,
+            has_sigterm,
+            is_stalled: false,
             query: None,
             end: None,
         })
@@ -256,13 +267,22 @@ impl<'a> Head<'a> {
     /// Gives the signal as if by which the job is to end at once, if any.
     fn handle(&mut self, event: Event, events: &Receiver<Event>) -> anyhow::Result<Option<i32>> {
         match event {
+            Event::Up(_, Up::Output(..)) if self.is_stalled => {}
             Event::Up(_, Up::Output(offset, bytes)) => {
                 let rest = unshown(&bytes, offset, self.shown);
-                if !write_output(rest) {
-                    if self.is_adjourning {
-                        tell_all(&self.wardens, &Down::OutputCut);
+                match write_output_in_steps(rest, drop, || self.has_sigterm.load(Relaxed)) {
+                    Ok(()) => {}
+                    Err(Cut::Stalled(count)) => {
+                        self.is_stalled = true;
+                        tell_all(&self.wardens, &Down::Adjourn);
+                        tell_all(&self.wardens, &Down::OutputStalled(self.shown.max(offset) + count as u64));
+                        return Ok(None);
                     }
-                    return Ok((!self.is_adjourning).then_some(SIGPIPE));
+                    Err(Cut::Broken) if self.is_adjourning => {
+                        tell_all(&self.wardens, &Down::OutputCut);
+                        return Ok(None);
+                    }
+                    Err(Cut::Broken) => return Ok(Some(SIGPIPE)),
                 }
                 self.shown = self.shown.max(offset + bytes.len() as u64);
                 match if self.setting.data.is_some() && !rest.is_empty() { sync_output() } else { Ok(()) } {

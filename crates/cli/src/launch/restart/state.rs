@@ -9,7 +9,7 @@ use super::relay::Relay;
 use super::run::Run;
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::event::Interrupted;
-use crate::launch::nodes::console::{sync_output, write_output_in_steps};
+use crate::launch::nodes::console::{Cut, sync_output, write_output_in_steps};
 use crate::launch::nodes::leftovers::Leftovers;
 use crate::launch::report::Progress;
 use crate::launch::setting::Setting;
@@ -352,7 +352,9 @@ impl Driver for Term {
     }
 
     fn show(&self, offset: u64, output: &[u8]) {
-        if self.warden.streams == Streams::Heads {
+        if self.warden.lock().logic.is_output_cut {
+            return;
+        } else if self.warden.streams == Streams::Heads {
             let pieces = (offset..).step_by(PIECE_BYTES).zip(output.chunks(PIECE_BYTES));
             return pieces.for_each(|(offset, piece)| tell(&Up::Output(offset, ByteBuf::from(piece))));
         }
@@ -367,17 +369,21 @@ impl Driver for Term {
                 self.warden.with(|state| state.logic.agreement.note_shown(start + count as u64));
             }
         };
-        let outcome = match write_output_in_steps(rest, note) {
-            false if self.warden.with(|state| state.signalled.is_some()) => {
+        let is_stopping = || self.warden.lock().signalled.is_some();
+        let outcome = match write_output_in_steps(rest, note, is_stopping) {
+            Err(Cut::Stalled(count)) => return super::streams::cut_output(self, start + count as u64),
+            Err(Cut::Broken) if is_stopping() => {
                 return self.warden.with(|state| state.logic.is_output_cut = true);
             }
-            false => Err(Ending { status: Interrupted(SIGPIPE).status(), reason: None }),
-            true if self.warden.folder.is_some() && !rest.is_empty() => sync_output().map_err(Ending::failed),
-            true => Ok(()),
+            Err(Cut::Broken) => Err(Ending { status: Interrupted(SIGPIPE).status(), reason: None }),
+            Ok(()) if self.warden.folder.is_some() && !rest.is_empty() => {
+                sync_output().map_err(Ending::failed)
+            }
+            Ok(()) => Ok(()),
         };
         // SIGTERM leaves little time for a last checkpoint.
         if let (Some(relay), Ok(())) = (relay, &outcome)
-            && let Err(why) = relay.await_delivery(|| self.warden.lock().signalled.is_some())
+            && let Err(why) = relay.await_delivery(is_stopping)
         {
             return self.warden.with(|state| state.logic.agreement.give_up(Ending::failed(why.to_owned())));
         }

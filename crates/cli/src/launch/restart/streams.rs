@@ -1,17 +1,18 @@
 //! The job's standard input and output. If a head started the wardens, they are the head's, and travel in messages
 //! over each warden's own.
 
-use super::state::Term;
+use super::state::{Term, Warden};
 use crate::launch::nodes::leftovers::Farewell;
 use crate::launch::nodes::{console, rewrites};
 use crate::launch::report::Progress;
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
-use lockclock_protocol::restart::{Driver, Over, Rest, Rewrite};
+use lockclock_protocol::restart::{Driver, Entry, Over, Rest, Rewrite};
 use lockclock_sys::user_signal::UserSignal;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::io;
+use std::sync::Arc;
 
 /// The most input or output in one message.
 pub const PIECE_BYTES: usize = 1 << 20;
@@ -35,6 +36,8 @@ pub enum Down {
     Adjourn,
     /// Since then, the output's reader has gone.
     OutputCut,
+    /// Or else it takes no more than so many bytes.
+    OutputStalled(u64),
     /// For the program.
     Signal(UserSignal),
     /// Another warden has reported this end.
@@ -93,4 +96,21 @@ pub fn rewrite(term: &Term, all: &[Rewrite]) -> Result<(), Over> {
 pub fn apply(rewrite: &Rewrite, is_durable: bool) -> Result<(), String> {
     rewrites::apply(rewrite)?;
     if is_durable { console::sync_output() } else { Ok(()) }
+}
+
+/// Keeps all output beyond what has been `shown` for the job that resumes.
+pub fn cut_output(term: &Term, shown: u64) {
+    if let Err(why) = term.keep(Entry::Shown(shown)) {
+        let Over = term.stop(why);
+    }
+    term.warden.with(|state| {
+        state.logic.agreement.note_shown(shown);
+        state.logic.is_output_cut = true;
+    });
+}
+
+/// The same, for a caller that has the warden's lock.
+pub fn handle_stall(warden: &Arc<Warden>, shown: u64) {
+    let warden = warden.clone();
+    std::thread::spawn(move || warden.term().inspect(|term| cut_output(term, shown)));
 }
