@@ -1,7 +1,6 @@
 //! Where a command's standard streams lead, which a job that restarts must know on every machine.
 
-use super::nodes::console::is_one_place;
-use super::nodes::spool::Shape;
+use super::shape::{Shape, is_one_place};
 use lockclock_node::seal::fingerprint;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;

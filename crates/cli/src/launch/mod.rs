@@ -18,6 +18,7 @@ mod rejoining;
 mod report;
 pub mod restart;
 pub mod setting;
+mod shape;
 pub mod signals;
 mod slurm;
 mod startup;

@@ -98,7 +98,18 @@ pub fn own_folder(is_needed: bool) -> io::Result<PathBuf> {
 
 /// Not in `$TMPDIR`, which a script may change from job to job.
 fn folder() -> PathBuf {
-    format!("/tmp/lockclock-steps-{}", geteuid().as_raw()).into()
+    format!("/tmp/lockclock-steps-{}", outer_user().unwrap_or(geteuid().as_raw())).into()
+}
+
+/// Who this user is outside its namespace, in which anybody may be root.
+fn outer_user() -> Option<u32> {
+    fs::read_to_string("/proc/self/uid_map").ok()?.lines().find_map(|line| {
+        let [inner, outer, count] = Vec::from_iter(line.split_whitespace().flat_map(str::parse::<u32>))[..]
+        else {
+            return None;
+        };
+        geteuid().as_raw().checked_sub(inner).filter(|&it| it < count).map(|it| outer + it)
+    })
 }
 
 /// What tells a process from earlier ones with its id. It is out of sight in a container.

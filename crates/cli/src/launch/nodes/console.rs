@@ -16,12 +16,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
-/// Whether standard output and standard error are one terminal, pipe or file.
-pub fn is_one_place() -> bool {
-    let place = |stat: rustix::fs::Stat| (stat.st_dev, stat.st_ino);
-    rustix::fs::fstat(io::stdout()).map(place) == rustix::fs::fstat(io::stderr()).map(place)
-}
-
 /// Whether a write to standard output or standard error would wait for its reader.
 pub fn is_full() -> bool {
     [io::stdout().as_fd(), io::stderr().as_fd()]

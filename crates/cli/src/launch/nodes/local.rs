@@ -4,15 +4,16 @@ use super::Nodes;
 use super::leftovers::{self, Leftovers};
 use super::output::{self, Gatherer, Stream, Style, Tags};
 use super::pipes;
-use super::spool::{Shape, Spool};
+use super::sink::Sink;
+use super::spool::Spool;
 use crate::launch::event::News;
+use crate::launch::shape::Shape;
 use crate::shortage;
 use anyhow::Context;
 use lockclock_node::control::{self, Notice, Order};
 use lockclock_node::program::own_path;
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Exit;
-use lockclock_protocol::restart::Rewrite;
 use lockclock_sys::descendants::{
     adopt_orphans, children, children_of, end_descendants, end_descendants_within, reap_orphans,
 };
@@ -21,7 +22,6 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use signal_hook::consts::{SIGKILL, SIGTERM};
 use std::ffi::OsString;
-use std::io::PipeReader;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
@@ -78,34 +78,6 @@ impl NodeOptions {
         crate::heap::keep_recent_blocks();
         lockclock_node::serve(Slot(self.slot), connection, &self.program)?;
         Ok(0)
-    }
-}
-
-/// Where the news and the output of a machine's nodes go. Any thread may call it.
-pub trait Sink: Send + Sync + 'static {
-    fn hear(&self, slot: Slot, news: News);
-    fn show(&self, stream: Stream, bytes: &[u8]);
-    /// The program has changed output that has been shown. An error says why the job must stop instead.
-    fn rewrite(&self, rewrite: Result<Rewrite, String>);
-    /// Whether `main` is to be brought back here from a checkpoint, with what its [`Spool`] held.
-    fn revives_main(&self) -> bool {
-        false
-    }
-    /// All that was written before [`Local::flush_output`] has been shown.
-    fn note_flushed(&self) {}
-    /// Whether output is shown at once on this process's own streams, so that a worker could write there itself.
-    fn is_own_streams(&self) -> bool {
-        false
-    }
-    /// The program has ended by itself, and all that its workers wrote has been shown.
-    fn take_over(&self, leftovers: Leftovers);
-    /// The pipe through which this process gives the program its input, if it does.
-    fn input_pipe(&self) -> Option<PipeReader> {
-        None
-    }
-    /// How many bytes have been read from that.
-    fn input_used(&self) -> u64 {
-        0
     }
 }
 

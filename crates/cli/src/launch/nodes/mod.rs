@@ -7,6 +7,7 @@ pub mod output;
 mod pipes;
 pub mod relay;
 pub mod rewrites;
+pub mod sink;
 pub mod spool;
 pub mod ssh;
 pub mod tether;
@@ -15,9 +16,10 @@ use super::cluster::Role;
 use super::event::{Event, News};
 use super::report::{Progress, Report};
 use super::setting::Setting;
+use super::shape::{Shape, is_one_place};
 use crate::status::socket;
 use console::Console;
-use local::{Local, Sink};
+use local::Local;
 use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Mode;
@@ -25,6 +27,7 @@ use lockclock_protocol::restart::Rewrite;
 use lockclock_sys::process::{FILES_VARIABLE, MACHINES_VARIABLE, MADE_A_LOG, NO_INPUT_VARIABLE};
 use output::{Stream, Style};
 use rustix::fs::FileType;
+use sink::Sink;
 use std::collections::BTreeSet;
 use std::env;
 use std::ffi::OsString;
@@ -63,7 +66,7 @@ pub fn start(
     events: Sender<Event>,
     report: Arc<Report>,
 ) -> anyhow::Result<Box<dyn Nodes>> {
-    let style = Style { merged: console::is_one_place(), ..style(setting) };
+    let style = Style { merged: is_one_place(), ..style(setting) };
     let audience = Arc::new(Here { console: Console::new(events.clone()), events, report });
     let mut environment = environment(setting);
     Ok(if setting.cluster.role == Role::Head {
@@ -84,7 +87,7 @@ pub fn start(
 /// How a job's output is treated, if its two streams are kept apart.
 pub fn style(setting: &Setting) -> Style {
     let whole_lines = matches!(setting.job.mode, Mode::Ranks(2..));
-    let file = if setting.checkpoints.is_some() { setting.ends.output_shape } else { spool::Shape::own() };
+    let file = if setting.checkpoints.is_some() { setting.ends.output_shape } else { Shape::own() };
     Style {
         file: file.filter(|_| !whole_lines && !setting.tags_output),
         whole_lines,
@@ -106,8 +109,8 @@ pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
         statuses.map(|status| status.is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file()));
     let mut files: String =
         ('0'..).zip(are_files).filter_map(|(digit, is_file)| is_file.then_some(digit)).collect();
-    let is_made_log = setting.ends.output_shape.is_some_and(|it| it.is_log)
-        && spool::Shape::own().is_some_and(|it| !it.is_log);
+    let is_made_log =
+        setting.ends.output_shape.is_some_and(|it| it.is_log) && Shape::own().is_some_and(|it| !it.is_log);
     files.extend(is_made_log.then_some(MADE_A_LOG));
     let own = || {
         env::vars_os()

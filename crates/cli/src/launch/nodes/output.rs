@@ -3,7 +3,7 @@
 //! All of them write to one socket. That keeps the order of their writes, which a pipe for each would
 //! lose, and the kernel says which process wrote each piece. Where that does not matter, they have [`pipes`](super::pipes).
 
-use super::spool::Shape;
+use crate::launch::shape::Shape;
 use lockclock_protocol::WorkerId;
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg, sockopt};

@@ -5,8 +5,9 @@
 
 use super::Nodes;
 use super::leftovers::{Farewell, Leftovers};
-use super::local::{Local, Sink};
+use super::local::Local;
 use super::output::{Stream, Style};
+use super::sink::Sink;
 use super::tether::Tether;
 use crate::launch::event::News;
 use crate::launch::surroundings::Surroundings;

@@ -41,3 +41,9 @@ pub fn apply(rewrite: &Rewrite) -> Result<(), String> {
     apply()
         .map_err(|error| format!("the program has changed its earlier output, which cannot be done: {error}"))
 }
+
+/// The same, and syncs it if it `is_durable`.
+pub fn commit(rewrite: &Rewrite, is_durable: bool) -> Result<(), String> {
+    apply(rewrite)?;
+    if is_durable { super::console::sync_output() } else { Ok(()) }
+}

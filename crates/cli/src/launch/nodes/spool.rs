@@ -6,13 +6,13 @@
 //! Why it is safe. At each checkpoint and at the end, every piece is either compared with its copy, or is a hole. One that has been
 //! freed and is no hole stops the job. The program locks the spool before it seeks, and pieces are freed under that lock.
 
-use super::local::Sink;
 use super::output::Stream;
+use super::sink::Sink;
+use crate::launch::shape::Shape;
 use lockclock_node::seal::random;
 use lockclock_protocol::restart::Rewrite;
 use lockclock_sys::spool::{MAX_KEPT_BYTES, NAME, extents, path_of};
 use rustix::fs::{FallocateFlags, FlockOperation, MemfdFlags, OFlags, fallocate, flock, memfd_create};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
@@ -29,26 +29,6 @@ const PIECE_BYTES: u64 = 2 << 20;
 const ALWAYS_KEPT: usize = 3;
 /// How often the spool's length is looked at. The kernel announces no write to such a file.
 const LOOK_GAP: Duration = Duration::from_millis(10);
-
-/// How the output's file is when a job begins.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Shape {
-    length: u64,
-    /// It is only appended to, and perhaps by others too.
-    pub is_log: bool,
-}
-
-impl Shape {
-    /// That of a machine which does not run `main`, and so knows no offsets.
-    pub const ELSEWHERE: Self = Self { length: 0, is_log: true };
-
-    /// That of this process's standard output, if it is a file that is written at its end.
-    pub fn own() -> Option<Self> {
-        let length = std::fs::metadata("/proc/self/fd/1").ok().filter(|it| it.is_file())?.len();
-        let is_log = rustix::fs::fcntl_getfl(io::stdout()).ok()?.contains(OFlags::APPEND);
-        (is_log || rustix::fs::tell(io::stdout()).ok()? >= length).then_some(Self { length, is_log })
-    }
-}
 
 /// The reading end.
 pub struct Spool {

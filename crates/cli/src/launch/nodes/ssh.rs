@@ -1,8 +1,9 @@
 //! Nodes on other machines, each machine's behind one ssh connection to a relay.
 
-use super::local::{Sink, raise_descriptor_limit};
+use super::local::raise_descriptor_limit;
 use super::output::Style;
 use super::relay::{Down, GREETING, Input, Start, Up};
+use super::sink::Sink;
 use super::{Here, Nodes};
 use crate::launch::event::{Event, News};
 use crate::launch::setting::Setting;

@@ -3,7 +3,7 @@
 //! Each piece of output says where it belongs, so one that a new initiator sends again is shown only once.
 
 use super::input;
-use super::streams::{Down, Streams, Up, apply, tell};
+use super::streams::{Down, Streams, Up, tell};
 use super::warden;
 use crate::launch::cluster::Role;
 use crate::launch::event::Interrupted;
@@ -294,7 +294,7 @@ impl<'a> Head<'a> {
             // An initiator that has been replaced must not undo its successor's.
             Event::Up(_, Up::Rewrite(number, _)) if number < self.last_rewriter => {}
             Event::Up(_, Up::Rewrite(number, rewrite)) => {
-                match apply(&rewrite, self.setting.data.is_some()) {
+                match nodes::rewrites::commit(&rewrite, self.setting.data.is_some()) {
                     Ok(()) => {
                         self.last_rewriter = number;
                         tell_all(&self.wardens, &Down::Rewritten(number));

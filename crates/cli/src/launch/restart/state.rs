@@ -11,6 +11,7 @@ use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::event::Interrupted;
 use crate::launch::nodes::console::{Cut, sync_output, write_output_in_steps};
 use crate::launch::nodes::leftovers::Leftovers;
+use crate::launch::nodes::rewrites;
 use crate::launch::report::Progress;
 use crate::launch::setting::Setting;
 use crate::terminal::say;
@@ -235,6 +236,17 @@ impl Term {
         (machine, self.incarnation.founder.boot)
     }
 
+    /// Keeps all output beyond what has been `shown` for the job that resumes.
+    pub fn cut_output(&self, shown: u64) {
+        if let Err(why) = self.keep(Entry::Shown(shown)) {
+            let Over = self.stop(why);
+        }
+        self.warden.with(|state| {
+            state.logic.agreement.note_shown(shown);
+            state.logic.is_output_cut = true;
+        });
+    }
+
     fn lock_journal(&self) -> MutexGuard<'_, ()> {
         self.warden.journal.lock().expect("a panic aborts")
     }
@@ -371,7 +383,7 @@ impl Driver for Term {
         };
         let is_stopping = || self.warden.lock().signalled.is_some();
         let outcome = match write_output_in_steps(rest, note, is_stopping) {
-            Err(Cut::Stalled(count)) => return super::streams::cut_output(self, start + count as u64),
+            Err(Cut::Stalled(count)) => return self.cut_output(start + count as u64),
             Err(Cut::Broken) if is_stopping() => {
                 return self.warden.with(|state| state.logic.is_output_cut = true);
             }
@@ -393,8 +405,15 @@ impl Driver for Term {
         });
     }
 
-    fn rewrite(&self, rewrites: &[restart::Rewrite]) -> Result<(), Over> {
-        super::streams::rewrite(self, rewrites)
+    fn rewrite(&self, all: &[restart::Rewrite]) -> Result<(), Over> {
+        rewrites::in_pieces(all).try_for_each(|rewrite| {
+            if self.warden.streams == Streams::Own {
+                return rewrites::commit(&rewrite, self.warden.folder.is_some())
+                    .map_err(|why| self.stop(why));
+            }
+            tell(&Up::Rewrite(self.incarnation.number, rewrite));
+            self.wait(|state| std::mem::take(&mut state.run.nodes.is_rewritten).then_some(()))
+        })
     }
 
     fn commit(&self) -> Result<Result<(), String>, Over> {

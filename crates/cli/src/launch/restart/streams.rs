@@ -1,18 +1,15 @@
 //! The job's standard input and output. If a head started the wardens, they are the head's, and travel in messages
 //! over each warden's own.
 
-use super::state::{Term, Warden};
 use crate::launch::nodes::leftovers::Farewell;
-use crate::launch::nodes::{console, rewrites};
 use crate::launch::report::Progress;
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
-use lockclock_protocol::restart::{Driver, Entry, Over, Rest, Rewrite};
+use lockclock_protocol::restart::{Rest, Rewrite};
 use lockclock_sys::user_signal::UserSignal;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::io;
-use std::sync::Arc;
 
 /// The most input or output in one message.
 pub const PIECE_BYTES: usize = 1 << 20;
@@ -77,40 +74,4 @@ pub enum Up {
 /// Tells the head something.
 pub fn tell(message: &Up) {
     let _ = control::send(io::stdout().lock(), message);
-}
-
-/// Returns once the file that takes the job's output has been changed so.
-pub fn rewrite(term: &Term, all: &[Rewrite]) -> Result<(), Over> {
-    for rewrite in rewrites::in_pieces(all) {
-        if term.warden.streams == Streams::Own {
-            apply(&rewrite, term.warden.folder.is_some()).map_err(|why| term.stop(why))?;
-        } else {
-            tell(&Up::Rewrite(term.incarnation.number, rewrite));
-            term.wait(|state| std::mem::take(&mut state.run.nodes.is_rewritten).then_some(()))?;
-        }
-    }
-    Ok(())
-}
-
-/// Changes this process's own standard output. An error says why the job must stop.
-pub fn apply(rewrite: &Rewrite, is_durable: bool) -> Result<(), String> {
-    rewrites::apply(rewrite)?;
-    if is_durable { console::sync_output() } else { Ok(()) }
-}
-
-/// Keeps all output beyond what has been `shown` for the job that resumes.
-pub fn cut_output(term: &Term, shown: u64) {
-    if let Err(why) = term.keep(Entry::Shown(shown)) {
-        let Over = term.stop(why);
-    }
-    term.warden.with(|state| {
-        state.logic.agreement.note_shown(shown);
-        state.logic.is_output_cut = true;
-    });
-}
-
-/// The same, for a caller that has the warden's lock.
-pub fn handle_stall(warden: &Arc<Warden>, shown: u64) {
-    let warden = warden.clone();
-    std::thread::spawn(move || warden.term().inspect(|term| cut_output(term, shown)));
 }

@@ -221,7 +221,10 @@ fn obey_head(warden: &Arc<Warden>) {
                 Down::Rewritten(number) => {
                     state.run.nodes.is_rewritten = state.logic.number() == Some(number)
                 }
-                Down::OutputStalled(shown) => super::streams::handle_stall(&warden, shown),
+                Down::OutputStalled(shown) => {
+                    let warden = warden.clone();
+                    thread::spawn(move || warden.term().inspect(|term| term.cut_output(shown)));
+                }
                 Down::Signal(signal) => super::user_signals::add(signal),
                 Down::Query => describe(state),
                 Down::Shun(machine) => state.logic.agreement.note_gone(machine),

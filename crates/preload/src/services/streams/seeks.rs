@@ -14,6 +14,7 @@ use crate::remote::descriptors::kind_of;
 use libc::{FILE, SEEK_CUR, SEEK_END, SEEK_SET, STDIN_FILENO, STDOUT_FILENO, c_int, off_t};
 use lockclock::interpose::fail;
 use lockclock_sys::process::{FILES_VARIABLE, MADE_A_LOG};
+use lockclock_sys::spool::is_spool;
 use rustix::fs::FileType;
 use std::sync::OnceLock;
 
@@ -34,7 +35,10 @@ fn is_carried(descriptor: c_int) -> bool {
 
 /// Stops the job if this descriptor could seek without lockclock, and cannot here.
 fn refuse_if_carried(descriptor: c_int) {
-    if descriptor == STDOUT_FILENO && IS_MADE_A_LOG.get() && crate::services::output::real_file::is_spooled()
+    if descriptor == STDOUT_FILENO
+        && IS_MADE_A_LOG.get()
+        && remote::try_ask(MAIN, |()| lockclock::runtime::privately(|| is_spool(rustix::stdio::stdout())), ())
+            == Some(true)
     {
         stop(format_args!(
             "tried to seek in standard output, whose file takes the job's errors too; send those elsewhere"
