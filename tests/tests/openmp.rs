@@ -272,13 +272,19 @@ fn a_program_ends_while_its_pool_lives() {
 }
 
 #[test]
-fn polling_with_flush_needs_the_users_word_under_any_consistency() {
+fn polling_a_plain_flag_with_flush_needs_a_strict_job() {
     let mut program = Program::new("pipeline.c");
+    program.path = program.sandbox.compile_marked("tests/programs/openmp/pipeline.c", &["-fopenmp"]);
     for consistency in ["entry", "auto", "release"] {
-        program.is_stopped(&format!("--consistency {consistency}"), "", "in a loop with `flush`");
+        program.is_stopped(
+            &format!("--consistency {consistency}"),
+            "",
+            "in a loop with `flush`, at pipeline.c:",
+        );
     }
-    program.variables = "LOCKCLOCK_FLUSH=first";
-    assert_eq!(program.run("", "first").success(), "stale 0 of 300\n");
+    for writer in ["", "first"] {
+        assert_eq!(program.run("--strict", writer).success(), "stale 0 of 300\n");
+    }
 }
 
 #[test]
@@ -287,7 +293,9 @@ fn what_cannot_work_stops_the_job_with_its_reason() {
     program.is_stopped("", "killed", "thread 2");
     program.is_stopped("", "unset", "does not hold");
     program.is_stopped("", "store", "thread-local data");
-    program.is_stopped("", "flush", "in a loop with `flush`, at endings.c:");
+    if !lockclock_tests::builds_are_plain() {
+        program.is_stopped("", "flush", "in a loop with `flush`, at endings.c:");
+    }
     program.is_stopped("", "generated", "just-in-time");
     program.is_stopped("", "detach", "`detach`");
     program.is_stopped("--on-failure continue", "return", "without --on-failure continue");

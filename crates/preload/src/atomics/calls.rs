@@ -1,8 +1,8 @@
 //! libatomic's functions for words, which marked code calls in the place of each atomic access.
 
+use super::foresight::{Caller, show_caller};
 use super::operations::{self, Order};
 use super::word::Word;
-use crate::base::interposers::interposers;
 
 /// Defines a function that is given its return address as `site`, in the register after its own arguments.
 macro_rules! with_site {
@@ -105,6 +105,11 @@ with_site!("atomic_flag_clear_explicit", "rdx", |flag: usize, order: Order; site
     swap_flag(flag, false, order, site)
 });
 
-interposers! {
-    fn [atomic_thread_fence](order: Order) => operations::fence(order);
+#[unsafe(naked)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn atomic_thread_fence(order: Order) {
+    extern "C" fn fence(caller: &Caller, order: Order) {
+        operations::fence(order, caller);
+    }
+    show_caller!(fence)
 }

@@ -11,9 +11,33 @@ const WIDEST_STORE: u64 = 64;
 /// The registers that a call keeps, and then the address that it returns to, as they lie on its stack.
 #[repr(C)]
 pub struct Caller {
-    kept: [u64; KEPT.len()],
-    next: usize,
+    pub(super) kept: [u64; KEPT.len()],
+    pub(super) next: usize,
 }
+
+/// The body of a naked function, which calls another with its [`Caller`] and its first argument.
+macro_rules! show_caller {
+    ($function:ident) => {
+        std::arch::naked_asm!(
+            ".cfi_startproc",
+            ".irp register, r15, r14, r13, r12, rbp, rbx",
+            "push \\register",
+            ".cfi_adjust_cfa_offset 8",
+            ".endr",
+            "mov rsi, rdi",
+            "mov rdi, rsp",
+            "push rax",
+            ".cfi_adjust_cfa_offset 8",
+            "call {}",
+            "add rsp, 56",
+            ".cfi_adjust_cfa_offset -56",
+            "ret",
+            ".cfi_endproc",
+            sym $function,
+        )
+    };
+}
+pub(crate) use show_caller;
 
 const KEPT: [Register; 6] =
     [Register::RBX, Register::RBP, Register::R12, Register::R13, Register::R14, Register::R15];
@@ -27,14 +51,18 @@ struct Known {
 }
 
 impl Caller {
+    /// Its stack pointer.
+    pub(super) fn stack(&self) -> usize {
+        std::ptr::from_ref(self).addr() + size_of::<Self>()
+    }
+
     /// Whether it uses shared memory before its next branch or call, as far as moves and sums tell.
     pub fn will_use_shared_memory(&self) -> bool {
         let (mut known, mut factory) = (Known::default(), InstructionInfoFactory::new());
         KEPT.iter()
             .zip(self.kept)
             .for_each(|(register, value)| known.values[register.number()] = Some(value));
-        known.values[Register::RSP.number()] =
-            Some((std::ptr::from_ref(self).addr() + size_of::<Self>()) as u64);
+        known.values[Register::RSP.number()] = Some(self.stack() as u64);
         // SAFETY: the decoder reads no further than the instructions that are about to be run.
         let code = unsafe { bytes(self.next..self.next + PAGE_SIZE) };
         let is_straight = |instruction: &Instruction| instruction.flow_control() == FlowControl::Next;

@@ -70,7 +70,7 @@ pub fn serve(context: &mut ucontext_t) -> bool {
     let address = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
     let Some((instruction, kind)) = sites::instruction_at(address) else { return false };
     match kind {
-        Kind::Fence if threads::has_company() => spinning::around_fence(context, order_writes),
+        Kind::Fence if threads::has_company() => spinning::around_trapped_fence(context, order_writes),
         Kind::Fence => {}
         Kind::Store => store(&instruction, context),
         _ => perform(&instruction, kind, &mut Registers(&mut context.uc_mcontext.gregs)),

@@ -8,6 +8,7 @@
 //! counts as made at a load that still finds the value. Whoever changes the word next is shown that publication, and so is whoever sees the
 //! change. Neither takes the lock or interrupts anybody, so those who wait for a spin lock do not hold its owner up.
 
+use super::foresight::Caller;
 use super::word::Word;
 use super::{kept, off_shared_stack, ranks, spinning, threads};
 use crate::base::context::ACTIVE;
@@ -79,10 +80,11 @@ pub fn update(word: Word, order: Order, site: usize, change: impl Fn(u128) -> Op
 }
 
 /// Atomics need none. A sequentially consistent one publishes all the same, since OpenMP's `flush` is for plain accesses too.
-pub fn fence(order: Order) {
+pub fn fence(order: Order, caller: &Caller) {
     fence_locally(order);
     if order == Order::SEQ_CST && threads::has_company() {
-        off_shared_stack(super::order_writes);
+        let fence = || off_shared_stack(super::order_writes);
+        spinning::around_fence(caller.next - 1, caller.kept, caller.stack(), fence);
     }
 }
 

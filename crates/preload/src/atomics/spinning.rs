@@ -26,7 +26,7 @@ use lockclock_sys::process::JOB_ENDED;
 use lockclock_sys::source::Lines;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustc_hash::FxBuildHasher;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
@@ -46,8 +46,6 @@ const SIGHTINGS: u32 = 200;
 /// A thread is polling if it comes to a fence so often in a row, with the same registers and the same top of its stack.
 const FENCES_OF_A_POLL: u32 = 4;
 type TopOfStack = [u64; 32];
-/// With the value `first`, the user's word that each writer flushes before it stores a flag that another polls.
-const FLUSH_VARIABLE: &str = "LOCKCLOCK_FLUSH";
 
 static IS_WATCHED: Flag = Flag::new();
 /// Whether the thread has not synchronised since it last slept or yielded, or was found spinning.
@@ -118,29 +116,30 @@ pub fn note_progress() {
     }
 }
 
-/// Makes a `fence`, unless an OpenMP thread is polling with it. Such loops date from before OpenMP had atomic loads and stores.
-/// Their writers often flush only after the store, which one machine forgives, and nothing here tells which do.
-pub fn around_fence(context: &ucontext_t, fence: impl FnOnce()) {
-    let register = |name| context.uc_mcontext.gregs[name as usize] as usize;
+/// Makes the `fence` at `site`, unless an OpenMP thread is polling a plain variable with it, and the job is not strict. Such loops date from
+/// before OpenMP had atomic loads and stores. Their writers often flush only after the store, which one machine forgives, and nothing here
+/// tells which do.
+pub fn around_fence(site: usize, registers: impl Hash, stack: usize, fence: impl FnOnce()) {
     // SAFETY: that is the thread's stack, which has the runtime's frames above the program's.
-    let top = unsafe { (register(REG_RSP) as *const TopOfStack).read_unaligned() };
-    let state = FxBuildHasher.hash_one((state_of(context), top));
+    let top = unsafe { (stack as *const TopOfStack).read_unaligned() };
+    let state = FxBuildHasher.hash_one((site, registers, top));
     let is_again = (STATE_AT_FENCE.swap(state, Relaxed) == state) & !HAS_LOADED.replace(false);
     let count = if is_again { SAME_FENCES.load(Relaxed) + 1 } else { 1 };
-    if count == FENCES_OF_A_POLL && runs::have_one_lock() && !writers_flush_first() {
+    if count == FENCES_OF_A_POLL && runs::have_one_lock() && !runtime::ordering::has_begun() {
         stop(format_args!(
             "waits for a flag in a loop with `flush`, at {}. Across machines a plain store to the flag can overtake the \
-             data that it guards. Store it with `omp atomic write seq_cst` and drop the `flush`; or, if the writer \
-             flushes just before that store, set {FLUSH_VARIABLE}=first",
-            place_of(register(REG_RIP))
+             data that it guards. Use `omp atomic read` and `omp atomic write` for the flag, or give --strict",
+            place_of(site)
         ));
     }
     fence();
     SAME_FENCES.store(count, Relaxed);
 }
 
-fn writers_flush_first() -> bool {
-    runtime::privately(|| std::env::var_os(FLUSH_VARIABLE).is_some_and(|value| value == "first"))
+/// The same for a fence that has trapped.
+pub fn around_trapped_fence(context: &ucontext_t, fence: impl FnOnce()) {
+    let register = |name| context.uc_mcontext.gregs[name as usize] as usize;
+    around_fence(register(REG_RIP), state_of(context), register(REG_RSP), fence);
 }
 
 /// To be told of each atomic load of marked code. A thread that polls with those sees each store as it is made.

@@ -4,7 +4,7 @@
 //! So the job's is added to it only if the code that follows [will use a region](Caller::will_use_shared_memory).
 
 use super::exports::original;
-use crate::atomics::foresight::Caller;
+use crate::atomics::foresight::{Caller, show_caller};
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::patience::Patience;
 use crate::base::{layout, stop};
@@ -98,17 +98,7 @@ pub unsafe extern "C" fn begin_atomic() {
             insist(Call::Publish);
         }
     }
-    std::arch::naked_asm!(
-        ".irp register, r15, r14, r13, r12, rbp, rbx",
-        "push \\register",
-        ".endr",
-        "mov rdi, rsp",
-        "push rax",
-        "call {begin}",
-        "add rsp, 56",
-        "ret",
-        begin = sym begin,
-    )
+    show_caller!(begin)
 }
 
 /// A team may run within a section of its leader's, which then has the rank's turn until the team is done. A try needs no turn,
