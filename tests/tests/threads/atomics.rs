@@ -184,7 +184,7 @@ fn a_thread_that_counts_while_it_polls_sees_the_store() {
 
 #[test]
 fn an_atomic_in_an_inner_loop_is_named_with_its_line() {
-    let program = Program::plain("atomics/crawling.c", &[]);
+    let program = Program::new("atomics/crawling.c");
     let source = include_str!("../../programs/threads/atomics/crawling.c");
     let line = 1 + source.lines().position(|line| line.ends_with("/* here */")).unwrap();
     let job = program.sandbox.start("run --nodes 2 --count-main -- ./crawling");
@@ -215,10 +215,9 @@ fn so_it_has_under_continue() {
 }
 
 #[test]
-fn a_move_that_a_fence_follows_is_seen_after_earlier_stores_though_others_are_not_ordered() {
+fn a_move_in_assembly_that_a_fence_follows_is_seen_after_earlier_stores() {
     let Program { sandbox, .. } = Program::new("atomics/released.c");
-    let job = "LOCKCLOCK_TRUST=all ./lockclock run --nodes 3 --count-main -- ./released move-and-fence";
-    sandbox.shell(job).finish().success();
+    sandbox.run("run --nodes 3 --count-main -- ./released move-and-fence").success();
 }
 
 #[test]

@@ -6,8 +6,6 @@ use super::word::Word;
 use iced_x86::{Instruction, Mnemonic, OpKind, Register};
 use libc::*;
 use std::arch::asm;
-use std::arch::x86_64::__m128i;
-use std::mem::transmute;
 
 /// Carry, parity, half carry, zero, sign and overflow.
 const ARITHMETIC_FLAGS: u64 = 0x8D5;
@@ -100,32 +98,6 @@ impl Registers<'_> {
         IMPLIED.into_iter().zip(operands.implied).for_each(|(register, value)| self.set(register, value));
         if matches!(instruction.mnemonic(), Mnemonic::Xadd | Mnemonic::Xchg) {
             self.set(register, operands.source);
-        }
-    }
-}
-
-/// Makes a plain store, as one instruction of the same width.
-///
-/// # Safety
-/// As for [`Registers::execute`].
-pub unsafe fn store(instruction: &Instruction, word: usize, context: &mut ucontext_t) {
-    let value = match instruction.op1_register() {
-        Register::None => instruction.immediate(1).into(),
-        register if register.is_gpr() => Registers(&mut context.uc_mcontext.gregs).get(register).into(),
-        // SAFETY: the kernel saves these with every signal, and any 16 bytes are a number.
-        register => unsafe {
-            transmute::<[u32; 4], u128>((*context.uc_mcontext.fpregs)._xmm[register.number()].element)
-        },
-    };
-    let low = value as u64;
-    // SAFETY: the caller's promise.
-    unsafe {
-        match instruction.memory_size().size() {
-            1 => asm!("mov [{}], {:l}", in(reg) word, in(reg) low),
-            2 => asm!("mov [{}], {:x}", in(reg) word, in(reg) low),
-            4 => asm!("mov [{}], {:e}", in(reg) word, in(reg) low),
-            8 => asm!("mov [{}], {}", in(reg) word, in(reg) low),
-            _ => asm!("movdqa [{}], {}", in(reg) word, in(xmm_reg) transmute::<u128, __m128i>(value)),
         }
     }
 }

@@ -72,26 +72,10 @@ pub fn serve(context: &mut ucontext_t) -> bool {
     match kind {
         Kind::Fence if threads::has_company() => spinning::around_trapped_fence(context, order_writes),
         Kind::Fence => {}
-        Kind::Store => store(&instruction, context),
         _ => perform(&instruction, kind, &mut Registers(&mut context.uc_mcontext.gregs)),
     }
     context.uc_mcontext.gregs[REG_RIP as usize] = instruction.next_ip() as i64;
     true
-}
-
-/// Makes a store that a fence follows, and so will publish.
-fn store(instruction: &Instruction, context: &mut ucontext_t) {
-    // SAFETY: the program was about to execute it.
-    let word = unsafe { Registers(&mut context.uc_mcontext.gregs).word_of(instruction) };
-    // SAFETY: the program was about to do just this.
-    let mut store = || unsafe { execute::store(instruction, word.address(), context) };
-    if !threads::is_contested(word.address()) {
-        return store();
-    }
-    threads::update(word, instruction.ip() as usize, false, &mut || {
-        store();
-        true
-    });
 }
 
 fn perform(instruction: &Instruction, kind: Kind, registers: &mut Registers) {

@@ -18,8 +18,6 @@ const REACH: usize = 5;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
     Fence,
-    /// A store just before a fence, which is how some compilers write a sequentially consistent one.
-    Store,
     /// A compare-and-swap of the result of floating-point arithmetic.
     FloatingUpdate,
     Other,
@@ -143,7 +141,6 @@ fn atomics_among(code: &[Instruction]) -> Vec<(usize, Kind)> {
         let before = &code[index.saturating_sub(REACH)..index];
         let kind = match instruction.mnemonic() {
             _ if is_fence(instruction) => Kind::Fence,
-            _ if is_store(instruction) && leads_to_fence(&code[index + 1..]) => Kind::Store,
             _ if !is_read_modify_write(instruction) => continue,
             Mnemonic::Cmpxchg if gives_floating_result(before) => Kind::FloatingUpdate,
             _ => Kind::Other,
@@ -166,29 +163,6 @@ fn gives_floating_result(code: &[Instruction]) -> bool {
     let is_move =
         |it: &Instruction| matches!(it.mnemonic(), Movd | Movq | Vmovd | Vmovq) && it.op0_register().is_gpr();
     code.iter().skip_while(|it| !is_arithmetic(it)).any(is_move)
-}
-
-/// Whether it is a plain store of a constant, or of a general or 16-byte register.
-fn is_store(instruction: &Instruction) -> bool {
-    use Mnemonic::*;
-    let (mnemonic, source) = (instruction.mnemonic(), instruction.op1_register());
-    let is_move = matches!(mnemonic, Mov | Movd | Movq | Movss | Movsd | Movdqa | Movaps | Vmovd | Vmovq)
-        || matches!(mnemonic, Vmovss | Vmovsd | Vmovdqa | Vmovaps);
-    is_move
-        && has_shared_operand(instruction)
-        && instruction.op_mask() == Register::None
-        && (source == Register::None
-            || source.is_gpr()
-            || (Register::XMM0..=Register::XMM15).contains(&source))
-}
-
-/// Whether these instructions come to a fence before they use memory or branch.
-fn leads_to_fence(code: &[Instruction]) -> bool {
-    let is_passed = |it: &&Instruction| {
-        let uses_memory = it.op_kinds().any(|kind| kind == OpKind::Memory) && it.mnemonic() != Mnemonic::Lea;
-        !is_fence(it) && !uses_memory && it.flow_control() == FlowControl::Next
-    };
-    code.iter().take(REACH).find(|it| !is_passed(it)).is_some_and(is_fence)
 }
 
 /// Compilers write a fence as `mfence`, or as a locked `or` or `add` of zero on the stack.

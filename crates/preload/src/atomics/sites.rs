@@ -67,7 +67,7 @@ pub fn watch_in_rank() -> bool {
             let is_local =
                 is_local(&object) || object.is_python() || object.file_name().starts_with(b"libstdc++");
             let mut found = if is_local { Vec::new() } else { scan::atomics_in(&object) };
-            found.retain(|&(_, kind)| kind != Kind::Store && kind != Kind::Fence);
+            found.retain(|&(_, kind)| kind != Kind::Fence);
             if !found.is_empty() {
                 unblocking::in_all_threads();
             }
