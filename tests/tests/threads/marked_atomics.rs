@@ -1,7 +1,7 @@
 //! Atomics that are calls, as in the code that `lockclock cc` builds. `litmus.rs` has the tests of their order.
 
 use super::{EVERY_CONSISTENCY, Program};
-use lockclock_tests::{Sandbox, installed};
+use lockclock_tests::{Sandbox, Signal, eventually, installed, signal};
 
 const CONTINUE: &str = "--on-failure continue --failure-timeout 1h";
 
@@ -58,6 +58,18 @@ fn only_an_atomic_store_outlives_its_dead_holder() {
 #[test]
 fn a_volatile_store_in_a_section_that_could_be_discarded_is_seen_after_the_unlock() {
     marked("dead_holder.c", &["-fatomic-volatile"]).compare(CONTINUE, "polled").success();
+}
+
+#[test]
+fn a_section_does_not_wait_for_a_paused_holder_of_another_lock_on_its_page() {
+    let Program { sandbox, .. } = marked("paused_holder.c", &[]);
+    let job = sandbox.start("run --nodes 3 --count-main --on-failure stop -- ./paused_holder");
+    let holder = eventually("the holder's id", || job.stdout().strip_suffix('\n')?.parse().ok());
+    signal(holder, Signal::STOP);
+    std::fs::write(sandbox.path("go"), "").unwrap();
+    eventually("the other section", || job.stdout().contains("updated").then_some(()));
+    signal(holder, Signal::CONT);
+    job.finish().success();
 }
 
 fn race_with_handler(program: &Program) {

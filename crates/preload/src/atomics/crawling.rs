@@ -1,7 +1,7 @@
 //! Names an atomic instruction in an inner loop. That makes a job thousands of times slower, so that it looks hung.
 
 use super::kept::Effect;
-use super::spinning::place_of;
+use super::source::place_of;
 use crate::base::commons::{Place, Record};
 use crate::base::context::{Solo, me};
 use lockclock::runtime;

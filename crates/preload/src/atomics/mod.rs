@@ -22,6 +22,7 @@ pub mod ranks;
 pub mod runs;
 mod scan;
 mod sites;
+mod source;
 pub mod spinning;
 mod threads;
 mod ticks;

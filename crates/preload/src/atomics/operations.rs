@@ -83,8 +83,7 @@ pub fn update(word: Word, order: Order, site: usize, change: impl Fn(u128) -> Op
 pub fn fence(order: Order, caller: &Caller) {
     fence_locally(order);
     if order == Order::SEQ_CST && threads::has_company() {
-        let fence = || off_shared_stack(super::order_writes);
-        spinning::around_fence(caller.next - 1, caller.kept, caller.stack(), fence);
+        spinning::around_called_fence(caller, || off_shared_stack(super::order_writes));
     }
 }
 

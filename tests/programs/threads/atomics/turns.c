@@ -32,5 +32,11 @@ int main(void) {
 #pragma omp atomic write
         turn = step + 1;
     }
+    /* A loop that flushes as it counts is not polling. */
+#pragma omp parallel for num_threads(THREADS)
+    for (int index = 0; index < 100; index++) {
+        row[index] = 0;
+#pragma omp flush
+    }
     printf("%d stale after %g turns\n", stale, turn);
 }
