@@ -283,8 +283,8 @@ fn note_spin(site: usize) {
         if deadline.has_passed() && *sightings >= SIGHTINGS && !watch.is_named {
             watch.is_named = true;
             runtime::warn(format_args!(
-                "{} has been spinning at {} for {PATIENCE:?}. If it waits for a plain or a release store, that reaches it \
-                 only when the storing thread next publishes; store with an atomic exchange, or use a condition variable",
+                "{} has been spinning at {} for {PATIENCE:?}. If it waits for a plain store, that reaches it \
+                 only when the storing thread next publishes; make the variable atomic, or give --strict",
                 runtime::welcome().job.name_of(me()),
                 place_of(site)
             ));
