@@ -2,6 +2,8 @@
 
 #[path = "revival/file_locks.rs"]
 mod file_locks;
+#[path = "revival/mapped_inputs.rs"]
+mod mapped_inputs;
 
 use lockclock_tests::{Running, Sandbox, Signal, eventually, is_alive, signal};
 use lockclock_workloads::chaos::Network;

@@ -14,6 +14,8 @@ mod files;
 mod kept_pages;
 #[path = "threads/libcs_state.rs"]
 mod libcs_state;
+#[path = "threads/mapped_files.rs"]
+mod mapped_files;
 #[path = "threads/marked_atomics.rs"]
 mod marked_atomics;
 #[path = "threads/memory.rs"]
@@ -373,15 +375,12 @@ fn msync_saves_no_part_of_a_section_whose_thread_then_dies() {
 }
 
 #[test]
-fn two_mappings_of_one_file_agree_or_earn_a_warning() {
+fn two_mappings_of_one_file_agree() {
     let program = Program::new("mapped_files.c");
-    for story in ["views", "head", "halos", "renamed-halo"] {
+    for story in ["views", "head", "halos", "renamed-halo", "grown", "one-page"] {
         let job = program.compare("", story);
         assert_eq!(job.stderr, "", "{story}");
         job.success();
-    }
-    for story in ["grown", "one-page"] {
-        assert!(program.compare("", story).stderr.contains("two mappings of one file overlap"));
     }
 }
 

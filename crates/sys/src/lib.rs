@@ -11,6 +11,7 @@ pub mod descendants;
 pub mod descriptor;
 pub mod file_locks;
 pub mod futex;
+pub mod holds;
 pub mod image;
 pub mod pages;
 pub mod process;

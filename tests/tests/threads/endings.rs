@@ -13,7 +13,7 @@ type Outcome = (String, BTreeMap<String, String>);
 
 impl Program {
     /// The shell waits for all who have the pipe open, as the launcher does.
-    fn observe(&self, launcher: &str, arguments: &str) -> (Outcome, String) {
+    pub(super) fn observe(&self, launcher: &str, arguments: &str) -> (Outcome, String) {
         let run = format!("{launcher} ./{} {arguments} <input", self.name);
         let script = format!("ulimit -c 0; seq 1000 >input; rm -rf out; ({run} || echo status $?) | cat -v");
         let finished = self.sandbox.shell(&script).finish();
@@ -26,7 +26,7 @@ impl Program {
     }
 
     #[track_caller]
-    fn agrees(&self, options: &str, stories: &[&str]) {
+    pub(super) fn agrees(&self, options: &str, stories: &[&str]) {
         for story in stories {
             let (native, complaints) = self.observe("", story);
             assert!(!native.0.contains("status 99"), "{story}: {complaints}");
@@ -539,13 +539,8 @@ fn a_memfd_that_is_unmapped_in_a_section_can_be_sealed_there() {
 }
 
 #[test]
-fn mremap_stops_the_job_rather_than_part_mappings_that_share_stores() {
-    let program = Program::new("mapped_in_step.c");
-    for story in ["parted", "parted-later"] {
-        let ((output, _), complaints) = program.observe("./lockclock run --nodes 2 --", story);
-        assert!(output == "status 70\n" && complaints.contains("mremap"), "{output} {complaints}");
-    }
-    program.agrees("", &["parted-readers", "not-parted"]);
+fn mremap_keeps_mappings_that_share_stores_together() {
+    Program::new("mapped_in_step.c").agrees("", &["parted", "parted-later", "parted-readers", "not-parted"]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! The kernel's accesses do not fault as the program's do: at an absent or closed page a call fails with
 //! `EFAULT`, or stops short. Touching the pages first would not do, since one fault may evict another's page.
 
-use crate::runtime::{fatal, is_shared, overlaps_shared, privately};
+use crate::runtime::{fatal, is_beyond_kernel, privately};
 use libc::iovec;
 use lockclock_memory::PAGE_SIZE;
 use std::alloc::{Layout, alloc, dealloc};
@@ -66,7 +66,7 @@ impl Stage {
         // SAFETY: the caller's promise.
         unsafe {
             match usage {
-                Use::Text if is_shared(pointer.addr()) => {
+                Use::Text if is_beyond_kernel(pointer.addr(), 1) => {
                     self.copy(pointer, libc::strlen(pointer.cast()) + 1, Back::Nothing)
                 }
                 Use::Text => pointer,
@@ -100,7 +100,7 @@ impl Stage {
     #[inline]
     unsafe fn copy_if_shared(&mut self, pointer: *mut u8, length: usize, back: Back) -> *mut u8 {
         let length = length.min(MAX_TRANSFER);
-        if overlaps_shared(pointer.addr(), length) {
+        if is_beyond_kernel(pointer.addr(), length) {
             // SAFETY: the caller's promise.
             unsafe { self.copy(pointer, length, back) }
         } else {

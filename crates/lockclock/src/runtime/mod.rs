@@ -72,7 +72,7 @@ pub use signals::{
     reserve_signal, signals_relayed, take_handled,
 };
 pub use site::{note_allocation, note_region};
-pub use space::{is_shared, overlaps_shared, shared_ranges};
+pub use space::{is_beyond_kernel, is_shared, map_on_demand, overlaps_shared, shared_ranges};
 pub(crate) use state::is_driving;
 pub use state::{forbid_faults, joined, keeps_faults, may_fault, on_private_stack};
 pub use step::is_held_back;

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Acquire, Ordering::Rel
 const MAX_RANGES: usize = 1 << 16;
 
 static RANGES: [[AtomicUsize; 2]; MAX_RANGES] = [const { [const { AtomicUsize::new(0) }; 2] }; MAX_RANGES];
+static ON_DEMAND: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
 static COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// The job's address space is known to have been dealt out up to here.
@@ -29,6 +30,18 @@ pub fn overlaps_shared(start: usize, length: usize) -> bool {
     RANGES[..COUNT.load(Acquire)]
         .iter()
         .any(|[low, high]| start.max(low.load(Acquire)) < end.min(high.load(Acquire)))
+}
+
+/// Whether the kernel may fail to reach any of those bytes, since only the program's own faults bring them in.
+pub fn is_beyond_kernel(start: usize, length: usize) -> bool {
+    let [low, high] = &ON_DEMAND;
+    overlaps_shared(start, length) || length > 0 && (low.load(Acquire)..high.load(Acquire)).contains(&start)
+}
+
+/// Says that this holds for a range that is not shared, whose faults are [served](super::on_real_fault) in another way.
+pub fn map_on_demand(range: Range<usize>) {
+    ON_DEMAND[0].store(range.start, Release);
+    ON_DEMAND[1].store(range.end, Release);
 }
 
 /// All shared addresses. The ranges may overlap.

@@ -117,8 +117,8 @@ pub fn is_worker() -> bool {
 
 /// Whether other threads may use this word.
 fn is_jobs(word: usize) -> bool {
-    if layout::LIBRARIES.contains(&word) && !runtime::is_shared(word) {
-        // If another thread has loaded the library, this fault loads it here, and shares its globals.
+    if (layout::LIBRARIES.contains(&word) || layout::VIEWS.contains(&word)) && !runtime::is_shared(word) {
+        // If another thread has loaded the library or made the mapping writable, this fault shares it here too.
         // SAFETY: the program was about to use the word.
         unsafe { (word as *const u8).read_volatile() };
     }

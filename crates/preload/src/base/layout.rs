@@ -15,8 +15,12 @@ pub const COMMONS: Range<usize> = 87 * TB..88 * TB;
 pub const CLASSES: Range<usize> = 88 * TB..115 * TB;
 /// The most that the blocks of one class can come to.
 pub const CLASS_BYTES: usize = 256 * GB;
+/// Files that are mapped as copies in shared memory.
+pub const WINDOWS: Range<usize> = 115 * TB..118 * TB;
+/// Files that the kernel maps in each worker that reads them.
+pub const VIEWS: Range<usize> = lockclock_sys::holds::VIEWS;
 /// Memory that one worker shares with processes outside the job.
-pub const ATTACHMENTS: Range<usize> = 115 * TB..124 * TB;
+pub const ATTACHMENTS: Range<usize> = 118 * TB..124 * TB;
 /// Libraries that are loaded with `dlopen`.
 pub const LIBRARIES: Range<usize> = 18 * TB..19 * TB;
 /// What `dlopen` returns. Nothing is mapped there.
@@ -105,6 +109,11 @@ pub fn is_heap(address: usize) -> bool {
     CLASSES.contains(&address) || VAST.contains(&address)
 }
 
+/// Whether `address` is among those at which files are mapped.
+pub fn is_windows(address: usize) -> bool {
+    WINDOWS.contains(&address) || VIEWS.contains(&address)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -122,8 +131,19 @@ mod tests {
 
     #[test]
     fn no_two_areas_overlap() {
-        let mut areas =
-            [COMMONS, CLASSES, ATTACHMENTS, LIBRARIES, HANDLES, SCRIPT, VAST, LARGE_STACKS, ARENAS];
+        let mut areas = [
+            COMMONS,
+            CLASSES,
+            WINDOWS,
+            VIEWS,
+            ATTACHMENTS,
+            LIBRARIES,
+            HANDLES,
+            SCRIPT,
+            VAST,
+            LARGE_STACKS,
+            ARENAS,
+        ];
         areas.sort_by_key(|area| area.start);
         assert!(areas.windows(2).all(|pair| pair[0].end <= pair[1].start));
     }

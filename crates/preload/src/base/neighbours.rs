@@ -1,6 +1,8 @@
 //! What one service must ask of another, or of the process. None may import those, so they are named here when a worker starts.
 
 use libc::c_int;
+use lockclock_sys::holds::Hold;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -16,6 +18,8 @@ pub struct Neighbours {
     /// Sends on this thread's unfinished lines.
     pub flush_output: fn(),
     pub may_have_children: fn() -> bool,
+    /// The inodes of the files that the program's descendants have. `None` if it has no descendant.
+    pub childrens_holds: fn() -> Option<BTreeMap<u64, Hold>>,
 }
 
 /// As they are in a process that has no services.
@@ -26,6 +30,7 @@ const NONE: Neighbours = Neighbours {
     is_output: |_| false,
     flush_output: || (),
     may_have_children: || false,
+    childrens_holds: || None,
 };
 
 static NEIGHBOURS: OnceLock<Neighbours> = OnceLock::new();

@@ -67,24 +67,44 @@ impl SystemCall {
 
     /// The folder and the path of a file that it dates by name.
     pub fn named_dating(self) -> Option<(c_int, &'static CStr)> {
-        let [a, b, ..] = self.arguments;
-        let (folder, path) = match self.number {
-            SYS_utime | SYS_utimes => (AT_FDCWD, a),
-            SYS_utimensat | SYS_futimesat => (a as c_int, b),
-            _ => return None,
-        };
-        // SAFETY: the call's pointers are null or good.
-        (path != 0).then(|| (folder, unsafe { CStr::from_ptr(path as _) }))
+        match self.number {
+            SYS_utime | SYS_utimes => self.name_at(None, 0),
+            SYS_utimensat | SYS_futimesat => self.name_at(Some(0), 1),
+            _ => None,
+        }
     }
 
     /// The folder and the path of the name that it gives to a file which had another.
     pub fn new_name(self) -> Option<(c_int, &'static CStr)> {
-        let [_, b, c, d, ..] = self.arguments;
-        let (folder, path) = match self.number {
-            SYS_rename => (AT_FDCWD, b),
-            SYS_renameat | SYS_renameat2 => (c as c_int, d),
-            _ => return None,
-        };
+        match self.number {
+            SYS_rename => self.name_at(None, 1),
+            SYS_renameat | SYS_renameat2 => self.name_at(Some(2), 3),
+            _ => None,
+        }
+    }
+
+    /// The folder and the path of the name that it takes from whatever file has it now.
+    pub fn lost_name(self) -> Option<(c_int, &'static CStr)> {
+        match self.number {
+            SYS_unlink => self.name_at(None, 0),
+            SYS_unlinkat => self.name_at(Some(0), 1),
+            _ => self.new_name(),
+        }
+    }
+
+    /// The folder and the path of a file that it opens.
+    pub fn opened_name(self) -> Option<(c_int, &'static CStr)> {
+        match self.number {
+            SYS_open | SYS_creat => self.name_at(None, 0),
+            SYS_openat | SYS_openat2 => self.name_at(Some(0), 1),
+            _ => None,
+        }
+    }
+
+    /// The folder and the path that are its arguments at these indices.
+    fn name_at(self, folder: Option<usize>, path: usize) -> Option<(c_int, &'static CStr)> {
+        let (folder, path) =
+            (folder.map_or(AT_FDCWD, |it| self.arguments[it] as c_int), self.arguments[path]);
         // SAFETY: the call's pointers are null or good.
         (path != 0).then(|| (folder, unsafe { CStr::from_ptr(path as _) }))
     }

@@ -3,28 +3,37 @@
 //!
 //! A count that is too high, as after a thread's death, only costs time.
 
-use super::commons::{Place, Record};
-use super::context::{in_program, is_alone};
+use super::commons::{List, Place, Record};
+use super::context::{in_program, is_alone, me};
 use lockclock::runtime;
+use lockclock_protocol::WorkerId;
 
-// SAFETY: zeroes are a count of none.
-static COUNT: Record<usize> = unsafe { Record::at(Place::UnlistedChildren) };
+/// Any more are not listed. Only what they have mapped is then missed.
+const MAX_CHILDREN: usize = 1 << 24;
 
-fn change(by: isize) {
+/// The parent of each.
+// SAFETY: zeroes are an empty list.
+static PARENTS: Record<List<WorkerId, MAX_CHILDREN>> = unsafe { Record::at(Place::UnlistedChildren) };
+
+fn change(work: impl FnOnce(&mut List<WorkerId, MAX_CHILDREN>)) {
     if in_program() && (!runtime::in_handler() || is_alone() || runtime::handlers::may_call()) {
-        COUNT.announce(|count| *count = count.saturating_add_signed(by));
+        PARENTS.announce(work);
     }
 }
 
 /// To be called before mappings are written back for the child.
 pub fn add() {
-    change(1);
+    change(|parents| _ = parents.try_push(me()));
 }
 
 /// Keeps `errno`.
 pub fn remove() {
     let error = super::errors::last_error();
-    change(-1);
+    // Another thread's `pclose` cannot tell whose it was, and leaves it unless there is no choice.
+    change(|parents| {
+        let only = parents.iter().all(|it| Some(it) == parents.first()).then_some(0);
+        parents.iter().position(|&it| it == me()).or(only).and_then(|index| parents.swap_pop(index));
+    });
     lockclock::interpose::fail(error);
 }
 
@@ -38,5 +47,10 @@ pub fn counting<R>(work: impl FnOnce() -> R) -> R {
 
 /// As of what has been published to this worker.
 pub fn are_any() -> bool {
-    COUNT.glance_at(|&count| count > 0)
+    !PARENTS.glance_at(List::is_empty)
+}
+
+/// Likewise.
+pub fn parents() -> Vec<WorkerId> {
+    PARENTS.glance_at(|parents| parents.to_vec())
 }

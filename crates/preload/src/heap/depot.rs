@@ -123,6 +123,17 @@ pub fn take_vast(size: usize) -> Option<usize> {
     })
 }
 
+/// Counts shared memory that lies outside the heap against `--memory`. `None` if there is no room for it.
+pub fn charge(bytes: usize) -> Option<()> {
+    if bytes == 0 { Some(()) } else { draw(|depot| (bytes <= depot.room()).then(|| depot.held += bytes)) }
+}
+
+pub fn refund(bytes: usize) {
+    if bytes > 0 {
+        DEPOT.with(|depot| depot.held = depot.held.saturating_sub(bytes));
+    }
+}
+
 /// The vast block that holds `address`.
 pub fn vast_around(address: usize) -> Option<Range<usize>> {
     DEPOT.with(|depot| {

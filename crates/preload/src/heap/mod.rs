@@ -13,6 +13,8 @@ pub mod scratch;
 mod sealed;
 pub mod wrappers;
 
+pub use depot::{charge, refund};
+
 use crate::base::context::Solo;
 use crate::base::{layout, stop};
 use cache::{Cache, Contents};
@@ -92,6 +94,12 @@ pub fn discard(pages: Range<usize>) -> bool {
 /// Gives back the memory of a shared stack whose thread has ended.
 pub fn discard_stack(stack: Range<usize>) {
     large::discard(&[stack]);
+}
+
+/// Makes pages that were [charged](charge) zeroes, and gives their memory back.
+pub fn discard_charged(pages: &[Range<usize>]) {
+    large::discard(pages);
+    refund(pages.iter().map(Range::len).sum());
 }
 
 pub fn free(block: usize) {

@@ -19,13 +19,14 @@ pub use barrier::new_instance;
 use crate::base::context::in_program;
 use crate::base::layout;
 use crate::libraries::reach;
-use crate::services::mappings::outsiders;
+use crate::services::mappings::{self, outsiders};
 use lockclock::runtime;
 use lockclock_memory::Address;
 
 /// Whether an object lies in shared memory.
 fn is_shared<T>(object: *const T) -> bool {
     reach(object.addr());
+    mappings::reach(object.addr());
     runtime::is_shared(object.addr())
 }
 
@@ -38,7 +39,7 @@ fn is_named<T>(object: *const T) -> bool {
 fn after_named_wait(result: libc::c_int) {
     crate::synchronisation::refresh();
     if result == 0 && outsiders::may_share() {
-        outsiders::after_hearing(false);
+        outsiders::keep_in_step(outsiders::Moment::Hearing);
     }
 }
 

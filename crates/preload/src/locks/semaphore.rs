@@ -106,7 +106,7 @@ interposers! {
         if is_named(semaphore) {
             synchronisation::publish_in_passing();
             if outsiders::may_share() {
-                outsiders::before_telling(false);
+                outsiders::keep_in_step(outsiders::Moment::Telling);
             }
         }
         super::named::before_post(semaphore.addr());

@@ -8,6 +8,7 @@
 use super::inheritance::Inheritance;
 use crate::base::actions::change_action;
 use crate::base::context::IS_CHILD;
+use crate::base::layout::VIEWS;
 use crate::base::program::strings;
 use crate::base::signature::Argument;
 use crate::base::stop;
@@ -203,7 +204,7 @@ extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: &mut libc
 
 impl Child {
     fn is_shared(&self, address: usize) -> bool {
-        self.shared.iter().any(|range| range.contains(&address))
+        self.shared.iter().chain([&VIEWS]).any(|range| range.contains(&address))
     }
 
     fn is_stand_in(&self, descriptor: c_int) -> bool {
@@ -220,6 +221,12 @@ impl Child {
         let page = (address / PAGE_SIZE * PAGE_SIZE) as *mut PageBytes;
         // SAFETY: the page is the child's own copy of a shared one, and has not been used.
         unsafe {
+            // Of a view that its parent has not mapped, it has not even the addresses.
+            let flags = MapFlags::PRIVATE | MapFlags::FIXED_NOREPLACE;
+            let is_view = !self.shared.iter().any(|range| range.contains(&address));
+            if is_view && mmap_anonymous(page.cast(), PAGE_SIZE, ProtFlags::empty(), flags).is_err() {
+                return false;
+            }
             mprotect(page.cast(), PAGE_SIZE, MprotectFlags::READ | MprotectFlags::WRITE).is_ok() && {
                 self.tell(Request::Page(page.addr()));
                 retry_on_intr(|| rustix::io::read(&self.parent, &mut *page)) == Ok(PAGE_SIZE)

@@ -25,12 +25,13 @@ use lockclock::runtime::{self, Deadline};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use lockclock_sys::descriptor::out_of_the_way;
+use lockclock_sys::holds::{self, Hold};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::process::{WaitId, WaitIdOptions, waitid};
 use std::arch::naked_asm;
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CStr;
 use std::ops::Range;
 use std::ptr::{from_ref, null};
@@ -199,6 +200,16 @@ pub fn may_be_running() -> bool {
     unlisted_children::are_any()
         || runtime::on_private_stack(are_left)
         || latest(|&(_, parent)| parent != me()).is_some()
+}
+
+/// The files that the descendants of all threads have, by inode. `None` if no thread has a child.
+pub fn holds() -> Option<BTreeMap<u64, Hold>> {
+    let mut parents = PARENTS.glance_at(|children| BTreeSet::from_iter(children.iter().map(|it| it.1)));
+    parents.extend(unlisted_children::parents().into_iter().chain([me()]));
+    let look = |()| runtime::on_private_stack(holds::of_descendants);
+    let all =
+        Vec::from_iter(parents.into_iter().filter_map(|parent| crate::remote::try_ask(parent, look, ())?));
+    (!all.is_empty()).then(|| holds::firmest(all.into_iter().flatten().collect()))
 }
 
 /// Does a `kill` of another thread's child, in that thread's process.

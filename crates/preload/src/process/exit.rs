@@ -74,6 +74,7 @@ fn end(status: c_int, is_by_exit: bool) {
 fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
     let is_served = trust::serve(address, context)
         || libraries::reach(address)
+        || crate::services::mappings::reach(address)
         || in_program()
             && (stack::grow_to(address)
                 || trampolines::follow(address, context)

@@ -267,7 +267,7 @@ fn emulate(call: SystemCall) -> Emulated {
             if result.is_ok_and(|child| child > 0 || call.number == SYS_waitid)
                 || result == Err(rustix::io::Errno::CHILD) && is_ignored()
             {
-                mappings::transfers::catch_up_with_outside();
+                mappings::outsiders::after_wait();
             }
         }),
         SYS_nanosleep | SYS_clock_nanosleep | SYS_sched_yield => {
@@ -277,15 +277,13 @@ fn emulate(call: SystemCall) -> Emulated {
         SYS_io_getevents | channels::SYS_IO_PGETEVENTS => Some(pointers::take_completions(call)),
         SYS_mlockall => Some(Ok(0)),
         SYS_mprotect | SYS_madvise | SYS_mlock | SYS_mlock2 | SYS_munlock | SYS_msync
-            if runtime::is_shared(first) =>
+            if runtime::is_beyond_kernel(first, 1) =>
         {
-            mappings::advise(call);
-            Some(Ok(0))
+            Some(mappings::advise(call))
         }
-        SYS_pkey_mprotect if runtime::is_shared(first) => {
-            mappings::advise(call);
+        SYS_pkey_mprotect if runtime::is_beyond_kernel(first, 1) => {
             // Without a key it is `mprotect`.
-            (call.arguments[3] as c_int == -1).then_some(Ok(0))
+            (call.arguments[3] as c_int == -1).then_some(mappings::advise(call))
         }
         SYS_fcntl if second as c_int == F_ADD_SEALS && third as c_int & F_SEAL_WRITE != 0 => {
             mappings::deferred::before_sealing();

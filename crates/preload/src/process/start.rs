@@ -67,6 +67,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
         is_output: output::is_duplicate,
         flush_output: output::flush_own,
         may_have_children: children::may_be_running,
+        childrens_holds: children::holds,
     });
     clock::start(|| remote::try_ask(MAIN, |()| lockclock_sys::clock::now(), ()));
     output::start();
@@ -116,7 +117,8 @@ fn size_pythons_teams() {
 }
 
 fn share_memory() {
-    for area in [layout::COMMONS.start..layout::CLASSES.end, layout::VAST] {
+    runtime::map_on_demand(layout::VIEWS);
+    for area in [layout::COMMONS.start..layout::WINDOWS.end, layout::VAST] {
         // SAFETY: neither the loader nor the kernel puts anything there.
         unsafe { runtime::share(area) };
     }

@@ -1,4 +1,4 @@
-//! The job's list of shared mappings of files. A call on such a file must keep it and its mappings in agreement.
+//! The job's list of the windows in which files are mapped. A call on a file must keep it and those that follow it in agreement.
 
 use super::identity::Identity;
 use super::opened::Opened;
@@ -6,25 +6,89 @@ use crate::base::commons::{List, Place, Record};
 use crate::base::stop;
 use libc::c_int;
 use lockclock::runtime;
+use lockclock_protocol::WorkerId;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// More than Linux lets one process have.
-const MAX_MAPPINGS: usize = 1 << 16;
+/// More than Linux lets one process have mappings. One more gives `ENOMEM`.
+pub const MAX_WINDOWS: usize = 1 << 16;
 
-#[derive(Clone, Copy, PartialEq)]
+/// A range of addresses at which the job sees a file.
+#[derive(Clone, Copy)]
 pub struct Mapped {
+    /// Its place in the list, which it keeps. So a glance finds it whatever becomes of the others meanwhile.
+    pub slot: usize,
     pub file: Identity,
     pub start: usize,
+    /// 0 for a free slot.
+    pub end: usize,
+    pub offset: u64,
+    /// Whether it must be told of changes to its file. The kernel of one machine needs no telling.
+    pub is_followed: bool,
     pub is_writable: bool,
     /// POSIX leaves open what such a one shows, so it is never a reason to stop.
     pub is_private: bool,
     /// Whether the program has placed it within another mapping.
     pub is_placed: bool,
-    /// Whether its block has room for more of the file than it was made for.
-    pub has_margins: bool,
-    /// Whether it is writable and its contents have been published, so that later mappings can share its memory.
+    /// Whether later mappings of its file may lie in it too.
     pub is_joinable: bool,
+    /// The worker that is changing what is mapped there.
+    pub claimant: Option<WorkerId>,
+}
+
+impl Mapped {
+    pub fn new(slot: usize, file: Identity, Range { start, end }: Range<usize>, offset: u64) -> Self {
+        let [is_followed, is_writable, is_private, is_placed, is_joinable] = [false; _];
+        Self {
+            slot,
+            file,
+            start,
+            end,
+            offset,
+            is_followed,
+            is_writable,
+            is_private,
+            is_placed,
+            is_joinable,
+            claimant: None,
+        }
+    }
+
+    pub fn range(&self) -> Range<usize> {
+        self.start..self.end
+    }
+
+    pub fn owns(&self, address: usize) -> bool {
+        !self.is_placed && self.range().contains(&address)
+    }
+}
+
+pub struct Slots(List<Mapped, MAX_WINDOWS>);
+
+impl Slots {
+    pub fn iter(&self) -> impl Iterator<Item = &Mapped> {
+        self.0.iter().filter(|it| it.end != 0)
+    }
+
+    pub fn followed(&self) -> impl Iterator<Item = &Mapped> {
+        self.iter().filter(|it| it.is_followed)
+    }
+
+    pub fn free_slot(&self) -> Option<usize> {
+        self.0.iter().position(|it| it.end == 0).or((!self.0.is_full()).then_some(self.0.len()))
+    }
+
+    pub fn put(&mut self, mapped: Mapped) {
+        match self.0.get_mut(mapped.slot) {
+            Some(slot) => *slot = mapped,
+            None => self.0.push(mapped),
+        }
+    }
+
+    pub fn remove(&mut self, slot: usize) {
+        self.0[slot].end = 0;
+        self.0.truncate(self.iter().last().map_or(0, |last| last.slot + 1));
+    }
 }
 
 /// Bytes of a regular file, among which are some that have just been written.
@@ -35,20 +99,20 @@ pub struct Written {
 }
 
 // SAFETY: zeroes are an empty list.
-pub static MAPPED: Record<List<Mapped, MAX_MAPPINGS>> = unsafe { Record::at(Place::MappedFiles) };
+pub static MAPPED: Record<Slots> = unsafe { Record::at(Place::MappedFiles) };
 
 /// Runs `work` where no mapping can be listed meanwhile. Afterwards a glance shows all that had been.
 pub fn with_list_locked<R>(work: impl FnOnce() -> R) -> R {
     MAPPED.with(|_| work())
 }
 
-/// Whether the program has a shared mapping of any file.
+/// Whether any window is followed.
 pub fn are_any() -> bool {
-    !MAPPED.glance_at(List::is_empty)
+    MAPPED.glance_at(|list| list.followed().next().is_some())
 }
 
 pub fn seems_mapped(inode: u64) -> bool {
-    MAPPED.glance_at(|list| list.iter().any(|mapped| mapped.file.inode == inode))
+    MAPPED.glance_at(|list| list.followed().any(|mapped| mapped.file.inode == inode))
 }
 
 /// The file of another thread's descriptor, if it has shared mappings.
@@ -64,7 +128,9 @@ pub fn foreign(descriptor: c_int) -> Option<Opened> {
 pub fn refuse_deputy(descriptor: c_int, may_write: bool, what: &str) -> bool {
     let is_at_odds = |opened: &Opened| {
         let is_its = |mapped: &Mapped| !mapped.is_private && mapped.file.inode == opened.trail.identity.inode;
-        MAPPED.glance_at(|list| list.iter().any(|mapped| is_its(mapped) && (may_write || mapped.is_writable)))
+        MAPPED.glance_at(|list| {
+            list.followed().any(|mapped| is_its(mapped) && (may_write || mapped.is_writable))
+        })
     };
     let opened = foreign(descriptor);
     if opened.as_ref().is_some_and(is_at_odds) {

@@ -20,6 +20,7 @@ pub mod vacancies;
 pub use caller::{forget_nodes, locate, located, suppose_at};
 
 use crate::base::context::{MAIN, me};
+use crate::base::layout::VIEWS;
 use crate::base::signal_set::Signals;
 use crate::synchronisation;
 use caller::Caller;
@@ -93,6 +94,11 @@ pub fn ask_with<A: Carried, R: Carried>(
     bulk: &[&[u8]],
     interrupts: impl Fn() -> bool,
 ) -> Option<(R, Vec<u8>)> {
+    // A fault on a view may need an RPC of its own.
+    let is_viewed = bulk.iter().any(|part| VIEWS.contains(&part.as_ptr().addr()));
+    let copy = is_viewed.then(|| bulk.concat());
+    let copy = copy.as_deref().map(|copy| [copy]);
+    let bulk = copy.as_ref().map_or(bulk, |copy| copy);
     exchange(worker, &encode(work, argument), bulk, &interrupts, None).or_else(|| await_end(worker))
 }
 

@@ -9,12 +9,11 @@ use crate::remote;
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, fcntl_getfl, readlink, stat, statx, tell};
+use rustix::fs::{Mode, OFlags, fcntl_getfl, readlink, stat, tell};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::ffi::CString;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::time::Duration;
 
 /// The ways by which a thread on any machine may find a file.
 #[derive(Serialize, Deserialize)]
@@ -116,24 +115,20 @@ impl Trail {
         Ok(Self { identity: Identity::of(file)?, link, path })
     }
 
-    /// Whether the file can be found, and its time of change may be another than this one, in nanoseconds.
-    pub fn has_changed_since(self, changed_at: u64) -> bool {
-        let inode = self.identity.inode;
-        // Like `open`, that asks the server of a network's file system.
-        let look = move |name: CString| match statx(
-            CWD,
-            &name,
-            AtFlags::STATX_FORCE_SYNC,
-            StatxFlags::INO | StatxFlags::CTIME,
-        ) {
-            Ok(Statx { stx_ino, stx_ctime: time, .. }) => (stx_ino == inode).then(|| {
-                Duration::new(time.tv_sec.try_into().unwrap_or(0), time.tv_nsec)
-                    != Duration::from_nanos(changed_at)
-            }),
-            Err(Errno::NOENT | Errno::NOTDIR | Errno::ACCESS) => None,
-            Err(_) => Some(true),
-        };
-        runtime::on_private_stack(move || look(self.path).or_else(|| look(self.link))) == Some(true)
+    pub fn by_name(identity: Identity, path: CString) -> Self {
+        Self { identity, link: CString::default(), path }
+    }
+
+    /// Whether the file had no name any more.
+    pub fn is_of_removed(&self) -> bool {
+        self.path.to_bytes().ends_with(b" (deleted)")
+    }
+
+    /// A name that seems to lead to the file on this machine.
+    pub fn name_here(self) -> Option<CString> {
+        let Self { identity, link, path } = self;
+        let is_its = move |name: &CString| stat(name).is_ok_and(|found| found.st_ino == identity.inode);
+        runtime::on_private_stack(move || [link, path].into_iter().find(is_its))
     }
 
     /// Opens the file by a name that is still its own.

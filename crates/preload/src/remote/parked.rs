@@ -68,6 +68,11 @@ pub fn would_drop_locks(descriptor: &OwnedFd) -> bool {
     Identity::of(descriptor.as_fd()).is_ok_and(may_be_locked) || keeps_lock(descriptor)
 }
 
+/// Whether closing it would give up a `flock` or the like, and no record lock.
+pub fn keeps_only_own_lock(descriptor: &OwnedFd) -> bool {
+    !Identity::of(descriptor.as_fd()).is_ok_and(may_be_locked) && keeps_lock(descriptor)
+}
+
 fn may_be_locked(file: Identity) -> bool {
     FILES.with(|files| files.iter().any(|(other, _)| *other == file))
 }
@@ -148,9 +153,4 @@ pub fn take_readable(file: Identity) -> Option<OwnedFd> {
         // A deputy may have closed it meanwhile.
         if will_do(copy.as_fd()) { Some(copy) } else { (close(copy), None).1 }
     })
-}
-
-/// Whether a file can be read without parking a descriptor among the program's numbers.
-pub fn can_read_harmlessly(file: Identity) -> bool {
-    !may_be_locked(file) || take_readable(file).map(close).is_some()
 }

@@ -15,7 +15,7 @@ use crate::services::streams;
 use crate::trap::record_locks;
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::{Stage, Use, kernel_locks};
-use lockclock::runtime::{is_shared, overlaps_shared, privately};
+use lockclock::runtime::{is_beyond_kernel, is_shared, privately};
 use std::ffi::CStr;
 
 /// The most that a stream's transfer stages at a time, and the most that one RPC reads.
@@ -39,7 +39,7 @@ unsafe fn transfer(
     let most = if is_fetched { FETCHED_BYTES } else { STAGED_BYTES };
     // SAFETY: the caller's promise.
     unsafe {
-        if !is_fetched && !overlaps_shared(buffer.addr(), total) {
+        if !is_fetched && !is_beyond_kernel(buffer.addr(), total) {
             return real(buffer, size, count, stream);
         }
         let move_piece = |start: *mut u8, length| {
@@ -146,7 +146,7 @@ interposers! {
         let status = streams::close(stream, true, || real(stream));
         if is_foreign {
             // A deputy has waited for the child, which may have written to a mapped file.
-            crate::services::mappings::transfers::catch_up_with_outside();
+            crate::services::mappings::outsiders::after_wait();
         }
         unlisted_children::remove();
         status

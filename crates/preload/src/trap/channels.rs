@@ -5,7 +5,7 @@ use crate::base::context::is_alone;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote;
 use crate::remote::descriptors::{is_channel, owner_of, regular};
-use crate::services::mappings::outsiders;
+use crate::services::mappings::outsiders::{self, Moment};
 use crate::synchronisation::publish_in_passing;
 use libc::*;
 
@@ -123,21 +123,22 @@ pub fn with_children(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated
         let result = make(call);
         let has_heard = hears && !is_alone() && matches!(result, Some(Ok(_)));
         if has_heard && outsiders::may_share() && (!is_transfer || is_on_channel()) {
-            outsiders::after_hearing(!meets);
+            outsiders::keep_in_step(Moment::Hearing);
         }
         return result;
     } else if is_transfer && !is_on_channel() {
         return make(call);
     }
     if tells {
-        outsiders::before_telling(is_transfer);
+        let parts = [SYS_close, SYS_shutdown].contains(&call.number);
+        outsiders::keep_in_step(if parts { Moment::Parting } else { Moment::Telling });
     }
     if !hears {
         return make(call);
     }
     let result = make(call).unwrap_or_else(|| call.make_staged());
     if result.is_ok() {
-        outsiders::after_hearing(!meets);
+        outsiders::keep_in_step(Moment::Hearing);
     }
     Some(result)
 }

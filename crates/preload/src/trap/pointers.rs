@@ -8,6 +8,7 @@ use crate::base::signature::Argument;
 use crate::base::system_call::SystemCall;
 use crate::base::{layout, stop};
 use crate::libraries::reach;
+use crate::services::mappings;
 use lockclock::interpose::{Messages, Stage, Use};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
@@ -19,9 +20,9 @@ pub fn may_be_shared(call: SystemCall) -> bool {
     call.described().any(|(argument, value)| match argument {
         Argument::Number | Argument::Descriptor => false,
         Argument::Pointer(Use::Reads(length) | Use::Fills(length) | Use::Updates(length)) => {
-            runtime::overlaps_shared(value, length)
+            runtime::is_beyond_kernel(value, length)
         }
-        Argument::Pointer(Use::Text) | Argument::Unknown => runtime::is_shared(value),
+        Argument::Pointer(Use::Text) | Argument::Unknown => runtime::is_beyond_kernel(value, 1),
         Argument::Pointer(Use::Gathers(_) | Use::Scatters(_)) | Argument::Messages { .. } => value != 0,
     })
 }
@@ -33,6 +34,7 @@ pub fn refuse_others(call: SystemCall) {
         match argument {
             Argument::Pointer(Use::Text) => probe(value),
             Argument::Pointer(_) => call.places(index).for_each(|place| probe(place.as_ptr().addr())),
+            Argument::Unknown => _ = mappings::reach(value),
             _ => {}
         }
     }
@@ -40,6 +42,7 @@ pub fn refuse_others(call: SystemCall) {
 
 fn probe(address: usize) {
     reach(address);
+    mappings::reach(address);
     let is_some_threads = layout::arena_use(address).is_some() || layout::ATTACHMENTS.contains(&address);
     if is_some_threads && !runtime::is_shared(address) {
         // SAFETY: the program owes the kernel a good pointer.

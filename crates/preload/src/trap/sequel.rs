@@ -6,6 +6,7 @@ use crate::base::context::me;
 use crate::base::system_call::SystemCall;
 use crate::remote::renumbering::renumber;
 use crate::remote::vacancies;
+use crate::services::mappings;
 use crate::services::mappings::transfers::{self, Transfer};
 use libc::c_int;
 use lockclock_protocol::WorkerId;
@@ -19,6 +20,8 @@ pub struct Sequel {
 impl Sequel {
     /// To be called just before the call.
     pub fn of(call: SystemCall) -> Self {
+        mappings::before_removal(call);
+        mappings::outsiders::before_opening(call);
         Self { opens: Opens::of(call), transfer: transfers::before(call) }
     }
 

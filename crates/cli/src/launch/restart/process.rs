@@ -6,15 +6,17 @@ use lockclock_memory::{Address, PAGE_SIZE, Page, PageBytes};
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{LocalCheckpoint, Share};
-use lockclock_sys::warden::{Backing, Blueprint, Mapping, NODES_FILES};
+use lockclock_sys::holds::VIEWS;
+use lockclock_sys::warden::{Backing, Blueprint, Mapping, NODES_FILES, is_systems};
 use rustix::mm::ProtFlags;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
 use std::sync::Mutex;
 
 /// The bits of an entry in `/proc/PID/pagemap`.
@@ -243,6 +245,13 @@ pub fn kernels_ranges(pid: u32) -> io::Result<Vec<Range<usize>>> {
 pub fn code_of(pid: u32) -> io::Result<Vec<OsString>> {
     let is_code = |area: &Area| area.access.contains('x') && area.name.starts_with('/');
     Ok(Area::all_of(pid)?.into_iter().filter(is_code).map(|area| area.path).collect())
+}
+
+/// The files that a worker has mapped for reading, and would map again after going back.
+pub fn viewed_files(pid: u32) -> BTreeSet<PathBuf> {
+    // A process that cannot be looked into cannot be saved either.
+    let views = Area::all_of(pid).into_iter().flatten().filter(|area| VIEWS.contains(&area.range.start));
+    views.map(|area| PathBuf::from(area.path)).filter(|path| path.is_file() && !is_systems(path)).collect()
 }
 
 /// Adds a worker's process to a share. Its `shared` ranges are left out.

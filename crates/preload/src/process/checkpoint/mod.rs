@@ -11,6 +11,7 @@ use crate::base::signal_set::Signals;
 use crate::base::{actions, image, signals};
 use crate::restart::{CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, connect, files, is_active};
 use crate::restart::{former_ids, inherited, termination};
+use crate::services::mappings;
 use crate::trap::{dispatch, strays};
 use crate::{atomics, remote};
 use descriptors::Descriptors;
@@ -124,8 +125,10 @@ fn capture(bell: RawFd) -> Result<(Surroundings, Descriptors), String> {
 fn prepare() {
     let bell = pause::bell();
     let wait = |ranges: Vec<Range<usize>>| {
-        let message = encode(&FromWorker::Prepared(Ok(ranges)));
         let refuse = |obstacle| drop(ask_control(&FromWorker::Prepared(Err(obstacle))));
+        let views = (!is_rank()).then(mappings::before_saving).transpose().map_err(refuse).ok()?;
+        let left_out = views.iter().flat_map(|views| views.left_out.clone());
+        let message = encode(&FromWorker::Prepared(Ok(left_out.chain(ranges).collect())));
         let (surroundings, mut descriptors) = capture(bell).map_err(refuse).ok()?;
         let is_copy = threads::suspend(&mut || {
             script::forget();
@@ -134,7 +137,7 @@ fn prepare() {
             }
         });
         if is_copy {
-            return Some(come_back(&surroundings, &descriptors));
+            return Some(come_back(&surroundings, &descriptors, views.as_ref()));
         }
         threads::release();
         None
@@ -154,7 +157,11 @@ fn prepare() {
 }
 
 /// In the copy: tells the kernel all that it knew of the original. Gives the description of the new line.
-fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
+fn come_back(
+    surroundings: &Surroundings,
+    descriptors: &Descriptors,
+    views: Option<&mappings::Saved>,
+) -> String {
     crate::restart::REVIVALS.fetch_add(1, Relaxed);
     surroundings.restore_signals();
     if !is_rank() {
@@ -166,8 +173,11 @@ fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
     let is_resumed = inherited::is_resumed_by(&command);
     let is_same_command = inherited::note_command(command);
     let mut numbers: Vec<RawFd> = line.split(',').filter_map(|it| it.parse().ok()).chain([control]).collect();
+    // Closing their files would drop the record locks that the descriptors are about to take.
+    let viewed = views.map_or(Ok(Vec::new()), mappings::Saved::restore);
     // The first number in a line's description is no descriptor.
     let restored = descriptors.restore(&mut numbers[1..], is_same_command, is_resumed);
+    let restored = restored.and_then(|copies| Ok([copies, viewed?].concat()));
     let copies =
         restored.and_then(|copies| surroundings.restore().map(|()| copies)).unwrap_or_else(|error| {
             runtime::fatal(format_args!("a worker of the checkpoint cannot go on: {error}"))

@@ -4,33 +4,30 @@
 //! and writes it for the others. The program may close that descriptor at any time, so the deputy works on no file but the
 //! one that is meant, and a mapping that is to be written back has a copy of its own *lent* there.
 
-use crate::base::context::ProcessWide;
+use crate::base::context::me;
 use crate::base::system_call::borrow;
 use crate::remote::identity::{Identity, status};
-use crate::remote::opened::{Holder, Opened, Reopened};
-use crate::remote::{self, Carried, parked};
+use crate::remote::opened::{Holder, Opened, Reopened, Trail};
+use crate::remote::{self, Carried};
 use crate::restart;
-use libc::c_int;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
-use lockclock_sys::clock;
-use lockclock_sys::descriptor::FIRST_PRIVATE;
+use lockclock_protocol::WorkerId;
 use rustix::fs::{OFlags, SealFlags, fcntl_get_seals, fcntl_getfl, fstatfs};
-use rustix::io::{Errno, fcntl_dupfd_cloexec, pread};
+use rustix::io::{Errno, pread};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use std::collections::BTreeMap;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
-use std::time::Duration;
+use std::os::fd::{AsRawFd, BorrowedFd};
 
-/// No file system's times have larger steps.
-const COARSEST_TIMES: Duration = Duration::from_secs(2);
-/// Nor have those that show fractions of a second, by far.
-const FINE_TIMES: Duration = Duration::from_millis(100);
-
-/// The descriptors that this process keeps for other threads' mappings, by number.
-static LENT: ProcessWide<BTreeMap<c_int, OwnedFd>> = ProcessWide::new(BTreeMap::new());
+/// The file systems of which only one kernel has a cache. The second stands for ext2 to ext4.
+const LOCAL_FILE_SYSTEMS: [libc::c_long; 5] = [
+    libc::TMPFS_MAGIC,
+    libc::EXT4_SUPER_MAGIC,
+    libc::XFS_SUPER_MAGIC,
+    libc::BTRFS_SUPER_MAGIC,
+    libc::OVERLAYFS_SUPER_MAGIC,
+];
 
 #[derive(Clone, Copy)]
 pub enum File<'a> {
@@ -42,8 +39,6 @@ pub enum File<'a> {
 pub struct Facts {
     pub size: u64,
     pub is_linked: bool,
-    /// When it was last changed, in nanoseconds. 0 if that is so recent that another change might be given the same time.
-    pub settled_at: u64,
     mode: u32,
 }
 
@@ -53,16 +48,7 @@ pub type Stores = (u64, Vec<(u16, u8)>);
 impl Facts {
     fn of(file: BorrowedFd) -> Result<Self, Errno> {
         let status = status(file)?;
-        let changed_at = Duration::new(status.st_ctime.try_into().unwrap_or(0), status.st_ctime_nsec as u32);
-        let age = clock::wall().saturating_sub(changed_at);
-        // The times of tmpfs miss some changes, so they are trusted no sooner than the coarsest.
-        let is_fine = || changed_at.subsec_nanos() != 0 && !File::Here(file).is_in_memory();
         Ok(Self {
-            settled_at: if age > COARSEST_TIMES || age > FINE_TIMES && is_fine() {
-                changed_at.as_nanos() as u64
-            } else {
-                0
-            },
             size: status.st_size as u64,
             is_linked: status.st_nlink > 0,
             mode: (fcntl_getfl(file)? & OFlags::RWMODE).bits(),
@@ -101,24 +87,39 @@ impl File<'_> {
             == Ok(true)
     }
 
-    pub fn is_in_memory(self) -> bool {
+    pub fn is_local(self) -> bool {
         let look =
             |file: BorrowedFd, ()| runtime::on_private_stack(move || fstatfs(file)).map(|it| it.f_type);
-        self.run(look, ()) == Ok(libc::TMPFS_MAGIC)
+        self.run(look, ()).is_ok_and(|kind| LOCAL_FILE_SYSTEMS.contains(&kind))
+    }
+
+    /// The worker whose process has the descriptor.
+    pub fn holder(self) -> WorkerId {
+        if let Self::There(holder) = self { holder.worker } else { me() }
+    }
+
+    pub fn trail(self) -> Result<Trail, Errno> {
+        self.run(|file, ()| Trail::of(file), ())
     }
 
     pub fn sync(self) -> Result<(), Errno> {
         self.run(|file, ()| rustix::fs::fdatasync(file), ())
     }
 
-    /// `pread`, into private memory.
+    /// Fills private memory from an offset, and gives how much the file had for that.
     pub fn read(self, into: &mut [u8], offset: u64) -> Result<usize, Errno> {
         if let Self::Here(file) = self {
-            return pread(file, into, offset);
+            let mut done = 0;
+            while done < into.len()
+                && let count @ 1.. = pread(file, &mut into[done..], offset + done as u64)?
+            {
+                done += count;
+            }
+            return Ok(done);
         }
         let read = |file: BorrowedFd, (offset, length)| {
             let mut piece = vec![0; length];
-            let count = pread(file, &mut piece[..], offset)?;
+            let count = File::Here(file).read(&mut piece, offset)?;
             piece.truncate(count);
             Ok(ByteBuf::from(piece))
         };
@@ -150,11 +151,6 @@ impl File<'_> {
         self.run(store, pages)
     }
 
-    /// Has the process with the descriptor keep a copy of that, until it is [given back](give_back). Gives its number.
-    pub fn lend(self) -> Result<c_int, Errno> {
-        self.run(|file, ()| duplicate(file).map(keep_for_others), ())
-    }
-
     /// Runs `work` where the descriptor is. It fails with `ENOENT` if that has been closed, or its process has ended.
     pub fn run<A: Carried, R: Carried>(self, work: Work<A, R>, argument: A) -> Result<R, Errno> {
         let holder = match self {
@@ -174,27 +170,3 @@ impl File<'_> {
 }
 
 type Work<A, R> = fn(BorrowedFd, A) -> Result<R, Errno>;
-
-/// A descriptor of the runtime's for the same file, which is open for reading and writing.
-pub fn duplicate(file: BorrowedFd) -> Result<OwnedFd, Errno> {
-    let copy = || fcntl_dupfd_cloexec(file, FIRST_PRIVATE).or_else(|_| fcntl_dupfd_cloexec(file, 0));
-    parked::take(Identity::of(file)?, OFlags::RDWR).map_or_else(copy, Ok)
-}
-
-/// Keeps a descriptor, and with it this process, until it is [given back](give_back). Gives its number.
-pub fn keep_for_others(file: OwnedFd) -> c_int {
-    let number = file.as_raw_fd();
-    LENT.with(|lent| lent.insert(number, file));
-    number
-}
-
-pub fn give_back(holder: Holder) {
-    let close = |number| LENT.with(|lent| lent.remove(&number)).into_iter().for_each(parked::close);
-    // A process that has ended has closed it.
-    remote::try_ask(holder.worker, close, holder.descriptor);
-}
-
-/// Whether another thread's mapping needs this process to stay.
-pub fn are_any_lent() -> bool {
-    LENT.with(|lent| !lent.is_empty())
-}

@@ -1,50 +1,54 @@
-//! Mappings whose files were removed after a checkpoint and have come back as copies, or have been restored from a backup.
+//! Windows whose files were removed after a checkpoint and have come back as copies, or have been restored from a backup.
 //!
-//! A mapping knows its file by its identity, which a copy lacks. No lock can be taken while workers are brought back, so
-//! each sees to this before it next uses a mapped file. A writable mapping has the copy open by then, or has stopped the job.
+//! A window knows its file by its identity, which a copy lacks. No lock can be taken while workers are brought back, so
+//! each sees to this before it next uses a mapped file. The window's home or keeper has the copy open by then.
 
 use super::access::File;
-use super::header::Header;
+use super::kept;
+use super::windows::Window;
 use crate::base::context::in_program;
-use crate::remote::identity::status;
-use crate::remote::mapped::{MAPPED, Mapped, are_any};
-use crate::remote::parked;
+use crate::base::system_call::borrow;
+use crate::remote;
+use crate::remote::mapped::{MAPPED, Mapped};
+use crate::remote::opened::{Holder, Trail};
 use crate::restart::{self, files};
 use lockclock::runtime;
-use rustix::fs::{Mode, OFlags};
-use std::ffi::OsString;
-use std::os::fd::AsFd;
-use std::os::unix::ffi::OsStrExt;
 
-/// Ties each such mapping to the copy.
+/// Ties each such window to the copy.
 pub fn adopt() {
-    let is_due = restart::is_active() && !restart::KNOWS_COPIES.get();
-    if !is_due || !in_program() || runtime::in_handler() || !are_any() {
+    if in_program() && !runtime::in_handler() {
+        adopt_now();
+    }
+}
+
+/// The same for a thread that is about to lock the list in any case.
+pub fn adopt_now() {
+    if !restart::is_active()
+        || restart::KNOWS_COPIES.get()
+        || MAPPED.glance_at(|it| it.iter().next().is_none())
+    {
         return;
     }
     restart::KNOWS_COPIES.set(true);
     let copies = files::copies();
+    let is_copied = |it: &Mapped| copies.iter().any(|(_, [old, _])| *old == it.file.inode);
     if !copies.is_empty() {
-        MAPPED.with(|list| list.iter_mut().for_each(|it| _ = retie(it, &copies)));
+        MAPPED.with(|list| {
+            for listed in Vec::from_iter(list.iter().copied().filter(is_copied)) {
+                list.put(Mapped { file: Window::of(&listed).locked(Window::retie).identity, ..listed });
+            }
+        });
     }
 }
 
-fn retie(mapped: &mut Mapped, copies: &[(OsString, [u64; 2])]) -> Option<()> {
-    Header::around(mapped.start)?.locked(|header| {
-        let path = header.file.trail().path;
-        let inodes =
-            Vec::from_iter(copies.iter().filter(|it| it.0.as_bytes() == path.to_bytes()).map(|it| it.1));
-        inodes.iter().find(|[old, _]| *old == mapped.file.inode)?;
-        // The program may have removed or replaced it again, and then cannot write to it by that name either.
-        let open = move || rustix::fs::open(&path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
-        let copy = runtime::on_private_stack(open).ok()?;
-        let is_copy = status(copy.as_fd()).is_ok_and(|now| inodes.iter().any(|[_, new]| *new == now.st_ino));
-        let outcome = is_copy.then(|| match mapped.is_writable {
-            true => header.file.note_copy(File::Here(copy.as_fd())),
-            false => header.tie_to(File::Here(copy.as_fd()), header.file.offset),
-        });
-        parked::close(copy);
-        mapped.file = header.file.identity;
-        outcome?.ok()
-    })
+impl Window {
+    fn retie(&mut self) -> Trail {
+        let of_kept = |start| File::Here(borrow(kept::number_of(start)?)).trail().ok();
+        let kept = self.state.kept.and_then(|it| remote::try_ask(it.worker, of_kept, self.range.start)?);
+        if let Some(trail) = kept.or_else(|| self.reach().latest_trail()) {
+            self.state.kept = self.state.kept.map(|holder| Holder { identity: trail.identity, ..holder });
+            self.trail.set(trail);
+        }
+        self.trail.get()
+    }
 }

@@ -1,51 +1,60 @@
 //! Unmappings that were asked for within a section which its worker's death would discard. Like `free`, they wait for it.
 
-use super::header::Header;
-use super::pins;
-use crate::base::commons;
+use super::blocks::Block;
+use super::runs::clamp;
+use super::windows::{self, Window, may_fill};
+use super::{files, kept};
 use crate::base::context::{Flag, Solo, me};
+use crate::base::{commons, layout};
+use crate::remote;
 use lockclock::runtime;
 use std::ops::Range;
 
-static WAITING: Solo<Vec<(usize, Range<usize>)>> = Solo::new();
+static WAITING: Solo<Vec<Range<usize>>> = Solo::new();
 static HAS_ANY: Flag = Flag::new();
 
-/// Puts off the unmapping of a part of the mapping around `address`, if it must be.
-pub(super) fn put_off(address: usize, part: &Range<usize>) -> bool {
-    let must_wait = runtime::welcome().job.outlives(me()) && commons::is_in_programs_section();
-    if must_wait {
-        WAITING.with(|waiting| waiting.push((address, part.clone())));
+/// Unmaps a part whose stores have been written back, now or once the section has ended.
+pub(super) fn unmap(part: Range<usize>) {
+    let may_be_discarded = runtime::welcome().job.outlives(me()) && commons::is_in_programs_section();
+    if may_be_discarded || layout::is_windows(part.start) && !may_fill() {
+        WAITING.with(|waiting| waiting.push(part));
         HAS_ANY.set(true);
+    } else {
+        unmap_now(part);
     }
-    must_wait
+}
+
+fn unmap_now(part: Range<usize>) {
+    match Block::around(part.start) {
+        Some(block) => block.unmap(&part),
+        None => files::unmap(&part),
+    }
 }
 
 /// Makes those that need wait no longer.
 pub fn after_call() {
     if HAS_ANY.get() && !commons::is_in_programs_section() {
         HAS_ANY.set(false);
-        WAITING.with(std::mem::take).into_iter().for_each(|(address, part)| super::unmap_now(address, part));
+        WAITING.with(std::mem::take).into_iter().for_each(unmap_now);
     }
 }
 
 /// Makes those that concern pages which are about to be mapped again.
 pub(super) fn before_reuse(pages: &Range<usize>) {
-    let is_meant = |(_, part): &mut (usize, Range<usize>)| part.start < pages.end && pages.start < part.end;
+    let is_meant = |part: &mut Range<usize>| !clamp(part, pages).is_empty();
     let due: Vec<_> = WAITING.with(|waiting| waiting.extract_if(.., is_meant).collect());
-    due.into_iter().for_each(|(address, part)| super::unmap_now(address, part));
+    due.into_iter().for_each(unmap_now);
 }
 
-/// Drops the writable pins of mappings that only wait to be unmapped, for which the kernel would refuse `F_SEAL_WRITE`.
-/// Their stores have been written back.
+/// Lets a `memfd` be given `F_SEAL_WRITE` if its mappings only wait to be unmapped. Their stores have been written back.
 pub fn before_sealing() {
     if !HAS_ANY.get() || runtime::in_handler() {
         return;
     }
-    let parts = WAITING.with(|waiting| Vec::from_iter(waiting.iter().map(|(_, part)| part.clone())));
-    for header in parts.iter().filter_map(|part| Header::around(part.start)) {
-        let has_writable_pin = header.file.is_pinned && header.twin_of(0..0).is_some();
-        if has_writable_pin && header.locked(|header| header.is_left_by(&parts)) {
-            pins::unpin(header.file.opener, header.name());
-        }
+    let parts = WAITING.with(|waiting| waiting.clone());
+    for listed in parts.iter().filter_map(|part| windows::around(part.start)) {
+        let leaving: usize = parts.iter().map(|part| clamp(part, &listed.range()).len()).sum();
+        let keeper = Window::of(&listed).locked(|it| it.state.kept.filter(|_| leaving >= it.runs.lengths()));
+        keeper.inspect(|holder| _ = remote::try_ask(holder.worker, kept::allow_sealing, listed.start));
     }
 }

@@ -1,42 +1,54 @@
-//! A child that still runs may share a mapped file. So mappings are written back before the program may tell it something, and
-//! catch up after it may have been told something.
+//! Other programs that use a file while the job has a copy of it. They are kept in step, or else the job stops.
 //!
-//! Any other program may share one too, and take turns by locking that file, as SQLite does with the index of its log. So the same is
-//! done for the mappings of a file that the program locks or unlocks, whether or not a child runs.
+//! One may take turns by locking that file, as SQLite does with the index of its log. So its windows are written back before each such
+//! call, and catch up after it. The same is done for all windows when the program may tell a running child something, or have been told.
 //!
-//! That costs each such call a pass over those mappings. So it is always done only for objects of shared memory, which have no other
-//! purpose, and for a few small files. Others have an [allowance](super::allowance) of time.
+//! That is a pass over the window, which a stream of calls on a pipe cannot afford. So for large ones the file is [watched](watch).
+//!
+//! Why it is safe. Catching up is left out only if no child has the file mapped, and nobody has written to it. A write-back is left out
+//! only in a burst of calls, and only while nobody else has looked at the file. If somebody then does, and the file lacks stores,
+//! the job stops at its next such call, before it can use any answer.
 
-use super::allowance;
-use super::file::Occasion;
-use super::header::Header;
-use super::header::for_each;
-use super::transfers::publish_quietly;
-use crate::base::commons;
-use crate::base::context::{in_program, is_alone};
+use super::contents::{Occasion, Writer};
+use super::transfers::{MappedFile, catch_up_with_outside};
+use super::watch::{self, Uses};
+use super::windows::{Window, for_each, may_fill};
+use super::{kept, publish_quietly};
+use crate::base::context::{Solo, in_program, is_alone, me};
 use crate::base::neighbours::neighbours;
+use crate::base::stop;
+use crate::base::system_call::SystemCall;
 use crate::remote::descriptors::{is_own, regular};
-use crate::remote::mapped::{MAPPED, Mapped, foreign};
-use crate::synchronisation;
+use crate::remote::mapped::{self, MAPPED, Mapped, foreign};
+use crate::{remote, synchronisation};
 use libc::c_int;
 use lockclock::runtime;
+use lockclock_sys::clock;
+use lockclock_sys::holds::Hold;
 use rustix::fs::OFlags;
-use std::cell::Cell;
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+use std::ffi::CString;
+use std::ops::Range;
+use std::time::Duration;
 
-/// The most that is kept in step of other files, in all.
-const MAX_BYTES: usize = 1 << 20;
-/// And of objects of shared memory, at a call that may be made for every few bytes of a stream.
-const MAX_MEMORY_BYTES: usize = 4 << 20;
+/// A pass over so much, in all, costs less than watching.
+const SMALL_BYTES: usize = 1 << 20;
+/// So many calls of a burst get a write-back, in case a child is about to use the file for the first time.
+const PASSES_IN_BURST: u32 = 8;
+/// Another burst may begin after so many times as long as the last write-back took.
+const RESTS_BETWEEN_BURSTS: u32 = 200;
 /// A file's first bytes often announce the rest to readers that hold no lock, so at a lock they are written last.
 const HEAD_BYTES: u64 = 128;
+const ALL: Range<u64> = 0..u64::MAX;
 
 /// Whether a child may be sharing a mapping. A section that must stay whole tells nobody anything.
 pub fn may_share() -> bool {
-    are_any() && (neighbours().may_have_children)() && (is_alone() || commons::may_publish())
+    are_any() && (neighbours().may_have_children)() && may_fill()
 }
 
 fn are_any() -> bool {
-    in_program() && !runtime::in_handler() && MAPPED.glance_at(|list| list.iter().any(|it| !it.is_private))
+    in_program() && !runtime::in_handler() && mapped::are_any()
 }
 
 /// To come before [`may_share`] is asked for a file lock. Another thread may be starting a child just now. Either this thread
@@ -48,45 +60,156 @@ pub fn look_for_new_children() {
     }
 }
 
-fn for_each_shared(is_frequent: bool, wanted: impl Fn(&Mapped) -> bool, work: impl Fn(&mut Header)) {
-    let (room, memorys_room) =
-        (Cell::new(MAX_BYTES), Cell::new(if is_frequent { MAX_MEMORY_BYTES } else { usize::MAX }));
-    let is_meant = |header: &mut Header| {
-        let path = header.file.trail().path;
-        let is_memory = [&b"/dev/shm/"[..], b"/memfd:"].iter().any(|it| path.to_bytes().starts_with(it));
-        let room = if is_memory { &memorys_room } else { &room };
-        room.get().checked_sub(header.mapped_bytes()).map(|rest| room.set(rest)).is_some()
-    };
-    for_each(
-        |mapped| !mapped.is_private && wanted(mapped),
-        |header| {
-            if header.locked(is_meant) {
-                work(header);
-            } else {
-                allowance::spend_on(header, &work);
-            }
-        },
-    );
+#[derive(Clone, Copy, PartialEq)]
+pub enum Moment {
+    /// The program is about to tell a child something.
+    Telling,
+    /// The same for the last time, as by closing a pipe.
+    Parting,
+    Hearing,
 }
 
-/// A file that this thread cannot reach is passed over, since the program has not asked for it.
-fn can_write_back(header: &mut Header) -> bool {
-    let is_writable = header.twin_of(0..0).is_some();
-    is_writable && header.locked(|header| header.with_file(OFlags::RDWR, |_, _| ()).is_some())
+/// What this thread knows of a watched file.
+#[derive(Clone, Copy, Default)]
+struct Watched {
+    /// Whether another program has been seen to use it.
+    is_shared: bool,
+    /// Whether it may have changed since the window last caught up.
+    has_changed: bool,
+    passes_in_burst: u32,
+    next_burst: Duration,
+    /// The window's counts: of calls when the watch began, and of passes at the last look.
+    calls: u64,
+    passes: u64,
 }
 
-pub fn before_telling(is_frequent: bool) {
-    let write_back = |header: &mut Header| {
-        if can_write_back(header) {
-            header.write_back(header.range(), Occasion::Reading);
+/// By the start of the window.
+static WATCHED: Solo<BTreeMap<usize, Watched>> = Solo::new();
+
+/// Keeps all windows in step with the running children.
+pub fn keep_in_step(moment: Moment) {
+    let (mut room, holds) = (SMALL_BYTES, LazyCell::new(neighbours().childrens_holds));
+    let visit = |window: &mut Window| {
+        let cost = |it: &Window| if it.state.is_view { usize::MAX } else { it.runs.bytes() };
+        let (bytes, trail, calls, passes) =
+            window.locked(|it| (cost(it), it.trail.get(), it.state.calls, it.state.passes));
+        if let Some(rest) = room.checked_sub(bytes) {
+            room = rest;
+            return window.pass(moment);
+        } else if holds.is_none() {
+            return;
         }
+        let (start, hold) =
+            (window.range.start, holds.as_ref().and_then(|it| it.get(&trail.identity.inode).copied()));
+        let known = watch::take(start).zip(WATCHED.with(|all| all.get(&start).copied()));
+        let own_name = || CString::new(format!("/proc/self/fd/{}", kept::number_of(start)?)).ok();
+        if known.is_none() {
+            match own_name().or_else(|| trail.name_here()).map(|name| watch::begin(start, name)) {
+                Some(Ok(())) => window.locked(|it| it.add_user(me())),
+                // No child on this machine can find it.
+                None if hold.is_none() => return,
+                _ => return window.pass(moment),
+            }
+        }
+        let new = (Uses::default(), Watched { has_changed: true, calls, passes, ..Watched::default() });
+        let (uses, mut watched) = known.unwrap_or(new);
+        // The kernel does not say who has read it. Once the program's own calls may have, no write-back is left out.
+        let is_called = calls != watched.calls;
+        watched.is_shared |=
+            uses.may_be_read && !is_called && passes == watched.passes || hold == Some(Hold::Mapped);
+        (watched.has_changed, watched.passes) = (watched.has_changed || uses.may_be_written, passes);
+        if watched.is_shared {
+            window.locked(|it| it.state.was_read_behind |= it.state.watcher.is_some());
+        }
+        watched.visit(window, if is_called && moment == Moment::Telling { Moment::Parting } else { moment });
+        WATCHED.with(|all| all.insert(start, watched));
     };
-    for_each_shared(is_frequent, |_| true, write_back);
+    for_each(|_| true, visit);
+    if moment == Moment::Hearing {
+        publish_quietly();
+    }
 }
 
-pub fn after_hearing(is_frequent: bool) {
-    for_each_shared(is_frequent, |_| true, Header::catch_up_with_outside);
-    publish_quietly();
+/// To be told when a child has been waited for. All windows then show what it has written.
+pub fn after_wait() {
+    catch_up_with_outside();
+    if !runtime::in_handler() && !WATCHED.with(std::mem::take).is_empty() {
+        watch::end();
+    }
+}
+
+/// To be told of each call. If the program opens a mapped file, a watch must not take that for another's doing.
+pub fn before_opening(call: SystemCall) {
+    if let Some((folder, path)) = call.opened_name().filter(|_| may_share()) {
+        MappedFile::named(folder, path).inspect(|file| file.write_back(0..0));
+    }
+}
+
+impl Watched {
+    fn visit(&mut self, window: &mut Window, moment: Moment) {
+        let began = clock::now();
+        if began >= self.next_burst {
+            self.passes_in_burst = 0;
+        }
+        let is_due = match moment {
+            Moment::Hearing => std::mem::take(&mut self.has_changed),
+            Moment::Telling => self.passes_in_burst < PASSES_IN_BURST,
+            Moment::Parting => true,
+        };
+        if !is_due && !self.is_shared {
+            if moment == Moment::Telling {
+                window.locked(|it| it.state.watcher = it.state.twin.and(it.state.watcher.or(Some(me()))));
+            }
+            return;
+        }
+        window.pass(moment);
+        if moment != Moment::Hearing {
+            self.next_burst = began + clock::now().saturating_sub(began) * RESTS_BETWEEN_BURSTS;
+            self.passes_in_burst = self.passes_in_burst.saturating_add(1);
+        }
+        // So that whatever is seen next is known to be another's doing.
+        self.has_changed |= watch::take(window.range.start).is_none_or(|uses| uses.may_be_written);
+        self.passes = window.locked(|it| it.state.passes);
+    }
+}
+
+impl Window {
+    /// Makes up for the write-backs that have been left out, unless that is too late. It comes before all else that the job does to the
+    /// file, so whatever the watcher has seen is another program's doing.
+    pub fn settle(&mut self) {
+        let take =
+            |it: &mut Self| Some((it.state.watcher.take()?, std::mem::take(&mut it.state.was_read_behind)));
+        let Some((watcher, was_read)) = self.locked(take) else { return };
+        let uses = remote::try_ask(watcher, watch::take, self.range.start).flatten();
+        if self.give_stores(&ALL) && (was_read || uses.is_some_and(|it| it.may_be_read)) {
+            stop(format_args!(
+                "told a child something while {:?} lacked stores to its mapping, and another program has used that file since. A \
+                 file that is mapped for writing is the job's alone; call msync before telling a running child to read it",
+                self.locked(|it| it.trail.get()).path
+            ));
+        }
+    }
+
+    pub fn catch_up_with_others(&mut self) {
+        self.settle();
+        self.locked(|it| it.catch_up(&ALL, Writer::Other));
+    }
+
+    fn pass(&mut self, moment: Moment) {
+        match moment {
+            Moment::Hearing => self.catch_up_with_others(),
+            Moment::Telling | Moment::Parting => _ = self.give_stores(&ALL),
+        }
+    }
+
+    /// False if there were none. A file that this thread cannot reach is passed over, since the program has not asked for it.
+    fn give_stores(&mut self, offsets: &Range<u64>) -> bool {
+        let can_write = |it: &mut Self| {
+            it.state.twin.is_some()
+                && (it.state.kept.is_some() || it.reach().with_file(OFlags::PATH, |_| ()).is_some())
+        };
+        self.locked(can_write) && self.write_back(self.showing(offsets), Occasion::Reading)
+    }
 }
 
 /// A file with shared mappings, which the program is locking or unlocking.
@@ -96,7 +219,7 @@ pub struct LockedFile {
 
 impl LockedFile {
     pub fn of(descriptor: c_int) -> Option<Self> {
-        if !(are_any() && (is_alone() || commons::may_publish())) {
+        if !(are_any() && may_fill()) {
             return None;
         }
         let inode = if is_own(descriptor) {
@@ -105,25 +228,23 @@ impl LockedFile {
             foreign(descriptor)?.trail.identity.inode
         };
         Some(Self { inode })
-            .filter(|file| MAPPED.glance_at(|list| list.iter().any(|it| file.is_shown_by(it))))
+            .filter(|file| MAPPED.glance_at(|list| list.followed().any(|it| file.is_shown_by(it))))
     }
 
     fn is_shown_by(&self, mapped: &Mapped) -> bool {
-        !mapped.is_private && mapped.file.inode == self.inode
+        mapped.file.inode == self.inode
     }
 
     pub fn write_back(&self) {
-        let write_back = |header: &mut Header| {
-            if can_write_back(header) {
-                header.write_back(header.showing(&(HEAD_BYTES..u64::MAX)), Occasion::Reading);
-                header.write_back(header.showing(&(0..HEAD_BYTES)), Occasion::Reading);
-            }
+        let write_back = |window: &mut Window| {
+            window.give_stores(&(HEAD_BYTES..u64::MAX));
+            window.give_stores(&(0..HEAD_BYTES));
         };
-        for_each_shared(false, |mapped| self.is_shown_by(mapped), write_back);
+        for_each(|mapped| self.is_shown_by(mapped), write_back);
     }
 
     pub fn catch_up(&self) {
-        for_each_shared(false, |mapped| self.is_shown_by(mapped), Header::catch_up_with_outside);
+        for_each(|mapped| self.is_shown_by(mapped), |window| window.pass(Moment::Hearing));
         publish_quietly();
     }
 }

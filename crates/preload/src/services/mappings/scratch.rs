@@ -2,21 +2,13 @@
 //!
 //! The kernel grants a lease for writing only to the one open file that an inode has.
 
+use super::access::File;
 use crate::base::system_call::SystemCall;
 use crate::remote::identity::status;
 use crate::remote::parked;
-use rustix::fs::{Mode, OFlags, fstatfs};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::{DupFlags, dup3};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-
-/// Those that only one kernel has open. The second stands for ext2 to ext4.
-const LOCAL_FILE_SYSTEMS: [libc::c_long; 5] = [
-    libc::TMPFS_MAGIC,
-    libc::EXT4_SUPER_MAGIC,
-    libc::XFS_SUPER_MAGIC,
-    libc::BTRFS_SUPER_MAGIC,
-    libc::OVERLAYFS_SUPER_MAGIC,
-];
 
 /// False if in doubt. `kept` may be a duplicate of a descriptor of the program's, so it is opened anew under the same number.
 pub fn is_last_use(kept: &mut OwnedFd) -> bool {
@@ -24,7 +16,7 @@ pub fn is_last_use(kept: &mut OwnedFd) -> bool {
     // The kernel does not count the descriptor that `memfd_create` gives.
     let is_counted =
         rustix::fs::readlink(&link, Vec::new()).is_ok_and(|it| !it.to_bytes().starts_with(b"/memfd:"));
-    let is_local = fstatfs(&*kept).is_ok_and(|it| LOCAL_FILE_SYSTEMS.contains(&it.f_type));
+    let is_local = File::Here(kept.as_fd()).is_local();
     if !is_counted || !is_local || parked::would_drop_locks(kept) {
         return false;
     }

@@ -2,187 +2,43 @@
 //! mapping must show what one has written.
 
 use super::access::File;
-use super::file::Occasion;
-use super::header::{Header, Kind, for_each};
+use super::contents::{Occasion, Writer};
 use super::offsets::{UnderWay, passed};
-use super::{Source, copies, followed, writers};
-use crate::base::context::{Flag, Solo, is_alone, me};
+use super::windows::{Window, for_each};
+use super::{copies, publish_quietly, writers};
+use crate::base::context::{Flag, Solo, is_alone};
 use crate::base::spans::{Span, TO_END};
+use crate::base::stop;
 use crate::base::system_call::{SystemCall, borrow};
-use crate::base::{commons, stop};
 use crate::remote::descriptors;
 use crate::remote::descriptors::regular;
 use crate::remote::identity::Identity;
 use crate::remote::mapped::{MAPPED, Mapped, are_any, foreign, seems_mapped};
-use crate::remote::opened::{Opened, Reopened, Trail};
-use crate::remote::{self, parked};
-use crate::restart;
+use crate::remote::opened::{Opened, Reopened};
+use crate::{remote, restart};
 use libc::c_int;
 use lockclock::runtime;
-use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Call, Question};
 use rustix::fs::{Mode, OFlags, fcntl_getfl, tell};
-use rustix::io::Errno;
 use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// The inodes of files that signal handlers have written to, without being sure that they were not mapped.
 static HANDLERS_FILES: Solo<BTreeSet<u64>> = Solo::new();
 
-/// Adds a shared mapping of this file to the job's list.
-pub fn list(header: &Header) -> Result<(), Errno> {
-    let (start, is_writable) = (header.name(), header.twin_of(0..0).is_some());
-    let mapped = Mapped {
-        file: header.file.identity,
-        start,
-        is_writable,
-        is_private: header.file.is_followed,
-        is_placed: header.is_placed(),
-        has_margins: header.has_margins(),
-        is_joinable: false,
-    };
-    MAPPED.with(|list| list.try_push(mapped)).or(Err(Errno::NOMEM))
-}
-
-pub fn unlist(header: &Header) {
-    MAPPED.with(|list| list.retain(|mapped| mapped.start != header.name()));
-}
-
-/// Maps a part of a file once more, in an earlier mapping that has room for all of it, and gives its address there. If there is
-/// none, `own` becomes such a mapping.
-pub fn join_earlier((file, offset): Source, length: usize, own: Option<&Header>) -> Option<usize> {
-    let (identity, length) = (file.identity().ok()?, length.checked_next_multiple_of(PAGE_SIZE)?);
-    let (offsets, may_offer) =
-        (offset..offset.checked_add(length as u64)?, is_alone() || commons::may_publish());
-    let join = |header: &mut Header, suits: Suits| {
-        let part = header.showing(&offsets);
-        let fits = part.len() == length && !header.is_spent() && suits(header, part.clone(), file);
-        (fits && header.map_again(part.clone(), file).is_ok()).then(|| (header.name(), part.start))
-    };
-    MAPPED.with(|list| {
-        let find = |suits| {
-            let mut joinable = list.iter().filter(|mapped| mapped.file == identity && mapped.is_joinable);
-            joinable.find_map(|mapped| Header::around(mapped.start)?.locked(|header| join(header, suits)))
-        };
-        if let Some((_, start)) = find(shows_all) {
-            return Some(start);
-        }
-        let earlier = find(may_show_more);
-        let (name, is_writable) = match (earlier, own) {
-            (Some((name, _)), _) => (name, true),
-            (None, Some(own)) => (own.name(), own.twin_of(0..0).is_some()),
-            (None, None) => return None,
-        };
-        let mut others = list.iter().filter(|mapped| mapped.file == identity && mapped.start != name);
-        if others.any(|other| is_rival(other, &offsets, is_writable)) {
-            warn_of_rivals();
-        }
-        if earlier.is_none() {
-            let listed = list.iter_mut().filter(|mapped| mapped.start == name);
-            listed.for_each(|mapped| mapped.is_joinable = is_writable && may_offer);
-        }
-        earlier.map(|(_, start)| start)
-    })
-}
-
-/// Whether this part of a mapping's block will do for a new mapping.
-type Suits = fn(&mut Header, Range<usize>, File) -> bool;
-
-fn shows_all(header: &mut Header, part: Range<usize>, _: File) -> bool {
-    part.step_by(PAGE_SIZE).all(|page| header.is_mapped(page))
-}
-
-/// Another thread than the opener joins only if it must, and can write its part back by a descriptor of its own.
-fn may_show_more(header: &mut Header, part: Range<usize>, file: File) -> bool {
-    header.file.opener == me() || header.is_any_mapped(part) && header.keep_too(file)
-}
-
-/// Whether stores to one of two mappings would be missing from the other. A mapping that is still being made does not
-/// count, since it may yet join this one.
-fn is_rival(other: &Mapped, offsets: &Range<u64>, is_writable: bool) -> bool {
-    Header::around(other.start).is_some_and(|header| {
-        let is_at_odds =
-            other.is_joinable || is_writable && !other.is_private && header.twin_of(0..0).is_none();
-        is_at_odds && header.is_any_mapped(header.showing(offsets))
-    })
-}
-
-/// Whether the writable mapping of this name is still there, and shows any of these bytes of a file.
-pub fn still_shows(name: usize, file: Identity, offsets: &Range<u64>) -> bool {
-    let shows = |header: &mut Header| header.is_any_mapped(header.showing(offsets));
-    MAPPED.with(|list| {
-        let is_listed = list.iter().any(|it| it.start == name && it.file == file && it.is_writable);
-        is_listed && Header::around(name).is_some_and(|header| header.locked(shows))
-    })
-}
-
-fn warn_of_rivals() {
-    static ONCE: std::sync::Once = std::sync::Once::new();
-    ONCE.call_once(|| {
-        runtime::warn(format_args!(
-            "two mappings of one file overlap, and each shows what is stored to the other only after msync or munmap; \
-             first map all that is needed, for writing"
-        ))
-    });
-}
-
-/// Writes a part of a mapping back for the program, and has other mappings of those bytes show it.
-pub fn write_back_part(header: &mut Header, part: Range<usize>, occasion: Occasion) {
-    header.write_back(part.clone(), occasion);
-    if header.twin_of(0..0).is_some() {
-        show_to_rivals(header.file.identity, &header.offsets_of(part), header.name());
-    }
-}
-
-/// The mapping named `writer` has those bytes already.
-fn show_to_rivals(file: Identity, offsets: &Range<u64>, writer: usize) {
-    if MAPPED.glance_at(|list| list.iter().filter(|mapped| mapped.file == file).count()) > 1 {
-        for_each(
-            |mapped| mapped.file == file && mapped.start != writer,
-            |it| it.catch_up_with_rival(offsets),
-        );
-        publish_quietly();
-    }
-}
-
 /// Has all mappings show what other programs have written to their files.
 pub fn catch_up_with_outside() {
     copies::adopt();
-    // No handler runs while the thread holds the list's lock, or a mapping's.
+    // No handler runs while the thread holds the list's lock, or a window's.
     if (!runtime::in_handler() || is_alone() || runtime::handlers::may_call()) && are_any() {
-        let pass = followed::Pass::new();
-        for_each(
-            |_| true,
-            |it| if it.file.is_followed { pass.visit(it) } else { it.catch_up_with_outside() },
-        );
+        for_each(|_| true, Window::catch_up_with_others);
         publish_quietly();
     }
-}
-
-/// What a mapping has caught up with was stored under the runtime's locks, so no mutex of the program's would pass it on.
-/// The thread may be in the middle of a function on a stream.
-pub(super) fn publish_quietly() {
-    runtime::privately(super::publish_contents);
-}
-
-/// Takes a range that is being unmapped or replaced out of the mappings that were placed there. Gives those of which
-/// nothing is left.
-pub fn vacate(range: &Range<usize>) -> Vec<&'static mut Header> {
-    if !MAPPED.glance_at(|list| list.iter().any(|mapped| mapped.is_placed)) {
-        return Vec::new();
-    }
-    MAPPED.with(|list| {
-        let placed = list.iter().filter(|mapped| mapped.is_placed).filter_map(|it| Header::around(it.start));
-        let vacate = |header: &mut Header| {
-            !header.clamp(range.clone()).is_empty() && header.recount(range.clone(), |_| -1)
-        };
-        placed.filter_map(|header| header.locked(vacate).then_some(header)).collect()
-    })
 }
 
 static WERE_ANY_AT_BARRIER: Flag = Flag::new();
@@ -220,7 +76,7 @@ pub fn gather_saved_stores() {
 fn write_back_all(occasion: Occasion) {
     if are_any_writable() {
         gather_saved_stores();
-        for_each(|mapped| mapped.is_writable, |header| header.write_back(header.range(), occasion));
+        for_each(|mapped| mapped.is_writable, |window| _ = window.write_back(window.range.clone(), occasion));
     }
 }
 
@@ -269,7 +125,7 @@ impl MappedFile {
     }
 
     /// The same for a file that a call names.
-    fn named(folder: c_int, path: &CStr) -> Option<Self> {
+    pub fn named(folder: c_int, path: &CStr) -> Option<Self> {
         // Closing this kind of descriptor drops no record lock.
         let path = path.to_owned();
         let open = move || {
@@ -288,64 +144,52 @@ impl MappedFile {
         Some(Position { offset: tell(file).ok()?, appends: fcntl_getfl(file).ok()?.contains(OFlags::APPEND) })
     }
 
-    /// Has the file hold what was stored to its mappings at these offsets.
+    /// Has the file hold what was stored to its mappings at these offsets, for a call of the program's.
     pub fn write_back(&self, offsets: Range<u64>) {
-        let is_its = |mapped: &Mapped| mapped.file == self.identity;
-        for_each(is_its, |header| header.write_back(header.showing(&offsets), Occasion::Reading));
-        show_to_rivals(self.identity, &offsets, 0);
+        let mut has_written = false;
+        let write_back = |window: &mut Window| {
+            if window.locked(|it| (it.state.calls += 1, it.state.watcher).1).is_some() {
+                window.settle();
+            }
+            has_written |= window.write_back(window.showing(&offsets), Occasion::Reading);
+        };
+        for_each(|mapped| mapped.file == self.identity && mapped.is_writable, write_back);
+        if has_written {
+            show_to_private(self.identity, &offsets);
+        }
     }
 
     /// Has its mappings look for it by the name under which it has just been found, unless theirs still leads to it.
     fn note_name(&self) {
-        let Ok(found) = self.file.run(|file, ()| Trail::of(file), ()) else { return };
-        let note = |header: &mut Header| {
-            let path = header.file.trail().path;
+        let Ok(found) = self.file.trail() else { return };
+        let note = |window: &mut Window| {
+            let path = window.trail.get().path;
             let inode = runtime::on_private_stack(move || rustix::fs::stat(path).map(|it| it.st_ino));
             if inode != Ok(self.identity.inode) {
-                header.file.set_path(found.path.clone());
+                window.trail.set_path(found.path.clone());
             }
         };
-        for_each(|mapped| mapped.file == self.identity, |header| header.locked(note));
+        for_each(|mapped| mapped.file == self.identity, |window| window.locked(note));
     }
 
     /// Has its mappings show what has changed at these offsets.
     fn catch_up(&self, offsets: Range<u64>) {
-        let read =
-            |header: &mut Header, part, file: File| header.locked(|header| header.catch_up(part, file));
-        let refresh = |header: &mut Header| {
-            let part = header.showing(&offsets);
-            if part.is_empty() {
-                return;
-            }
-            // The program's descriptor may be for writing only.
-            let reread = |header: &mut Header, error| {
-                let File::Here(file) = self.file else { return Err(error) };
-                let link = format!("/proc/self/fd/{}", file.as_raw_fd());
-                let open = move || rustix::fs::open(link, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
-                let file = parked::take(self.identity, OFlags::RDONLY)
-                    .map_or_else(|| runtime::on_private_stack(open), Ok)?;
-                (read(header, part.clone(), File::Here(file.as_fd())), parked::close(file)).0
-            };
-            // The program may have given up the right to open it for reading.
-            let read_kept = |header: &mut Header, error| {
-                let catch_up = |header: &mut Header, file: File| header.catch_up(part.clone(), file);
-                header.locked(|header| header.with_file(OFlags::RDONLY, catch_up)).unwrap_or(Err(error))
-            };
-            let outcome = read(header, part.clone(), self.file)
-                .or_else(|error| reread(header, error))
-                .or_else(|error| read_kept(header, error));
-            if let Err(error) = outcome
-                && header.kind != Kind::PrivateFile
-            {
-                stop(format_args!("wrote to a file that is mapped, and cannot read it again ({error})"));
-            }
-        };
-        for_each(|mapped| mapped.file == self.identity, refresh);
+        let catch_up = |window: &mut Window| window.catch_up(&offsets, Writer::Program(Some(self.file)));
+        for_each(|mapped| mapped.file == self.identity, |window| window.locked(catch_up));
         publish_quietly();
     }
 }
 
-fn folder_at(folder: c_int) -> BorrowedFd<'static> {
+/// Has the private mappings of a file show what has been written back to it.
+pub fn show_to_private(file: Identity, offsets: &Range<u64>) {
+    let is_meant = |mapped: &Mapped| mapped.file == file && mapped.is_private;
+    if MAPPED.glance_at(|list| list.followed().any(is_meant)) {
+        for_each(is_meant, |window| window.locked(|it| it.catch_up(offsets, Writer::Other)));
+        publish_quietly();
+    }
+}
+
+pub fn folder_at(folder: c_int) -> BorrowedFd<'static> {
     if folder == libc::AT_FDCWD { rustix::fs::CWD } else { borrow(folder) }
 }
 
@@ -518,7 +362,7 @@ pub fn refuse_handlers_writes() {
         return;
     }
     let files = HANDLERS_FILES.with(std::mem::take);
-    if MAPPED.with(|list| list.iter().any(|it| !it.is_private && files.contains(&it.file.inode))) {
+    if MAPPED.with(|list| list.followed().any(|it| !it.is_private && files.contains(&it.file.inode))) {
         stop(format_args!(
             "wrote to a mapped file in a signal handler, and the mapping may not show that; write outside the handler"
         ));

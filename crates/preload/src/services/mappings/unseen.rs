@@ -4,8 +4,9 @@
 //! Some are made where no lock can be taken. So they are only noted at first, and mappings catch up when the program's call is
 //! about to return, or at the latest before the thread synchronises.
 
-use super::header::for_each;
-use super::transfers::publish_quietly;
+use super::contents::Writer;
+use super::publish_quietly;
+use super::windows::for_each;
 use crate::base::context::{Flag, ProcessWide, in_program};
 use crate::base::halting::IS_HALTED;
 use crate::remote::mapped::{Written, seems_mapped};
@@ -40,7 +41,10 @@ pub fn show() {
     ARE_ANY.set(false);
     for Written { inode, offsets } in WRITES.with(std::mem::take) {
         if seems_mapped(inode) {
-            for_each(|mapped| mapped.file.inode == inode, |header| header.catch_up_with_rival(&offsets));
+            for_each(
+                |mapped| mapped.file.inode == inode,
+                |window| window.locked(|it| it.catch_up(&offsets, Writer::Program(None))),
+            );
             publish_quietly();
         }
     }

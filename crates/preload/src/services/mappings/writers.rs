@@ -1,7 +1,7 @@
 //! Tells the threads that write to files of a new shared mapping, since they only glance at the list of those.
 //!
 //! Why it is safe. A thread enrols under the list's lock, and so sees every mapping listed before. Whoever lists one
-//! later strikes all threads off, and only then looks at the file again. So a write either comes before that look, or its
+//! later strikes all threads off, and only then reads the file. So a write either comes before that reading, or its
 //! thread finds itself struck off when the write is done, enrols again, and sees the mapping.
 
 use crate::base::commons::{List, Place, Record};
@@ -17,14 +17,8 @@ use std::sync::atomic::Ordering::SeqCst;
 /// Threads that have ended stay until the next mapping is made.
 const MAX_WRITERS: usize = 1 << 30;
 
-#[repr(C)]
-struct Writers {
-    have_been_any: bool,
-    enrolled: List<WorkerId, MAX_WRITERS>,
-}
-
-// SAFETY: zeroes are false, and an empty list.
-static WRITERS: Record<Writers> = unsafe { Record::at(Place::FileWriters) };
+// SAFETY: zeroes are an empty list.
+static WRITERS: Record<List<WorkerId, MAX_WRITERS>> = unsafe { Record::at(Place::FileWriters) };
 static IS_ENROLLED: AtomicBool = AtomicBool::new(false);
 
 /// A signal handler may not be able to take a lock.
@@ -35,23 +29,16 @@ pub fn may_enrol() -> bool {
 /// False if this thread was enrolled already.
 pub fn enrol() -> bool {
     let is_new = may_enrol() && !IS_ENROLLED.swap(true, SeqCst);
-    let add = |writers: &mut Writers| {
-        writers.have_been_any = true;
-        writers.enrolled.try_push(me())
-    };
-    if is_new && mapped::with_list_locked(|| WRITERS.with(add)).is_err() {
+    if is_new && mapped::with_list_locked(|| WRITERS.with(|writers| writers.try_push(me()))).is_err() {
         stop(format_args!("is one of more than {MAX_WRITERS} threads that have written to files"));
     }
     is_new
 }
 
-/// To follow the listing of a mapping. False if no thread can have written to its file meanwhile.
-pub fn strike_off_all() -> bool {
-    let strike_off = |writers: &mut Writers| {
-        while let Some(writer) = writers.enrolled.pop() {
-            remote::try_ask(writer, |()| IS_ENROLLED.store(false, SeqCst), ());
-        }
-        writers.have_been_any
-    };
-    !is_alone() && mapped::with_list_locked(|| WRITERS.with(strike_off))
+/// To be called once a window is listed as followed, and before its file is read.
+pub fn strike_off_all() {
+    let strike_off = |writer| _ = remote::try_ask(writer, |()| IS_ENROLLED.store(false, SeqCst), ());
+    if !is_alone() {
+        mapped::with_list_locked(|| WRITERS.with(|writers| writers.drain(..).for_each(strike_off)));
+    }
 }

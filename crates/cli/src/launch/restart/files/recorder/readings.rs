@@ -35,7 +35,10 @@ impl Recorder {
         self.promptly_hashed = PROMPT_BYTES;
         for (worker, pid) in workers {
             self.note_workplace(pid);
-            open_inputs(pid, written).for_each(|path| self.note_version(worker, path.clone(), &path));
+            let viewed = crate::launch::restart::process::viewed_files(pid);
+            open_inputs(pid, written)
+                .chain(viewed)
+                .for_each(|path| self.note_version(worker, path.clone(), &path));
         }
         self.promptly_hashed = 0;
         self.settle()

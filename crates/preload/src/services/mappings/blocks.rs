@@ -1,0 +1,153 @@
+//! Mappings whose stores reach no file, and which follow none: anonymous ones, and private ones of a file that are for writing.
+//!
+//! Each is a block of the shared heap, with a page that describes it, its contents, and a mark for each page that is unmapped.
+
+use super::access::File;
+use super::runs::clamp;
+use super::windows::StoredTrail;
+use super::{PIECE_BYTES, bytes, copy_to_zeroes, pieces};
+use crate::base::{commons, layout};
+use crate::heap;
+use lockclock_memory::PAGE_SIZE;
+use rustix::io::Errno;
+use std::ops::Range;
+
+/// Tells a mapping's first page from that of any other block.
+const MAGIC: u64 = u64::from_le_bytes(*b"mapping\0");
+/// Takes its place when the block is freed.
+const RELEASED: u64 = u64::from_le_bytes(*b"unmapped");
+
+/// What is mapped.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    PrivateZeroes,
+    SharedZeroes,
+    PrivateFile,
+    /// A private mapping of a file, over parts of which something else has been mapped.
+    Patchwork,
+}
+
+#[repr(C)]
+pub struct Block {
+    magic: u64,
+    /// In whole pages.
+    length: usize,
+    unmapped_pages: usize,
+    pub kind: Kind,
+    /// For a file: where it was read from.
+    pub offset: u64,
+    pub trail: StoredTrail,
+}
+
+const _: () = assert!(size_of::<Block>() <= PAGE_SIZE);
+
+fn marks_bytes(length: usize) -> usize {
+    (length / PAGE_SIZE).next_multiple_of(PAGE_SIZE)
+}
+
+/// Reads a file into memory that is zeroes.
+pub fn read_in(range: Range<usize>, file: File, offset: u64) -> Result<(), Errno> {
+    let mut buffer = vec![0; PIECE_BYTES.min(range.len())];
+    for piece in pieces(range.clone(), PIECE_BYTES) {
+        let count = file.read(&mut buffer[..piece.len()], offset + (piece.start - range.start) as u64)?;
+        if count == 0 {
+            break;
+        }
+        // SAFETY: the program has asked for the file to be mapped there.
+        copy_to_zeroes(&buffer[..count], unsafe { bytes(piece) });
+    }
+    Ok(())
+}
+
+/// The start of the block that holds `address`, if its first word is `mark`.
+fn marked(address: usize, mark: u64) -> Option<usize> {
+    if !layout::is_heap(address) {
+        return None;
+    }
+    let block = heap::block_around(address).filter(|block| block.len() > PAGE_SIZE)?;
+    // SAFETY: the block is longer than a word.
+    if unsafe { *(block.start as *const u64) } == mark { Some(block.start) } else { None }
+}
+
+impl Block {
+    /// The mapping that holds `address`.
+    pub fn around(address: usize) -> Option<&'static mut Self> {
+        // SAFETY: only such a block starts with that word.
+        marked(address, MAGIC).map(|start| unsafe { &mut *(start as *mut Self) })
+    }
+
+    /// Whether `address` was in a mapping that is wholly unmapped, and whose block may be dealt again.
+    pub fn was_around(address: usize) -> bool {
+        !heap::may_be_mallocs(address) || marked(address, RELEASED).is_some() || heap::is_free(address)
+    }
+
+    pub fn make(length: usize, kind: Kind) -> Result<&'static mut Self, Errno> {
+        let length = length.checked_next_multiple_of(PAGE_SIZE).ok_or(Errno::NOMEM)?;
+        let start = heap::allocate_mapping(length.saturating_add(PAGE_SIZE + marks_bytes(length)));
+        // SAFETY: the block is ours, and zeroed.
+        let block = unsafe { &mut *(start.ok_or(Errno::NOMEM)? as *mut Self) };
+        (block.magic, block.length, block.kind) = (MAGIC, length, kind);
+        Ok(block)
+    }
+
+    /// Takes back the freed block that holds `address`, as a mapping of which no page is mapped.
+    pub fn make_again(address: usize, kind: Kind) -> Option<&'static mut Self> {
+        let room = heap::allocate_again(address)?;
+        // SAFETY: the block is ours, and zeroed.
+        let block = unsafe { &mut *(room.start as *mut Self) };
+        (block.magic, block.length, block.kind) =
+            (MAGIC, room.len() - PAGE_SIZE - marks_bytes(room.len()), kind);
+        block.mark(&block.range(), true);
+        Some(block)
+    }
+
+    pub fn range(&self) -> Range<usize> {
+        let start = std::ptr::from_ref(self).addr() + PAGE_SIZE;
+        start..start + self.length
+    }
+
+    /// Runs `work` under the block's own lock, which guards the marks.
+    fn locked<R>(&mut self, work: impl FnOnce(&mut Self) -> R) -> R {
+        let name = std::ptr::from_mut(self).addr();
+        commons::locked(name, || lockclock::runtime::without_waiting(|| work(std::hint::black_box(self))))
+    }
+
+    fn marks(&mut self, part: &Range<usize>) -> &mut [u8] {
+        let (all, part) = (self.range(), clamp(part, &self.range()));
+        let at = |address: usize| all.end + (address - all.start) / PAGE_SIZE;
+        // SAFETY: the marks are in the block.
+        unsafe { bytes(at(part.start)..at(part.end)) }
+    }
+
+    /// True if that leaves none of the whole mapped.
+    fn mark(&mut self, part: &Range<usize>, is_unmapped: bool) -> bool {
+        let marks = self.marks(part);
+        let (before, after) =
+            (marks.iter().filter(|&&mark| mark != 0).count(), marks.len() * usize::from(is_unmapped));
+        marks.fill(is_unmapped.into());
+        self.unmapped_pages = self.unmapped_pages + after - before;
+        self.unmapped_pages == self.length / PAGE_SIZE
+    }
+
+    /// Notes that something else is mapped over a part. False if it is in use, and the program has not asked to replace that.
+    pub fn patch(&mut self, part: &Range<usize>, may_replace: bool) -> bool {
+        self.locked(|block| {
+            let is_free = may_replace || !block.marks(part).contains(&0);
+            if is_free {
+                block.mark(part, false);
+                if block.kind == Kind::PrivateFile {
+                    block.kind = Kind::Patchwork;
+                }
+            }
+            is_free
+        })
+    }
+
+    /// The block is freed once all of it has been unmapped, at once or piece by piece.
+    pub fn unmap(&mut self, part: &Range<usize>) {
+        if clamp(part, &self.range()) == self.range() || self.locked(|block| block.mark(part, true)) {
+            self.magic = RELEASED;
+            heap::free(std::ptr::from_mut(self).addr());
+        }
+    }
+}

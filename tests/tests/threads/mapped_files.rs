@@ -1,0 +1,100 @@
+//! A mapped file is the kernel's, or the job's alone. Each story is compared with a native run.
+
+use super::Program;
+
+const MODES: [&str; 4] = [
+    "--on-failure stop",
+    "--on-failure stop --consistency auto",
+    "--on-failure restart",
+    "--on-failure continue --failure-timeout 1h",
+];
+
+fn agree_in_every_mode(source: &str, stories: &[&str]) {
+    let program = Program::new(source);
+    MODES.iter().for_each(|mode| program.agrees(mode, stories));
+}
+
+#[test]
+fn threads_read_parts_of_a_mapped_file_of_100_gb() {
+    agree_in_every_mode(
+        "mapped_views.c",
+        &["read vast", "read vast,private,each", "read vast,loader,renamed"],
+    );
+}
+
+#[test]
+fn threads_read_a_mapped_file_that_they_cannot_open() {
+    let stories = ["read removed", "read loader,removed,private", "read vast,removed"];
+    Program::new("mapped_views.c").agrees(MODES[0], &stories);
+}
+
+#[test]
+fn a_mapping_for_reading_shows_each_thread_what_the_others_write() {
+    agree_in_every_mode("mapped_views.c", &["written", "written removed"]);
+    let program = Program::new("mapped_views.c");
+    MODES[..2].iter().for_each(|mode| program.agrees(mode, &["written vast,removed"]));
+}
+
+#[test]
+fn a_system_call_or_a_child_may_be_the_first_to_use_a_mapping() {
+    Program::new("mapped_views.c").agrees(MODES[0], &["buffers", "buffers removed", "buffers vast,removed"]);
+}
+
+#[test]
+fn a_mapping_becomes_writable_while_threads_read_it() {
+    agree_in_every_mode("mapped_views.c", &["protected", "protected private", "mapped-again"]);
+}
+
+#[test]
+fn mappings_of_one_file_agree_however_it_grows() {
+    Program::new("mapped_windows.c").agrees("", &["grown", "header"]);
+}
+
+#[test]
+fn threads_map_and_unmap_overlapping_parts_at_once() {
+    agree_in_every_mode("mapped_windows.c", &["shuffled"]);
+}
+
+#[test]
+fn the_memory_of_an_unmapped_part_of_a_file_is_given_back() {
+    Program::new("mapped_windows.c").agrees("--memory 64M", &["sliding"]);
+}
+
+#[test]
+fn an_flock_ends_with_its_mapping_though_another_thread_has_the_file_mapped() {
+    Program::new("mapped_windows.c").agrees("", &["flock", "flock-reading"]);
+}
+
+#[test]
+fn a_mapping_for_reading_shows_whatever_a_child_does_to_its_file() {
+    let program = Program::new("mapped_windows.c");
+    program.agrees("", &["two-children", "in-memory", "locked", "unlocked"]);
+    program.agrees("--on-failure restart", &["renamed"]);
+}
+
+#[test]
+fn a_running_child_takes_turns_at_a_mapping_of_any_size() {
+    Program::new("mapped_windows.c").agrees("", &["turns", "brief-turns"]);
+}
+
+#[test]
+fn a_program_streams_from_and_to_children_beside_a_large_mapped_output() {
+    Program::new("mapped_windows.c").agrees("", &["streams"]);
+}
+
+/// Which of the two it is depends on whether the calls have come in one burst.
+#[test]
+fn a_child_that_begins_late_to_share_a_mapping_is_kept_in_step_or_stops_the_job() {
+    let program = Program::new("mapped_windows.c");
+    for story in ["late-turns", "late-brief-turns"] {
+        let ((output, _), complaints) = program.observe("./lockclock run --", story);
+        let is_stopped = output == "status 70\n" && complaints.contains("call msync before");
+        assert!(is_stopped || output == "24\n", "{story}: {output} {complaints}");
+    }
+}
+
+#[test]
+fn a_mapped_byte_that_a_child_has_changed_too_with_nothing_to_order_them_stops_the_job() {
+    let ((output, _), complaints) = Program::new("mapped_windows.c").observe("./lockclock run --", "untold");
+    assert!(output == "status 70\n" && complaints.contains("both changed byte 0"), "{output} {complaints}");
+}
