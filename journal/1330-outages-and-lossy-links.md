@@ -31,7 +31,7 @@ These were argued, and not built.
 - The first model of a lossy link had stalls of up to 1.6 timeouts, which began up to two timeouts after the fault. `ListenerBlamed` took 423 seeds, and 1,382 after the stalls had been made more alike.
   With the first stall at once, and one path that sometimes stalls for up to 4.6 timeouts, it takes 4.
 - Gaps were at first counted from the start of each incarnation. That loses those that span an election. They are now counted from the last vote.
-- A vote's gaps were fixed when it was cast. Seed 7212 broke a connection just as the stalls began, so all voted with no evidence. They are now renewed whenever the list of silent members changes.
+- A vote's gaps were fixed when it was cast. Seed 7212 broke a connection just as the stalls began, so all voted with no evidence. Renewing them when a member falls silent was not enough either, since the best witnesses find nobody silent. Each gap now goes into the vote as it ends.
 
 ## On real processes
 

@@ -136,7 +136,7 @@ impl Agreement {
         let Beat { promise, name, vote, shown, ending, .. } = &self.own;
         // The first beats to a warden fail if it does not listen yet, and the founder hears when it does.
         let listeners = if name.is_none() && self.own.from.machine == 0 { self.heard.len() } else { 0 };
-        (*promise, *name, vote.clone(), *shown, ending.is_some(), listeners)
+        (*promise, *name, vote.as_ref().map(|it| it.silent.clone()), *shown, ending.is_some(), listeners)
     }
 
     /// The machines that should have a beat at once, news or not, for the sake of Raft's messages.
@@ -310,7 +310,7 @@ impl Agreement {
         let silent = self.silent(now);
         let turn = self.turn(&silent);
         match &self.own.vote {
-            Some(vote) if vote.silent != silent => self.testify(now),
+            Some(vote) if vote.silent != silent || !self.lapses.is_empty() => self.testify(now),
             None if self.election.is_none() => return,
             _ => {}
         }
@@ -321,7 +321,7 @@ impl Agreement {
         }
     }
 
-    /// Renews what its vote says of the others. That is news for all, so a lapse alone is no occasion for it.
+    /// Renews what its vote says of the others. Its lapses are no [news](Self::news), and wait for the next regular beat.
     fn testify(&mut self, now: Duration) {
         let (silent, gaps) = (self.silent(now), Vec::from_iter(self.gaps(now)));
         let vote = self.own.vote.as_mut().expect("it has voted");

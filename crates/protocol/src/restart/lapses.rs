@@ -71,6 +71,11 @@ impl Lapses {
         })
     }
 
+    /// Whether none has ended since the last count.
+    pub fn is_empty(&self) -> bool {
+        self.sums.is_empty()
+    }
+
     /// Moves them into a vote's list of the members that have been heard `worst`, given the time since each one's last beat.
     pub fn count(&mut self, worst: &mut Vec<(Peer, Duration)>, gaps: &[(Peer, Duration)], now: Duration) {
         let earlier = |peer| worst.iter().find(|it| it.0 == peer).map_or(Duration::ZERO, |it| it.1);

@@ -28,7 +28,7 @@ pub struct Vote {
     pub silent: Vec<Peer>,
     /// Those that its nodes could not reach, in an incarnation that never formed. Wardens use TCP, and nodes need UDP too.
     pub unreached: Vec<Peer>,
-    /// Those that it had heard [worst](super::lapses::Lapses::count) when it stopped, or when `silent` last changed.
+    /// Those that it has heard [worst](super::lapses::Lapses::count).
     pub lapses: Vec<(Peer, Duration)>,
 }
 
