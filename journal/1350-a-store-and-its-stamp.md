@@ -18,6 +18,9 @@ It replaces the `Rewrite`, so a store costs no more requests than it did. The ol
 Its threads never stored over held-back bytes: the oracle took that for a race. They now do, as the runtime does (`crates/sim/src/world/watch.rs`). Random programs seldom get there, 7 times in 3,000 seeds with faults.
 So a story kills the storer after each event of one store, and two planted bugs show that it sees both a stamp that comes early and one that is missing.
 
+Two seeds of the next 12,000 then never ended. A third thread loaded such bytes while their holder waited for it, which is the wait that 822 left. A random program gives up such a load,
+but had looked only at each byte's latest write. The simulator had also counted each deadline of that wait as progress, and now reports the hang.
+
 ## What still stamps old bytes
 
 `malloc` does, for a block that is dealt again, and `sem_init`, for the count. In both the old contents are dead, so a death before the first store brings back nothing that a program may read.

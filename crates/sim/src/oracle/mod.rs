@@ -174,12 +174,20 @@ impl Oracle {
         self.outlives_workers && !(self.has_main && id == WorkerId(0))
     }
 
-    /// Whether another worker's open section has written any of these bytes.
-    pub fn is_in_others_section(&self, id: WorkerId, range: Range<Address>) -> bool {
+    /// Whether another worker's open section has written any of these bytes. It holds them back even if they have been overwritten since.
+    pub fn may_be_held_back(&self, id: WorkerId, range: Range<Address>) -> bool {
+        let writes = addresses(range).flat_map(|at| self.history.writes(at));
+        writes.map(|write| write.batch).any(|batch| self.is_anothers_open(id, batch))
+    }
+
+    fn is_anothers_open(&self, id: WorkerId, batch: BatchId) -> bool {
+        self.history.batches[batch].fate == Fate::Open && self.history.batches[batch].writer != id
+    }
+
+    /// Whether the latest write to any of these bytes is of such a section.
+    fn is_in_others_section(&self, id: WorkerId, range: Range<Address>) -> bool {
         let latest = addresses(range).filter_map(|at| self.history.writes(at).next());
-        latest
-            .map(|write| &self.history.batches[write.batch])
-            .any(|it| it.fate == Fate::Open && it.writer != id)
+        latest.map(|write| write.batch).any(|batch| self.is_anothers_open(id, batch))
     }
 
     /// Whether the worker was killed or its node dropped. It may be running still.

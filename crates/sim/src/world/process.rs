@@ -354,7 +354,12 @@ impl World {
         }
         if let Some(outcome) = self.process(id).worker.poll_outcome() {
             self.process(id).handler = Handler::None;
-            self.last_outcome = self.now();
+            // A wait for held-back bytes is only interrupted by its deadline, and may be part of a hang.
+            if outcome.is_ok()
+                || !matches!(self.process(id).state, State::Watching(..) | State::Borrowing(..))
+            {
+                self.last_outcome = self.now();
+            }
             self.finish(id, outcome);
         }
         self.take_chance_to_pause(id);

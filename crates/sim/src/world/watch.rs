@@ -49,9 +49,10 @@ impl World {
     /// A random program uses bytes of others' open sections, and those may be waiting for it. It then does without.
     pub(super) fn give_up_race(&mut self, id: WorkerId, step: Step, faults: u32) {
         let (range, _) = bytes_of(&step);
-        if !(self.process(id).is_main && self.oracle().is_in_others_section(id, range)) {
+        if !(self.process(id).is_main && self.oracle().may_be_held_back(id, range)) {
             return self.watch(id, step, faults);
         }
+        self.last_outcome = self.now();
         if let Step::Load(_, length) = step {
             self.process(id).thread.mailbox.loaded.set(vec![0; length]);
         }
