@@ -2,6 +2,8 @@
 
 #[path = "revival/file_locks.rs"]
 mod file_locks;
+#[path = "revival/looks.rs"]
+mod looks;
 #[path = "revival/mapped_inputs.rs"]
 mod mapped_inputs;
 

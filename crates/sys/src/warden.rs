@@ -14,7 +14,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, RawFd};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// Names the warden's socket, in the abstract namespace.
 pub const VARIABLE: &str = "LOCKCLOCK_WARDEN";
@@ -68,6 +68,12 @@ pub enum FromWorker {
     Kept(u64),
     /// Or else it has been refused, and has changed nothing. Answered by a lease.
     Refused(u64),
+    /// It is about to look. Answered by [`ToWorker::Show`].
+    Inquiry(Inquiry),
+    /// Not answered: it has looked at the present, and has found this or nothing.
+    Found(Inquiry, Option<Measure>),
+    /// All that it has told of is to be in the log. Answered by a lease.
+    Flush,
     /// Its lease has run out before it could make its change. Answered by another.
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
@@ -115,6 +121,8 @@ pub enum ToWorker {
     Made,
     /// The name is such a directory, which the program has yet to make again, or is in one. Tell it that nothing is there.
     Hidden,
+    /// What it is to find.
+    Show(Showing),
     /// The files that going back has made anew, each with its old inode and its new.
     Copies(Vec<(OsString, [u64; 2])>),
     /// If any worker has read that descriptor of an earlier command, whether that came to its end.
@@ -210,6 +218,57 @@ impl Change {
             other => matches!(other, Self::Move(..) | Self::Lock(..)),
         }
     }
+}
+
+/// A call that looks for a name, measures a file or lists a directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// The absolute name.
+    pub path: OsString,
+    /// Which kind of call.
+    pub manner: Manner,
+    /// When it is made.
+    pub time: SystemTime,
+    /// How often its thread has slept or waited so far. None if the worker is waiting for another program even now.
+    pub waits: Option<u64>,
+}
+
+/// The kinds of [`Inquiry`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Manner {
+    /// As `stat` and `access`.
+    Follow,
+    /// As `lstat`.
+    NoFollow,
+    /// It opens or enters what it finds.
+    Open,
+    /// It begins a listing.
+    List,
+}
+
+/// What `stat` says of a thing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Measure {
+    /// Its kind and permissions.
+    pub mode: u32,
+    /// In bytes.
+    pub length: u64,
+    /// In seconds and nanoseconds.
+    pub modified: (i64, i64),
+}
+
+/// What an [`Inquiry`] is to find.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Showing {
+    /// What is there.
+    Present {
+        /// So will all later ones of this process.
+        is_for_good: bool,
+    },
+    /// What was there, if anything was.
+    Thing(Option<Measure>),
+    /// The entries that are there, but for these. Each has the `d_type` that it had, or none if it was not there.
+    Entries(BTreeMap<OsString, Option<u8>>),
 }
 
 /// A path as a system call takes it.

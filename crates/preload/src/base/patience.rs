@@ -2,7 +2,13 @@
 
 use libc::{clockid_t, timespec};
 use lockclock::runtime::Deadline;
+use std::cell::Cell;
 use std::time::Duration;
+
+thread_local! {
+    /// How often this thread has slept, or waited with a timeout.
+    pub(crate) static WAITS: Cell<u64> = const { Cell::new(0) };
+}
 
 /// How long a caller will wait.
 #[derive(Clone, Copy)]
@@ -25,6 +31,7 @@ impl Patience {
 
 /// `None` is `EINVAL`.
 pub(crate) fn deadline(clock: clockid_t, moment: timespec) -> Option<Deadline> {
+    WAITS.set(WAITS.get() + 1);
     let nanoseconds = u32::try_from(moment.tv_nsec).ok().filter(|&count| count < 1_000_000_000)?;
     let moment = Duration::new(moment.tv_sec.max(0) as u64, nanoseconds);
     match clock {

@@ -6,7 +6,7 @@
 //! But another program may change a name between the record and the call, as when two jobs claim one task. Going back must not
 //! undo that, so the records of an [`Attempt`] are withdrawn if its call has failed or was never made.
 
-use super::CheckpointId;
+use super::{CheckpointId, Look, Question};
 use crate::WorkerId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -204,6 +204,14 @@ pub enum Record {
     Filled(OsString),
     /// It would read this again.
     Read(Reading),
+    /// It would ask this again.
+    Looked(Box<Look>),
+    /// A worker keeps asking this, and so waits for the answer to change.
+    Polled(Place, Question),
+    /// The program has failed by itself. Its user may mend what it has looked at, and resume it.
+    Failed,
+    /// The job had found something under this name, and nothing was there when a child had ended.
+    Gone(OsString),
     /// One machine has recorded so many readings and links that a checkpoint is due.
     ManyReadings,
     /// It has reached its limit, which is this, and has left some out.
@@ -286,7 +294,7 @@ impl Record {
             Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
-            Self::Held(_) => None,
+            Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
         }
     }

@@ -2,6 +2,8 @@
 
 use super::budget::{self, Budget};
 use super::files::{self, Aside, Duty, Recorder, Survey, locks};
+use super::inquiries;
+use super::logging::record;
 use super::nodes::Running;
 use super::process;
 use super::run::{Phase, Run, Worker};
@@ -140,7 +142,7 @@ impl Machine {
     /// Logs the locks that workers have on files. Only now has every machine flushed what it has written to those.
     fn log_held_locks(&self) -> Result<(), Over> {
         let workers = self.prepared()?.into_iter().map(|(worker, pid, _)| (worker, pid));
-        super::workers::record(&self.term, |recorder| recorder.note_held_locks(workers)).map(drop)
+        record(&self.term, |recorder| recorder.note_held_locks(workers)).map(drop)
     }
 
     /// Waits until every process here is that of a worker which can be saved.
@@ -150,6 +152,7 @@ impl Machine {
         for (worker, _, prepared) in self.prepared()? {
             prepared.map_err(|what| Failure::Obstacle(format!("{} {what}", job.name_of(worker))))?;
         }
+        inquiries::obstacle(&self.term)?.map_or(Ok(()), |what| Err(Failure::Obstacle(what)))?;
         let lingerer =
             |run: &Run| run.nodes.workers.values().copied().find(|it| !run.workers.all.contains_key(it));
         self.term.wait_for(EXIT_PATIENCE, |state| lingerer(&state.run).is_none().then_some(()))?;
@@ -383,7 +386,11 @@ impl Host for Machine {
             (term.incarnation.attempt(0), &term.warden.setting, term.warden.me.disks);
         let reruns_children = setting.checkpoints.is_some_and(|it| it.reruns_children);
         let recorder = Recorder::new(interval, disks, &setting.ends.outputs(), reruns_children);
+        let log = term.with(|state| state.logic.heritage.as_ref().map(|it| it.undo.clone()))?;
+        let log = log.filter(|_| setting.variable(files::TRUST_VARIABLE).is_none());
+        let past = log.map(|log| files::looks::past(&log, disks)).unwrap_or_default();
         term.with(|state| {
+            state.run.workers.past = past;
             state.run.workers.recorder = Arc::new(recorder.into());
             for share in shares.into_iter().map(Arc::new) {
                 let unborn = || Worker { phase: Phase::Unborn(share.clone()), line: None, thread: None };
@@ -538,6 +545,11 @@ impl Host for Machine {
     }
 
     fn sync_files(&mut self) -> Result<(), Failure> {
+        let signals = [libc::SIGHUP, libc::SIGINT, libc::SIGKILL, libc::SIGTERM];
+        let status = self.term.with(|state| state.logic.run.ending.as_ref().map_or(0, |it| it.status))?;
+        if self.term.warden.folder.is_some() && status != 0 && signals.iter().all(|it| status != 128 + it) {
+            record(&self.term, |recorder| [recorder.settle(), vec![Record::Failed]].concat())?;
+        }
         self.sync_changes(None).map(drop)
     }
 }

@@ -5,7 +5,7 @@ use super::lineage::Lineage;
 use crate::launch::event::Event;
 use crate::launch::nodes::spool::Spool;
 use lockclock_memory::PageMap;
-use lockclock_protocol::restart::{Census, Findings, Note, Peer, Share};
+use lockclock_protocol::restart::{Census, Findings, Note, Past, Peer, Share};
 use lockclock_protocol::{Slot, WorkerId};
 use lockclock_sys::warden::{self, Preparation, Standing, Suspicion, ToWorker, encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -123,6 +123,7 @@ pub struct WorkerState {
     pub written: PageMap,
     pub feed: Feed,
     pub recorder: Arc<Mutex<Recorder>>,
+    pub past: Past,
     pub watch: Arc<Mutex<Watch>>,
     pub lineage: Lineage,
 }

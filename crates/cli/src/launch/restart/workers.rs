@@ -1,6 +1,8 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
-use super::files::{Recorder, resolve};
+use super::files::{Recorder, looks, own, resolve};
+use super::inquiries;
+use super::logging::record;
 use super::network::ACCEPT_GAP;
 use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
@@ -20,7 +22,7 @@ use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 /// How often the children of a worker that ignores their ends are looked for.
 const CHILDREN_POLL: Duration = Duration::from_millis(100);
@@ -86,6 +88,16 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
         true => Ok(()),
         false => record(term, Recorder::settle).map(drop),
     };
+    let recorder = term.with(|state| state.run.workers.recorder.clone())?;
+    // Most looks need nothing of the warden's other threads, and do not wake them.
+    let settle_looks = || {
+        let is_due = recorder.lock().expect("a panic aborts").is_due();
+        if is_due {
+            record(term, Recorder::take_records)?;
+        }
+        let is_settled = recorder.lock().expect("a panic aborts").is_settled();
+        settle(is_settled)
+    };
     let (machine, founder) = term.command();
     let draw = |number, has_ended| Draw { machine, number, founder, has_ended };
     let (mut is_watching, connection) = (false, u64::from_le_bytes(random()));
@@ -105,6 +117,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 if matches!(change, Change::Spawn | Change::Reaped) && term.incarnation.number > 0 {
                     let watch = term.with(|state| state.run.workers.watch.clone())?;
                     watch.lock().expect("a panic aborts").renew(term.incarnation.origin);
+                }
+                if matches!(change, Change::Reaped) && recorder.lock().expect("a panic aborts").has_spawned()
+                {
+                    note_reaping(term, pid)?;
                 }
                 let write = if let Change::Bytes(file, bytes) = &change {
                     Some((*file, bytes.clone()))
@@ -171,6 +187,16 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                     if bears_mark(sender, founder) { Some(true) } else { lineage.descends(sender) };
                 warden::send(socket, &encode(&ToWorker::Descends(descends))).map_err(|_| Over)?
             }
+            FromWorker::Inquiry(inquiry) => {
+                let showing = inquiries::answer(term, id, &inquiry)?;
+                warden::send(socket, &encode(&ToWorker::Show(showing))).map_err(|_| Over)?;
+                settle_looks()?
+            }
+            FromWorker::Found(inquiry, found) => {
+                recorder.lock().expect("a panic aborts").note_look(id, &inquiry, looks::answer_of(found));
+                settle_looks()?
+            }
+            FromWorker::Flush => record(term, Recorder::flush_readings).and_then(|_| grant())?,
             FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
             FromWorker::Paused(standing) => term.with(|state| {
@@ -263,19 +289,7 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
     send(&vdso)
 }
 
-/// Returns once every member has what the recorder `finds`, and tells whether that is then settled.
-pub fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Result<bool, Over> {
-    let recorder = term.with(|state| state.run.workers.recorder.clone())?;
-    let mut recorder = recorder.lock().expect("a panic aborts");
-    let uncopied = term.with(|state| std::mem::take(&mut state.logic.run.uncopied))?;
-    uncopied.into_iter().for_each(|file| recorder.uncopied.add(file));
-    let records = finds(&mut recorder);
-    complete(term.log(recorder.interval, records))?;
-    recorder.note_logged();
-    Ok(recorder.is_settled())
-}
-
-/// The same for an attempt that has changed nothing so far, and gives its worker's lease too. If the incarnation ends
+/// Logs the records of an attempt that has changed nothing so far, and gives its worker's lease too. If the incarnation ends
 /// first, the next is told of that attempt.
 fn while_unmade(
     term: &Term,
@@ -286,6 +300,17 @@ fn while_unmade(
     let (is_settled, lease) = (record(term, finds)?, await_lease(term)?);
     term.with(|state| state.logic.unmade.remove(&attempt))?;
     Ok((is_settled, ToWorker::Lease(lease)))
+}
+
+/// Logs that the children of this worker have ended, and what they may have removed.
+fn note_reaping(term: &Term, pid: u32) -> Result<(), Over> {
+    let (parent, end) = ((term.me().disks, pid), SystemTime::now());
+    record(term, |recorder| [recorder.settle(), vec![Record::Spawned(parent, end)]].concat())?;
+    let reach =
+        term.with(|state| state.logic.heritage.as_ref().map(|it| own::within_reach(&it.undo, parent)))?;
+    let Some((names, Some(start))) = reach else { return Ok(()) };
+    let gone = own::gone(names, start);
+    record(term, |_| [gone, vec![Record::Reaped(parent, end)]].concat()).map(drop)
 }
 
 /// Hashes the large files that the job reads, until the incarnation is over.

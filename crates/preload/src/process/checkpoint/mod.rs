@@ -110,6 +110,7 @@ fn stand_still() {
 /// Halts the other threads, and gives what the kernel knows of the process.
 fn capture(bell: RawFd) -> Result<(Surroundings, Descriptors), String> {
     let capture = || {
+        files::before_checkpoint();
         let own = [CONTROL.load(Relaxed), files::socket(), bell];
         Ok((Surroundings::capture(termination::before_saving())?, Descriptors::capture(&own)?))
     };

@@ -4,9 +4,12 @@
 
 mod changes;
 mod line;
+mod listings;
+mod looks;
 mod sleeps;
 
 pub use line::{copies, forget_socket, hold_lease, socket};
+pub use looks::{before_call, before_checkpoint};
 pub use sleeps::outlast_pauses;
 
 use super::{
@@ -39,14 +42,19 @@ static READERS: AtomicU64 = AtomicU64::new(0);
 impl SystemCall {
     /// Makes it, from where it is not trapped.
     pub fn make(self) -> Result<usize, Errno> {
-        let make = |call: Self| if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
+        let make = |call: Self| {
+            let result = if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
+            looks::note_wait(call, result);
+            result
+        };
+        let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
         if is_walk(self) { folders::follow(self, make) } else { make(self) }
     }
 }
 
 /// Whether a call must be made by [`SystemCall::make`].
 pub fn concerns(call: SystemCall) -> bool {
-    needs_care(call) || is_walk(call)
+    needs_care(call) || is_walk(call) || looks::concerns(call)
 }
 
 fn is_walk(call: SystemCall) -> bool {

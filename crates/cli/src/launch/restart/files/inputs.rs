@@ -28,7 +28,7 @@ enum State {
 
 /// A file that `is_followed` has been read again since it has grown. One that is not `is_here` was read from other disks.
 fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::Result<State> {
-    let has_name = |path: &Path| own.has_name(path, reading.seen);
+    let has_name = |path: &Path| own.has_name(path);
     let is_kept = |(link, text): &(OsString, OsString)| {
         fs::read_link(link).is_ok_and(|now| now == *text) || has_name(link.as_ref())
     };
@@ -84,7 +84,7 @@ pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> boo
         log.records().find(|it| matches!(it, Record::TooManyReadings(_)))
     {
         return Err(format!(
-            "the program has read over {limit} files on one machine since then, too many to tell whether any has changed. If \
+            "the program has read or looked at over {limit} files on one machine since then, too many to tell whether any has changed. If \
              inputs never change, set {}=1",
             super::TRUST_VARIABLE
         ));

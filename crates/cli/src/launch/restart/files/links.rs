@@ -57,7 +57,7 @@ pub fn check_links(log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), Stri
         let is_new =
             || fs::symlink_metadata(link).is_ok_and(|it| it.is_symlink() && stamp_of(&it).1 > seen.time);
         let is_here = disks.is_none_or(|disks| disks == me.disks) || is_lost && is_new();
-        if is_here && !is_systems(link) && is_turned(link, text.as_ref()) && !own.has_name(link, seen) {
+        if is_here && !is_systems(link) && is_turned(link, text.as_ref()) && !own.has_name(link) {
             return Err(format!(
                 "the link {} has changed since the program followed it to {}, and would be followed again; the files are left as they are",
                 link.display(),

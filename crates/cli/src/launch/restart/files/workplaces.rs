@@ -23,8 +23,7 @@ pub fn check_workplaces(log: &UndoLog, me: Peer, founder: Peer) -> Result<(), St
             Ok(first) if FIRST_DIRECTORY.as_ref() == Some(&path) => first.ino(),
             _ => continue,
         };
-        if now.ino() != then && !own.has_name(&path, *seen) && !path.ancestors().any(|it| own.has_logged(it))
-        {
+        if now.ino() != then && !own.has_name(&path) && !path.ancestors().any(|it| own.has_logged(it)) {
             return Err(format!(
                 "{} is no longer the directory that the program has worked in; the files are left as they are",
                 path.display()

@@ -1,6 +1,7 @@
 //! Finding what the undo log must have before each change on one machine.
 
 mod contents;
+mod looks;
 mod readings;
 #[cfg(test)]
 mod tests;
@@ -69,6 +70,7 @@ pub struct Recorder {
     /// The attempts that have records, and whose outcomes are not yet known.
     pending: BTreeMap<Attempt, Pending>,
     locks: Locks,
+    looks: looks::Looks,
     bytes: u64,
     has_spawned: bool,
     has_noted_given: bool,
@@ -109,6 +111,11 @@ impl Recorder {
     /// Begins the next interval. It must have been settled.
     pub fn begin(&mut self, interval: CheckpointId) {
         *self = Self::new(interval, self.disks, &self.outputs, self.reruns_children);
+    }
+
+    /// Whether the log says when this machine's children have run.
+    pub fn has_spawned(&self) -> bool {
+        self.has_spawned
     }
 
     pub fn has_locks(&self) -> bool {
@@ -193,11 +200,22 @@ impl Recorder {
         vec![Record::Withdrawn(attempt)]
     }
 
-    fn take_records(&mut self) -> Vec<Record> {
-        if !self.records.is_empty() || self.unsent_since.is_some_and(|it| it.elapsed() > Self::SETTLING_TIME)
-        {
+    /// Whether it has records that may wait no longer.
+    pub fn is_due(&self) -> bool {
+        !self.records.is_empty() || self.unsent_since.is_some_and(|it| it.elapsed() > Self::SETTLING_TIME)
+    }
+
+    /// Those, and with them all others.
+    pub fn take_records(&mut self) -> Vec<Record> {
+        if self.is_due() { self.flush_readings() } else { Vec::new() }
+    }
+
+    /// The same, though they could wait.
+    pub fn flush_readings(&mut self) -> Vec<Record> {
+        if !self.records.is_empty() || self.unsent_since.is_some() {
             self.unsent_since = None;
             self.records.append(&mut self.unsent);
+            self.records.extend(self.looks.take());
         }
         std::mem::take(&mut self.records)
     }
@@ -235,7 +253,7 @@ impl Recorder {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.unsettled.is_empty() && self.unsent.is_empty()
+        self.unsettled.is_empty() && self.unsent_since.is_none()
     }
 
     /// The records that give back what has been claimed ahead, and those of reads.
@@ -249,7 +267,9 @@ impl Recorder {
         std::mem::take(&mut self.unsettled)
             .into_iter()
             .filter_map(give_back)
+            .chain(self.records.drain(..))
             .chain(self.unsent.drain(..))
+            .chain(self.looks.take())
             .collect()
     }
 
@@ -278,9 +298,6 @@ impl Recorder {
                 self.has_spawned = true;
                 self.lacks_names_since.get_or_insert_with(SystemTime::now);
                 self.records.push(Record::Spawned((self.disks, pid), SystemTime::now()));
-            }
-            Change::Reaped if self.has_spawned && self.reruns_children => {
-                self.records.push(Record::Reaped((self.disks, pid), SystemTime::now()))
             }
             Change::Reaped => {}
             Change::InheritedOffset(file) => {

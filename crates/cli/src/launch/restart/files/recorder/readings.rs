@@ -91,8 +91,12 @@ impl Recorder {
         Vec::new()
     }
 
+    pub(super) fn is_full(&self) -> bool {
+        self.readings > MAX_READ
+    }
+
     /// Whether there is room for one more such record.
-    fn count_reading(&mut self) -> bool {
+    pub(super) fn count_reading(&mut self) -> bool {
         self.readings += 1;
         if self.readings == MAX_READ / 2 {
             self.records.push(Record::ManyReadings);
@@ -158,7 +162,7 @@ impl Recorder {
                 }
             }
             return;
-        } else if self.readings > MAX_READ {
+        } else if self.is_full() {
             return;
         }
         // What cannot be looked at or read here, the program cannot read either.

@@ -1,0 +1,107 @@
+//! The records of what workers look for, measure and list, by which a job that goes back is shown its [past](lockclock_protocol::restart::Past).
+
+use super::Recorder;
+use crate::launch::restart::files::looks::{is_alike, question_of, without_links};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::restart::{Answer, Look, Place, Question, Record, Seen};
+use lockclock_sys::warden::{Inquiry, Manner};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Instant;
+
+/// A worker that asks the same more often between two checkpoints is polling, though it never sleeps.
+const MAX_REPEATS: u32 = 64;
+/// So many entries of a listing count as one reading.
+const ENTRIES_PER_READING: usize = 4;
+
+/// Those of one machine in one interval.
+pub(super) struct Looks {
+    start: Instant,
+    subjects: BTreeMap<(PathBuf, Question), Subject>,
+    /// The records that the log lacks, and how many have been taken before them.
+    unsent: Vec<Record>,
+    taken: usize,
+}
+
+struct Subject {
+    place: Place,
+    target: PathBuf,
+    /// The last answer, and the number of its record.
+    last: Option<(Answer, usize)>,
+    /// How often each worker has asked, and its [`Inquiry::waits`] when it first did.
+    askers: BTreeMap<WorkerId, (u32, Option<u64>)>,
+    is_polled: bool,
+}
+
+impl Default for Looks {
+    fn default() -> Self {
+        Self { start: Instant::now(), subjects: BTreeMap::new(), unsent: Vec::new(), taken: 0 }
+    }
+}
+
+impl Looks {
+    pub(super) fn take(&mut self) -> Vec<Record> {
+        self.taken += self.unsent.len();
+        std::mem::take(&mut self.unsent)
+    }
+
+    /// Gives the size of the record that this takes, if any.
+    fn add(&mut self, worker: WorkerId, inquiry: &Inquiry, answer: Answer, seen: Seen) -> usize {
+        let question = question_of(inquiry);
+        let subject =
+            self.subjects.get_mut(&(inquiry.path.clone().into(), question)).expect("it has been added");
+        let (repeats, waits) = subject.askers.entry(worker).or_insert((0, inquiry.waits));
+        *repeats = repeats.saturating_add(1);
+        if !subject.is_polled && (*repeats > MAX_REPEATS || waits.is_none() || *waits != inquiry.waits) {
+            subject.is_polled = true;
+            self.unsent.push(Record::Polled(subject.place.clone(), question));
+        }
+        let times = u32::from(!subject.is_polled && !has_opened(inquiry, &answer));
+        if let Some((_, number)) = subject.last.as_ref().filter(|last| is_alike(&last.0, &answer)) {
+            match number.checked_sub(self.taken).map(|index| &mut self.unsent[index]) {
+                Some(Record::Looked(look)) => {
+                    look.times += times;
+                    return 0;
+                }
+                _ if times == 0 => return 0,
+                _ => {}
+            }
+        }
+        let size = 1 + if let Answer::Entries(all) = &answer { all.len() / ENTRIES_PER_READING } else { 0 };
+        subject.last = Some((answer.clone(), self.taken + self.unsent.len()));
+        let (place, target, age) =
+            (subject.place.clone(), subject.target.clone().into(), self.start.elapsed());
+        self.unsent.push(Record::Looked(Look { place, target, question, answer, times, seen, age }.into()));
+        size
+    }
+}
+
+fn has_opened(inquiry: &Inquiry, answer: &Answer) -> bool {
+    inquiry.manner == Manner::Open && *answer != Answer::Missing
+}
+
+impl Recorder {
+    /// Notes what a worker has found. The program does not wait for that record.
+    pub fn note_look(&mut self, worker: WorkerId, inquiry: &Inquiry, answer: Answer) {
+        let key = (PathBuf::from(&inquiry.path), question_of(inquiry));
+        if self.has_given_up || self.is_full() {
+            return;
+        } else if !self.looks.subjects.contains_key(&key) {
+            // A file that is only opened is an input, and is compared.
+            if has_opened(inquiry, &answer) {
+                return;
+            }
+            let (place, target) = (self.place_of(&key.0), without_links(&key.0, key.1));
+            let subject = Subject { place, target, last: None, askers: BTreeMap::new(), is_polled: false };
+            self.looks.subjects.insert(key.clone(), subject);
+        }
+        if key.1 == Question::Entries || !self.is_jobs(&self.looks.subjects[&key].target) {
+            let size =
+                self.looks.add(worker, inquiry, answer, Seen { disks: self.disks, time: inquiry.time });
+            (0..size).for_each(|_| _ = self.count_reading());
+            if !self.looks.unsent.is_empty() {
+                self.unsent_since.get_or_insert_with(Instant::now);
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! A warden's answer to a worker that is about to look at a name, or to list a directory.
+
+use super::files::{Recorder, looks};
+use super::logging::record;
+use super::state::Term;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::restart::{Answer, Difference, Driver, Over, View};
+use lockclock_sys::warden::{Inquiry, Manner, Measure, Showing};
+use std::path::Path;
+
+/// Decides what the worker is to find. That is recorded too, unless it is for the worker to tell.
+pub fn answer(term: &Term, worker: WorkerId, inquiry: &Inquiry) -> Result<Showing, Over> {
+    let (path, question) = (Path::new(&inquiry.path), looks::question_of(inquiry));
+    let (is_concerned, is_over) = term.with(|state| {
+        let past = &state.run.workers.past;
+        (past.concerns(path, question), past.is_over())
+    })?;
+    let mut view = View::Present;
+    if is_concerned {
+        record(term, Recorder::settle)?;
+        view = term.with(|state| {
+            let log = &state.logic.heritage.as_ref().expect("it has been recovered").undo;
+            state.run.workers.past.view(log, term.warden.now(), path, question)
+        })?;
+    }
+    match view {
+        View::Overdue => Err(term.stop(format!(
+            "{} has changed since the program looked at it, and after going back it has come there too late to be shown what \
+             it saw",
+            path.display()
+        ))),
+        View::Past(answer, difference) => {
+            let showing = describe(&answer, difference);
+            record(term, |recorder| {
+                recorder.note_look(worker, inquiry, answer);
+                recorder.settle()
+            })?;
+            Ok(showing)
+        }
+        View::Present => {
+            // What cannot be listed by its name here cannot be compared later either.
+            if let Some(Ok(entries)) = (inquiry.manner == Manner::List).then(|| looks::list(path)) {
+                record(term, |recorder| {
+                    recorder.note_look(worker, inquiry, Answer::Entries(entries.into()));
+                    recorder.take_records()
+                })?;
+            }
+            Ok(Showing::Present { is_for_good: is_over })
+        }
+    }
+}
+
+fn describe(answer: &Answer, difference: Difference) -> Showing {
+    match (answer, difference) {
+        (Answer::Entries(then), Difference::Entries(names)) => {
+            Showing::Entries(names.into_iter().map(|name| (name.clone(), then.get(&name).copied())).collect())
+        }
+        (&Answer::Found { mode, length, modified }, _) => {
+            Showing::Thing(Some(Measure { mode, length, modified }))
+        }
+        _ => Showing::Thing(None),
+    }
+}
+
+/// Why no checkpoint may be taken yet.
+pub fn obstacle(term: &Term) -> Result<Option<String>, Over> {
+    term.with(|state| {
+        let owed = state.run.workers.past.owed(&state.logic.heritage.as_ref()?.undo, term.warden.now())?;
+        Some(format!("the program has yet to look again at {}, which has changed", owed.display()))
+    })
+}

@@ -1,0 +1,17 @@
+//! Bringing what a machine's recorder finds into the undo log.
+
+use super::files::Recorder;
+use super::state::{Term, complete};
+use lockclock_protocol::restart::{Driver, Over, Record};
+
+/// Returns once every member has what the recorder `finds`, and tells whether that is then settled.
+pub fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Result<bool, Over> {
+    let recorder = term.with(|state| state.run.workers.recorder.clone())?;
+    let mut recorder = recorder.lock().expect("a panic aborts");
+    let uncopied = term.with(|state| std::mem::take(&mut state.logic.run.uncopied))?;
+    uncopied.into_iter().for_each(|file| recorder.uncopied.add(file));
+    let records = finds(&mut recorder);
+    complete(term.log(recorder.interval, records))?;
+    recorder.note_logged();
+    Ok(recorder.is_settled())
+}
