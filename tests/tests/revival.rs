@@ -148,6 +148,14 @@ fn a_rank_keeps_its_process_id() {
 }
 
 #[test]
+fn threads_keep_theirs_if_any_had_asked_for_it_and_otherwise_take_mains_new_one() {
+    for scene in ["early", "late"] {
+        let play = Play::on(stage_of("tests/programs/own_id.c"), OFTEN, scene);
+        play.go_back_to_a_checkpoint().go_back_to_a_checkpoint().assert_right();
+    }
+}
+
+#[test]
 fn a_ranks_second_thread_may_lock_a_file() {
     let job = stage().run(&format!("run {RESTART} {NEVER} --ranks 2 -- ./relapses locked_log"));
     assert_eq!(job.success(), "right\nright\n");

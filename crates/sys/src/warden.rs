@@ -74,6 +74,12 @@ pub enum FromWorker {
     Found(Inquiry, Option<Measure>),
     /// All that it has told of is to be in the log. Answered by a lease.
     Flush,
+    /// The program has asked for its process id, and must keep that. Answered by [`ToWorker::Go`].
+    KnowsId,
+    /// It is `main`, has been brought back, and has this process id. Answered by [`ToWorker::Go`].
+    OffersId(i32),
+    /// Answered by [`ToWorker::Id`].
+    AskId,
     /// Its lease has run out before it could make its change. Answered by another.
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
@@ -121,6 +127,8 @@ pub enum ToWorker {
     Made,
     /// The name is such a directory, which the program has yet to make again, or is in one. Tell it that nothing is there.
     Hidden,
+    /// The program's new process id, unless it keeps its old one.
+    Id(Option<i32>),
     /// What it is to find.
     Show(Showing),
     /// The files that going back has made anew, each with its old inode and its new.

@@ -13,8 +13,10 @@ static PROGRAMS_THREAD: AtomicI32 = AtomicI32::new(0);
 static MAINS_PROCESS: AtomicI32 = AtomicI32::new(0);
 /// The process that a checkpoint has last been brought back in, if any.
 static COPY: AtomicI32 = AtomicI32::new(0);
-/// Whether a rank has asked for its id. Until then a copy of it can do with the real one.
+/// Whether the program has asked for its id here. Until then a copy of it can do with the real one.
 pub static KNOWS_ITS_ID: Flag = Flag::new();
+/// Whether a threads program has gone back, and has kept the id of a process that is gone.
+pub static HAS_FORMER_ID: Flag = Flag::new();
 
 /// A signal, and the value that `sigqueue` sends with it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -85,7 +87,7 @@ pub fn set_mains_process(process: pid_t) {
 #[unsafe(no_mangle)]
 extern "C" fn getpid() -> pid_t {
     let is_ranks = is_rank() && !runtime::inside();
-    if is_ranks {
+    if is_ranks || in_program() {
         KNOWS_ITS_ID.set(true);
     }
     // A checkpoint may come at any step. A copy made after this one has moved, unless it has the same id.

@@ -5,7 +5,7 @@
 //! A lost machine's processes may not have ended, so going back waits for their [`locks`].
 //! Every other call is irreversible, so that a failure stops the job where it would have done something twice.
 
-use super::{inherited, locks, producers};
+use super::{identity, inherited, locks, producers};
 use crate::base::context::{Flag, is_deputy};
 use crate::base::signals;
 use crate::base::system_call::{SystemCall, borrow};
@@ -108,11 +108,11 @@ fn kind(number: i64) -> Kind {
         | SYS_rt_sigsuspend | SYS_sigaltstack | SYS_tkill | SYS_tgkill | SYS_rt_tgsigqueueinfo | SYS_clone | SYS_clone3
         | SYS_fork | SYS_vfork | SYS_execve | SYS_execveat | SYS_exit | SYS_exit_group | SYS_wait4 | SYS_waitid
         | SYS_set_tid_address | SYS_set_robust_list | SYS_get_robust_list | SYS_rseq
-        // Its own settings. A change of its user puts checkpoints off.
+        // Its own settings.
         | SYS_getcwd | SYS_chdir | SYS_fchdir | SYS_umask | SYS_getrlimit | SYS_setrlimit | SYS_prlimit64 | SYS_prctl
         | SYS_arch_prctl | SYS_personality | SYS_getpid | SYS_getppid | SYS_gettid | SYS_getpgrp | SYS_getpgid | SYS_getsid
         | SYS_setpgid | SYS_setsid | SYS_getuid | SYS_geteuid | SYS_getresuid | SYS_getgid | SYS_getegid | SYS_getresgid
-        | SYS_getgroups | SYS_capget | SYS_setuid | SYS_setgid | SYS_setreuid | SYS_setregid | SYS_setresuid | SYS_setresgid
+        | SYS_getgroups | SYS_capget
         | SYS_getpriority | SYS_setpriority | SYS_ioprio_get | SYS_ioprio_set | SYS_sched_getparam | SYS_sched_setparam
         | SYS_sched_getscheduler | SYS_sched_setscheduler | SYS_sched_getattr | SYS_sched_setattr | SYS_sched_getaffinity
         | SYS_sched_setaffinity | SYS_sched_get_priority_max | SYS_sched_get_priority_min | SYS_sched_rr_get_interval
@@ -128,7 +128,8 @@ fn kind(number: i64) -> Kind {
         SYS_socket | SYS_bind | SYS_connect | SYS_sendto | SYS_ioctl | SYS_kill | SYS_rt_sigqueueinfo
         | SYS_chown | SYS_fchown | SYS_lchown | SYS_fchownat => Kind::Judged,
 
-        SYS_chroot | SYS_unshare | SYS_setns | SYS_seccomp | SYS_capset | SYS_setgroups | SYS_setfsuid | SYS_setfsgid
+        SYS_setuid | SYS_setgid | SYS_setreuid | SYS_setregid | SYS_setresuid | SYS_setresgid
+        | SYS_chroot | SYS_unshare | SYS_setns | SYS_seccomp | SYS_capset | SYS_setgroups | SYS_setfsuid | SYS_setfsgid
         | SYS_pkey_mprotect | SYS_landlock_restrict_self => Kind::Confining,
 
         SYS_link | SYS_linkat => Kind::Irreversible("made a hard link"),
@@ -177,9 +178,10 @@ pub fn change_of(call: SystemCall) -> Option<Change> {
         Kind::Judged => judge(call),
         // A deputy takes a directory of its own before each call that needs one, and so does in a copy too.
         Kind::Confining if call.number == SYS_unshare && is_deputy() => None,
+        Kind::Confining if identity::changes_nothing(call) => None,
         Kind::Confining => {
             IS_CONFINED.set(true);
-            None
+            identity::estrangement(call).and_then(irreversible)
         }
         Kind::Irreversible(what) if [SYS_accept, SYS_accept4].contains(&call.number) => talking(what),
         Kind::Irreversible(what) => irreversible(what),
@@ -339,7 +341,7 @@ pub fn note_call(number: i64, stack_pointer: usize) {
 /// What the process has done that stands in the way of a checkpoint.
 pub fn obstacle() -> Option<&'static str> {
     if IS_CONFINED.get() {
-        Some("has changed its root, its privileges or its namespaces")
+        Some("has changed its user, its root, its privileges or its namespaces")
     } else {
         (SPAWNERS.load(SeqCst) > 0).then_some("has a child process")
     }

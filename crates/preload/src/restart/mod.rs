@@ -6,6 +6,7 @@ pub mod effects;
 pub mod files;
 mod folders;
 pub mod former_ids;
+mod identity;
 pub mod inherited;
 mod locks;
 pub mod owners;

@@ -17,6 +17,7 @@ use std::arch::asm;
 pub struct Surroundings {
     settings: Settings,
     mains_process: libc::pid_t,
+    has_former_id: bool,
     /// Rounding, traps, and whether tiny numbers are flushed to zero: for the vector unit, and for the x87.
     floating_point: (u32, u16),
     fortran: Option<fortran::Options>,
@@ -36,6 +37,7 @@ impl Surroundings {
             Self {
                 settings: Settings::capture(),
                 mains_process: signals::mains_process(),
+                has_former_id: signals::HAS_FORMER_ID.get(),
                 floating_point: (vector, x87),
                 fortran: fortran::Options::capture(),
                 is_strict,
@@ -57,6 +59,7 @@ impl Surroundings {
             asm!("ldmxcsr [{}]", "fnclex", "fldcw [{}]", in(reg) vector, in(reg) x87, options(nostack));
         }
         signals::set_mains_process(self.mains_process);
+        signals::HAS_FORMER_ID.set(self.has_former_id);
     }
 }
 

@@ -2,24 +2,20 @@
 //! checkpoint, the calls that name it or its first thread by that id are given the real one. One that has never asked for its id
 //! takes the new one.
 
+use super::own_entry::{self, is_child, is_dealt_again};
 use crate::base::image;
 use crate::base::signal_set::Signals;
 use crate::base::signals::{KNOWS_ITS_ID, is_own_thread, moved_ancestor};
 use crate::base::signals::{mains_process, own_process, own_thread, programs_thread, rank_has_moved};
-use crate::base::signature::Argument;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::restart::former_ids;
 use libc::*;
-use lockclock::interpose::{Use, in_libc};
+use lockclock::interpose::in_libc;
 use lockclock::runtime;
 use rustix::io::Errno;
 use rustix::process::Pid;
-use std::io::Write;
 use std::ops::Range;
 use std::sync::OnceLock;
-
-/// Longer names are not of the process's own entries.
-const MAX_NAME: usize = 256;
 
 /// The functions by which a program asks for its thread's id. libc's own questions, as in `raise`, get the real one.
 static ASKERS: OnceLock<[Range<usize>; 2]> = OnceLock::new();
@@ -44,18 +40,6 @@ extern "C" fn kill(process: pid_t, signal: c_int) -> c_int {
         moved_ancestor().filter(|it| it.1 == process && process != own_process() && !is_dealt_again(process));
     // SAFETY: it takes no pointer. libc's own function would have to be looked up, which no handler may do.
     unsafe { syscall(SYS_kill, ancestor.map_or(process, |it| it.0), signal) as c_int }
-}
-
-/// Whether the kernel has given this id to a thread or a child of this process. Then that is what the program means by it.
-fn is_dealt_again(id: pid_t) -> bool {
-    is_own_thread(id) || is_child(id)
-}
-
-fn is_child(id: pid_t) -> bool {
-    let peek = (WEXITED | WNOHANG | WNOWAIT | __WALL) as usize;
-    // SAFETY: it takes no pointer but null.
-    let wait = unsafe { SystemCall::new(SYS_waitid, [P_PID as usize, id as usize, 0, peek]) };
-    wait.make_raw().is_ok()
 }
 
 /// Does a call from `site` that asks for that id, or has it for an argument.
@@ -107,7 +91,7 @@ pub fn emulate(call: SystemCall, site: usize) -> Emulated {
         SYS_setpriority | SYS_getpriority if kind == PRIO_PROCESS as c_int => (&[], &[1]),
         SYS_perf_event_open => (&[], &[1]),
         SYS_timer_create => return super::first_thread::create_timer(call),
-        _ => return make_on_own_entry(call),
+        _ => return own_entry::make_on(call),
     };
     with_real_ids(call, process, thread).map(SystemCall::make_staged)
 }
@@ -142,29 +126,4 @@ fn signal_thread(call: SystemCall) -> Result<usize, Errno> {
     };
     // SAFETY: it takes no pointer.
     unsafe { call.with(0, own_process() as usize).with(1, meant as usize) }.make_raw()
-}
-
-/// Does a call on a name below `/proc/ID`.
-fn make_on_own_entry(call: SystemCall) -> Emulated {
-    let index = call.signature().iter().position(|it| matches!(it, Argument::Pointer(Use::Text)))?;
-    let name = call.text(index)?.to_bytes().strip_prefix(b"/proc/")?;
-    let is_first_id = |part: &[u8]| str::from_utf8(part).is_ok_and(|it| it.parse() == Ok(mains_process()));
-    let mut real = [0; MAX_NAME];
-    let (mut rest, mut before, mut is_changed) = (&mut real[..MAX_NAME - 1], None, false);
-    rest.write_all(b"/proc").ok()?;
-    for part in name.split(|&byte| byte == b'/') {
-        let id = match before.replace(part) {
-            None => Some(own_process()),
-            Some(b"task") => Some(programs_thread()),
-            Some(_) => None,
-        };
-        match id.filter(|_| is_first_id(part)) {
-            Some(id) => write!(rest, "/{id}").inspect(|()| is_changed = true),
-            None => rest.write_all(b"/").and_then(|()| rest.write_all(part)),
-        }
-        .ok()?;
-    }
-    // SAFETY: the name ends with a zero, and outlives the call.
-    (is_changed && !is_dealt_again(mains_process()))
-        .then(|| unsafe { call.with(index, real.as_ptr().expose_provenance()) }.make_staged())
 }

@@ -229,6 +229,10 @@ pub enum Record {
     Unlocked(Lock),
     /// A worker had this lock as the interval began, and takes it again if the job goes back to there.
     Held(Lock),
+    /// A threads program has asked for its process id. This outlasts every checkpoint.
+    KnowsId,
+    /// Its `main` has been brought back with this one.
+    NewId(i32),
     /// The offset of a descriptor that the job's command was given, by its number.
     Offset(i32, u64),
     /// A worker has read from a pipe or socket that its command was given. This outlasts every checkpoint.
@@ -294,6 +298,7 @@ impl Record {
             Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
+            Self::KnowsId | Self::NewId(_) => None,
             Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
         }
@@ -326,7 +331,9 @@ impl UndoLog {
     pub(super) fn forget_before(&mut self, checkpoint: CheckpointId) {
         planted::bug!(CommitForgetsLaterChanges => return self.0.clear());
         let (mut spared, mut copies, mut draws) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        for (interval, record) in self.0.extract_if(.., |(interval, _)| *interval < checkpoint) {
+        for (interval, record) in
+            self.0.extract_if(.., |(interval, it)| *interval < checkpoint && !matches!(it, Record::KnowsId))
+        {
             match record {
                 Record::Spared(place) => _ = spared.insert(place, interval),
                 Record::Remade(place, _) => _ = spared.remove(&place),
@@ -390,6 +397,16 @@ impl UndoLog {
     /// All of them, the earliest first.
     pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
         self.0.iter().map(|(_, record)| record.unwrapped())
+    }
+
+    /// Whether it has a [`Record::KnowsId`].
+    pub fn knows_id(&self) -> bool {
+        self.records().any(|it| matches!(it, Record::KnowsId))
+    }
+
+    /// The process id that the program is to take, now that it has gone back.
+    pub fn new_id(&self) -> Option<i32> {
+        self.outstanding().find_map(|it| if let Record::NewId(id) = it { Some(*id) } else { None })
     }
 
     /// The locks that workers had at this checkpoint.

@@ -197,6 +197,12 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 settle_looks()?
             }
             FromWorker::Flush => record(term, Recorder::flush_readings).and_then(|_| grant())?,
+            FromWorker::KnowsId => unless_id_is_known(term, Record::KnowsId).and_then(|()| go())?,
+            FromWorker::OffersId(id) => unless_id_is_known(term, Record::NewId(id)).and_then(|()| go())?,
+            FromWorker::AskId => {
+                let id = term.with(|state| state.logic.heritage.as_ref()?.undo.new_id())?;
+                warden::send(socket, &encode(&ToWorker::Id(id))).map_err(|_| Over)?
+            }
             FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
             FromWorker::Paused(standing) => term.with(|state| {
@@ -311,6 +317,12 @@ fn note_reaping(term: &Term, pid: u32) -> Result<(), Over> {
     let Some((names, Some(start))) = reach else { return Ok(()) };
     let gone = own::gone(names, start);
     record(term, |_| [gone, vec![Record::Reaped(parent, end)]].concat()).map(drop)
+}
+
+/// Logs a record, unless the log says that the program knows its process id.
+fn unless_id_is_known(term: &Term, new: Record) -> Result<(), Over> {
+    let is_known = term.with(|state| state.logic.heritage.iter().any(|it| it.undo.knows_id()))?;
+    record(term, |_| if is_known { Vec::new() } else { vec![new] }).map(drop)
 }
 
 /// Hashes the large files that the job reads, until the incarnation is over.

@@ -49,7 +49,6 @@ pub fn greet() {
     LazyLock::force(&threads::SYSTEMS_DATA);
     LazyLock::force(&threads::LOCKING_CODE);
     LazyLock::force(&registrations::SEQUENCES);
-    LazyLock::force(&surroundings::FIRST_IDS);
     termination::read_environment();
     IS_ACTIVE.set(true);
 }
@@ -71,6 +70,7 @@ pub fn start() {
 /// To be called when the worker will write no more shared memory. It never pauses after that.
 pub fn leave() {
     if is_active() {
+        runtime::privately(|| (files::before_checkpoint(), files::process_id::keep_if_known()));
         let tally = pause::tally();
         runtime::privately(|| ask_control(&FromWorker::Leaving(tally)));
     }
@@ -111,6 +111,7 @@ fn stand_still() {
 fn capture(bell: RawFd) -> Result<(Surroundings, Descriptors), String> {
     let capture = || {
         files::before_checkpoint();
+        files::process_id::keep_if_known();
         let own = [CONTROL.load(Relaxed), files::socket(), bell];
         Ok((Surroundings::capture(termination::before_saving())?, Descriptors::capture(&own)?))
     };
@@ -147,7 +148,9 @@ fn prepare() {
         signals::note_moved();
         remote::forget_nodes();
         atomics::spinning::restart();
+        files::process_id::offer();
         drop(ask_control(&FromWorker::Running(signals::own_thread())));
+        files::process_id::adopt();
         files::tell_of_readers();
         if is_rank() {
             threads::release();

@@ -15,7 +15,6 @@ use lockclock_sys::clock;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::fs::Mode;
 use std::ffi::CString;
-use std::sync::LazyLock;
 use std::{fs, io};
 
 const TIMERS_SIGNALS: [c_int; 3] = [SIGALRM, SIGVTALRM, SIGPROF];
@@ -61,15 +60,6 @@ fn is_pending_for_process(signal: c_int) -> bool {
     set.is_some_and(|set| Signals(set).without(signal).0 != set)
 }
 
-/// The real and effective user and group. A copy has those with which the process began.
-fn ids() -> [u32; 4] {
-    use rustix::process::{getegid, geteuid, getgid, getuid};
-    [getuid().as_raw(), geteuid().as_raw(), getgid().as_raw(), getegid().as_raw()]
-}
-
-/// It must be found before the program runs.
-pub static FIRST_IDS: LazyLock<[u32; 4]> = LazyLock::new(ids);
-
 impl Surroundings {
     /// For the program's thread. An error says what the worker has that cannot be kept.
     pub fn capture(may_ignore_termination: bool) -> Result<Self, String> {
@@ -89,8 +79,6 @@ impl Surroundings {
         let pending = expired.iter().fold(pending, |pending, &signal| pending.without(signal));
         if let Some(obstacle) = effects::obstacle() {
             return Err(obstacle.into());
-        } else if ids() != *FIRST_IDS {
-            return Err("has changed its user or group".into());
         } else if !lockclock_sys::descendants::children().is_empty() {
             return Err("has a child process".into());
         } else if timers > 2 * usize::from(spinning::is_watched()) {

@@ -186,7 +186,7 @@ pub fn before_call(call: SystemCall) {
     }
 }
 
-/// To be called as the worker prepares for a checkpoint, so that none of its looks is taken for a later one.
+/// To be called as the worker prepares for a checkpoint or leaves the job, so that none of its looks is taken for a later one.
 pub fn before_checkpoint() {
     IS_KEPT_WAITING.set(false);
     IS_IN_PRESENT.set(false);

@@ -6,6 +6,7 @@ mod changes;
 mod line;
 mod listings;
 mod looks;
+pub mod process_id;
 mod sleeps;
 
 pub use line::{copies, forget_socket, hold_lease, socket};
