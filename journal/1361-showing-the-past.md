@@ -25,4 +25,9 @@ These were reasoned through, and not built.
 
 **What is left.** A program that learns by the clock alone that it may skip a look, and then makes the same one, gets the old answer once. What changes while a child runs is taken for the child's. A directory's own time and length are not shown as they were.
 
-COST
+**Cost.** Each look outside the system's folders sends the warden a message, and a listing waits while the warden lists too. A print that follows a new look waits for one round, since its reader may act on it. Three runs each, at a load of 50:
+
+| | Before | After |
+|---|---|---|
+| `stat` in a loop, µs | 5.2, 5.1, 4.9 | 18.7, 15.6, 15.0 |
+| `python -c 'import devito'`, s | 2.98, 2.58, 2.38 | 3.23, 2.59, 2.37 |

@@ -562,15 +562,13 @@ fn has_only_stopped_threads(pid: u32) -> bool {
     threads.all(|it| fs::read_to_string(it.path().join("stat")).is_ok_and(|stat| stat.contains(") T ")))
 }
 
+/// Each scene with a claim, and how another program makes the same.
+const RIVALS: [(&str, &str); 4] =
+    [("file", "touch claim"), ("folder", "mkdir claim"), ("rename", "mv task its"), ("removal", "rm task")];
+
 /// The job's claim waits for a warden that is stopped, and another program takes the task meanwhile. `fail` is given the
 /// job's status, has that warden go on, and has the job go back.
-fn loses_a_claim(timeout: &str, fail: fn(&Play, &Value)) {
-    let rivals = [
-        ("file", "touch claim"),
-        ("folder", "mkdir claim"),
-        ("rename", "mv task its"),
-        ("removal", "rm task"),
-    ];
+fn loses_a_claim(rivals: &[(&str, &str)], timeout: &str, fail: fn(&Play, &Value)) {
     for (scene, rival) in rivals {
         let sandbox = stage();
         sandbox.shell("echo work > task").finish().success();
@@ -585,7 +583,7 @@ fn loses_a_claim(timeout: &str, fail: fn(&Play, &Value)) {
         eventually("the warden to stop", || has_only_stopped_threads(warden(&status, 1)).then_some(()));
         play.open("one");
         let is_logged =
-            || play.sandbox.shell("grep -qrE \"$PWD/(claim|task)\" data/machine-0").finish().status;
+            || play.sandbox.shell("grep -qrE \"$PWD/(claim|task)\" data/machine-2").finish().status;
         eventually("the claim's record", || is_logged().success().then_some(()));
         play.sandbox.shell(rival).finish().success();
         fail(&play, &status);
@@ -596,7 +594,7 @@ fn loses_a_claim(timeout: &str, fail: fn(&Play, &Value)) {
 
 #[test]
 fn a_claim_that_another_program_has_won_is_not_undone() {
-    loses_a_claim("200s", |play, status| {
+    loses_a_claim(&RIVALS, "200s", |play, status| {
         signal(warden(status, 1), Signal::CONT);
         await_words(&play.job, "at two");
         play.go_back();
@@ -605,7 +603,7 @@ fn a_claim_that_another_program_has_won_is_not_undone() {
 
 #[test]
 fn nor_is_one_that_it_has_made_while_the_job_waited_for_a_dead_machine() {
-    loses_a_claim("15s", |play, status| {
+    loses_a_claim(&RIVALS, "15s", |play, status| {
         signal(warden(status, 1), Signal::KILL);
         await_words(&play.job, "restart 1:");
     });
@@ -613,7 +611,7 @@ fn nor_is_one_that_it_has_made_while_the_job_waited_for_a_dead_machine() {
 
 #[test]
 fn nor_is_one_that_the_job_was_about_to_make_when_it_failed() {
-    loses_a_claim("200s", |play, status| {
+    loses_a_claim(&RIVALS, "200s", |play, status| {
         let (stopped, node) =
             (warden(status, 1), |slot: usize| status["nodes"][slot]["pid"].as_u64().unwrap() as u32);
         signal(node(2), Signal::KILL);
@@ -621,6 +619,26 @@ fn nor_is_one_that_the_job_was_about_to_make_when_it_failed() {
         signal(stopped, Signal::CONT);
         await_words(&play.job, "restart 1:");
     });
+}
+
+#[test]
+fn nor_is_a_file_or_folder_that_a_machine_was_about_to_make_when_it_was_lost() {
+    loses_a_claim(&RIVALS[..2], "15s", |play, status| {
+        let stopped = warden(status, 1);
+        signal(warden(status, 0), Signal::KILL);
+        signal(stopped, Signal::CONT);
+        await_words(&play.job, "restart 1:");
+    });
+}
+
+#[test]
+fn a_claim_that_the_job_has_won_has_the_mode_that_it_asked_for() {
+    for (scene, mode) in [("file", "644\n"), ("folder", "755\n")] {
+        let run = format!("./lockclock run {RESTART} {NEVER} -- ./relapses claim_{scene}");
+        let sandbox = stage();
+        let job = sandbox.shell(&format!("umask 22; touch one two; {run}; stat -c %a claim"));
+        assert_eq!(job.finish().success(), format!("won\nright\n{mode}"));
+    }
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub const COMMAND_VARIABLE: &str = "LOCKCLOCK_COMMAND";
 pub const HIDES_VARIABLE: &str = "LOCKCLOCK_HIDES";
 /// Asks a worker to stand still. Linux never raises this one, and several that are pending count as one.
 pub const PAUSE_SIGNAL: c_int = libc::SIGSTKFLT;
+/// A new file or directory for which another program may be racing has this bit in its mode, until the log says that it is the job's.
+pub const CLAIM_MARK: u32 = libc::S_ISVTX;
 /// How the names of the memory files begin that a worker shares with its node.
 pub const NODES_FILES: &str = "/memfd:lockclock";
 
@@ -62,8 +64,15 @@ pub enum FromWorker {
     Hello,
     /// It is about to do this, once it has a [`ToWorker::Lease`].
     Change(Change),
-    /// The same for a call that fails if another program takes or frees the name first, or has the lock, with a number of its own.
-    Attempt(u64, Change),
+    /// The same for a call that fails if another program takes or frees the name first, or has the lock.
+    Attempt {
+        /// Tells it from the worker's others.
+        number: u64,
+        /// What it does.
+        change: Change,
+        /// Whether it may be answered by [`ToWorker::Mark`].
+        can_mark: bool,
+    },
     /// Not answered: that call has been made, and stands.
     Kept(u64),
     /// Or else it has been refused, and has changed nothing. Answered by a lease.
@@ -123,6 +132,8 @@ pub enum ToWorker {
     Go,
     /// No other incarnation can begin before this time [`since_boot`], so files may be changed until then.
     Lease(Duration),
+    /// The same, and the thing is to be made with [`CLAIM_MARK`].
+    Mark(Duration),
     /// The directory is there already, since going back could not remove it. Tell the program that it has made it.
     Made,
     /// The name is such a directory, which the program has yet to make again, or is in one. Tell it that nothing is there.

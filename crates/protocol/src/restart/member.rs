@@ -91,10 +91,11 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         if incarnation.heirs[0] == self.term.me() && incarnation.number > 0 {
             self.term.broadcast(|| Note::Heritage(Box::new(heritage.clone())))?;
         }
+        self.host.inspect(&heritage)?;
         report.unmade = self.term.change(|state| state.unmade.iter().copied().collect())?;
         report.has_parted = self.term.change(|state| state.has_parted)?;
         report.builds = self.term.rules().builds;
-        self.host.inspect(&heritage)
+        Ok(())
     }
 
     async fn verify(&mut self, unmade: &[Attempt]) -> Result<(), Failure> {

@@ -265,6 +265,10 @@ pub enum Record {
     Tentative(Attempt, Box<Record>),
     /// That call has changed nothing. This also takes the place of each of its records, so that no log ever gets shorter.
     Withdrawn(Attempt),
+    /// That call is to make this with a mark, by which it can be told from another program's.
+    Claim(Attempt, Place),
+    /// It has, and is about to take the mark off.
+    Won(Attempt),
     /// A worker's working directory had this name and this inode.
     Workplace(OsString, u64, Seen),
 }
@@ -298,7 +302,7 @@ impl Record {
             Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
-            Self::KnowsId | Self::NewId(_) => None,
+            Self::KnowsId | Self::NewId(_) | Self::Claim(..) | Self::Won(_) => None,
             Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
         }

@@ -308,6 +308,8 @@ impl Host for Machine {
         if let Some(what) = heritage.undo.irreversible() {
             return Err(Failure::Obstacle(format!("the program {what} since then, which cannot be undone")));
         }
+        let lost = files::claims::lost_to_others(&heritage.undo, term.me(), &incarnation.members);
+        term.with(|state| state.logic.unmade.extend(lost))?;
         self.survey = Some(Survey::begin(heritage, incarnation, term.me(), term.rules().is_resuming));
         Ok(())
     }

@@ -104,12 +104,14 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
     loop {
         match warden::receive(socket).map_err(|_| Over)? {
             FromWorker::Hello => greet(term, id, pid, socket)?,
-            FromWorker::Change(change) | FromWorker::Attempt(_, change)
+            FromWorker::Change(change) | FromWorker::Attempt { change, .. }
                 if hides && is_hidden(term, pid, &change)? =>
             {
                 warden::send(socket, &encode(&ToWorker::Hidden)).map_err(|_| Over)?
             }
-            FromWorker::Attempt(_, Change::Directory(name)) if hides && remake(term, pid, &name)? => {
+            FromWorker::Attempt { change: Change::Directory(name), .. }
+                if hides && remake(term, pid, &name)? =>
+            {
                 warden::send(socket, &encode(&ToWorker::Made)).map_err(|_| Over)?
             }
             FromWorker::Change(Change::Reaped) if has_orphans(term)? => grant()?,
@@ -134,16 +136,23 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 grant()?;
                 settle(is_settled)?;
             }
-            FromWorker::Attempt(number, change) => {
-                let attempt = Attempt { connection, number };
-                while_unmade(term, attempt, |recorder| recorder.prepare_attempt(attempt, id, pid, change))
-                    .and_then(|(_, lease)| warden::send(socket, &encode(&lease)).map_err(|_| Over))?
+            FromWorker::Attempt { number, change, can_mark } => {
+                let (attempt, mut is_marked) = (Attempt { connection, number }, false);
+                let (_, lease) = while_unmade(term, attempt, |recorder| {
+                    let mut records = recorder.prepare_attempt(attempt, id, pid, change);
+                    records.extend(
+                        can_mark.then(|| recorder.mark(attempt)).flatten().inspect(|_| is_marked = true),
+                    );
+                    records
+                })?;
+                let answer = if is_marked { ToWorker::Mark(lease) } else { ToWorker::Lease(lease) };
+                warden::send(socket, &encode(&answer)).map_err(|_| Over)?
             }
             FromWorker::Kept(number) => settle(record(term, |it| it.keep(Attempt { connection, number }))?)?,
             FromWorker::Refused(number) => {
                 let attempt = Attempt { connection, number };
                 let (is_settled, lease) = while_unmade(term, attempt, |recorder| recorder.withdraw(attempt))?;
-                warden::send(socket, &encode(&lease)).map_err(|_| Over)?;
+                warden::send(socket, &encode(&ToWorker::Lease(lease))).map_err(|_| Over)?;
                 settle(is_settled)?;
             }
             FromWorker::Signalled(time) => term.with(|state| state.note_sigterm(time)).and_then(|()| go())?,
@@ -301,11 +310,11 @@ fn while_unmade(
     term: &Term,
     attempt: Attempt,
     finds: impl FnOnce(&mut Recorder) -> Vec<Record>,
-) -> Result<(bool, ToWorker), Over> {
+) -> Result<(bool, Duration), Over> {
     term.warden.with(|state| state.logic.unmade.insert(attempt));
     let (is_settled, lease) = (record(term, finds)?, await_lease(term)?);
     term.with(|state| state.logic.unmade.remove(&attempt))?;
-    Ok((is_settled, ToWorker::Lease(lease)))
+    Ok((is_settled, lease))
 }
 
 /// Logs that the children of this worker have ended, and what they may have removed.

@@ -11,6 +11,7 @@ use std::os::fd::RawFd;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 /// The connection on which any thread tells of changes, once there is one.
 static SOCKET: Mutex<RawFd> = Mutex::new(-1);
@@ -83,6 +84,7 @@ pub(super) fn notify(message: &FromWorker) {
 /// What the warden says of a change.
 pub(super) enum Verdict {
     MayBeMade,
+    IsToBeMarked,
     IsMade,
     IsHidden,
 }
@@ -92,11 +94,13 @@ pub(super) fn announce(change: Change) -> Verdict {
 }
 
 pub(super) fn ask_for_lease(message: &FromWorker) -> Verdict {
+    let until = |end: Duration, verdict| {
+        LEASE_END.store(end.as_nanos() as u64, Relaxed);
+        verdict
+    };
     match query(message) {
-        ToWorker::Lease(end) => {
-            LEASE_END.store(end.as_nanos() as u64, Relaxed);
-            Verdict::MayBeMade
-        }
+        ToWorker::Lease(end) => until(end, Verdict::MayBeMade),
+        ToWorker::Mark(end) => until(end, Verdict::IsToBeMarked),
         ToWorker::Made => Verdict::IsMade,
         ToWorker::Hidden => Verdict::IsHidden,
         _ => unreachable!("there is no other answer"),

@@ -3,6 +3,7 @@
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
 mod changes;
+mod claims;
 mod line;
 mod listings;
 mod looks;
@@ -124,10 +125,12 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         }
         let read = || is_programs.then(|| reading(call)).flatten();
         let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
-        let mut attempt = None;
+        let (mut attempt, mut marked) = (None, None);
         let announce = |change: Change| match change.is_contestable() {
             true => {
-                ask_for_lease(&FromWorker::Attempt(*attempt.insert(ATTEMPTS.fetch_add(1, Relaxed)), change))
+                marked = claims::marked(call, &change);
+                let number = *attempt.insert(ATTEMPTS.fetch_add(1, Relaxed));
+                ask_for_lease(&FromWorker::Attempt { number, change, can_mark: marked.is_some() })
             }
             false => announce(change),
         };
@@ -135,11 +138,18 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             None => return make_plainly(call),
             Some(Verdict::IsMade) => return Ok(0),
             Some(Verdict::IsHidden) => return Err(Errno::NOENT),
-            Some(Verdict::MayBeMade) => hold_lease(),
+            Some(Verdict::MayBeMade) => marked = None,
+            Some(Verdict::IsToBeMarked) => {}
         }
+        hold_lease();
+        let call = marked.unwrap_or(call);
         let result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
         if let Some(number) = attempt {
             runtime::privately(|| conclude(number, call, result));
+        }
+        if let (Some(_), Ok(result)) = (marked, result) {
+            // The warden answers this once it has logged the outcome.
+            runtime::privately(|| (ask_for_lease(&FromWorker::Renew), claims::unmark(call, result)));
         }
         if let (Some(file), Ok(count)) = (source_of(call), result) {
             runtime::privately(|| inherited::note_read(file, count == 0, note_drawn));

@@ -6,6 +6,7 @@
 mod appends;
 mod aside;
 mod checks;
+pub mod claims;
 mod durable;
 pub mod given;
 mod inputs;

@@ -21,8 +21,12 @@ const SHARED_KINDS: [i64; 9] = [
 
 /// Whether a name, which need not exist, is on one of those.
 pub fn is_shared(path: &Path) -> bool {
-    let kind = path.ancestors().find_map(|it| rustix::fs::statfs(it).ok()).map(|it| it.f_type);
-    kind.is_some_and(|kind| SHARED_KINDS.contains(&kind))
+    kind_of(path).is_some_and(|kind| SHARED_KINDS.contains(&kind))
+}
+
+/// The kind of the file system that it is on.
+pub fn kind_of(path: &Path) -> Option<i64> {
+    path.ancestors().find_map(|it| rustix::fs::statfs(it).ok()).map(|it| it.f_type)
 }
 
 /// The absolute form of a process's name, with its links still in it, unless it is the system's.

@@ -11,8 +11,8 @@ pub use contents::PIECE_BYTES;
 use super::appends::{Account, FLOOD_GAP};
 use super::locks::Locks;
 use super::names::{is_shared, resolve};
-use super::sight;
 use super::uncopied::Roll;
+use super::{claims, sight};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record};
 use lockclock_sys::descriptor::passed_on;
@@ -98,6 +98,7 @@ struct Known {
 struct Pending {
     known: BTreeMap<PathBuf, Known>,
     bytes: u64,
+    is_marked: bool,
 }
 
 impl Recorder {
@@ -183,15 +184,27 @@ impl Recorder {
         records
     }
 
+    /// The record by which an attempt that has been prepared becomes a [claim](super::claims), if it needs that and can.
+    pub fn mark(&mut self, attempt: Attempt) -> Option<Record> {
+        let pending = self.pending.get_mut(&attempt).filter(|_| !self.has_given_up)?;
+        let (_, known) = pending.known.first_key_value().filter(|it| claims::keeps_mark(it.0))?;
+        pending.is_marked = true;
+        Some(Record::Claim(attempt, known.place.clone()))
+    }
+
     /// The records of the locks that its workers no longer have.
     pub fn strike_off_locks(&mut self) -> Vec<Record> {
         self.locks.strike_off()
     }
 
     pub fn keep(&mut self, attempt: Attempt) -> Vec<Record> {
-        let Pending { known, .. } = self.pending.remove(&attempt).unwrap_or_default();
+        let Pending { known, is_marked, .. } = self.pending.remove(&attempt).unwrap_or_default();
         known.into_iter().for_each(|(path, known)| _ = self.known.entry(path).or_insert(known));
-        self.locks.note_granted(attempt).into_iter().collect()
+        self.locks
+            .note_granted(attempt)
+            .into_iter()
+            .chain(is_marked.then_some(Record::Won(attempt)))
+            .collect()
     }
 
     pub fn withdraw(&mut self, attempt: Attempt) -> Vec<Record> {

@@ -1,0 +1,75 @@
+//! Deciding whose a new file or directory is, if the worker that was about to make it has been lost.
+//!
+//! Why it is safe. The worker makes it with [`CLAIM_MARK`], and takes that off only once every member has its [`Record::Won`].
+//! So without that record, a thing that lacks the mark is another program's.
+
+use super::look;
+use super::names::kind_of;
+use lockclock_protocol::restart::{Attempt, Peer, Place, Record, UndoLog, Was};
+use lockclock_sys::warden::CLAIM_MARK;
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+/// The kinds of file system that keep the mark: ext4, XFS, Btrfs, ZFS, tmpfs, overlayfs, NFS, Lustre, GPFS, Ceph and BeeGFS.
+const MARKING_KINDS: [i64; 11] = [
+    0xef53,
+    0x5846_5342,
+    0x9123_683e,
+    0x2fc1_2fc1,
+    0x0102_1994,
+    0x794c_7630,
+    0x6969,
+    0x0bd0_0bd0,
+    0x4750_4653,
+    0x00c3_6400,
+    0x1983_0326,
+];
+
+pub fn keeps_mark(path: &Path) -> bool {
+    kind_of(path).is_some_and(|kind| MARKING_KINDS.contains(&kind))
+}
+
+/// The attempts whose outcome the log lacks, and whose names another program has taken.
+pub fn lost_to_others(log: &UndoLog, me: Peer, members: &[Peer]) -> Vec<Attempt> {
+    let mut doubtful = BTreeMap::<Attempt, &Place>::new();
+    for record in log.outstanding() {
+        match record {
+            Record::Claim(attempt, place) => _ = doubtful.insert(*attempt, place),
+            Record::Won(attempt) => _ = doubtful.remove(attempt),
+            Record::Name(_, Was::Nothing) => {}
+            // Another of the job's threads has changed it, perhaps its mode.
+            Record::Name(place, _) => doubtful.retain(|_, its| its.path != place.path),
+            _ => {}
+        }
+    }
+    let is_here = |disks| disks == me.disks || members.iter().all(|it| it.disks != disks);
+    // NFS makes such a file with no mode at all, and gives it one in a second step.
+    let lacks_mark = |mode: u32| mode & CLAIM_MARK == 0 && mode != libc::S_IFREG;
+    doubtful.retain(|_, place| {
+        place.disks.is_none_or(is_here)
+            && matches!(look(place.path()), Ok(Some(now)) if lacks_mark(now.mode()))
+    });
+    doubtful.into_keys().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockclock_protocol::restart::CheckpointId;
+    use std::fs::{Permissions, set_permissions};
+    use std::os::unix::fs::PermissionsExt;
+
+    #[test]
+    fn a_claim_is_anothers_only_if_it_has_neither_the_mark_nor_a_record_of_success() {
+        let (folder, attempt) = (tempfile::tempdir().unwrap(), Attempt { connection: 0, number: 0 });
+        let is_lost = |mode, is_won: bool| {
+            let (mut log, place) = (UndoLog::default(), Place { disks: None, path: folder.path().into() });
+            log.add(CheckpointId::default(), vec![Record::Claim(attempt, place)]);
+            log.add(CheckpointId::default(), Vec::from_iter(is_won.then_some(Record::Won(attempt))));
+            set_permissions(folder.path(), Permissions::from_mode(mode)).unwrap();
+            lost_to_others(&log, Peer::default(), &[]) == [attempt]
+        };
+        assert!(is_lost(0o700, false) && !is_lost(0o700, true) && !is_lost(0o700 | CLAIM_MARK, false));
+    }
+}
