@@ -259,7 +259,7 @@ pub enum Manner {
     Follow,
     /// As `lstat`.
     NoFollow,
-    /// It opens or enters what it finds.
+    /// It opens, enters or reads as a link what it finds.
     Open,
     /// It begins a listing.
     List,

@@ -38,7 +38,8 @@ fn manner_of(call: SystemCall) -> Option<(Manner, usize)> {
         SYS_faccessat => (Manner::Follow, 1),
         SYS_newfstatat | SYS_faccessat2 => (by(fourth), 1),
         SYS_statx => (by(third), 1),
-        SYS_chdir => (Manner::Open, 0),
+        SYS_chdir | SYS_readlink => (Manner::Open, 0),
+        SYS_readlinkat => (Manner::Open, 1),
         SYS_open if second & O_CREAT == 0 => (Manner::Open, 0),
         SYS_openat if third & O_CREAT == 0 => (Manner::Open, 1),
         SYS_getdents64 => (Manner::List, 1),
@@ -122,14 +123,15 @@ fn ask(inquiry: &Inquiry) -> Option<Showing> {
 
 fn report(inquiry: Inquiry, result: Result<usize, Errno>) {
     let flags = if inquiry.manner == Manner::NoFollow { AtFlags::SYMLINK_NOFOLLOW } else { AtFlags::empty() };
-    let found = match result.and_then(|_| statat(CWD, Path::new(&inquiry.path), flags)) {
-        Ok(it) => Some(Measure {
+    let is_there = result != Err(Errno::NOENT);
+    let found = match is_there.then(|| statat(CWD, Path::new(&inquiry.path), flags)) {
+        Some(Ok(it)) => Some(Measure {
             mode: it.st_mode,
             length: it.st_size as u64,
             modified: (it.st_mtime, it.st_mtime_nsec as i64),
         }),
-        Err(Errno::NOENT) => None,
-        Err(_) => return,
+        None => None,
+        Some(Err(_)) => return,
     };
     notify(&FromWorker::Found(inquiry, found));
     HAS_UNLOGGED.set(true);
@@ -138,11 +140,14 @@ fn report(inquiry: Inquiry, result: Result<usize, Errno>) {
 /// Answers a `stat` or an `access` for a thing that was like this. If it is gone, the root has what the measure lacks.
 fn show(call: SystemCall, index: usize, Measure { mode, length, modified }: Measure) -> Result<usize, Errno> {
     if [SYS_access, SYS_faccessat, SYS_faccessat2].contains(&call.number) {
-        return Ok(0);
+        return call.make_raw().or_else(|error| if error == Errno::NOENT { Ok(0) } else { Err(error) });
     }
     // SAFETY: that is a name too, and the kernel has filled the structure.
     unsafe {
-        call.make_raw().or_else(|_| call.with(index, c"/".as_ptr().addr()).make_raw())?;
+        match call.make_raw() {
+            Err(Errno::NOENT) => call.with(index, c"/".as_ptr().addr()).make_raw()?,
+            result => result?,
+        };
         if call.number == SYS_statx {
             let place = call.arguments[4] as *mut statx;
             let mut it = place.read_unaligned();
