@@ -21,6 +21,6 @@ A file is added, the producer ends, and the job goes back. At the repeated listi
 
 Only giving the program all its old answers again, clocks and the order of its threads included, would serve both. That is deterministic replay, which lockclock does not do.
 The third choice is the only one whose answers a native run could always have given, so it is taken. The same argument holds for a name that was looked for in vain: *A* looks for an optional input, and *B* for `stop`.
-Both cases stay in `tests/known_bugs`.
+[1361](1361-showing-the-past.md) has since replaced this.
 
 **Cost.** None. Listings and `stat` no longer ask the warden. The undo log has lost a kind of record.
