@@ -14,6 +14,8 @@ Without `restart` and on the command's machine, workers now inherit the file. Th
 
 Comparing needs no help from the writer, so a child's rewritten header is found too. A freed piece is a hole, and data in it proves a write but not which bytes were written, so that stops the job. Changes travel in the manifest, like the output.
 
+It was a wrong guess that the pipe had served nothing. Each thread has its own libgfortran, which buffers a file and not a pipe, and 69 lines of 2,002 were lost. It is now told to buffer neither.
+
 **Cost.** A checkpoint has up to 6 MB more of `main`'s memory, or 256 MB once the program has sought. The file is looked at every 10 ms.
 
 **Left.**

@@ -21,6 +21,8 @@ const LIBRARY: &str = "liblockclock.so";
 const OWN_FOLDER: &str = "lockclock";
 /// OpenBLAS would start a thread for each core as soon as it is loaded, and those could not reach shared memory.
 const BLAS_THREADS_VARIABLE: &str = "OPENBLAS_NUM_THREADS";
+/// Each thread has its own libgfortran. On a file, each would buffer standard output and count its own offset.
+const FORTRAN_STREAMS_VARIABLE: &str = "GFORTRAN_UNBUFFERED_PRECONNECTED";
 /// How far workers stand back for their node, whose silence would look like a failure.
 pub const NICENESS: i32 = 10;
 
@@ -173,6 +175,9 @@ impl Program {
             // A Rust program of ranks carries the runtime inside it.
             Err(error) if preloads => return Err(error),
             Err(_) => {}
+        }
+        if threads && std::fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.is_file()) {
+            variables.insert(FORTRAN_STREAMS_VARIABLE.into(), "y".into());
         }
         let entry = |(name, value)| c_string([name, value].join(OsStr::new("=")));
         Ok(Self {

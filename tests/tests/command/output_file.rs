@@ -65,6 +65,19 @@ fn a_child_that_outlasts_the_job_still_writes_there() {
     );
 }
 
+#[test]
+fn fortrans_threads_print_there_in_turn() {
+    if !lockclock_tests::installed(&["gfortran"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/ordered_lines.f90", &["-fopenmp"]);
+    for mode in ["--on-failure stop", RESTART] {
+        let run = format!("OMP_NUM_THREADS=3 ./lockclock run {mode} -- ./ordered_lines > out");
+        sandbox.shell(&format!("{run}; OMP_NUM_THREADS=1 ./ordered_lines | cmp - out")).finish().success();
+    }
+}
+
 /// Returns once a checkpoint has all that the filter prints before it rests.
 fn start_resting(sandbox: &Sandbox, options: &str, way: &str, length: u64) -> Running {
     sandbox.shell(&format!("./filter {way} > native; touch hold")).finish().success();
