@@ -1,4 +1,4 @@
-/* Litmus tests of C11's atomics among four workers: threads, or with -DRANKS ranks.
+/* Litmus tests of C11's atomics among four workers: threads, an OpenMP team, or with -DRANKS ranks.
  *
  * litmus ROUNDS [second]    `second` has a second thread of each rank do its work.
  *
@@ -242,6 +242,11 @@ int main(int argc, char **argv) {
     all = calloc(1, sizeof *all);
     common = &all->common;
     pthread_barrier_init(&barrier, NULL, WORKERS);
+#ifdef _OPENMP
+#pragma omp parallel for num_threads(WORKERS) schedule(static, 1)
+    for (long me = 0; me < WORKERS; me++) work((void *)me);
+    return 0;
+#endif
     for (long me = 1; me < WORKERS; me++) pthread_create(&threads[me], NULL, work, (void *)me);
     work(0);
     for (int me = 1; me < WORKERS; me++) pthread_join(threads[me], NULL);

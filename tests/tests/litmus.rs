@@ -34,6 +34,13 @@ fn plain_threads(options: &str) {
     check(&sandbox, &format!("--count-main {options}"), "");
 }
 
+/// Its relaxed stores may share a section.
+fn team(options: &str) {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked(SOURCE, &["-fopenmp"]);
+    check(&sandbox, options, "");
+}
+
 fn ranks(options: &str, arguments: &str) {
     let sandbox = Sandbox::new();
     sandbox.compile_marked(SOURCE, &["-DRANKS", "-llockclock"]);
@@ -62,6 +69,9 @@ modes! {
     plain_threads_under_auto: plain_threads("--consistency auto");
     plain_threads_under_entry: plain_threads("--consistency entry");
     plain_threads_under_restart: plain_threads(RESTART);
+    an_openmp_team: team("--consistency release");
+    an_openmp_team_under_restart: team(RESTART);
+    an_openmp_team_in_a_strict_job: team("--strict");
     ranks_under_auto: ranks("--consistency auto", "");
     ranks_under_release: ranks("--consistency release", "");
     ranks_under_entry: ranks("--consistency entry", "");
