@@ -58,3 +58,21 @@ A run of updates used to need floating-point arithmetic before the instruction, 
 
 The plan was to make the inline load of a guard safe. There was nothing to do: the byte that it tests has only ever been set before the first thread. With `-fno-inline-atomics` GCC drops that load altogether, and calls
 `__cxa_guard_acquire` at each use. So the marks that a worker has seen got a table that needs no lock.
+
+## Can the litmus tests fail?
+
+Each was run alone for 40 rounds outside sections, from a plain build with `--trust all --consistency auto`. Sequentially consistent stores are trapped even so, so store buffering and IRIW were made relaxed.
+
+| Forbidden rounds | One worker to a node | Two |
+|---|---|---|
+| Message passing | 11 | 24 |
+| Double-checked locking | hangs | hangs |
+| The flag of an initialiser | 15 | 20 |
+| A spin lock | 0 | 1 |
+| A seqlock | 2 | 4 |
+| Store buffering | 20 | 1 |
+| IRIW | 0 | 2 |
+| Racing stores | 8 | 15 |
+| A store of the same value | 1 | 0 |
+
+So the four rounds of an ordinary run catch only gross faults. The spin lock, IRIW and the last need a long one.
