@@ -64,7 +64,7 @@ fn assert_refused(job: &Finished, name: &str) {
 fn unknown_code_that_runs_beside_no_other_thread_makes_no_job_strict() {
     let sandbox = with_caller();
     for (kind, _) in KINDS {
-        for scene in ["serial-phases", "exit-beside-a-thread", "in-a-child"] {
+        for scene in ["serial-phases", "exit-beside-a-thread", "in-a-child", "libc-loads"] {
             assert_not_strict(sandbox.run(&format!("run -- ./caller {kind} {scene}")));
         }
     }
@@ -105,6 +105,7 @@ fn a_plain_program_is_strict_and_so_is_one_with_a_plain_object() {
     sandbox.compile_plain(CALLER, LINKED);
     assert_strict(run(""), "caller");
     assert_not_strict(run("--trust ./caller"));
+    assert_strict(sandbox.run("run -- ./caller library errors-to-output"), "caller");
 
     let object = sandbox.path("plugin.o");
     fs::rename(sandbox.compile_plain(PLUGIN, &["-c"]), &object).unwrap();

@@ -1,5 +1,6 @@
 /* caller library|generated SCENE: marked code that calls unknown code at the moment which the scene names. */
 #include "generate.h"
+#include <iconv.h>
 #include <omp.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -62,6 +63,8 @@ static void call_in_child(void) {
     assert(wait(&status) > 0 && status == 0);
 }
 
+static void have_libc_load(void) { assert(iconv_open("EUC-JP", "UTF-8") != (iconv_t)-1); }
+
 static void handle(int signal) { call(); }
 
 static void call_in_handler(void) {
@@ -93,6 +96,8 @@ int main(int count, char **arguments) {
         }
     } else if (strcmp(scene, "exit-beside-a-thread") == 0) {
         start(await_done);
+    } else if (strcmp(scene, "libc-loads") == 0) {
+        beside_a_thread(have_libc_load);
     } else if (strcmp(scene, "in-a-child") == 0) {
         beside_a_thread(call_in_child);
     } else if (strcmp(scene, "beside-a-thread") == 0) {
@@ -107,6 +112,9 @@ int main(int count, char **arguments) {
         call();
         region(strcmp(scene, "in-a-team") == 0);
         region(-1);
+    } else if (strcmp(scene, "errors-to-output") == 0) {
+        dup2(STDOUT_FILENO, STDERR_FILENO);
+        beside_a_thread(call);
     } else if (strcmp(scene, "in-a-handler") == 0) {
         beside_a_thread(call_in_handler);
     } else if (strcmp(scene, "late-beside-a-thread") == 0) {

@@ -1,5 +1,5 @@
 /* Marked threads, one of which loads unknown code while the others have unpublished stores, an open section and atomic updates under way.
- * That code then passes messages by release stores, and races with those updates. */
+ * That code then passes messages by release stores, and races with itself and with those updates. */
 #include <assert.h>
 #include <dlfcn.h>
 #include <pthread.h>
@@ -19,12 +19,14 @@ static Release *_Atomic release;
 static Acquire *_Atomic acquire;
 static _Atomic int waiting, has_raced;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static pthread_barrier_t pair;
 static struct {
     PAGE long early[3];
     PAGE _Atomic uint64_t sent;
     PAGE uint64_t message[PAGES][WORDS_PER_PAGE];
     PAGE _Atomic uint64_t received;
     PAGE _Atomic uint64_t raced;
+    PAGE _Atomic uint64_t contested[ROUNDS];
 } shared;
 
 /* Leaves a store unpublished until the library is there. */
@@ -32,6 +34,15 @@ static void await_library(int number) {
     waiting++;
     shared.early[number] = 1;
     while (!acquire) {}
+}
+
+static void race(uint64_t value) {
+    for (int round = 0; round < ROUNDS; round++) {
+        pthread_barrier_wait(&pair);
+        release(&shared.contested[round], value);
+        pthread_barrier_wait(&pair);
+        assert(shared.contested[round] == LOW || shared.contested[round] == HIGH);
+    }
 }
 
 static void *send(void *unused) {
@@ -43,6 +54,7 @@ static void *send(void *unused) {
         while (acquire(&shared.received) != round) {}
         if (round == ROUNDS / 2) pthread_mutex_unlock(&mutex);
     }
+    race(LOW);
     return NULL;
 }
 
@@ -54,6 +66,7 @@ static void *receive(void *unused) {
         for (int page = 0; page < PAGES; page++) assert(shared.message[page][0] == round);
         release(&shared.received, round);
     }
+    race(HIGH);
     return NULL;
 }
 
@@ -82,6 +95,7 @@ static void *load(void *unused) {
 int main(void) {
     void *(*routines[])(void *) = {send, receive, exchange, load};
     pthread_t threads[4];
+    pthread_barrier_init(&pair, NULL, 2);
     for (int i = 0; i < 4; i++) assert(pthread_create(&threads[i], NULL, routines[i], NULL) == 0);
     for (int i = 0; i < 4; i++) pthread_join(threads[i], NULL);
     assert(shared.early[0] + shared.early[1] + shared.early[2] == 3 && shared.raced != (LOW | HIGH));

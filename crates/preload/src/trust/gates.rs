@@ -4,8 +4,9 @@
 
 use super::{files, generated};
 use crate::base::context::ProcessWide;
-use crate::base::image::Object;
+use crate::base::image::{self, Object};
 use crate::base::stop;
+use lockclock::runtime;
 use lockclock_marking::class::Unknown;
 use lockclock_memory::PAGE_SIZE;
 use rangemap::RangeMap;
@@ -151,6 +152,18 @@ pub fn at(address: usize) -> Option<Gate> {
 
 pub fn open(address: usize) {
     GATES.with(|gates| gates.open(address));
+}
+
+/// Opens the file at `address`, if there is one. It passed for generated code while it was being mapped, as do the modules that libc loads.
+pub fn open_if_loaded(address: usize) -> bool {
+    let Some(object) = runtime::privately(|| image::around(address)) else { return false };
+    GATES.with(|gates| {
+        for segment in File::new((object, None)).segments {
+            segment.allow(MprotectFlags::EXEC);
+            gates.generated.remove(segment.pages);
+        }
+    });
+    true
 }
 
 /// Leaves it closed if another thread has had them all closed since the fault, which then comes again.

@@ -147,6 +147,11 @@ pub fn serve(address: usize, context: &mut ucontext_t) -> bool {
     let is_no_worker = is_child() || !runtime::joined();
     match &gate.code {
         _ if is_no_worker => gates::open(address),
+        Some(Unknown::Generated) if gates::open_if_loaded(address) => {
+            if !ACTIVE.get() {
+                survey();
+            }
+        }
         Some(Unknown::Generated) if trampolines::step_over(context) => {}
         // SAFETY: that is the thread's stack.
         Some(_) if is_taken_down_by(|| unsafe { stack.read_unaligned() }) => gates::open(address),
