@@ -57,3 +57,9 @@ A strict job now always sends what was printed before it shows its stores. That 
 ## Ranks and `continue`
 
 A strict section cannot be discarded, so their ordering stopped at each lock, and never covered a rank with two threads. It is deleted, and `--strict` is refused there.
+
+The Rust crate at first marked any program that used it. But a threads program shares the words of `std`'s channels too, whose release stores are plain moves. So its mark holds only for ranks.
+
+## What went wrong
+
+Generated code is whatever `/proc/self/maps` shows as executable and no loaded file has. That is also true of a library while the loader maps it, so `iconv_open` in a thread made a job strict. The fault now looks again.

@@ -162,14 +162,20 @@ fn unknown_code_is_still_found_after_going_back() {
 #[test]
 fn ranks_refuse_unknown_code_when_it_is_about_to_run() {
     let (sandbox, source) = (with_plugins(), "tests/programs/trust/calling_rank.c");
-    let flags = [LINKED, &["-llockclock"]].concat();
+    let flags = [LINKED, &["-llockclock", "-rdynamic"]].concat();
+    let needed = sandbox.compile_plain(PLUGIN, &[SHARED, &["-Dtwice=loaded_twice"]].concat());
+    fs::rename(needed, sandbox.path("libloaded.so")).unwrap();
+    let needs = [SHARED, &["-lloaded", "-Wl,-rpath,$ORIGIN"]].concat();
+    let registering = sandbox.compile_marked("tests/programs/trust/registering.c", &needs);
+    fs::rename(registering, sandbox.path("libregistering.so")).unwrap();
     let run = |options: &str, kind| sandbox.run(&format!("run --ranks 3 {options} -- ./calling_rank {kind}"));
     sandbox.compile_marked(source, &flags);
     for options in ["", "--on-failure continue --failure-timeout 60s", "--on-failure restart"] {
         assert_not_strict(run(options, "nothing"));
-        for (kind, name) in KINDS.into_iter().chain([("loaded", "libloaded.so")]) {
+        for (kind, name) in KINDS.into_iter().chain([("loaded", "libloaded.so"), ("needed", "libloaded.so")])
+        {
             assert_refused(&run(options, kind), name);
-            assert_not_strict(run(&format!("{options} --trust {name}"), kind));
+            assert_not_strict(run(&format!("{options} --trust {name},plugin"), kind));
         }
     }
     sandbox.compile_plain(source, &flags);
@@ -200,6 +206,15 @@ fn pythons_ranks_may_use_its_own_libraries_but_no_unknown_one() {
             "libloaded.so",
         );
     }
+}
+
+#[test]
+fn the_rust_crate_marks_no_threads_program() {
+    let sandbox = Sandbox::new();
+    sandbox.install("examples/threads_in_rust");
+    assert_strict(sandbox.run("run -- ./threads_in_rust"), "rust-code");
+    assert_not_strict(sandbox.run("run --trust rust-code -- ./threads_in_rust"));
+    assert!(sandbox.run("doctor ./threads_in_rust").success().contains("its Rust code is unknown"));
 }
 
 #[test]

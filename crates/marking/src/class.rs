@@ -1,13 +1,22 @@
 //! Whether a file is marked, trusted or unknown, and what the user is told of the last.
 
 use crate::names::{file_name, python_package};
-use crate::note::Unmarked;
+use crate::note::{self, Unmarked};
 use crate::policy::{GENERATED, Policy, Sharing};
 use crate::trusted;
 use std::fmt;
 
 /// The most names that one line offers to `--trust`.
 const MAX_NAMES: usize = 4;
+
+/// The descriptor of the verdict that the Rust crate gives its program. That marks ranks, whose regions allow only the crate's own
+/// synchronisation. Threads share all their memory.
+pub const CRATES_DESCRIPTOR: &[u8] = b"rust-code\0has plain moves for its atomic loads and stores\0";
+
+/// Whether this part of a verdict is the Rust crate's.
+pub fn is_crates(part: &Unmarked) -> bool {
+    note::encode(std::slice::from_ref(part)) == CRATES_DESCRIPTOR
+}
 
 /// What is known of a file's synchronisation.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,12 +44,15 @@ pub enum Unknown {
 pub fn classify(
     path: &str,
     alias: Option<&str>,
-    verdict: Option<Vec<Unmarked>>,
+    mut verdict: Option<Vec<Unmarked>>,
     policy: &Policy,
     sharing: Sharing,
 ) -> Class {
     let reason =
         |path: &str| trusted::reason(path, sharing).or(policy.trusts(path).then_some("--trust names it"));
+    if let (Some(parts), Sharing::Regions) = (&mut verdict, sharing) {
+        parts.retain(|part| !is_crates(part));
+    }
     if verdict.as_ref().is_some_and(Vec::is_empty) {
         return Class::Marked;
     } else if let Some(reason) =

@@ -3,7 +3,7 @@
 use crate::launch::preflight;
 use crate::terminal;
 use anyhow::{Context, bail, ensure};
-use lockclock_marking::class::{Class, classify};
+use lockclock_marking::class::{Class, classify, is_crates};
 use lockclock_marking::note;
 use lockclock_marking::policy::{Policy, Sharing};
 use lockclock_node::program::find_program;
@@ -12,11 +12,12 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-/// Prints that, and gives the exit status. A program that uses `lockclock.h` is taken for ranks, whatever `sharing` says.
+/// Prints that, and gives the exit status. A program that uses `lockclock.h` or the Rust crate is taken for ranks, whatever `sharing` says.
 pub fn examine(name: &OsStr, policy: &Policy, sharing: Sharing) -> anyhow::Result<u8> {
     let found = find_program(name)?;
-    let sharing =
-        if preflight::is_of_ranks(&preflight::read_loadable(&found)?)? { Sharing::Regions } else { sharing };
+    let bytes = preflight::read_loadable(&found)?;
+    let uses_crate = note::verdict(&*bytes).iter().flatten().any(is_crates);
+    let sharing = if uses_crate || preflight::is_of_ranks(&bytes)? { Sharing::Regions } else { sharing };
     let executable = found.canonicalize().with_context(|| format!("cannot find {}", found.display()))?;
     let class_of = |path: &Path| {
         let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -29,8 +30,9 @@ pub fn examine(name: &OsStr, policy: &Policy, sharing: Sharing) -> anyhow::Resul
     let lines: String = files.iter().zip(&classes).map(|(path, class)| describe(path, class)).collect();
 
     let first_unknown = classes.iter().position(|class| matches!(class, Class::Unknown(_)));
+    let proviso = if uses_crate { " Without --ranks, its Rust code is unknown." } else { "" };
     let status = terminal::print(&format!(
-        "{lines}{}\nWhat it loads with dlopen, or generates, is judged when that runs.\n",
+        "{lines}{}{proviso}\nWhat it loads with dlopen, or generates, is judged when that runs.\n",
         conclusion(first_unknown, sharing)
     ));
     Ok(if (first_unknown, sharing) == (Some(0), Sharing::Regions) { terminal::FAILED } else { status })

@@ -70,6 +70,18 @@ pub fn on_new_files(see_to: fn()) {
     ON_NEW_FILES.get_or_init(|| see_to);
 }
 
+/// Whether [`on_new_files`] has been called.
+pub fn awaits_new_files() -> bool {
+    ON_NEW_FILES.get().is_some()
+}
+
+/// Rebinds the files that have been loaded since the last time, and has them seen to. Tells whether any were.
+pub fn see_to_new_files() -> bool {
+    let are_any = catch_up() && joined() && !inside();
+    ON_NEW_FILES.get().filter(|_| are_any).inspect(|see_to| see_to());
+    are_any
+}
+
 /// Tells whether there was any new file.
 fn catch_up() -> bool {
     let is_needed = |stand_ins: &&StandIns| !stand_ins.is_empty() || ON_NEW_FILES.get().is_some();
@@ -202,9 +214,7 @@ unsafe extern "C" fn look_up() {
 
 /// What stands in for the function that `dlsym` would give, or zero. Python's `ctypes` finds libc's locks in this way.
 unsafe extern "C" fn substitute(handle: *mut c_void, name: *const c_char) -> usize {
-    if catch_up() && joined() && !inside() {
-        ON_NEW_FILES.get().inspect(|see_to| see_to());
-    }
+    see_to_new_files();
     // SAFETY: the caller owes `dlsym` a handle and a C string.
     unsafe {
         let stand_in = STAND_INS.get().and_then(|all| all.get(CStr::from_ptr(name)));

@@ -12,19 +12,21 @@ use crate::base::interposers::{interposers, routed};
 use crate::base::{image, layout, single_thread};
 use crate::synchronisation;
 use libc::{c_char, c_int, c_void};
-use lockclock::interpose::Next;
+use lockclock::interpose::{Next, rebind};
 use rustc_hash::FxHashSet;
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::ptr::null_mut;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 static DLSYM: Next = Next::new("dlsym\0");
 static DLVSYM: Next = Next::new("dlvsym\0");
 static DLINFO: Next = Next::new("dlinfo\0");
 static DLCLOSE: Next = Next::new("dlclose\0");
-/// Where the program has last called `dlopen` from.
-static CALLER: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    /// Where this thread has last called `dlopen` from.
+    static CALLER: Cell<usize> = const { Cell::new(0) };
+}
 
 routed! {
     dlopen = |_, caller| choose_opener(caller);
@@ -38,11 +40,24 @@ routed! {
 }
 
 fn choose_opener(caller: usize) -> usize {
-    if !in_program() {
-        return original(&DLOPEN);
+    let ours = match in_program() {
+        true => open as *const (),
+        false if rebind::awaits_new_files() => open_in_rank as _,
+        false => return original(&DLOPEN),
+    };
+    CALLER.set(caller);
+    ours.addr()
+}
+
+/// A plugin may register itself, so that the rank calls it with no `dlsym` between.
+unsafe extern "C" fn open_in_rank(name: *const c_char, mode: c_int) -> *mut c_void {
+    // SAFETY: the caller's name is null or good.
+    let handle = unsafe { loader::open_for(CALLER.get(), name, mode) };
+    if !handle.is_null() && rebind::see_to_new_files() {
+        // SAFETY: a handle is a `link_map`, whose third word is the address of the file's dynamic section.
+        crate::trust::after_loading_in_rank(unsafe { handle.cast::<usize>().add(2).read() });
     }
-    CALLER.store(caller, Relaxed);
-    (open as *const ()).addr()
+    handle
 }
 
 fn choose_by_handle(handle: usize, ours: *const (), libcs: &Next) -> usize {
@@ -74,7 +89,7 @@ unsafe extern "C" fn interposer(_: usize, name: *const c_char) -> usize {
 unsafe extern "C" fn open(name: *const c_char, mode: c_int) -> *mut c_void {
     // SAFETY: the caller's name is null or good.
     let name = (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) }.into());
-    let request = Request { name, mode, caller: CALLER.load(Relaxed) };
+    let request = Request { name, mode, caller: CALLER.get() };
     let index = as_only_loader(|| {
         load_all();
         loader::open(&request, Vec::new()).and_then(|(handle, arrivals)| list(request, handle, arrivals))

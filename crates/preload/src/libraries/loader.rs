@@ -62,15 +62,24 @@ static LOADERS_CODE: OnceLock<Range<usize>> = OnceLock::new();
 /// Has the loader serve the request. If it fails, `dlerror` says why.
 pub fn open(request: &Request, expected: Vec<File>) -> Option<(*mut c_void, Vec<Arrival>)> {
     LOADERS_CODE.get_or_init(image::loaders_code);
-    let (name, way_back) =
-        (request.name.as_deref().map_or(std::ptr::null(), CStr::as_ptr), ret_near(request.caller));
+    let name = request.name.as_deref().map_or(std::ptr::null(), CStr::as_ptr);
     let outer = PROGRESS.with(|progress| progress.replace(Progress { expected, ..Progress::default() }));
-    // SAFETY: these are `dlopen` and its arguments.
-    let load = || unsafe { call_from(name, request.mode, original(&DLOPEN), way_back) };
+    // SAFETY: the name is null or a C string.
+    let load = || unsafe { open_for(request.caller, name, request.mode) };
     // It runs the constructors of private libraries, whose blocks a deputy must be able to use.
     let handle = crate::heap::malloc::unshared(load);
     let progress = PROGRESS.with(|progress| std::mem::replace(progress, outer))?;
     if handle.is_null() { None } else { Some((handle, progress.arrivals)) }
+}
+
+/// Calls libc's `dlopen` as the code at `caller` would have.
+///
+/// # Safety
+/// As that asks.
+pub(super) unsafe fn open_for(caller: usize, name: *const c_char, mode: c_int) -> *mut c_void {
+    let way_back = lockclock::runtime::privately(|| ret_near(caller));
+    // SAFETY: these are `dlopen` and its arguments.
+    unsafe { call_from(name, mode, original(&DLOPEN), way_back) }
 }
 
 /// One of the loader's own functions. It is found in libc's table of symbols, since asking `dlsym` would lead back here.

@@ -49,7 +49,7 @@ fn unknown(file: &Object) -> Option<Unknown> {
     if let Class::Unknown(code) = class_of(file) { Some(code) } else { None }
 }
 
-/// The runtime has the note of the Rust crate.
+/// In a rank, the runtime is marked by the Rust crate.
 fn is_marked(file: &Object) -> bool {
     !file.is_this_library() && class_of(file) == Class::Marked
 }

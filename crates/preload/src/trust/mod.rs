@@ -92,7 +92,7 @@ pub fn survey_in_rank() -> bool {
     extern "C" fn at_exit() {
         note_exit();
     }
-    if runtime::welcome().job.mode == Mode::Ranks(1) {
+    if is_only_rank() {
         return false;
     }
     if !HAS_BEGUN.replace(true) {
@@ -111,6 +111,16 @@ pub fn survey_in_rank() -> bool {
         crate::base::stop(format_args!("has no memory for an exit handler"));
     }
     gates::count() > 0
+}
+
+/// Refuses a rank that has just loaded an unknown file at this address, whose constructors no gate could stop. Those of the libraries that
+/// it needs know nothing of the program's regions.
+pub fn after_loading_in_rank(address: usize) {
+    files::unknown_at(address).filter(|_| !is_only_rank()).inspect(|code| strict::refuse(code));
+}
+
+fn is_only_rank() -> bool {
+    runtime::welcome().job.mode == Mode::Ranks(1)
 }
 
 /// To be called before the program's exit handlers run.
