@@ -73,3 +73,7 @@ unsafe extern "C" fn lockclock_serve(request: *const u8, length: usize, answer: 
     // SAFETY: the caller owes us so many bytes.
     host::serve(unsafe { std::slice::from_raw_parts(request, length) }, answer)
 }
+
+/// Marked code calls for its atomic accesses only where this is defined. Natively it runs their instructions.
+#[unsafe(no_mangle)]
+extern "C" fn __lockclock_serves_atomics() {}

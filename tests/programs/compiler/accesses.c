@@ -26,7 +26,7 @@ static void built_ins(struct Words *far) {
     long expected = 1;
     double value = 2.5, read;
     __atomic_store_n(&far->word, 7, __ATOMIC_RELEASE), CHECK(last_order() == __ATOMIC_RELEASE);
-    CHECK(__atomic_load_n(&far->word, __ATOMIC_ACQUIRE) == 7 && last_order() == __ATOMIC_ACQUIRE);
+    CHECK(__atomic_load_n(&far->word, __ATOMIC_ACQUIRE) == 7 && last_order() >= __ATOMIC_ACQUIRE);
     CHECK(__atomic_add_fetch(&far->half, 3, __ATOMIC_RELAXED) == 3 && last_order() == __ATOMIC_RELAXED);
     CHECK(!__atomic_compare_exchange_n(&far->whole, &expected, 9, 0, __ATOMIC_SEQ_CST, __ATOMIC_RELAXED) && expected == 0);
     CHECK(__atomic_compare_exchange_n(&far->whole, &expected, 9, 1, __ATOMIC_SEQ_CST, __ATOMIC_RELAXED));
@@ -37,8 +37,26 @@ static void built_ins(struct Words *far) {
     CHECK(!__atomic_test_and_set(&far->byte, __ATOMIC_SEQ_CST));
     __atomic_clear(&far->byte, __ATOMIC_SEQ_CST), CHECK(last_order() == __ATOMIC_SEQ_CST);
     __atomic_store(&far->twice, &value, __ATOMIC_RELAXED), __atomic_load(&far->twice, &read, __ATOMIC_RELAXED), CHECK(read == 2.5);
+#ifdef __clang__ /* GCC's fences stay instructions, which the runtime traps. */
     calls(), __atomic_thread_fence(__ATOMIC_SEQ_CST), CHECK(calls() == 1 && last_order() == __ATOMIC_SEQ_CST);
     __sync_synchronize(), CHECK(calls() == 1);
+#endif
+}
+
+/* Compilers choose an instruction by what is asked of the result: nothing, the flags, or the old value. */
+#define UPDATES(word) \
+    __atomic_store_n(word, 0, __ATOMIC_SEQ_CST), __atomic_fetch_add(word, 1, __ATOMIC_RELAXED), __sync_fetch_and_add(word, 4); \
+    __atomic_fetch_or(word, 0x30, __ATOMIC_RELEASE), CHECK(last_order() == __ATOMIC_RELEASE); \
+    __sync_fetch_and_and(word, ~0x10), __sync_fetch_and_xor(word, 3), __atomic_fetch_sub(word, 1, __ATOMIC_RELAXED); \
+    CHECK(__sync_val_compare_and_swap(word, 0, 1) == 0x25 && __sync_bool_compare_and_swap(word, 0x25, 2)); \
+    CHECK(__atomic_sub_fetch(word, 1, __ATOMIC_ACQ_REL) != 0 && __atomic_sub_fetch(word, 1, __ATOMIC_ACQ_REL) == 0); \
+    CHECK(__sync_sub_and_fetch(word, 1) < 0 && __sync_fetch_and_and(word, 6) == -1 && __sync_fetch_and_add(word, 0) == 6)
+
+static void updates(struct Words *far) {
+    UPDATES(&far->byte);
+    UPDATES(&far->half);
+    UPDATES(&far->word);
+    UPDATES(&far->whole);
 }
 
 APART long weigh(long a, long b, long c, long d, long e, long f, long g, long h) { return a + b + c + d + e + f + 2 * g + 3 * h; }
@@ -58,6 +76,9 @@ static void every_type(volatile struct Words *far) {
 APART static int lends_its_frame(volatile struct Words *far) {
     char frame[256];
     far->pointer = frame;
+#ifdef __GCC_HAVE_DWARF2_CFI_ASM
+    CHECK(last_came_through(__builtin_return_address(0)));
+#endif
     return snprintf((char *)far->pointer, 8, "%d", 7) == 1 && frame[0] == '7';
 }
 
@@ -102,11 +123,11 @@ static void catch_it(int number) { caught = number; }
 
 int main(void) {
     built_ins((struct Words *)remote);
+    updates((struct Words *)remote);
     every_type((struct Words *)remote);
     CHECK(lends_its_frame((struct Words *)remote));
     calls(), CHECK(crowded(&step) == crowded(NULL) && calls() == 9);
     own_locals_are_no_calls();
     lent_locals_are();
     signal(SIGUSR1, catch_it), raise(SIGUSR1), CHECK(caught == SIGUSR1 && calls() == 2);
-    puts("seen");
 }

@@ -20,7 +20,4 @@ program flags
   !$omp atomic read
   seen = turn
   if (calls() /= 2 .or. seen /= 3) error stop "atomics"
-  !$omp flush
-  if (calls() /= 1) error stop "a flush"
-  print '(a)', "seen"
 end program

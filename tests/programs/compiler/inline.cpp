@@ -17,7 +17,6 @@ int replaceable() { return 2; }
 
 int main() {
     CHECK(!marked() && calls() == 1 && shared_count() == 2);
-    puts("seen");
 }
 #else
 int replaceable() { return 1; }

@@ -5,7 +5,7 @@ mod tools;
 mod verdicts;
 
 use lockclock_marking::note;
-use lockclock_tests::{Finished, Sandbox, repository};
+use lockclock_tests::{Finished, Sandbox, installed, repository};
 use std::fs;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,6 +60,10 @@ impl Project {
         assert_eq!(self.unmarked("a.out").expect(script), unmarked, "{script}");
         built.stderr
     }
+}
+
+fn linkers() -> &'static [&'static str] {
+    if installed(&["ld.gold", "ld.lld"]) { &["bfd", "gold", "lld"] } else { &["bfd"] }
 }
 
 /// Makes each function of a [`Project`] a test for GCC, and another for clang.

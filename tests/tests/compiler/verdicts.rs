@@ -1,6 +1,6 @@
 //! A link is marked only if all the code that went into it is.
 
-use crate::{Family, Project, for_both_families};
+use crate::{Family, Project, for_both_families, linkers};
 use lockclock_tests::installed;
 
 for_both_families!(
@@ -11,10 +11,6 @@ for_both_families!(
     assembly_that_may_synchronise_is_named,
     ordinary_cxx_is_marked,
 );
-
-fn linkers() -> &'static [&'static str] {
-    if installed(&["ld.gold", "ld.lld"]) { &["bfd", "gold", "lld"] } else { &["bfd"] }
-}
 
 fn each_linker_names_an_unmarked_object_or_archive(project: &Project) {
     let inputs = "mkdir 'plain (old)' thin
@@ -34,7 +30,7 @@ fn each_linker_names_an_unmarked_object_or_archive(project: &Project) {
         };
         links("part.o table.o -Wl,--gc-sections -s; strip a.out", &[]);
         links("part.o unused.o -Wl,--gc-sections -s; strip a.out", &["unused.o"]);
-        links("-L. -lmixed", &[]);
+        links("-no-pie -L. -lmixed", &[]);
         links("-Wl,--whole-archive libmixed.a -Wl,--no-whole-archive", &["libmixed.a"]);
         links("plain*/libplain.a", &["libplain.a"]);
         links("libtwins.a", &["libtwins.a"]);
@@ -81,6 +77,12 @@ fn a_plain_link_has_no_verdict(project: &Project) {
     assert_eq!(project.unmarked("a.out"), None);
 }
 
+#[test]
+fn a_link_that_would_never_find_the_runtime_is_not_marked() {
+    Project::new(Family::Gcc)
+        .builds("lockclock cc -no-pie main.c part.c -Wl,-z,nodynamic-undefined-weak", &["a.out"]);
+}
+
 fn assembly_that_may_synchronise_is_named(project: &Project) {
     project.write("store.c", r#"void set(int *flag) { __asm__ volatile("movl $1, %0" : "=m"(*flag)); }"#);
     project.write("store.S", "#define ONE 1\n.globl set\nset: movl $(ONE), (%rdi)\nret");
@@ -113,9 +115,11 @@ fn ordinary_cxx_is_marked(project: &Project) {
         int main() {
             auto zero = std::make_shared<int>();
             std::cout << std::async([=] { static std::string text; return text; }).get();
-            return *zero;
+            try { throw *zero; } catch (int thrown) { return thrown; }
         }";
     project.write("usual.cpp", source);
     assert_eq!(project.builds("lockclock c++ -O2 -c usual.cpp; lockclock c++ -pthread usual.o", &[]), "");
     project.builds("lockclock c++ -pthread -static-libstdc++ -static-libgcc usual.o", &["libstdc++.a"]);
+    project
+        .builds("lockclock c++ -pthread -static usual.o", &["a.out", "libatomic.a", "libc.a", "libstdc++.a"]);
 }

@@ -1,7 +1,9 @@
 //! GCC, whose driver runs each of its steps through this command when it is given `-wrapper`.
 
+mod access;
 mod escapes;
 mod listing;
+mod sites;
 mod thunks;
 
 use crate::step::{self, Step};
@@ -57,7 +59,8 @@ pub fn run_step(words: Vec<OsString>, library: Option<&Path>) -> anyhow::Result<
 
 fn compile(step: &Step, reads_headers: bool) -> anyhow::Result<()> {
     let scratch = step::scratch()?;
-    let mut step = step.with(["-fno-inline-atomics"]);
+    // Intel's syntax is not rewritten, so GCC must make the calls.
+    let mut step = step.with(step.has("-masm=intel").then_some("-fno-inline-atomics"));
     if reads_headers {
         step = step.with(["-idirafter".into(), header::folder(scratch.path())?]);
     }

@@ -1,6 +1,6 @@
 	.text
-	.type {name}, @function
-{name}:
+	.type lockclock.thunk, @function
+lockclock.thunk:
 	.cfi_startproc
 	pushq %rbp
 	.cfi_def_cfa_offset 16
@@ -20,6 +20,7 @@
 	lahf
 	seto %al
 	pushq %rax
+	movq %rcx, %rsi
 {kept}2:
 	leaq -80(%rbp), %rsp
 	popq %rax
@@ -38,4 +39,4 @@
 	.cfi_def_cfa 7, 8
 	ret
 	.cfi_endproc
-	.size {name}, .-{name}
+	.size lockclock.thunk, .-lockclock.thunk

@@ -7,12 +7,15 @@ use crate::step::{self, Step};
 use crate::{notes, text};
 use anyhow::Context;
 use lockclock_marking::note::{self, Unmarked};
-use object::{Object, ObjectSection, ReadCache};
+use object::{Object, ObjectSection, ObjectSymbol, ReadCache, RelocationTarget};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Stdio;
+
+/// The runtime defines this, and GCC's marked code refers to it weakly, to know whether it need make its calls.
+pub const RUNTIME_SYMBOL: &str = "__lockclock_serves_atomics";
 
 /// The type of the verdict's note until the inputs have been checked, so that a link that is cut short is never marked.
 const PENDING: u32 = 0;
@@ -31,14 +34,22 @@ const PROPERTIES: &str = r#"
 pub fn link(linker: &Step, assembler: &Step, library: Option<&Path>) -> anyhow::Result<()> {
     let scratch = step::scratch()?;
     let (source, object) = (scratch.path().join("verdict.s"), scratch.path().join("verdict.o"));
+    // This is never run. It lies in a section that linkers keep, so that `finds_runtime` can check any output.
+    let reference = format!(
+        ".weak {RUNTIME_SYMBOL}\n.section .init,\"ax\"\nmovq {RUNTIME_SYMBOL}@GOTPCREL(%rip), %rax\n"
+    );
     let assemble = |kind, parts: &[Unmarked]| {
-        text::write(&source, &(notes::assembly(kind, parts) + PROPERTIES))?;
+        text::write(&source, &(notes::assembly(kind, parts) + &reference + PROPERTIES))?;
         assembler.with([&source, Path::new("-o"), &object]).run()
     };
     let partial = ["-r", "-i", "-Ur", "--relocatable"].iter().any(|option| linker.has(option));
     let mut linker = linker.with([&object]).with_variable("TMPDIR", scratch.path());
     if !partial {
-        linker = linker.with(["--push-state", "--as-needed", "-latomic", "--pop-state"]);
+        // Beside libc, since the objects that come last end the tables that unwinders read.
+        let place = linker.arguments.iter().rposition(|it| it == "-lc").unwrap_or(linker.arguments.len());
+        linker
+            .arguments
+            .splice(place..place, ["--push-state", "--as-needed", "-latomic", "--pop-state"].map(Into::into));
     }
     if let Some(library) = library {
         // In a folder of its own, so that no other library is found that the compiler would not find.
@@ -51,6 +62,10 @@ pub fn link(linker: &Step, assembler: &Step, library: Option<&Path>) -> anyhow::
     let output = linker.value("-o").unwrap_or("a.out".as_ref());
     let Some((pending, obstacles)) = examine(output) else { return Ok(()) };
     unmarked.extend(obstacles);
+    if !partial && finds_runtime(output) != Some(true) {
+        let reason = "was linked statically, or without dynamic weak symbols".into();
+        unmarked.push(Unmarked { input: text::file_name(output), reason });
+    }
     unmarked.sort_by(|one, other| one.input.cmp(&other.input));
     unmarked.dedup_by(|one, other| one.input == other.input);
 
@@ -103,6 +118,14 @@ fn link_and_trace(linker: &Step, scratch: &Path) -> anyhow::Result<Vec<Unmarked>
 fn is_gold(linker: &Step) -> anyhow::Result<bool> {
     let version = linker.with(["--version"]).output(Stdio::piped(), Stdio::null())?;
     Ok(version.stdout.starts_with(b"GNU gold"))
+}
+
+/// Whether the linker has left [`RUNTIME_SYMBOL`] to the loader. If it has not, the code would never make its calls.
+fn finds_runtime(output: &Path) -> Option<bool> {
+    let file = ReadCache::new(File::open(output).ok()?);
+    let elf = object::File::parse(&file).ok()?;
+    let symbol = elf.dynamic_symbols().find(|symbol| symbol.name() == Ok(RUNTIME_SYMBOL))?;
+    Some(elf.dynamic_relocations()?.any(|(_, it)| it.target() == RelocationTarget::Symbol(symbol.index())))
 }
 
 /// Where the pending note lies in the linker's output, and what its objects' notes list.
