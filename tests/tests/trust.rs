@@ -160,6 +160,22 @@ fn unknown_code_is_still_found_after_going_back() {
 }
 
 #[test]
+fn a_job_is_resumed_only_with_the_trust_that_it_had() {
+    let sandbox = with_caller();
+    let start = |options| {
+        let restart = "--on-failure restart --failure-timeout 60s --data saved";
+        sandbox.start(&format!("run {restart} {options} -- ./caller library late-beside-a-thread"))
+    };
+    let job = start("--trust plugin");
+    eventually("the gate", || job.stderr().contains("at the gate").then_some(()));
+    signal(job.pid(), Signal::TERM);
+    assert_eq!(job.finish().status.code(), Some(143));
+    fs::write(sandbox.path("gate"), "").unwrap();
+    assert!(start("--resume").finish().failure().contains("other --trust"));
+    assert_not_strict(start("--resume --trust plugin").finish());
+}
+
+#[test]
 fn ranks_refuse_unknown_code_when_it_is_about_to_run() {
     let (sandbox, source) = (with_plugins(), "tests/programs/trust/calling_rank.c");
     let flags = [LINKED, &["-llockclock", "-rdynamic"]].concat();

@@ -49,6 +49,16 @@ fn input_output_arguments_environment_and_status_cross_the_connection() {
 }
 
 #[test]
+fn what_the_user_trusts_reaches_every_machine() {
+    let Some(site) = Site::new() else { return };
+    site.sandbox.compile_plain("tests/programs/counter.c", &["-llockclock"]);
+    for on_failure in ["stop", "restart"] {
+        let job = site.run(&format!("{HOSTS} --on-failure {on_failure} --failure-timeout 60s --trust counter --ranks 4 -- ./counter 20"));
+        assert_eq!(job.finish().success(), "total 80\n");
+    }
+}
+
+#[test]
 fn an_input_of_dev_null_is_not_made_a_pipe() {
     let Some(site) = Site::new() else { return };
     let job = site.run(&format!("{HOSTS} --ranks 1 -- sh -c 'cat; stat -L -c %F /dev/stdin' </dev/null"));
