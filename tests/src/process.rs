@@ -108,6 +108,9 @@ impl Running {
             poll(|| self.child.try_wait().unwrap().filter(|_| closed(&self.stdout) && closed(&self.stderr)));
         let (stdout, stderr) = (self.stdout(), self.stderr());
         let Some(status) = status else { panic!("the process hangs, having printed:\n{stdout}\n{stderr}") };
+        // Each plain build's job says this, so it is no remark on the program.
+        let is_expected = |line: &str| crate::builds_are_plain() && line.contains("so the job is strict");
+        let stderr = stderr.split_inclusive('\n').filter(|line| !is_expected(line)).collect();
         Finished { status, stdout, stderr }
     }
 }

@@ -62,8 +62,9 @@ fn a_library_that_is_closed_and_loaded_again_begins_anew() {
         && $CC -shared -fPIC other.c -o libnamesake.so \
         && $CC -shared -fPIC other.c -o libplugin.so -L. -Wl,--no-as-needed,-rpath,$PWD -lrenewed";
     sandbox.shell(others).finish().success();
+    let going_on = (!lockclock_tests::builds_are_plain()).then_some(("--on-failure continue", ""));
     for (options, story) in
-        [("", ""), ("", "kept"), ("", "closed"), ("", "helper"), ("--on-failure continue", "")]
+        [("", ""), ("", "kept"), ("", "closed"), ("", "helper")].into_iter().chain(going_on)
     {
         let native = sandbox.shell(&format!("./renewed {story}")).finish().success();
         assert_eq!(sandbox.run(&format!("run {options} -- ./renewed {story}")).success(), native);
