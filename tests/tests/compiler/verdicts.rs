@@ -114,7 +114,7 @@ fn ordinary_cxx_is_marked(project: &Project) {
     let source = "#include <future>\n#include <iostream>
         int main() {
             auto zero = std::make_shared<int>();
-            std::cout << std::async([=] { static std::string text; return text; }).get();
+            std::cout << std::async(std::launch::deferred, [=] { static std::string text; return text; }).get();
             try { throw *zero; } catch (int thrown) { return thrown; }
         }";
     project.write("usual.cpp", source);
