@@ -37,7 +37,8 @@ pub fn time(site: usize, work: impl FnOnce() -> Effect) {
     if !HAS_WARNED.glance_at(|&has| has) && !HAS_WARNED.with(|has| std::mem::replace(has, true)) {
         runtime::warn(format_args!(
             "{} has done little but atomic instructions for {SPELL:?}, most of all at {}. Each takes round trips between \
-             machines; count in a local variable or a `reduction`, and add once at the end",
+             machines; count in a local variable or a `reduction`, and add once at the end. If that line stores to a \
+             `volatile` that no thread waits for, compile with -fno-atomic-volatile",
             runtime::welcome().job.name_of(me()),
             place_of(worst)
         ));
