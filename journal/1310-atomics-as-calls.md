@@ -22,6 +22,8 @@ So a relaxed store costs as much as any update. Each figure is the best of five 
 | Exchange that changes nothing | 6.5 µs | 7 ns |
 | Addition to a shared word | 3.0 ms | 7 ns |
 
+That was with `-fno-inline-atomics`. Through the stubs that the wrapper makes now, a load took 11 ns and a static 9. The addition to a shared word took 0.2 ms in that run, by the same path, so the machine's load decides it.
+
 ## What needs no lock
 
 A trapped try of a spin lock interrupts every worker and queues for the word's lock, ahead of the owner's release. A compare-and-swap that finds another value is only a load, in C11. An update that changes nothing must still
@@ -50,13 +52,13 @@ In a section that can be discarded it is a plain store, which is then held back,
 A marked job still stops at such a loop, unless the loop makes an atomic load. Its writer may store the flag before it flushes, and a loan of the flag's page can then overtake the data.
 Holding all workers during each flush would narrow that window, and not close it.
 
-The test for that loop compares registers from one fence to the next. The wrapper calls fences through a thunk, which keeps the caller's registers in its frame, so that frame is compared too.
+The test for that loop compares registers from one fence to the next. The first wrapper called GCC's fences through a thunk, which hid the loop's registers, so the thunk's frame was compared too. Those fences are now left as instructions.
 
 A run of updates used to need floating-point arithmetic before the instruction, since nothing else hinted that it was relaxed. A call says so, and any relaxed store or update may now be part of one.
 
 ## Static guards
 
-The plan was to make the inline load of a guard safe. There was nothing to do: the byte that it tests has only ever been set before the first thread. With `-fno-inline-atomics` GCC drops that load altogether, and calls
+The plan was to make the inline load of a guard safe. There was nothing to do: the byte that it tests has only ever been set before the first thread. With `-fno-inline-atomics`, which the first wrapper used, GCC drops that load altogether, and calls
 `__cxa_guard_acquire` at each use. So the marks that a worker has seen got a table that needs no lock.
 
 ## Can the litmus tests fail?
@@ -76,3 +78,5 @@ Each was run alone for 40 rounds outside sections, from a plain build with `--tr
 | A store of the same value | 1 | 0 |
 
 So the four rounds of an ordinary run catch only gross faults. The spin lock, IRIW and the last need a long one.
+
+One long run had 40 rounds of each test, inside sections and outside, in 22 modes with three placements each. None of its 47,520 rounds had a forbidden outcome.

@@ -28,7 +28,6 @@ use lockclock_sys::process::JOB_ENDED;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustc_hash::FxBuildHasher;
 use std::hash::{BuildHasher, Hash};
-use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
@@ -48,8 +47,6 @@ const SIGHTINGS: u32 = 200;
 /// A thread is polling if it comes to a fence so often in a row, with the same registers and the same top of its stack.
 const FENCES_OF_A_POLL: u32 = 4;
 const TOP_OF_STACK: usize = 256;
-/// Marked code calls its fences from a function that keeps the program's registers in a frame of less than this size.
-const THUNKS_FRAME: usize = 3072;
 
 static IS_WATCHED: Flag = Flag::new();
 /// Whether the thread has not synchronised since it last slept or yielded, or was found spinning.
@@ -123,9 +120,9 @@ pub fn note_progress() {
 /// Makes the `fence` at `site`, unless an OpenMP thread is polling a plain variable with it, and the job is not strict. Such loops date from
 /// before OpenMP had atomic loads and stores. Their writers often flush only after the store, which one machine forgives, and nothing here
 /// tells which do.
-fn around_fence(site: usize, registers: impl Hash, frame: Range<usize>, fence: impl FnOnce()) {
+fn around_fence(site: usize, registers: impl Hash, stack: usize, fence: impl FnOnce()) {
     // SAFETY: that is the thread's stack, which has the runtime's frames above the program's.
-    let top = unsafe { code::bytes(frame.start..frame.end + TOP_OF_STACK) };
+    let top = unsafe { code::bytes(stack..stack + TOP_OF_STACK) };
     let state = FxBuildHasher.hash_one((site, registers, top));
     let is_again = (STATE_AT_FENCE.swap(state, Relaxed) == state) & !HAS_LOADED.replace(false);
     let count = if is_again { SAME_FENCES.load(Relaxed) + 1 } else { 1 };
@@ -143,16 +140,12 @@ fn around_fence(site: usize, registers: impl Hash, frame: Range<usize>, fence: i
 /// The same for a fence that has trapped.
 pub fn around_trapped_fence(context: &ucontext_t, fence: impl FnOnce()) {
     let register = |name| context.uc_mcontext.gregs[name as usize] as usize;
-    around_fence(register(REG_RIP), state_of(context), register(REG_RSP)..register(REG_RSP), fence);
+    around_fence(register(REG_RIP), state_of(context), register(REG_RSP), fence);
 }
 
 /// The same for one that has been called.
 pub fn around_called_fence(caller: &Caller, fence: impl FnOnce()) {
-    const RED_ZONE: usize = 128;
-    let (stack, [_, frame_pointer, ..]) = (caller.stack(), caller.kept.map(|it| it as usize));
-    let has_frame = frame_pointer.wrapping_sub(stack) < THUNKS_FRAME;
-    let end = if has_frame { frame_pointer + RED_ZONE } else { stack };
-    around_fence(caller.next - 1, caller.kept, stack..end, fence);
+    around_fence(caller.next - 1, caller.kept, caller.stack(), fence);
 }
 
 /// To be told of each atomic load of marked code. A thread that polls with those sees each store as it is made.

@@ -53,7 +53,7 @@ static STATE: ProcessWide<State> = ProcessWide::new(State {
     marks: 0,
 });
 
-/// Some of [`State::seen`], which can be read with no lock: marked code asks at every use of a static.
+/// Some of [`State::seen`], which can be read with no lock: each use of a static that a thread has set up asks.
 static LATELY_SEEN: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; _];
 
 thread_local! {
