@@ -1,6 +1,7 @@
 //! A mapped file is the kernel's, or the job's alone. Each story is compared with a native run.
 
 use super::Program;
+use lockclock_tests::{Sandbox, repository};
 
 const MODES: [&str; 4] = [
     "--on-failure stop",
@@ -97,4 +98,17 @@ fn a_child_that_begins_late_to_share_a_mapping_is_kept_in_step_or_stops_the_job(
 fn a_mapped_byte_that_a_child_has_changed_too_with_nothing_to_order_them_stops_the_job() {
     let ((output, _), complaints) = Program::new("mapped_windows.c").observe("./lockclock run --", "untold");
     assert!(output == "status 70\n" && complaints.contains("both changed byte 0"), "{output} {complaints}");
+}
+
+#[test]
+fn a_library_that_finds_written_pages_by_protecting_them_stops_the_job_before_it_counts() {
+    let (sandbox, sources) = (Sandbox::new(), repository().join("tests/programs/threads/memory"));
+    let sources = sources.display();
+    let build = format!(
+        "$CC -shared -fPIC {sources}/page_tracker.c -o tracker.so && $CC {sources}/tracked.c $PWD/tracker.so -o tracked"
+    );
+    assert_eq!(sandbox.shell(&format!("{build} && ./tracked")).finish().success(), "3\n");
+    let job = sandbox.run("run -- ./tracked");
+    assert_eq!((job.status.code(), &*job.stdout), (Some(70), ""), "{job:?}");
+    assert!(job.stderr.contains("handler for SIGSEGV"), "{job:?}");
 }
