@@ -36,6 +36,7 @@ pub mod stores;
 pub mod stream_fields;
 mod stream_words;
 pub mod system_call;
+pub mod system_calls;
 pub mod trampolines;
 pub mod unlisted_children;
 

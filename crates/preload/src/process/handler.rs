@@ -5,30 +5,26 @@
 //! turns each system call made outside this library into a `SIGSYS`. The handler itself makes a call that uses
 //! shared memory, or whose result it must see. For any other it sends the thread to a stub within this library,
 //! which makes the call and jumps back. The stub keeps no state, so this holds for calls that return twice, or never.
+//! What is done with each call is in [one table](system_calls).
 
 use super::checkpoint::rank;
-use super::{child, children, inheritance, masks, stubs, timers, usage};
+use super::{child, inheritance, masks, services, stubs};
 use crate::atomics::{self, spinning};
-use crate::base::context::{MAIN, in_program, is_alone, is_child, is_rank, me};
+use crate::base::context::{in_program, is_child, is_rank};
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::base::{rights, signals, single_thread, stop};
+use crate::base::system_calls::{self, Service, Support};
+use crate::base::{signals, single_thread, stop};
 use crate::libraries::loader;
-use crate::remote::vacancies;
 use crate::restart::{effects, files};
-use crate::services::output::{self, write_output};
-use crate::services::{mappings, settings, streams};
+use crate::services::{output, settings};
 use crate::stdlib::clocks;
-use crate::synchronisation;
 use crate::trap::dispatch::{SYS_USER_DISPATCH, is_watched, trapped_call};
-use crate::trap::sequel::Sequel;
-use crate::trap::{
-    attachments, channels, confinement, delivery, first_id, first_thread, forward, numbers, pointers,
-    record_locks, shelter, strays,
-};
+use crate::trap::{channels, confinement, first_id, pointers, shelter};
 use libc::{REG_RAX, REG_RIP, c_int, ucontext_t};
 use lockclock::runtime;
 use lockclock_sys::clock;
+use rustix::io::Errno;
 
 pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t) {
     if info.si_code != SYS_USER_DISPATCH {
@@ -59,10 +55,8 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
                 shelter::whole(call, |call| rank::consider(call).or_else(|| make(call)))
             }),
         true => files::concerns(call).then(|| call.make()),
-        false => masks::keep_open(call, context)
-            .or_else(|| loader::steer(call, site as usize))
-            .or_else(|| mappings::private::emulate(call, site as usize))
-            .or_else(|| atomics::asymmetric::emulate(call))
+        false => loader::steer(call, site as usize)
+            .or_else(|| services::serve_anyone(call, site as usize, context))
             .or_else(|| crate::trust::around_system_call(call, consider)),
     });
     let registers = &mut context.uc_mcontext.gregs;
@@ -84,67 +78,33 @@ fn consider(call: SystemCall) -> Emulated {
     }
     settings::note_system_call(call.number);
     if runtime::inside() {
-        return needs_making(call).then(|| call.make_staged());
+        return services::needs_making(call).then(|| call.make_staged());
     }
     // Our own handlers return through libc too, once the program has asked to handle faults, as Rust's do.
     if call.number != libc::SYS_rt_sigreturn {
         atomics::kept::give_up_quietly();
     }
     confinement::catch_up();
-    refuse_impossible(call);
+    let row = system_calls::row(call.number);
+    match row.support {
+        Support::Refused(reason) => stop(format_args!("called {}, which {reason}", row.name_of(call.number))),
+        Support::Absent => return Some(Err(Errno::NOSYS)),
+        Support::Supported([Service::NewProcesses]) => before_new_process(call),
+        Support::Supported(_) | Support::Harmless => {}
+    }
     pointers::refuse_others(call);
     if only_allocates(call) || is_quick(call) || output::IS_PRINTING_EARLY.get() {
-        return see_to(call);
+        return services::serve_program(call);
     }
     if output::comes_before_stores(call) {
-        return runtime::ordering::withholding(|| see_to(call));
+        return runtime::ordering::withholding(|| services::serve_program(call));
     }
     settings::follow_after_interrupt();
     if channels::lasts(call) {
         single_thread::end_if_deaf(|| Signals(0).change_mask(libc::SIG_BLOCK));
     }
     // The call may wait for a thread that is polling for one of this one's stores, or that needs its page.
-    runtime::handlers::waiting(|| runtime::ordering::aside(|| see_to(call)))
-}
-
-fn see_to(call: SystemCall) -> Emulated {
-    settings::refuse_if_astray(call);
-    let make_now = |call| make_for_program(call).unwrap_or_else(|| call.make_staged());
-    if [libc::SYS_chdir, libc::SYS_fchdir, libc::SYS_umask].contains(&call.number) {
-        // A post that was made meanwhile has cleared the first note.
-        let result = make_now(call);
-        settings::note_system_call(call.number);
-        synchronisation::pass_on_if_ordered();
-        return Some(result);
-    }
-    call.with_timers_span(|| timers::kernels_clock_for(call), make_now)
-        .or_else(|| masks::with_open_set(call, make_now))
-        .or_else(|| output::by_name::open(call, streams::is_opening(), &make_now))
-        .or_else(|| output::real_file::send_copy(call, make_now))
-        .or_else(|| make_for_program(call))
-}
-
-fn make_for_program(call: SystemCall) -> Emulated {
-    channels::with_other_lockers(call, |call| channels::with_children(call, make_anywhere))
-}
-
-fn make_anywhere(call: SystemCall) -> Emulated {
-    first_thread::emulate(call)
-        .or_else(|| emulate(call))
-        .or_else(|| timers::emulate(call))
-        .or_else(|| usage::emulate(call))
-        .or_else(|| rights::make(call))
-        .or_else(|| confinement::make(call))
-        .or_else(|| record_locks::emulate(call))
-        .or_else(|| forward::if_foreign(call))
-        .or_else(|| numbers::guard(call))
-        .or_else(|| attachments::attach(call))
-        .or_else(|| make_here(call))
-}
-
-/// Whether a stub will not do, whoever makes the call.
-fn needs_making(call: SystemCall) -> bool {
-    pointers::may_be_shared(call) || files::concerns(call) || call.sleeps_until().is_some()
+    runtime::handlers::waiting(|| runtime::ordering::aside(|| services::serve_program(call)))
 }
 
 /// libc makes these in the middle of other work, and none of them waits.
@@ -173,33 +133,7 @@ fn is_quick(call: SystemCall) -> bool {
         )
 }
 
-/// Makes the program's call, unless a stub will do.
-fn make_here(call: SystemCall) -> Emulated {
-    let sequel = Sequel::of(call);
-    let hears = channels::before(call);
-    // In a stub, another thread's interrupt would end the wait.
-    let may_wait = || !is_alone() && channels::may_wait(call);
-    let enters = [libc::SYS_chdir, libc::SYS_fchdir].contains(&call.number);
-    if !(sequel.is_needed() || hears || enters || needs_making(call) || may_wait()) {
-        return None;
-    }
-    let result = call.make_staged();
-    if enters && result.is_ok() {
-        settings::note_entry();
-    }
-    if hears {
-        synchronisation::refresh();
-    }
-    Some(sequel.follow(me(), result))
-}
-
-fn refuse_impossible(call: SystemCall) {
-    if matches!(call.number, libc::SYS_execve | libc::SYS_execveat) {
-        stop(format_args!(
-            "called exec without fork, which would take it out of the job; give `lockclock run` the threads \
-             program itself, not one that starts it"
-        ));
-    }
+fn before_new_process(call: SystemCall) {
     let Some(clone_flags) = call.clone_flags() else { return };
     if clone_flags & libc::CLONE_THREAD != 0 {
         stop(format_args!(
@@ -209,87 +143,4 @@ fn refuse_impossible(call: SystemCall) {
         child::refuse_fork();
     }
     output::before_spawn();
-}
-
-fn emulate(call: SystemCall) -> Emulated {
-    use libc::*;
-    let [first, second, third, ..] = call.arguments;
-    if call.awaits_event() {
-        // Whoever is to answer may be waiting for the unfinished line.
-        output::flush_own();
-    }
-    if !is_alone() {
-        output::before_other_write(call);
-    }
-    output::real_file::before(call);
-    match call.number {
-        SYS_exit_group => {
-            runtime::part(first as c_int);
-            None
-        }
-        SYS_write | SYS_writev => write_output(call),
-        SYS_futex => atomics::futex::emulate(call),
-        SYS_read if first == 0 => {
-            // The unfinished line may be a prompt.
-            output::flush_own();
-            if me() == MAIN && !is_alone() {
-                vacancies::refuse_missed_input();
-            }
-            streams::read_input(second)
-        }
-        SYS_lseek => {
-            streams::before_seek(first as c_int, second as i64, third as c_int);
-            None
-        }
-        SYS_kill | SYS_rt_sigqueueinfo => delivery::send_to_program(call)
-            .or_else(|| delivery::make_on_own_process(call))
-            .or_else(|| children::signal(call)),
-        SYS_tgkill
-        | SYS_rt_tgsigqueueinfo
-        | SYS_prlimit64
-        | SYS_getpgid
-        | SYS_getsid
-        | SYS_sched_getaffinity
-        | SYS_sched_setaffinity => delivery::make_on_own_process(call),
-        SYS_signalfd | SYS_signalfd4 => {
-            strays::note_reader(Signals(call.words::<1>(1)?[0]));
-            None
-        }
-        SYS_rt_sigpending => delivery::report_pending(call),
-        SYS_rt_sigtimedwait => delivery::wait_in_main(call),
-        SYS_wait4 | SYS_waitid => children::wait(call).inspect(|&result| {
-            output::stand_ins::attend_to(me());
-            // The child may have written to a mapped file. A `wait4` that finds none ended gives 0, and one for a child
-            // whose end is ignored gives `ECHILD`.
-            let is_ignored = || {
-                runtime::action_of(SIGCHLD).sa_sigaction == SIG_IGN
-                    || runtime::action_of(SIGCHLD).sa_flags & SA_NOCLDWAIT != 0
-            };
-            if result.is_ok_and(|child| child > 0 || call.number == SYS_waitid)
-                || result == Err(rustix::io::Errno::CHILD) && is_ignored()
-            {
-                mappings::outsiders::after_wait();
-            }
-        }),
-        SYS_nanosleep | SYS_clock_nanosleep | SYS_sched_yield => {
-            spinning::rest();
-            None
-        }
-        SYS_io_getevents | channels::SYS_IO_PGETEVENTS => Some(pointers::take_completions(call)),
-        SYS_mlockall => Some(Ok(0)),
-        SYS_mprotect | SYS_madvise | SYS_mlock | SYS_mlock2 | SYS_munlock | SYS_msync
-            if runtime::is_beyond_kernel(first, 1) =>
-        {
-            Some(mappings::advise(call))
-        }
-        SYS_pkey_mprotect if runtime::is_beyond_kernel(first, 1) => {
-            // Without a key it is `mprotect`.
-            (call.arguments[3] as c_int == -1).then_some(mappings::advise(call))
-        }
-        SYS_fcntl if second as c_int == F_ADD_SEALS && third as c_int & F_SEAL_WRITE != 0 => {
-            mappings::deferred::before_sealing();
-            None
-        }
-        _ => None,
-    }
 }

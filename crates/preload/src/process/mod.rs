@@ -13,6 +13,7 @@ mod inheritance;
 pub mod lifecycle;
 pub mod masks;
 pub mod rank_calls;
+mod services;
 pub mod start;
 pub mod stubs;
 mod timers;

@@ -1,6 +1,6 @@
 //! What each system call means for a job that may go back.
 //!
-//! Why it is safe. A call is harmless only if it is listed here as such: its effects end with the process, or a checkpoint
+//! Why it is safe. A call is harmless only if [the table](system_calls) says so: its effects end with the process, or a checkpoint
 //! keeps them, or a checkpoint is put off while they last. [`files`](super::files) undoes the calls that change files.
 //! A lost machine's processes may not have ended, so going back waits for their [`locks`].
 //! Every other call is irreversible, so that a failure stops the job where it would have done something twice.
@@ -9,6 +9,7 @@ use super::{identity, inherited, locks, producers};
 use crate::base::context::{Flag, is_deputy};
 use crate::base::signals;
 use crate::base::system_call::{SystemCall, borrow};
+use crate::base::system_calls::{self, Effect};
 use libc::*;
 use lockclock::runtime;
 use lockclock_sys::warden::{Change, Name};
@@ -22,10 +23,6 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
-/// Calls that the `libc` crate does not name on every target.
-const SYS_IO_PGETEVENTS: i64 = 333;
-const SYS_FUTEX_FAMILY: [i64; 4] = [449, 454, 455, 456];
-const SYS_CACHESTAT: i64 = 451;
 /// The calls that ask whether something is there, each with the place of its path. A directory comes before that.
 const LOOKS: [(i64, usize); 7] = [
     (SYS_stat, 0),
@@ -62,101 +59,15 @@ thread_local! {
     static SPAWNS_IN_HANDLER: Cell<bool> = const { Cell::new(false) };
 }
 
-enum Kind {
-    Harmless,
-    /// It changes files, in a way that is undone.
-    Undone,
-    /// It depends on the arguments: see [`change_of`].
-    Judged,
-    /// It changes the process, in a way that no checkpoint keeps.
-    Confining,
-    /// With the words that follow "the program".
-    Irreversible(&'static str),
-    Unknown,
-}
-
-#[rustfmt::skip]
-fn kind(number: i64) -> Kind {
-    match number {
-        // Memory.
-        SYS_mmap | SYS_mprotect | SYS_munmap | SYS_brk | SYS_mremap | SYS_msync | SYS_mincore | SYS_madvise | SYS_mlock
-        | SYS_mlock2 | SYS_munlock | SYS_mlockall | SYS_munlockall | SYS_mbind | SYS_set_mempolicy | SYS_get_mempolicy
-        | SYS_migrate_pages | SYS_move_pages | SYS_membarrier | SYS_memfd_create | SYS_userfaultfd | SYS_shmdt
-        | SYS_process_vm_readv | SYS_pkey_alloc | SYS_pkey_free
-        // Descriptors. One that cannot be opened again puts checkpoints off, and what it leads to was judged as it was opened.
-        | SYS_read | SYS_readv | SYS_pread64 | SYS_preadv | SYS_preadv2 | SYS_lseek | SYS_close | SYS_close_range | SYS_dup
-        | SYS_dup2 | SYS_dup3 | SYS_fcntl | SYS_flock | SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_listen | SYS_shutdown
-        | SYS_sendmsg | SYS_sendmmsg | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg | SYS_getsockname | SYS_getpeername
-        | SYS_getsockopt | SYS_setsockopt | SYS_tee | SYS_vmsplice | SYS_eventfd | SYS_eventfd2 | SYS_signalfd
-        | SYS_signalfd4 | SYS_timerfd_create | SYS_timerfd_settime | SYS_timerfd_gettime | SYS_inotify_init
-        | SYS_inotify_init1 | SYS_inotify_add_watch | SYS_inotify_rm_watch | SYS_epoll_create | SYS_epoll_create1
-        | SYS_epoll_ctl | SYS_pidfd_open | SYS_perf_event_open | SYS_io_setup | SYS_io_destroy | SYS_io_getevents
-        | SYS_IO_PGETEVENTS | SYS_io_cancel
-        // Looking at files, and syncing them.
-        | SYS_stat | SYS_fstat | SYS_lstat | SYS_newfstatat | SYS_statx | SYS_statfs | SYS_fstatfs | SYS_access
-        | SYS_faccessat | SYS_faccessat2 | SYS_readlink | SYS_readlinkat | SYS_getdents | SYS_getdents64 | SYS_getxattr
-        | SYS_lgetxattr | SYS_fgetxattr | SYS_listxattr | SYS_llistxattr | SYS_flistxattr | SYS_name_to_handle_at
-        | SYS_fsync | SYS_fdatasync | SYS_sync | SYS_syncfs | SYS_sync_file_range | SYS_fadvise64 | SYS_readahead
-        | SYS_CACHESTAT
-        // Waits and clocks.
-        | SYS_poll | SYS_ppoll | SYS_select | SYS_pselect6 | SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2 | SYS_futex
-        | SYS_pause | SYS_nanosleep | SYS_clock_nanosleep | SYS_sched_yield | SYS_restart_syscall | SYS_time
-        | SYS_gettimeofday | SYS_clock_gettime | SYS_clock_getres | SYS_times | SYS_getrusage | SYS_alarm | SYS_getitimer
-        | SYS_setitimer | SYS_timer_create | SYS_timer_settime | SYS_timer_gettime | SYS_timer_getoverrun | SYS_timer_delete
-        // Its own signals, threads and children. A child is announced before it starts.
-        | SYS_rt_sigaction | SYS_rt_sigprocmask | SYS_rt_sigreturn | SYS_rt_sigpending | SYS_rt_sigtimedwait
-        | SYS_rt_sigsuspend | SYS_sigaltstack | SYS_tkill | SYS_tgkill | SYS_rt_tgsigqueueinfo | SYS_clone | SYS_clone3
-        | SYS_fork | SYS_vfork | SYS_execve | SYS_execveat | SYS_exit | SYS_exit_group | SYS_wait4 | SYS_waitid
-        | SYS_set_tid_address | SYS_set_robust_list | SYS_get_robust_list | SYS_rseq
-        // Its own settings.
-        | SYS_getcwd | SYS_chdir | SYS_fchdir | SYS_umask | SYS_getrlimit | SYS_setrlimit | SYS_prlimit64 | SYS_prctl
-        | SYS_arch_prctl | SYS_personality | SYS_getpid | SYS_getppid | SYS_gettid | SYS_getpgrp | SYS_getpgid | SYS_getsid
-        | SYS_setpgid | SYS_setsid | SYS_getuid | SYS_geteuid | SYS_getresuid | SYS_getgid | SYS_getegid | SYS_getresgid
-        | SYS_getgroups | SYS_capget
-        | SYS_getpriority | SYS_setpriority | SYS_ioprio_get | SYS_ioprio_set | SYS_sched_getparam | SYS_sched_setparam
-        | SYS_sched_getscheduler | SYS_sched_setscheduler | SYS_sched_getattr | SYS_sched_setattr | SYS_sched_getaffinity
-        | SYS_sched_setaffinity | SYS_sched_get_priority_max | SYS_sched_get_priority_min | SYS_sched_rr_get_interval
-        | SYS_uname | SYS_sysinfo | SYS_getcpu | SYS_getrandom | SYS_kcmp => Kind::Harmless,
-        _ if SYS_FUTEX_FAMILY.contains(&number) => Kind::Harmless,
-
-        SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_sendfile | SYS_copy_file_range | SYS_splice
-        | SYS_ftruncate | SYS_fallocate | SYS_truncate | SYS_open | SYS_openat | SYS_openat2 | SYS_creat | SYS_unlink
-        | SYS_unlinkat | SYS_rmdir | SYS_rename | SYS_renameat | SYS_renameat2 | SYS_mkdir | SYS_mkdirat | SYS_mknod
-        | SYS_mknodat | SYS_symlink | SYS_symlinkat | SYS_chmod | SYS_fchmod | SYS_fchmodat | SYS_utime | SYS_utimes
-        | SYS_utimensat | SYS_futimesat | SYS_fchmodat2 => Kind::Undone,
-
-        SYS_socket | SYS_bind | SYS_connect | SYS_sendto | SYS_ioctl | SYS_kill | SYS_rt_sigqueueinfo
-        | SYS_chown | SYS_fchown | SYS_lchown | SYS_fchownat => Kind::Judged,
-
-        SYS_setuid | SYS_setgid | SYS_setreuid | SYS_setregid | SYS_setresuid | SYS_setresgid
-        | SYS_chroot | SYS_unshare | SYS_setns | SYS_seccomp | SYS_capset | SYS_setgroups | SYS_setfsuid | SYS_setfsgid
-        | SYS_pkey_mprotect | SYS_landlock_restrict_self => Kind::Confining,
-
-        SYS_link | SYS_linkat => Kind::Irreversible("made a hard link"),
-        SYS_setxattr | SYS_fsetxattr | SYS_lsetxattr | SYS_removexattr | SYS_fremovexattr | SYS_lremovexattr => {
-            Kind::Irreversible("changed a file's extended attributes")
-        }
-        SYS_shmget | SYS_shmat | SYS_shmctl | SYS_semget | SYS_semop | SYS_semtimedop | SYS_semctl | SYS_msgget | SYS_msgsnd
-        | SYS_msgrcv | SYS_msgctl => Kind::Irreversible("used a System V object"),
-        SYS_mq_open | SYS_mq_unlink | SYS_mq_timedsend | SYS_mq_timedreceive | SYS_mq_notify | SYS_mq_getsetattr => {
-            Kind::Irreversible("used a message queue")
-        }
-        SYS_accept | SYS_accept4 => Kind::Irreversible("served another program"),
-        SYS_io_submit => Kind::Irreversible("used io_submit"),
-        SYS_io_uring_setup | SYS_io_uring_enter | SYS_io_uring_register => Kind::Irreversible("used io_uring"),
-        _ => Kind::Unknown,
-    }
-}
-
 /// Whether the call may change anything that outlives the process, or that a checkpoint cannot keep.
 pub fn may_matter(call: SystemCall) -> bool {
     let [_, request, _, _, address, _] = call.arguments;
-    match kind(call.number) {
-        Kind::Harmless if FOLLOWERS.contains(&call.number) => !runtime::inside() || is_deputy(),
-        Kind::Harmless if locks::may_try(call) => !runtime::inside() || is_deputy(),
-        Kind::Harmless => HIDES.get() && LOOKS.iter().any(|it| it.0 == call.number) && !runtime::inside(),
-        Kind::Judged if call.number == SYS_sendto => address != 0,
-        Kind::Judged if call.number == SYS_ioctl => request & IOCTL_WRITES != 0,
+    match system_calls::row(call.number).effect {
+        Effect::Repeatable if FOLLOWERS.contains(&call.number) => !runtime::inside() || is_deputy(),
+        Effect::Repeatable if locks::may_try(call) => !runtime::inside() || is_deputy(),
+        Effect::Repeatable => HIDES.get() && LOOKS.iter().any(|it| it.0 == call.number) && !runtime::inside(),
+        Effect::Judged if call.number == SYS_sendto => address != 0,
+        Effect::Judged if call.number == SYS_ioctl => request & IOCTL_WRITES != 0,
         _ => true,
     }
 }
@@ -172,20 +83,19 @@ fn talking(what: &str) -> Option<Change> {
 
 /// What the warden must hear of a call that is not among those that change files.
 pub fn change_of(call: SystemCall) -> Option<Change> {
-    match kind(call.number) {
-        Kind::Harmless => look(call).or_else(|| locks::change_of(call)),
-        Kind::Undone => None,
-        Kind::Judged => judge(call),
+    match system_calls::row(call.number).effect {
+        Effect::Repeatable => look(call).or_else(|| locks::change_of(call)),
+        Effect::Undone => None,
+        Effect::Judged => judge(call),
         // A deputy takes a directory of its own before each call that needs one, and so does in a copy too.
-        Kind::Confining if call.number == SYS_unshare && is_deputy() => None,
-        Kind::Confining if identity::changes_nothing(call) => None,
-        Kind::Confining => {
+        Effect::Confining if call.number == SYS_unshare && is_deputy() => None,
+        Effect::Confining if identity::changes_nothing(call) => None,
+        Effect::Confining => {
             IS_CONFINED.set(true);
             identity::estrangement(call).and_then(irreversible)
         }
-        Kind::Irreversible(what) if [SYS_accept, SYS_accept4].contains(&call.number) => talking(what),
-        Kind::Irreversible(what) => irreversible(what),
-        Kind::Unknown => irreversible(&format!("made system call {}", call.number)),
+        Effect::Irreversible(what) if [SYS_accept, SYS_accept4].contains(&call.number) => talking(what),
+        Effect::Irreversible(what) => irreversible(what),
     }
 }
 
