@@ -121,7 +121,15 @@ fn a_seek_in_a_standard_stream_works_or_stops_the_job() {
         run("", "output > file && cat file").success()
     );
     let restarting = "./lockclock run --nodes 4 --on-failure restart --";
-    assert!(run(restarting, "output > file").failure().contains("tried to seek in standard output"));
+    assert_eq!(
+        run(restarting, "output > file && cat file").success(),
+        run("", "output > file && cat file").success()
+    );
+    assert!(
+        run(restarting, "output > file 2>&1 || cat file")
+            .success()
+            .contains("tried to seek in standard output")
+    );
     assert!(run(job, "unsynced < data").failure().contains("sync_with_stdio(false)"));
     // These fail without lockclock too.
     assert_eq!(run(job, "output | cat").success(), run("", "output | cat").success());
