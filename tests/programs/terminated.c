@@ -17,15 +17,17 @@ int main(int count, char **arguments) {
     static sigset_t term;
     pthread_t thread;
     signal(SIGTERM, take);
+    sigaddset(&term, SIGTERM);
+    sigprocmask(SIG_BLOCK, &term, NULL);
     if (count > 1) {
         sprintf(script, "kill %d; until [ -e taken ]; do sleep 0.05; done", getpid());
         pthread_create(&thread, NULL, run, script);
+        /* The thread keeps it blocked, since nothing orders what its handler would store. */
+        sigprocmask(SIG_UNBLOCK, &term, NULL);
         while (!taken) usleep(10000);
         fclose(fopen("taken", "w"));
         pthread_join(thread, NULL);
     } else {
-        sigaddset(&term, SIGTERM);
-        sigprocmask(SIG_BLOCK, &term, NULL);
         run("until [ -e sent ]; do sleep 0.01; : > reaped; done");
         sigprocmask(SIG_UNBLOCK, &term, NULL);
         while (!taken && access("resumed", F_OK)) usleep(10000);
