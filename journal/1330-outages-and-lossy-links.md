@@ -47,6 +47,14 @@ Machines are network namespaces on one bridge, with 4 MB for each thread and the
 | 6 | one loses 25% | back on 6 after 22 s; it is dropped after 38 s |
 | 3 | one loses 35% | back on 3 after 15 s; it is dropped after 18 s |
 | 6 | one loses 50% of what it receives, or sends | it is dropped after 5.3 and 25 s |
+| 7 | two lose 25% | they are dropped in turn, after 54 and 88 s |
+| 7 | two lose 35 or 40%, for 90 s | no restart gets going until the links are mended; the job then ends right |
+| 7 | two lose 40%, for good | **the job stops** after 104 s and ten futile restarts |
 | 5 | two are killed | the job stops after 35 s, and names both |
+
+The finder's own scripts then ran 36 jobs at 40% loss, which all dropped the bad machine and no other, and 20 outages of 16 machines, which all went on with 16.
+
+**What is left** is two very bad links with both copies of a share behind them. One of those machines is kept for the repair, but that is a step of going back,
+which needs every member and begins anew each time. Copying a share in pieces that outlast an incarnation might mend it. That was not tried.
 
 **The cost** is in the last line: with a command on each machine, that stop came after one timeout. A death within a timeout of another machine's stall is also acted on later, by up to three timeouts.
