@@ -32,6 +32,8 @@ These were argued, and not built.
   With the first stall at once, and one path that sometimes stalls for up to 4.6 timeouts, it takes 4.
 - Gaps were at first counted from the start of each incarnation. That loses those that span an election. They are now counted from the last vote.
 - A vote's gaps were fixed when it was cast. Seed 7212 broke a connection just as the stalls began, so all voted with no evidence. Renewing them when a member falls silent was not enough either, since the best witnesses find nobody silent. Each gap now goes into the vote as it ends.
+- Healing was inferred from one's own beats, and from votes that named fewer silent members. In seeds 14065 and 19172 a member that had heard everyone throughout proposed too soon. Beats now count the links that have come back.
+- A failure that pointed to nobody cleared the suspect. In seed 21163 the next failure was a tie, and the sound end lost it.
 
 ## On real processes
 

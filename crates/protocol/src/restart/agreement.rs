@@ -43,6 +43,8 @@ pub struct Beat {
     current: Option<Incarnation>,
     /// Whether the sender hears too few members to go on.
     is_stranded: bool,
+    /// As in [`Lapses`]. A member that has heard everyone all along learns from it that the network is healing.
+    healed_links: u64,
     vote: Option<Vote>,
     /// What the sender holds, if it is a spare.
     offer: Option<Holding>,
@@ -166,6 +168,7 @@ impl Agreement {
             echo,
             current,
             is_stranded,
+            healed_links: self.lapses.healed_links,
             election: election.unwrap_or_default(),
             ..self.own.clone()
         }
@@ -216,11 +219,7 @@ impl Agreement {
         if !self.members().contains(&beat.from) {
             return;
         }
-        if let Some((last, _)) = self.heard.get(&beat.from)
-            && let (Some(earlier), Some(later)) = (&last.vote, &beat.vote)
-            && last.name == self.own.name
-            && later.silent.len() < earlier.silent.len()
-        {
+        if self.heard.get(&beat.from).is_some_and(|(last, _)| last.healed_links < beat.healed_links) {
             self.lapses.note_healed_link(now);
         }
         self.lapses.note_beat(beat.from, self.gap(beat.from, now), now);

@@ -37,6 +37,8 @@ pub struct Lapses {
     counted: Duration,
     /// When the first and the last came back, of links that did so within a failure timeout of each other.
     healing: Option<(Duration, Duration)>,
+    /// How often a link to this warden has come back.
+    pub healed_links: u64,
 }
 
 impl Lapses {
@@ -50,10 +52,12 @@ impl Lapses {
             self.sums.insert(from, (self.sum(from, gap, now), now));
         }
         if gap > self.timeout / 2 {
+            self.healed_links += 1;
             self.note_healed_link(now);
         }
     }
 
+    /// A link has come back, here or elsewhere.
     pub fn note_healed_link(&mut self, now: Duration) {
         let ongoing = self.healing.filter(|&(_, last)| now < last + self.timeout);
         self.healing = Some((ongoing.map_or(now, |(first, _)| first), now));

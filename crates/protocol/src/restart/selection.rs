@@ -126,7 +126,9 @@ impl<'a> Selection<'a> {
     pub fn successor(&self, machines: &[Candidate], copies: usize) -> Incarnation {
         let machines = Vec::from_iter(machines.iter().map(|&(peer, has)| (peer, has.clone())));
         let next = self.current.successor(&machines, self.latest, copies);
-        Incarnation { cause: self.cause.cloned().unwrap_or_default(), suspect: self.suspect(), ..next }
+        // A failure that points to nobody clears no suspect. Only a checkpoint or a new loss does.
+        let suspect = self.suspect().or(self.current.suspect.filter(|_| next.futile > 0));
+        Incarnation { cause: self.cause.cloned().unwrap_or_default(), suspect, ..next }
     }
 
     /// Members whose wardens and nodes all reach each other, if possible without one that is suspected again.
@@ -171,7 +173,8 @@ impl<'a> Selection<'a> {
     fn suspect(&self) -> Option<Peer> {
         let lapses = self.lapses_by_end();
         let total = lapses.values().sum::<Duration>() / 2;
-        let (peer, sum) = lapses.into_iter().max_by_key(|&(_, sum)| sum)?;
+        let (peer, sum) =
+            lapses.into_iter().max_by_key(|&(peer, sum)| (sum, Some(peer) == self.current.suspect))?;
         (sum >= self.timeout && sum > total * 3 / 4).then_some(peer)
     }
 
@@ -270,8 +273,9 @@ mod tests {
             |voter, vote: &mut Vote| vote.lapses.extend((voter != 1).then_some((peer(1), TIMEOUT / 2)));
         let second = successor(&first(), &[], complain);
         assert_eq!(second.silent, []);
-        assert_eq!(successor(&second, &[], |_, _| {}).silent, []);
-        assert_eq!(successor(&second, &[], complain).silent, [peer(1)]);
+        let third = successor(&second, &[], |_, _| {});
+        assert_eq!(third.silent, []);
+        assert_eq!([second, third].map(|it| successor(&it, &[], complain).silent), [[peer(1)]; 2]);
     }
 
     #[test]

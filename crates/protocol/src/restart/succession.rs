@@ -90,7 +90,7 @@ pub struct Incarnation {
     pub silent: Vec<Peer>,
     /// How often each machine has been left out since the checkpoint was taken. It keeps its shares, if it lives.
     pub(super) drops: BTreeMap<Peer, usize>,
-    /// The member whose links seemed to be at fault when the one before failed.
+    /// The member whose links last seemed to be at fault.
     pub(super) suspect: Option<Peer>,
     /// What else went wrong in that one.
     pub cause: String,
