@@ -34,6 +34,8 @@ These were argued, and not built.
 - A vote's gaps were fixed when it was cast. Seed 7212 broke a connection just as the stalls began, so all voted with no evidence. Renewing them when a member falls silent was not enough either, since the best witnesses find nobody silent. Each gap now goes into the vote as it ends.
 - Healing was inferred from one's own beats, and from votes that named fewer silent members. In seeds 14065 and 19172 a member that had heard everyone throughout proposed too soon. Beats now count the links that have come back.
 - A failure that pointed to nobody cleared the suspect. In seed 21163 the next failure was a tie, and the sound end lost it.
+- Ten futile restarts were taken to outlast any wait. In seed 107590 they took 13 timeouts, with a last copy behind a lossy link. Each of the last three now waits up to 30 s for the link to steady.
+- The judge took a machine to hold every share that it had ever had. In seed 23183 one had committed the next checkpoint alone, and so had rightly dropped the one that the others went back to.
 
 ## On real processes
 
@@ -51,7 +53,7 @@ Machines are network namespaces on one bridge, with 4 MB for each thread and the
 | 6 | one loses 50% of what it receives, or sends | it is dropped after 5.3 and 25 s |
 | 7 | two lose 25% | they are dropped in turn, after 54 and 88 s |
 | 7 | two lose 35 or 40%, for 90 s | no restart gets going until the links are mended; the job then ends right |
-| 7 | two lose 40%, for good | **the job stops** after 104 s and ten futile restarts |
+| 7 | two lose 40%, for good | **the job stops** after 104 s and ten futile restarts, measured before the last three waited |
 | 5 | two are killed | the job stops after 35 s, and names both |
 
 The finder's own scripts then ran 36 jobs at 40% loss, which all dropped the bad machine and no other, and 20 outages of 16 machines, which all went on with 16.

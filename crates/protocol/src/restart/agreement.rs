@@ -366,6 +366,13 @@ impl Agreement {
     /// The successor, once no member can be running any more, and there is no better one to wait for.
     fn compose(&mut self, now: Duration) -> Option<Incarnation> {
         self.awaited.clear();
+        // The last copy of a share may be behind a link that fails every restart, and yet be mended in time.
+        if self.current()?.is_among_last_tries()
+            && self.lapses.is_flapping(now)
+            && now < self.entered + STRANDED_PATIENCE
+        {
+            return None;
+        }
         let selection = Selection::new(self.current()?, self.votes().collect(), self.timeout)?;
         let machines = selection.machines(&self.spares(now))?;
         let (is_whole, mut absent) = (selection.is_whole(&machines), selection.absent(&machines));

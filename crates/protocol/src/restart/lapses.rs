@@ -37,6 +37,8 @@ pub struct Lapses {
     counted: Duration,
     /// When the first and the last came back, of links that did so within a failure timeout of each other.
     healing: Option<(Duration, Duration)>,
+    /// When any last did, in whichever incarnation.
+    last_healed: Option<Duration>,
     /// How often a link to this warden has come back.
     pub healed_links: u64,
 }
@@ -59,6 +61,7 @@ impl Lapses {
 
     /// A link has come back, here or elsewhere.
     pub fn note_healed_link(&mut self, now: Duration) {
+        self.last_healed = Some(now);
         let ongoing = self.healing.filter(|&(_, last)| now < last + self.timeout);
         self.healing = Some((ongoing.map_or(now, |(first, _)| first), now));
     }
@@ -73,6 +76,11 @@ impl Lapses {
         self.healing.is_some_and(|(first, last)| {
             now < last + self.timeout && now < first + self.timeout * MAX_HEALING_TIMEOUTS
         })
+    }
+
+    /// Whether a link has come back so lately that it may well stall again.
+    pub fn is_flapping(&self, now: Duration) -> bool {
+        self.last_healed.is_some_and(|last| now < last + self.timeout * MAX_HEALING_TIMEOUTS)
     }
 
     /// Whether none has ended since the last count.

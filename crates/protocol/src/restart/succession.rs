@@ -10,6 +10,8 @@ use std::iter::repeat_n;
 
 /// Restarts in a row that may go back to one checkpoint although no machine was lost that had not been before.
 const MAX_FUTILE: u8 = 10;
+/// So many of those are kept for when a bad link has steadied.
+const LAST_TRIES: u8 = 3;
 
 /// One run of one machine's warden. It remembers nothing of any other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -141,6 +143,11 @@ impl Incarnation {
     /// Whether any machine has been left out since the checkpoint was taken. It may have shown that checkpoint's output.
     pub fn has_lost(&self) -> bool {
         !self.drops.is_empty()
+    }
+
+    /// Whether the job is about to stop for failures that point to a member which it could not drop.
+    pub(super) fn is_among_last_tries(&self) -> bool {
+        self.suspect.is_some() && self.futile >= MAX_FUTILE - LAST_TRIES
     }
 
     /// Whether so many are most of its members.

@@ -76,7 +76,9 @@ impl Judge {
     }
 
     /// A member has made a checkpoint its last.
-    pub fn see_commit(&mut self, manifest: &Manifest, world: Option<&World>) {
+    pub fn see_commit(&mut self, manifest: &Manifest, member: Peer, world: Option<&World>) {
+        // It drops the one before, to which the others go back if it is left out before they hear of the commit.
+        self.shares.range_mut(..(manifest.id, 0)).for_each(|(_, (_, holders))| _ = holders.remove(&member));
         if manifest.id == CheckpointId::default() || !self.committed.insert(manifest.id) {
             return;
         }

@@ -174,7 +174,11 @@ impl Driver for Term {
                 disk.shares.insert(id, share.clone());
             }
             Entry::Heritage(heritage) => {
-                fleet.judge.see_commit(&heritage.manifest, fleet.world.as_ref().map(|(_, world)| world));
+                fleet.judge.see_commit(
+                    &heritage.manifest,
+                    self.me,
+                    fleet.world.as_ref().map(|(_, world)| world),
+                );
                 disk.heritage = Some((self.incarnation.number, heritage.clone()));
                 disk.shares.retain(|id, _| id.0 == heritage.manifest.resumes_from());
             }
