@@ -41,6 +41,9 @@ The first version gave up its stale pages by an ordinary call. That waited behin
 The wrapper makes volatile accesses atomic. But an atomic's change is saved at once, and programs keep volatile data under mutexes, which must vanish with a dead holder. So such a store has an order of its own.
 In a section that can be discarded it is a plain store, which is then held back, so that whoever polls for it waits for the unlock.
 
+Programs also note their progress in volatile words. An OpenMP loop with 400,000 such stores took under a second in 0.3.1, and had not ended after 20 s when marked. So they may be part of a run, which shows them together with
+all that was written between. The loop then took 11 s, at a load of 200. A threads program has no runs, and pays in full.
+
 ## What was deleted
 
 | Guess | Why it can go |

@@ -118,7 +118,7 @@ fn update_contested(word: Word, order: Order, site: usize, change: &dyn Fn(u128)
     }
     let mut old = 0;
     // A line of source is found by any byte of its call.
-    threads::update(word, site - 1, order == Order::RELAXED, &mut || {
+    threads::update(word, site - 1, matches!(order, Order::RELAXED | Order::VOLATILE), &mut || {
         old = word.update(change);
         change(old).is_some()
     });
