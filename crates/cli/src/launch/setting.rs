@@ -205,12 +205,15 @@ impl Setting {
         Ok((self.plan()?, Claim::default()))
     }
 
-    /// Settles the ports of a job that restarts, which must keep the claim to them. Where its machines are emulated,
-    /// they are free ones.
+    /// Settles the ports of a job that restarts, which must keep the claim to them. They are free at each of its
+    /// addresses that is this machine's.
     pub fn fix_port(&mut self) -> anyhow::Result<Claim> {
         let (may_change, given) = (self.can_change_ports(), self.port);
-        let is_free =
-            |&address: &SocketAddr| TcpListener::bind(address).and(UdpSocket::bind(address)).is_ok();
+        let is_taken = |&address: &SocketAddr| {
+            TcpListener::bind(address)
+                .and(UdpSocket::bind(address))
+                .is_err_and(|error| error.kind() == std::io::ErrorKind::AddrInUse)
+        };
         // Anyone can claim all ports, which must not keep a job from starting.
         for needs_claim in [true, false] {
             for _ in FIRST_PORTS {
@@ -221,9 +224,7 @@ impl Setting {
                 }
                 let addresses = self.all_addresses()?;
                 let claim = Claim::of(&addresses);
-                if (claim.is_some() || !needs_claim)
-                    && (self.cluster.role != Role::Emulating || addresses.iter().all(is_free))
-                {
+                if (claim.is_some() || !needs_claim) && !addresses.iter().any(is_taken) {
                     return Ok(claim.unwrap_or_default());
                 }
             }
