@@ -19,9 +19,9 @@ MARKED_CC := LOCKCLOCK_CC="$(CC)" target/quick/lockclock cc
 all:
 	$(CARGO) build --release --workspace
 
-# Without it, as for the demonstration and the tests.
+# Without it, for the tests. The examples bring in the tests' features, so that no crate is compiled again for those.
 quick:
-	$(CARGO) build --profile quick --workspace
+	$(CARGO) build --profile quick --workspace --lib --bins --examples
 
 quick-product:
 	$(CARGO) build --profile quick -p lockclock-cli -p lockclock-preload
@@ -46,7 +46,7 @@ install: product
 
 # For `pip install`. maturin builds the command, and adds the library, the header and the scripts from build/wheel.
 wheel:
-	$(CARGO) build --profile $(WHEEL_PROFILE) --workspace
+	$(CARGO) build --profile $(WHEEL_PROFILE) --workspace --lib --bins --examples
 	install -D -m 755 -t build/wheel/data/lib target/$(WHEEL_PROFILE)/liblockclock.so
 	strip --strip-debug build/wheel/data/lib/liblockclock.so
 	install -D -m 755 -t build/wheel/data/lib/lockclock build/wheel/data/lib/liblockclock.so
