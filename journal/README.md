@@ -325,3 +325,32 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Following private mappings after a child](1210-following-private-mappings.md)
 - [Jobs that follow each other](1190-jobs-that-follow-each-other.md)
 - [A lost machine's locks](1150-a-lost-machines-locks.md)
+
+## Marked code, and one rule for each family of bugs
+
+These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000, 1173 and 1210.
+
+- [How the compiler wrapper makes atomics calls](1300-making-atomics-calls.md)
+- [The verdict of a link](1301-the-verdict-of-a-link.md)
+- [Atomics as calls](1310-atomics-as-calls.md)
+- [A handler has its pages, as its thread does](1311-handlers-have-their-pages.md)
+- [Unknown code](1320-unknown-code.md)
+- [Trusted libraries](1321-trusted-libraries.md)
+- [Outages and lossy links under `restart`](1330-outages-and-lossy-links.md)
+- [A mapped file is the kernel's, or the job's](1340-a-mapped-file-is-the-kernels-or-the-jobs.md)
+- [Watching a mapped file](1341-watching-a-mapped-file.md)
+- [A store and its stamp are one step](1350-a-store-and-its-stamp.md)
+- [The runtime's locks within a section](1351-the-runtimes-locks-within-a-section.md)
+- [File locks are publications, made out of turn](1352-file-locks-out-of-turn.md)
+- [Locks in a checkpoint](1360-locks-in-a-checkpoint.md)
+- [Showing a job its past](1361-showing-the-past.md)
+- [Ids and users after going back](1362-ids-and-users-after-going-back.md)
+- [Marked claims](1363-marked-claims.md)
+- [SIGUSR1 and SIGUSR2](1370-user-signals.md)
+- [A returning command, or the next of a loop](1371-a-returning-command-or-the-next.md)
+- [Whose SIGTERM it is](1372-whose-sigterm.md)
+- [Output that stays a file](1373-output-that-stays-a-file.md)
+- [Pipelines under Slurm, and readers that stall](1374-pipelines-under-slurm.md)
+- [Counting libraries as libc does](1380-counting-libraries-as-libc-does.md)
+- [The main job by default](1381-the-main-job-by-default.md)
+- [One table of system calls](1382-one-table-of-system-calls.md)
