@@ -52,7 +52,7 @@ A thread that was starting missed the interrupt, so it now looks as it begins. A
 | A signal that `main` had blocked did not go to a thread that computes | It does, since a handler's atomic and `volatile` stores are calls |
 | Floating-point updates formed no runs on a busy machine: 8,000 took 6,105 to 7,951 sections, and 47 when strict | 47. Standing still for the others' updates had counted as a gap between one's own |
 
-A strict job now always sends what was printed before it shows its stores. That too had depended on the guess that the executable polls.
+A strict job now always sends what was printed before it shows its stores. That too had depended on the guess that the executable polls. It made a full disk fail two `fflush`es where one fails natively, since the error was owed in `main` as well.
 
 ## Ranks and `continue`
 

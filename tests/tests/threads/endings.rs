@@ -329,6 +329,7 @@ fn a_full_disk_fails_the_calls_that_it_fails_natively() {
     for options in ["", "--on-failure continue"] {
         program.agrees(options, &["full", "full-ended", "full-all", "full-output", "full-output-flushed"]);
     }
+    program.agrees("--strict", &["full-output", "full-output-flushed"]);
 }
 
 #[test]

@@ -236,8 +236,20 @@ pub fn with_owed(stream: *mut FILE, result: c_int) -> c_int {
     }
     (neighbours().show_unseen_writes)();
     let meant = (0..2).filter(|&index| [0, streams.files[index]].contains(&stream.addr()));
-    meant.clone().for_each(|index| UNTOLD[index].store(0, Relaxed));
-    meant.map(|index| OWED[index].swap(0, Relaxed)).max().filter(|&error| error != 0).map_or(result, fail)
+    meant.map(collect_owed).max().filter(|&error| error != 0).map_or(result, fail)
+}
+
+/// The error that is owed on a stream, or 0. The program is about to be given it, so `main` no longer owes it either.
+fn collect_owed(index: usize) -> c_int {
+    let take = |index: usize| {
+        UNTOLD[index].store(0, Relaxed);
+        OWED[index].swap(0, Relaxed)
+    };
+    let error = take(index);
+    if error != 0 && !is_printer() && !IS_PAST_MAIN.get() {
+        remote::try_ask(MAIN, take, index);
+    }
+    error
 }
 
 /// Whether a call that has just printed to this stream is to fail, since its bytes or earlier ones were lost. That sets `errno`.
