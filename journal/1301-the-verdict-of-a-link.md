@@ -18,6 +18,19 @@ The link is made with a note of no meaning, whose type is changed in place once 
 - A plain `ld -r` makes one object of a marked and an unmarked one. It is caught by naming more sources or compilers than it has notes. An object of handwritten assembly may name neither, and would then pass.
 - GNU ld names a thin archive's member without its archive, so the verdict does too.
 
+## Which functions a library binds to itself
+
+The loader may bind a marked library's call of an inline `std::atomic::load` to another file's unmarked copy. So the library is linked again, with its own copies bound.
+
+| Which are copies? | Why, or why not |
+|---|---|
+| Weak functions with mangled names | The first rule, and wrong: a default with `__attribute__((weak))` looks the same in the output, and could no longer be replaced |
+| Those in `std` and `__gnu_cxx` | It would miss the user's own inline functions, and Boost's |
+| Those that the wrapper lists as it compiles | Every object and library would carry the list. Not tried |
+| **Those in COMDAT groups of the traced inputs** | It is the compiler's own distinction, and `operator new` needs no exception |
+
+Objects of `-flto` have no groups yet, but both compilers name them in a table for the linker: GCC's `.gnu.lto_.symtab` and LLVM's `irsymtab`. Addresses are bound with the calls, which remains a known bug.
+
 ## CMake
 
 It learns implicit libraries from the line of `-v` that begins with the linker's name, so the wrapper takes itself out of those lines. It also takes `lockclock-` for a toolchain's prefix, and found no archiver for link-time

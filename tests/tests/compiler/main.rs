@@ -1,6 +1,7 @@
 //! `lockclock cc`, `c++` and `fc`. What they build is run natively here.
 
 mod accesses;
+mod binding;
 mod tools;
 mod verdicts;
 

@@ -1,5 +1,6 @@
 //! The objects that a linker says it took in, and which of them are not marked.
 
+use super::comdat;
 use crate::notes::BITCODE_SYMBOL;
 use crate::text::file_name;
 use anyhow::Context;
@@ -88,12 +89,32 @@ impl<'a> Inputs<'a> {
             return vec![Unmarked { input: "the linker".into(), reason }];
         }
         let files = self.files.iter().filter(|file| !is_clean_file(file));
-        let archives = self.members.iter().filter(|(archive, taken)| are_clean(archive, taken) != Some(true));
+        let archives = self
+            .members
+            .iter()
+            .filter(|(archive, taken)| all_members(archive, taken, |it| is_clean(it)) != Some(true));
         let names = files.chain(archives.map(|(archive, _)| archive)).map(file_name);
         names
             .filter(|name| !is_toolchains(name))
             .map(|input| Unmarked { input, reason: NOT_BUILT.into() })
             .collect()
+    }
+
+    /// The names that the objects define in COMDAT groups.
+    pub fn comdat_symbols(&self) -> anyhow::Result<BTreeSet<Vec<u8>>> {
+        let mut names = BTreeSet::new();
+        let mut add = |object: &[u8]| {
+            names.extend(comdat::symbols(object).into_iter().map(Vec::from));
+            true
+        };
+        for file in &self.files {
+            add(&fs::read(file).with_context(|| format!("cannot read {}", file.display()))?);
+        }
+        for (archive, taken) in &self.members {
+            // The verdict names an archive that cannot be read.
+            all_members(archive, taken, &mut add);
+        }
+        Ok(names)
     }
 }
 
@@ -116,19 +137,23 @@ fn is_toolchains(name: &str) -> bool {
         || regex!(r"^(lib)?clang_rt\.(builtins|crtbegin|crtend)").is_match(name)
 }
 
-/// Whether these members of an archive are all there, and clean. So must be all others of the same names.
-fn are_clean(archive: &Path, taken: &BTreeSet<Member>) -> Option<bool> {
+/// Whether these members of an archive are all there, and pass `check`. So must all others of the same names.
+fn all_members(
+    archive: &Path,
+    taken: &BTreeSet<Member>,
+    mut check: impl FnMut(&[u8]) -> bool,
+) -> Option<bool> {
     let data = ReadCache::new(File::open(archive).ok()?);
-    let is_clean_member = |member: &ArchiveMember| match member.is_thin() {
-        true => is_clean_file(&archive.with_file_name(path(member.name()))),
-        false => member.data(&data).is_ok_and(is_clean),
+    let mut passes = |member: &ArchiveMember| match member.is_thin() {
+        true => fs::read(archive.with_file_name(path(member.name()))).is_ok_and(|it| check(&it)),
+        false => member.data(&data).is_ok_and(&mut check),
     };
     let mut found = BTreeSet::new();
     for member in ArchiveFile::parse(&data).ok()?.members() {
         let member = member.ok()?;
         for name in [Member::Named(file_name(path(member.name()))), Member::At(member.file_range().0)] {
             if taken.contains(&name) {
-                is_clean_member(&member).then(|| found.insert(name))?;
+                passes(&member).then(|| found.insert(name))?;
             }
         }
     }

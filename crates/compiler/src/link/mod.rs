@@ -1,6 +1,7 @@
 //! The link: brings in libatomic, and writes the verdict on all that the linker took in.
 
 mod binding;
+mod comdat;
 mod inputs;
 
 use crate::step::{self, Step};
@@ -58,7 +59,8 @@ pub fn link(linker: &Step, assembler: &Step, library: Option<&Path>) -> anyhow::
     }
 
     assemble(PENDING, &[])?;
-    let mut unmarked = link_and_trace(&linker, scratch.path())?;
+    let inputs = link_and_trace(&linker, scratch.path())?;
+    let mut unmarked = inputs.unmarked();
     let output = linker.value("-o").unwrap_or("a.out".as_ref());
     let Some((pending, obstacles)) = examine(output) else { return Ok(()) };
     unmarked.extend(obstacles);
@@ -72,7 +74,8 @@ pub fn link(linker: &Step, assembler: &Step, library: Option<&Path>) -> anyhow::
     let kind = if partial { note::OBJECT } else { note::VERDICT };
     let is_library = ["-shared", "--shared", "-Bshareable"].iter().any(|option| linker.has(option));
     let binds_itself = linker.has("-Bsymbolic") || linker.has("-Bsymbolic-functions");
-    let interposable = if is_library && !binds_itself { binding::interposable(output)? } else { None };
+    let interposable =
+        if is_library && !binds_itself { binding::interposable(output, &inputs)? } else { None };
     if unmarked.is_empty() && interposable.is_none() {
         let file = File::options().write(true).open(output);
         let written = file.and_then(|file| file.write_all_at(&notes::bytes(kind, &[]), pending));
@@ -94,8 +97,8 @@ pub fn link(linker: &Step, assembler: &Step, library: Option<&Path>) -> anyhow::
     step::check(again.status)
 }
 
-/// Links, and gives the inputs that have no note.
-fn link_and_trace(linker: &Step, scratch: &Path) -> anyhow::Result<Vec<Unmarked>> {
+/// Links, and gives what the linker took in.
+fn link_and_trace<'a>(linker: &Step, scratch: &'a Path) -> anyhow::Result<inputs::Inputs<'a>> {
     // Given twice, it makes GNU ld name archives' members too.
     let traced = linker.with(["-t", "-t"]).output(Stdio::piped(), Stdio::inherit())?;
     let mut inputs = inputs::Inputs::new(scratch);
@@ -112,7 +115,7 @@ fn link_and_trace(linker: &Step, scratch: &Path) -> anyhow::Result<Vec<Unmarked>
     if has_llvm_plugin && is_gold(linker)? {
         inputs.doubt();
     }
-    Ok(inputs.unmarked())
+    Ok(inputs)
 }
 
 fn is_gold(linker: &Step) -> anyhow::Result<bool> {
