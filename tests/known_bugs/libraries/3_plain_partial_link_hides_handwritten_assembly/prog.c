@@ -1,0 +1,7 @@
+void set(int *flag);
+
+int main(void) {
+    int flag = 0;
+    set(&flag);
+    return !flag;
+}

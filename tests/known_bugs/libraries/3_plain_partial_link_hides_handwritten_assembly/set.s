@@ -1,0 +1,3 @@
+	.globl set
+set:	movl $1, (%rdi)
+	ret
