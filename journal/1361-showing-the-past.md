@@ -7,8 +7,9 @@ A job looked for `override` in vain, listed `shots/`, or took a length from `sta
 
 [930](930-inputs-by-name-and-by-listing.md) had failed because it showed one old listing among present answers. Here `done` is still missing for as long as the listing is old, in every thread, so the program takes its old way to its last owed look.
 
-**Polls.** The number of a poll's looks depends on timing, so a poll is never owed. It is shown as it was at the next owed look. A worker polls a thing if it asks again after a sleep or a timed wait, or more than 64 times, or after it has been refused a lock or has found no input since the checkpoint.
-The last covers 970's programs that hear of their producer by `flock` or on standard input. What is shown to a poll is what a native run that was paused would see.
+**Polls.** The number of a poll's looks depends on timing, so a poll is never owed. It is shown as it was at the next owed look. A worker polls a thing if it asks three times with a sleep or a timed wait between, or more than 64 times, or after it has been refused a lock or has found no input since the checkpoint.
+The last covers 970's programs that hear of their producer by `flock` or on standard input. At first two looks made a poll, which gave the present to a program that looks once at its start and once at its end.
+What is shown to a poll is what a native run that was paused would see.
 
 **No silent budget.** No checkpoint is taken while a look is owed. If one is not made within four times its old delay and a minute, the present is shown, and making it later stops the job. Looks count against the limit on readings, which asks for a checkpoint and then refuses to go back.
 

@@ -51,7 +51,7 @@ int main(int argc, char **argv) {
         assert(!pthread_join(thread, NULL));
     } else if (!strcmp(argv[1], "poll")) {
         for (int turn = 0; access("one", F_OK); turn++, usleep(10000))
-            if (list(), turn == 1) fputs("at one\n", stderr);
+            if (list(), turn == 2) fputs("at one\n", stderr);
     } else if (!strcmp(argv[1], "producer")) {
         if (flock(open("producing", O_RDONLY), LOCK_SH | LOCK_NB)) list(), gate("one");
     } else if (!strcmp(argv[1], "demand")) {
@@ -62,4 +62,5 @@ int main(int argc, char **argv) {
         gate("one");
     }
     describe(NULL);
+    if (!strcmp(argv[1], "twice")) gate("two");
 }

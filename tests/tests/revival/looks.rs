@@ -60,6 +60,17 @@ fn every_rank_is_shown_it_each_time_that_the_job_goes_back() {
 }
 
 #[test]
+fn a_job_that_had_seen_the_change_sees_it_at_the_same_look() {
+    let play = Play::on(survey(), NEVER, "twice");
+    deliver(&play.sandbox);
+    play.open("one");
+    await_words(&play.job, "at two");
+    play.go_back();
+    play.open("two");
+    assert_eq!(play.job.finish().success(), [THEN, NOW].concat());
+}
+
+#[test]
 fn a_job_that_waits_for_a_delivery_sees_all_of_it() {
     for scene in ["poll", "producer"] {
         let sandbox = survey();

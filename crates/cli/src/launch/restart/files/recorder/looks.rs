@@ -11,6 +11,8 @@ use std::time::Instant;
 
 /// A worker that asks the same more often between two checkpoints is polling, though it never sleeps.
 const MAX_REPEATS: u32 = 64;
+/// So is one that asks it again after more waits than this.
+const MAX_WAITS: u32 = 1;
 /// So many entries of a listing count as one reading.
 const ENTRIES_PER_READING: usize = 4;
 
@@ -28,9 +30,26 @@ struct Subject {
     target: PathBuf,
     /// The last answer, and the number of its record.
     last: Option<(Answer, usize)>,
-    /// How often each worker has asked, and its [`Inquiry::waits`] when it first did.
-    askers: BTreeMap<WorkerId, (u32, Option<u64>)>,
+    askers: BTreeMap<WorkerId, Asker>,
     is_polled: bool,
+}
+
+/// How often one worker has asked, and how often it had waited since the time before.
+#[derive(Default)]
+struct Asker {
+    repeats: u32,
+    waits: u32,
+    last: Option<u64>,
+}
+
+impl Asker {
+    /// Counts a look with these [`Inquiry::waits`], and tells whether the worker is polling.
+    fn polls(&mut self, waits: Option<u64>) -> bool {
+        let Some(waits) = waits else { return true };
+        self.repeats += 1;
+        self.waits += u32::from(self.last.replace(waits).is_some_and(|last| last != waits));
+        self.repeats > MAX_REPEATS || self.waits > MAX_WAITS
+    }
 }
 
 impl Default for Looks {
@@ -50,9 +69,7 @@ impl Looks {
         let question = question_of(inquiry);
         let subject =
             self.subjects.get_mut(&(inquiry.path.clone().into(), question)).expect("it has been added");
-        let (repeats, waits) = subject.askers.entry(worker).or_insert((0, inquiry.waits));
-        *repeats = repeats.saturating_add(1);
-        if !subject.is_polled && (*repeats > MAX_REPEATS || waits.is_none() || *waits != inquiry.waits) {
+        if !subject.is_polled && subject.askers.entry(worker).or_default().polls(inquiry.waits) {
             subject.is_polled = true;
             self.unsent.push(Record::Polled(subject.place.clone(), question));
         }
