@@ -691,11 +691,15 @@ static void polled_parameters(void) {
     }
 }
 
-// It finds the folder in a way that is not hidden from it.
-static void listed_folder(void) {
-    if (!opendir("results")) CHECK(mkdir("results", 0777) == 0);
+static void make_unless_found(const char *name) {
+    if (!opendir(name)) CHECK(mkdir("results", 0777) == 0);
     be_killed();
 }
+
+static void sought_folder(void) { make_unless_found("results"); }
+
+// It finds the folder in a way that is not hidden from it.
+static void listed_folder(void) { make_unless_found("/proc/self/cwd/results"); }
 
 // Another program delivers `incoming` when this has looked for it in vain, and before `../saved` is made.
 static void polled_input(void) {
@@ -935,6 +939,7 @@ int main(int count, char **arguments) {
     SCENE(childs_move);
     SCENE(lock_file);
     SCENE(polled_parameters);
+    SCENE(sought_folder);
     SCENE(listed_folder);
     SCENE(passed_alarm);
     SCENE(lease);

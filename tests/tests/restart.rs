@@ -1128,6 +1128,8 @@ fn a_folder_that_could_not_be_removed_is_hidden_or_else_fails_the_job() {
         set_back_after(&sandbox, CHECKPOINTS, ":", "common_folder_and_saved", meddling),
         0,
     );
+    let sandbox = Sandbox::new();
+    assert_as_native(&sandbox, set_back_after(&sandbox, NO_CHECKPOINTS, ":", "sought_folder", meddling), 0);
     let said =
         set_back_after(&Sandbox::new(), NO_CHECKPOINTS, ":", "listed_folder", meddling).finish().failure();
     assert!(said.contains("may have taken that work for done"), "{said}");

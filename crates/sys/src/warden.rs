@@ -259,7 +259,7 @@ pub enum Manner {
     Follow,
     /// As `lstat`.
     NoFollow,
-    /// It opens, enters or reads as a link what it finds.
+    /// It uses what it finds, as `open`, `chdir`, `readlink` and `rename` do.
     Open,
     /// It begins a listing.
     List,

@@ -97,6 +97,8 @@ struct Subject {
     /// For each that is to be made again, its index there.
     turns: Vec<usize>,
     repeated: usize,
+    /// After this moment the job had changed it, and had found there what going back has restored.
+    until: Option<SystemTime>,
     /// If it is on this machine's own disks, those. Other machines' namesakes do not count.
     disks: Option<u64>,
 }
@@ -116,16 +118,19 @@ pub struct Past {
     is_overdue: bool,
 }
 
+/// Those of one incarnation, each with what differs now.
+#[derive(Default)]
+struct Run<'a> {
+    looks: Vec<(&'a Look, Option<Difference>)>,
+    is_polled: bool,
+}
+
 impl Subject {
     /// The job may have gone back to one checkpoint several times. Of its `runs`, the one that has come furthest is repeated.
-    fn of(
-        runs: Vec<(Vec<&Look>, bool)>,
-        disks: u64,
-        compare: &impl Fn(&Look) -> Option<Difference>,
-    ) -> Option<Self> {
+    fn of(runs: Vec<Run>, disks: u64) -> Option<Self> {
         let mut all = Vec::new();
-        for (run, (looks, is_polled)) in runs.iter().enumerate() {
-            all.extend(looks.iter().map(|&look| (look, compare(look), (!is_polled).then_some(run))));
+        for (number, run) in runs.iter().enumerate() {
+            all.extend(run.looks.iter().map(|it| (it.0, it.1.clone(), (!run.is_polled).then_some(number))));
         }
         let mut differing = all.iter().filter(|it| it.1.is_some()).peekable();
         differing.peek()?;
@@ -140,7 +145,7 @@ impl Subject {
         };
         let turns = (0..runs.len()).map(turns_of).max_by_key(Vec::len)?;
         let history = all.into_iter().map(|(look, difference, _)| (look.clone(), difference)).collect();
-        Some(Self { history, turns, repeated: 0, disks })
+        Some(Self { history, turns, repeated: 0, until: None, disks })
     }
 
     fn turn(&self, number: usize) -> Option<&Look> {
@@ -153,28 +158,39 @@ impl Subject {
 }
 
 impl Past {
-    /// For a machine with these disks, once the job's own changes have been undone. `compare` looks at the present.
-    pub fn of(log: &UndoLog, disks: u64, compare: impl Fn(&Look) -> Option<Difference>) -> Self {
-        let (mut all, mut run) = (BTreeMap::<_, BTreeMap<_, (Vec<_>, bool)>>::new(), 0);
+    /// For a machine with these disks, once the job's own changes have been undone. `compare` looks at the present, and is given
+    /// the names that the job had changed before each look.
+    pub fn of(
+        log: &UndoLog,
+        disks: u64,
+        compare: impl Fn(&Look, &BTreeSet<&Path>) -> Option<Difference>,
+    ) -> Self {
+        let (mut all, mut run) = (BTreeMap::<_, BTreeMap<_, Run>>::new(), 0);
+        let (mut changed, mut ends, mut latest) = (BTreeSet::new(), BTreeMap::new(), SystemTime::UNIX_EPOCH);
         for record in log.records() {
             match record {
-                Record::Looked(look) => all
-                    .entry((look.place.path(), look.question))
-                    .or_default()
-                    .entry(run)
-                    .or_default()
-                    .0
-                    .push(&**look),
-                Record::Polled(place, question) => {
-                    all.entry((place.path(), *question)).or_default().entry(run).or_default().1 = true
+                Record::Looked(look) => {
+                    latest = latest.max(look.seen.time);
+                    let runs = all.entry((look.place.path(), look.question)).or_default();
+                    runs.entry(run).or_default().looks.push((look, compare(look, &changed)));
                 }
-                Record::PutBack => run += 1,
+                Record::Polled(place, question) => {
+                    all.entry((place.path(), *question)).or_default().entry(run).or_default().is_polled = true
+                }
+                Record::Name(place, _) => {
+                    changed.insert(place.path());
+                    ends.entry(place.path()).or_insert(latest);
+                }
+                Record::PutBack => (run, changed) = (run + 1, BTreeSet::new()),
                 Record::Failed => all.clear(),
                 _ => {}
             }
         }
         let subjects = BTreeMap::from_iter(all.into_iter().filter_map(|((path, question), runs)| {
-            Some(((path.into(), question), Subject::of(runs.into_values().collect(), disks, &compare)?))
+            let subject = Subject::of(runs.into_values().collect(), disks)?;
+            let until =
+                ends.get(Path::new(&subject.history[0].0.target)).filter(|_| question != Question::Entries);
+            Some(((path.into(), question), Subject { until: until.copied(), ..subject }))
         }));
         let ages = subjects.values().filter_map(|it| Some(it.turn(it.turns.len().checked_sub(1)?)?.age));
         let patience = ages.max().unwrap_or_default() * SLOWDOWN + GRACE;
@@ -208,6 +224,9 @@ impl Past {
         let moment = subject.owed().map(|it| it.seen.time).or_else(next).max(self.shown);
         let index = subject.history.iter().rposition(|it| Some(it.0.seen.time) <= moment).unwrap_or(0);
         match subject.history[index].clone() {
+            _ if subject.owed().is_none() && subject.until.is_some_and(|it| Some(it) < moment) => {
+                View::Present
+            }
             (_, None) => View::Present,
             (look, Some(mut difference)) => {
                 if let Difference::Entries(names) = &mut difference {
@@ -291,7 +310,8 @@ mod tests {
 
         fn goes_back(&mut self) {
             self.add(Record::PutBack);
-            self.past = Past::of(&self.log, 0, |look| (look.answer != found(9)).then_some(Difference::Whole));
+            self.past =
+                Past::of(&self.log, 0, |look, _| (look.answer != found(9)).then_some(Difference::Whole));
         }
 
         fn looks(&mut self, name: &str) -> Option<u64> {
@@ -324,6 +344,16 @@ mod tests {
         [("flag", 0), ("flag", 1), ("a", 5), ("flag", 2)].into_iter().for_each(|it| job.sees(it.0, it.1));
         job.goes_back();
         assert_eq!(["flag", "flag", "a", "flag"].map(|name| job.looks(name).unwrap()), [1, 1, 5, 9]);
+    }
+
+    #[test]
+    fn what_the_job_went_on_to_take_is_there_again_in_time() {
+        let mut job = Job::default();
+        job.sees("task", 0);
+        job.add(Record::Name(place("task"), crate::restart::Was::Nothing));
+        job.sees("a", 1);
+        job.goes_back();
+        assert_eq!(["task", "task", "a"].map(|name| job.looks(name).unwrap()), [0, 9, 1]);
     }
 
     #[test]

@@ -38,8 +38,10 @@ fn manner_of(call: SystemCall) -> Option<(Manner, usize)> {
         SYS_faccessat => (Manner::Follow, 1),
         SYS_newfstatat | SYS_faccessat2 => (by(fourth), 1),
         SYS_statx => (by(third), 1),
-        SYS_chdir | SYS_readlink => (Manner::Open, 0),
-        SYS_readlinkat => (Manner::Open, 1),
+        SYS_chdir | SYS_readlink | SYS_rename | SYS_unlink | SYS_rmdir | SYS_truncate | SYS_chmod => {
+            (Manner::Open, 0)
+        }
+        SYS_readlinkat | SYS_renameat | SYS_renameat2 | SYS_unlinkat | SYS_fchmodat => (Manner::Open, 1),
         SYS_open if second & O_CREAT == 0 => (Manner::Open, 0),
         SYS_openat if third & O_CREAT == 0 => (Manner::Open, 1),
         SYS_getdents64 => (Manner::List, 1),
@@ -102,7 +104,7 @@ pub(super) fn make(
             Some(Showing::Thing(Some(measure))) => (show(call, index, measure), false),
             _ => (real(call), true),
         };
-        runtime::privately(|| inquiry.filter(|_| is_present).map(|inquiry| report(inquiry, result)));
+        runtime::privately(|| inquiry.filter(|_| is_present).map(|inquiry| report(call, inquiry, result)));
         result
     };
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(look))
@@ -121,17 +123,19 @@ fn ask(inquiry: &Inquiry) -> Option<Showing> {
     Some(showing)
 }
 
-fn report(inquiry: Inquiry, result: Result<usize, Errno>) {
+fn report(call: SystemCall, inquiry: Inquiry, result: Result<usize, Errno>) {
     let flags = if inquiry.manner == Manner::NoFollow { AtFlags::SYMLINK_NOFOLLOW } else { AtFlags::empty() };
     let is_there = result != Err(Errno::NOENT);
-    let found = match is_there.then(|| statat(CWD, Path::new(&inquiry.path), flags)) {
+    // A rename fails in the same way if its other name leads nowhere.
+    let may_be_there = is_there || [SYS_rename, SYS_renameat, SYS_renameat2].contains(&call.number);
+    let found = match may_be_there.then(|| statat(CWD, Path::new(&inquiry.path), flags)) {
         Some(Ok(it)) => Some(Measure {
             mode: it.st_mode,
             length: it.st_size as u64,
             modified: (it.st_mtime, it.st_mtime_nsec as i64),
         }),
-        None => None,
-        Some(Err(_)) => return,
+        None | Some(Err(Errno::NOENT)) if !is_there => None,
+        _ => return,
     };
     notify(&FromWorker::Found(inquiry, found));
     HAS_UNLOGGED.set(true);

@@ -71,17 +71,18 @@ pub fn list(path: &Path) -> io::Result<BTreeMap<OsString, u8>> {
 /// What a machine with these disks has to show. The job's own changes must have been undone.
 pub fn past(log: &UndoLog, disks: u64) -> Past {
     let own = Own::of(log);
-    Past::of(log, disks, |look| compare(&own, look, disks))
+    Past::of(log, disks, |look, changed| compare(&own, look, changed, disks))
 }
 
 /// What other programs have changed of an answer. What cannot be looked at here, the program cannot look at either.
-fn compare(own: &Own, look: &Look, disks: u64) -> Option<Difference> {
+fn compare(own: &Own, look: &Look, changed: &BTreeSet<&Path>, disks: u64) -> Option<Difference> {
     let (path, target) = (look.place.path(), Path::new(&look.target));
     // Machines may have files of their own under one name, but a new one shows that the other machine shares it.
     let is_here = look.place.disks.is_none_or(|its| its == disks);
     let is_others = |target: &Path, now: Option<&Metadata>| {
         (is_here || now.is_some_and(|it| stamp_of(it).1 > look.seen.time))
-            && !own.has_name(target)
+            && !changed.contains(target)
+            && !own.has_unlogged_name(target)
             && !now.is_some_and(|it| it.is_file() && own.has_file(it))
             && !path.ancestors().any(|it| own.has_logged(it) && it.is_symlink())
     };

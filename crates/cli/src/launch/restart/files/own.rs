@@ -105,8 +105,12 @@ impl<'a> Own<'a> {
 
     /// Whether it may have put there what now has this name, or have taken away what the job had found there.
     pub fn has_name(&self, path: &Path) -> bool {
+        self.has_logged(path) || self.has_unlogged_name(path)
+    }
+
+    /// The same, by way of a child or of a directory above it.
+    pub fn has_unlogged_name(&self, path: &Path) -> bool {
         match fs::symlink_metadata(path) {
-            _ if self.has_logged(path) => true,
             Ok(status) => self.children.may_have_made(&status),
             Err(_) => {
                 self.has_child

@@ -228,7 +228,8 @@ impl Recorder {
         if !self.records.is_empty() || self.unsent_since.is_some() {
             self.unsent_since = None;
             self.records.append(&mut self.unsent);
-            self.records.extend(self.looks.take());
+            // A look that precedes a change in the log is known not to have seen that.
+            self.records.splice(..0, self.looks.take());
         }
         std::mem::take(&mut self.records)
     }
