@@ -159,7 +159,7 @@ def wrong_systems(build, folder):
         records.mkdir()
         if boast:
             (records / boast).write_text("|" * (10**7 if "sweeps" in program else 1000))
-        seconds = 30 if wanted and not boast else 0.3  # a complaint ends the program
+        seconds = HANG_S - 30 if wanted and not boast else 0.3  # a complaint ends the program
         settings = [f"folder={records}", f"seconds={seconds}", "round_ms=50", "locks=4", "team=2"]
         settings += ["gap=2"] * ("relay" in program)
         subprocess.run([*launcher, build / program, *settings], timeout=HANG_S, capture_output=True, check=False)
