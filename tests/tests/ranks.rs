@@ -136,6 +136,7 @@ cases! {
         do_so_in_a_second_thread on 3, 3;
         do_so_in_many_threads_at_once on 3, 3;
         are_given_up_while_another_thread_waits_at_a_barrier on 2, 2;
+        do_not_make_closing_a_log_a_publication on 2, 2;
     }
     signals {
         own_handlers_get_only_real_faults on 2, 2;
@@ -729,8 +730,10 @@ fn a_files_lock_passes_writes_on_in_rust_and_in_any_mode() {
     for mode in ["stop", "continue", "restart"] {
         let options = format!("--nodes 3 --ranks 3 --on-failure {mode} --failure-timeout 1h");
         assert_eq!(sandbox.run(&format!("run {options} -- ./file_lock")).success(), "150\n", "under {mode}");
-        let job = run("kernel_locks", "pass_writes_on", &options, MECHANISMS[0]);
-        assert_eq!(job.success(), "ok\n".repeat(3), "under {mode}");
+        for case in ["pass_writes_on", "are_given_up_by_closing_another_descriptor"] {
+            let job = run("kernel_locks", case, &options, MECHANISMS[0]);
+            assert_eq!(job.success(), "ok\n".repeat(3), "{case} under {mode}");
+        }
     }
 }
 

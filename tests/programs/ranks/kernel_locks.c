@@ -106,5 +106,44 @@ static void are_given_up_while_another_thread_waits_at_a_barrier(void) {
     if (rank == 0) OK(pthread_join(second, NULL));
 }
 
+/* A record lock ends when any descriptor of its file is closed, and the others when the last duplicate is. */
+static void are_given_up_by_closing_another_descriptor(void) {
+    enum { DUPLICATE, OPENED_AGAIN, STREAM, LAST_OF_FLOCK, LAST_OF_OPEN_FILE, OTHERS };
+    shared = region("shared", sizeof *shared);
+    for (int way = 0; way < OTHERS; way++) {
+        int is_last = way >= LAST_OF_FLOCK;
+        for (int turn = 0; turn < TURNS; turn++) {
+            take(way == LAST_OF_FLOCK ? FLOCK : is_last ? OPEN_FILE : LOCKF);
+            int other = way == OPENED_AGAIN ? open("lock", O_RDONLY) : dup(file);
+            if (is_last) OK(close(file));
+            shared->counts[way]++;
+            OK(way == STREAM ? fclose(fdopen(other, "r")) : close(other));
+            usleep(3000);
+            if (!is_last) OK(close(file));
+        }
+        BARRIER();
+    }
+    for (int way = 0; way < OTHERS; way++) EQUAL(1000 * way + shared->counts[way], 1000 * way + TURNS * ranks);
+}
+
+/* Had the close been a publication, the exit could not discard the section, and would leave its lock locked. */
+static void do_not_make_closing_a_log_a_publication(void) {
+    struct { pthread_mutex_t lock; long half; } *guarded = region("guarded", sizeof *guarded);
+    take(LOCKF), give(LOCKF);
+    BARRIER();
+    if (rank == 1) {
+        OK(pthread_mutex_lock(&guarded->lock));
+        guarded->half = 1;
+        OK(fclose(fopen("log", "a")));
+        puts("ok"), exit(0);
+    }
+    lockclock_barrier();
+    int error = pthread_mutex_lock(&guarded->lock);
+    CHECK(error == 0 || error == EOWNERDEAD);
+    EQUAL(guarded->half, 0);
+    OK(pthread_mutex_unlock(&guarded->lock));
+}
+
 MAIN(CASE(pass_writes_on), CASE(do_so_in_a_second_thread), CASE(do_so_in_many_threads_at_once),
-     CASE(are_given_up_while_another_thread_waits_at_a_barrier))
+     CASE(are_given_up_while_another_thread_waits_at_a_barrier), CASE(are_given_up_by_closing_another_descriptor),
+     CASE(do_not_make_closing_a_log_a_publication))

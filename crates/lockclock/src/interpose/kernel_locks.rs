@@ -3,6 +3,7 @@
 //! A program may guard a region with one. So a rank publishes before it gives one up, and looks for news once it has taken one.
 //! It does so [out of turn](out_of_turn), whatever its other threads hold or wait for, and for all of them at once.
 
+use super::locked_files;
 use crate::next;
 use crate::runtime::{self, out_of_turn};
 use libc::c_int;
@@ -12,6 +13,7 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// For each descriptor, whether a lock has been taken by way of it. The last stands for all higher ones too, and is never cleared.
+/// Unlike [`locked_files`], this still holds when a restart has made the file anew.
 static HAS_LOCKED: [AtomicBool; 1024] = [const { AtomicBool::new(false) }; _];
 
 thread_local! {
@@ -25,9 +27,11 @@ pub fn keep_apart() {
 
 /// Whether the caller is the program of one of several ranks, and may make a call.
 pub fn order_memory() -> bool {
-    runtime::joined()
-        && !matches!(runtime::welcome().job.mode, Mode::Threads | Mode::Ranks(1))
-        && out_of_turn::is_possible()
+    runtime::joined() && has_other_ranks() && out_of_turn::is_possible()
+}
+
+fn has_other_ranks() -> bool {
+    !matches!(runtime::welcome().job.mode, Mode::Threads | Mode::Ranks(1))
 }
 
 fn synchronise(call: impl FnOnce() -> Call) {
@@ -54,21 +58,26 @@ pub fn note_descriptor(file: c_int) {
     if let Ok(file) = usize::try_from(file) {
         HAS_LOCKED[file.min(HAS_LOCKED.len() - 1)].store(true, Relaxed);
     }
+    if !runtime::joined() || has_other_ranks() {
+        locked_files::insert(file);
+    }
 }
 
-/// To be called before a descriptor is closed, which gives its locks up.
-pub fn before_close(file: c_int) {
-    let Ok(file) = usize::try_from(file) else { return };
+/// To be called before a descriptor is closed, which may give up a lock that any descriptor of its file has taken.
+pub fn before_close(descriptor: c_int) {
+    let Ok(file) = usize::try_from(descriptor) else { return };
     let last = HAS_LOCKED.len() - 1;
     if HAS_LOCKED[file.min(last)].load(Relaxed) && order_memory() {
         HAS_LOCKED[file.min(last)].store(file >= last, Relaxed);
+        before_giving();
+    } else if !locked_files::is_empty() && order_memory() && locked_files::may_contain(descriptor) {
         before_giving();
     }
 }
 
 /// The same for many.
 pub(super) fn before_closing_range() {
-    if HAS_LOCKED.iter().any(|has| has.load(Relaxed)) {
+    if !locked_files::is_empty() || HAS_LOCKED.iter().any(|has| has.load(Relaxed)) {
         before_giving();
     }
 }

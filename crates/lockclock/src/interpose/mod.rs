@@ -6,6 +6,7 @@ mod exec;
 mod files;
 mod foreign;
 pub mod kernel_locks;
+mod locked_files;
 mod messages;
 pub mod rebind;
 mod signals;
