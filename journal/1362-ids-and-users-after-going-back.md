@@ -13,3 +13,5 @@ What stays is that another program cannot use an id from before the failure.
 A change of user, group, root or mounts is now logged as irreversible before it is made. The job runs on as it does natively, and a failure stops it with that reason, before any file is touched. A call that leaves the ids as they are does not count.
 
 Refusing the call itself was the other option. It would end jobs in which nothing fails, and gain nothing.
+
+**A second reading** found that the argument against a fix holds only for a sender outside the job. The `kill` of the job's own child could be translated.

@@ -12,3 +12,5 @@ The bit is used only on file systems that are known to keep it. Only local ones 
 **What stays: claims by `unlink` or `rename`.** Take two histories. In one the worker removes the task and its machine is lost. In the other it is lost just before, and a rival removes the task. The living machines have the same log and the same files in both.
 The task must be put back in the first and not in the second, so no rule for going back is right in both. A stop would strike the first too, which is any job that loses a machine while it removes files.
 Only a different call could leave evidence: a rename to a private name in the task's folder, which a rival that scans that folder would take for a task.
+
+**A second reading** found that this holds only for a bare `unlink`. A `rename` to the claimant's own name leaves evidence, and the private name could lie in any writable folder of the same mount.

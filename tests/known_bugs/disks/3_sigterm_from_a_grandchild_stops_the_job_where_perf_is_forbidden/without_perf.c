@@ -1,0 +1,1 @@
+../../../programs/without_perf.c
