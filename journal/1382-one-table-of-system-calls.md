@@ -13,3 +13,5 @@ Now each call has one row: the services that see it, in order, or that it is har
 `io_uring` fails in that way too, since the kernel uses its buffers long after the call. Calls that administer a machine, or reach into a process, stop the job by name.
 
 **Not done.** The shapes of arguments are still a list of their own (`base/signature.rs`), since they depend on the arguments' values. Several services still test the number again. Ranks under `restart` keep their own short chain, and use only the rows' effects.
+
+**Wrong at first.** One service had an arm for every other call, by which paths in `/proc` were translated after going back. The rows missed it, and a test of restarts found that. No service may have such an arm.

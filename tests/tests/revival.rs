@@ -266,15 +266,12 @@ fn the_name_of_a_socket_is_taken_back() {
 
 #[test]
 fn whatever_is_not_known_to_be_harmless_is_not_done_twice() {
-    let scenes = [
-        ("queue", "message queue"),
-        ("device", "/dev/ptmx"),
-        ("asynchronous", "io_submit"),
-        ("unheard_of", "call 9999"),
-    ];
+    let scenes = [("queue", "message queue"), ("device", "/dev/ptmx"), ("asynchronous", "io_submit")];
     for (scene, words) in scenes {
         Play::start(NEVER, scene).assert_cannot_go_back(words);
     }
+    // Only a rank's unknown calls reach the kernel.
+    Play::start(&format!("--ranks 2 {NEVER}"), "unheard_of").assert_cannot_go_back("call 9999");
 }
 
 #[test]

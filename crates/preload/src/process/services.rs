@@ -5,6 +5,7 @@ use crate::atomics::{self, spinning};
 use crate::base::context::{MAIN, is_alone, me};
 use crate::base::rights;
 use crate::base::signal_set::Signals;
+use crate::base::signals::HAS_FORMER_ID;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::system_calls::{self, Service};
 use crate::remote::vacancies;
@@ -13,8 +14,8 @@ use crate::services::{mappings, output, settings, streams};
 use crate::synchronisation;
 use crate::trap::sequel::Sequel;
 use crate::trap::{
-    attachments, channels, confinement, delivery, first_thread, forward, numbers, pointers, record_locks,
-    strays,
+    attachments, channels, confinement, delivery, first_thread, forward, numbers, own_entry, pointers,
+    record_locks, strays,
 };
 use libc::{c_int, ucontext_t};
 use lockclock::runtime;
@@ -82,7 +83,7 @@ fn serve(service: Service, call: SystemCall) -> Emulated {
         Attachments => return attachments::attach(call),
         Completions => return Some(pointers::take_completions(call)),
         Confinement => return confinement::make(call),
-        Descriptors => return forward::if_foreign(call),
+        Descriptors => return on_former_entry(call).or_else(|| forward::if_foreign(call)),
         DescriptorNumbers => return numbers::guard(call),
         FirstThread => return first_thread::emulate(call),
         Futexes => return atomics::futex::emulate(call),
@@ -113,6 +114,11 @@ fn serve(service: Service, call: SystemCall) -> Emulated {
         | TimerMoments => {}
     }
     None
+}
+
+/// Makes a call whose path is in `/proc`, under the id that the program had before it went back.
+fn on_former_entry(call: SystemCall) -> Emulated {
+    if HAS_FORMER_ID.get() { own_entry::make_on(call) } else { None }
 }
 
 fn read_input(buffer: usize) -> Emulated {

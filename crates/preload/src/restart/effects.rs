@@ -96,6 +96,7 @@ pub fn change_of(call: SystemCall) -> Option<Change> {
         }
         Effect::Irreversible(what) if [SYS_accept, SYS_accept4].contains(&call.number) => talking(what),
         Effect::Irreversible(what) => irreversible(what),
+        Effect::Unknown => irreversible(&format!("made system call {}", call.number)),
     }
 }
 

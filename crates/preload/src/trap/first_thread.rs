@@ -1,10 +1,10 @@
 //! `main`'s thread has the number of its process, by which programs know it. Here it is that process's second thread, so
 //! it is told the process's number, and the calls that name a thread by that are given its own.
 
-use super::{delivery, own_entry};
+use super::delivery;
 use crate::base::context::{MAIN, me};
 use crate::base::signal_set::SIGNALS;
-use crate::base::signals::{HAS_FORMER_ID, KNOWS_ITS_ID, Sent, mains_process, own_process, programs_thread};
+use crate::base::signals::{KNOWS_ITS_ID, Sent, mains_process, own_process, programs_thread};
 use crate::base::system_call::{Emulated, SystemCall};
 use libc::c_int;
 
@@ -36,7 +36,6 @@ pub fn emulate(call: SystemCall) -> Emulated {
         SYS_setpriority | SYS_getpriority if first == PRIO_PROCESS as c_int => 1,
         SYS_ioprio_set | SYS_ioprio_get if first == IOPRIO_WHO_PROCESS => 1,
         SYS_perf_event_open => 1,
-        _ if HAS_FORMER_ID.get() => return own_entry::make_on(call),
         _ => return None,
     };
     // On another machine, a thread may have that number by chance.

@@ -13,7 +13,7 @@ pub mod forward;
 mod forwarded;
 mod messages;
 pub mod numbers;
-mod own_entry;
+pub mod own_entry;
 pub mod place;
 pub mod pointers;
 mod polling;

@@ -23,7 +23,7 @@ pub(super) fn is_child(id: pid_t) -> bool {
 }
 
 /// Does a call on a name below `/proc/ID`.
-pub(super) fn make_on(call: SystemCall) -> Emulated {
+pub fn make_on(call: SystemCall) -> Emulated {
     let index = call.signature().iter().position(|it| matches!(it, Argument::Pointer(Use::Text)))?;
     let name = call.text(index)?.to_bytes().strip_prefix(b"/proc/")?;
     let is_first_id = |part: &[u8]| str::from_utf8(part).is_ok_and(|it| it.parse() == Ok(mains_process()));

@@ -36,7 +36,7 @@ pub enum Service {
     Clocks,
     Completions,
     Confinement,
-    /// The descriptor may be another thread's, or a path may name one that is.
+    /// The descriptor may be another thread's. A path may name one that is, or the program's entry in `/proc`.
     Descriptors,
     DescriptorNumbers,
     Exit,
@@ -87,14 +87,11 @@ pub enum Effect {
     Confining,
     /// With the words that follow "the program".
     Irreversible(&'static str),
+    Unknown,
 }
 
 /// For a call that is newer than the table, or obsolete. Ranks' calls are not refused, so its effect still counts.
-const UNLISTED: Row = Row {
-    calls: &[],
-    support: Support::Absent,
-    effect: Effect::Irreversible("made a system call that lockclock does not know"),
-};
+const UNLISTED: Row = Row { calls: &[], support: Support::Absent, effect: Effect::Unknown };
 
 static BY_NUMBER: [&Row; NUMBERS] = {
     let (mut rows, mut index) = ([&UNLISTED; NUMBERS], 0);

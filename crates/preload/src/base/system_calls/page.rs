@@ -33,7 +33,7 @@ fn meaning(effect: Effect) -> &'static str {
         Effect::Undone => "goes back, and undoes it",
         Effect::Judged => "goes back, unless it has reached another program or changed a file for good",
         Effect::Confining => "has had no checkpoint since",
-        Effect::Irreversible(_) => "stops, unless a checkpoint has followed",
+        Effect::Irreversible(_) | Effect::Unknown => "stops, unless a checkpoint has followed",
     }
 }
 
