@@ -271,7 +271,7 @@ fn whatever_is_not_known_to_be_harmless_is_not_done_twice() {
         Play::start(NEVER, scene).assert_cannot_go_back(words);
     }
     // Only a rank's unknown calls reach the kernel.
-    Play::start(&format!("--ranks 2 {NEVER}"), "unheard_of").assert_cannot_go_back("call 9999");
+    Play::start(&format!("--ranks 1 {NEVER}"), "unheard_of").assert_cannot_go_back("call 9999");
 }
 
 #[test]
