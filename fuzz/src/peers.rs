@@ -174,11 +174,15 @@ fn program(worker: WorkerId, step: u64) -> Request {
             .into_iter()
             .collect()
     };
-    let acquire =
-        |lock, wait| Request::Acquire { lock, wait, written: Vec::new(), unlocked: Within::Anywhere };
+    let acquire = |lock, wait| Request::Acquire {
+        lock,
+        wait,
+        written: Vec::new(),
+        unlocked: Within::Anywhere,
+        counting: Vec::new(),
+    };
     let release = |lock, changes| {
         Request::Release(lockclock_protocol::request::Release {
-            joined: 0,
             lock,
             changes,
             opened: Vec::new(),
@@ -188,7 +192,6 @@ fn program(worker: WorkerId, step: u64) -> Request {
             leaves_cut_section: false,
             promise: lockclock_protocol::request::Promise::IfChanged,
             unlocked: Unlocked::PassedOn(Within::NOWHERE),
-            is_posted: false,
         })
     };
     let ask = |question| Request::Ask { question, oldest: None };

@@ -181,6 +181,83 @@ fn a_job_that_restarts_outlives_the_first_machine() {
     assert_eq!(finished.success(), "begun\ndone\n");
 }
 
+impl Site {
+    /// Starts `./prompted` under `restart`, and waits for its first line.
+    fn start_prompted(&self) -> Running {
+        self.sandbox.compile("tests/programs/prompted.c", &[]);
+        let restart = "--on-failure restart --checkpoint-every 100ms --failure-timeout 3s";
+        let job = self.run(&format!("{HOSTS} {restart} --name {} -- ./prompted", self.sandbox.job_name()));
+        self.prompt(1);
+        job.await_output("line 1");
+        self.await_checkpoints();
+        job
+    }
+
+    /// Has that print a line.
+    fn prompt(&self, line: u32) {
+        fs::write(self.sandbox.path(&format!("say-{line}")), "").unwrap();
+        eventually("the line", || self.sandbox.path(&format!("said-{line}")).exists().then_some(()));
+    }
+
+    /// Returns when all that has been printed is in a checkpoint, and any command has acknowledged it.
+    fn await_checkpoints(&self) {
+        let count = || self.sandbox.status()?["restart"]["checkpoints"].as_u64();
+        let before = eventually("a status", count);
+        eventually("checkpoints", || count().filter(|&count| count > before + 3));
+    }
+
+    fn attach(&self) -> Running {
+        self.shell(&format!("exec ./lockclock attach --name {}", self.sandbox.job_name()))
+    }
+}
+
+#[test]
+fn a_job_outlives_its_commands_and_a_machine_and_each_line_comes_once() {
+    let Some(site) = Site::new() else { return };
+    let first = site.start_prompted();
+    assert!(site.attach().finish().failure().contains("no such job has lost its command"));
+    signal(first.pid(), Signal::HUP);
+    let first = first.finish();
+    assert!(first.stdout == "line 1\n" && first.stderr.contains("lockclock attach"), "{first:?}");
+
+    site.prompt(2);
+    site.await_checkpoints();
+    signal(parent(node_pid(&await_workers(&site.sandbox, 1), 0)), Signal::KILL);
+    eventually("a restart", || {
+        site.sandbox.status().filter(|it| it["restart"]["restarts"].as_u64() > Some(0))
+    });
+    let second = site.attach();
+    second.await_output("line 2");
+    site.await_checkpoints();
+    signal(second.pid(), Signal::KILL);
+    let second = second.finish();
+    assert!(second.stdout == "line 2\n" && second.stderr.contains("127.0.0.1 was lost"), "{second:?}");
+
+    site.prompt(3);
+    let last = site.attach().finish();
+    assert_eq!((last.status.code(), &*last.stdout), (Some(7), "line 3\n"), "{last:?}");
+    assert_nothing_left(&site.sandbox);
+    assert!(site.attach().finish().failure().contains("no such job has lost its command"));
+}
+
+#[test]
+fn an_interrupt_ends_a_job_that_could_outlive_its_command() {
+    for is_attached in [false, true] {
+        let Some(site) = Site::new() else { return };
+        let mut job = site.start_prompted();
+        if is_attached {
+            signal(job.pid(), Signal::KILL);
+            job.finish();
+            site.prompt(2);
+            job = site.attach();
+            job.await_output("line 2");
+        }
+        signal(job.pid(), Signal::INT);
+        assert_eq!(job.finish().status.code(), Some(130));
+        assert_nothing_left(&site.sandbox);
+    }
+}
+
 #[test]
 fn a_job_outlives_sigterm_to_its_connections_and_is_resumed_only_by_its_own_program() {
     let Some(site) = Site::new() else { return };

@@ -144,3 +144,46 @@ fn a_job_starts_though_all_ports_have_been_claimed() {
         assert!(!beside_claims(16_008, options).0.is_empty());
     }
 }
+
+#[test]
+fn a_program_behind_timeout_or_env_is_spread_and_one_behind_taskset_or_a_script_is_refused() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/processes_of_team.c", &["-fopenmp"]);
+    let wrapped = "run -- timeout -k 1 1h nice -n1 /usr/bin/env OMP_NUM_THREADS=2 ./processes_of_team";
+    assert_eq!(sandbox.run(wrapped).success(), "2 apart\n");
+    for wrapper in ["taskset 1", "env -i", "sh"] {
+        let job = sandbox.run(&format!("run -- {wrapper} ./processes_of_team"));
+        assert!(job.status.code() == Some(70) && job.stderr.contains("would run on one machine"), "{job:?}");
+    }
+}
+
+#[test]
+fn a_soft_limit_on_addresses_is_lifted_and_a_hard_one_is_named_by_the_job_and_the_doctor() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/processes_of_team.c", &["-fopenmp"]);
+    for letter in ['v', 'd'] {
+        let run = |kind, command: &str| {
+            let script = format!("ulimit {kind} -{letter} 64000000; OMP_NUM_THREADS=3 ./lockclock {command}");
+            sandbox.shell(&script).finish()
+        };
+        let name = format!("`ulimit -{letter}`");
+        assert_eq!(run("-S", "run -- ./processes_of_team").success(), "3 apart\n");
+        let job = run("", "run -- ./processes_of_team");
+        assert!(job.status.code() == Some(70) && job.stderr.contains(&name), "{job:?}");
+        let doctor = run("", &format!("doctor --port {}", free_ports()));
+        assert!(!doctor.status.success() && doctor.stdout.contains(&name), "{doctor:?}");
+    }
+}
+
+#[test]
+fn the_doctor_promises_no_job_on_an_older_kernel_or_with_a_limit_on_files() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_plain("tests/programs/older_kernel.c", &[]);
+    for (cause, words) in
+        [("./older_kernel", "need Linux 5.11"), ("ulimit -f 1000000;", "ulimit -f unlimited")]
+    {
+        let doctor = sandbox.shell(&format!("{cause} ./lockclock doctor --port {}", free_ports())).finish();
+        assert!(!doctor.status.success() && doctor.stdout.contains(words), "{doctor:?}");
+        assert!(!doctor.stdout.contains("Jobs will run"), "{doctor:?}");
+    }
+}

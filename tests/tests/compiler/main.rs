@@ -2,6 +2,7 @@
 
 mod accesses;
 mod binding;
+mod posting;
 mod tools;
 mod verdicts;
 

@@ -3,6 +3,9 @@
 mod access;
 mod escapes;
 mod listing;
+mod loops;
+mod merges;
+mod posting;
 mod sites;
 mod thunks;
 

@@ -40,8 +40,8 @@ pub enum Place {
     OwnThreads,
     Loads,
     LibraryPlaces,
-    /// Only a lock, like the next two.
-    Lending,
+    Stacks,
+    /// Only a lock, like the next.
     Atomics,
     Loading,
     /// Only a lock.
@@ -70,9 +70,14 @@ pub enum Place {
     OptionScan,
     SystemLog,
     AccountLists,
+    Debts,
+    Semaphores,
+    SharedCode,
     /// Only a lock, like the next.
     StandardOutput,
     StandardError,
+    ThreadPrivates,
+    AffinityFormat,
 }
 
 impl Place {

@@ -6,6 +6,7 @@ use crate::base::program::{Routine, program};
 use crate::base::signal_set::Signals;
 use crate::base::{guards, rights, single_thread, stack, stop};
 use crate::libraries;
+use crate::services::stacks;
 use crate::synchronisation::synchronise;
 use crate::threads::surroundings::Surroundings;
 use crate::threads::{handles, join};
@@ -40,8 +41,8 @@ pub struct Launch {
     /// `main` has its own.
     pub surroundings: Option<Surroundings>,
     pub files: Vec<Identity>,
-    /// The stacks of others that it can reach.
-    pub lenders: Vec<Range<usize>>,
+    /// Its creator's stack, into which its argument often points.
+    pub creators_stack: Range<usize>,
 }
 
 impl Launch {
@@ -60,7 +61,7 @@ impl Launch {
             confinement: Confinement::capture(),
             surroundings: None,
             files,
-            lenders: Vec::new(),
+            creators_stack: 0..0,
         }
     }
 
@@ -142,13 +143,14 @@ fn create(
     blocked: Option<Signals>,
 ) -> Result<(), Refusal> {
     rights::refuse_own_root();
+    crate::posted::riding::end();
     crate::trap::processor_timers::refuse_threads();
     let launch = Launch {
         handle,
         role,
         blocked: blocked.unwrap_or_else(Signals::blocked),
         surroundings: Some(Surroundings::capture(role)),
-        lenders: stack::lend(),
+        creators_stack: stacks::share_own(),
         ..Launch::new(routine, argument, stack_bytes)
     };
     let start = Start { bytes: postcard::to_stdvec(&launch).expect("a launch can be encoded"), place };

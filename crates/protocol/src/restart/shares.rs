@@ -88,6 +88,21 @@ impl<'de> Deserialize<'de> for Contents {
     }
 }
 
+/// Memory that a checkpoint reads.
+pub trait PageSource {
+    /// Copies so many pages, each to a buffer that the checkpoint may keep.
+    fn copy(&mut self, first: Page, count: usize) -> std::io::Result<Vec<Box<PageBytes>>>;
+
+    /// Takes back one that it does not.
+    fn reuse(&mut self, _buffer: Box<PageBytes>) {}
+}
+
+impl<F: FnMut(Page) -> PageBytes> PageSource for F {
+    fn copy(&mut self, first: Page, count: usize) -> std::io::Result<Vec<Box<PageBytes>>> {
+        Ok((first.0..).take(count).map(|page| self(Page(page)).into()).collect())
+    }
+}
+
 /// Those that one warden keeps.
 #[derive(Default)]
 pub struct Shares {
@@ -96,25 +111,28 @@ pub struct Shares {
 }
 
 impl Share {
-    /// Reads a run of pages by `fill`, which is given the first of each part. One that is as it was in `earlier` is
-    /// shared with that. A page of zeroes in shared memory is left out, since a new job begins with those.
-    pub fn read<E>(
+    /// Reads a run of pages. One that is as it was in `earlier` is shared with that. A page of zeroes in shared memory is
+    /// left out, since a new job begins with those.
+    pub fn read(
         &mut self,
         owner: Option<WorkerId>,
         pages: Range<Page>,
-        mut fill: impl FnMut(Page, &mut [PageBytes]) -> Result<(), E>,
+        source: &mut impl PageSource,
         earlier: &LocalCheckpoint,
-    ) -> Result<(), E> {
-        let mut buffer = vec![[0; PAGE_SIZE]; READ_PAGES.min((pages.end.0 - pages.start.0) as usize)];
+    ) -> std::io::Result<()> {
         for first in (pages.start.0..pages.end.0).step_by(READ_PAGES) {
-            let buffer = &mut buffer[..READ_PAGES.min((pages.end.0 - first) as usize)];
-            fill(Page(first), buffer)?;
-            for (key, bytes) in (first..).map(|page| (owner, Page(page))).zip(&*buffer) {
-                match earlier.get(key) {
-                    Some(known) if **known.0 == *bytes => self.pages.insert(key, known.clone()),
-                    _ if owner.is_none() && *bytes == [0; PAGE_SIZE] => None,
-                    _ => self.pages.insert(key, Contents::of(bytes).expect("it is a page")),
+            let copies = source.copy(Page(first), READ_PAGES.min((pages.end.0 - first) as usize))?;
+            for (key, copy) in (first..).map(|page| (owner, Page(page))).zip(copies) {
+                let known = match earlier.get(key) {
+                    Some(known) if *known.0 == copy => Some(known),
+                    _ if *copy == [0; PAGE_SIZE] => owner.map(|_| &*ZEROES),
+                    _ => {
+                        self.pages.insert(key, Contents(Arc::new(copy)));
+                        continue;
+                    }
                 };
+                self.pages.extend(known.map(|it| (key, it.clone())));
+                source.reuse(copy);
             }
         }
         Ok(())
@@ -134,6 +152,13 @@ impl Share {
 
     pub(super) fn bytes(&self) -> u64 {
         self.pages.values().map(|bytes| bytes.stored().len() as u64).sum()
+    }
+
+    pub(super) fn bytes_shared_with(&self, other: &Self) -> u64 {
+        let is_shared = |(key, bytes): &(&Key, &Contents)| {
+            other.pages.get(key).is_some_and(|it| Arc::ptr_eq(&it.0, &bytes.0))
+        };
+        self.pages.iter().filter(is_shared).map(|it| it.1.stored().len() as u64).sum()
     }
 
     /// What makes this share of `base`, for a machine that has that. Gives the bytes in the pieces too.
@@ -166,7 +191,8 @@ impl Shares {
         self.whole.iter().map(|(&id, share)| (id, size(share))).collect()
     }
 
-    pub(super) fn get(&self, id: ShareId) -> Option<Arc<Share>> {
+    /// One that is whole.
+    pub fn get(&self, id: ShareId) -> Option<Arc<Share>> {
         self.whole.get(&id).cloned()
     }
 

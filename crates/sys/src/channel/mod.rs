@@ -11,6 +11,7 @@ mod frames;
 mod interrupt;
 mod layout;
 mod line;
+mod loan;
 mod marks;
 mod ring;
 mod switchboard;
