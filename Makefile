@@ -6,7 +6,6 @@ PREFIX  ?= $(HOME)/.local
 CFLAGS  ?= -O3 -Wall -Wextra
 RELEASE := target/release
 TESTED_PROFILE ?= quick
-RUN_TESTS      ?= $(CARGO) test --profile quick
 WHEEL_PROFILE  ?= release
 SEEDS          ?= 5000
 # Every rule takes what it has built from here, whatever the environment or Cargo's configuration says.
@@ -14,7 +13,7 @@ export CARGO_TARGET_DIR := $(CURDIR)/target
 WRAPPERS  := $(shell cat crates/cli/one-word.names)
 MARKED_CC := LOCKCLOCK_CC="$(CC)" target/quick/lockclock cc
 
-.PHONY: all quick built-tests quick-product demo product install wheel wheel-data uninstall test smoke needs privileged-tests known-bugs known-issues planted-bugs random fuzz lint advisories yardsticks comparisons clean
+.PHONY: all quick quick-product demo product install wheel uninstall test needs privileged-tests known-bugs known-issues planted-bugs random fuzz lint advisories yardsticks comparisons clean
 
 # With link-time optimisation, which takes minutes: for benchmarks.
 all:
@@ -23,9 +22,6 @@ all:
 # Without it, for the tests. The examples bring in the tests' features, so that no crate is compiled again for those.
 quick:
 	$(CARGO) build --profile quick --workspace --lib --bins --examples
-
-built-tests: quick
-	$(CARGO) test --profile quick --workspace --no-run
 
 quick-product:
 	$(CARGO) build --profile quick -p lockclock-cli -p lockclock-preload
@@ -49,15 +45,14 @@ install: product
 	$(RELEASE)/lockclock manual $(DESTDIR)$(PREFIX)/share
 
 # For `pip install`. maturin builds the command, and adds the library, the header and the scripts from build/wheel.
-wheel: wheel-data
-	$(MATURIN) build --profile $(WHEEL_PROFILE) --target-dir target/wheel --out build/wheels
-
-wheel-data: $(if $(filter quick,$(WHEEL_PROFILE)),quick,product)
+wheel:
+	$(CARGO) build --profile $(WHEEL_PROFILE) --workspace --lib --bins --examples
 	install -D -m 755 -t build/wheel/data/lib target/$(WHEEL_PROFILE)/liblockclock.so
 	strip --strip-debug build/wheel/data/lib/liblockclock.so
 	install -D -m 755 -t build/wheel/data/lib/lockclock build/wheel/data/lib/liblockclock.so
 	install -D -m 644 -t build/wheel/data/include include/lockclock.h
 	for name in $(WRAPPERS); do install -D -m 755 crates/cli/one-word.sh build/wheel/scripts/$$name || exit; done
+	$(MATURIN) build --profile $(WHEEL_PROFILE) --out build/wheels
 
 uninstall:
 	cd $(DESTDIR)$(PREFIX) && rm -f bin/lockclock $(addprefix bin/,$(WRAPPERS)) \
@@ -67,19 +62,13 @@ uninstall:
 
 # What is missing is said first, to fail early, and again last, where it is seen.
 test: needs quick
-	TESTED_PROFILE=$(TESTED_PROFILE) $(RUN_TESTS) --workspace --no-fail-fast --tests
-	TESTED_PROFILE=$(TESTED_PROFILE) TESTED_CONSISTENCY=auto TESTED_ON_FAILURE=default $(RUN_TESTS) --workspace --no-fail-fast \
+	TESTED_PROFILE=$(TESTED_PROFILE) $(CARGO) test --profile quick --workspace --no-fail-fast
+	TESTED_PROFILE=$(TESTED_PROFILE) TESTED_CONSISTENCY=auto $(CARGO) test --profile quick --workspace --no-fail-fast \
 		--test threads --test openmp --test libraries --test packaged --test python --test imaging --test restart
-	TESTED_PROFILE=$(TESTED_PROFILE) TESTED_BUILD=plain $(RUN_TESTS) --workspace --no-fail-fast \
+	TESTED_PROFILE=$(TESTED_PROFILE) TESTED_BUILD=plain $(CARGO) test --profile quick --workspace --no-fail-fast \
 		--test openmp --test libraries
-	$(CARGO) test --profile quick --workspace --doc
 	TESTED_PROFILE=$(TESTED_PROFILE) tests/independent/run.py
 	@tests/scripts/needs.sh
-
-# The quick tier: the units, the simulator's stories, and the suites of real processes that take least.
-smoke: quick
-	TESTED_PROFILE=$(TESTED_PROFILE) $(CARGO) test --profile quick --workspace --no-fail-fast --lib --bins \
-		--test scripted --test layers --test budgets --test openmp
 
 needs:
 	@tests/scripts/needs.sh
@@ -119,7 +108,7 @@ advisories:
 	$(CARGO) deny check advisories
 
 # Ordinary threads programs that stand for solvers. They run natively too.
-YARDSTICKS := $(addprefix build/,wave survey model hoard barriers one_record shapes threads_scatter)
+YARDSTICKS := $(addprefix build/,wave survey model hoard barriers one_record shapes)
 yardsticks: $(YARDSTICKS)
 
 # What benchmarks/compare.py runs. It names the packages that these need.
@@ -146,7 +135,7 @@ $(YARDSTICKS) build/cliffs: build/%: benchmarks/%.c benchmarks/common.h | quick-
 	$(MARKED_CC) $(CFLAGS) -pthread -o $@ $< -lm
 
 # The same for OpenMP.
-OPENMP_YARDSTICKS := build/solver build/gradient build/migrate
+OPENMP_YARDSTICKS := build/solver build/gradient
 yardsticks: $(OPENMP_YARDSTICKS)
 $(OPENMP_YARDSTICKS): build/%: benchmarks/%.c benchmarks/common.h | quick-product build
 	$(MARKED_CC) $(CFLAGS) -fopenmp -o $@ $< -lm

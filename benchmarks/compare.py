@@ -152,7 +152,7 @@ def imaging(command, workers, _seconds):
 
 def cases(baseline):
     """For each case: the figure to compare, what each system is given, and the systems."""
-    run = "{0}/target/release/lockclock run --nodes 4 --consistency auto --on-failure stop"
+    run = "{0}/target/release/lockclock run --nodes 4 --consistency auto"
     ranks = run + " --ranks {{}} -- {0}/build/rtm"
     threads = f"{BUILD}/rtm_threads --threads {{}}"
     locks = {"lockclock": lockclock, "redis": redis, "etcd": etcd}

@@ -2,7 +2,7 @@
 //
 //   lockclock cc -O3 -fopenmp -o rtm_openmp examples/rtm_openmp.c -lm
 //   ./rtm_openmp --threads 8
-//   lockclock run --nodes 4 -- ./rtm_openmp --threads 8
+//   lockclock run --nodes 4 --on-failure restart -- ./rtm_openmp --threads 8
 #include "rtm/picture.h"
 #include "rtm/team.h"
 

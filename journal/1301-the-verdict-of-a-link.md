@@ -29,7 +29,7 @@ The loader may bind a marked library's call of an inline `std::atomic::load` to 
 | Those that the wrapper lists as it compiles | Every object and library would carry the list. Not tried |
 | **Those in COMDAT groups of the traced inputs** | It is the compiler's own distinction, and `operator new` needs no exception |
 
-Objects of `-flto` have no groups yet, but both compilers name them in a table for the linker: GCC's `.gnu.lto_.symtab` and LLVM's `irsymtab`. Addresses are bound with the calls, which [a later fix](bugs/libraries-marked_library_has_its_own_address_for_an_inline_function.md) undid.
+Objects of `-flto` have no groups yet, but both compilers name them in a table for the linker: GCC's `.gnu.lto_.symtab` and LLVM's `irsymtab`. Addresses are bound with the calls, which remains a known bug.
 
 ## CMake
 

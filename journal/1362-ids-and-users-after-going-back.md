@@ -14,11 +14,4 @@ A change of user, group, root or mounts is now logged as irreversible before it 
 
 Refusing the call itself was the other option. It would end jobs in which nothing fails, and gain nothing.
 
-**A second reading** found that the argument against a fix holds only for a sender outside the job. The `kill` of the job's own child could be translated, in two ways. Neither was built.
-
-| Way | Why not |
-|---|---|
-| Preload the library into children | It misses static and setuid programs, and `ps` or `/proc/PID` in any |
-| A seccomp filter that hands `kill` of that id to the warden | It misses `/proc` too, and needs `no_new_privs`, so that a setuid child would fail only after a restart: a new wrong answer |
-
-Either would pass the case's script and leave its family, so the case stays.
+**A second reading** found that the argument against a fix holds only for a sender outside the job. The `kill` of the job's own child could be translated.

@@ -20,6 +20,6 @@ It was a wrong guess that the pipe had served nothing. Each thread has its own l
 
 **Left.**
 
-- Several ranks, and `--tag-output`, keep their socket: whole lines and tags need to know who wrote what ([1450](1450-an-output-file-behind-a-socket.md)).
+- Several ranks, and `--tag-output`, keep their socket: whole lines and tags need to know who wrote what.
 - A child takes no lock. If it overwrites a piece between its comparison and its freeing, and never another freed one, that is missed. So it is for the program itself beyond 256 MB.
 - The stand-in has another inode than the file.

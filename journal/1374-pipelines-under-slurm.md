@@ -11,9 +11,6 @@ Two looks must find the same counts of context switches, since bytes may move on
 The same chain says whether Slurm would keep an unfinished line, which mends a prompt behind `tee` under `--unbuffered`.
 
 What a filter keeps in its own buffer cannot be mended: `sort` keeps everything, and nothing outside it can tell that from `grep`, which has dropped it.
-So the loss of that machine now stops the job, unless each program on the way has written a whole multiple of what it has read, by `/proc/PID/io`. That spares `cat`, `tee` and a `grep --line-buffered` that drops nothing.
-"Has written less than it has read" was the first idea, and misses a buffering `sed` that adds a prefix. A filter that adds exactly as many bytes as it still keeps would pass for `cat`.
-The mark travels in the same beat as the count of shown bytes, and in the next manifest, so nobody learns of the bytes without it.
 
 If several connections could be this step's, all are now waited for, unless the job's input is unread. That exception is the `srun a | srun b` of 1250. This has no test, since the tests' Slurm lets its descriptors be read.
 

@@ -3,7 +3,7 @@
 One rental of 64 virtual machines with four cores, for an hour, with release builds. No machine ran two jobs at once, but three groups of 16 and three of 4 ran side by side, so a row's three runs are of different machines in the same minutes.
 The groups ran `29731e4e`, and all 64 together `1ec45efb`. The release has [two mends more](661-five-late-bugs.md) than the first: of how wardens agree, and of mapped files under `continue`. No job here reaches either.
 
-[PERFORMANCE.md](../docs/reference/PERFORMANCE.md) has the table. Every run that ended gave the native answer. `survey`'s larger jobs were not run natively: they passed its own check, with the digests that 0.2 gives at 64 and 256 shots.
+[PERFORMANCE.md](../docs/PERFORMANCE.md) has the table. Every run that ended gave the native answer. `survey`'s larger jobs were not run natively: they passed its own check, with the digests that 0.2 gives at 64 and 256 shots.
 
 ## Against the aims
 
@@ -84,63 +84,3 @@ The floor made 364,170, 412,517 and 462,496, each just before a run. A share is 
 ![The rate and the longest section, through a loss of power](figures/power-loss-0.3.png)
 
 With even shares, a machine lost power 4.8 s into [another run](figures/power-loss-0.3.jsonl), whose slowest machine was 27 s behind by then, and whose p99 was 25 s. Its 128 workers died, and no saved write was lost. The job stalled once. The backlog was 165,000 sections after 1.2 s, and 26,000 after 5 s, so **that aim is missed too**; 95% was gone after 13.5 s.
-
-## A bare system
-
-At `1ec45efb`, `make demo` and `make test` passed in a bare root of Debian 12, as a user who is not root, and `make install` did at `29731e4e`. It had only Rust, Cargo's cache, `make`, `gcc`, `libc6-dev`, `python3` and `iproute2`,
-so 43 of the 747 Rust tests were skipped in whole or in part. On 12 cores that other work shared, the three took 1.5, 10 and 5 minutes.
-
-## The tables that were published
-
-Programs that deal long tasks to threads gain most. Solvers that meet at thousands of barriers gain little beyond 4 machines. A program that nobody has looked at will most likely lose,
-as the rows marked "first try" show.
-
-Each cell has the speed-up of the median run, and then every run's seconds from launch to exit. The rival is the same binary, natively, on the median machine of the same rental.
-The machines are virtual, with four cores and 16 GB, about 2 ms of round trip and 200 MB/s apart. There is one thread to a core, encryption is on, and every run that ended gave the right answer.
-All but the first tries are of release 0.3.0, in one rental. They were made just before its last mends, which no job here reaches.
-A program with many mutexes needs `--consistency auto` to match them.
-The same program took up to 1.8 times as long on one of those machines as on another.
-
-| Program | Input | Mode | Native, s | 4 machines | 16 machines | 64 machines | First row of the profile |
-|---|---|---|---|---|---|---|---|
-| survey (ours) | 64 shots | `restart` | 135.6 | **4.2×** (32.2; 30.3; 33.2 s) |  |  |  |
-| survey (ours) | 256 shots | `restart` | 542.4 |  | **13×** (40.4; 41.7; 38.7 s) |  |  |
-| survey (ours) | 1,024 shots | `restart` | 2169.6 |  |  | **39×** (52.2; 55.1; 58.8 s) |  |
-| gradient (ours) | 512 shots | `restart` | 109.1 | **2.9×** (38.2; 36.6; 40.2 s) | **5.7×** (19.1; 22.3; 15.6 s) |  |  |
-| gradient (ours) | 2,048 shots | `restart` | 436.4 |  |  | **17×** (32.3; 25.9; 26.2 s) | on 64, faults on the traces, in the forward region |
-| solver (ours) | its defaults | `restart` | 27.6 | **1.8×** (15.9; 15.7; 15.7 s) | **1.2×** (22.2; 27.8; 16.4 s) |  |  |
-| Deepwave (tuned for) | 2 batches of 64 shots, 160 × 420, 800 steps | `restart` | 10.8 | **1.7×** (7.4; 6.3; 6.2 s) | **2.5×** (4.3; 5.4; 4.3 s) |  |  |
-| migr (tuned for) | 10 shots, an image of 1,500 × 800 | `restart` | 23.4 | **1.6×** (13.7; 17.8; 15.0 s) | **1.1×** (21.6; 20.8; 22.8 s) |  |  |
-| simwave (tuned for) | 520 × 256 × 256, 180 steps | `restart` | 33.3 | **2.0×** (19.1; 16.5; 15.6 s) | **1.5×** (22.0; 30.3; 20.5 s) |  |  |
-| seismic-rtm (tuned for) | 4,000 × 2,052, 6,000 steps | `restart` | 35.9 | **0.93×** (38.8; 33.2; 38.4 s) | **0.51×** (70.8; 79.6; 54.4 s) |  |  |
-| seismic_cpml (tuned for) | 3-D, NY = 321, 100 steps | `restart` | 83.7 | **1.5×** (53.6; 66.2; 57.5 s) | **1.2×** (71.8; 82.4; 72.4 s) |  |  |
-| XSBench (tuned for) | 5.6 GB, a million particles | `restart` | 50.0 | **0.64×** (78.2; 67.2; 79.8 s) | **0.51×** (138.9; 75.5; 97.5 s) |  |  |
-| Devito (tried before) | 512 × 384 × 384, 280 steps | `restart` | 37.0 | **0.68×** (54.1; 51.8; 56.5 s) | **0.42×** (89.1; 87.4; 75.8 s) |  |  |
-| fdelmodc (tried before) | 4,801 × 3,201, 0.42 s | `restart` | 32.8 | **0.33×** (61.0; 106.5; 100.5 s) | **under 0.17×** (over 200; over 200; 157.2 s) |  |  |
-| axitra (tried before) | 1,156 stations | `restart` | 42.8 | **1.1×** (33.4; 44.3; 38.7 s) | **0.29×** (148.1; 146.0; 119.8 s) |  |  |
-| axitra (first try) | 1,156 stations | `restart` | 36.3 | **1.4×** (26.0 s) | **0.52×** (69.5 s) |  | on 4, a `critical` in its inner loop |
-| XSBench (first try) | 5.6 GB, a million particles | `restart` | 46.4 | **under 0.31×** (over 150 s) | **0.37×** (127.0 s) |  | on 4, faults on a table that `main` has filled |
-| LULESH (first try) | 90³, 13 cycles | `restart` | 3.8 | **0.068×** (55.8 s) | **under 0.055×** (over 70 s) |  | on 4, barriers after 0.1 ms of work |
-
-`survey`, `gradient` and `solver` are [ours](../benchmarks). The first stacks a seismic image under 20,000 locks, and the other two have the habits of the public codes. The native times of `survey`, and of 2,048 shots of `gradient`, are
-multiples of a shorter job's. The others are unchanged: the scalar kernel of [Deepwave](https://github.com/ar4/deepwave) and the 3-D kernel of [simwave](https://github.com/HPCSys-Lab/simwave), each called from C;
-`migr` of [OpenSource](https://github.com/JanThorbecke/OpenSource); [seismic-rtm](https://github.com/psiegl/seismic-rtm), with `--count-main`; and [seismic_cpml](https://github.com/geodynamics/seismic_cpml).
-
-The first tries were chosen before we had read them, and each ran once ([the journal](640-programs-that-nobody-tuned-for.md)). In a slower rental axitra did not gain on 4 machines either.
-The fourth, SPECFEM3D, has no row: it makes 7.8 million `omp atomic` updates in a step of 45 ms, and had not ended its first after 25 s.
-
-Three things limit the programs that do gain.
-
-- **A barrier waits for the slowest machine.** Among 16 of these, its bare datagrams took 3.8 to 5.6 ms. In a rental where they took under 2, an earlier build ran simwave 3.3 times as fast on 16. seismic-rtm has 6,000 barriers, and seismic_cpml 7,100.
-- **What `main` fills or sums crosses one link.** That, the launch and the slowest machine allow Deepwave about 6 times on 16.
-- **An image that is added up under `critical` visits every machine in turn,** in about 50 ms each for `migr`'s 5 MB.
-
-### The modes
-
-`restart` is the fastest mode that survives a failure, since its unlocks do not wait. In the default mode and with `continue`, each waits for a second copy.
-
-| `survey --shots 64` on 16 machines | Seconds |
-|---|---|
-| `restart` | 13.9; 12.0; 13.2 |
-| `stop`, the default | 48.6; 66.4; 47.4 |
-| `continue`, with the wavefields marked as scratch | 32.1; 36.5; 28.9 |

@@ -39,13 +39,10 @@ pub const TARGETS: [(&str, Target); 13] = [
 
 fn job(mode: Mode) -> Job {
     Job {
-        guests: 0,
         machines: 2,
         nodes_per_host: 1,
-        dealing: std::num::NonZeroU16::MIN.into(),
-        racks: Default::default(),
+        workers_per_node: std::num::NonZeroU16::MIN,
         count_main: true,
-        is_checked: false,
         copies: 2,
         mode,
         consistency: Consistency::Auto,

@@ -174,15 +174,11 @@ fn program(worker: WorkerId, step: u64) -> Request {
             .into_iter()
             .collect()
     };
-    let acquire = |lock, wait| Request::Acquire {
-        lock,
-        wait,
-        written: Vec::new(),
-        unlocked: Within::Anywhere,
-        counting: Vec::new(),
-    };
+    let acquire =
+        |lock, wait| Request::Acquire { lock, wait, written: Vec::new(), unlocked: Within::Anywhere };
     let release = |lock, changes| {
         Request::Release(lockclock_protocol::request::Release {
+            joined: 0,
             lock,
             changes,
             opened: Vec::new(),
@@ -192,6 +188,7 @@ fn program(worker: WorkerId, step: u64) -> Request {
             leaves_cut_section: false,
             promise: lockclock_protocol::request::Promise::IfChanged,
             unlocked: Unlocked::PassedOn(Within::NOWHERE),
+            is_posted: false,
         })
     };
     let ask = |question| Request::Ask { question, oldest: None };

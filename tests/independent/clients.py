@@ -211,22 +211,6 @@ def mosaics(openmp=False, **settings):
     return Client(name, partial(named_arguments, settings), judge_complaints, aimed=0)
 
 
-def patches(**settings):
-    return Client("patches", partial(named_arguments, settings), judge_complaints, aimed=0)
-
-
-def tallies(**settings):
-    return Client("tallies", partial(named_arguments, settings), judge_complaints, aimed=0)
-
-
-def litter(**settings):
-    return Client("litter", partial(named_arguments, settings), judge_complaints, aimed=0)
-
-
-def errands(**settings):
-    return Client("errands", partial(named_arguments, settings), judge_complaints, aimed=0)
-
-
 def rereads(lines=200_000, decoy=False, **settings):
     arguments = partial(named_arguments, {"lines": lines, **settings})
     return Client("rereads", arguments, judge_complaints, aimed=0, input_lines=lines, decoy=decoy)

@@ -15,11 +15,8 @@ BUILT = TARGET / os.environ.get("TESTED_PROFILE", "release")
 LOCKCLOCK = str(BUILT / "lockclock")
 # `auto` takes the most shortcuts, and all that it promises holds under `release` too.
 CONSISTENCY = os.environ.get("TESTED_CONSISTENCY", "auto")
-# The checks of `restart` name it. All others hold their jobs to the promises of `stop`.
-os.environ["LOCKCLOCK_ON_FAILURE"] = "stop"
 DEFAULT = "default"  # in place of a consistency: the job names none
 HANG_S = 120  # not a speed limit: after this long, a wait counts as a hang
-GUEST = 5  # This machine comes back without `--rejoin`.
 NOWHERE = "02:00:00:00:00:99"
 bridges = itertools.count()
 
@@ -97,7 +94,6 @@ class Machine:
             setting += ["taskset", "-c", ",".join(map(str, cores))]
         # A scenario's own options come later, and prevail.
         options = ["--workers-per-node", 1, "--count-main", *naming(consistency), *options]
-        options += ["--rejoin"] * (self.index != GUEST)
         command = [*self.enter, *self.disguise, *setting, LOCKCLOCK, "run", "--host-index", self.index, *options]
         command += ["--", *program]
         with self.log.open("a") as log, self.input.open() as given:

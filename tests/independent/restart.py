@@ -10,7 +10,7 @@ from collections import Counter
 from functools import partial
 
 from clients import atlas, chains, chores, crew, drawers, folios, gates, halos, ledger, parcels, peak, regions, relay
-from clients import batons, errands, litter, patches, quilts, rereads, rumours, scribes, sweeps, tallies
+from clients import batons, quilts, rereads, rumours, scribes, sweeps
 from faults import CUTS, DISK_STATES, Job, Scenario
 from machines import DEFAULT, Violation, cluster, crash, send, status, wait_until
 from scenarios import DEFAULTS, IMAGING
@@ -75,17 +75,6 @@ LOADS["rereads-long"] = {"client": rereads(lines=3_000_000), "workers": 1}
 LOADS["rereads-decoy"] = {"client": rereads(stream=1, decoy=True), "workers": 6}
 for name in "crew", "atomics", "mosaics", "ranks-ledger":
     LOADS[f"kernels-{name}"] = {**LOADS[name], "kernels": 3}
-POSIX = {"workers": 12, "per_node": 2, "consistency": DEFAULT}
-LOADS["patches"] = {"client": patches(), "counter": "lazy_sections", **POSIX}
-LOADS["patches-apart"] = {"client": patches(team=1, stride=4096, window=2, odds=1000), "counter": "lazy_sections", **POSIX}
-LOADS["patches-crowded"] = {"client": patches(locks=24, stride=520, stay=60, atomics=0), "counter": "lazy_sections", **POSIX}
-LOADS["tallies"] = {"client": tallies(), **POSIX}
-LOADS["errands"] = {"client": errands(), **POSIX}
-for name in "crew", "ledger", "gates", "mosaics", "atomics", "errands":
-    LOADS[f"strict-{name}"] = {**LOADS[name], "consistency": DEFAULT, "options": (*OFTEN, "--strict")}
-# A machine that wakes may still make one change to a file, so these are not paused.
-LITTER = {"litter": litter(), "litter-new": litter(bins=4, deeds="cxtrrud"), "litter-files": litter(deeds="ccxtaowrrmu")}
-LOADS.update({name: {"client": client, **POSIX} for name, client in LITTER.items()})
 
 
 def check_steps(output, said, count):
@@ -126,7 +115,7 @@ class RestartingJob(Job):
 
     def inflict(self, kind):
         time.sleep(self.random.uniform(0, 1))
-        nodes = wait_until("the job runs", lambda: [node for node in self.nodes() if node["workers"]])
+        nodes = [node for node in wait_until("the job runs", self.nodes) if node["workers"]]
         host = self.random.choice([nodes[0], self.random.choice(nodes)])["host"]
         if kind == KILL_MAIN:
             wait_until("a checkpoint is whole", self.last_checkpoint)
@@ -222,7 +211,6 @@ def checks(build, full, isolated, explore):
     scenarios.append(Scenario("short-restart-default", 21 + explore, ("kill",), machines=4, workers=4, **posix))
     for number, (name, load) in enumerate(LOADS.items() if full else ()):
         faults = (FAULTS * 2)[number % len(FAULTS) :][:5]
-        faults = ("kill", "kill-node", "kill", "cut", "kill", "kill-worker", "kill") if name in LITTER else faults
         scenarios.append(Scenario(f"restart-{name}", 600 + number + explore, faults, **{**RESTARTING, **load}))
     for number, state in enumerate(DISK_STATES if full else ()):
         name, seed = f"restart-disks-{state}", 620 + number + explore

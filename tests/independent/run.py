@@ -18,12 +18,9 @@ sys.dont_write_bytecode = True
 
 import choke
 import command
-import drains
 import faults
 import onset
-import racks
 import relapse
-import reorders
 import restart
 import scenes
 import selftest
@@ -37,7 +34,6 @@ WRAP_RANKS = "-Wl,--wrap=lockclock_barrier,--wrap=lockclock_region"
 WRAP_UNLOCK = "-Wl,--wrap=pthread_mutex_unlock,--wrap=lockclock_region"
 ISOLATE = ["unshare", "--user", "--map-root-user", "--net"]
 NOT_IN_SHORT = ("atlas", "chains", "drawers", "folios", "gates", "mosaics_openmp", "regions", "scribes", "stills")
-NOT_IN_SHORT += ("errands", "litter", "patches", "tallies")
 
 
 def compile_clients(build, is_wanted):
@@ -106,14 +102,6 @@ def compile_clients(build, is_wanted):
         "rereads_boastful": ["rereads.c", "-DTHREADS", "-DBOASTFUL=1"],
         "drawers_threads": ["drawers.c", "-DTHREADS"],
         "drawers_boastful": ["drawers.c", "-DTHREADS", "-DBOASTFUL=1"],
-        "patches_threads": ["patches.c", "-DTHREADS"],
-        "patches_boastful": ["patches.c", "-DTHREADS", "-DBOASTFUL=1"],
-        "tallies_threads": ["tallies.c", "-DTHREADS", "-fopenmp"],
-        "tallies_boastful": ["tallies.c", "-DTHREADS", "-fopenmp", "-DBOASTFUL=1"],
-        "litter_threads": ["litter.c", "-DTHREADS"],
-        "litter_boastful": ["litter.c", "-DTHREADS", "-DBOASTFUL=1"],
-        "errands_threads": ["errands.c", "-DTHREADS", "-fopenmp"],
-        "errands_boastful": ["errands.c", "-DTHREADS", "-fopenmp", "-DBOASTFUL=1"],
         "crew_threads": ["crew.c", "-DTHREADS", "-fopenmp"],
         "crew_no_barriers": ["crew.c", "no_barriers.c", "-DTHREADS", "-fopenmp"],
         "scenes_ranks": ["scenes.c", *ranks],
@@ -170,7 +158,7 @@ def main():
     compile_clients(build, lambda name: arguments.full or not name.startswith(NOT_IN_SHORT))
     scenarios = [replace(each, seed=each.seed + arguments.explore) for each in (FULL if arguments.full else SHORT)]
     checks = {each.name: partial(faults.run, each, build=build, isolated=isolated) for each in scenarios}
-    for module in restart, relapse, witnesses, onset, choke, racks, reorders, drains:
+    for module in restart, relapse, witnesses, onset, choke:
         checks.update(module.checks(build, arguments.full, isolated, arguments.explore))
     for module in selftest, command, wire, scenes:
         checks.update(module.checks(build, arguments.full))

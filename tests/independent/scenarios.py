@@ -4,7 +4,6 @@ import itertools
 
 from clients import atlas, chains, chores, crew, flood, folios, gates, halos, parcels, peak, regions, relay, rumours
 from clients import LEDGER, batons, couriers, gathers, mosaics, quilts, ripples, scribes, slates, stacks, stills, sweeps, turns
-from clients import errands, patches, tallies
 from faults import CALM, DETOUR, DISK_STATES, KINDS, REBOOTS, Scenario
 from machines import DEFAULT
 from weather import FORGERY, WEATHERS
@@ -462,11 +461,3 @@ for number, (name, client) in enumerate(DEFAULTS.items()):
     FULL.append(Scenario(f"default-{name}-storm", seed, **SQUALL, **job))
     FULL.append(Scenario(f"default-{name}-ahead-fatal", seed + 1, **ending, **job, options=AHEAD))
 SHORT.append(Scenario("short-default", 20, ("loss", CALM), client=DEFAULTS["rumours"], consistency=DEFAULT, **STOPS))
-
-STRICT = {f"strict-{name}": DEFAULTS[name] for name in ("rumours", "crew", "gates", "mosaics")}
-for number, (name, client) in enumerate({"patches": patches(stay=700, window=2), "tallies": tallies(), **STRICT, "errands": errands()}.items()):
-    seed, job = 1550 + 2 * number, {**THREADED, "client": client, "consistency": DEFAULT}
-    options = ("--strict",) * (name in STRICT)
-    ending = {**SQUALL, "faults": WEATHERS, "harmless": False, "fatal": ENDINGS[number % len(ENDINGS)]}
-    FULL.append(Scenario(f"{name}-stop-storm", seed, **SQUALL, **job, options=options))
-    FULL.append(Scenario(f"{name}-ahead-fatal", seed + 1, **ending, **job, options=(*AHEAD, *options)))

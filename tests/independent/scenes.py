@@ -114,16 +114,12 @@ def injure(folder, name, first_report):
 
     A drop is a kill that the job has acted on. A pause stops the nodes and not their workers. An abandoned node is
     killed while all others are paused. A scene cannot do that step by step, since threads stall with their nodes.
-    The file "joined" says that the victims' threads have ended. A join returns before the thread's process is gone,
-    and a job stops for that process if its node dies first.
     """
     for cue in os.listdir(folder):
         action, *victims = cue.split("-")
         if action in ("kill", "drop", "abandon", "pause", "wake") and not (folder / f"did-{cue}").exists():
             first_report.update(first_report or wait_until("status answers", lambda: status(name)))
             pids = [first_report["nodes"][int(victim)]["pid"] for victim in victims]
-            if (folder / "joined").exists():
-                wait_until("the joined thread's process is gone", partial(are_idle, name, victims))
             if action == "abandon":
                 abandon(folder, pids, [node["pid"] for node in first_report["nodes"] if node["pid"] not in pids])
             elif action in ("kill", "drop"):
@@ -133,12 +129,6 @@ def injure(folder, name, first_report):
             if action == "drop":
                 wait_until("the node is dropped", partial(has_dropped, name, first_report["epoch"]))
             (folder / f"did-{cue}").touch()
-
-
-def are_idle(name, slots):
-    report = status(name)
-    nodes = [report["nodes"][int(slot)] for slot in slots] if report else []
-    return bool(nodes) and all(node["responding"] and not node["workers"] for node in nodes)
 
 
 def kill(nodes):

@@ -208,7 +208,7 @@ SCENE(ended_threads_machine_dies) {
     meet(), expect_bulk(s->bulk, BULK / 4, 3), meet();
     if (role == 1) memset(s->bulk, 7, BULK / 4);
     if (role) return;
-    pthread_join(threads[1], NULL), threads[1] = 0, tell("joined"), tell("kill-1"), hear("did-kill-1");
+    pthread_join(threads[1], NULL), threads[1] = 0, tell("kill-1"), hear("did-kill-1");
     expect_bulk(s->bulk, BULK / 4, 7);
 }
 
@@ -216,7 +216,7 @@ SCENE(ended_threads_machine_dies) {
 SCENE(only_copy_dies_untouched) {
     if (role == 1) memset(s->bulk, 7, BULK / 4);
     if (role) return;
-    pthread_join(threads[1], NULL), threads[1] = 0, tell("joined"), tell("drop-1"), hear("did-drop-1"), sleep(5);
+    pthread_join(threads[1], NULL), threads[1] = 0, tell("drop-1"), hear("did-drop-1"), sleep(5);
     tell("touching"), expect_bulk(s->bulk, BULK / 4, 7);
 }
 

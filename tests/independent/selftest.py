@@ -268,14 +268,6 @@ def wrong_images(build, folder):
     try_clients(build, folder, trials)
 
 
-def wrong_shortcuts(build, folder):
-    """They pass on libc alone, and fail for a store, an update or a removal that is not made."""
-    complaints = {"patches": "is old", "tallies": "promise atomics", "litter": "promise files", "errands": "the graph"}
-    trials = [(f"{name}_threads", (), ["seconds=0.5", "threads=2"], None) for name in complaints]
-    trials += [(f"{name}_boastful", (), ["seconds=60", "threads=2"], wanted) for name, wanted in complaints.items()]
-    try_clients(build, folder, trials)
-
-
 def wrong_input(build, folder):
     """It passes on libc alone, and fails for a seek that is not made."""
     write_input(folder / "input", 2000)
@@ -481,6 +473,6 @@ def checks(build, full):
     short += (wrong_rumours, wrong_quilts_and_batons, wrong_images)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
     long += (teams_that_never_meet, wrong_chains, wrong_regions, too_many_losses)
-    long += (wrong_folios, wrong_gates_and_drawers, wrong_input, wrong_shortcuts)
+    long += (wrong_folios, wrong_gates_and_drawers, wrong_input)
     chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death, wrong_restarts) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)

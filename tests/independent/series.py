@@ -5,7 +5,7 @@
     series.py faults                     lists the faults that must come from outside: cuts and losses of power
     series.py run --bin BIN ...          on each machine, and again with the same options after it has lost power
     series.py check FOLDER               on all machines' results, each in a subfolder
-    series.py --brief ...                keeps fifteen jobs, and so ends within eleven minutes
+    series.py --brief ...                leaves out six jobs, and so ends within eleven minutes
     series.py --only A,B ...             keeps the jobs whose names start so
 
 Each job has its own stretch of time, so machines need not talk. A machine kills and pauses its own processes.
@@ -61,11 +61,6 @@ HARMLESS = (8, "hiccup", 0), (12, "blink", 2), (16, "hiccup", 5), (20, "blink", 
 OWN = "peak round_ms=5000 locks=8192 stride=1400 mapped=1 node=4 own=98"
 CHAINS = "threads={cores} folder=- circle=16 teams=pnx leg=8"
 MOSAICS = "threads={cores} folder=-"
-RACKS, RACK = 4, "kill-rack"  # That fault names a rack in place of a machine.
-WIDE, POSIX = f"--nodes-per-host 4 --workers-per-node 1 --racks {RACKS}", "--consistency release"
-PEAK_THREADS = PEAK.replace("peak", "peak_threads threads={cores}")
-PATCHES = "patches_threads threads={machines} folder=- locks=4096 stay=700 window=2 stride=4096 odds=500 seconds=34"
-GATES = "gates_threads threads={machines} folder=- seconds=28"
 SERIES = [
     Job("peak-own", 36, GO_ON + " --ranks {few}", OWN + " seconds=20", ((8, "kill", 4), (16, "cut", 3))),
     Job("chains-ranks", 44, GO_ON + " --ranks {cores}", "chains seconds=26 " + CHAINS, DEATHS),
@@ -126,16 +121,8 @@ SERIES = [
         ((8, "hiccup", 2), (20, "kill", 4)),
         "badly",
     ),
-    Job("wide-racks", 60, f"{GO_ON} {WIDE} --failure-timeout 2s --ranks {{few}}", PEAK + " seconds=40", ((15, RACK, 1),)),
-    Job("wide-stop", 40, f"{WIDE} --failure-timeout 20s --ranks {{few}}", PEAK + " seconds=22", HARMLESS),
-    Job("wide-threads", 60, f"{WIDE} {POSIX} --failure-timeout 20s", PEAK_THREADS + " seconds=22", HARMLESS),
-    Job("wide-restart", 80, f"{WIDE} {POSIX} --on-failure restart", CREW + " seconds=55", ((25, RACK, 0),)),
-    Job("posted", 56, f"{POSIX} {BACK}", "tallies_threads seconds=36 " + MOSAICS, ((12, "kill", 0), (24, "cut", 5))),
-    Job("lazy", 60, f"{POSIX} {BACK} --workers-per-node 1", PATCHES, ((12, "kill", 3), (22, "pause", 0))),
-    Job("strict", 50, f"{POSIX} {BACK} --workers-per-node 1 --strict", GATES, ((14, "kill", 2),)),
 ]
-NOT_BRIEF = ("wide", "posted", "lazy", "strict")
-NOT_BRIEF += ("chains-ahead", "peak-ahead", "rumours-threads", "rumours-ranks", "rumours-ahead", "halos")
+NOT_BRIEF = ("chains-ahead", "peak-ahead", "rumours-threads", "rumours-ranks", "rumours-ahead", "halos")
 
 
 def start_of(job):
@@ -144,14 +131,6 @@ def start_of(job):
 
 def lasts(job, kind):
     return LASTS_S.get(kind, 0) + LONGER_S * ("restart" in job.options and kind in ("cut", "pause"))
-
-
-def spread_faults(machines):
-    """The loss of a rack becomes that of each of its machines."""
-    size = machines // RACKS
-    for job in SERIES:
-        lost = [(second, "kill", at * size + each) for second, kind, at in job.faults if kind == RACK for each in range(size)]
-        job.faults = sorted([*lost, *(fault for fault in job.faults if fault[1] != RACK)])
 
 
 def victims(job):
@@ -183,7 +162,7 @@ class Machine:
         defaults.append(f"job_seed={zlib.crc32(f'{settings.begin} {records.name}'.encode())}")  # the same when resumed
         command = [settings.bin / "lockclock", "run", "--hosts", settings.hosts, "--host-index", str(settings.index)]
         command += ["--key-file", settings.key_file, "--name", job.name, "--workers-per-node", str(CORES)]
-        command += ["--rejoin", *naming(CONSISTENCY)]  # A job's own comes later, and prevails.
+        command += naming(CONSISTENCY)  # A job's own comes later, and prevails.
         command += ["--count-main", *job.options.format(**sizes).split(), "--", settings.bin / client]
         command += [*reversed(arguments), *defaults]  # A client takes the first of two settings.
         with (settings.results / f"{job.name}.out").open("a") as out:
@@ -234,7 +213,6 @@ class Machine:
 
     def run(self):
         self.settings.results.mkdir(parents=True, exist_ok=True)
-        spread_faults(len(self.settings.hosts.split(",")))
         for job in SERIES:
             if self.clock(job) < job.stretch_s - 5:
                 self.take_part(job)
@@ -295,7 +273,6 @@ def check_job(folder, job):
 
 def check(folder):
     failed = 0
-    spread_faults(len(list(folder.rglob("done"))))
     for job in SERIES:
         try:
             print("ok", job.name, dict(check_job(folder, job)))

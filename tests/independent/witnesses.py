@@ -1,4 +1,4 @@
-"""Locks that stay at their node, whose releases are at first only there and on its witness. Both are aimed at."""
+"""Locks that stay at their node, whose releases are at first only there and on the next machine. Both are aimed at."""
 
 import time
 from functools import partial
@@ -26,12 +26,12 @@ HIDDEN_S, REPAIR_S, TRIES = 0.5, 0.5, 6
 class WitnessedJob(Job):
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.spared, self.untouched = self.machines[:2], self.machines[4:]
+        self.spared, self.untouched = self.machines[:2], self.machines[2:-1]
 
     def choose_pair(self):
-        """One that still has its workers, if any has, and its first witness. The last four of eight make two pairs."""
-        one = self.random.choice(self.untouched or self.machines[4:])
-        return one, self.machines[one.index ^ 2]
+        """One that still has its workers, if any has, and the next."""
+        one = self.random.choice(self.untouched or self.machines[2:-1])
+        return one, self.machines[one.index + 1]
 
     def kill_machine(self, machine):
         crash(machine.processes())

@@ -42,18 +42,6 @@ int main(int count, char **arguments) {
         for (int trace = 999; trace >= 0; trace--)
             if (pwrite(1, line, sprintf(line, "%09999d\n", trace), trace * 10000L) < 0) return 1;
         return ftruncate(1, 9000000);
-    } else if (!strcmp(way, "careful")) {
-        /* It goes back only if it has found a file, by the means that the next argument names. */
-        struct stat output;
-        const char *means = arguments[2];
-        puts("n=0"), fflush(stdout), fstat(1, &output);
-        if (!S_ISREG(output.st_mode)) return 0;
-        if (!strcmp(means, "rewind")) rewind(stdout), puts("n=3");
-        if (!strcmp(means, "fseek")) fseek(stdout, 2, SEEK_SET), puts("3");
-        if (!strcmp(means, "ftell")) printf("%ld\n", ftell(stdout));
-        if (!strcmp(means, "lseek")) lseek(dup(1), 2, SEEK_SET), puts("3");
-        if (!strcmp(means, "pwrite") && pwrite(1, "3", 1, 2)) return 0;
-        if (!strcmp(means, "ftruncate") && ftruncate(1, 0)) return 0;
     } else if (!strcmp(way, "plain")) {
         print_traces(100), rest(), print_traces(1);
     } else if (!strcmp(way, "middle")) {

@@ -69,15 +69,10 @@ static void *await_gate(void *unused) {
     return NULL;
 }
 
-// The alarm may go to any thread that does not block it, and only `main` can make the jump.
 static void left_join(void) {
     pthread_t thread;
-    sigset_t alarms;
-    sigemptyset(&alarms), sigaddset(&alarms, SIGALRM);
     signal(SIGALRM, jump);
-    CHECK(pthread_sigmask(SIG_BLOCK, &alarms, NULL) == 0);
     CHECK(pthread_create(&thread, NULL, await_gate, NULL) == 0);
-    CHECK(pthread_sigmask(SIG_UNBLOCK, &alarms, NULL) == 0);
     if (!sigsetjmp(way_out, 1)) ualarm(300000, 0), pthread_join(thread, NULL);
     gate("one");
 }
@@ -351,25 +346,6 @@ static void claim_folder(void) { claims(by_folder); }
 static void claim_rename(void) { claims(by_rename); }
 static void claim_removal(void) { claims(by_removal); }
 
-static long *lent_cells;
-static sem_t lent, given_back;
-
-static void *lend_cells(void *unused) {
-    long cells[2000] = {[1999] = 1};
-    lent_cells = cells, sem_post(&lent), sem_wait(&given_back);
-    CHECK(cells[1999] == 3);
-    return unused;
-}
-
-// At the first gate the lender's stack is still private. At the second it has been taken, and its owner has not run since.
-static void lent_stack(void) {
-    pthread_t lender;
-    CHECK(!sem_init(&lent, 0, 0) && !sem_init(&given_back, 0, 0) && !pthread_create(&lender, NULL, lend_cells, NULL));
-    sem_wait(&lent), gate("one");
-    lent_cells[1999]++, gate("two");
-    lent_cells[1999]++, sem_post(&given_back), pthread_join(lender, NULL);
-}
-
 // It keeps a copy of the name, as Python does.
 static void status(void) {
     struct sockaddr_un address = {AF_UNIX};
@@ -600,7 +576,6 @@ int main(int argc, char **argv) {
         SCENE(locked_log), SCENE(status), SCENE(chatter), SCENE(expired_timer), SCENE(left_join), SCENE(own_id), SCENE(mapped_volume),
         SCENE(whole_lock), SCENE(record_lock), SCENE(early_id), SCENE(late_id), SCENE(slow_poke), SCENE(id_dealt_again),
         SCENE(named_folder), SCENE(opened_folder), SCENE(hasty_kills), SCENE(password), SCENE(half_section),
-        SCENE(lent_stack),
     };
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;

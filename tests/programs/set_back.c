@@ -208,10 +208,7 @@ static void map_then(int (*lose)(const char *)) {
     int file = open("draft", O_RDWR | O_CREAT, 0666);
     CHECK(ftruncate(file, 4096) == 0);
     char byte, *mapping = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-    mapping[1] = 5;
     be_saved();
-    char before[2];
-    CHECK(pread(file, before, 2, 0) == 2 && before[0] == 0 && before[1] == 5 && mapping[0] == 0);
     mapping[0] = 7;
     CHECK(pread(file, &byte, 1, 0) == 1 && munmap(mapping, 4096) == 0 && lose("draft") == 0);
     printf("the file had %d\n", byte);

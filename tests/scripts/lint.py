@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 TOP = Path(__file__).resolve().parents[2]
-FOLDERS = [".ci", "benchmarks", "crates", "examples", "fuzz", "packaging", "tests"]
+FOLDERS = [".ci", "benchmarks", "crates", "examples", "fuzz", "tests"]
 UNLINTED = tuple("/" + name for name in (TOP / "tests/scripts/unlinted.txt").read_text().split())
 
 

@@ -27,15 +27,9 @@ SlurmdPidFile=$PWD/%n.pid
 SlurmdParameters=config_overrides
 ProctrackType=proctrack/linuxproc
 MpiDefault=none
-TopologyPlugin=topology/tree
 MailProg=/bin/true
 NodeName=m[1-4] NodeHostname=localhost NodeAddr=$addresses Port=[$((port + 1))-$((port + 4))] CPUs=2
 PartitionName=all Nodes=ALL Default=YES
-END
-cat > topology.conf <<END
-SwitchName=odd Nodes=m[1,3]
-SwitchName=even Nodes=m[2,4]
-SwitchName=spine Switches=odd,even
 END
 
 export SLURM_CONF=$PWD/slurm.conf

@@ -12,4 +12,4 @@ mod process;
 mod sandbox;
 
 pub use process::{Finished, Running, Signal, eventually, is_alive, signal};
-pub use sandbox::{Sandbox, builds_are_plain, has_libraries, installed, python_with_packages, repository};
+pub use sandbox::{Sandbox, builds_are_plain, has_libraries, installed, repository};

@@ -13,15 +13,10 @@ use std::{fs, thread};
 const NOBODY: u32 = 65534;
 
 /// The directory of the command and the library, built once: in `TESTED_PROFILE`, or else as the test itself was.
-///
-/// `TESTED_AS_BUILT` leaves the build out, for a runner that gives each test a process of its own.
 static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
     let test = std::env::current_exe().unwrap();
     let own = test.ancestors().nth(2).unwrap();
     let directory = std::env::var_os("TESTED_PROFILE").map_or(own.to_owned(), |it| own.with_file_name(it));
-    if std::env::var_os("TESTED_AS_BUILT").is_some() {
-        return directory;
-    }
     let mut cargo = Command::new(env!("CARGO"));
     cargo
         .args(["build", "--quiet", "--workspace", "--lib", "--bins", "--examples"])
@@ -63,13 +58,6 @@ pub fn installed(programs: &[&str]) -> bool {
     let has =
         |program: &str| std::env::split_paths(&search_path()).any(|place| place.join(program).is_file());
     has_all(programs, has)
-}
-
-/// The Python that has Devito and the other packages, if it is [`installed`].
-pub fn python_with_packages() -> Option<String> {
-    let python =
-        std::env::var("DEVITO_PYTHON").unwrap_or("a Python with Devito, named by DEVITO_PYTHON".into());
-    installed(&[&python]).then_some(python)
 }
 
 /// Likewise for libraries, by the names that follow `-l`.
@@ -201,15 +189,10 @@ impl Sandbox {
     }
 
     /// Any program, set to run here without privilege and with no input.
-    ///
-    /// A job that names no mode gets `stop`, unless `TESTED_ON_FAILURE=default`.
     pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
         let mut command = Command::new(program);
         command.current_dir(self.0.path()).env("HOME", self.0.path()).env_remove("LD_LIBRARY_PATH");
         command.env("PATH", search_path()).stdin(Stdio::null());
-        if std::env::var_os("TESTED_ON_FAILURE").is_none_or(|it| it != "default") {
-            command.env("LOCKCLOCK_ON_FAILURE", "stop");
-        }
         if rustix::process::geteuid().is_root() {
             command.uid(NOBODY).gid(NOBODY);
         }

@@ -119,8 +119,7 @@ fn a_thread_that_jumps_into_a_library_that_it_has_not_loaded_can_be_profiled() {
 }
 
 #[test]
-fn installed_libraries_share_their_globals_and_openblas_runs_in_its_callers_however_many_threads_it_is_given()
-{
+fn installed_libraries_share_their_globals_but_openblas_may_not_start_threads() {
     if !has_libraries(&["fftw3", "gsl", "openblas"]) {
         return;
     }
@@ -129,66 +128,8 @@ fn installed_libraries_share_their_globals_and_openblas_runs_in_its_callers_howe
     let path = sandbox.compile("tests/programs/libraries/installed.c", &flags);
     let native = Running::start(&mut sandbox.command(path)).finish().success();
     assert_eq!(sandbox.run("run --nodes 4 -- ./installed").success(), native);
-    assert_eq!(sandbox.run("run --nodes 4 -- ./installed 2").success(), native);
-}
-
-/// Builds a program with OpenMP. Its job must give the native answer, and not say that it is strict.
-fn agrees_and_is_not_strict(sandbox: &Sandbox, source: &str, flags: &str) {
-    let flags = Vec::from_iter(flags.split_whitespace().chain(["-fopenmp"]));
-    let path = sandbox.compile_marked(&format!("tests/programs/libraries/{source}"), &flags);
-    let settings = "OMP_NUM_THREADS=3 MKL_THREADING_LAYER=GNU OMPI_MCA_ess_singleton_isolated=1 OMPI_MCA_btl=self \
-                    OMPI_MCA_pml=ob1 HWLOC_COMPONENTS=-gl TMPDIR=$PWD";
-    let native = sandbox.shell(&format!("{settings} {}", path.display())).finish().success();
-    let job = sandbox.shell(&format!("OMP_NUM_THREADS=3 ./lockclock run -- {}", path.display())).finish();
-    assert!(!job.stderr.contains("strict"), "{job:?}");
-    assert_eq!(job.success(), native);
-}
-
-#[test]
-fn a_hybrid_program_runs_as_one_rank_of_mpi_and_stops_at_a_function_that_this_lacks() {
-    if !installed(&["mpicc", "mpifort", "gfortran"]) {
-        return;
-    }
-    let sandbox = Sandbox::new();
-    for (source, wrapper) in [("hybrid.c", "mpicc"), ("hybrid_fortran.f90", "mpifort")] {
-        let flags = sandbox.shell(&format!("{wrapper} --showme:compile; {wrapper} --showme:link")).finish();
-        agrees_and_is_not_strict(&sandbox, source, &flags.success());
-    }
-    let job = sandbox.run("run -- ./hybrid sends");
-    assert!(job.status.code() == Some(70) && job.stderr.contains("called MPI_Bsend"), "{job:?}");
-    let job = sandbox.shell("OMPI_COMM_WORLD_SIZE=2 ./lockclock run -- ./hybrid").finish();
-    assert!(job.status.code() == Some(70) && job.stderr.contains("leave mpirun out"), "{job:?}");
-}
-
-#[test]
-fn asynchronous_reads_and_writes_of_a_file_give_their_native_results() {
-    agrees_and_is_not_strict(&Sandbox::new(), "background_writes.c", "");
-}
-
-#[test]
-fn one_thread_pins_another() {
-    agrees_and_is_not_strict(&Sandbox::new(), "pinned.c", "");
-}
-
-#[test]
-#[ignore = "needs MKL, whose prefix MKLROOT names"]
-fn threads_call_mkl_with_the_settings_and_objects_of_main() {
-    let (sandbox, root) = (Sandbox::new(), std::env::var("MKLROOT").unwrap());
-    // That folder may have another libgomp too.
-    sandbox.shell(&format!("ln -s {root}/lib/libmkl_* .")).finish().success();
-    for layers in ["-DMKL_ILP64 -lmkl_rt", "-lmkl_intel_lp64 -lmkl_gnu_thread -lmkl_core"] {
-        let flags = format!("-isystem {root}/include -Wl,-rpath,$ORIGIN,--no-as-needed {layers} -lm");
-        agrees_and_is_not_strict(&sandbox, "mkl.c", &flags);
-    }
-}
-
-#[test]
-fn fftws_own_threads_run_a_plan_with_two_parallel_levels() {
-    if has_libraries(&["fftw3f", "fftw3f_threads"]) {
-        let sandbox = Sandbox::new();
-        sandbox.compile("tests/programs/libraries/fftws_threads.c", &["-lfftw3f_threads", "-lfftw3f", "-lm"]);
-        assert_eq!(sandbox.run("run --workers-per-node 2 -- ./fftws_threads").success(), "RIGHT spectrum\n");
-    }
+    let complaint = sandbox.run("run --nodes 4 -- ./installed 2").failure();
+    assert!(complaint.contains("do not call openblas_set_num_threads"), "{complaint}");
 }
 
 #[test]

@@ -1,10 +1,8 @@
 //! Unmodified OpenMP programs on four nodes, each compared with a native run of the same binary.
 
-use lockclock_tests::{Finished, Running, Sandbox, installed, repository};
+use lockclock_tests::{Finished, Running, Sandbox, installed};
 use std::path::PathBuf;
 use std::process::Command;
-
-const USUAL_VARIABLES: &str = "OMP_NUM_THREADS=6 OMP_WAIT_POLICY=passive";
 
 /// A compiled program, with the variables that it is to be run with.
 struct Program {
@@ -22,19 +20,7 @@ impl Program {
     fn with_flags(source: &str, flags: &[&str]) -> Self {
         let sandbox = Sandbox::new();
         let path = sandbox.compile(source, &[&["-fopenmp"], flags].concat());
-        Self { sandbox, path, variables: USUAL_VARIABLES }
-    }
-
-    /// The same source, built by clang. A test's expected output comes from GCC's build, since LLVM's runtime has bugs of its own.
-    fn by_clang(source: &str, flags: &str) -> Self {
-        let (sandbox, source) = (Sandbox::new(), repository().join("tests/programs/openmp").join(source));
-        let compiler = if source.extension().is_some_and(|it| it == "c") { "clang" } else { "clang++" };
-        let build =
-            format!("./lockclock cc -fno-atomic-volatile -fopenmp -DFOR_CLANG {flags} {source:?} -o program");
-        let mut command = Command::new("sh");
-        command.args(["-c", &build]).current_dir(sandbox.path("")).env("LOCKCLOCK_CC", compiler);
-        Running::start(command.env("XDG_CACHE_HOME", sandbox.path(""))).finish().success();
-        Self { path: sandbox.path("program"), sandbox, variables: USUAL_VARIABLES }
+        Self { sandbox, path, variables: "OMP_NUM_THREADS=6 OMP_WAIT_POLICY=passive" }
     }
 
     fn finish(&self, command: &mut Command, arguments: &str) -> Finished {
@@ -181,35 +167,8 @@ fn every_schedule_runs_every_iteration_once() {
 }
 
 #[test]
-fn threads_halt_together_when_the_program_ends() {
-    let mut program = Program::new("empty.c");
-    let [few, many] = ["OMP_NUM_THREADS=4", "OMP_NUM_THREADS=36"].map(|variables| {
-        program.variables = variables;
-        program.run("--run-ahead --link 10ms --report report.json", "").success();
-        let report = std::fs::read(program.sandbox.path("report.json")).unwrap();
-        serde_json::from_slice::<serde_json::Value>(&report).unwrap()["round_trips"].as_u64().unwrap()
-    });
-    // A strict job's threads also take turns at their pages as they start.
-    assert!(
-        lockclock_tests::builds_are_plain() || many < few + 80,
-        "{many} round trips for 36 threads, and {few} for 4"
-    );
-}
-
-#[test]
-fn idle_threads_steal_chunks() {
-    let program = Program::new("stealing.c");
-    program.is_right();
-    program
-        .compare("--workers-per-node 2 --link 2ms --on-failure restart --checkpoint-every 100ms", "")
-        .success();
-}
-
-#[test]
-fn long_chunks_go_to_whoever_is_free_and_short_monotonic_ones_stay() {
-    for schedule in ["-DSCHEDULE=monotonic:dynamic", "-DSCHEDULE=dynamic"] {
-        Program::with_flags("tests/programs/openmp/dealing.c", &[schedule]).run("", "").success();
-    }
+fn long_chunks_are_dealt_and_short_ones_stay() {
+    Program::new("dealing.c").run("", "").success();
 }
 
 #[test]
@@ -223,36 +182,6 @@ fn an_image_that_threads_add_to_is_right_and_is_never_released_where_unlocks_run
         let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
         assert!(report["changed_bytes"].as_u64().unwrap() < IMAGE_BYTES, "{options}: {report}");
     }
-}
-
-#[test]
-fn a_critical_section_that_only_counts_publishes_nothing_and_its_results_cross_once() {
-    const RESULT_BYTES: u64 = 600 * 6 * 20 * 4;
-    let program = Program::new("counting.c");
-    program.compare("--on-failure restart --checkpoint-every 1h --report report.json", "plain").success();
-    // A strict job publishes at every call.
-    if lockclock_tests::builds_are_plain() {
-        return;
-    }
-    let report = std::fs::read(program.sandbox.path("report.json")).unwrap();
-    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
-    assert!(report["counters"]["publications"].as_u64().unwrap() < 6 * 20 / 2, "{report}");
-    assert!(report["wire_bytes"].as_u64().unwrap() < 5 * RESULT_BYTES, "{report}");
-}
-
-#[test]
-fn whoever_learns_from_such_a_count_sees_all_that_was_counted() {
-    let program = Program::new("counting.c");
-    for way in ["watched", "ticket", "own", "plain verbose"] {
-        for options in ["--run-ahead", "--on-failure restart --consistency auto --workers-per-node 2"] {
-            program.compare(options, way).success();
-        }
-    }
-}
-
-#[test]
-fn a_section_that_follows_the_word_that_it_changes_sees_what_that_leads_to() {
-    assert_eq!(Program::new("cursor.c").compare("--run-ahead", "").success(), "7\n");
 }
 
 #[test]
@@ -293,44 +222,14 @@ fn threadprivate_data_is_kept_and_copied() {
 }
 
 #[test]
-fn tasks_obey_their_clauses() {
+fn tasks_run_at_once() {
     Program::new("tasks.c").is_right();
-}
-
-#[test]
-fn tasks_run_on_all_threads_and_few_short_ones_are_offered() {
-    let program = Program::new("shared_tasks.c");
-    // It makes over 40,000.
-    let sections = program.count_sections("");
-    assert!(sections < 10_000, "{sections}");
-    program.compare("--workers-per-node 2 --on-failure restart --consistency entry", "").success();
 }
 
 #[test]
 fn the_constructs_work_in_cpp() {
     if installed(&["c++"]) {
         Program::new("objects.cpp").is_right();
-    }
-}
-
-#[test]
-fn threads_may_read_each_others_stacks_under_a_profile() {
-    let program = Program::with_flags("tests/programs/openmp/peek.c", &[]);
-    for option in ["--profile", "--check"] {
-        assert_eq!(program.sandbox.run(&format!("run --nodes 3 {option} -- ./peek")).success(), "3\n");
-    }
-}
-
-#[test]
-fn an_error_stop_in_a_thread_ends_the_job_though_libgfortran_is_linked_in() {
-    if installed(&["gfortran"]) {
-        let program = Program::with_flags("tests/programs/openmp/error_stop.f90", &["-static-libgfortran"]);
-        let job = program.sandbox.run("run --nodes 3 -- ./error_stop");
-        assert!(job.status.code() == Some(7) && !job.stderr.contains("Backtrace"), "{}", job.stderr);
-        assert_eq!(
-            std::fs::read_to_string(program.sandbox.path("result")).unwrap(),
-            "the matrix is singular\n"
-        );
     }
 }
 
@@ -405,15 +304,11 @@ fn what_cannot_work_stops_the_job_with_its_reason() {
     if !lockclock_tests::builds_are_plain() {
         program.is_stopped("", "flush", "in a loop with `flush`, at endings.c:");
     }
-    program.is_stopped("", "generated", "no code can run");
+    program.is_stopped("", "generated", "just-in-time");
     program.is_stopped("", "detach", "`detach`");
     program.is_stopped("--on-failure continue", "return", "without --on-failure continue");
     Program::new("foreign.c").is_stopped("", "", "`target`");
-    Program::with_flags("tests/programs/openmp/foreign.c", &["-DLLVM"]).is_stopped(
-        "",
-        "",
-        "__kmpc_barrier_master",
-    );
+    Program::with_flags("tests/programs/openmp/foreign.c", &["-DLLVM"]).is_stopped("", "", "only GCC's");
     Program::with_flags("tests/programs/openmp/tasks.c", &["-l:libgomp.a"]).is_stopped("", "", "own copy");
 }
 
@@ -484,11 +379,6 @@ fn a_teams_record_is_freed_when_its_leader_ends() {
 }
 
 #[test]
-fn atomic_updates_reach_the_stack_of_any_member() {
-    Program::new("members_stack.c").is_right();
-}
-
-#[test]
 fn a_chain_of_tasks_that_fills_the_stack_stops_the_job_with_the_reason() {
     Program::new("short_lives.c").is_stopped("", "100000000", "OpenMP tasks");
 }
@@ -536,130 +426,4 @@ fn a_task_knows_that_it_is_explicit() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/openmp/explicit_tasks.c", &["-fopenmp"]);
     assert_eq!(sandbox.run("run -- ./explicit_tasks").success(), "0 1 0\n");
-}
-
-#[test]
-fn posted_updates_are_made_once_and_nobody_can_tell_when() {
-    for level in ["-O0", "-O2"] {
-        let program = Program::with_flags("tests/programs/openmp/posted.c", &[level]);
-        // A plain build would trap each of the handlers' cases' millions of updates.
-        let long: &[_] =
-            if lockclock_tests::builds_are_plain() { &[] } else { &["interruptions", "interrupted_merges"] };
-        for name in ["own", "handing_over", "polling", "beneath"].iter().chain(long) {
-            program.compare("--workers-per-node 2", &format!("{name} 3")).success();
-        }
-    }
-}
-
-#[test]
-fn a_members_first_signal_comes_among_merges_and_its_update_is_kept() {
-    Program::new("first_signal.c").compare("", "").success();
-}
-
-#[test]
-fn reductions_and_updates_in_inner_loops_ride_on_the_barrier() {
-    let program = Program::with_flags("tests/programs/openmp/posted.c", &["-O2"]);
-    if lockclock_tests::builds_are_plain() {
-        program.compare("", "scalars 2").success();
-        return;
-    }
-    // The heap takes a few locks of its own, and a thread would take one for each reduction.
-    assert!(program.count_sections("scalars 30") < program.count_sections("empty 1") + 30);
-    assert!(program.count_sections("stacking 4") < 100);
-}
-
-#[test]
-fn updates_that_cannot_wait_for_the_barrier_are_made_in_batches() {
-    if lockclock_tests::builds_are_plain() {
-        return;
-    }
-    let program = Program::with_flags("tests/programs/openmp/posted.c", &["-O2"]);
-    program.compare("--workers-per-node 2 --report report.json", "unfinished 3").success();
-    let report = std::fs::read(program.sandbox.path("report.json")).unwrap();
-    let counters = &serde_json::from_slice::<serde_json::Value>(&report).unwrap()["counters"];
-    // The image has 150,000 words in 293 pages and 5 blocks, and is flushed about 20 times.
-    assert!(counters["atomic_tokens"].as_u64().unwrap() < 1000, "{counters}");
-}
-
-#[test]
-fn a_table_that_main_keeps_rewriting_is_not_sent_to_each_reader_as_a_diff() {
-    let program = Program::with_flags("tests/programs/openmp/inversion.c", &["-O2"]);
-    program.compare("--run-ahead --report report.json", "12").success();
-    let report = std::fs::read(program.sandbox.path("report.json")).unwrap();
-    let counters = &serde_json::from_slice::<serde_json::Value>(&report).unwrap()["counters"];
-    // Ten rounds of diffs for three nodes would be 240 MB.
-    let is_relayed = counters["published_bytes"].as_u64().unwrap() < 100 << 20;
-    assert!(is_relayed || lockclock_tests::builds_are_plain(), "{counters}");
-}
-
-#[test]
-fn updates_before_a_count_of_progress_are_seen_by_a_thread_that_reads_that() {
-    let program = Program::with_flags("tests/programs/openmp/posted.c", &["-O2"]);
-    program.compare("--workers-per-node 2 --on-failure restart", "progress 3").success();
-}
-
-mod clang {
-    use super::*;
-
-    /// Asserts that clang's build prints in a job what GCC's does natively.
-    #[track_caller]
-    fn agrees_with_gcc(source: &str, flags: &str) {
-        if installed(&["clang", "c++"]) {
-            let macros =
-                Vec::from_iter(flags.split(' ').filter(|it| it.starts_with("-D")).chain(["-DFOR_CLANG"]));
-            let native =
-                Program::with_flags(&format!("tests/programs/openmp/{source}"), &macros).run_natively("");
-            let job = Program::by_clang(source, flags).run("--workers-per-node 2", "");
-            assert_eq!(job.success(), native.success(), "{source} {flags}");
-        }
-    }
-
-    #[test]
-    fn regions_and_objects() {
-        agrees_with_gcc("regions.c", "-O0 -g");
-        agrees_with_gcc("objects.cpp", "-O1");
-    }
-
-    #[test]
-    fn loops() {
-        agrees_with_gcc("loops.c", "-O1");
-        agrees_with_gcc("wavefront.c", "-O2");
-    }
-
-    #[test]
-    fn locks_and_reductions() {
-        agrees_with_gcc("exclusion.c", "-O2");
-        agrees_with_gcc("combiners.c", "-O2");
-    }
-
-    #[test]
-    fn threadprivate_data_is_thread_local_or_the_runtimes() {
-        agrees_with_gcc("threadprivate.c", "-O2");
-        agrees_with_gcc("threadprivate.c", "-O2 -fnoopenmp-use-tls -DWITHOUT_TLS");
-    }
-
-    #[test]
-    fn tasks() {
-        agrees_with_gcc("tasks.c", "-O2");
-        agrees_with_gcc("shared_tasks.c", "-O2");
-    }
-
-    #[test]
-    fn reductions_and_updates_ride_on_the_barrier() {
-        if installed(&["clang"]) {
-            let program = Program::by_clang("posted.c", "-O2 -g");
-            assert!(program.count_sections("scalars 30") < program.count_sections("empty 1") + 30);
-            assert!(program.count_sections("stacking 4") < 100);
-            for name in ["own", "handing_over", "polling", "beneath"] {
-                program.compare("--workers-per-node 2", &format!("{name} 3")).success();
-            }
-        }
-    }
-
-    #[test]
-    fn a_rank_keeps_llvms_own_threads() {
-        if installed(&["clang"]) {
-            assert_eq!(Program::by_clang("rank.c", "-llockclock").run("--ranks 2", "").success(), "4950\n");
-        }
-    }
 }

@@ -1,6 +1,6 @@
 //! Python programs on four nodes, each compared with a native run.
 
-use lockclock_tests::{Running, Sandbox, installed, python_with_packages, repository};
+use lockclock_tests::{Running, Sandbox, installed, repository};
 use std::process::Command;
 
 /// Each run has a folder of its own, so that the job has to compile its kernels itself.
@@ -24,8 +24,8 @@ fn compare(python: &str, script: &str, arguments: &[&str]) {
     assert_eq!(job.success(), native.finish().success());
 }
 
-fn compare_with_packages(script: &str, arguments: &[&str]) {
-    python_with_packages().inspect(|python| compare(python, script, arguments));
+fn devito() -> String {
+    std::env::var("DEVITO_PYTHON").unwrap_or("a Python with Devito, named by DEVITO_PYTHON".into())
 }
 
 #[test]
@@ -40,24 +40,10 @@ fn a_child_runs_python_before_its_exec() {
 
 #[test]
 fn the_devito_example_draws_the_same_wave() {
-    compare_with_packages("examples/devito/shot.py", &["48", "80"]);
+    compare(&devito(), "examples/devito/shot.py", &["48", "80"]);
 }
 
 #[test]
 fn numpy_and_devitos_kernels_take_turns_with_their_arrays() {
-    compare_with_packages("tests/programs/python/shots.py", &[]);
-}
-
-#[test]
-fn only_devitos_kernels_are_compiled_with_static_schedules() {
-    const LOOP: &str = "void f(float *u, int n) {\n#pragma omp for schedule(dynamic,1)\nfor (int i = 0; i < n; i++) u[i] = 0;\n}\n";
-    let sandbox = Sandbox::new();
-    for (banner, is_dynamic) in
-        [("/* Devito generated code for Operator `f` */", false), ("/* By hand */", true)]
-    {
-        std::fs::write(sandbox.path("kernel.c"), format!("{banner}\n{LOOP}")).unwrap();
-        sandbox.run("cc -fopenmp -S kernel.c").success();
-        let assembly = std::fs::read_to_string(sandbox.path("kernel.s")).unwrap();
-        assert_eq!(assembly.contains("dynamic_start"), is_dynamic, "{assembly}");
-    }
+    compare(&devito(), "tests/programs/python/shots.py", &[]);
 }

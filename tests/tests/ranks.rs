@@ -2,8 +2,6 @@
 
 #[path = "ranks/beside_sections.rs"]
 mod beside_sections;
-#[path = "ranks/channels.rs"]
-mod channels;
 #[path = "ranks/unwatched.rs"]
 mod unwatched;
 
@@ -13,15 +11,12 @@ const MECHANISMS: [&str; 2] = ["userfaultfd", "mprotect"];
 
 /// Runs `case`, which may be followed by a number, from `tests/programs/ranks/PROGRAM.c`.
 fn run(program: &str, case: &str, options: &str, mechanism: &str) -> Finished {
-    start(&Sandbox::new(), program, case, options, mechanism).finish()
-}
-
-fn start(sandbox: &Sandbox, program: &str, case: &str, options: &str, mechanism: &str) -> Running {
+    let sandbox = Sandbox::new();
     sandbox.compile(&format!("tests/programs/ranks/{program}.c"), &["-D_FORTIFY_SOURCE=2", "-llockclock"]);
     let mut command = sandbox.lockclock(&format!("run {options} -- ./{program} {case}"));
     // The first is left to be chosen, so that these tests pass where it is forbidden too.
     command.env("LOCKCLOCK_DETECTION", if mechanism == MECHANISMS[0] { "" } else { mechanism });
-    Running::start(&mut command)
+    Running::start(&mut command).finish()
 }
 
 fn passes(program: &str, case: &str, nodes: u32, ranks: usize) {
@@ -205,15 +200,6 @@ fn a_post_or_a_barrier_passes_on_what_an_initialiser_has_written_under_continue(
         let job = run("once", &format!("an_initialiser_meets_another_rank {way}"), options, MECHANISMS[0]);
         assert_eq!(job.success(), "ok\nok\n");
     }
-}
-
-#[test]
-fn no_rank_finds_the_half_of_a_section_that_an_initialiser_has_written() {
-    let options = "--nodes 3 --ranks 2 --on-failure continue --failure-timeout 1h";
-    let dies = |options: &str| run("once", "a_holder_dies_after_an_initialiser", options, MECHANISMS[0]);
-    let complaint = dies(options).failure();
-    assert!(complaint.contains("in a critical section that cannot be discarded"), "{complaint}");
-    assert_eq!(dies(&format!("{options} --data data")).success(), "ok\n");
 }
 
 #[test]

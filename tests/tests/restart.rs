@@ -1,14 +1,5 @@
 //! `--on-failure restart`: programs with no handling of failure end as they do natively, though machines die.
 
-#[path = "restart/by_default.rs"]
-mod by_default;
-#[path = "restart/members.rs"]
-mod members;
-#[path = "restart/new_files.rs"]
-mod new_files;
-#[path = "restart/own_output.rs"]
-mod own_output;
-
 use lockclock_tests::{
     Finished, Running, Sandbox, Signal, eventually, installed, is_alive, repository, signal,
 };
@@ -42,18 +33,13 @@ fn kill_mains_machine(status: &Value) {
 
 /// Runs `unwary` natively, and starts it on four machines. Both begin with files that it will change.
 fn start_unwary(sandbox: &Sandbox, options: &str, arguments: &str) -> Running {
-    start_unwary_on(4, sandbox, options, arguments)
-}
-
-fn start_unwary_on(machines: u16, sandbox: &Sandbox, options: &str, arguments: &str) -> Running {
     sandbox.compile("tests/programs/unwary.c", &[]);
     let native = format!(
         "seq 99999 > input; mkdir native cluster; for to in native cluster; do cp input $to/table; echo old > $to/log; done
          cd native; ../unwary {arguments} < ../input > output || true"
     );
     sandbox.shell(&native).finish().success();
-    let run =
-        format!("../lockclock run --nodes {machines} --name {} {RESTART} {options}", sandbox.job_name());
+    let run = format!("../lockclock run --nodes 4 --name {} {RESTART} {options}", sandbox.job_name());
     sandbox.shell(&format!("cd cluster; cat ../input | {run} -- ../unwary {arguments} > output"))
 }
 
@@ -87,23 +73,6 @@ fn a_job_goes_on_from_its_checkpoints_though_mains_machine_dies_twice() {
     let said = assert_as_native(&sandbox, job, 3);
     assert!(said.contains("restart 2: ") && said.contains("going back to checkpoint"), "{said}");
     assert!(!said.contains("its namespaces"), "{said}");
-}
-
-#[test]
-fn a_job_outlives_mains_rack_and_no_warden_has_a_thread_for_each_machine() {
-    let sandbox = Sandbox::new();
-    let job = start_unwary_on(24, &sandbox, "--racks 3 --checkpoint-every 500ms", "150");
-    let status = eventually("checkpoints", || {
-        let status = await_status(&sandbox, "checkpoints", |it| it["checkpoints"].as_u64() >= Some(1));
-        (0..8).all(|node| status["nodes"][node]["pid"].is_u64()).then_some(status)
-    });
-    let wardens =
-        [0, 1, 2, 3, 4, 5, 6, 7].map(|node| parent(status["nodes"][node]["pid"].as_u64().unwrap() as u32));
-    // This one is a monitor.
-    assert!(field(wardens[6], "Threads").parse::<u32>().unwrap() < 24);
-    wardens.into_iter().for_each(|warden| signal(warden, Signal::KILL));
-    let said = assert_as_native(&sandbox, job, 3);
-    assert!(said.contains("going back to checkpoint") && said.contains("on 16 machines"), "{said}");
 }
 
 #[test]
@@ -700,8 +669,8 @@ fn a_mapping_stays_tied_to_a_file_that_was_renamed() {
 }
 
 #[test]
-fn a_mapping_is_tied_to_the_copy_of_a_file_that_was_removed() {
-    ends_as_natively(CHECKPOINTS, ":", "mapped_and_removed");
+fn a_mapping_cannot_be_tied_to_the_copy_of_a_file_that_was_removed() {
+    is_stopped(CHECKPOINTS, ":", "mapped_and_removed", "it is mapped, and is not the same file");
 }
 
 #[test]
@@ -1474,23 +1443,4 @@ fn an_openmp_team_goes_back_into_a_loop_with_a_floating_update() {
     await_status(&sandbox, "a restart", |it| it["restarts"] == 1);
     fs::write(sandbox.path("enough"), "").unwrap();
     job.finish().success();
-}
-
-#[test]
-fn an_openmp_team_goes_back_into_its_tasks() {
-    let sandbox = Sandbox::new();
-    sandbox.compile("tests/programs/openmp/shared_tasks.c", &["-fopenmp"]);
-    let options = format!("--nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
-    let job = sandbox.start(&format!("run {options} -- ./shared_tasks enough"));
-    eventually("the tasks", || job.stderr().contains("all have begun").then_some(()));
-    let before = await_status(&sandbox, "its status", |_| true)["restart"]["checkpoints"].as_u64().unwrap();
-    kill_mains_machine(&await_status(&sandbox, "checkpoints", |it| {
-        it["checkpoints"].as_u64() >= Some(before + 2)
-    }));
-    await_status(&sandbox, "a restart", |it| it["restarts"].as_u64() >= Some(1));
-    fs::write(sandbox.path("enough"), "").unwrap();
-    assert_eq!(
-        job.finish().success(),
-        sandbox.shell("OMP_WAIT_POLICY=passive ./shared_tasks").finish().success()
-    );
 }

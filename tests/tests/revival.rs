@@ -2,14 +2,10 @@
 
 #[path = "revival/file_locks.rs"]
 mod file_locks;
-#[path = "revival/given_id.rs"]
-mod given_id;
 #[path = "revival/looks.rs"]
 mod looks;
 #[path = "revival/mapped_inputs.rs"]
 mod mapped_inputs;
-#[path = "revival/python.rs"]
-mod python;
 
 use lockclock_tests::{Running, Sandbox, Signal, eventually, is_alive, signal};
 use lockclock_workloads::chaos::Network;
@@ -362,16 +358,6 @@ fn mappings_that_take_no_memory_take_none_in_a_checkpoint_or_after_it() {
 }
 
 #[test]
-fn a_stack_comes_back_before_and_after_another_thread_has_taken_it() {
-    let play = Play::start(OFTEN, "lent_stack").go_back_to_a_checkpoint();
-    play.open("one");
-    await_words(&play.job, "at two");
-    let play = play.go_back_to_a_checkpoint();
-    play.open("two");
-    play.assert_right();
-}
-
-#[test]
 fn a_rank_that_has_raised_its_stack_limit_comes_back() {
     Play::start(RANK, "raised_stack").go_back_to_a_checkpoint().assert_right();
 }
@@ -581,36 +567,26 @@ const RIVALS: [(&str, &str); 4] =
 /// job's status, has that warden go on, and has the job go back.
 fn loses_a_claim(rivals: &[(&str, &str)], timeout: &str, fail: fn(&Play, &Value)) {
     for (scene, rival) in rivals {
-        let (play, status) = overtaken(scene, rival, timeout);
+        let sandbox = stage();
+        sandbox.shell("echo work > task").finish().success();
+        let options = format!("--on-failure restart --failure-timeout {timeout} --data data {NEVER}");
+        let run = format!("run --name {} {options} -- ./relapses claim_{scene}", sandbox.job_name());
+        let play = Play { job: sandbox.start(&run), sandbox };
+        await_words(&play.job, "at one");
+        let has_all =
+            |status: &Value| status["nodes"][2]["pid"].is_u64() && status["nodes"][1]["pid"].is_u64();
+        let status = eventually("the job's status", || play.sandbox.status().filter(has_all));
+        signal(warden(&status, 1), Signal::STOP);
+        eventually("the warden to stop", || has_only_stopped_threads(warden(&status, 1)).then_some(()));
+        play.open("one");
+        let is_logged =
+            || play.sandbox.shell("grep -qrE \"$PWD/(claim|task)\" data/machine-2").finish().status;
+        eventually("the claim's record", || is_logged().success().then_some(()));
+        play.sandbox.shell(rival).finish().success();
         fail(&play, &status);
         play.open("two");
         assert_eq!(play.job.finish().success(), "lost\nright\n", "{scene}");
     }
-}
-
-/// A job whose claim is logged and waits for a stopped warden, and its status. `rival` has been run since.
-fn overtaken(scene: &str, rival: &str, timeout: &str) -> (Play, Value) {
-    let sandbox = stage();
-    sandbox.shell("echo work > task").finish().success();
-    let options = format!("--on-failure restart --failure-timeout {timeout} --data data {NEVER}");
-    let run = format!("run --name {} {options} -- ./relapses claim_{scene}", sandbox.job_name());
-    let play = Play { job: sandbox.start(&run), sandbox };
-    await_words(&play.job, "at one");
-    let has_all = |status: &Value| status["nodes"][2]["pid"].is_u64() && status["nodes"][1]["pid"].is_u64();
-    let status = eventually("the job's status", || play.sandbox.status().filter(has_all));
-    signal(warden(&status, 1), Signal::STOP);
-    eventually("the warden to stop", || has_only_stopped_threads(warden(&status, 1)).then_some(()));
-    play.open("one");
-    let is_logged = || play.sandbox.shell("grep -qrE \"$PWD/(claim|task)\" data/machine-2").finish().status;
-    eventually("the claim's record", || is_logged().success().then_some(()));
-    play.sandbox.shell(rival).finish().success();
-    (play, status)
-}
-
-fn lose_mains_machine(status: &Value) {
-    let stopped = warden(status, 1);
-    signal(warden(status, 0), Signal::KILL);
-    signal(stopped, Signal::CONT);
 }
 
 #[test]
@@ -645,35 +621,11 @@ fn nor_is_one_that_the_job_was_about_to_make_when_it_failed() {
 #[test]
 fn nor_is_a_file_or_folder_that_a_machine_was_about_to_make_when_it_was_lost() {
     loses_a_claim(&RIVALS[..2], "15s", |play, status| {
-        lose_mains_machine(status);
+        let stopped = warden(status, 1);
+        signal(warden(status, 0), Signal::KILL);
+        signal(stopped, Signal::CONT);
         await_words(&play.job, "restart 1:");
     });
-}
-
-#[test]
-fn a_job_stops_if_a_task_is_gone_that_a_machine_was_about_to_take_when_it_was_lost() {
-    for (scene, rival) in &RIVALS[2..] {
-        let (play, status) = overtaken(scene, rival, "15s");
-        lose_mains_machine(&status);
-        let end = play.job.finish();
-        assert!(
-            end.status.code() == Some(70) && end.stderr.contains("has taken that first"),
-            "{}",
-            end.stderr
-        );
-        assert!(end.stdout.is_empty() && !play.sandbox.path("task").exists(), "{scene}");
-    }
-}
-
-#[test]
-fn but_it_goes_back_if_that_task_is_still_there() {
-    for (scene, _) in &RIVALS[2..] {
-        let (play, status) = overtaken(scene, "true", "15s");
-        lose_mains_machine(&status);
-        await_words(&play.job, "restart 1:");
-        play.open("two");
-        assert_eq!(play.job.finish().success(), "won\nright\n", "{scene}");
-    }
 }
 
 #[test]

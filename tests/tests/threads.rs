@@ -12,8 +12,6 @@ mod failures;
 mod files;
 #[path = "threads/kept_pages.rs"]
 mod kept_pages;
-#[path = "threads/lazy_sections.rs"]
-mod lazy_sections;
 #[path = "threads/libcs_state.rs"]
 mod libcs_state;
 #[path = "threads/mapped_files.rs"]
@@ -30,10 +28,6 @@ mod output_file;
 mod refused_calls;
 #[path = "threads/signals.rs"]
 mod signals;
-#[path = "threads/stacks.rs"]
-mod stacks;
-#[path = "threads/third_lock.rs"]
-mod third_lock;
 
 use lockclock_tests::{Finished, Running, Sandbox, eventually, installed};
 use std::fs;
@@ -334,7 +328,7 @@ fn a_shared_mapping_writes_back_only_its_stores_and_all_of_them() {
     }
     program.run("", "abrupt").success();
     assert_eq!(fs::read(program.sandbox.path("mapped.bin")).unwrap()[0], b'X');
-    assert!(program.run("--on-failure stop", "out-of-reach").failure().contains("renamed"));
+    program.is_stopped("out-of-reach", "renamed");
 }
 
 #[test]
@@ -410,15 +404,13 @@ fn no_two_threads_have_the_same_descriptor() {
 #[test]
 fn what_cannot_be_done_in_the_owners_process_stops_the_job() {
     let program = Program::new("descriptors.c");
-    for usage in ["write", "close", "chown", "select", "fork", "semaphore"] {
+    for usage in ["write", "close", "chown", "select", "fork"] {
         program.compare("", usage).success();
     }
     for misuse in ["replace", "spawn", "fork-pipe"] {
         program.is_stopped(misuse, "belongs to thread 1");
     }
-    let name = program.sandbox.job_name();
-    program.is_stopped(&format!("semaphore /{name}"), "named semaphore");
-    std::fs::remove_file(format!("/dev/shm/sem.{name}")).unwrap();
+    program.is_stopped("semaphore", "named semaphore");
     program.is_stopped("segment", "System V segment");
 }
 
@@ -558,7 +550,7 @@ fn a_job_that_goes_on_after_deaths_names_each_and_ends_with_a_caveat() {
 fn a_machine_that_dies_with_the_only_copy_of_a_page_ends_the_job_at_once() {
     let sandbox = Program::new("orphaned_page.c").sandbox;
     let options = format!("--nodes 4 --count-main --failure-timeout 2s --name {}", sandbox.job_name());
-    let job = sandbox.start(&format!("run --on-failure stop {options} -- ./orphaned_page"));
+    let job = sandbox.start(&format!("run {options} -- ./orphaned_page"));
     let node = eventually("the thread's process to be gone", || {
         let node = &sandbox.status()?["nodes"][1];
         node["pid"].as_u64().filter(|_| job.stderr().contains("ready") && node["workers"][0].is_null())
@@ -634,13 +626,11 @@ fn what_cannot_work_stops_the_job_with_its_reason() {
     assert!(
         program.run("--on-failure continue", "mapped-section").failure().contains("while it held a lock")
     );
-    assert!(
-        program.run("--on-failure continue", "flockfile").failure().contains("stdout locked with flockfile")
-    );
+    program.is_stopped("flockfile", "stdout locked with flockfile");
     program.is_stopped("protection", "handler for SIGSEGV");
     program.is_stopped("cancel", "pthread_cancel");
     program.is_stopped("fork", "fork without exec");
-    program.is_stopped("thread-local", "thread-local data");
+    program.is_stopped("stack", "stack");
     program.is_stopped("code", "executable mapping");
     assert_eq!(program.run("", "crash").status.code(), Some(128 + 11));
 }

@@ -130,25 +130,6 @@ fn unknown_code_that_is_loaded_in_mid_run_passes_messages_in_order() {
     );
 }
 
-#[test]
-fn a_pointer_to_a_trusted_copy_of_an_inline_function_makes_the_job_strict_only_if_that_has_atomics() {
-    if !installed(&["c++"]) {
-        return;
-    }
-    let (sandbox, source) = (Sandbox::new(), "tests/programs/trust/inline_copies.cpp");
-    let trusted = sandbox.compile_plain(source, &[SHARED, &["-DTRUSTED"]].concat());
-    fs::rename(trusted, sandbox.path("libtrusted.so")).unwrap();
-    let run = |flags: &[&str]| {
-        let marked = sandbox.compile_marked(source, &[SHARED, flags].concat());
-        fs::rename(marked, sandbox.path("libmarked.so")).unwrap();
-        sandbox.compile_marked(source, &["-ltrusted", "-lmarked", "-Wl,-rpath,$ORIGIN"]);
-        sandbox.run("run --trust libtrusted.so -- ./inline_copies")
-    };
-    assert_not_strict(run(&["-DREAD=read_flag"]));
-    assert_strict(run(&["-DREAD=opaque(read_flag)"]), "_Z9read_flagRSt6atomicIiE");
-    assert_strict(run(&["-DREAD=in_data", "-DIN_DATA=relay"]), "_Z5relayRSt6atomicIiE");
-}
-
 /// Runs a scene that waits at a gate, and has it go back to a checkpoint that was taken there.
 fn run_with_a_restart(options: &str, arguments: &str) -> Finished {
     let sandbox = with_caller();
@@ -275,20 +256,4 @@ fn the_doctor_says_what_each_file_is_and_what_follows() {
     assert!(has(&examine("./histogram"), "marked", "histogram"));
     fs::remove_file(sandbox.path("libplugin.so")).unwrap();
     assert!(sandbox.run("doctor ./caller").failure().contains("libplugin.so"));
-}
-
-#[test]
-fn code_that_is_generated_in_shared_memory_is_unknown_once_a_team_runs_it() {
-    let sandbox = Sandbox::new();
-    sandbox.compile_marked("tests/programs/openmp/generated.c", &["-fopenmp"]);
-    for trust in ["", "--trust jit"] {
-        let job = sandbox.run(&format!("run {trust} -- ./generated"));
-        let (alone, in_team) = job.stderr.split_once("round 3").unwrap();
-        assert!(
-            !alone.contains("strict") && in_team.contains("strict") == trust.is_empty(),
-            "{}",
-            job.stderr
-        );
-        assert_eq!(job.success(), "3\n6\n9\n12\n");
-    }
 }

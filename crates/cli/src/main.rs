@@ -9,16 +9,13 @@ mod launch;
 mod logging;
 mod manual;
 mod options;
-mod reactor;
 mod shortage;
 mod status;
 mod terminal;
 mod top;
 mod units;
-mod wrappers;
 
 use clap::{CommandFactory, Parser, Subcommand};
-use launch::restart::requests::{Request, RequestOptions};
 use lockclock_node::version::Version;
 use options::RunOptions;
 use std::ffi::OsString;
@@ -44,9 +41,9 @@ static VERSION: LazyLock<String> =
 /// Runs an unmodified POSIX threads program with its threads on many machines, or a program of ranks that
 /// share named regions. Writes made under a mutex travel with it. Nothing needs root.
 ///
-/// By default a threads program that loses a machine goes back to a checkpoint. With --on-failure stop, the default of
-/// ranks, those writes are on two machines before the unlock returns, but the job ends if it loses a worker. With
-/// --on-failure continue the other workers go on, with every saved write.
+/// By default those writes are on two machines before the unlock returns, but the job ends if it loses a
+/// worker. With --on-failure continue the other workers go on, with every saved write. With --on-failure
+/// restart an unlock waits for no copy, and the whole job goes back to a checkpoint.
 #[derive(Parser)]
 #[command(name = "lockclock", version = VERSION.as_str(), max_term_width = 110, after_long_help = EXAMPLES)]
 struct Cli {
@@ -71,20 +68,10 @@ enum Command {
     Compiler(compiler::CompilerCommand),
     /// Show a running job's nodes, and who holds and who waits for what
     Status(status::StatusOptions),
-    /// Take over a job over ssh whose command was lost: show the rest of its output, and exit as it does
-    Attach {
-        /// The job's name [default: the only such job]
-        #[arg(long, value_name = "JOB")]
-        name: Option<String>,
-    },
     /// Watch a running job: rates, waits, traffic, nodes and the busiest locks
     Top(status::Choice),
     /// Give a running job's figures to Prometheus
     Metrics(status::metrics::MetricsOptions),
-    /// Take a machine out of a running job, and lose no work
-    Drain(RequestOptions),
-    /// Bring a machine into a running job, and move threads to it
-    Add(RequestOptions),
     /// Check that machines and the network between them are fit for lockclock
     Doctor(doctor::DoctorOptions),
     #[command(hide = true)]
@@ -124,19 +111,11 @@ impl Command {
     /// Gives the exit status.
     fn execute(self) -> anyhow::Result<u8> {
         match self {
-            Self::Run { options, program } => {
-                if options.ranks.is_none() {
-                    wrappers::see_to(&program)?;
-                }
-                launch::run(&options, &program)
-            }
+            Self::Run { options, program } => launch::run(&options, &program),
             Self::Compiler(command) => command.execute(),
             Self::Status(options) => options.show(),
-            Self::Attach { name } => launch::restart::attach(name.as_deref()),
             Self::Top(choice) => top::watch(&choice),
             Self::Metrics(options) => options.serve(),
-            Self::Drain(options) => options.ask(Request::Drain),
-            Self::Add(options) => options.ask(Request::Add),
             Self::Doctor(options) => options.examine(),
             Self::Examine => doctor::serve(),
             Self::Manual { share } => manual::write(Cli::command(), &share),

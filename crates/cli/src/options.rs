@@ -7,7 +7,7 @@ use lockclock_marking::policy::Policy;
 use lockclock_memory::{BLOCK_PAGES, PAGE_SIZE};
 use lockclock_node::emulation::LinkSpeed;
 use lockclock_protocol::Limits;
-use lockclock_protocol::job::{self, Dealing, Job, Mode, Racks, Regime};
+use lockclock_protocol::job::{self, Job, Mode, Regime};
 use std::io::IsTerminal;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
@@ -19,8 +19,6 @@ const MAX_SLOTS: usize = 4096;
 pub const MAX_RANKS: i64 = 1 << 14;
 /// The most shared address space that fits between its base and the libraries.
 const MAX_MEMORY: u64 = 32 << 40;
-/// With fewer machines, those that a failure leaves are no majority.
-const MIN_RESTARTING_MACHINES: usize = 3;
 /// Below this, the scheduler's own delays would look like failures.
 const MIN_FAILURE_TIMEOUT: Duration = Duration::from_millis(50);
 
@@ -40,21 +38,10 @@ pub struct RunOptions {
     /// This is machine I of --hosts, and something else starts the others; run it again to rejoin
     #[arg(long, value_name = "I", requires_all = ["hosts", "key_file"])]
     pub host_index: Option<u16>,
-    /// This command is not the next of a loop, so if it finds the job running, its machine may run workers again
-    // Off, since a loop's next command would mix two jobs; give it wherever a failed command is repeated (journal 1600).
-    #[arg(long, requires = "host_index")]
-    pub rejoin: bool,
-    /// Join a running job as HOST, which is not in --hosts, with a --host-index that no machine has had
-    #[arg(long, value_name = "HOST", requires = "host_index")]
-    pub added_as: Option<String>,
-    /// The machines lie, in their order, in N racks of equal size, each of which may fail as one [default: as
-    /// `rack=NAME` in the host file or Slurm's topology says]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(3..))]
-    pub racks: Option<u16>,
     /// Nodes on each machine; they fail together
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     pub nodes_per_host: u16,
-    /// Consecutive ranks or threads that stay together on one node [default: each node's own cores, or
+    /// Consecutive ranks or threads that stay together on one node [default: the cores of the first node, or
     /// 1 if the machines are emulated]
     #[arg(long, value_name = "K", overrides_with = "workers_per_node")]
     pub workers_per_node: Option<NonZeroU16>,
@@ -76,10 +63,9 @@ pub struct RunOptions {
     // Off, since a page then has one writer at a time; use it for a program with data races (journal 1320).
     #[arg(long)]
     pub strict: bool,
-    /// What a worker's death does to the job [default: restart, as far as the job can be checkpointed; stop with --ranks
-    /// or --run-ahead]
-    #[arg(long, value_enum, env = "LOCKCLOCK_ON_FAILURE", hide_env_values = true)]
-    on_failure: Option<OnFailure>,
+    /// What a worker's death does to the job
+    #[arg(long, value_enum, default_value_t = OnFailure::Stop)]
+    pub on_failure: OnFailure,
     /// Keep no second copies, and let an unlock return at once; any machine's death then ends the job
     // A section then waits for no round trip. Off, since promise 1 is the default; use it for a job that is short
     // enough to run again (journal 110).
@@ -130,10 +116,6 @@ pub struct RunOptions {
     // It names the line to mend in a slow job. Off, since it takes up to 2.5% more processor time (journal 281).
     #[arg(long)]
     pub profile: bool,
-    /// At exit, report the data races in which two nodes changed the same bytes, by variable and source line
-    // It finds the races that marked code does not forgive. Off, since it slows a job (journal 1640). Use it on a new program's first runs.
-    #[arg(long)]
-    pub check: bool,
     /// Write a timeline of every worker and node to FILE, which Perfetto opens; FILE.I where machine I has a
     /// launcher of its own
     #[arg(long, value_name = "FILE")]
@@ -201,34 +183,6 @@ impl RunOptions {
         self.summary || (!self.quiet && std::io::stderr().is_terminal())
     }
 
-    /// What the user has named, or else the default.
-    pub fn on_failure(&self) -> OnFailure {
-        let stops = self.ranks.is_some() || self.run_ahead && !self.mentions_checkpoints();
-        self.on_failure.unwrap_or(if stops { OnFailure::Stop } else { OnFailure::Restart })
-    }
-
-    fn mentions_checkpoints(&self) -> bool {
-        self.data.is_some() || self.checkpoint_every.is_some() || self.rerun_children
-    }
-
-    /// Whether the job restarts only by default, and so does without checkpoints wherever they would be in its way.
-    pub fn are_checkpoints_optional(&self) -> bool {
-        self.on_failure.is_none() && self.on_failure() == OnFailure::Restart && self.data.is_none()
-    }
-
-    /// Makes `stop` the default if a job on so many machines could never go back, and gives what the user is to be told.
-    pub fn settle_default(&mut self, machines: usize) -> Option<String> {
-        let lack = match machines {
-            // That job is refused.
-            _ if !self.are_checkpoints_optional() || machines < self.copies.into() => return None,
-            ..MIN_RESTARTING_MACHINES => format!("fewer than {MIN_RESTARTING_MACHINES} machines"),
-            _ if self.copies == 1 => "--copies 1".into(),
-            _ => return None,
-        };
-        (self.on_failure, self.checkpoint_every, self.rerun_children) = (Some(OnFailure::Stop), None, false);
-        Some(format!("this job takes no checkpoints, since it has {lack}; it runs as with --on-failure stop"))
-    }
-
     fn limits(&self) -> Limits {
         /// What is fetched ahead of a fault may take one part in this many of `--cache`, or it would evict itself.
         const AHEAD_SHARE: u64 = 8;
@@ -240,7 +194,7 @@ impl RunOptions {
     }
 
     fn check_restart(&self) -> anyhow::Result<()> {
-        let restarts = self.on_failure() == OnFailure::Restart;
+        let restarts = self.on_failure == OnFailure::Restart;
         ensure!(restarts || self.checkpoint_every.is_none(), "--checkpoint-every needs --on-failure restart");
         ensure!(restarts || !self.rerun_children, "--rerun-children needs --on-failure restart");
         Ok(())
@@ -248,7 +202,7 @@ impl RunOptions {
 
     /// Refuses the combinations of options that belong to none of the regimes.
     fn regime(&self) -> anyhow::Result<Regime> {
-        let on_failure = match self.on_failure() {
+        let on_failure = match self.on_failure {
             OnFailure::Stop => job::OnFailure::Stop,
             OnFailure::Continue => job::OnFailure::Continue,
             // A death ends the incarnation that it happens in, and `--data` is only for checkpoints.
@@ -275,40 +229,28 @@ impl RunOptions {
         match self.consistency {
             Some(Consistency::Entry) => job::Consistency::Entry,
             Some(Consistency::Auto) => job::Consistency::Auto,
-            None if self.ranks.is_some() || self.on_failure() == OnFailure::Continue => {
-                job::Consistency::Auto
-            }
+            None if self.ranks.is_some() || self.on_failure == OnFailure::Continue => job::Consistency::Auto,
             Some(Consistency::Release) | None => job::Consistency::Release,
         }
     }
 
-    fn racks(&self, machines: u16, named: Racks) -> anyhow::Result<Racks> {
-        let Some(racks) = self.racks else { return Ok(named) };
-        ensure!(
-            machines.is_multiple_of(racks),
-            "{machines} machines do not make {racks} racks of equal size; name each one's in a host file, as in \
-             `HOST rack=NAME`"
-        );
-        Ok(Racks::equal(racks, machines))
-    }
-
-    /// The settings of a job on this many machines, whose racks the host list may have `named`.
-    pub fn job(&self, machines: usize, named: Racks) -> anyhow::Result<Job> {
-        let patience = match self.on_failure() {
+    /// The settings of a job on this many machines.
+    pub fn job(&self, machines: usize) -> anyhow::Result<Job> {
+        let patience = match self.on_failure {
             OnFailure::Stop => Duration::from_secs(60),
             OnFailure::Continue => Duration::from_secs(1),
             OnFailure::Restart => Duration::from_secs(5),
         };
         self.check_restart()?;
         ensure!(
-            !self.strict || self.ranks.is_none() && self.on_failure() != OnFailure::Continue,
+            !self.strict || self.ranks.is_none() && self.on_failure != OnFailure::Continue,
             "--strict cannot go with --ranks or --on-failure continue, whose code must be marked or trusted; leave it out"
         );
         let failure_timeout = self.failure_timeout.unwrap_or(patience);
         let slots = machines * usize::from(self.nodes_per_host);
         ensure!(slots <= MAX_SLOTS, "a job has at most {MAX_SLOTS} nodes, and this one would have {slots}");
         ensure!(
-            machines >= usize::from(self.copies) || (self.run_ahead && self.on_failure() == OnFailure::Stop),
+            machines >= usize::from(self.copies) || (self.run_ahead && self.on_failure == OnFailure::Stop),
             "{copies} copies of each write need {copies} machines, and the job has {machines}; \
              add machines, or use --copies {machines}",
             copies = self.copies
@@ -320,10 +262,8 @@ impl RunOptions {
         );
         Ok(Job {
             machines: machines as u16,
-            racks: self.racks(machines as u16, named)?,
             nodes_per_host: self.nodes_per_host,
-            dealing: Dealing::new(self.workers_per_node),
-            guests: 0,
+            workers_per_node: self.workers_per_node.unwrap_or(NonZeroU16::MIN),
             count_main: self.count_main,
             copies: self.copies,
             mode: self.ranks.map_or(Mode::Threads, Mode::Ranks),
@@ -332,7 +272,6 @@ impl RunOptions {
             failure_timeout,
             memory: self.memory.next_multiple_of(4096),
             cache: self.cache,
-            is_checked: self.check,
             limits: self.limits(),
         })
     }

@@ -1,7 +1,7 @@
 //! Finds the user's compiler, and runs it in the way of its family.
 
 use crate::step::{self, Step};
-use crate::{clang, devito, gcc};
+use crate::{clang, gcc};
 use anyhow::{Context, bail};
 use std::env;
 use std::ffi::OsString;
@@ -71,9 +71,6 @@ pub fn wrap(language: Language, arguments: Vec<OsString>, library: Option<&Path>
     let atomic_volatile = call.arguments.iter().rfind(|it| is_own(it)).is_none_or(|it| it == ATOMIC_VOLATILE);
     call.arguments.retain(|argument| !is_own(argument));
     compiler.arguments.retain(|argument| !is_own(argument));
-    // Only a call that goes through the PLT can be told from the taking of an address: see `link::binding`.
-    call = call.with(call.has("-fno-plt").then_some("-fplt"));
-    call = call.with(devito::option_for(&call.arguments));
 
     let [variable, ..] = language.names();
     let version =

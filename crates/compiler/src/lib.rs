@@ -17,7 +17,6 @@ macro_rules! regex {
 }
 
 mod clang;
-mod devito;
 mod driver;
 mod gcc;
 mod handwritten;

@@ -4,7 +4,7 @@
 use crate::runtime::{is_driving, on_private_stack, privately};
 use dlmalloc::Dlmalloc;
 use lockclock_memory::PAGE_SIZE;
-use rustix::mm::{Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymous, mremap, munmap};
+use rustix::mm::{MapFlags, MremapFlags, ProtFlags, mmap_anonymous, mremap, munmap};
 use std::alloc::{GlobalAlloc, Layout};
 use std::ptr::null_mut;
 use std::sync::Mutex;
@@ -52,7 +52,7 @@ fn is_large(size: usize, alignment: usize) -> bool {
 unsafe impl GlobalAlloc for Heap {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         if is_large(layout.size(), layout.align()) {
-            return map_large(layout.size());
+            return map(layout.size());
         }
         // SAFETY: the caller's promise.
         self.with(move |heap| unsafe { heap.malloc(layout.size(), layout.align()) })
@@ -94,16 +94,6 @@ fn map(size: usize) -> *mut u8 {
     // SAFETY: the kernel picks a free address.
     unsafe { mmap_anonymous(null_mut(), size, ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE) }
         .map_or(null_mut(), |start| start.cast())
-}
-
-/// Such a block is usually the copy for one `read` or `write`, which takes less time than a fault for each of its pages would.
-fn map_large(size: usize) -> *mut u8 {
-    let start = map(size);
-    if !start.is_null() {
-        // SAFETY: the advice changes no byte. A kernel without huge pages refuses it.
-        _ = unsafe { madvise(start.cast(), size, Advice::LinuxHugepage) };
-    }
-    start
 }
 
 /// Memory straight from the kernel, since `mmap` may be one of our interposers.

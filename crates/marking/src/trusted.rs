@@ -37,11 +37,7 @@ const ENTRIES: &[Entry] = &[
         when: When::Dynamic,
         reason: "each worker has its own globals of it, and on shared objects it uses locks and read-modify-writes",
     },
-    Entry {
-        names: "libgomp libomp libiomp5 libatomic",
-        when: When::Dynamic,
-        reason: "the runtime stands in for it",
-    },
+    Entry { names: "libgomp libatomic", when: When::Dynamic, reason: "the runtime stands in for it" },
     Entry {
         names: "libm libmvec libquadmath",
         when: When::Always,
@@ -62,17 +58,6 @@ const ENTRIES: &[Entry] = &[
         names: "libopenblas* libscipy_openblas*",
         when: When::Dynamic,
         reason: "its spin locks guard a pool of which each worker has its own, and it may start no threads",
-    },
-    // It has no sources to read, so its machine code was searched: see journal entry 1622.
-    Entry {
-        names: "libmkl_*",
-        when: When::Dynamic,
-        reason: "each worker has its own globals of it, the runtime stands in for its spin locks, and it may start no threads",
-    },
-    Entry {
-        names: "libmpi_mpifh libmpi_usempif08 libmpi_usempi_ignore_tkr libmpichfort",
-        when: When::Always,
-        reason: "it has no atomics, and only converts Fortran's arguments for calls that the runtime stands in for",
     },
     Entry {
         names: "libgsl libgslcblas",

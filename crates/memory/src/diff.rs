@@ -324,11 +324,6 @@ impl PageDiff {
         })
     }
 
-    /// A bit for each byte of the page, set if it has a value.
-    pub fn bitmap(&self) -> [u64; LINES] {
-        Bitmap::from_iter(self.masks()).0
-    }
-
     pub(crate) fn masks(&self) -> impl Iterator<Item = &Mask> {
         self.layers.iter().map(|layer| &layer.mask)
     }

@@ -3,8 +3,7 @@
 //! Decoding a block's changes takes some 200 allocations, and writing those to cold memory costs more than merging
 //! them. So they stay in one buffer, and each page's diff is decoded just before it is used.
 
-use crate::mask::Mask;
-use crate::{Changes, Clock, Differences, Image, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp, wire};
+use crate::{Changes, Clock, PAGE_SIZE, Page, PageDiff, Stamp, wire};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
@@ -48,39 +47,6 @@ impl EncodedDiff {
             encoded_diff.note(page, len, latest);
         }
         encoded_diff
-    }
-
-    /// What has been written to ascending pages of an image, beside their twins. Each twin takes those writes in.
-    pub fn of_writes<'a>(
-        twins: impl Iterator<Item = (Page, &'a mut PageBytes)>,
-        stamp: Stamp,
-        image: &mut dyn Image,
-    ) -> Self {
-        let twins: PageDiffs<_> = twins.collect();
-        let mut writes =
-            Self { bytes: Vec::with_capacity(twins.len() * wire::LARGEST_WRITE), ..Self::default() };
-        for (page, twin) in twins {
-            let Differences(bits) = image.renew_twin(page, twin);
-            planted::bug!(DiffWidenedToWords => let bits = bits.map(crate::line::whole_words));
-            let mask = Mask::new(0, &bits);
-            if !mask.is_empty() {
-                let len = wire::encode_write(&mask, stamp, twin, &mut writes.bytes);
-                writes.note(page, len, stamp);
-            }
-        }
-        writes
-    }
-
-    /// The part that is for these pages, if all are of one block.
-    #[must_use]
-    pub fn within(&self, pages: PageSet) -> Self {
-        let (mut part, mut layers) = (Self::default(), Vec::new());
-        for (page, bytes) in self.encoded().filter(|&(page, _)| pages.contains(page)) {
-            let (len, latest) = wire::inspect(bytes, &mut layers).expect("it has been checked");
-            part.bytes.extend_from_slice(bytes);
-            part.note(page, len, latest);
-        }
-        part
     }
 
     /// How many bytes have a value.

@@ -1,12 +1,12 @@
 //! The image: the one copy of shared memory that a node and all its workers have between them.
 
-use crate::{Address, Block, Differences, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, runs};
+use crate::{Address, Block, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, runs};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 
 /// How many [`Word`]s an image has.
-pub const WORDS: u32 = 1 << 17;
+pub const WORDS: u32 = 1 << 16;
 
 /// One of the words beside an image's pages, on which a node's workers meet without asking it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,22 +23,11 @@ pub trait Image {
     /// Stores the bytes of a diff, and touches no others.
     fn store(&mut self, page: Page, diff: &PageDiff);
 
-    /// Atomically puts what `change` makes of a word's value, if anything, in the place of that. Gives the old value.
-    fn update(&mut self, word: Address, bytes: usize, change: &dyn Fn(u128) -> Option<u128>) -> u128;
-
     /// The same for a page that nobody is storing to, whose other bytes may therefore be stored again as they are.
     fn blend(&mut self, page: Page, diff: &PageDiff) {
-        if self.blend_in_place(page, diff) {
-            return;
-        }
         let (mut bytes, (offset, span)) = (self.busy_page(page), diff.span());
         diff.write_to(&mut bytes);
         self.write(Address(page.start().0 + offset as u64), &bytes[offset..][..span.len()]);
-    }
-
-    /// Does that without a copy, and tells whether it could.
-    fn blend_in_place(&mut self, _page: Page, _diff: &PageDiff) -> bool {
-        false
     }
 
     /// These pages will probably be used soon, so their memory may be made ready. No byte changes.
@@ -71,11 +60,6 @@ pub trait Image {
     /// Whether such a page has just these bytes.
     fn has(&mut self, page: Page, bytes: &PageBytes) -> bool {
         self.busy_page(page) == *bytes
-    }
-
-    /// Makes `twin` a copy of such a page, and tells where the two differed.
-    fn renew_twin(&mut self, page: Page, twin: &mut PageBytes) -> Differences {
-        Differences::renew(twin, &self.busy_page(page))
     }
 
     /// Copies some of a block's pages out, in order, into a buffer that is kept from one use to the next.

@@ -15,7 +15,6 @@ mod line;
 mod mask;
 mod order;
 mod page_map;
-mod update;
 mod values;
 mod wire;
 
@@ -25,7 +24,5 @@ pub use diff::PageDiff;
 pub use encoded_diff::EncodedDiff;
 pub use excerpts::Excerpts;
 pub use image::{Image, WORDS, Word};
-pub use line::Differences;
 pub use order::{Clock, Stamp};
 pub use page_map::PageMap;
-pub use update::{Operation, Operator};

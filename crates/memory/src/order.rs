@@ -32,12 +32,6 @@ impl Stamp {
         let mask = (1 << Self::WRITER_BITS) - 1;
         Self(((self.0 | mask) + 1) | (u64::from(writer) & mask))
     }
-
-    /// The stamp that is so many steps later, for the same writer.
-    #[must_use]
-    pub fn advanced(self, steps: u64) -> Self {
-        Self(self.0 + (steps << Self::WRITER_BITS))
-    }
 }
 
 /// The time, a dot, and the writer.

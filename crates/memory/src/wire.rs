@@ -11,7 +11,7 @@
 use crate::diff::Layer;
 use crate::line::{self, LINE_SIZE, LINES};
 use crate::mask::{Bitmap, Mask, hull};
-use crate::{Clock, PAGE_SIZE, PageBytes, PageDiff, Stamp};
+use crate::{Clock, PAGE_SIZE, PageDiff, Stamp};
 use serde::de::{Error, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
@@ -22,9 +22,6 @@ const USUAL_LAYER_BYTES: usize = 24;
 /// A mask with more edges is encoded as a bitmap, which is at most 384 bytes longer and much quicker to write and
 /// read.
 const MAX_EDGES: usize = 128;
-
-/// Room that is enough for the diff of one write.
-pub(crate) const LARGEST_WRITE: usize = LINES * (LINE_SIZE + 8) + USUAL_LAYER_BYTES;
 
 /// Room that is nearly always enough to encode a diff in.
 pub(crate) fn usual_size(diff: &PageDiff) -> usize {
@@ -52,14 +49,6 @@ pub(crate) fn encode(diff: &PageDiff, wanted: impl Fn(&Layer) -> bool, out: &mut
         }
     }
     (out.len() - header, last.0)
-}
-
-/// Encodes the diff of one write, whose values are in `page`. Gives its length.
-pub(crate) fn encode_write(mask: &Mask, stamp: Stamp, page: &PageBytes, out: &mut Vec<u8>) -> usize {
-    [1, stamp.0, zigzag(Clock::ZERO.0)].into_iter().for_each(|number| put(out, number));
-    put_mask(out, mask);
-    line::pack(&line::of(page)[mask.span()], mask.bits(), out);
-    mask.len()
 }
 
 /// Decodes into `diff`, reusing its memory. After a failure `diff` is inconsistent, and must be dropped.

@@ -43,15 +43,9 @@ pub struct Activity {
     queue: Option<CondId>,
     /// The bytes of the release in progress, unless that keeps its lock.
     releasing: Option<u64>,
-    /// Its latest acquire was for a lazy section, whose end the node may not see.
-    is_lazy: bool,
     requests: u64,
     /// Whether it has asked to leave, or to end the job.
     pub leaving: bool,
-    /// Whether it has ever declared an end of a pipe or socket.
-    pub has_channel: bool,
-    /// Whether it waits to hear that it may use one.
-    pub is_declaring: bool,
 }
 
 impl Activity {
@@ -63,11 +57,8 @@ impl Activity {
             waits: None,
             queue: None,
             releasing: None,
-            is_lazy: false,
             requests: 0,
             leaving: false,
-            has_channel: false,
-            is_declaring: false,
         }
     }
 
@@ -79,15 +70,15 @@ impl Activity {
     pub fn handle_request(&mut self, request: &Request, now: Time) {
         self.requests += 1;
         let wait = match *request {
-            Request::Acquire { lock, .. } | Request::AcquireLazily { lock, .. } => {
-                self.is_lazy = matches!(request, Request::AcquireLazily { .. });
-                Wait::Lock(lock)
-            }
-            Request::Release(Release { lock, ref changes, keep, .. }) => {
-                self.releasing = (!keep).then(|| changes.len() as u64);
+            Request::Acquire { lock, .. } => Wait::Lock(lock),
+            Request::Release(Release { lock, ref changes, keep, is_posted, .. }) => {
+                self.releasing = (!keep && !is_posted).then(|| changes.len() as u64);
                 // The next holder may start before this section is saved.
                 if !keep && let Some(index) = self.holds.iter().rposition(|&held| held == lock) {
                     self.holds.swap_remove(index);
+                }
+                if is_posted {
+                    return;
                 }
                 Wait::Save(lock)
             }
@@ -97,17 +88,13 @@ impl Activity {
             }
             Request::Sleep => self.queue.map_or(Wait::Answer, Wait::Signal),
             Request::Fetch { .. }
-            | Request::FetchLazily { .. }
             | Request::Sift(..)
             | Request::Rewrite { .. }
             | Request::Overwrite(..)
             | Request::Discard(_)
             | Request::Exclusive(_)
-            | Request::RefreshUnasked
             | Request::Refresh => Wait::Page,
             Request::Publish { .. }
-            | Request::PublishUnasked
-            | Request::Collect
             | Request::Store(_)
             | Request::Ask { question: Question::Spawn { .. }, .. } => Wait::Publication,
             Request::AwaitBytes { ref ranges, .. } => {
@@ -116,10 +103,6 @@ impl Activity {
             Request::Arrive { .. } | Request::AwaitTeam { .. } => Wait::Barrier,
             Request::Ask { question: Question::Join(thread), .. } => Wait::Join(thread),
             Request::Ask { question: Question::Leave { .. } | Question::End { .. }, .. } => Wait::Leave,
-            Request::Ask { question: Question::Channel { .. }, .. } => {
-                (self.has_channel, self.is_declaring) = (true, true);
-                Wait::Answer
-            }
             _ if !request.is_answered() => return,
             _ => Wait::Answer,
         };
@@ -149,26 +132,27 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Counts the time for which a lock was held.
+    /// Counts the time for which a lock was held, and a section that ends without an answer.
     pub fn handle_request(&mut self, worker: &mut Activity, request: &Request, now: Time) {
-        let Request::Release(Release { lock, .. }) = request else { return };
+        let Request::Release(Release { lock, changes, is_posted, .. }) = request else { return };
         if let Some((_, site, since)) = worker.grant.take_if(|grant| grant.0 == *lock)
             && let Some(usage) = self.locks.get_mut(lock)
         {
             usage.vote(site, now - since);
         }
+        if *is_posted {
+            self.sections += 1;
+            self.changed_bytes += changes.len() as u64;
+        }
     }
 
     pub fn handle_answer(&mut self, worker: &mut Activity, outcome: Outcome, site: i32, now: Time) {
-        worker.is_declaring = false;
         let Some((wait, since)) = worker.waits.take() else { return };
         self.waits[wait.kind()].record(now - since);
         match (wait, outcome, worker.releasing.take()) {
             (Wait::Lock(lock), Ok(_), _) => {
-                if !worker.is_lazy {
-                    worker.holds.push(lock);
-                    worker.grant = Some((lock, site, now));
-                }
+                worker.holds.push(lock);
+                worker.grant = Some((lock, site, now));
                 self.count_grant(lock, site, now - since);
             }
             (Wait::Save(_), Ok(_), Some(bytes)) => {

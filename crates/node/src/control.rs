@@ -19,7 +19,7 @@ use std::io::{self, BufReader, Read, Write};
 use std::path::PathBuf;
 
 /// The longest control message. A longer one means that the stream is something else.
-pub const MAX_MESSAGE: usize = 64 << 20;
+const MAX_MESSAGE: usize = 64 << 20;
 
 /// From a launcher to a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,8 +43,6 @@ pub enum Order {
     GiveUp(Ending),
     /// Do this for a checkpoint, while every worker stands still. The next follows [`Notice::ChoreDone`].
     Chore(Chore),
-    /// Keep no more memory free for checkpoints.
-    ReleaseReserve,
     /// Pass this on to `main`, or to each rank.
     Signal(UserSignal),
 }

@@ -2,7 +2,7 @@
 //!
 //! Bytes cross the loopback interface at once, with a timestamp that says when they would reach the other machine.
 //! The receiver holds them back until then. So no process stands between the two, and a delay is as exact as one
-//! turn of its event loop. Each machine's interface is a queue in either direction, of which we keep only the time when it will be
+//! wake-up. Each machine's interface is a queue in either direction, of which we keep only the time when it will be
 //! empty. Those times lie in a file that all the job's processes map, so a machine's nodes and warden share one rate.
 
 use crate::net::MAX_MTU;
@@ -115,17 +115,16 @@ impl Interface {
     }
 
     /// Like [`Self::send`], but sleeps while the interface is far behind.
-    pub async fn send_paced(&self, bytes: usize) -> u64 {
+    pub fn send_blocking(&self, bytes: usize) -> u64 {
         let timestamp = self.send(bytes, now());
-        sleep_until(timestamp.saturating_sub((self.speed.round_trip / 2 + SEND_BUFFER).as_nanos() as u64))
-            .await;
+        sleep_until(timestamp.saturating_sub((self.speed.round_trip / 2 + SEND_BUFFER).as_nanos() as u64));
         timestamp
     }
 
     /// Sleeps until a packet may be read.
-    pub async fn receive_paced(&self, bytes: usize, timestamp: u64) {
-        sleep_until(timestamp).await;
-        sleep_until(self.receive(bytes, timestamp)).await;
+    pub fn receive_blocking(&self, bytes: usize, timestamp: u64) {
+        sleep_until(timestamp);
+        sleep_until(self.receive(bytes, timestamp));
     }
 
     fn cost(&self, bytes: usize) -> Option<u64> {
@@ -139,13 +138,8 @@ pub fn now() -> u64 {
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
-async fn sleep_until(time: u64) {
-    /// Tokio's timers count in milliseconds, so a much shorter wait holds the thread.
-    const SHORT: Duration = Duration::from_micros(200);
-    match Duration::from_nanos(time.saturating_sub(now())) {
-        rest if rest < SHORT => std::thread::sleep(rest),
-        rest => tokio::time::sleep(rest).await,
-    }
+fn sleep_until(time: u64) {
+    std::thread::sleep(Duration::from_nanos(time.saturating_sub(now())));
 }
 
 #[cfg(test)]

@@ -23,8 +23,6 @@ pub struct Figures {
     pub wire: Wire,
     /// Other events, by name.
     pub counters: BTreeMap<String, u64>,
-    /// The most hops that any worker has waited for one after another. These do not add up.
-    pub sequential_hops: u32,
 }
 
 impl Figures {
@@ -39,7 +37,6 @@ impl Figures {
         }
         self.sections += other.sections;
         self.changed_bytes += other.changed_bytes;
-        self.sequential_hops = self.sequential_hops.max(other.sequential_hops);
         self.worker_time += other.worker_time;
         self.wire.bytes += other.wire.bytes;
         self.wire.datagrams += other.wire.datagrams;

@@ -9,6 +9,7 @@ pub mod control;
 mod daemon;
 mod disk;
 pub mod emulation;
+pub mod enquiry;
 pub mod figures;
 mod keepalive;
 mod launcher;
@@ -48,8 +49,6 @@ use std::sync::Arc;
 use tracing::info;
 use workers::Workers;
 
-pub use room::with_own_cores;
-
 /// Is the node in `slot` for the launcher at the other end of `connection`, until its job is over.
 ///
 /// Its workers run `command`, and nothing that arrives later can change that.
@@ -60,8 +59,8 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     let waker = Arc::new(Waker::new(poll.registry(), source::Source::Thread.into())?);
     let launcher = Launcher::new(connection, waker.clone())?;
     let (mut plan, network, mut program, folder) = prepare(slot, command, &launcher, &poll)?;
-    if plan.counts_cores {
-        plan.job = with_own_cores(&plan.job);
+    if plan.fill_cores {
+        plan.job.workers_per_node = room::cores_of_node(slot, &plan);
     }
     info!(address = %plan.addresses[slot.index()], packet_limit = network.packet_limit(), "listening");
     let disk = folder.map(|folder| Disk::start(folder, waker.clone())).transpose()?;

@@ -15,10 +15,8 @@ pub struct Plan {
     pub job: Job,
     /// `--strict` and `--trust`, which only the workers need.
     pub policy: Policy,
-    /// Of this machine's command.
-    pub standing: Standing,
-    /// Whether each machine has cores of its own, which the job is to count.
-    pub counts_cores: bool,
+    /// Whether `job.workers_per_node` is to be replaced by the number of a node's cores.
+    pub fill_cores: bool,
     /// The job's secret.
     pub key: JobKey,
     /// A hash of what tells this job from another with the same key.
@@ -41,23 +39,10 @@ pub struct Plan {
     pub apart: bool,
     /// Whether the launcher wants samples for `--trace`.
     pub trace: bool,
-    /// Whether it writes a `--report`.
-    pub report: bool,
     /// With `--profile`.
     pub profile: bool,
     /// With `--data`.
     pub data: Option<Data>,
-}
-
-/// What is known of the job for which a machine's command was meant, where like commands may follow each other.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Standing {
-    /// It is the one that it finds.
-    Known,
-    /// It may be meant for the next, so it joins a running one only as a guest, which runs no worker.
-    Doubtful,
-    /// Nor may it be meant for one that is forming. That is stopped with these words before a worker starts here.
-    Ahead(String),
 }
 
 /// Where a job keeps what it saves.

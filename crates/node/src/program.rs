@@ -21,17 +21,8 @@ const LIBRARY: &str = "liblockclock.so";
 const OWN_FOLDER: &str = "lockclock";
 /// OpenBLAS would start a thread for each core as soon as it is loaded, and those could not reach shared memory.
 const BLAS_THREADS_VARIABLE: &str = "OPENBLAS_NUM_THREADS";
-/// Each thread has its own MKL. That may start no threads either, nor keep a pool of blocks, one of which another thread might free.
-const MKL_SETTINGS: [(&str, &str); 4] = [
-    ("MKL_THREADING_LAYER", "SEQUENTIAL"),
-    ("MKL_NUM_THREADS", "1"),
-    ("MKL_DOMAIN_NUM_THREADS", "MKL_DOMAIN_ALL=1"),
-    ("MKL_DISABLE_FAST_MM", "1"),
-];
 /// Each thread has its own libgfortran. On a file, each would buffer standard output and count its own offset.
 const FORTRAN_STREAMS_VARIABLE: &str = "GFORTRAN_UNBUFFERED_PRECONNECTED";
-/// A libgfortran within the executable has its state in shared memory, where a thread's backtrace takes minutes of atomics.
-const BACKTRACE_VARIABLE: &str = "GFORTRAN_ERROR_BACKTRACE";
 /// How far workers stand back for their node, whose silence would look like a failure.
 pub const NICENESS: i32 = 10;
 
@@ -127,17 +118,10 @@ fn c_string(text: impl AsRef<OsStr>) -> CString {
 /// It does not split `LD_LIBRARY_PATH` there.
 fn name_to_preload(library: &Path) -> Result<&Path, ProgramError> {
     let path = library.as_os_str().as_bytes();
-    if !is_whole(library).unwrap_or(false) {
-        return Err(ProgramError::Damaged(library.into()));
-    } else if path.iter().any(|byte| b":;$".contains(byte)) {
+    if path.iter().any(|byte| b":;$".contains(byte)) {
         return Err(ProgramError::Unloadable(library.into()));
     }
     Ok(if path.contains(&b' ') { Path::new(LIBRARY) } else { library })
-}
-
-/// Fails if this machine's library could not be loaded into a program.
-pub fn check_library() -> Result<(), ProgramError> {
-    name_to_preload(&find_library()?).map(drop)
 }
 
 /// Where the loader is to look for the library. Whatever else lies there outranks the program's own libraries, so an
@@ -151,21 +135,9 @@ fn folder_to_search(library: &Path) -> PathBuf {
     }
 }
 
-/// Whether a file has this text anywhere, as a stripped executable still has the names of the variables that it reads.
-fn mentions(file: &Path, text: &str) -> bool {
-    let bytes = std::fs::read(file).unwrap_or_default();
-    // SAFETY: both have these lengths.
-    !unsafe { libc::memmem(bytes.as_ptr().cast(), bytes.len(), text.as_ptr().cast(), text.len()) }.is_null()
-}
-
 fn has_other_libraries(folder: &Path) -> bool {
     let is_other = |name: OsString| name != LIBRARY && name.to_string_lossy().contains(".so");
     folder.read_dir().is_ok_and(|entries| entries.flatten().any(|entry| is_other(entry.file_name())))
-}
-
-/// The process id that the program had asked for before the job went back.
-fn known_id() -> Option<i32> {
-    env::var(lockclock_sys::warden::ID_VARIABLE).ok()?.parse().ok()
 }
 
 impl Program {
@@ -184,6 +156,9 @@ impl Program {
         };
         match find_library() {
             Ok(library) => {
+                if preloads && !is_whole(&library).unwrap_or(false) {
+                    return Err(ProgramError::Damaged(library));
+                }
                 let preloaded = preloads.then(|| name_to_preload(&library)).transpose()?;
                 // A library that is preloaded by its path also serves a program that was linked with it, but not a
                 // rank's child, which may load it too.
@@ -201,16 +176,8 @@ impl Program {
             Err(error) if preloads => return Err(error),
             Err(_) => {}
         }
-        if threads {
-            variables.extend(MKL_SETTINGS.map(|(name, value)| (name.into(), value.into())));
-        }
-        if threads && std::fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.is_file())
-            || lockclock_sys::output_socket::leads_to_file(std::io::stdout())
-        {
+        if threads && std::fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.is_file()) {
             variables.insert(FORTRAN_STREAMS_VARIABLE.into(), "y".into());
-        }
-        if threads && mentions(&path, BACKTRACE_VARIABLE) {
-            variables.entry(BACKTRACE_VARIABLE.into()).or_insert("0".into());
         }
         let entry = |(name, value)| c_string([name, value].join(OsStr::new("=")));
         Ok(Self {
@@ -243,7 +210,6 @@ impl Program {
             layout: self.layout,
             // Until a thread has its creator's mask and handlers, one that is sent to every process would kill it.
             blocks_user_signals: !self.is_rank && worker != WorkerId(0),
-            id: known_id().filter(|_| worker == WorkerId(0)),
         };
         recipe.start()
     }

@@ -77,23 +77,6 @@ impl Gauge {
         Self { keep_free, copies, checkpoint_copies, homed_image, expendable, ..Self::of_warden() }
     }
 
-    /// Keeps nothing free for checkpoints from now on.
-    pub fn release_reserve(&mut self) {
-        self.checkpoint_copies = 0;
-    }
-
-    /// Whether less is free than nodes leave for checkpoints.
-    pub fn is_reserve_used(&self) -> bool {
-        let (size, free) = self.room();
-        free < size / CHECKPOINTS_SHARE
-    }
-
-    /// Whether over half is free.
-    pub fn is_mostly_free(&self) -> bool {
-        let (size, free) = self.room();
-        free > size / 2
-    }
-
     /// What is lacking, if it is time to look again.
     pub fn poll(&mut self, now: Time) -> Option<Shortage> {
         if now < self.due {

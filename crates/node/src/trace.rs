@@ -4,7 +4,6 @@
 //! whose ring is full leaves a gap in its timeline and goes on.
 
 use crate::clock;
-use crate::profile::CoreTimes;
 use lockclock_protocol::node::Traffic;
 use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::channel::{Change, Flow, Mark, State};
@@ -15,8 +14,6 @@ use std::time::{Duration, SystemTime};
 pub const TRACE_GAP: Duration = Duration::from_millis(5);
 /// The same for a profile, which only needs the rings emptied. A node spins after each waking, so those are not free.
 pub const PROFILE_GAP: Duration = Duration::from_millis(25);
-/// The least time between two readings of the [`CoreTimes`], for each worker. So those take a few percent of a node's time at most.
-const READING_GAP: Duration = Duration::from_millis(2);
 /// A sample takes no more marks once it has this many.
 const MAX_MARKS: usize = 1 << 18;
 
@@ -33,8 +30,6 @@ pub struct Sample {
     pub traffic: Traffic,
     /// Each worker's marks, in order.
     pub marks: Vec<(WorkerId, Vec<Mark>)>,
-    /// Now and then, how long each has had a core and has waited for one.
-    pub core_times: Vec<(WorkerId, CoreTimes)>,
 }
 
 /// Gathers the next sample.
@@ -42,7 +37,6 @@ pub(crate) struct Recorder {
     clock_offset: u64,
     gap: Duration,
     due: Time,
-    reading_due: Time,
     marks: Vec<(WorkerId, Vec<Mark>)>,
     count: usize,
     /// What the node has sent and received so far.
@@ -56,7 +50,6 @@ impl Recorder {
             clock_offset: date.saturating_sub(Mark::clock()),
             gap,
             due: Time(0),
-            reading_due: Time(0),
             marks: Vec::new(),
             count: 0,
             flow: Flow::default(),
@@ -103,25 +96,9 @@ impl Recorder {
         self.marks.push((worker, marks));
     }
 
-    /// `processes` are the workers that run.
-    pub fn take_sample(
-        &mut self,
-        traffic: Traffic,
-        processes: impl Iterator<Item = (WorkerId, u32)>,
-    ) -> Sample {
+    pub fn take_sample(&mut self, traffic: Traffic) -> Sample {
         self.count = 0;
-        let (marks, mut core_times) = (std::mem::take(&mut self.marks), Vec::new());
-        if clock::now() >= self.reading_due {
-            core_times.extend(processes.filter_map(|(worker, pid)| Some((worker, CoreTimes::of(pid)?))));
-            self.reading_due = clock::now() + (READING_GAP * core_times.len() as u32).max(PROFILE_GAP / 2);
-        }
-        Sample {
-            clock_offset: self.clock_offset,
-            time: Mark::clock(),
-            flow: self.flow,
-            traffic,
-            marks,
-            core_times,
-        }
+        let marks = std::mem::take(&mut self.marks);
+        Sample { clock_offset: self.clock_offset, time: Mark::clock(), flow: self.flow, traffic, marks }
     }
 }

@@ -15,7 +15,7 @@ use lockclock_protocol::request::{Done, Reply, Request};
 use lockclock_protocol::worker::Seat;
 use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::channel::{Garbled, LineId, Plug, State, Switchboard, Taker, Wanted};
-use lockclock_sys::descendants::{kill_below, reap_orphans};
+use lockclock_sys::descendants::reap_orphans;
 use lockclock_sys::image::ImageFile;
 use lockclock_sys::process::Process;
 use lockclock_sys::spin::{Manner, Spinner};
@@ -39,8 +39,6 @@ use std::{io, thread};
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 /// How long the node and its other workers stand back for a section that another node waits for.
 const SHORT_SECTION: Duration = Duration::from_millis(1);
-/// After so many arrivals at barriers with no lock or atomic between, the workers count as stepping.
-const STEPPING_ARRIVALS: usize = 32;
 /// How much further a team stands back for each turn that comes before its own. This halves its share of a core.
 const TURN_NICENESS: i32 = 3;
 /// Beyond this a signal for a worker replaces the last, as the kernel keeps only one of those that are pending.
@@ -48,8 +46,6 @@ const MAX_WAITING_SIGNALS: usize = 64;
 
 struct Worker {
     line: LineId,
-    /// The core that is kept for it, where there is just one for each worker.
-    core: Option<usize>,
     /// Absent while it is being started.
     process: Option<Process>,
     activity: Activity,
@@ -77,7 +73,6 @@ impl Worker {
         match (&self.process, how) {
             (Some(process), Stop::AfterFlush) => process.tell_job_ended(),
             _ if self.activity.has_left() => {}
-            (_, Stop::DeclarersLater) if self.activity.is_declaring => {}
             _ => self.kill(),
         }
     }
@@ -87,8 +82,6 @@ impl Worker {
 #[derive(Clone, Copy)]
 pub enum Stop {
     AtOnce,
-    /// But for ranks that wait to use a pipe or socket. Their death would wake a rank at its other end, with stale memory.
-    DeclarersLater,
     /// A threads program's workers flush their output first, as `exit` would have done in one process.
     AfterFlush,
 }
@@ -122,8 +115,6 @@ pub struct Workers {
     /// The workers that wait for an answer, and when the last request came.
     waiting: FxHashSet<WorkerId>,
     last_heard: Time,
-    /// Arrivals at barriers since the last request for a lock or an atomic.
-    arrivals: usize,
     computing: Computing,
     /// The team that was last ranked, and how many turns come before its own.
     last_ranked: Option<(Seat, usize)>,
@@ -179,7 +170,6 @@ impl Workers {
             awaited: Vec::new(),
             waiting: FxHashSet::default(),
             last_heard: Time(0),
-            arrivals: 0,
             computing: Computing::default(),
             last_ranked: None,
             spinner: Spinner::default(),
@@ -214,22 +204,18 @@ impl Workers {
                 recorder.add_own(id, self.switchboard.take_marks(worker.line));
             }
         }
-        let pid = |worker: &Worker| Some(worker.process.as_ref()?.pid.as_raw_pid() as u32);
-        Some(recorder.take_sample(traffic, self.workers.iter().filter_map(|(&id, it)| Some((id, pid(it)?)))))
+        Some(recorder.take_sample(traffic))
     }
 
     /// Begins to start a worker. [`Self::poll_started`] tells the outcome.
     pub fn start(&mut self, welcome: &Welcome) -> io::Result<()> {
         let (line, plug) = self.switchboard.connect(welcome)?;
         self.lines.insert(line, welcome.worker);
-        let core = self.room.choose_core(|core| self.load_of(core));
-        core.inspect(|&core| self.switchboard.keep_core(line, core));
         self.recorder.iter_mut().for_each(|recorder| recorder.mark(welcome.worker, State::Starting));
         self.workers.insert(
             welcome.worker,
             Worker {
                 line,
-                core,
                 process: None,
                 activity: Activity::new(clock::now()),
                 is_ranked: false,
@@ -239,37 +225,9 @@ impl Workers {
                 signals: Vec::new(),
             },
         );
-        self.choose_manner();
+        self.switchboard.set_manner(self.room.manner(self.workers.len()));
         let guard = welcome.start.first_chunk().copied().map(u64::from_le_bytes);
         self.to_start.send((welcome.worker, plug, guard)).map_err(io::Error::other)
-    }
-
-    fn is_main(&self, id: WorkerId) -> bool {
-        !self.has_ranks && id == WorkerId(0)
-    }
-
-    /// In halves of a worker. `main` counts as one, so that its core is the first to be shared.
-    fn load_of(&self, core: usize) -> usize {
-        let there = self.workers.iter().filter(|(_, worker)| worker.core == Some(core));
-        there.map(|(&id, _)| if self.is_main(id) { 1 } else { 2 }).sum()
-    }
-
-    fn choose_manner(&mut self) {
-        let has_main = !self.has_ranks && self.workers.contains_key(&WorkerId(0));
-        let manner = self.room.manner(self.workers.len(), has_main, self.arrivals >= STEPPING_ARRIVALS);
-        self.switchboard.set_manner(manner);
-    }
-
-    fn count_arrivals(&mut self, request: &Request) {
-        let was_stepping = self.arrivals >= STEPPING_ARRIVALS;
-        match request {
-            Request::Arrive { .. } => self.arrivals += 1,
-            Request::Acquire { .. } | Request::Atomic(_) | Request::Exclusive(_) => self.arrivals = 0,
-            _ => {}
-        }
-        if was_stepping != (self.arrivals >= STEPPING_ARRIVALS) {
-            self.choose_manner();
-        }
     }
 
     /// A worker that now runs, with its process id, or that could not be started and is forgotten.
@@ -356,7 +314,7 @@ impl Workers {
         let worker = self.workers.remove(&id).expect("a worker is removed once");
         self.lines.remove(&worker.line);
         self.waiting.remove(&id);
-        self.choose_manner();
+        self.switchboard.set_manner(self.room.manner(self.workers.len()));
         self.tally.handle_exit(&worker.activity, clock::now());
         if let Some(recorder) = &mut self.recorder {
             recorder.add_own(id, self.switchboard.take_marks(worker.line));
@@ -383,13 +341,17 @@ impl Workers {
             }
             Err(Garbled) => worker.kill(),
         }
-        request.iter().for_each(|request| self.count_arrivals(request));
         Some((id, request))
     }
 
     /// When the latest request had been read.
     pub fn last_heard(&self) -> Time {
         self.last_heard
+    }
+
+    /// Has [`Self::receive`] give what a worker has left on its line without calling.
+    pub fn collect(&mut self, id: WorkerId) {
+        self.workers.get(&id).inspect(|worker| self.switchboard.look_at(worker.line));
     }
 
     /// Has a worker ask for its stale pages before its program goes on, and perhaps stand still first.
@@ -430,10 +392,6 @@ impl Workers {
             return;
         }
         if let Reply::Done(done) = reply {
-            if self.stopping.is_some() && worker.activity.is_declaring {
-                // It was spared only for as long as it waited.
-                return worker.kill();
-            }
             self.waiting.remove(&id);
             let site = self.switchboard.hints(worker.line).site;
             self.tally.handle_answer(&mut worker.activity, done.outcome, site, now);
@@ -499,17 +457,7 @@ impl Workers {
 
     /// Whether the workers take turns on the spare cores while they wait, so that no core is idle.
     pub fn take_turns(&self) -> bool {
-        self.switchboard.manner() == Manner::Yield
-    }
-
-    /// Whether the node has no core but that of a worker which waits.
-    pub fn lend_cores(&self) -> bool {
-        self.switchboard.manner() == Manner::Lend
-    }
-
-    /// Goes to such a core, and tells whether one is lent now.
-    pub fn go_to_lender(&self) -> bool {
-        self.switchboard.go_to_lender()
+        self.room.manner(self.workers.len()) == Manner::Yield
     }
 
     /// Whether no request waits.
@@ -530,7 +478,6 @@ impl Workers {
     /// Spares the workers the system call that wakes the node.
     pub fn woke(&mut self) {
         self.switchboard.woke();
-        self.go_to_lender();
     }
 
     /// Now and then, looks at every line. Tells whether it has, and orphans are to be buried too.
@@ -553,14 +500,6 @@ impl Workers {
 
     /// Ends every worker, also those that are still being started.
     pub fn stop(&mut self, how: Stop) {
-        // A script's program would outlive it until this node exits, and could see the other end of its channel close.
-        let listeners =
-            self.workers.values().filter(|it| it.activity.has_channel && !it.activity.is_declaring);
-        let scripts = listeners.filter(|it| self.wrapped_program(it).is_some());
-        for script in scripts.filter_map(|it| it.process.as_ref()) {
-            let _ = kill_process(script.pid, Signal::STOP);
-            kill_below(script.pid);
-        }
         self.stopping = Some(how);
         // A holder may have died, and those that stand still for it have yet to flush.
         for id in Vec::from_iter(self.workers.iter().filter(|(_, it)| it.is_held).map(|(&id, _)| id)) {
@@ -629,10 +568,6 @@ impl Workers {
         self.tally.figures(self.workers.values().map(|worker| &worker.activity), clock::now())
     }
 
-    pub fn protection_changes(&self) -> u64 {
-        self.switchboard.protection_changes()
-    }
-
     pub fn busiest(&self) -> Vec<LockUse> {
         self.tally.busiest()
     }
@@ -658,11 +593,8 @@ mod tests {
         let job = Job {
             machines: 1,
             nodes_per_host: 1,
-            dealing: std::num::NonZeroU16::MIN.into(),
-            racks: Default::default(),
-            guests: 0,
+            workers_per_node: std::num::NonZeroU16::MIN,
             count_main: true,
-            is_checked: false,
             copies: 1,
             mode: Mode::Ranks(1),
             consistency: Consistency::Auto,

@@ -6,46 +6,6 @@
 pub enum Bug {
     /// A diff takes every 8-byte word that it touches, and with it the neighbours' bytes.
     DiffWidenedToWords,
-    /// A tag stays fresh at a node that its token has left.
-    TagOutlivesItsToken,
-    /// A tag of which a node has had a notice never goes stale there.
-    NewTagStaysFresh,
-    /// The tags that come with a page count as fresh.
-    FetchedTagIgnored,
-    /// A node does not heed the tag that it has asked for itself.
-    TaggerIgnoresItsTag,
-    /// A node goes on releasing under a tag that has been pulled.
-    LicenceOutlivesItsTag,
-    /// The nodes that cache a page are not told of its new tag.
-    CachersNotToldOfTag,
-    /// A tag is renewed while it is being pulled, and dropped when that pull ends.
-    TagLostInAPull,
-    /// A pull takes what a lock's home has, though a later release is on its way there.
-    PullOvertakesRelease,
-    /// A token leaves before the bytes that were written through in place of a tag have arrived.
-    TokenOvertakesWriteThrough,
-    /// A token's time is that of its last release that wrote something.
-    EmptyReleaseHasNoTime,
-    /// Other nodes go on trusting such times, though a worker has been told of later releases by a pipe or a file.
-    UntimedWordHidden,
-    /// A node comes to own a tagged page.
-    TaggedPageClaimed,
-    /// A token goes to its successor before its node's tags are acknowledged.
-    PassedTokenSkipsGate,
-    /// It goes back to its home before that.
-    ReturnedTokenSkipsGate,
-    /// It is given up for another node's try before that.
-    ProbedTokenSkipsGate,
-    /// An arrival, a signal, a creation or an exit leaves before that.
-    PublicationSkipsGate,
-    /// In a new epoch, a token is granted before the write-backs that take the place of tags.
-    VoidTokenSkipsGate,
-    /// A page is served before those.
-    PageServedBeforeWriteBacks,
-    /// There are no such write-backs.
-    EpochForgetsTags,
-    /// A node forgets the last epoch's tags, and keeps their pages.
-    EpochKeepsTaggedPages,
     /// A new copy counts as filled though it was sent nothing, and later serves what it does not have.
     EmptyNodeServes,
     /// In a job that outlives its workers, a node owns pages that it has not marked as scratch.
@@ -58,8 +18,6 @@ pub enum Bug {
     DeadBytesReachHome,
     /// A large section's release does not wait until the bytes that its worker has stored are published.
     StoredSectionUnpublished,
-    /// A node that is asked for the writes before counting sections looks nowhere.
-    CollectionFindsNothing,
     /// A large section is stored on a page that has bytes of a lock.
     SectionStoredOverLockedBytes,
     /// A lock is granted again, though its dead holder may have stored part of a large section.
@@ -100,18 +58,6 @@ pub enum Bug {
     AnyWitnessWillDo,
     /// A release goes to the witness, though an earlier one of its lock is neither there nor saved.
     WitnessedOverAGap,
-    /// An unlock returns once its release is on its way to the witness.
-    UnlockOvertakesWitness,
-    /// An unlock returns when the first of its witnesses has answered.
-    OneWitnessSuffices,
-    /// A witness is not told that a release was made under another lock too.
-    WitnessForgetsNesting,
-    /// A home's grant says that a witness has every release that it has logged.
-    GrantCallsAllWitnessed,
-    /// A token's node does not submit the releases that the node before has left to it.
-    InheritedReleasesUnsubmitted,
-    /// A home takes any node that submits releases to have the token.
-    ResubmitterTakenForHolder,
     /// A witness is told to drop releases that are not saved yet.
     WitnessDropsUnsaved,
     /// A witness does not submit what it keeps when an epoch begins.
@@ -122,34 +68,6 @@ pub enum Bug {
     FlushMissesWitnessed,
     /// Messages of earlier epochs are handled like any other.
     FenceRemoved,
-    /// After any epoch but the first, a home grants a token to its own machine before its backup knows.
-    CustodyStaysEarly,
-    /// An unlock that a suspension finds waiting is not given to the new witness.
-    WaitingUnlockLeftToItsChain,
-    /// A signal goes to a reversed chain's new primary, while the waiters are queued at the old one.
-    CondQueueFollowsPrimary,
-    /// A home serves without the suspended nodes, though they had not reported in the epoch before either.
-    InterimAfterUnsettledEpoch,
-    /// A primary that becomes a backup keeps the changes that its backup never got.
-    DemotedPrimaryKeepsItsLog,
-    /// A new copy in the middle of a chain has the next one drop its unconfirmed changes, and then sends them again.
-    NewCopyResumesEmpty,
-    /// A backup is not told of a token that its primary's machine has kept into a new epoch.
-    CustodyEndsWithItsEpoch,
-    /// A home grants a token to its own machine before its backup knows.
-    GrantOvertakesCustody,
-    /// A lock is granted while a suspended node may have its token.
-    SuspendedHolderIgnored,
-    /// A new primary takes a write while a suspended node still caches the page.
-    InterimWriteMissesCacher,
-    /// A machine that has been relieved of shards is given some again at once.
-    RelievedMachineTakesShards,
-    /// A machine that keeps pausing is suspended each time.
-    FalseAlarmsForgotten,
-    /// The leader's own machine is suspended only after Raft's timeout.
-    SilentLeaderAwaited,
-    /// A home serves once every member is in the epoch, though their reports to it are on their way.
-    ReportNotAwaited,
     /// A barrier's round writes back only the locks that have nested releases.
     WriteBackSkipped,
     /// A sweep forgets gaps that reach beyond the write-back.
@@ -162,6 +80,8 @@ pub enum Bug {
     RewriteBuriesOwnBytes,
     /// A mutex goes to its next holder while the last one's unlocked writes are still on their way.
     UnlockOvertakesUnlockedWrites,
+    /// A biased mutex does not pass on the unlocked writes that were made since the node last granted it.
+    BiasedUnlockPassesNothingOn,
     /// A worker keeps the copy that it made from a bypass, as if the page were granted.
     BypassKept,
     /// A grant leaves out the oldest release that the acquirer lacks.
@@ -190,12 +110,6 @@ pub enum Bug {
     TornWord,
     /// In a job that outlives its workers, what a barrier on a seat publishes stays on that node.
     SeatKeepsPublishedBytes,
-    /// A node sends what its seats have deferred before its witness has all of that.
-    DepositOvertaken,
-    /// A deposit has only the bytes that were leaving anyway.
-    DepositLacksTeam,
-    /// A witness forgets a dead node's deposit.
-    DepositNotReplayed,
     /// Silent machines are dropped at once, though they have every copy of a shard.
     LastCopiesDropped,
     /// The wait for such machines begins anew whenever a voter's report is late, and so never ends.
@@ -224,8 +138,6 @@ pub enum Bug {
     TeamNotPublished,
     /// It publishes its own writes, and not its team's.
     TeamPartlyPublished,
-    /// A section's bytes on its stack go to their home, while its node's own copy of the page lacks them.
-    StackBytesPublishedUnmerged,
     /// A release's bytes leave with its node's next publication, saved or not.
     UnsavedBytesPublished,
     /// A worker that has used a lock passes a barrier on a seat, without a round.
@@ -292,82 +204,24 @@ pub enum Bug {
     WriteBackOvertakesRelease,
     /// A token that is passed on leaves out all that is saved, and not only what is written back.
     PassForgetsSavedBytes,
+    /// A worker takes a biased lock though it has unlocked writes that its node must stamp first.
+    BiasLeavesWritesUnstamped,
+    /// A worker maps or copies a page that still lacks the bytes that it has posted.
+    PostedBytesForgotten,
+    /// An unlocked write goes to the image before the posted bytes that it replaces.
+    StoreOvertakesPostedBytes,
+    /// A flush does not wait for the releases that workers have posted.
+    FlushMissesPostedReleases,
     /// A worker keeps its bias though its pages have become stale.
     BiasHidesStalePages,
-    /// A node that closes a bias word takes the lock for free.
-    ClosedWordHidesHolder,
-    /// A round does not wait until lazy sections are published.
-    FlushMissesLazySections,
-    /// A lazy section becomes an ordinary one before the earlier ones are published.
-    ConvertedUnpublished,
-    /// Its bytes keep stamps from before that publication.
-    ConvertedWithOldStamps,
-    /// A token leaves before its lazy sections are published.
-    LazyTokenLeavesUnpublished,
-    /// An ordinary section begins before them.
-    SectionOvertakesLazyOne,
-    /// A publication that began during a lazy section counts for it.
-    LazySectionJoinsEarlierPublication,
-    /// A token that has served a lazy section expires no tags.
-    LazySectionHasNoTime,
-    /// A worker does not publish what a neighbour's lazy section has shown it.
-    NeighboursSectionUnpublished,
-    /// A lazy unlock passes on nothing that was written in ordinary sections.
-    LazyUnlockLeavesLocksBehind,
     /// A checkpoint is cut without a round, and misses the releases that are on their way to the pages.
     CutMissesRelease,
-    /// A ledger still has the updates that have been taken out of it.
-    LedgerKeepsWhatHasLeft,
-    /// A parcel is merged at every later meeting too.
-    OldParcelCollectedAgain,
-    /// A parcel is merged though another member has recalled and applied it.
-    RecalledParcelMerged,
-    /// A fault maps the pages around it, though some have posted updates.
-    NeighbourMapsHiddenPage,
-    /// A worker that is brought back can use the pages for which it has posted updates.
-    HiddenPagesForgotten,
-    /// An atomic word is changed while other nodes have tokens for reading it.
-    ReaderNotRecalled,
-    /// A batch of updates asks for a token for only its first word.
-    BatchOutrunsItsToken,
-    /// A batch updates all its pages once the first is up to date.
-    BatchUpdatesStalePage,
-    /// A token for writing is returned without a publication.
-    TokenReturnedUnpublished,
-    /// It is returned while a worker is still making its access.
-    RecallOvertakesAtomic,
-    /// A node keeps its tokens in a new epoch, and does not tell their homes.
-    TokenNotReported,
-    /// A token is granted again though its holder has died with its workers.
-    DeadNodesTokenGranted,
-    /// A token is granted to a node whose page lacks a served write.
-    TokenOvertakesServedWrite,
-    /// An access is served on a page that lacks a lock's bytes.
-    TaggedPageServed,
-    /// A served write has no notices even when it is published.
-    ServedWriteNeverNoticed,
-    /// An access is served while its worker's earlier writes are unpublished.
-    ServedBeforeRelease,
-    /// A worker goes on as the only user of a token when a second has a permit.
-    PermitStaysUnshared,
-    /// A worker acquires from a neighbour, and keeps its stale pages.
-    PermitHidesStalePages,
-    /// It keeps its old private copies.
-    AtomicKeepsOldCopies,
-    /// It then publishes only its own writes.
-    NeighboursReleaseUnpublished,
-    /// An atomic store passes on nothing that was written under a lock.
-    AtomicLeavesLocksBehind,
-    /// A section's store to an atomic word is stamped before the atomic change that it follows.
-    SectionOvertakesAtomic,
     /// A checkpoint is cut while some of a barrier's waiters have yet to hear that they have passed.
     CutSplitsBarrier,
     /// A checkpoint is committed while its shares are on their way to their other holders.
     CountedBeforeWhole,
     /// Output is shown before every member has the checkpoint that covers it.
     OutputLetOutEarly,
-    /// A job that cannot be checkpointed shows its output, and still goes back after a failure.
-    OutputFlowsUnlogged,
     /// Only the members that have taken a commit count as knowing its checkpoint, and they may all be lost.
     ProposalIgnored,
     /// A checkpoint is given up as soon as every holder of one share is silent.
@@ -378,18 +232,8 @@ pub enum Bug {
     ListenerBlamed,
     /// A machine that is left out drops its shares, though they have yet to get their copies again.
     SpareForgetsShares,
-    /// The members change without a last checkpoint, so work is lost.
-    RegroupedWithoutCheckpoint,
-    /// A drained machine goes before its shares have their copies again.
-    LeftBeforeRepair,
-    /// Going back to the start undoes only the changes to files since the last checkpoint.
-    HistoryForgetsFiles,
-    /// After going back to the start, output is taken to be what was shown before.
-    SecondRunUnchecked,
     /// A file is changed while the record of what was there is on its way to the other members.
     ChangedBeforeLogged,
-    /// Going back does without the records that still lie beside their files.
-    DeferredRecordsForgotten,
     /// A commit empties the undo log, though the workers have changed files since they were let go.
     CommitForgetsLaterChanges,
     /// What was written before an attempt at a checkpoint that was put off is left out of the next.

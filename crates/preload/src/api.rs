@@ -48,10 +48,7 @@ unsafe fn look_up(name: *const c_char, find: impl FnOnce(&str) -> Result<NonNull
     let name = (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) }).and_then(|name| name.to_str().ok());
     crate::rank::prepare();
     match name.ok_or(libc::EINVAL).and_then(|name| find(name).map_err(errno)) {
-        Ok(start) => {
-            crate::rank::declare_streams();
-            start.as_ptr().cast()
-        }
+        Ok(start) => start.as_ptr().cast(),
         Err(error) => {
             fail(error);
             std::ptr::null_mut()

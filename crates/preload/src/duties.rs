@@ -3,13 +3,12 @@
 //! Between synchronisations each service holds something back, which no other thread can know of yet. It is told here to
 //! give that up, so no service needs to know of another.
 
-use crate::base::{deferral, outer_sections};
-use crate::remote::{descriptors, mapped};
-use crate::services::{mappings, output, random, settings, stacks, streams, thread_locals};
+use crate::base::{outer_sections, stack};
+use crate::remote::descriptors;
+use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
-use crate::{atomics, heap, locks, posted};
-use lockclock::runtime;
-use lockclock_protocol::call::{Call, Question};
+use crate::{atomics, heap, locks};
+use lockclock_protocol::call::Call;
 
 pub const ALL: Duties = Duties {
     before,
@@ -17,16 +16,11 @@ pub const ALL: Duties = Duties {
     told: streams::discard_all,
     in_passing: || hand_over(&Call::Publish),
     before_rpc: atomics::kept::give_up_quietly,
-    before_environment: || {
-        settings::follow_after_interrupt();
-        settings::note_change();
-    },
+    before_environment: settings::follow_after_interrupt,
 };
 
 pub fn before(call: &Call) {
-    posted::flush();
     atomics::kept::give_up();
-    atomics::tokens::end_run();
     hand_over(call);
     mappings::unsaved::before(call);
     mappings::transfers::note_call(call);
@@ -34,10 +28,7 @@ pub fn before(call: &Call) {
     thread_locals::give_back();
     atomics::spinning::note_progress();
     outer_sections::before(call);
-    let is_barrier = matches!(call, Call::Ask(Question::Barrier(_)));
-    if is_barrier && runtime::welcome().job.outlives_workers() && !mapped::are_any() {
-        deferral::allow();
-    }
+    stack::before(call);
 }
 
 fn after() {
@@ -58,5 +49,4 @@ fn hand_over(call: &Call) {
     mappings::transfers::refuse_handlers_writes();
     heap::before(call);
     locks::once::before(call);
-    stacks::before(call);
 }

@@ -1,17 +1,17 @@
-//! What a rank that is written in C does before it is given a region, and just after.
+//! What a rank that is written in C does before it is given a region.
 
 use crate::atomics;
-use crate::base::context::{ACTIVE, Flag, ProcessWide};
-use crate::base::{image, stop, stream_fields};
+use crate::base::context::{ACTIVE, ProcessWide};
+use crate::base::{image, stop};
 use crate::process::rank_calls;
 use crate::{stand_ins, trust};
-use lockclock::interpose::{kernel_locks, rebind};
+use lockclock::interpose::rebind;
 use lockclock::runtime;
 use lockclock_protocol::call::{Call, Question};
 use std::collections::BTreeSet;
 
 /// The runtimes of C, C++ and Fortran, by how their names begin. Each system has its own builds, and they do the same.
-const SYSTEM_FILES: [&str; 16] = [
+const SYSTEM_FILES: [&str; 14] = [
     "ld-",
     "libc.",
     "libc-",
@@ -26,13 +26,10 @@ const SYSTEM_FILES: [&str; 16] = [
     "libstdc++",
     "libgfortran",
     "libgomp",
-    "libomp.",
-    "libiomp5",
 ];
 
 /// The libraries that have been compared with the other ranks'.
 static COMPARED: ProcessWide<BTreeSet<Vec<u8>>> = ProcessWide::new(BTreeSet::new());
-static HAS_DECLARED_STREAMS: Flag = Flag::new();
 /// Held while traps are set, since two threads may come at once.
 static PREPARING: ProcessWide<()> = ProcessWide::new(());
 
@@ -47,22 +44,6 @@ pub fn prepare() {
     stand_ins::guard_libcs_locks();
     compare_libraries();
     watch_code();
-}
-
-/// Declares the channels of the streams that were opened before the first region.
-pub fn declare_streams() {
-    unsafe extern "C" {
-        fn _IO_list_lock();
-        fn _IO_list_unlock();
-    }
-    if kernel_locks::order_memory() && !HAS_DECLARED_STREAMS.replace(true) {
-        // SAFETY: no stream is closed while libc's list is locked.
-        unsafe {
-            _IO_list_lock();
-            stream_fields::all().for_each(|stream| _ = stream_fields::declared(stream));
-            _IO_list_unlock();
-        }
-    }
 }
 
 fn watch_code() {

@@ -121,11 +121,7 @@ fn stand_ins() -> StandIns {
         .chain(wrappers::for_locks())
         .chain(wrappers::for_timers())
         .filter(is_wanted)
-        .chain(
-            [&b"libgomp.so"[..], b"libomp.so", b"libiomp5.so"]
-                .into_iter()
-                .flat_map(|runtime| overruled_by(runtime, is_openmps_lock, &objects[..own], &objects[own])),
-        )
+        .chain(overruled_by(b"libgomp.so", is_openmps_lock, &objects[..own], &objects[own]))
         .chain(overruled_by(b"libatomic.so", crate::atomics::is_libatomics, &objects[..own], &objects[own]))
         .collect()
 }

@@ -4,12 +4,10 @@
 //! named here. [`duties`](crate::duties) lists them all, and hands that list down before the program runs.
 
 use crate::base::context::{in_program, is_alone, me};
-use crate::base::{commons, layout, single_thread};
+use crate::base::{commons, single_thread};
 use lockclock::runtime::{self, Deadline};
-use lockclock_memory::Address;
-use lockclock_protocol::call::{Call, Initialiser, Outcome};
+use lockclock_protocol::call::{Call, Outcome};
 use lockclock_protocol::{CondId, LockId};
-use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -62,34 +60,15 @@ pub fn publish() {
 
 /// The same, and saves the section so far of a lock of the runtime's own, if that is held. It may lie within the program's.
 pub fn publish_with(lock: LockId) {
-    publish_initialiser(lock, &[], |_| false);
-}
-
-/// The same after the program's own code has run under that lock. Its writes may belong to the sections of the outer locks that
-/// `may_guard` them, unless they are `exempt`.
-pub fn publish_initialiser(lock: LockId, exempt: &[Range<usize>], may_guard: impl Fn(LockId) -> bool) {
-    let welcome = runtime::welcome();
-    if welcome.job.outlives(me()) && runtime::inspect(move |worker| worker.holds(lock)) {
-        let mut within = runtime::inspect(move |it| Vec::from_iter(it.held().take_while(|&it| it != lock)));
-        within.retain(|&outer| commons::is_programs(outer) && may_guard(outer));
-        let addresses = |range: &Range<usize>| Address(range.start as u64)..Address(range.end as u64);
-        let exempt = exempt.iter().chain([&layout::COMMONS]).map(addresses).collect();
-        // The locks of atomic words have odd names, and nothing else is written under those.
+    if runtime::welcome().job.outlives(me()) && runtime::inspect(move |worker| worker.holds(lock)) {
+        // The locks of atomic words have odd names. Under any other, the program's own code has run.
         insist(if lock.0.0.is_multiple_of(2) {
-            Call::PublishInitialiser(
-                Initialiser { lock, within, exempt, is_lasting: welcome.run != 0 }.into(),
-            )
+            Call::PublishInitialiser(lock)
         } else {
             Call::PublishSection(lock)
         });
     }
     publish();
-}
-
-/// Makes a call that leaves the thread's writes for its node to publish later. All that the services hold back goes now.
-pub fn instead_of_publishing(call: Call) {
-    duties().inspect(|duties| (duties.before)(&Call::Publish));
-    runtime::call(call).expect("it is never refused");
 }
 
 /// Runs `work` in a section of a lock of the runtime's own. No handler may take the same lock meanwhile.
@@ -98,12 +77,6 @@ pub fn locked<R>(lock: LockId, work: impl FnOnce() -> R) -> R {
     let result = work();
     insist(Call::UnlockOwn(lock));
     result
-}
-
-/// Runs `work`, which takes such locks, with handlers held. Frames on a shared stack would count as written under them,
-/// and be watched one instruction at a time if another section is open.
-pub fn off_shared_stack<T>(work: impl FnOnce() -> T) -> T {
-    runtime::holding_handlers(move || runtime::on_private_stack(work))
 }
 
 /// Wakes those who wait under such a lock.
@@ -164,15 +137,7 @@ pub fn refresh() {
     }
 }
 
-/// Follows an acquire that was made without [`synchronise`].
-pub fn after_acquire() {
-    if let Some(duties) = duties() {
-        (duties.after)();
-    }
-}
-
 pub fn before_rpc() {
-    crate::base::deferral::end();
     if let Some(duties) = duties() {
         (duties.before_rpc)();
     }

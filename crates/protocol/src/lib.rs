@@ -13,17 +13,12 @@ mod lock;
 pub mod membership;
 pub mod node;
 mod page;
-pub mod posted;
-mod races;
 pub mod registry;
 mod replication;
 pub mod restart;
-pub mod stealing;
 mod store;
-pub mod tasks;
 #[cfg(test)]
 mod testing;
-mod token;
 mod transport;
 pub mod types;
 pub mod wire;

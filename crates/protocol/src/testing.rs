@@ -9,11 +9,8 @@ pub fn job(machines: u16, nodes_per_host: u16, copies: u8) -> Job {
     Job {
         machines,
         nodes_per_host,
-        dealing: std::num::NonZeroU16::MIN.into(),
-        racks: Default::default(),
-        guests: 0,
+        workers_per_node: std::num::NonZeroU16::MIN,
         count_main: true,
-        is_checked: false,
         copies,
         mode: Mode::Ranks(1),
         consistency: Consistency::Auto,

@@ -118,7 +118,7 @@ impl Display for Job {
             out.write_str(" --count-main")?;
         }
         out.write_str(match self.mode {
-            Mode::Stop => " --on-failure stop",
+            Mode::Stop => "",
             Mode::RunAhead => " --run-ahead",
             Mode::Restart => " --on-failure restart",
             Mode::Continue => " --on-failure continue",

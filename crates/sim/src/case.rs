@@ -64,12 +64,7 @@ impl Display for Case {
             Trial::Halos => " --halos",
             Trial::Teams => " --teams",
             Trial::Stacks => " --stacks",
-            Trial::Relays => " --relays",
-            Trial::Sums => " --sums",
-            Trial::Atomics => " --atomics",
-            Trial::Reorders => " --reorders",
             Trial::Disks => " --disks",
-            Trial::Racks => " --racks",
             Trial::Restarts => " --restarts",
         };
         write!(out, "{}{trial}", self.seed)?;

@@ -1,7 +1,7 @@
 //! A seeded simulator: the real protocol on simulated machines, judged by an oracle of the memory model.
 //!
 //! [`run`] turns a seed into a job, a random program, a network and a series of faults, and a seed always replays
-//! exactly. A [`World`] can also be driven by hand, to tell one story. See `docs/internals/TESTING.md`.
+//! exactly. A [`World`] can also be driven by hand, to tell one story. See `docs/TESTING.md`.
 #![forbid(unsafe_code)]
 
 mod dice;
@@ -19,9 +19,8 @@ mod world;
 
 pub use dice::Dice;
 pub use oracle::Oracle;
-pub use platter::Platter;
-pub use restart::{Twist, run_losing_a_rack, run_restarting, run_twisted};
+pub use restart::{Twist, run_restarting, run_twisted};
 pub use seed::{FIRST_SIGNALLED_SEED, Scale, run, variation};
 pub use tally::Tally;
 pub use trial::Trial;
-pub use world::{Data, Main, Setup, SharedImage, Weather, World};
+pub use world::{Main, Setup, SharedImage, Weather, World};

@@ -26,9 +26,6 @@ struct Options {
     /// Run under wardens, which take checkpoints and go back to them while machines fail.
     #[arg(long, global = true)]
     restarts: bool,
-    /// The same on up to 16 machines, whose racks fail too.
-    #[arg(long, global = true)]
-    racks: bool,
     /// Make machines fail in a job that does little but step.
     #[arg(long, global = true)]
     halos: bool,
@@ -38,18 +35,6 @@ struct Options {
     /// Large sections, where unlocks run ahead. Half the seeds have faults.
     #[arg(long, global = true)]
     stacks: bool,
-    /// Posted updates ride on barriers, with noise, faults or restarts.
-    #[arg(long, global = true)]
-    sums: bool,
-    /// Data that wanders among locks under `--consistency release`. Half the seeds have faults.
-    #[arg(long, global = true)]
-    relays: bool,
-    /// Atomics among plain data and sections. Some seeds have faults, and some take checkpoints.
-    #[arg(long, global = true)]
-    atomics: bool,
-    /// The faults, and machines that stumble or are slow, so that they are suspended or relieved.
-    #[arg(long, global = true)]
-    reorders: bool,
     /// The protocol's limits.
     #[arg(long, global = true, value_enum, default_value_t = Scale::Usual)]
     limits: Scale,
@@ -100,14 +85,9 @@ enum Command {
 impl Options {
     fn case(&self, seed: u64) -> Case {
         let trial = match (self.restarts, self.disks, self.faults) {
-            _ if self.racks => Trial::Racks,
             _ if self.halos => Trial::Halos,
             _ if self.teams => Trial::Teams,
-            _ if self.sums => Trial::Sums,
             _ if self.stacks => Trial::Stacks,
-            _ if self.relays => Trial::Relays,
-            _ if self.reorders => Trial::Reorders,
-            _ if self.atomics => Trial::Atomics,
             (true, ..) => Trial::Restarts,
             (_, true, _) => Trial::Disks,
             (.., true) => Trial::Faults,

@@ -30,18 +30,12 @@ pub struct Nemesis<'a> {
     /// The most calls in a burst.
     burst: u64,
     excuses: Excuses,
-    has_stumbles: bool,
 }
 
 impl<'a> Nemesis<'a> {
     pub fn new(world: &'a mut World, mut dice: Dice) -> Self {
         let (timeout, burst) = (world.job().failure_timeout, dice.pick(&[10, 40, 150]));
-        Self { world, dice, timeout, burst, excuses: Excuses::default(), has_stumbles: false }
-    }
-
-    /// Has machines stumble or lag before each episode.
-    pub fn with_stumbles(self, has_stumbles: bool) -> Self {
-        Self { has_stumbles, ..self }
+        Self { world, dice, timeout, burst, excuses: Excuses::default() }
     }
 
     pub fn run(mut self) -> Excuses {
@@ -51,10 +45,6 @@ impl<'a> Nemesis<'a> {
             }
             if self.dice.chance(40) {
                 self.lie_in_wait();
-            }
-            while self.has_stumbles && self.dice.chance(60) {
-                let Some(machine) = self.dice.any(self.machines_up()) else { break };
-                if self.dice.chance(75) { self.stumble(machine) } else { self.lag(machine) }
             }
             if self.dice.chance(35) { self.annoy() } else { self.episode() }
         }
@@ -118,34 +108,6 @@ impl<'a> Nemesis<'a> {
         self.wait(self.timeout);
     }
 
-    /// A machine is silent for long enough to be suspended, though not to be dropped, and the programs go on meanwhile.
-    fn stumble(&mut self, machine: Machine) {
-        self.burst();
-        let time = self.timeout / 5 + self.dice.up_to(self.timeout / 5);
-        if self.dice.chance(50) {
-            self.world.pause(machine, time, self.dice.chance(50));
-        } else {
-            self.world.isolate(machine);
-        }
-        for _ in 0..4 {
-            self.world.allow(self.dice.roll(0..=self.burst));
-            self.wait(time / 4);
-        }
-        self.world.mend();
-        self.wait(self.timeout);
-    }
-
-    /// A machine is slow for long enough to be relieved.
-    fn lag(&mut self, machine: Machine) {
-        self.world.slow_down(machine, Duration::from_millis(3));
-        for _ in 0..8 {
-            self.world.allow(self.dice.roll(0..=self.burst / 2));
-            self.wait(self.timeout / 2);
-        }
-        self.world.slow_down(machine, Duration::ZERO);
-        self.wait(self.timeout);
-    }
-
     fn hurt_worker(&mut self) {
         match self.dice.any(self.world.workers()) {
             Some(worker) if self.dice.chance(80) => self.world.kill(worker),
@@ -181,10 +143,7 @@ impl<'a> Nemesis<'a> {
         if self.dice.chance(20) {
             self.hurt_worker();
         }
-        if failures == 1
-            && self.dice.chance(20)
-            && victims.first().is_some_and(|&victim| !self.world.is_up(victim))
-        {
+        if failures == 1 && self.dice.chance(20) && !self.world.is_up(victims[0]) {
             self.restart(victims[0]);
             self.breathe();
             self.world.crash(victims[0]);

@@ -40,15 +40,6 @@ impl Contents {
         }
     }
 
-    /// Gives every segment the header of format 13, whose records are read as today's are.
-    pub fn backdate(&mut self) {
-        for (number, File { bytes, .. }) in &mut self.0 {
-            bytes[8..12].copy_from_slice(&13_u32.to_le_bytes());
-            let checksum = crc32fast::hash(&[&number.to_le_bytes(), &[0; 8], &bytes[..20]].concat());
-            bytes[20..24].copy_from_slice(&checksum.to_le_bytes());
-        }
-    }
-
     /// Flips a bit, cuts a file short, or removes one.
     pub fn corrupt(&mut self, dice: &mut Dice) {
         self.lose_power(dice);
@@ -66,7 +57,7 @@ impl Contents {
 /// A handle on a disk, for its node's log and for fate.
 #[derive(Clone, Default)]
 pub struct Platter {
-    pub(crate) contents: Rc<RefCell<Contents>>,
+    pub contents: Rc<RefCell<Contents>>,
     /// Changes that still succeed, if it is failing.
     pub fuse: Rc<Cell<Option<u64>>>,
     /// Changes that it has been asked to make.

@@ -4,7 +4,7 @@ use crate::program::RandomProgram;
 use crate::trial::{Trial, draw_setup, draw_workers, play};
 use crate::{Dice, Tally, World, restart, resume, trace};
 use lockclock_protocol::Limits;
-use lockclock_protocol::job::{Consistency, Job, Regime};
+use lockclock_protocol::job::Regime;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -38,30 +38,21 @@ pub fn variation(seed: u64, number: u64) -> u64 {
 pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     trace::set_time(Duration::ZERO);
     trace::set_actor(trace::Actor::Fate);
-    let with_restarts = || restart::run(scale.limits(), signals_of(seed), trial, Dice::new(seed));
     match trial {
         Trial::Disks => return resume::run(scale.limits(), Dice::new(seed)),
-        Trial::Restarts | Trial::Racks => return with_restarts(),
-        Trial::Sums if seed % 2 == 1 => return with_restarts(),
-        Trial::Atomics if seed % 5 == 4 => return with_restarts(),
-        Trial::Sums | Trial::Atomics | Trial::Reorders => {}
-        Trial::Noise | Trial::Faults | Trial::Halos | Trial::Teams | Trial::Stacks | Trial::Relays => {}
+        Trial::Restarts => return restart::run(scale.limits(), signals_of(seed), Dice::new(seed)),
+        Trial::Noise | Trial::Faults | Trial::Halos | Trial::Teams | Trial::Stacks => {}
     }
     let mut dice = Dice::new(variation(seed, 0));
     let (has_teams, has_stacks) = (trial == Trial::Teams, trial == Trial::Stacks);
-    let has_relays = trial == Trial::Relays;
-    let has_sums = trial == Trial::Sums;
-    let has_atomics = trial == Trial::Atomics;
-    let may_fail = has_atomics || has_sums || has_teams || has_stacks || has_relays;
-    let trial = if may_fail { dice.pick(&[Trial::Noise, Trial::Faults]) } else { trial };
+    let trial = if has_teams || has_stacks { dice.pick(&[Trial::Noise, Trial::Faults]) } else { trial };
     let workers = draw_workers(&mut dice);
     let mut setup = draw_setup(workers, trial, scale.limits(), &mut dice);
     setup.signals = signals_of(seed);
-    setup.job.is_checked = variation(seed, 0) % FIRST_SIGNALLED_SEED >= FIRST_CHECKED_SEED;
     let mut program = if has_teams {
         let per_node = dice.pick(&[1u16, 2, 2, 3]);
-        (setup.job.dealing, setup.job.count_main) =
-            (std::num::NonZeroU16::new(per_node).expect("none is zero").into(), true);
+        (setup.job.workers_per_node, setup.job.count_main) =
+            (per_node.try_into().expect("none is zero"), true);
         RandomProgram::draw_teams(setup.job.mode, workers, per_node.into(), &mut dice)
     } else {
         RandomProgram::draw(setup.job.mode, workers, &mut dice).with_discards()
@@ -74,31 +65,12 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
         (setup.job.regime, setup.job.cache) = (Regime::RunAhead, None);
         program.begin_with_stacks(&setup.job.limits, &mut dice);
     }
-    if has_relays {
-        setup.job.consistency = Consistency::Release;
-        program.begin_with_relays(&mut dice);
-    }
-    if has_sums {
-        setup.job.regime = dice.pick(&[Regime::Stop, Regime::RunAhead]);
-        program = program.with_sums(true);
-    }
-    if has_atomics {
-        setup.job.regime = dice.pick(&[Regime::RunAhead, Regime::RunAhead, Regime::Stop]);
-        program.begin_with_atomics(&mut dice);
-    }
-    if trial == Trial::Reorders {
-        allow_reordering(&mut setup.job, &mut dice);
-    }
     let outlives_workers = setup.job.outlives_workers();
     if outlives_workers {
         program.begin_with_marks();
     }
     let program = Rc::new(program);
     setup.unshareable = program.draw_pages(&mut dice);
-    // A worker hides no page of its stack, which posted updates need.
-    if !has_sums && seed % 4 == 2 {
-        setup.stack = program.pages();
-    }
     tracing::info!("{setup:?}");
     if seed != variation(seed, 0) {
         dice = Dice::new(seed);
@@ -108,16 +80,6 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     let played = play(&mut world, &program, trial, dice) + world.tally();
     Tally { outliving: outlives_workers.into(), ..played }
 }
-
-fn allow_reordering(job: &mut Job, dice: &mut Dice) {
-    (job.copies, job.cache) = (2, None);
-    job.consistency = dice.pick(&[Consistency::Entry, Consistency::Auto]);
-    let Limits { machines_to_reorder, busy_shard_requests, .. } = Limits::SHRUNK;
-    job.limits = Limits { machines_to_reorder, busy_shard_requests, ..job.limits };
-}
-
-/// From this seed on, up to the next multiple of [`FIRST_SIGNALLED_SEED`], jobs look for races, and must find none.
-pub const FIRST_CHECKED_SEED: u64 = 500_000_000;
 
 /// From this seed on, signals' handlers interrupt calls.
 pub const FIRST_SIGNALLED_SEED: u64 = 1_000_000_000;

@@ -44,8 +44,6 @@ tally! {
     meetings,
     /// Barriers that were passed on a mesh.
     mesh_meetings,
-    /// Publications that went whole to a witness first.
-    deposits,
     /// Pages that passed from one owner to another.
     pages_moved,
     /// Pages that large sections were stored to.
@@ -56,12 +54,6 @@ tally! {
     zeroes_freed,
     /// Pages that were sent home for lack of it.
     pages_spilled,
-    /// Atomic accesses that returned.
-    atomics,
-    /// Those that their homes made.
-    atomics_served,
-    /// Those that needed no call.
-    shortcuts,
     /// Bytes loaded for which just one value was right.
     bytes_checked,
     /// Owned pages that went back to their homes.
@@ -80,10 +72,6 @@ tally! {
     faults,
     /// Epochs after the first.
     views,
-    /// Those that suspended a machine.
-    suspensions,
-    /// Those that reinstated or relieved one.
-    reversals,
     /// Unlocks in doubt that turned out not to be saved.
     releases_lost,
     /// Jobs that began from the disks of an earlier one.
@@ -100,10 +88,6 @@ tally! {
     revived_holding,
     /// Workers that were brought back in a blocked call.
     revived_waiting,
-    /// Beats that wardens sent.
-    beats,
-    /// Notes that they sent to others.
-    notes,
     /// Packets sent.
     packets,
     /// A hash of every packet and its time: equal for equal runs.

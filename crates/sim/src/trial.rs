@@ -23,31 +23,21 @@ pub enum Trial {
     Disks,
     /// The same faults, in a job that takes checkpoints and goes back to them.
     Restarts,
-    /// Those and the loss of racks, among more machines than can all be monitors.
-    Racks,
     /// The same faults, in a job that does little but step.
     Halos,
     /// The same faults or none, in a job whose teams each keep to a node.
     Teams,
     /// The same faults or none, in a job whose unlocks run ahead and whose sections are large.
     Stacks,
-    /// Posted updates ride on barriers. Odd seeds take checkpoints and go back, and the others have noise or faults.
-    Sums,
-    /// The same faults or none, in a job that must get POSIX's answer while its data wanders among locks.
-    Relays,
-    /// The same faults or none, or checkpoints, in a job that uses atomics.
-    Atomics,
-    /// The same faults, with machines that stumble or are slow, in a job that reverses its chains for those.
-    Reorders,
 }
 
 /// Runs a job to its end, and gives the verdict on that.
 pub(crate) fn play(world: &mut World, program: &RandomProgram, trial: Trial, dice: Dice) -> Tally {
     let mut excuses = Excuses::default();
-    if matches!(trial, Trial::Faults | Trial::Halos | Trial::Reorders) {
+    if matches!(trial, Trial::Faults | Trial::Halos) {
         let underway = |world: &World| world.workers().next().is_some() && program.bears_deaths();
         if run_while_alive(world, |world| underway(world) || world.ending().is_some()) {
-            excuses = Nemesis::new(world, dice).with_stumbles(trial == Trial::Reorders).run();
+            excuses = Nemesis::new(world, dice).run();
         }
     }
     if !run_while_alive(world, |world| world.ending().is_some()) {
@@ -121,11 +111,8 @@ pub(crate) fn draw_setup(workers: u32, trial: Trial, limits: Limits, dice: &mut 
     let job = Job {
         machines,
         nodes_per_host: dice.pick(&[1, 1, 1, 2]),
-        dealing: NonZeroU16::new(dice.pick(&[1, 1, 2, 3, 4])).expect("none is zero").into(),
-        racks: Default::default(),
-        guests: 0,
+        workers_per_node: NonZeroU16::new(dice.pick(&[1, 1, 2, 3, 4])).expect("none is zero"),
         count_main: dice.chance(50),
-        is_checked: false,
         copies: dice.pick(&[2, 2, 3]).min(machines as u8),
         mode: if dice.chance(25) { Mode::Threads } else { Mode::Ranks(workers) },
         consistency: dice.pick(&[
@@ -148,7 +135,6 @@ pub(crate) fn draw_setup(workers: u32, trial: Trial, limits: Limits, dice: &mut 
         shortages: dice.pick(&[0, 0, 5, 50]),
         signals: 0,
         unshareable: Vec::new(),
-        stack: lockclock_memory::Page(0)..lockclock_memory::Page(0),
         mortal: trial != Trial::Noise,
     }
 }

@@ -1,10 +1,12 @@
 //! The wardens' election among many machines, where the simulator's jobs have few.
 
-use lockclock_protocol::restart::{Agreement, Beat, Holding, Peer, Roles};
+use lockclock_protocol::restart::{Agreement, Beat, Holding, Peer};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+const MACHINES: u16 = 64;
 const TIMEOUT: Duration = Duration::from_secs(3);
-/// A beat takes one step, and every warden has a tick in each fifth.
+/// A beat takes one step, and every warden beats to all in each fifth.
 const STEP: Duration = Duration::from_millis(50);
 
 /// What a member holds before the first checkpoint.
@@ -12,69 +14,36 @@ fn start() -> Holding {
     Holding { checkpoint: Some(Default::default()), ..Holding::default() }
 }
 
-/// Wardens with nothing to run.
-struct Wardens {
-    all: Vec<Agreement>,
-    flying: Vec<(u16, Beat)>,
-    steps: u32,
-}
-
-impl Wardens {
-    fn formed(machines: u16) -> Self {
-        let new = |machine| Agreement::new(Peer { machine, ..Peer::default() }, machines, 2, TIMEOUT);
-        let mut wardens = Self { all: (0..machines).map(new).collect(), flying: Vec::new(), steps: 0 };
-        wardens.run(TIMEOUT / 3, |_, _| false);
-        wardens
-    }
-
-    /// Gives the beats that were sent meanwhile.
-    fn run(&mut self, time: Duration, is_cut: impl Fn(u16, u16) -> bool) -> usize {
-        let mut beats = 0;
-        for _ in 0..time.div_duration_f64(STEP).round() as u32 {
-            let now = STEP * self.steps;
-            for (to, beat) in self.flying.drain(..).filter(|(to, beat)| !is_cut(beat.from.machine, *to)) {
-                self.all[usize::from(to)].handle_beat(beat, now);
-            }
-            for (machine, warden) in (0..).zip(&mut self.all) {
-                if warden.must_stop(now) && members(warden).contains(&machine) {
-                    warden.vote(None, start(), now);
-                }
-                if self.steps.is_multiple_of(5) {
-                    warden.handle_tick(now);
-                }
-                self.flying.extend(std::iter::from_fn(|| warden.poll_beat(now)));
-            }
-            (beats, self.steps) = (beats + self.flying.len(), self.steps + 1);
+/// Each of Raft's messages once brought a beat to every machine, and each member proposed at every tick. The leader
+/// was then not heard in time, and going back took 20 s and more.
+#[test]
+fn a_successor_is_chosen_in_a_few_messages_for_each_machine() {
+    let new = |machine| Agreement::new(Peer { machine, ..Peer::default() }, MACHINES, 2, TIMEOUT);
+    let (mut wardens, mut flying) = (Vec::from_iter((0..MACHINES).map(new)), VecDeque::<(u16, Beat)>::new());
+    let mut beats_for_raft = 0;
+    for step in 0..200 {
+        let (now, living) = (STEP * step, u16::from(step >= 20)..MACHINES);
+        for (to, beat) in flying.drain(..).filter(|(to, _)| living.contains(to)) {
+            wardens[usize::from(to)].handle_beat(beat, now);
         }
-        beats
+        for machine in living {
+            let warden = &mut wardens[usize::from(machine)];
+            if warden.current().is_some_and(|it| it.number == 0) && warden.must_stop(now) {
+                warden.vote(None, start(), now);
+            }
+            warden.advance(now);
+            beats_for_raft += warden.receivers().count();
+            let all = (0..MACHINES).filter(|&other| other != machine && step % 5 == 0);
+            for to in BTreeSet::from_iter(warden.receivers().chain(all)) {
+                flying.push_back((to, warden.beat_for(to, now)));
+            }
+        }
     }
-}
 
-fn members(warden: &Agreement) -> Vec<u16> {
-    warden.current().expect("the job has formed").members.iter().map(|it| it.machine).collect()
-}
-
-#[test]
-fn a_lost_rack_is_left_out_in_as_few_beats_for_each_of_a_thousand_machines_as_of_64() {
-    for machines in [64, 1024] {
-        let (mut wardens, rack) = (Wardens::formed(machines), machines / 4);
-        let beats = wardens.run(TIMEOUT * 3 / 2, |from, to| from.min(to) < rack);
-        let left = Vec::from_iter(rack..machines);
-        assert!(wardens.all[rack.into()..].iter().all(|warden| members(warden) == left));
-        // There are 18 ticks and two pieces of news, for each of which a beat goes to seven monitors and back.
-        assert!(beats < 21 * 14 * usize::from(machines), "{beats} beats among {machines}");
+    for warden in &wardens[1..] {
+        assert_eq!(warden.current().map(|it| (it.number, it.members.len())), Some((1, 63)));
     }
-}
-
-#[test]
-fn a_cut_between_two_that_exchange_no_beats_is_found_once_either_has_seen_a_failure() {
-    let (mut wardens, is_cut) = (Wardens::formed(32), |from, to| [(2, 20), (20, 2)].contains(&(from, to)));
-    let roles = Roles::of(wardens.all[0].current().unwrap());
-    assert!(roles.monitors().iter().all(|it| ![2, 20].contains(&it.machine)));
-    wardens.run(TIMEOUT * 2, is_cut);
-    wardens.all[2].vote(Some("a connection broke".into()), start(), STEP * wardens.steps);
-    wardens.run(TIMEOUT * 2, is_cut);
-    assert_eq!(members(&wardens.all[0]), Vec::from_iter((0..32).filter(|&it| it != 20)));
+    assert!(beats_for_raft < 30 * usize::from(MACHINES), "{beats_for_raft} messages");
 }
 
 /// The machines of the second incarnation, when the nodes of the first have not formed. Each that `misses` others says so.
@@ -89,7 +58,7 @@ fn successor_among_four(misses: impl Fn(u16, u16) -> bool) -> Vec<u16> {
                 wardens[from].note_unreached(unreached.collect());
                 wardens[from].vote(None, start(), now);
             }
-            wardens[from].handle_tick(now);
+            wardens[from].advance(now);
             for to in (0..4).filter(|&to| to != me.machine) {
                 let beat = wardens[from].beat_for(to, now);
                 wardens[usize::from(to)].handle_beat(beat, now);

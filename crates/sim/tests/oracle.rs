@@ -18,11 +18,8 @@ fn oracle() -> Oracle {
     Oracle::new(&Job {
         machines: 3,
         nodes_per_host: 1,
-        dealing: std::num::NonZeroU16::MIN.into(),
-        racks: Default::default(),
-        guests: 0,
+        workers_per_node: std::num::NonZeroU16::MIN,
         count_main: true,
-        is_checked: false,
         copies: 2,
         mode: Mode::Ranks(2),
         consistency: Consistency::Entry,

@@ -66,28 +66,6 @@ fn large_sections_are_right_whatever_else_is_done_with_their_pages() {
 }
 
 #[test]
-fn machines_that_stumble_or_lag_cost_no_promise() {
-    let tally = run_all(100, Trial::Reorders) + run_all_at(Scale::Shrunk, 100, Trial::Reorders);
-    assert!(tally.finished > 100 && tally.suspensions > 50 && tally.reversals > 50, "{tally:?}");
-}
-
-#[test]
-fn data_that_wanders_among_locks_is_never_stale() {
-    let tally = run_all(150, Trial::Relays) + run_all_at(Scale::Shrunk, 150, Trial::Relays);
-    assert!(tally.finished > 150 && tally.views > 0, "{tally:?}");
-}
-
-#[test]
-fn atomics_have_one_order_and_pass_writes_on() {
-    let tally = run_all(200, Trial::Atomics) + run_all_at(Scale::Shrunk, 200, Trial::Atomics);
-    assert!(
-        tally.atomics_served > 0 && tally.shortcuts > 0 && tally.restarts > 0 && tally.views > 0,
-        "{tally:?}"
-    );
-    assert!(tally.atomics > tally.atomics_served + tally.shortcuts, "{tally:?}");
-}
-
-#[test]
 fn teams_on_a_node_each_see_all_that_happened_before() {
     let jobs = run_each(Scale::Usual, 2700, Trial::Teams);
     let tally = sum(&jobs[..1000]);
@@ -121,12 +99,6 @@ fn programs_finish_from_their_checkpoints() {
 }
 
 #[test]
-fn programs_finish_though_racks_are_lost() {
-    let tally = run_all(40, Trial::Racks);
-    assert!(tally.finished > 25 && tally.restarts > 20, "{tally:?}");
-}
-
-#[test]
 fn programs_are_right_with_shrunk_limits() {
     for trial in [Trial::Noise, Trial::Faults, Trial::Disks] {
         assert!(run_all_at(Scale::Shrunk, 100, trial).finished > 50);
@@ -137,10 +109,4 @@ fn programs_are_right_with_shrunk_limits() {
 fn a_seed_replays_exactly() {
     assert_eq!(run_all(30, Trial::Faults), run_all(30, Trial::Faults));
     assert_eq!(run_all(10, Trial::Restarts), run_all(10, Trial::Restarts));
-}
-
-#[test]
-fn posted_updates_are_merged_once() {
-    let tally = run_all(40, Trial::Sums) + run_all_at(Scale::Shrunk, 40, Trial::Sums);
-    assert!(tally.finished > 40 && tally.restarts > 0 && tally.mesh_meetings > 0, "{tally:?}");
 }

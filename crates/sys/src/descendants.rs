@@ -67,18 +67,16 @@ pub fn end_descendants_within(spared: &[Pid], patience: Duration) -> Vec<Pid> {
 }
 
 /// What `/proc` has under this name for each thread of a process.
-pub(crate) fn of_threads(process: Pid, name: &str) -> impl Iterator<Item = String> {
-    let threads = numbered(&CString::new(format!("/proc/{process}/task")).expect("it has no zero byte"));
-    let read = move |thread| std::fs::read(format!("/proc/{process}/task/{thread}/{name}")).ok();
-    threads.into_iter().filter_map(read).map(|text| String::from_utf8_lossy(&text).into())
+fn of_threads(process: Pid, name: &str) -> impl Iterator<Item = String> {
+    let threads = std::fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    threads.filter_map(move |thread| std::fs::read_to_string(thread.path().join(name)).ok())
 }
 
 fn waits_for_device(process: Pid) -> bool {
     of_threads(process, "status").any(|status| status.contains("\nState:\tD"))
 }
 
-/// Kills the descendants of a process, but not itself.
-pub fn kill_below(process: Pid) {
+fn kill_below(process: Pid) {
     let lists: String = of_threads(process, "children").collect();
     for child in lists.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)) {
         let _ = rustix::process::kill_process(child, Signal::KILL);

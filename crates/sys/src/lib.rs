@@ -3,27 +3,21 @@
 //! Whatever a worker uses goes straight to the kernel and not through libc, whose functions
 //! `liblockclock.so` replaces and whose `errno` belongs to the program.
 
-pub mod address_space;
 pub mod ancestry;
 pub mod caller;
 pub mod channel;
 pub mod clock;
-pub mod cores;
 pub mod descendants;
 pub mod descriptor;
 pub mod file_locks;
 pub mod futex;
 pub mod holds;
 pub mod image;
-pub mod output_socket;
 pub mod pages;
-pub mod platform;
 pub mod process;
 pub mod source;
 pub mod spin;
 pub mod spool;
 pub mod stack;
-pub mod suspension;
 pub mod user_signal;
 pub mod warden;
-pub mod word;

@@ -9,7 +9,6 @@ use rustix::process::{Pid, Signal, WaitOptions, getpid, getppid, set_parent_proc
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::io;
 use std::mem::MaybeUninit;
-use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 /// Set for the workers of a threads program, whose library then takes over from `main`.
@@ -18,6 +17,8 @@ pub const THREADS_VARIABLE: &str = "LOCKCLOCK_THREADS";
 pub const GUARD_VARIABLE: &str = "LOCKCLOCK_POINTER_GUARD";
 /// That is the number in so many first bytes of what the thread is to start with.
 pub const GUARD_BYTES: usize = 8;
+/// The number of the job's real machines.
+pub const MACHINES_VARIABLE: &str = "LOCKCLOCK_MACHINES";
 /// The digits of those of the job's standard input and output that are files, although a worker may have a pipe instead.
 pub const FILES_VARIABLE: &str = "LOCKCLOCK_STANDARD_FILES";
 /// It has this too, if workers can only append to an output in which they could natively seek.
@@ -48,8 +49,6 @@ pub struct Recipe<'a> {
     pub layout: Layout,
     /// Whether it starts with SIGUSR1 and SIGUSR2 blocked.
     pub blocks_user_signals: bool,
-    /// The id that it is to have, if that is free and the caller has the privilege.
-    pub id: Option<libc::pid_t>,
 }
 
 /// Whether a process's addresses are randomised. Containers often do not allow that to be turned off.
@@ -103,16 +102,12 @@ impl Recipe<'_> {
         let (arguments, environment) = (pointers(self.arguments), pointers(self.environment));
         let mut birth = Birth { recipe: self, parent: getpid(), arguments, environment, error: None };
         let mut stack = Box::<[u128]>::new_uninit_slice(CHILD_STACK_BYTES / size_of::<u128>());
-        let stack = stack.as_mut_ptr_range();
+        let top: *mut MaybeUninit<u128> = stack.as_mut_ptr_range().end;
         let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::CLONE_PIDFD | libc::SIGCHLD;
         let mut handle: c_int = -1;
         // SAFETY: this thread sleeps until the child has left our memory, so `birth` and the stack are the
         // child's alone meanwhile. The child makes system calls and neither allocates nor takes a lock.
-        let pid = unsafe {
-            let birth = (&raw mut birth).cast();
-            let chosen = self.id.and_then(|id| clone_as(id, flags, stack.clone(), birth, &raw mut handle));
-            chosen.unwrap_or_else(|| libc::clone(child, stack.end.cast(), flags, birth, &raw mut handle))
-        };
+        let pid = unsafe { libc::clone(child, top.cast(), flags, (&raw mut birth).cast(), &raw mut handle) };
         let pid = Pid::from_raw(checked(pid)?).expect("a child's id is positive");
         if handle < 0 {
             return Err(io::Error::other("the kernel has no pidfd; Linux 5.3 or later is needed"));
@@ -127,56 +122,6 @@ impl Recipe<'_> {
             }
         }
     }
-}
-
-/// As libc's `clone` of [`child`], but for a process with this `id`. Only `clone3` takes one, and libc has no function for that.
-///
-/// # Safety
-/// As for `clone`.
-unsafe fn clone_as(
-    id: libc::pid_t,
-    flags: c_int,
-    stack: Range<*mut MaybeUninit<u128>>,
-    birth: *mut c_void,
-    handle: *mut c_int,
-) -> Option<libc::pid_t> {
-    let arguments = libc::clone_args {
-        flags: (flags & !libc::CSIGNAL) as u64,
-        exit_signal: (flags & libc::CSIGNAL) as u64,
-        pidfd: handle as u64,
-        stack: stack.start as u64,
-        stack_size: stack.end as u64 - stack.start as u64,
-        set_tid: (&raw const id) as u64,
-        set_tid_size: 1,
-        child_tid: 0,
-        parent_tid: 0,
-        tls: 0,
-        cgroup: 0,
-    };
-    let result: i64;
-    // SAFETY: the caller's promise. The child begins on its own stack, with these registers, and never leaves this block.
-    unsafe {
-        std::arch::asm!(
-            "syscall",
-            "test rax, rax",
-            "jnz 2f",
-            "mov rdi, rdx",
-            "call {child}",
-            "mov edi, eax",
-            "mov eax, {exit}",
-            "syscall",
-            "2:",
-            child = sym child,
-            exit = const libc::SYS_exit,
-            inout("rax") libc::SYS_clone3 => result,
-            in("rdi") &raw const arguments,
-            in("rsi") size_of_val(&arguments),
-            in("rdx") birth,
-            out("rcx") _,
-            out("r11") _,
-        );
-    }
-    (result > 0).then_some(result as libc::pid_t)
 }
 
 /// From now on the calling thread, and every process that it starts, waits for a core when it wakes instead

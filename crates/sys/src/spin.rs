@@ -9,7 +9,7 @@
 //! *steps aside*, to any other. That binds nobody, and so needs no agreement with other jobs.
 
 use rustc_hash::FxBuildHasher;
-use rustix::thread::{CpuSet, sched_getcpu, sched_yield};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity, sched_yield};
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
@@ -39,9 +39,7 @@ pub enum Manner {
     Sleep,
     /// A few workers share each.
     Yield,
-    /// There is one for each worker, and the node borrows that of one which waits.
-    Lend,
-    /// There is one for each worker, and one for the node.
+    /// There is one for each worker.
     Spin,
 }
 
@@ -118,91 +116,28 @@ impl Spinner {
             return false;
         }
         let until = Instant::now() + limit;
-        while !ready() {
-            if Instant::now() >= until {
-                self.skip = self.penalty / 4;
-                self.penalty = (2 * self.penalty + 1).min(4 * MOST_SKIPPED);
-                return false;
+        while Instant::now() < until {
+            if ready() {
+                self.penalty /= 2;
+                return true;
             }
             pause();
         }
-        self.penalty /= 2;
-        true
+        self.skip = self.penalty / 4;
+        self.penalty = (2 * self.penalty + 1).min(4 * MOST_SKIPPED);
+        false
     }
 }
 
-/// A yield that takes so long has gone to a task that computes.
-const TAKEN_YIELD: Duration = Duration::from_millis(1);
-/// Such a yield counts as so many against a core, and a wait without one as one for it.
-const TAKEN: u32 = 8;
-const MOST_DOUBT: u32 = 3 * TAKEN;
-/// Returns to a core take at most one part of the time in this many.
-const RETURN_REST: u32 = 4;
-
-/// One waiter's experience of a core that should be its own. If other programs keep taking that, it rests from spinning.
-#[derive(Default)]
-pub struct OwnCore {
-    doubt: u32,
-    resting_until: Option<Instant>,
-    next_return: Option<Instant>,
-}
-
-impl OwnCore {
-    /// Whether the waiter should act as if it had none.
-    pub fn is_contested(&self) -> bool {
-        self.resting_until.is_some_and(|until| Instant::now() < until)
-    }
-
-    /// Whether `ready` came true within `limit`. Whoever takes the core while it `is_lent` works for the waiter.
-    pub fn spin(
-        &mut self,
-        limit: Duration,
-        is_lent: impl Fn() -> bool,
-        mut ready: impl FnMut() -> bool,
-    ) -> bool {
-        if self.is_contested() {
-            return false;
-        }
-        (self.doubt, self.resting_until) = (self.doubt.saturating_sub(1), None);
-        let began = Instant::now();
-        let mut offered = began;
-        while !ready() {
-            let now = Instant::now();
-            if now > began + limit || self.resting_until.is_some() {
-                return ready();
-            } else if now < offered + OFFER_GAP {
-                std::hint::spin_loop();
-                continue;
-            }
-            let was_lent = is_lent();
-            sched_yield();
-            offered = Instant::now();
-            if offered > now + TAKEN_YIELD && !was_lent && !is_lent() {
-                self.doubt = (self.doubt + TAKEN).min(MOST_DOUBT);
-                self.resting_until = (self.doubt == MOST_DOUBT).then(|| offered + LONGEST_REST);
-            }
-        }
-        true
-    }
-
-    /// Goes back to it, if Linux has moved the caller. A slow move is not soon made again.
-    pub fn return_to(&mut self, core: usize) {
-        if sched_getcpu() != core
-            && !self.is_contested()
-            && self.next_return.is_none_or(|at| Instant::now() >= at)
-        {
-            let began = Instant::now();
-            crate::cores::move_to(|_| Some(core));
-            self.next_return = Some(began + (began.elapsed() * RETURN_REST).min(LONGEST_REST));
-        }
-    }
-}
-
-/// Moves this thread to another core, chosen by lot.
+/// Moves this thread to another core, chosen by lot, and leaves it as free as it was. Where that is not allowed, the job
+/// is only slower.
 fn step_aside() {
+    let Ok(allowed) = sched_getaffinity(None) else { return };
     let (here, lot) = (sched_getcpu(), FxBuildHasher.hash_one(Instant::now()) as usize);
-    crate::cores::move_to(|allowed| {
-        let others = || (0..CpuSet::MAX_CPU).filter(|&core| core != here && allowed.is_set(core));
-        others().nth(lot % others().count().max(1))
-    });
+    let others = || (0..CpuSet::MAX_CPU).filter(|&core| core != here && allowed.is_set(core));
+    if let Some(core) = others().nth(lot % others().count().max(1)) {
+        let mut there = CpuSet::new();
+        there.set(core);
+        let _ = sched_setaffinity(None, &there).and_then(|()| sched_setaffinity(None, &allowed));
+    }
 }

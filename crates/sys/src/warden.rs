@@ -26,14 +26,10 @@ pub const ADJOURNS_VARIABLE: &str = "LOCKCLOCK_ADJOURNS";
 pub const COMMAND_VARIABLE: &str = "LOCKCLOCK_COMMAND";
 /// Set if going back has had to leave a directory which the program is not to find. Workers then tell of each [`Change::Look`].
 pub const HIDES_VARIABLE: &str = "LOCKCLOCK_HIDES";
-/// Gives the nodes of a job that has gone back the process id that its program has asked for.
-pub const ID_VARIABLE: &str = "LOCKCLOCK_KNOWN_ID";
 /// Asks a worker to stand still. Linux never raises this one, and several that are pending count as one.
 pub const PAUSE_SIGNAL: c_int = libc::SIGSTKFLT;
 /// A new file or directory for which another program may be racing has this bit in its mode, until the log says that it is the job's.
 pub const CLAIM_MARK: u32 = libc::S_ISVTX;
-/// How the names of the files begin in which wardens keep old bytes. The program's listings leave them out.
-pub const STASH_PREFIX: &str = ".lockclock-stash-";
 /// How the names of the memory files begin that a worker shares with its node.
 pub const NODES_FILES: &str = "/memfd:lockclock";
 
@@ -87,12 +83,8 @@ pub enum FromWorker {
     Found(Inquiry, Option<Measure>),
     /// All that it has told of is to be in the log. Answered by a lease.
     Flush,
-    /// Answered by [`ToWorker::OutputFile`].
-    AskOutputFile,
-    /// It is about to look at that file. Answered by a lease, once all that has been printed is there.
-    Reveal,
     /// The program has asked for its process id, and must keep that. Answered by [`ToWorker::Go`].
-    KnowsId(i32),
+    KnowsId,
     /// It is `main`, has been brought back, and has this process id. Answered by [`ToWorker::Go`].
     OffersId(i32),
     /// Answered by [`ToWorker::Id`].
@@ -101,8 +93,6 @@ pub enum FromWorker {
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
     Signalled(Duration),
-    /// The program is about to send itself SIGKILL. Answered by a lease.
-    KillsItself,
     /// With `--data`: this thread is about to start a child. Answered by a lease.
     Spawning(i32),
     /// The process with this id has sent SIGTERM, or is an ancestor of that. Answered by [`ToWorker::Descends`].
@@ -142,8 +132,6 @@ pub enum ToWorker {
     Go,
     /// No other incarnation can begin before this time [`since_boot`], so files may be changed until then.
     Lease(Duration),
-    /// The same, and further writes to that file need not be told of until the next checkpoint.
-    Unwatched(Duration),
     /// The same, and the thing is to be made with [`CLAIM_MARK`].
     Mark(Duration),
     /// The directory is there already, since going back could not remove it. Tell the program that it has made it.
@@ -152,8 +140,6 @@ pub enum ToWorker {
     Hidden,
     /// The program's new process id, unless it keeps its old one.
     Id(Option<i32>),
-    /// The name, device and inode of the file that takes the job's output, if one does.
-    OutputFile(Option<(OsString, [u64; 2])>),
     /// What it is to find.
     Show(Showing),
     /// The files that going back has made anew, each with its old inode and its new.

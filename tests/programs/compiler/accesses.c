@@ -22,8 +22,6 @@ struct Words {
     struct __attribute__((packed)) { char before; int word; } packed;
 };
 
-__attribute__((noinline)) static void release(void) { __atomic_thread_fence(__ATOMIC_RELEASE); }
-
 static void built_ins(struct Words *far) {
     long expected = 1;
     double value = 2.5, read;
@@ -39,8 +37,7 @@ static void built_ins(struct Words *far) {
     CHECK(!__atomic_test_and_set(&far->byte, __ATOMIC_SEQ_CST));
     __atomic_clear(&far->byte, __ATOMIC_SEQ_CST), CHECK(last_order() == __ATOMIC_SEQ_CST);
     __atomic_store(&far->twice, &value, __ATOMIC_RELAXED), __atomic_load(&far->twice, &read, __ATOMIC_RELAXED), CHECK(read == 2.5);
-    calls(), release(), CHECK(calls() >= 1 && last_order() == __ATOMIC_RELEASE);
-#ifdef __clang__ /* GCC's strong fences stay instructions, which the runtime traps. */
+#ifdef __clang__ /* GCC's fences stay instructions, which the runtime traps. */
     calls(), __atomic_thread_fence(__ATOMIC_SEQ_CST), CHECK(calls() == 1 && last_order() == __ATOMIC_SEQ_CST);
     __sync_synchronize(), CHECK(calls() == 1);
 #endif

@@ -71,13 +71,3 @@ SIZE(4, uint32_t)
 SIZE(8, uint64_t)
 
 void atomic_thread_fence(int order) { note(0, order); }
-
-/* The codes are those of `Operation`, and only sums of integers are made here. */
-uint64_t __lockclock_post(void *at, uint64_t operand, int code, uint64_t expected) {
-    CHECK((code & 0xfe) == 2 && expected == 0);
-    void *word = note(at, 0);
-    return code & 1 ? (*(uint64_t *)word += operand) : (*(uint32_t *)word += operand), expected;
-}
-
-/* It never has a sum to add to, and says so by the zero flag. */
-__asm__(".text; .globl __lockclock_post_nearby; .type __lockclock_post_nearby, @function; __lockclock_post_nearby: test %rsp, %rsp; ret");

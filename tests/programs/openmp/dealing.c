@@ -1,4 +1,4 @@
-/* Who runs the chunks of a dynamic loop, whose SCHEDULE may be monotonic. Only the last two of these hold natively too. */
+/* Who runs the chunks of a dynamic loop. Only the last two of these hold natively too. */
 #include "common.h"
 
 enum { THREADS = 4, SHOTS = 12, ROWS = 400, LOOPS = 40 };
@@ -6,7 +6,7 @@ enum { THREADS = 4, SHOTS = 12, ROWS = 400, LOOPS = 40 };
 /* The first shot lasts until all others are done, so it ends only if none of them was set aside for its thread. */
 static void long_chunks_go_to_whoever_is_free(void) {
     int done = 0;
-#pragma omp parallel for schedule(SCHEDULE) num_threads(THREADS)
+#pragma omp parallel for schedule(dynamic) num_threads(THREADS)
     for (int shot = 0; shot < SHOTS; shot++) {
         int seen = 0;
         do {
@@ -20,7 +20,7 @@ static void long_chunks_go_to_whoever_is_free(void) {
 static void short_chunks_stay_with_their_threads(void) {
     static int owners[ROWS];
     for (int step = 0; step < 10; step++) {
-#pragma omp parallel for schedule(monotonic : dynamic) num_threads(THREADS)
+#pragma omp parallel for schedule(dynamic) num_threads(THREADS)
         for (int row = 0; row < ROWS; row++) owners[row] = omp_get_thread_num();
     }
     for (int row = 0; row < ROWS; row++) CHECK(owners[row] == row / (ROWS / THREADS));
@@ -33,7 +33,7 @@ static void a_thread_may_be_many_loops_behind(void) {
     {
         if (omp_get_thread_num() == 1) usleep(1000000);
         for (int loop = 0; loop < LOOPS; loop++) {
-#pragma omp for schedule(SCHEDULE) nowait
+#pragma omp for schedule(dynamic) nowait
             for (int i = 0; i < SHOTS + loop; i++) visits[loop][i]++;
         }
     }
@@ -44,7 +44,7 @@ static void a_thread_may_be_many_loops_behind(void) {
 static int visits_by_any_way[ROWS];
 
 static inline __attribute__((always_inline)) void visit_rows(void) {
-#pragma omp for schedule(SCHEDULE)
+#pragma omp for schedule(dynamic)
     for (int row = 0; row < ROWS; row++) visits_by_any_way[row]++;
 }
 

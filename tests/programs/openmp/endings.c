@@ -29,6 +29,7 @@ int main(int count, char **arguments) {
         if (!strcmp(how, "generated")) {
             unsigned char *code = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
             *code = 0xC3; /* ret */
+            CHECK(mprotect(code, 4096, PROT_READ | PROT_EXEC) == 0);
             ((void (*)(void))code)();
         }
         if (!strcmp(how, "detach")) {

@@ -117,14 +117,13 @@ static void locks(void) {
 }
 
 static void reductions(void) {
-    /* clang 14 makes no private copy of a section of a global array. */
-    long sum = 1, most = 0, *bins = results;
+    long sum = 1, most = 0;
     double least = 1e9;
     double complex phase = 0;
     long double wide = 0;
-#pragma omp parallel for reduction(+ : sum, phase, bins[:BINS]) reduction(max : most) reduction(min : least)
+#pragma omp parallel for reduction(+ : sum, phase, results[:BINS]) reduction(max : most) reduction(min : least)
     for (int i = 1; i < 1000; i++) {
-        sum += i, phase += i * I, bins[i % BINS] += i;
+        sum += i, phase += i * I, results[i % BINS] += i;
         if (i * 7 % 501 > most) most = i * 7 % 501;
         if (1.0 / i < least) least = 1.0 / i;
     }

@@ -97,8 +97,6 @@ static void dependences(void) {
     }
     report("doacross", visits, COUNT);
 
-/* clang 14 gets these wrong natively too. */
-#ifndef FOR_CLANG
     long sum = 0;
 #pragma omp parallel
     for (int round = 0; round < 2; round++) {
@@ -117,7 +115,6 @@ static void dependences(void) {
     for (long i = 0; i < count; i++)
         if (i % 400 == 3) found = i;
     printf("conditional: %ld\n", found);
-#endif
 }
 
 int main(void) {

@@ -46,11 +46,6 @@ static void copies() {
     std::vector<std::string> seed{"first"};
     omp_lock_t lock;
     omp_init_lock(&lock);
-#ifdef FOR_CLANG
-    // GCC would construct them after `copyin` has filled them.
-#pragma omp parallel
-    brief.clear(), lengthy.clear();
-#endif
     brief = "short", lengthy = std::string(40, 'x');
 #pragma omp parallel firstprivate(seed) copyin(brief, lengthy)
     {

@@ -60,11 +60,7 @@ static void *lead_a_team(void *part) {
 
 static void allocators(void) {
     omp_alloctrait_t aligned = {omp_atk_alignment, 1 << 16};
-    omp_allocator_handle_t own = omp_init_allocator(omp_default_mem_space, 1, &aligned);
-    long copied = 5;
-#pragma omp parallel firstprivate(copied) allocate(own : copied)
-    CHECK((long)&copied % aligned.value == 0 && copied == 5);
-    omp_set_default_allocator(own);
+    omp_set_default_allocator(omp_init_allocator(omp_default_mem_space, 1, &aligned));
 #pragma omp parallel
     {
         CHECK((long)omp_alloc(8, omp_null_allocator) % aligned.value == 0);
@@ -73,21 +69,10 @@ static void allocators(void) {
     CHECK(omp_get_default_allocator() != omp_default_mem_alloc);
 }
 
-static void affinity(void) {
-    omp_set_affinity_format("%0.3n of %N");
-#pragma omp parallel num_threads(3)
-    {
-        char text[16], expected[32];
-        sprintf(expected, "%03d of 3", omp_get_thread_num());
-        CHECK(omp_capture_affinity(text, sizeof text, NULL) == 8 && !strcmp(text, expected));
-    }
-}
-
 int main(void) {
     printf("outside: %lx\n", describe());
     sizes();
     allocators();
-    affinity();
     nested();
     omp_set_max_active_levels(2);
     nested();

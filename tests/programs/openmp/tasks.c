@@ -1,15 +1,6 @@
 /* Tasks, their dependences, task loops, and the reductions that tasks take part in. */
 #include "common.h"
 
-/* clang has neither tasks with arrays of variable length nor, before version 16, strict grains. */
-#ifdef FOR_CLANG
-#define LENGTH 50
-#define STRICT
-#else
-#define LENGTH count
-#define STRICT strict:
-#endif
-
 static long results[MOST_THREADS];
 static volatile int count = 50;
 
@@ -25,7 +16,7 @@ static long fibonacci(int n) {
 }
 
 static void tasks(void) {
-    long chain = 1, row[LENGTH];
+    long chain = 1, row[count];
     for (int i = 0; i < count; i++) row[i] = i;
 #pragma omp parallel
 #pragma omp single
@@ -52,7 +43,7 @@ static void loops(void) {
     {
 #pragma omp taskloop grainsize(7) firstprivate(own)
         for (int i = 0; i < count; i++) results[i] += ++own;
-#pragma omp taskloop grainsize(STRICT 8) firstprivate(own)
+#pragma omp taskloop grainsize(strict : 8) firstprivate(own)
         for (int i = count; i > 0; i -= 2) results[i] += 100 * ++own;
 #pragma omp taskloop num_tasks(3) firstprivate(own)
         for (unsigned long long i = top; i > top - count; i--) results[top - i] += 10000 * ++own;

@@ -48,8 +48,6 @@ int main(void) {
 
     read_through_a_pointer();
 
-/* Without thread-local data, clang's `copyin` always reads main's variable, which races in an inner region. */
-#ifndef WITHOUT_TLS
     omp_set_max_active_levels(2);
 #pragma omp parallel num_threads(2)
     {
@@ -59,6 +57,5 @@ int main(void) {
         note(outer);
     }
     report("nested", results, MOST_THREADS);
-#endif
     return 0;
 }

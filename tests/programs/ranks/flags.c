@@ -129,7 +129,7 @@ static void are_shown_by_a_handler_that_returns_into_a_read(void) {
     begin();
     if (rank == 0) signal(SIGALRM, raise_flag), ualarm(300000, 0), EQUAL(read(answers, &byte, 1), 1);
     while (!LOAD(flag)) usleep(1000);
-    if (rank == 1) OK(system("printf a >answers")); /* A rank may not write to another itself. */
+    if (rank == 1) EQUAL(write(answers, &byte, 1), 1);
 }
 
 /* It goes on until there is a file called "enough". */

@@ -1,7 +1,6 @@
 /* pthread_once on words in a region. */
 #include "check.h"
 #include <semaphore.h>
-#include <signal.h>
 
 enum { TABLES = 16, THREADS = 4, USES = 200000 };
 
@@ -124,24 +123,6 @@ static void an_initialiser_meets_another_rank(void) {
     meet();
 }
 
-static void withdraw(void) { shared->result -= 10; }
-
-/* Rank 1 dies after half of a transfer, which an initialiser has made. */
-static void a_holder_dies_after_an_initialiser(void) {
-    shared = region("shared", sizeof *shared);
-    if (rank == 1) {
-        OK(pthread_mutex_lock(&shared->mutex));
-        OK(pthread_once(&shared->tables[0].once, withdraw));
-        raise(SIGKILL);
-    }
-    while (lockclock_alive(1)) usleep(1000);
-    OK(pthread_mutex_lock(&shared->mutex));
-    EQUAL(shared->result, 0);
-    OK(pthread_once(&shared->tables[0].once, withdraw));
-    EQUAL(shared->result, -10);
-    OK(pthread_mutex_unlock(&shared->mutex));
-}
-
-MAIN(CASE(an_initialiser_meets_another_rank), CASE(a_holder_dies_after_an_initialiser),
+MAIN(CASE(an_initialiser_meets_another_rank),
      CASE(may_be_called_by_many_threads), CASE(two_threads_may_run_initialisers_at_once),
      CASE(a_mutex_passes_on_what_an_initialiser_has_written))

@@ -87,7 +87,6 @@ int main(int argc, char **argv) {
         all_numbers_differ();
         return 0;
     }
-    if (argc == 3) CHECK((named = sem_open(argv[2], O_CREAT, 0600, 1)) != SEM_FAILED);
     pthread_barrier_init(&barrier, NULL, 2);
     start(open_and_stay, NULL);
     pthread_barrier_wait(&barrier);

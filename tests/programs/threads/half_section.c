@@ -11,9 +11,7 @@ static pthread_once_t once = PTHREAD_ONCE_INIT;
 static pthread_barrier_t barrier;
 static sem_t told, answered;
 static const char *call;
-static int dies, is_waiting, is_queued;
-/* An initialiser that wrote shared data would be saved, so that the death stopped the job. */
-static __thread int has_started;
+static int dies, is_waiting, is_queued, has_started;
 /* Neighbours within one word, on the page of all the above. */
 static volatile struct { _Alignas(8) short from, beside; int to; } accounts = {100, 7, 100};
 static volatile long seen;

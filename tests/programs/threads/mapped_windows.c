@@ -117,41 +117,17 @@ int main(int argc, char **argv) {
         printf("%d\n", *counter);
     } else if (is("untold")) {
         volatile char *counter = map(PAGE, WRITABLE, MAP_SHARED, 0);
-        pid_t helper = start_helper("data");
-        char order = 'a';
-        /* The kernel shows the child's change there, with no call that would have the copy catch up. */
-        volatile char *view = map(PAGE, PROT_READ, MAP_PRIVATE, 0);
-        CHECK(write(there[1], &order, 1) == 1);
-        while (!*view) {}
-        CHECK((*counter = 'c') && read(back[0], &order, 1) == 1);
-        dismiss(helper);
-    } else if (is("cued") || is("cued-large")) {
-        /* Each turn has another kind of cue, which the child takes away once it has added to the byte. */
-        size_t bytes = is("cued") ? PAGE : 16 << 20;
-        int log = open("log", O_WRONLY | O_CREAT | O_APPEND, 0644);
-        CHECK(ftruncate(file, bytes) == 0 && mkdir("draft", 0755) == 0);
-        volatile char *counter = map(bytes, WRITABLE, MAP_SHARED, 0);
-        FILE *child = popen("for cue in '-d cue' '-L cue' '-d cue' '-s log' '-x log'; do until [ $cue ]; do sleep 0.01; done;"
-                            "head -c 1 data | tr a-y b-z | dd of=data conv=notrunc status=none; rm -rf cue; touch done; done", "r");
-        for (int turn = 0; turn < 5; turn++) {
-            *counter = 'a' + 3 * turn;
-            CHECK(0 == (turn == 0 ? mkdir("cue", 0755) : turn == 1 ? symlink("data", "cue") : turn == 2 ? rename("draft", "cue")
-                        : turn == 3 ? write(log, "x", 1) - 1 : fchmod(log, 0755)));
-            while (access("done", F_OK)) usleep(5000);
-            printf("%c\n", *counter);
-            CHECK(unlink("done") == 0);
-        }
-        CHECK(pclose(child) == 0);
+        FILE *child = popen("until [ -d stored ]; do sleep 0.01; done; printf b 1<>data; mkdir written", "r");
+        CHECK(child && (*counter = 'a'));
+        cue("stored"), await_cue("written");
+        CHECK((*counter = 'c') && fgetc(child) == EOF && pclose(child) == 0);
+        printf("%c\n", *counter);
     } else if (is("streams")) {
         /* A pass over the mapping for each call would never end. */
         CHECK(ftruncate(file, 64 << 20) == 0);
         volatile char *output = map(64 << 20, WRITABLE, MAP_SHARED, 0);
-        int log = open("log", O_WRONLY | O_CREAT, 0644);
         FILE *from = popen("head -c 4000000 /dev/zero", "r"), *to = popen("wc -c", "w");
-        for (char trace[1000]; fread(trace, sizeof trace, 1, from);) {
-            output[0]++, fwrite(trace, sizeof trace, 1, to);
-            CHECK(pwrite(log, trace, 1, 0) == 1);
-        }
+        for (char trace[1000]; fread(trace, sizeof trace, 1, from);) output[0]++, fwrite(trace, sizeof trace, 1, to);
         CHECK(pclose(from) == 0 && pclose(to) == 0 && system("od -An -tu1 -N1 data") == 0);
     } else if (is("two-children") || is("in-memory")) {
         char name[] = "/dev/shm/windows-XXXXXX";

@@ -26,7 +26,6 @@ static struct {
     PAGE uint64_t message[PAGES][WORDS_PER_PAGE];
     PAGE _Atomic uint64_t received;
     PAGE _Atomic uint64_t raced;
-    PAGE _Atomic long counts[3][WORDS_PER_PAGE];
     PAGE _Atomic uint64_t contested[ROUNDS];
 } shared;
 
@@ -80,19 +79,8 @@ static void *exchange(void *unused) {
     return NULL;
 }
 
-/* Counts in a word of its own, for which it has a token, and in a contended one, until after the job has turned strict. */
-static void *count(void *own) {
-    long made = 0;
-    for (int left = ROUNDS; left; left -= has_raced) {
-        assert(shared.counts[(long)own][0]++ == made);
-        shared.counts[0][0]++;
-        if (++made == ROUNDS) waiting++;
-    }
-    return NULL;
-}
-
 static void *load(void *unused) {
-    while (waiting < 5) {}
+    while (waiting < 3) {}
     shared.early[2] = 1;
     void *library = dlopen("./libloaded.so", RTLD_NOW);
     assert(library);
@@ -105,12 +93,11 @@ static void *load(void *unused) {
 }
 
 int main(void) {
-    void *(*routines[])(void *) = {send, count, count, receive, exchange, load};
-    pthread_t threads[6];
+    void *(*routines[])(void *) = {send, receive, exchange, load};
+    pthread_t threads[4];
     pthread_barrier_init(&pair, NULL, 2);
-    for (long i = 0; i < 6; i++) assert(pthread_create(&threads[i], NULL, routines[i], (void *)i) == 0);
-    for (int i = 0; i < 6; i++) pthread_join(threads[i], NULL);
-    assert(shared.counts[0][0] == shared.counts[1][0] + shared.counts[2][0]);
+    for (int i = 0; i < 4; i++) assert(pthread_create(&threads[i], NULL, routines[i], NULL) == 0);
+    for (int i = 0; i < 4; i++) pthread_join(threads[i], NULL);
     assert(shared.early[0] + shared.early[1] + shared.early[2] == 3 && shared.raced != (LOW | HIGH));
     puts("done");
 }

@@ -1,8 +1,6 @@
 //! The command as its users meet it: launching, watching and ending jobs, and what it says when it cannot.
 
 mod basics;
-mod check;
-mod full_cores;
 mod hostile;
 mod hosts;
 mod install;
@@ -19,6 +17,5 @@ mod ssh;
 mod support;
 mod surroundings;
 mod trace;
-mod unequal;
 mod user_signals;
 mod watching;

@@ -44,30 +44,6 @@ fn so_may_a_single_rank() {
 }
 
 #[test]
-fn where_it_can_only_be_appended_to_going_back_stops_the_job() {
-    let sandbox = Sandbox::new();
-    sandbox.compile("tests/programs/filter.c", &["-Wl,--no-as-needed", "-llockclock"]);
-    let ranks = "--nodes 2 --ranks 2";
-    let modes =
-        [ranks, &format!("{ranks} {RESTART}"), &format!("{REMOTE} --ranks 2"), "--ranks 1 --tag-output"];
-    let check = |mode: &str| {
-        let script = format!(
-            "run='./lockclock run {mode} -- ./filter careful'
-            $run nothing > out; grep -q n=0 out; $run rewind | cat > out; grep -q n=0 out
-            for means in rewind fseek ftell lseek pwrite ftruncate; do
-                $run $means > out 2> errors || status=$?; [ $status = 70 ]; status=
-                grep -q 'tried to seek in standard output' errors
-            done"
-        );
-        let finished = remote_shell(&sandbox, &script).finish();
-        assert!(finished.status.success(), "{mode}: {finished:?}");
-    };
-    modes.into_iter().for_each(check);
-    sandbox.compile("tests/programs/filter.c", &[]);
-    check("--tag-output");
-}
-
-#[test]
 fn so_may_a_child() {
     in_every_mode("./filter header > native; $run ./filter './filter header' > out; cmp native out");
 }

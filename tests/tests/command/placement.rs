@@ -32,17 +32,17 @@ fn main_is_counted_only_on_request() {
 }
 
 #[test]
-fn machines_that_differ_each_go_by_their_own_cores() {
+fn machines_that_differ_go_by_the_cores_of_the_first() {
     let script = "ip address add 192.0.2.1/24 dev lo
         core=$(taskset -cp $$ | grep -o '[0-9]*$')
-        job='./lockclock run --hosts 192.0.2.1,192.0.2.2 --key-file key --ranks 3 --tag-output --host-index'
+        job='./lockclock run --hosts 192.0.2.1,192.0.2.2 --key-file key --ranks 4 --tag-output --host-index'
         WORD=first taskset -c $core $job 0 -- printenv WORD &
         WORD=second $job 1 -- printenv WORD
         wait $!";
     let output = isolated(&furnished(), script).success();
     let mut lines = Vec::from_iter(output.lines());
     lines.sort();
-    assert_eq!(lines, ["[0] first", "[1] second", "[2] second"]);
+    assert_eq!(lines, ["[0] first", "[1] second", "[2] first", "[3] second"]);
 }
 
 #[test]
@@ -50,20 +50,14 @@ fn pythons_packages_are_told_of_every_machines_cores() {
     if !installed(&["/usr/bin/python3"]) {
         return;
     }
-    let script = "import os; cores = len(os.sched_getaffinity(0)); \
-        print(*(int(os.environ[it + '_NUM_THREADS']) // cores for it in ['OMP', 'NUMBA'])); \
-        own = int(os.popen('getconf _NPROCESSORS_ONLN').read()); \
-        assert os.cpu_count() == (own if 'DEVITO_LANGUAGE' in os.environ else 2 * cores)";
-    for devito in [None, Some(("DEVITO_LANGUAGE", "openmp"))] {
-        let (sandbox, port) = (Sandbox::new(), free_ports());
-        sandbox.write_key("key", [7; 32]);
-        let jobs = [0, 1].map(|index| {
-            let options =
-                format!("--hosts 127.0.0.1,127.0.0.2 --host-index {index} --port {port} --key-file key");
-            let mut command = sandbox.lockclock(&format!("run {options} -- /usr/bin/python3 -c"));
-            command.arg(script).env_remove("OMP_NUM_THREADS").env_remove("DEVITO_LANGUAGE");
-            Running::start(command.envs(devito))
-        });
-        assert_eq!(jobs.map(|job| job.finish().success()), ["2 2\n", ""]);
-    }
+    let (sandbox, port) = (Sandbox::new(), free_ports());
+    sandbox.write_key("key", [7; 32]);
+    let script = "import os; print(int(os.environ['OMP_NUM_THREADS']) // len(os.sched_getaffinity(0)))";
+    let jobs = [0, 1].map(|index| {
+        let options =
+            format!("--hosts 127.0.0.1,127.0.0.2 --host-index {index} --port {port} --key-file key");
+        let mut command = sandbox.lockclock(&format!("run {options} -- /usr/bin/python3 -c"));
+        Running::start(command.arg(script).env_remove("OMP_NUM_THREADS"))
+    });
+    assert_eq!(jobs.map(|job| job.finish().success()), ["2\n", ""]);
 }

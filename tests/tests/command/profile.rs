@@ -69,35 +69,9 @@ fn frees_that_every_machine_must_hear_of() {
 }
 
 #[test]
-fn a_machine_is_not_blamed_for_having_more_work() {
-    let report = assert_found("uneven", "", "127.0.0.3, which seems neither slow nor busy");
+fn one_slow_machine() {
+    let report = assert_found("slow_machine", "", "the others wait for 127.0.0.3");
     assert_eq!(report["profile"]["rows"][0]["slowest_host"], "127.0.0.3");
-}
-
-#[test]
-fn threads_that_share_one_core_have_no_speedup() {
-    let sandbox = Sandbox::new();
-    prepare(&sandbox, "crowded", "// all the time");
-    let core = "$(taskset -cp $$ | grep -o '[0-9]*$')";
-    let run = "./lockclock run --nodes 2 --workers-per-node 4 --profile --report r.json -- ./crowded";
-    let finished = sandbox.shell(&format!("taskset -c {core} {run}")).finish();
-    let (profile, table) = (&report(&sandbox)["profile"], &finished.stderr);
-    assert!(profile["speedup"].as_f64().unwrap() < 1.5, "{table}");
-    assert!(profile["queued"].as_f64().unwrap() > 0.5 && table.contains("waited for a core"), "{table}");
-}
-
-#[test]
-fn a_forecast_shares_out_the_regions_and_not_what_main_does_alone() {
-    let sandbox = Sandbox::new();
-    prepare(&sandbox, "amdahl", "// shared out");
-    let finished = sandbox.run("run --nodes 2 --profile --report r.json -- ./amdahl");
-    let (profile, table) = (&report(&sandbox)["profile"], &finished.stderr);
-    let (number, four) = (|value: &Value| value.as_f64().unwrap(), &profile["forecast"][0]);
-    assert!(four["machines"] == 4 && table.contains("32 machines: "), "{table}");
-    // Load adds to the job's losses, but takes nothing from the second that is saved, or from the one that stays.
-    let lost = number(&profile["wall_s"]) - 3.0;
-    assert!((1.8..2.2 + 2.0 * lost).contains(&number(&four["likely_s"])), "{table}");
-    assert!(number(&profile["forecast"][3]["best_s"]) > 0.9, "{table}");
 }
 
 /// Checks that the profile has at least so many of the steps of all four threads of `./sound`, and no advice.
@@ -109,9 +83,7 @@ fn assert_sound(sandbox: &Sandbox, finished: &Finished, steps: f64) {
     let number = |value: &Value| value.as_f64().unwrap();
     assert!(table.contains("up to the barrier at sound.c:14") && profile["advice"].is_null(), "{table}");
     assert!(number(&stepping["computing_s"]) > 0.4 * steps, "{table}");
-    let work = number(&profile["speedup"]) * number(&profile["wall_s"]);
-    let with_waits_for_cores = work / (1.0 - number(&profile["queued"]));
-    assert!(work >= 4.0 * 0.4 * steps && with_waits_for_cores >= 4.0 * 0.5 * steps, "{table}");
+    assert!(number(&profile["speedup"]) * number(&profile["wall_s"]) >= 4.0 * 0.5 * steps, "{table}");
     let sum: f64 = rows.iter().map(|row| number(&row["wall_s"])).sum();
     assert!((sum / number(&profile["wall_s"]) - 1.0).abs() < 0.1, "{table}");
 }

@@ -251,7 +251,7 @@ fn a_job_with_data_goes_on_when_one_machine_shuts_down() {
         eventually("the job's verdict", || job.stderr().contains(" checkpoint 1").then_some(()));
         stop(&sandbox);
         let finished = job.finish();
-        assert!(finished.stderr.contains("has had SIGTERM; going on from checkpoint 1"), "{finished:?}");
+        assert!(finished.stderr.contains("was lost; going back to checkpoint 1"), "{finished:?}");
         assert_eq!(finished.success(), "begun\ndone\n");
     }
 }

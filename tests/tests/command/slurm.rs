@@ -39,9 +39,6 @@ fn a_step_needs_no_option_and_survives_a_machine() {
     let key = fs::metadata(sandbox.path(".config/lockclock/key")).unwrap();
     assert_eq!(key.permissions().mode() & 0o777, 0o600);
 
-    let logged = slurm("env LOCKCLOCK_LOG=info srun -N4 ./lockclock run --ranks 1 -- true").finish();
-    assert!(logged.stderr.contains("[Rack(0), Rack(1), Rack(0), Rack(1)]"), "{logged:?}");
-
     let fragile =
         slurm("srun -N3 ./lockclock run --ranks 1 --on-failure continue -- sh -c 'exit 5'").finish();
     assert_eq!(fragile.stderr.matches("give --no-kill").count(), 1, "{fragile:?}");

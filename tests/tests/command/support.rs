@@ -148,14 +148,3 @@ pub fn wire(sandbox: &Sandbox, direction: &str, machine: usize) -> u32 {
     let path = sandbox.path(&format!("{direction}-127.0.0.{}", machine + 1));
     eventually("a connection", || fs::read_to_string(&path).ok()?.trim().parse().ok())
 }
-
-/// The numbers of the cores that this process may use.
-pub fn allowed_cores() -> Vec<String> {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let list = status.lines().find_map(|it| it.strip_prefix("Cpus_allowed_list:")).unwrap().trim();
-    let range = |text: &str| {
-        let (first, last) = text.split_once('-').unwrap_or((text, text));
-        (first.parse::<u32>().unwrap()..=last.parse().unwrap()).map(|it| it.to_string())
-    };
-    Vec::from_iter(list.split(',').flat_map(range))
-}

@@ -2,7 +2,6 @@
 
 mod accesses;
 mod binding;
-mod posting;
 mod tools;
 mod verdicts;
 

@@ -96,3 +96,11 @@ fn the_named_compiler_may_have_arguments_or_be_the_wrapper_itself() {
         assert!(said.contains(words), "{said}");
     }
 }
+
+#[test]
+fn clangs_openmp_is_refused() {
+    if installed(&["clang"]) {
+        let said = Project::new(Family::Clang).shell("lockclock cc -fopenmp -c main.c").failure();
+        assert!(said.contains("only GCC's OpenMP is served"), "{said}");
+    }
+}

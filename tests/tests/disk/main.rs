@@ -6,7 +6,6 @@ mod locks;
 mod readers;
 mod refusals;
 mod rejoining;
-mod releases;
 mod resuming;
 mod running;
 mod senders;

@@ -67,22 +67,7 @@ fn with_three_copies_two_machines_may_die_together() {
     assert_eq!(last.ask("deposit 1"), 2);
 }
 
-#[test]
-fn a_lost_rack_takes_no_saved_write_with_it_whether_or_not_it_was_named() {
-    for racks in ["--racks 3", ""] {
-        let (mut stage, puppets) = Stage::new::<9>(&format!("{CONTINUE} {racks}"));
-        (0..8).for_each(|lock| puppets[lock].does(&format!("lock {lock}, set {lock} 7, unlock {lock}")));
-        // By then its token stays, and only its witness has the last releases.
-        (1..=10).for_each(|balance| assert_eq!(puppets[0].ask("deposit 1"), balance));
-        kill_together(&mut stage, [0, 1, 2]);
-        assert_eq!(puppets[8].ask("deposit 1"), 11);
-        for lock in 0..8 {
-            assert_eq!(puppets[8].ask(&format!("lock {lock}, get {lock}, unlock {lock}")), 7);
-        }
-    }
-}
-
-fn kill_together<const N: usize>(stage: &mut Stage, machines: [usize; N]) {
+fn kill_together(stage: &mut Stage, machines: [usize; 2]) {
     stage.cluster.pause(&machines);
     machines.into_iter().for_each(|machine| stage.cluster.kill(machine));
 }

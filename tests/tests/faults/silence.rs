@@ -16,32 +16,6 @@ fn a_pause_shorter_than_the_timeout_kills_nobody() {
     (0..3).for_each(|cell| together(&puppets, &format!("get {cell}"), 1));
 }
 
-/// One of the paused machines is the lock's home or the witness, and holds the section up until it is suspended.
-#[test]
-fn a_machine_that_is_suspended_for_a_pause_loses_nothing() {
-    let (mut stage, puppets) = Stage::new::<8>("--on-failure continue --failure-timeout 60s");
-    puppets[0].does("lock 0, set 0 1, unlock 0");
-    for machine in 1..8 {
-        let orders = ["lock 0", &format!("set {machine} 1"), "unlock 0"];
-        let mut left = orders.len();
-        stage.cluster.pause(&[machine]);
-        orders.iter().for_each(|order| puppets[0].tell(order));
-        eventually("the section's end or a suspension", || {
-            while left > 0 && !puppets[0].is_blocked_for(TIMEOUT / 4) {
-                left -= 1;
-            }
-            (left == 0 || stage.cluster.has_reordered(0)).then_some(())
-        });
-        stage.cluster.resume(&[machine]);
-        (0..left).for_each(|_| assert_eq!(puppets[0].answer(), Some(0)));
-        assert_eq!(puppets[machine].ask(&format!("lock 0, get {machine}, unlock 0")), 1);
-        if stage.cluster.has_reordered(0) {
-            return together(&puppets, "barrier", 0);
-        }
-    }
-    panic!("no machine was suspended");
-}
-
 #[test]
 fn a_holder_paused_past_its_lease_never_unlocks_and_nobody_sees_its_writes() {
     let (mut stage, [sleeper, heir, witness]) = Stage::new(CONTINUE);

@@ -128,7 +128,7 @@ fn a_mutex_publishes_once_it_has_met_a_condition_variable_any() {
 #[test]
 fn rusts_own_threads_locks_and_channels_work() {
     let program = Program::new("atomics/standard_threads.rs");
-    for part in ["mutex", "condvar", "channels", "bulky", "rendezvous", "others", "panics"] {
+    for part in ["mutex", "condvar", "channels", "bulky", "others", "panics"] {
         program.compare("", part).success();
         program.compare("--workers-per-node 2", part).success();
     }
@@ -187,9 +187,7 @@ fn an_atomic_in_an_inner_loop_is_named_with_its_line() {
     let program = Program::new("atomics/crawling.c");
     let source = include_str!("../../programs/threads/atomics/crawling.c");
     let line = 1 + source.lines().position(|line| line.ends_with("/* here */")).unwrap();
-    let job = program
-        .sandbox
-        .start("run --nodes 3 --count-main --on-failure continue --failure-timeout 1h -- ./crawling");
+    let job = program.sandbox.start("run --nodes 2 --count-main -- ./crawling");
     let words = format!("most of all at crawling.c:{line}.");
     eventually(&words, || job.stderr().contains(&words).then_some(()));
     std::fs::write(program.sandbox.path("enough"), "").unwrap();
@@ -301,8 +299,6 @@ fn an_atomic_store_and_an_add_come_in_some_order() {
 #[test]
 fn a_count_that_is_read_under_another_mutex_is_seen_after_its_items() {
     run_unpolled("--nodes 3 --workers-per-node 2 --strict", "count");
-    let Program { sandbox, .. } = Program::plain("atomics/unpolled.c", &[]);
-    sandbox.run("run --consistency release --nodes 3 --workers-per-node 2 -- ./unpolled count").success();
 }
 
 #[test]

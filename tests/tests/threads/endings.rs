@@ -150,8 +150,7 @@ fn a_thread_may_have_many_children_under_the_usual_limit_on_descriptors() {
 #[test]
 fn a_child_inherits_the_files_of_many_threads_under_the_usual_limit_on_descriptors() {
     let sandbox = Program::new("many_owners.c").sandbox;
-    let run =
-        "./lockclock run --on-failure stop --nodes 2 --workers-per-node 32 --count-main -- ./many_owners";
+    let run = "./lockclock run --nodes 2 --workers-per-node 32 --count-main -- ./many_owners";
     let job = sandbox.shell(&format!("ulimit -n 1024; {run}")).finish();
     assert_eq!(job.stderr, "");
     assert_eq!(job.success(), format!("{}\n", "x".repeat(28)).repeat(2));

@@ -10,29 +10,6 @@ fn outlives_a_death(story: &str) {
     Program::new("after_a_death.c").run("--on-failure continue --failure-timeout 1h", story).success();
 }
 
-/// The team meets on its seat, so the steps are on one machine until it tells of them.
-#[test]
-fn what_a_team_has_told_the_world_of_outlives_its_machine() {
-    for way in ["file", "printed", "mapped"] {
-        let sandbox = Program::new("told_steps.c").sandbox;
-        let options =
-            "--nodes 4 --count-main --workers-per-node 2 --on-failure continue --failure-timeout 5s";
-        let name = sandbox.job_name();
-        let job = sandbox.start(&format!("run {options} --name {name} -- ./told_steps {way}"));
-        let node = lockclock_tests::eventually("the last step", || {
-            let told = std::fs::read(sandbox.path("out/told")).unwrap_or_default();
-            (told.starts_with(b"done") || job.stderr().contains("done")).then_some(())?;
-            sandbox.status()?["nodes"][1]["pid"].as_u64()
-        });
-        if way != "mapped" {
-            let deposits = || sandbox.status()?["counters"]["deposits"].as_u64().filter(|&count| count > 0);
-            lockclock_tests::eventually("a sign that the team had its seat", deposits);
-        }
-        lockclock_tests::signal(node as u32, lockclock_tests::Signal::KILL);
-        assert_eq!(job.finish().success(), "200 200\n", "{way}");
-    }
-}
-
 #[test]
 fn a_robust_mutex_tells_its_next_holder_that_the_last_has_ended() {
     gives_native_result("", "robust");

@@ -34,26 +34,6 @@ fn threads_that_draw_at_once_draw_the_first_numbers_of_the_sequence() {
 }
 
 #[test]
-fn threads_that_compute_between_draws_take_no_lock_for_them() {
-    let program = Program::new("slow_draws.c");
-    for options in ["--on-failure stop", "--on-failure restart --checkpoint-every 200ms"] {
-        program.compare(&format!("{options} --report report.json"), "").success();
-        let report = std::fs::read(program.sandbox.path("report.json")).unwrap();
-        let sections =
-            serde_json::from_slice::<serde_json::Value>(&report).unwrap()["sections"].as_u64().unwrap();
-        assert!(sections < 200, "{sections} sections for 600 draws");
-    }
-}
-
-#[test]
-fn threads_that_share_their_nodes_loan_draw_each_number_once() {
-    let program = Program::new("trials.c");
-    for options in ["8 --on-failure stop", "4 --on-failure restart --checkpoint-every 100ms"] {
-        program.compare(&format!("--workers-per-node {options}"), "20000").success();
-    }
-}
-
-#[test]
 fn a_coroutine_can_move_to_another_thread() {
     program().compare_under(&["auto", "release"], "coroutines");
 }

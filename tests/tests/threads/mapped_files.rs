@@ -79,18 +79,6 @@ fn a_running_child_takes_turns_at_a_mapping_of_any_size() {
 }
 
 #[test]
-fn a_child_and_the_program_may_cue_each_other_by_any_change_to_a_file() {
-    Program::new("mapped_windows.c").agrees("", &["cued", "cued-large"]);
-}
-
-#[test]
-fn a_child_that_polls_a_mapped_flag_finds_it_while_the_program_computes_or_waits_and_never_before_its_data() {
-    agree_in_every_mode("mapped_pollers.c", &["mapping,thread"]);
-    Program::new("mapped_pollers.c")
-        .agrees("--on-failure restart", &["reading", "reading,large", "mapping,large"]);
-}
-
-#[test]
 fn a_program_streams_from_and_to_children_beside_a_large_mapped_output() {
     Program::new("mapped_windows.c").agrees("", &["streams"]);
 }

@@ -26,52 +26,6 @@ fn operations_that_change_no_shared_word_take_no_lock() {
     assert!(report["sections"].as_u64().unwrap() < 100, "{report}");
 }
 
-const WITH_TOKENS: [&str; 2] =
-    ["--on-failure stop", "--on-failure restart --checkpoint-every 1h --failure-timeout 1h"];
-
-/// The messages of a job that runs a part of `traffic.cpp`.
-fn messages(program: &Program, options: &str, arguments: &str) -> u64 {
-    program.compare(&format!("{options} --report report.json"), arguments).success();
-    let report = std::fs::read(program.sandbox.path("report.json")).unwrap();
-    serde_json::from_slice::<serde_json::Value>(&report).unwrap()["counters"]["messages"].as_u64().unwrap()
-}
-
-#[test]
-fn words_that_one_thread_uses_or_that_all_read_cost_no_message() {
-    if !installed(&["c++"]) {
-        return;
-    }
-    let program = marked("traffic.cpp", &["-fatomic-volatile"]);
-    for options in WITH_TOKENS {
-        for part in ["own", "reading"] {
-            let count = messages(&program, options, &format!("{part} 100000"));
-            assert!(count < 10_000, "{part} {options}: {count} messages for 600,000 turns");
-        }
-    }
-}
-
-#[test]
-fn a_contended_word_costs_few_messages_and_can_be_used_plainly_in_between() {
-    if !installed(&["c++"]) {
-        return;
-    }
-    let program = marked("traffic.cpp", &[]);
-    let count = messages(&program, WITH_TOKENS[1], "tickets 1000");
-    assert!(count < 4 * 6000, "{count} messages for 6,000 tickets");
-    for options in WITH_TOKENS {
-        program.compare(options, "phases 24").success();
-        program.compare(&format!("{options} --workers-per-node 2"), "phases 24").success();
-    }
-}
-
-#[test]
-fn output_and_settings_are_handed_over_after_a_run_of_updates_and_within_flockfile() {
-    let program = marked("services.c", &[]);
-    for options in WITH_TOKENS {
-        program.compare(options, "").success();
-    }
-}
-
 #[test]
 fn statics_initialisers_and_assembly_hand_data_over() {
     if !installed(&["c++"]) {

@@ -163,19 +163,6 @@ fn a_thread_that_ends_gives_back_every_block_that_it_has_freed() {
 }
 
 #[test]
-fn a_threads_small_blocks_have_pages_of_their_own_and_take_no_lock() {
-    let Program { sandbox, .. } = Program::new("memory/own_pages.c");
-    let sections = |blocks: u32| {
-        let job = sandbox.start(&format!("run --report report.json -- ./own_pages {blocks}"));
-        assert_eq!(job.finish().success(), "0\n");
-        let report = fs::read(sandbox.path("report.json")).unwrap();
-        serde_json::from_slice::<serde_json::Value>(&report).unwrap()["sections"].as_u64().unwrap()
-    };
-    let (without, with) = (sections(0), sections(600));
-    assert!(with <= without + 4, "{with} sections, and {without} with no allocation");
-}
-
-#[test]
 fn threads_do_not_hoard_freed_blocks_of_many_sizes() {
     is_right("buffers.c", &[""], "");
 }

@@ -2,7 +2,7 @@
 
 use super::Program;
 
-const UNNAMED: &str = "./lockclock run --nodes 3 --count-main --";
+const STOPS: &str = "./lockclock run --nodes 3 --count-main --";
 const RESTARTS: &str = "./lockclock run --nodes 3 --count-main --on-failure restart --";
 
 /// Runs each story, and then `judge`, natively and by each of the launchers.
@@ -25,22 +25,22 @@ fn agrees(launchers: &[&str], stories: &[&str], judge: &str) {
 
 #[test]
 fn the_long_lines_of_children_stay_whole() {
-    agrees(&[UNNAMED], &["writers", "writers in-thread"], "sed -n '1p;$p' file | cksum; sort file | cksum");
+    agrees(&[STOPS], &["writers", "writers in-thread"], "sed -n '1p;$p' file | cksum; sort file | cksum");
 }
 
 #[test]
 fn sendfile_sends_what_its_source_holds_at_the_call() {
-    agrees(&[UNNAMED, RESTARTS], &["sendfile", "sendfile in-thread"], "cksum file");
+    agrees(&[STOPS, RESTARTS], &["sendfile", "sendfile in-thread"], "cksum file");
 }
 
 #[test]
 fn the_output_can_be_written_at_an_offset_truncated_and_synced() {
     let stories =
         ["pwrite", "pwrite in-thread", "ftruncate", "ftruncate in-thread", "fsync", "fdatasync in-thread"];
-    agrees(&[UNNAMED], &stories, "cat -v file");
+    agrees(&[STOPS], &stories, "cat -v file");
 }
 
 #[test]
 fn a_threads_link_to_a_standard_stream_means_mains() {
-    agrees(&[UNNAMED], &["links in-thread"], "grep '' file results");
+    agrees(&[STOPS], &["links in-thread"], "grep '' file results");
 }

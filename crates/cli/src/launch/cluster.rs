@@ -1,6 +1,5 @@
 //! The machines of a job, their addresses, and this command's part in starting them.
 
-use super::host_list::{self, Entry};
 use super::slurm;
 use crate::options::RunOptions;
 use crate::terminal::BadOption;
@@ -12,8 +11,6 @@ use std::thread;
 
 /// Machines emulated when neither `--nodes` nor `--hosts` is given.
 const DEFAULT_MACHINES: u16 = 3;
-/// The most names that are looked up at one time.
-const MAX_LOOKUPS: usize = 16;
 
 /// Which nodes this command starts, and how.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,8 +33,6 @@ pub struct Host {
     /// What is resolved to its address. Hosts that share this take different ports.
     pub network_name: String,
     pub ip: IpAddr,
-    /// As the host file or Slurm names it.
-    pub rack: Option<String>,
 }
 
 /// The machines of a job.
@@ -54,20 +49,16 @@ impl Cluster {
             let cluster = Self::of_hosts(list, options.host_index.map_or(Role::Head, Role::Member))?;
             let last = cluster.hosts.len() - 1;
             ensure!(
-                options
-                    .host_index
-                    .is_none_or(|index| (usize::from(index) > last) == options.added_as.is_some()),
-                BadOption(anyhow!(
-                    "--host-index must be from 0 to {last}, for the machines of --hosts, or greater with --added-as"
-                ))
+                options.host_index.is_none_or(|index| usize::from(index) <= last),
+                BadOption(anyhow!("--host-index must be from 0 to {last}, for the machines of --hosts"))
             );
             Ok(cluster)
         } else if let Some(step) = step_of(options) {
-            Ok(Self { hosts: resolve(&step.hosts()?)?, role: Role::Task(step) })
+            Ok(Self { hosts: resolve(step.hosts()?)?, role: Role::Task(step) })
         } else {
             let emulate = |index: u16| {
                 let ip = Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + u32::from(index));
-                Host { name: ip.to_string(), network_name: ip.to_string(), ip: ip.into(), rack: None }
+                Host { name: ip.to_string(), network_name: ip.to_string(), ip: ip.into() }
             };
             let hosts = (0..options.nodes.unwrap_or(DEFAULT_MACHINES)).map(emulate).collect();
             Ok(Self { hosts, role: Role::Emulating })
@@ -76,7 +67,9 @@ impl Cluster {
 
     /// The machines of a `--hosts` list.
     pub fn of_hosts(list: &str, role: Role) -> anyhow::Result<Self> {
-        let mut hosts = resolve(&host_list::read(list)?)?;
+        let without_user = |name: String| (name.rsplit('@').next().unwrap_or(&name).to_owned(), name);
+        let names = host_names(list)?.into_iter().map(without_user).map(|(network, name)| (name, network));
+        let mut hosts = resolve(names.collect())?;
         if role == Role::Head {
             show_outward_address(&mut hosts);
         }
@@ -92,20 +85,6 @@ impl Cluster {
             );
         }
         Ok(Self { hosts, role })
-    }
-
-    /// A machine that is to join these.
-    pub fn addition(name: &str, others: &[Host]) -> anyhow::Result<Host> {
-        let [host]: [Host; 1] =
-            resolve(&host_list::read(name)?)?.try_into().ok().context("name one machine")?;
-        if let Some(other) = others.iter().find(|other| other.ip == host.ip) {
-            anyhow::bail!("the job knows that machine as {}", other.name);
-        }
-        ensure!(
-            host.ip.is_ipv4() == others[0].ip.is_ipv4(),
-            "its address is of another kind than the others'"
-        );
-        Ok(host)
     }
 
     /// Whether several machines are only loopback addresses of this one.
@@ -146,22 +125,33 @@ pub fn step_of(options: &RunOptions) -> Option<slurm::Step> {
     slurm::Step::current().filter(|_| options.hosts.is_none() && options.nodes.is_none())
 }
 
-/// Looks up the machines' addresses, several at once. IPv4 is preferred.
-fn resolve(entries: &[Entry]) -> anyhow::Result<Vec<Host>> {
-    let look_up = |Entry { name, network_name, rack }: &Entry| {
+/// The names in `a,b,c`, or in `@FILE`, which may also have comments.
+fn host_names(list: &str) -> anyhow::Result<Vec<String>> {
+    let text = match list.strip_prefix('@') {
+        Some(file) => {
+            std::fs::read_to_string(file).with_context(|| format!("cannot read the host file {file}"))?
+        }
+        None => list.to_owned(),
+    };
+    let lines = text.lines().map(|line| line.split('#').next().unwrap_or(line));
+    let words = lines.flat_map(|line| line.split(|c: char| c == ',' || c.is_whitespace()));
+    let names: Vec<String> = words.filter(|word| !word.is_empty()).map(String::from).collect();
+    ensure!(!names.is_empty(), "--hosts names no machine");
+    Ok(names)
+}
+
+/// Looks up pairs of a name and a network name, all at once. IPv4 is preferred.
+fn resolve(names: Vec<(String, String)>) -> anyhow::Result<Vec<Host>> {
+    let look_up = |(name, network_name): (String, String)| {
         let found = (network_name.as_str(), 0).to_socket_addrs().into_iter().flatten();
         let ip = found.map(|address| address.ip()).min_by_key(IpAddr::is_ipv6).with_context(|| {
             format!("cannot find the address of host {network_name}; check its name, or give its address")
         })?;
-        Ok(Host { name: name.clone(), network_name: network_name.clone(), ip, rack: rack.clone() })
+        Ok(Host { name, network_name, ip })
     };
-    let hosts = thread::scope(|scope| {
-        let parts = entries.chunks(entries.len().div_ceil(MAX_LOOKUPS).max(1));
-        let lookups =
-            Vec::from_iter(parts.map(|part| scope.spawn(|| Vec::from_iter(part.iter().map(look_up)))));
-        let found = lookups.into_iter().flat_map(|lookup| lookup.join().expect("a panic aborts"));
-        found.collect::<anyhow::Result<Vec<Host>>>()
-    })?;
+    let lookups: Vec<_> = names.into_iter().map(|pair| thread::spawn(move || look_up(pair))).collect();
+    let found = lookups.into_iter().map(|lookup| lookup.join().expect("a panic aborts"));
+    let hosts = found.collect::<anyhow::Result<Vec<Host>>>()?;
     let alike = hosts.iter().all(|host| host.ip.is_ipv4() == hosts[0].ip.is_ipv4());
     ensure!(alike, "some hosts have only IPv4 addresses and some only IPv6; name them all by one kind");
     Ok(hosts)

@@ -21,12 +21,8 @@ pub struct Ends {
     outputs: Vec<OsString>,
     /// The name of the file that takes its output, if it is one. That may be by way of an `srun` on its machine.
     pub output_file: Option<OsString>,
-    /// The device and inode of its own output, if that is a file.
-    pub output_inode: Option<[u64; 2]>,
-    /// How its own output is, if that is a file. One that takes errors too is a log if those wait for no checkpoint.
+    /// How its own output is, if that is a file. One that takes errors too is a log, since those wait for no checkpoint.
     pub output_shape: Option<Shape>,
-    /// Its output's file or pipe takes the program's errors too, and they are held with the output, so that it has both in their order.
-    pub holds_errors: bool,
     /// That file was empty and not open for appending, as the shell's `>` leaves it.
     pub is_emptied: bool,
     /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
@@ -39,11 +35,9 @@ pub struct Ends {
 }
 
 impl Ends {
-    /// The job `adjourns` if SIGTERM has it take a last checkpoint. One whose checkpoints `are_optional` must write its
-    /// file just as it would without them.
-    pub fn own(adjourns: bool, are_optional: bool) -> Self {
-        let status = rustix::fs::fstat(io::stdout());
-        let kind = status.map(|it| rustix::fs::FileType::from_raw_mode(it.st_mode));
+    /// The job `adjourns` if SIGTERM has it take a last checkpoint.
+    pub fn own(adjourns: bool) -> Self {
+        let kind = rustix::fs::fstat(io::stdout()).map(|it| rustix::fs::FileType::from_raw_mode(it.st_mode));
         let outputs = ["/proc/self/fd/1", "/proc/self/fd/2"]
             .into_iter()
             .flat_map(fs::read_link)
@@ -54,14 +48,9 @@ impl Ends {
         let printer = step.and_then(|it| it.local_printer()).map_or("self".into(), |pid| pid.to_string());
         let (output_file, is_emptied) = output_file_of(&printer).unzip();
         let mut output_shape = Shape::own();
-        output_shape.iter_mut().for_each(|it| it.is_log |= is_one_place() && !are_optional);
+        output_shape.iter_mut().for_each(|it| it.is_log |= is_one_place());
         Self {
-            holds_errors: !io::stdout().is_terminal() && is_one_place() && are_optional,
             output_file,
-            output_inode: status
-                .ok()
-                .filter(|_| kind.is_ok_and(|it| it.is_file()))
-                .map(|it| [it.st_dev, it.st_ino]),
             output_shape,
             is_emptied: is_emptied == Some(true),
             input: InputFile::own(),

@@ -7,7 +7,6 @@
 pub mod cluster;
 mod ends;
 mod event;
-mod host_list;
 mod idle;
 mod key;
 mod names;
@@ -29,7 +28,6 @@ mod supervisor;
 mod surroundings;
 mod trace;
 mod turns;
-mod versions;
 
 use crate::logging;
 use crate::options::{OnFailure, RunOptions};
@@ -63,7 +61,7 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
         let ending =
             Ending { status: terminal::status_for(error).into(), reason: Some(format!("{error:#}")) };
         let outcome = Outcome { ending, picture: None, has_left: false };
-        file.iter().try_for_each(|file| file.write(&outcome, Default::default())).unwrap_or_else(say);
+        file.iter().try_for_each(|file| file.write(&outcome, None)).unwrap_or_else(say);
     })
 }
 
@@ -72,14 +70,12 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
         Some(step) if step.is_first_task => Turn::take(&step, &Setting::name_of(options, program)?),
         _ => Turn::default(),
     };
-    let (cluster, options) = (Cluster::find(options)?, &mut options.clone());
-    let remark = options.settle_default(cluster.hosts.len());
-    let mut setting = Setting::new(options, cluster, program)?.with_turn(turn.number);
+    let setting = Setting::new(options, Cluster::find(options)?, program)?.with_turn(turn.number);
     info!(name = setting.name, role = ?setting.cluster.role, job = ?setting.job, "starting a job");
     match &setting.cluster.role {
         Role::Emulating => drop(find_program(&program[0])?),
         Role::Task(step) if !step.is_first_task => return Ok(idle::stay().map(|()| 0)?),
-        Role::Task(step) if step.machine == 0 && options.on_failure() != OnFailure::Stop => {
+        Role::Task(step) if step.machine == 0 && options.on_failure != OnFailure::Stop => {
             step.fragility().into_iter().for_each(say);
         }
         _ => {}
@@ -100,12 +96,11 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     if let (Mode::Ranks(2..), Ok(path)) = (setting.job.mode, find_program(&program[0])) {
         preflight::refuse_unknown_ranks(&path, &setting.policy)?;
     }
-    remark.filter(|_| setting.cluster.own_machine().unwrap_or(0) == 0).into_iter().for_each(say);
     if turn.is_early {
         await_predecessor(&setting)?;
     }
     let record = match setting.cluster.role {
-        Role::Member(_) if setting.added.is_empty() => rejoining::Record::take(&mut setting, options.rejoin),
+        Role::Member(machine) => rejoining::Record::take(&setting, machine)?,
         _ => None,
     };
     let report = Arc::new(Report::prepare(options, &setting, file)?);

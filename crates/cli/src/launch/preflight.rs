@@ -14,12 +14,16 @@ use std::path::Path;
 
 /// The mode bits with which the loader ignores preloaded libraries.
 const SET_ID: u32 = 0o6000;
-const HAS_TARGET: &str =
-    "has OpenMP `target` constructs, but a device cannot use shared memory; build it without them";
 /// The OpenMP that is not served: how its entry points begin, and why.
 const FOREIGN_OPENMP: [(&str, &str); 3] = [
-    ("GOMP_target", HAS_TARGET),
-    ("__tgt_", HAS_TARGET),
+    (
+        "GOMP_target",
+        "has OpenMP `target` constructs, but a device cannot use shared memory; build it without them",
+    ),
+    (
+        "__kmpc_",
+        "uses LLVM's or Intel's OpenMP runtime, but only GCC's is served; build it with gcc, g++ or gfortran",
+    ),
     ("GOMP_parallel_end", "has OpenMP that was compiled before GCC 4.9; build it with a newer one"),
 ];
 /// How the symbols of the sanitizers begin that take over `malloc`, `mmap` and threads, as lockclock does, with the name of each.
@@ -100,15 +104,13 @@ pub fn refuse_unknown_ranks(path: &Path, policy: &Policy) -> anyhow::Result<()> 
 
 fn objection_to_openmp(program: &Program, on_failure: OnFailure) -> Option<&'static str> {
     let uses = |start| imports(program).any(|import| import.starts_with(start));
-    let is_linked_in = program
-        .symbols()
-        .any(|it| it.is_definition() && matches!(it.name(), Ok("GOMP_parallel" | "__kmpc_fork_call")));
+    let is_linked_in = program.symbols().any(|it| it.is_definition() && it.name() == Ok("GOMP_parallel"));
     match FOREIGN_OPENMP.into_iter().find(|&(start, _)| uses(start)) {
         Some((_, reason)) => Some(reason),
-        None if is_linked_in => Some(
-            "has its own copy of OpenMP's runtime, which cannot be replaced; link it with -fopenmp alone",
-        ),
-        None if (uses("GOMP_") || uses("__kmpc_")) && on_failure == OnFailure::Continue => Some(
+        None if is_linked_in => {
+            Some("has its own copy of libgomp, which cannot be replaced; link it with -fopenmp alone")
+        }
+        None if uses("GOMP_") && on_failure == OnFailure::Continue => Some(
             "uses OpenMP, whose teams cannot go on without one of their threads; run it without --on-failure continue",
         ),
         None => None,

@@ -2,7 +2,7 @@
 
 use super::cluster::{Role, step_of};
 use super::event::Interrupted;
-use super::profile::{Check, Gatherer, Table};
+use super::profile::{Gatherer, Table};
 use super::setting::Setting;
 use super::trace::{Group, Trace};
 use crate::options::RunOptions;
@@ -31,7 +31,6 @@ pub struct Report {
     setting: Setting,
     file: Option<ReportFile>,
     summary: bool,
-    wants_table: bool,
     profile: Gatherer,
     trace: Trace,
     /// The latest picture, as JSON, for a job that leaves no last one.
@@ -68,16 +67,7 @@ struct Contents<'a> {
     reason: &'a Option<String>,
     #[serde(flatten)]
     picture: Option<&'a Picture>,
-    #[serde(flatten)]
-    analyses: Analyses,
-}
-
-/// What `--profile` and `--check` have found.
-#[derive(Default, Serialize)]
-pub struct Analyses {
     profile: Option<Table>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    check: Option<Check>,
 }
 
 /// The file of `--report`. It is emptied at the start, so that it never holds an earlier job's report.
@@ -119,14 +109,14 @@ impl ReportFile {
         Ok((is_plain || is_first).then_some(Self { path, is_shared: is_plain && is_apart, stream }))
     }
 
-    pub fn write(&self, outcome: &Outcome, analyses: Analyses) -> anyhow::Result<()> {
+    pub fn write(&self, outcome: &Outcome, profile: Option<Table>) -> anyhow::Result<()> {
         let Outcome { ending, picture, has_left } = outcome;
         // A task that has left exits with 0 for the sake of `srun`, and knows nothing of the job's end.
         let is_aside = *has_left && self.is_shared;
         let exit_status = if is_aside && ending.status == 0 { Ending::FAILED } else { ending.status };
         let picture = picture.as_ref().filter(|_| !is_aside);
         let json =
-            serde_json::to_string(&Contents { exit_status, reason: &ending.reason, picture, analyses })?
+            serde_json::to_string(&Contents { exit_status, reason: &ending.reason, picture, profile })?
                 + "\n";
         let written = match self.stream {
             Some(stream) => {
@@ -170,15 +160,7 @@ impl Report {
         // A step's tasks share their terminal, and the first has the whole job's figures.
         let is_silent = matches!(&setting.cluster.role, Role::Task(step) if step.machine != 0);
         let summary = options.wants_summary() && !is_silent;
-        Ok(Self {
-            setting: setting.clone(),
-            file,
-            summary,
-            wants_table: options.profile,
-            profile,
-            trace,
-            picture,
-        })
+        Ok(Self { setting: setting.clone(), file, summary, profile, trace, picture })
     }
 
     pub fn trace(&self) -> &Trace {
@@ -198,8 +180,7 @@ impl Report {
         self.trace.finish();
         let latest = self.picture.lock().expect("a panic aborts").take();
         let picture = last.or_else(|| serde_json::from_str(&latest?).ok());
-        let check = self.profile.finish_check(&self.setting);
-        let profile = self.wants_table.then(|| self.profile.finish(&self.setting)).flatten();
+        let profile = self.profile.finish(&self.setting);
         let was_interrupted = [SIGINT, SIGTERM].map(|it| Interrupted(it).status()).contains(&ending.status);
         if let Some(picture) = &picture
             && self.summary
@@ -212,9 +193,8 @@ impl Report {
             }
         }
         profile.iter().for_each(say);
-        check.iter().flat_map(Check::messages).for_each(say);
         let outcome = Outcome { ending, picture, has_left };
-        self.file.as_ref().map_or(Ok(()), |file| file.write(&outcome, Analyses { profile, check }))
+        self.file.as_ref().map_or(Ok(()), |file| file.write(&outcome, profile))
     }
 }
 

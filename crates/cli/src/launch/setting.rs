@@ -1,6 +1,6 @@
 //! All that is settled about a job before any process is started.
 
-use super::cluster::{Cluster, Host, Role};
+use super::cluster::{Cluster, Role};
 use super::ends::Ends;
 use super::ports::Claim;
 use crate::options::{OnFailure, RunOptions};
@@ -8,10 +8,9 @@ use crate::terminal::BadOption;
 use anyhow::{Context, anyhow, ensure};
 use lockclock_marking::policy::Policy;
 use lockclock_node::emulation::EmulatedNetwork;
-use lockclock_node::plan::Standing;
 use lockclock_node::plan::{Data, Plan};
 use lockclock_node::seal::{JobKey, fingerprint, random};
-use lockclock_protocol::job::{Job, Mode, Racks};
+use lockclock_protocol::job::{Job, Mode};
 use lockclock_protocol::restart::Incarnation;
 use lockclock_protocol::{Slot, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -28,8 +27,6 @@ pub struct Checkpoints {
     pub every: Option<Duration>,
     /// Whether a program that the job has run may be run again.
     pub reruns_children: bool,
-    /// As in [`Rules`](lockclock_protocol::restart::Rules).
-    pub are_optional: bool,
 }
 
 /// The ports that a job starts from when none is given: above well-known services, below the kernel's own.
@@ -40,11 +37,7 @@ pub const FIRST_PORTS: Range<u16> = 10_240..16_000;
 pub struct Setting {
     pub name: String,
     pub cluster: Cluster,
-    /// The machines beyond the host list that were known as this one was started.
-    pub added: Vec<(u16, Host)>,
     pub job: Job,
-    /// With `--host-index`: what is known of the job that this command is meant for.
-    pub standing: Standing,
     pub program: Vec<OsString>,
     pub policy: Policy,
     pub allow_deadlock: bool,
@@ -55,15 +48,13 @@ pub struct Setting {
     pub tags_output: bool,
     /// Whether a signal can reach one machine's processes and not the command that the user has given.
     pub is_remote: bool,
-    /// In a job that restarts: whether it goes on if the command that started it over ssh is lost.
-    pub outlives_head: bool,
     /// In a job that restarts: where the command's own streams lead.
     pub ends: Ends,
     /// What workers get, if not this process's own.
     pub environment: Option<Vec<(OsString, OsString)>>,
     /// In a job that restarts: which incarnation this is, and where its nodes listen.
     incarnation: Option<(u32, Vec<SocketAddr>)>,
-    counts_cores: bool,
+    fill_cores: bool,
     key: JobKey,
     /// Tells this job from any other with the same key file, where one command starts all its machines.
     salt: [u8; 16],
@@ -77,7 +68,6 @@ pub struct Setting {
     keep_free: Option<u64>,
     checkpoint_copies: u8,
     trace: bool,
-    report: bool,
     profile: bool,
     pub data: Option<Data>,
 }
@@ -98,15 +88,13 @@ impl Setting {
     }
 
     pub fn new(options: &RunOptions, cluster: Cluster, program: &[OsString]) -> anyhow::Result<Self> {
-        let racks = Racks::named(cluster.hosts.iter().map(|host| &host.rack));
-        let mut job = options.job(cluster.hosts.len(), racks).map_err(BadOption)?;
-        job.dealing = job.dealing.posed_if(cluster.is_emulated());
+        let job = options.job(cluster.hosts.len()).map_err(BadOption)?;
         let key = match (&options.key_file, &cluster.role) {
             (Some(path), _) => JobKey::from_contents(&super::key::read(path)?),
             (None, Role::Task(step)) => step.key()?,
             (None, _) => JobKey::fresh(),
         };
-        let (name, are_optional) = (Self::name_of(options, program)?, options.are_checkpoints_optional());
+        let name = Self::name_of(options, program)?;
         let (port, mtu) = (options.port, options.mtu.map(usize::from));
         let path = options.data.as_ref().map(std::path::absolute).transpose().context("bad --data")?;
         let data = path.map(|path| Data { path, resume: options.resume });
@@ -117,34 +105,24 @@ impl Setting {
             ))
         );
         ensure!(
-            !options.random_addresses || options.on_failure() != OnFailure::Restart || are_optional,
+            !options.random_addresses || options.on_failure != OnFailure::Restart,
             BadOption(anyhow!(
                 "--random-addresses cannot go with --on-failure restart, which brings workers back at their old addresses"
             ))
         );
         let link = options.link.map(|speed| EmulatedNetwork::create(speed, job.machines));
-        let added =
-            options.added_as.as_ref().map(|name| Cluster::addition(name, &cluster.hosts)).transpose()?;
-        ensure!(
-            added.is_none() || options.on_failure() == OnFailure::Restart,
-            BadOption(anyhow!("only a job with --on-failure restart takes new machines"))
-        );
         Ok(Self {
             name,
-            added: options.host_index.zip(added).into_iter().collect(),
-            checkpoints: (options.on_failure() == OnFailure::Restart).then_some(Checkpoints {
+            checkpoints: (options.on_failure == OnFailure::Restart).then_some(Checkpoints {
                 every: options.checkpoint_every,
                 reruns_children: options.rerun_children,
-                are_optional,
             }),
-            standing: Standing::Known,
             tags_output: options.tag_output,
             is_remote: matches!(cluster.role, Role::Head | Role::Task(_)),
-            outlives_head: false,
             ends: Ends::default(),
             environment: None,
             incarnation: None,
-            counts_cores: cluster.role != Role::Emulating,
+            fill_cores: options.workers_per_node.is_none() && !cluster.is_emulated(),
             salt: if cluster.own_machine().is_none() { random() } else { [0; 16] },
             cluster,
             job,
@@ -158,51 +136,13 @@ impl Setting {
             mtu,
             link: link.transpose().context("cannot set up --link")?,
             bind: options.bind,
-            random_addresses: options.random_addresses && !are_optional,
+            random_addresses: options.random_addresses,
             keep_free: options.keep_free,
-            checkpoint_copies: if options.on_failure() == OnFailure::Restart { options.copies } else { 0 },
+            checkpoint_copies: if options.on_failure == OnFailure::Restart { options.copies } else { 0 },
             trace: options.trace.is_some(),
-            report: options.report.is_some(),
-            profile: options.profile || options.check,
+            profile: options.profile,
             data,
         })
-    }
-
-    /// The job, as this machine takes it to be before it has heard of the others' cores.
-    pub fn own_job(&self) -> Job {
-        if self.counts_cores { lockclock_node::with_own_cores(&self.job) } else { self.job.clone() }
-    }
-
-    /// The same for any two commands of one machine that could join the same job.
-    pub fn command_key(&self) -> u64 {
-        let names = Vec::from_iter(self.cluster.hosts.iter().map(|host| &host.network_name));
-        super::turns::key_of(&(
-            &self.name,
-            names,
-            self.cluster.own_machine(),
-            &self.program[1..],
-            self.secret(0),
-        ))
-    }
-
-    /// A secret of the job that has this origin.
-    pub fn secret(&self, origin: u64) -> [u8; 32] {
-        fingerprint(&postcard::to_stdvec(&("attributes", &self.key, origin)).expect("a key can be encoded"))
-    }
-
-    /// Whether the job has `--link`.
-    pub fn has_link(&self) -> bool {
-        self.link.is_some()
-    }
-
-    /// Tells a job that one command has started from every other.
-    pub fn token(&self) -> String {
-        fingerprint(&self.salt)[..6].iter().map(|byte| format!("{byte:02x}")).collect()
-    }
-
-    /// The same with a key that opens nothing, so that it may be written to a file.
-    pub fn without_key(&self) -> Self {
-        Self { key: JobKey::fresh(), ..self.clone() }
     }
 
     /// Whether each machine has a launcher of its own.
@@ -230,12 +170,11 @@ impl Setting {
             ((usize::from(u16::from_le_bytes([dice[0], dice[1]])) + shift) % FIRST_PORTS.len()) as u16;
         let port = self.port.unwrap_or(FIRST_PORTS.start + offset);
         let options =
-            (&self.job, self.counts_cores, self.data.is_some(), &self.program[1..], self.salt, self.turn);
+            (&self.job, self.fill_cores, self.data.is_some(), &self.program[1..], self.salt, self.turn);
         Ok(Plan {
             job: self.job.clone(),
             policy: self.policy.clone(),
-            standing: self.standing.clone(),
-            counts_cores: self.counts_cores,
+            fill_cores: self.fill_cores,
             key: self.key.clone(),
             identity: fingerprint(format!("{description} {options:?} {:?}", self.policy).as_bytes()),
             addresses: match &self.incarnation {
@@ -250,7 +189,6 @@ impl Setting {
             checkpoint_copies: self.checkpoint_copies,
             apart: self.is_apart(),
             trace: self.trace,
-            report: self.report,
             profile: self.profile,
             data: self.data.clone(),
         })
@@ -320,7 +258,7 @@ impl Setting {
     }
 
     /// Where each other machine listens for as long as it is in the job.
-    fn others_addresses(&self) -> anyhow::Result<Vec<SocketAddr>> {
+    pub fn others_addresses(&self) -> anyhow::Result<Vec<SocketAddr>> {
         let addresses = if self.checkpoints.is_some() {
             let mut fixed = self.clone();
             fixed.fix_port()?;

@@ -1,6 +1,5 @@
-//! Finds a job's machines, their racks and its secret from inside a Slurm step.
+//! Finds a job's machines and its secret from inside a Slurm step.
 
-use super::host_list::Entry;
 use anyhow::{Context, ensure};
 use lockclock_node::seal::{JobKey, random};
 use std::collections::HashMap;
@@ -37,26 +36,6 @@ fn scontrol(arguments: &[&str]) -> anyhow::Result<String> {
 
 fn field<'a>(record: &'a str, name: &str) -> Option<&'a str> {
     record.split_whitespace().find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
-}
-
-/// The leaf switch or block of each machine that has one. Slurm refuses the question at a site with no topology.
-fn racks() -> anyhow::Result<HashMap<String, String>> {
-    /// Stands between two racks' machines, so that one call spells out the names of all.
-    const BOUNDARY: &str = "lockclock-next-rack";
-    let topology = scontrol(&["show", "topology"]).unwrap_or_default();
-    let leaf = |record| {
-        let switch = field(record, "SwitchName").filter(|_| field(record, "Level") == Some("0"));
-        switch.or(field(record, "BlockName")).zip(field(record, "Nodes"))
-    };
-    let (racks, lists): (Vec<_>, Vec<_>) = topology.lines().filter_map(leaf).unzip();
-    if racks.is_empty() {
-        return Ok(HashMap::new());
-    }
-    let names = scontrol(&["show", "hostnames", &lists.join(&format!(",{BOUNDARY},"))])?;
-    let pairs = names.split(BOUNDARY).zip(racks);
-    Ok(pairs
-        .flat_map(|(names, rack)| names.split_whitespace().map(move |it| (it.into(), rack.into())))
-        .collect())
 }
 
 /// Whether the site has `KillOnBadExit`. If Slurm will not say, there is nothing to warn of.
@@ -119,19 +98,16 @@ impl Step {
         })
     }
 
-    /// Each machine's name in Slurm and on the network, and its rack if Slurm knows them all.
-    pub fn hosts(&self) -> anyhow::Result<Vec<Entry>> {
+    /// Each machine's name in Slurm, and its name on the network.
+    pub fn hosts(&self) -> anyhow::Result<Vec<(String, String)>> {
         let records = scontrol(&["--oneliner", "show", "node", &self.node_list]).unwrap_or_default();
         let address = |record| field(record, "NodeName").zip(field(record, "NodeAddr"));
         let addresses: HashMap<_, _> = records.lines().filter_map(address).collect();
         let names = scontrol(&["show", "hostnames", &self.node_list])?;
-        let racks = Some(racks()?).filter(|racks| names.lines().all(|name| racks.contains_key(name)));
-        let entry = |name: &str| Entry {
-            name: name.into(),
-            network_name: addresses.get(name).unwrap_or(&name).to_string(),
-            rack: racks.as_ref().map(|racks| racks[name].clone()),
-        };
-        Ok(names.lines().map(entry).collect())
+        Ok(names
+            .lines()
+            .map(|name| (name.into(), addresses.get(name).unwrap_or(&name).to_string()))
+            .collect())
     }
 
     /// Why the loss of one machine would make Slurm end the whole step, if it would.

@@ -13,11 +13,8 @@ pub struct Picture {
     /// The process id of the launcher that was asked.
     pub launcher: u32,
     pub elapsed_s: f64,
-    /// Once the job has formed: 1, and one more for each change of its members or of where the copies are.
+    /// The number of the newest view, once the job has formed.
     pub epoch: Option<u32>,
-    /// How often lock homes have moved to their backups or back, for a machine that was slow or silent.
-    #[serde(default)]
-    pub reorderings: u32,
     /// The id of the node that leads the voters.
     pub leader: Option<u32>,
     /// Shards that lack a copy, counting as lacking those on nodes that do not answer.
@@ -37,8 +34,6 @@ pub struct Picture {
     pub wire_bytes: u64,
     /// These add up to `wire_bytes`, but for packets that were dropped or are still queued.
     pub bytes_by_purpose: BTreeMap<String, u64>,
-    /// The round trips that the job has waited for one after another, if it has `--report`.
-    pub round_trips: Option<u32>,
     /// The sum of the workers' lifetimes.
     pub worker_s: f64,
     pub waits: BTreeMap<String, WaitPicture>,

@@ -4,7 +4,6 @@
 //! that the other is the same user, and the name ends in a random part, so nobody can take it first.
 
 use super::picture::Picture;
-use crate::reactor::{Task, reactor, take_connections};
 use lockclock_node::seal::{fingerprint, random};
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
@@ -13,6 +12,7 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -22,7 +22,7 @@ pub const VARIABLE: &str = "LOCKCLOCK_STATUS";
 pub const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The part of a socket's name that stands for the job's, which may be long and hold anything.
-pub fn label(job: &str) -> String {
+fn label(job: &str) -> String {
     fingerprint(job.as_bytes())[..8].iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
@@ -36,19 +36,15 @@ pub fn listen(job: &str, accept: impl Fn(UnixStream) + Send + 'static) -> io::Re
     let (user, salt) = (geteuid().as_raw(), u64::from_le_bytes(random()));
     let name = format!("lockclock/{user}/{}/{salt:016x}", label(job));
     let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
-    reactor().spawn(take_askers(listener, accept));
+    thread::spawn(move || listener.incoming().flatten().filter(may_ask).for_each(accept));
     Ok(name)
-}
-
-async fn take_askers(listener: UnixListener, accept: impl Fn(UnixStream)) -> io::Result<()> {
-    take_connections(listener, move |asker| Some(asker).into_iter().filter(may_ask).for_each(&accept)).await
 }
 
 /// The socket at which the workers of a job that restarts ask. They may keep its name for as long as the job lives, so that
 /// is the same on every machine, and after `--resume`. Dropping this closes it.
 pub struct Lasting {
     pub name: String,
-    _listening: Task,
+    listener: Arc<Mutex<Option<UnixListener>>>,
 }
 
 impl Lasting {
@@ -59,16 +55,29 @@ impl Lasting {
         let name = format!("lockclock-job/{}/{}", geteuid().as_raw(), label(&origin.to_string()));
         let address = SocketAddr::from_abstract_name(&name)?;
         let mut bound = bind_unless_own(&name)?;
-        let _listening = Task::spawn(async move {
-            loop {
-                if let Some(listener) = bound {
-                    return take_askers(listener, accept).await;
-                }
-                tokio::time::sleep(RETRY_GAP).await;
+        let listener = Arc::new(Mutex::new(bound.as_ref().map(UnixListener::try_clone).transpose()?));
+        let place = Arc::downgrade(&listener);
+        thread::spawn(move || {
+            while bound.is_none() {
+                thread::sleep(RETRY_GAP);
+                let place = place.upgrade()?;
                 bound = UnixListener::bind_addr(&address).ok();
+                *place.lock().expect("a panic aborts") = bound.as_ref().and_then(|it| it.try_clone().ok());
             }
+            let is_open =
+                |it: &io::Result<_>| !it.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::InvalidInput);
+            bound?.incoming().take_while(is_open).flatten().filter(may_ask).for_each(accept);
+            Some(())
         });
-        Ok(Self { name, _listening })
+        Ok(Self { name, listener })
+    }
+}
+
+impl Drop for Lasting {
+    fn drop(&mut self) {
+        if let Some(listener) = self.listener.lock().expect("a panic aborts").take() {
+            rustix::net::shutdown(listener, rustix::net::Shutdown::Both).expect("it is a local socket");
+        }
     }
 }
 
@@ -134,7 +143,7 @@ pub fn owner(name: &str) -> Option<u32> {
     name.split('/').nth(1)?.parse().ok()
 }
 
-pub fn connect_to(name: &str) -> Option<UnixStream> {
+fn connect_to(name: &str) -> Option<UnixStream> {
     let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None).ok()?;
     let stream = UnixStream::from(socket);
     // This bounds the connecting too, which waits while the listener's queue is full.

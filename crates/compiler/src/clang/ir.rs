@@ -2,12 +2,10 @@
 
 use super::calls::{Access, Calls, Operation};
 use super::escapes::private_addresses;
-use super::merges;
-use super::posting::{self, Helpers};
 use super::syntax::{Instruction, names, size_of, type_of};
-use crate::orders::{self, ACQUIRE, VOLATILE_RELEASE};
+use crate::orders::{self, ACQUIRE, SEQ_CST, VOLATILE_RELEASE};
 use crate::{handwritten, notes, text};
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 /// The same module, marked.
 pub fn mark(module: &str, atomic_volatile: bool) -> String {
@@ -19,21 +17,16 @@ pub fn mark(module: &str, atomic_volatile: bool) -> String {
     let top_level: Vec<_> =
         lines.iter().filter_map(|line| line.strip_prefix("module asm ")).map(unquoted).collect();
     let mut obstacle = handwritten::obstacle(&top_level.join("\n"));
-    let (mut helpers, mut posted) = (Helpers::default(), HashMap::new());
 
     for (index, &line) in lines.iter().enumerate() {
-        let mut replacement = posted.remove(&index);
+        let mut replacement = None;
         if line.starts_with("define ") {
             let body = lines[index + 1..].split(|&line| line == "}").next().unwrap_or_default();
             let has_volatile = body.iter().any(|line| line.contains(" volatile "));
             private = if has_volatile { private_addresses(body) } else { HashSet::new() };
-            let changes =
-                [posting::find(body, &mut helpers), merges::find(line, body, &mut helpers)].concat();
-            posted.extend(changes.into_iter().map(|(at, text)| (index + 1 + at, text)));
         } else if line.contains(" asm ") && line.starts_with("  ") {
             obstacle = obstacle.or_else(|| inline_obstacle(line));
-        } else if replacement.is_none()
-            && regex!(r" (volatile|atomic|atomicrmw|cmpxchg|fence) ").is_match(line)
+        } else if regex!(r" (volatile|atomic|atomicrmw|cmpxchg|fence) ").is_match(line)
             && let Some(instruction) = Instruction::parse(line)
             && may_synchronise(&instruction, atomic_volatile, &private)
         {
@@ -52,17 +45,13 @@ pub fn mark(module: &str, atomic_volatile: bool) -> String {
     for line in notes::for_object(&text::file_name(source.unwrap_or_default()), obstacle).lines() {
         output += &format!("module asm \"{}\"\n", line.replace('"', "\\22"));
     }
-    output
-        + &calls.finish()
-        + &helpers.finish()
-        + &format!("@{} = weak hidden constant i8 0\n", notes::BITCODE_SYMBOL)
+    output + &calls.finish() + &format!("@{} = weak hidden constant i8 0\n", notes::BITCODE_SYMBOL)
 }
 
 fn may_synchronise(instruction: &Instruction, atomic_volatile: bool, private: &HashSet<&str>) -> bool {
     let Some(address) = instruction.address_index().and_then(|index| instruction.operands.get(index)) else {
-        // The runtime takes each store for a release and each load for an acquire, but posted updates must not pass a release fence.
-        return instruction.opcode == "fence"
-            && ["release", "acq_rel", "seq_cst"].contains(&instruction.operands[0]);
+        // The runtime takes each store for a release and each load for an acquire, so weaker fences add nothing.
+        return instruction.opcode == "fence" && instruction.operands[0] == "seq_cst";
     };
     let is_own =
         address.contains("addrspace(257)") || names(address).last().is_some_and(|it| private.contains(it));
@@ -75,12 +64,14 @@ fn is_only_volatile(instruction: &Instruction) -> bool {
 
 fn as_call<'a>(instruction: &Instruction<'a>, calls: &mut Calls<'a>) -> Option<String> {
     let call = if instruction.opcode == "fence" {
-        calls.fence(orders::named(instruction.operands[0])?)
+        calls.fence(SEQ_CST)
     } else {
         let (access, arguments) = access(instruction)?;
         calls.call(access, &arguments)
     };
-    Some(instruction.replaced_by(&call))
+    let result = instruction.result.map(|name| format!("{name} = ")).unwrap_or_default();
+    let place = instruction.operands.iter().find(|it| it.starts_with("!dbg ")).map(|it| format!(", {it}"));
+    Some(format!("  {result}{call}{}", place.unwrap_or_default()))
 }
 
 /// What an instruction does, and its address and values.

@@ -4,13 +4,11 @@
 mod calls;
 mod escapes;
 mod ir;
-mod merges;
-mod posting;
 mod syntax;
 
 use crate::step::{self, Step};
 use crate::{handwritten, header, link, text};
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use std::io::{self, Write};
 use std::path::Path;
 use std::process::Stdio;
@@ -58,6 +56,10 @@ pub fn drive(
 }
 
 fn compile(step: &Step, scratch: &Path, atomic_volatile: bool) -> anyhow::Result<()> {
+    ensure!(
+        !step.has("-fopenmp"),
+        "only GCC's OpenMP is served, and not clang's; build with gcc, g++ or gfortran, or without -fopenmp"
+    );
     let mut front = step.with(["-idirafter".into(), header::folder(scratch)?]);
     if !EMITTERS.iter().any(|option| step.has(option)) {
         return front.run();

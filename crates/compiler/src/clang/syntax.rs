@@ -18,18 +18,6 @@ impl<'a> Instruction<'a> {
         Some(Self { result: part(1), opcode: part(2)?, modifiers: part(3)?, operands })
     }
 
-    /// The line that takes its place, with the same result and the same place in the source.
-    pub fn replaced_by(&self, call: &str) -> String {
-        let result = self.result.map(|name| format!("{name} = ")).unwrap_or_default();
-        let place = self.operands.iter().find(|it| it.starts_with("!dbg ")).map(|it| format!(", {it}"));
-        format!("  {result}{call}{}", place.unwrap_or_default())
-    }
-
-    /// The last word of an operand, which is its value unless that is an expression.
-    pub fn value(&self, index: usize) -> &'a str {
-        self.operands.get(index).and_then(|it| it.rsplit(' ').next()).unwrap_or_default()
-    }
-
     /// Which operand is the address that it accesses, if it accesses one.
     pub fn address_index(&self) -> Option<usize> {
         match self.opcode {

@@ -2,7 +2,6 @@
 
 use super::escapes::Escapes;
 use crate::orders::{ACQUIRE, SEQ_CST, VOLATILE_RELEASE};
-use lockclock_memory::Operation as Posted;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Operation {
@@ -13,21 +12,6 @@ pub enum Operation {
     /// By libatomic's name for it, such as `fetch_add`.
     Update(&'static str),
     CompareExchange,
-    /// An update that may be [posted](super::posting). It `is_last` if a barrier follows before any other use of memory.
-    Post {
-        posted: Posted,
-        negates: bool,
-        is_last: bool,
-    },
-    /// The same for the compare-and-swap of a loop.
-    PostSwap {
-        posted: Posted,
-        is_last: bool,
-    },
-    /// The load that begins such a loop, which gives this value instead.
-    Guess(u64),
-    /// A release fence. It is no instruction, but posted updates must not pass it.
-    Fence,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,7 +23,6 @@ pub struct Access {
 }
 
 /// The function in which an instruction stands.
-#[derive(Clone, Copy)]
 pub struct Scope<'a> {
     pub function: &'a str,
     pub escapes: &'a Escapes<'a>,
@@ -69,8 +52,6 @@ impl Scope<'_> {
             // `BLK` is a fence, which the runtime finds in the machine code, or the copy of a whole array, which is never one access.
             if &head[1] != "BLK"
                 && !is_thread_local(operand)
-                // The runtime sets a local static's guard in a way that is safe for a plain load.
-                && !operand.contains("(\"_ZGV")
                 && (built_in || self.is_shared_volatile(operand))
             {
                 let replaces = before.ends_with("(set ");

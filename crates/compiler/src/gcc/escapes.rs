@@ -14,14 +14,9 @@ impl<'a> Escapes<'a> {
         Self(named.collect())
     }
 
-    /// The dump of the function that has this name in assembly, or whose cold part has.
-    pub fn text_of(&self, function: &str) -> Option<&'a str> {
-        self.0.get(function.strip_suffix(".cold").unwrap_or(function)).copied()
-    }
-
     /// Whether no other thread can reach what the RTL of `function` calls `expression`, which lies in its frame.
     pub fn is_private(&self, function: &str, expression: &str) -> bool {
-        let Some(body) = self.text_of(function) else { return false };
+        let Some(body) = self.0.get(function.strip_suffix(".cold").unwrap_or(function)) else { return false };
         let is_lent = |name| {
             body.split('&').skip(1).any(|taken| taken.starts_with(name) && words(taken).next() == Some(name))
         };

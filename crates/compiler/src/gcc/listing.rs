@@ -4,64 +4,35 @@
 //! The code round them stays as the compiler made it. `-fno-inline-atomics` would have it plan for calls that spoil every
 //! vector register, which slows down the other loops of the same function.
 
-use super::access::{Access, Operation, Scope};
+use super::access::Scope;
 use super::escapes::Escapes;
-use super::loops;
-use super::posting::{self, Part};
 use super::sites::Sites;
-use crate::orders::RELEASE;
 use crate::{handwritten, notes, text};
-use std::collections::HashSet;
 
 /// The assembly of a marked object, given the `listing` that `-dP` made.
 pub fn mark(listing: &str, escapes: &Escapes, atomic_volatile: bool) -> String {
-    let scope = Scope { function: "", escapes, atomic_volatile };
     let mut marker = Marker {
-        scope,
+        scope: Scope { function: "", escapes, atomic_volatile },
         source: None,
         sites: Sites::default(),
         obstacle: None,
         output: String::with_capacity(listing.len() / 2),
     };
-    let parts = parts(listing);
-    let (posted, merges) = (posting::find(&parts, scope), posting::find_merges(&parts));
-    let ends = HashSet::<usize>::from_iter(merges.values().filter_map(|(_, end)| *end));
-    let label_after = |end| format!(".Llockclock.merged{end}");
-    for (at, &Part { function, rtl, code }) in parts.iter().enumerate() {
-        marker.scope.function = function;
-        if let Some((merge, end)) = merges.get(&at) {
-            marker.output += &marker.sites.before_merge(merge, end.map(label_after));
-        }
-        if code.starts_with("#APP\n") {
-            marker.take_handwritten(code);
-        } else if rtl.is_empty() {
-            marker.take_directive(code);
+    let mut rest = listing;
+    while !rest.is_empty() {
+        let (part, after) = rest.split_at(first_part(rest));
+        if part.starts_with("#APP\n") {
+            marker.take_handwritten(part);
+        } else if part.starts_with("#(") {
+            marker.take_instruction(part);
         } else {
-            marker.take_instruction(rtl, code, posted.get(&at).copied());
+            marker.take_directive(part);
         }
-        if ends.contains(&at) {
-            marker.output += &format!("{}:\n", label_after(at));
-        }
+        rest = after;
     }
     let (source, obstacle) = marker.obstacle.unzip();
     let source = text::file_name(source.flatten().or(marker.source).unwrap_or_default());
     marker.output + &marker.sites.definitions(listing) + &notes::for_object(&source, obstacle)
-}
-
-fn parts(mut listing: &str) -> Vec<Part<'_>> {
-    let (mut parts, mut function) = (Vec::new(), "");
-    while !listing.is_empty() {
-        let part;
-        (part, listing) = listing.split_at(first_part(listing));
-        function = part
-            .strip_prefix("\t.type\t")
-            .and_then(|it| it.strip_suffix(", @function\n"))
-            .unwrap_or(function);
-        let end_of_rtl = || part.find("\n\t").map_or(part.len(), |end| end + 1);
-        let (rtl, code) = part.split_at(if part.starts_with("#(") { end_of_rtl() } else { 0 });
-        parts.push(Part { function, rtl, code });
-    }
-    parts
 }
 
 /// The length of what `text` begins with: a run of inline assembly, an instruction with its RTL, or any other line.
@@ -93,6 +64,10 @@ impl<'a> Marker<'a> {
     fn take_directive(&mut self, line: &'a str) {
         if let Some(name) = line.strip_prefix("\t.file\t\"") {
             self.source.get_or_insert(name.trim_end().trim_end_matches('"'));
+        } else if let Some(name) =
+            line.strip_prefix("\t.type\t").and_then(|it| it.strip_suffix(", @function\n"))
+        {
+            self.scope.function = name;
         }
         self.sites.follow(line.trim());
         self.output += line;
@@ -106,17 +81,10 @@ impl<'a> Marker<'a> {
         self.output += assembly;
     }
 
-    fn take_instruction(&mut self, rtl: &'a str, code: &'a str, posted: Option<Access>) {
-        // Prologues have the same RTL as a weak fence, so the dump must say whether it can be one.
-        if rtl.contains("{*memory_blockage}")
-            && self.scope.escapes.text_of(self.scope.function).is_some_and(loops::has_weak_release)
-            && let Some(site) =
-                self.sites.replace("", Access { operation: Operation::Fence, bytes: 0, order: RELEASE })
-        {
-            return self.output += &site;
-        }
+    fn take_instruction(&mut self, part: &'a str) {
+        let (rtl, code) = part.split_at(part.find("\n\t").map_or(part.len(), |end| end + 1));
         let code: Vec<&str> = code.lines().map(|line| line.split("\t#").next().unwrap_or(line)).collect();
-        if let Some(access) = posted.or_else(|| self.scope.access(rtl, code.first().unwrap_or(&""))) {
+        if let Some(access) = self.scope.access(rtl, code.first().unwrap_or(&"")) {
             if let [instruction] = code[..]
                 && let Some(site) = self.sites.replace(instruction, access)
             {

@@ -3,9 +3,6 @@
 mod access;
 mod escapes;
 mod listing;
-mod loops;
-mod merges;
-mod posting;
 mod sites;
 mod thunks;
 

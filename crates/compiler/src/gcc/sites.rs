@@ -4,14 +4,10 @@
 //! its lock, works on a buffer: after the thunk has put the old value there, or before it takes the new one from there.
 
 use super::access::{Access, Operation};
-use super::merges::{MERGE_SYMBOL, Merge};
 use super::thunks::{self, ADDRESS, OPERAND};
 use crate::link::RUNTIME_SYMBOL;
 use crate::orders::ACQUIRE;
-use lockclock_memory::Operator;
 
-/// It takes a sum's code in `%ecx`, and the rest as the thunks do. It sets the zero flag if it has done, and keeps all registers.
-const NEARBY_SYMBOL: &str = "__lockclock_post_nearby";
 /// Where `%rcx` is kept while it is borrowed, above what the thunks use.
 const SPARE: isize = OPERAND + 8;
 const RED_ZONE: isize = 128;
@@ -124,7 +120,10 @@ impl Sites {
         let calls = self.served(instruction, access)?;
         let pushed = if instruction.starts_with("\tpushq") { 8 } else { 0 };
         let [native, served, done] = [(); 3].map(|()| self.label());
-        let (lower, raise) = (self.unwind(FRAME), self.unwind(-FRAME));
+        let unwind = |bytes: isize| {
+            if self.unwinds_by_rsp { format!(".cfi_adjust_cfa_offset {bytes}") } else { String::new() }
+        };
+        let (lower, raise) = (unwind(FRAME), unwind(-FRAME));
         // None of these instructions changes the flags.
         let lines = [
             format!("\tleaq -{FRAME}(%rsp), %rsp; {lower}"),
@@ -137,27 +136,6 @@ impl Sites {
             format!("{done}:\n"),
         ];
         Some(lines.join("\n"))
-    }
-
-    /// What goes before a merge's first call. If the runtime takes its updates, it jumps to `after` the last call, or else returns.
-    pub fn before_merge(&mut self, merge: &Merge, after: Option<String>) -> String {
-        if self.intel {
-            return String::new();
-        }
-        let (plain, (table, call)) = (self.label(), merge.call());
-        let (lower, raise) = (self.unwind(table as isize), self.unwind(-(table as isize)));
-        let onward = after.map_or("ret".into(), |label| format!("jmp {label}"));
-        format!(
-            "\t.weak {MERGE_SYMBOL}; cmpq $0, {MERGE_SYMBOL}@GOTPCREL(%rip); je {plain}\n\
-             \tmovq %rsp, %rdx; subq ${table}, %rsp; {lower}\n{call}\taddq ${table}, %rsp; {raise}\n\
-             \ttestb %al, %al; je {plain}\n{}\t{onward}\n{plain}:\n",
-            merge.leaving
-        )
-    }
-
-    /// Tells an unwinder that the stack has grown by so many bytes.
-    fn unwind(&self, bytes: isize) -> String {
-        if self.unwinds_by_rsp { format!(".cfi_adjust_cfa_offset {bytes}") } else { String::new() }
     }
 
     /// What the sites that have been put in `assembly` need at its end.
@@ -190,39 +168,13 @@ impl Sites {
         ))
     }
 
-    /// Has the runtime first try to add to a sum that it has. The flags are free, since the instruction sets them.
-    fn unless_summed(&mut self, operation: Operation, long_way: String) -> String {
-        let posted = match operation {
-            Operation::Post { posted, negates: false, is_last: false }
-                if posted.operator == Operator::Add =>
-            {
-                posted
-            }
-            Operation::PostSwap { posted, is_last: false } if posted.operator == Operator::FloatAdd => posted,
-            _ => return long_way,
-        };
-        let (code, done) = (posted.code(), self.label());
-        let call = format!(".weak {NEARBY_SYMBOL}; movl ${code}, %ecx; call *{NEARBY_SYMBOL}@GOTPCREL(%rip)");
-        format!("{}\tjz {done}\n{long_way}{done}:\n", borrowing_rcx(&call))
-    }
-
     fn served(&mut self, instruction: &str, access: Access) -> Option<String> {
         let mut call = |operation, order| self.call(Access { operation, order, ..access });
-        if access.operation == Operation::Fence {
-            return Some(call(Operation::Fence, access.order));
-        }
         let fits = access.bytes.is_power_of_two() && access.bytes <= ADDRESS as usize;
         let parts = Parts::of(instruction).filter(|_| fits)?;
         let on_buffer = parts.on_buffer()?;
         let steps = match access.operation {
             Operation::Load => call(Operation::Load, access.order) + &on_buffer,
-            Operation::Guess(value) => {
-                return Some(format!(
-                    "\tmovl ${}, (%rsp); movl ${}, 4(%rsp)\n{on_buffer}",
-                    value as u32,
-                    value >> 32
-                ));
-            }
             Operation::Store => on_buffer + &call(Operation::Store, access.order),
             Operation::LoadAndStore => {
                 call(Operation::Load, ACQUIRE) + &on_buffer + &call(Operation::Store, access.order)
@@ -231,8 +183,7 @@ impl Sites {
             update => {
                 let operands =
                     put(parts.other(), parts.mnemonic.chars().last()?, OPERAND) + &put("%rax", 'q', 0);
-                let long_way = call(update, access.order);
-                operands + &self.unless_summed(update, long_way) + &on_buffer
+                operands + &call(update, access.order) + &on_buffer
             }
         };
         Some(parts.address() + &steps)

@@ -4,10 +4,6 @@
 //! the site, so the runtime can name its source line. The site's stack pointer points to a buffer, then an address and an operand.
 
 use super::access::{Access, Operation};
-use lockclock_memory::Operation as Posted;
-
-/// The runtime's function for an update that may be posted. It takes the address, the operand, the code, and the value that is expected.
-pub const POST_SYMBOL: &str = "__lockclock_post";
 
 /// Where the address lies, after a buffer for the widest access.
 pub const ADDRESS: isize = 64;
@@ -71,13 +67,6 @@ pub fn calls(Access { operation, bytes, order }: Access) -> String {
         4 => format!("movl {from}, %e{to}"),
         _ => format!("movq {from}, %r{to}"),
     };
-    let post = |posted: Posted, is_last: bool| {
-        let code = u32::from(posted.code()) + if is_last { Posted::IS_LAST } else { 0 };
-        format!("movl ${code}, %edx; .weak {POST_SYMBOL}; call *{POST_SYMBOL}@GOTPCREL(%rip)")
-    };
-    if operation == Operation::Fence {
-        return format!("\tmovl ${order}, %edi; call atomic_thread_fence@PLT\n");
-    }
     let word = |offset: usize| {
         let buffer = format!("{}(%rbp)", BUFFER + offset as isize);
         let call = match operation {
@@ -92,19 +81,6 @@ pub fn calls(Access { operation, bytes, order }: Access) -> String {
                 "leaq {buffer}, %rsi; {}; movl ${order}, %ecx; movl %ecx, %r8d; \
                  call __atomic_compare_exchange_{size}@PLT",
                 widen(&operand, "dx")
-            ),
-            Operation::Post { posted, negates, is_last } => format!(
-                "{}; {}movabsq ${}, %rcx; {}",
-                widen(&operand, "si"),
-                if negates { "negq %rsi; " } else { "" },
-                posted.identity() as i64,
-                post(posted, is_last)
-            ),
-            Operation::PostSwap { posted, is_last } => format!(
-                "{}; {}; {}; movq %rax, {buffer}",
-                widen(&operand, "si"),
-                widen(&buffer, "cx"),
-                post(posted, is_last)
             ),
             _ => format!("movl ${order}, %esi; call __atomic_load_{size}@PLT; movq %rax, {buffer}"),
         };

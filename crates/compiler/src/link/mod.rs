@@ -9,7 +9,7 @@ use crate::{notes, text};
 use anyhow::Context;
 use lockclock_marking::note::{self, Unmarked};
 use object::{Object, ObjectSection, ObjectSymbol, ReadCache, RelocationTarget};
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -73,20 +73,28 @@ pub fn link(linker: &Step, assembler: &Step, library: Option<&Path>) -> anyhow::
 
     let kind = if partial { note::OBJECT } else { note::VERDICT };
     let is_library = ["-shared", "--shared", "-Bshareable"].iter().any(|option| linker.has(option));
-    let bind = || if is_library { binding::bind_calls(output, &inputs) } else { Ok(()) };
-    if unmarked.is_empty() {
-        bind()?;
+    let binds_itself = linker.has("-Bsymbolic") || linker.has("-Bsymbolic-functions");
+    let interposable =
+        if is_library && !binds_itself { binding::interposable(output, &inputs)? } else { None };
+    if unmarked.is_empty() && interposable.is_none() {
         let file = File::options().write(true).open(output);
         let written = file.and_then(|file| file.write_all_at(&notes::bytes(kind, &[]), pending));
         return written.with_context(|| format!("cannot mark {}", output.display()));
     }
-    // A longer note needs another link. Its warnings have been shown once.
+    // A longer note or other bindings need another link. Its warnings have been shown once.
     assemble(kind, &unmarked)?;
+    if let Some(symbols) = interposable {
+        let list = scratch.path().join("interposable");
+        fs::write(&list, symbols)?;
+        // The list alone makes the other linkers bind what is not in it.
+        linker =
+            linker.with([Path::new("--dynamic-list"), &list]).with(is_gold(&linker)?.then_some("-Bsymbolic"));
+    }
     let again = linker.output(Stdio::null(), Stdio::piped())?;
     if !again.status.success() {
         io::stderr().write_all(&again.stderr)?;
     }
-    step::check(again.status).and_then(|()| bind())
+    step::check(again.status)
 }
 
 /// Links, and gives what the linker took in.

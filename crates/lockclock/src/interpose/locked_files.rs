@@ -35,18 +35,15 @@ pub(super) fn may_contain(descriptor: c_int) -> bool {
         || KEYS.iter().map(|place| place.load(Relaxed)).take_while(|&it| it != FREE).any(|it| it == key)
 }
 
-/// What is asked of a file to tell it from others.
-pub(super) const IDENTITY: StatxFlags = StatxFlags::TYPE.union(StatxFlags::INO).union(StatxFlags::BTIME);
-
 /// Nothing if the descriptor is not open, which the program's own call will report. No file server is asked.
-pub(super) fn status_of(descriptor: c_int) -> Option<Statx> {
+fn status_of(descriptor: c_int) -> Option<Statx> {
     // SAFETY: asking about one that is not open only fails.
     let file = (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) })?;
-    statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, IDENTITY).ok()
+    statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::BTIME).ok()
 }
 
 /// The time of birth tells a file from a deleted one whose inode it has been given. A collision only adds a publication.
-pub(super) fn key_of(status: &Statx) -> u64 {
+fn key_of(status: &Statx) -> u64 {
     let inode = (status.stx_dev_major, status.stx_dev_minor, status.stx_ino);
     let birth = (status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
     BuildHasherDefault::<DefaultHasher>::new().hash_one((inode, birth)).max(FREE + 1)

@@ -2,16 +2,13 @@
 //!
 //! Each does exactly what libc's does until the process joins a job, and after that for private memory.
 
-pub mod channels;
 mod exec;
 mod files;
 mod foreign;
 pub mod kernel_locks;
 mod locked_files;
 mod messages;
-pub mod output_file;
 pub mod rebind;
-mod signal_waits;
 mod signals;
 mod stage;
 pub mod upkeep;
@@ -47,22 +44,17 @@ macro_rules! next {
     }};
 }
 
-/// Stands in for functions whose pointers the kernel follows. Each such parameter names its [`Use`]. What follows `first` is done first.
+/// Stands in for functions whose pointers the kernel follows. Each such parameter names its [`Use`].
 ///
 /// ```text
 /// staged! { fn [read, __read](fd: c_int, buffer: *mut c_void => Fills(count), count: usize) -> isize; }
 /// ```
-///
-/// A closure after `=>` at the line's end is given the result, and gives what is returned.
 #[macro_export]
 macro_rules! staged {
-    ($(fn [$($name:ident),+] $parameters:tt -> $result:ty $(, first $first:expr)? $(=> $after:expr)?;)*) => {
-        $($crate::staged!(@each [$($name),+] $parameters $result, [$($first)?] [$($after)?]);)*
+    ($(fn [$($name:ident),+] $parameters:tt -> $result:ty;)*) => {
+        $($($crate::staged!(@one $name $parameters $result);)+)*
     };
-    (@each [$($name:ident),+] $parameters:tt $result:ty, $first:tt $after:tt) => {
-        $($crate::staged!(@one $name $parameters $result, $first $after);)+
-    };
-    (@one $name:ident ($($parameter:ident: $type:ty $(=> $use:expr)?),* $(,)?) $result:ty, [$($first:expr)?] [$($after:expr)?]) => {
+    (@one $name:ident ($($parameter:ident: $type:ty $(=> $use:expr)?),* $(,)?) $result:ty) => {
         #[unsafe(no_mangle)]
         #[allow(clippy::macro_metavars_in_unsafe, reason = "a length may have to be read through a pointer")]
         unsafe extern "C" fn $name($($parameter: $type),*) -> $result {
@@ -71,18 +63,14 @@ macro_rules! staged {
             let mut stage = $crate::interpose::Stage::default();
             // SAFETY: the caller owes libc's function pointers that are good for these uses.
             unsafe {
-                $($first;)?
-                let result = if $crate::interpose::IS_STAGED_BELOW.get() {
-                    real($($parameter),*)
-                } else {
-                    let result = real($({
-                        $(let $parameter = stage.lend($parameter as *mut u8, $use) as $type;)?
-                        $parameter
-                    }),*);
-                    stage.finish(result as isize);
-                    result
-                };
-                $(let result = Some(result).map_or(result, $after);)?
+                if $crate::interpose::IS_STAGED_BELOW.get() {
+                    return real($($parameter),*);
+                }
+                let result = real($({
+                    $(let $parameter = stage.lend($parameter as *mut u8, $use) as $type;)?
+                    $parameter
+                }),*);
+                stage.finish(result as isize);
                 result
             }
         }

@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 static ON_NEW_CODE: OnceLock<fn()> = OnceLock::new();
 
 /// A threads program's system calls are trapped, and dealt with there.
-pub(super) fn is_ranks_own() -> bool {
+fn is_ranks_own() -> bool {
     runtime::joined() && !runtime::inside() && runtime::welcome().job.mode != Mode::Threads
 }
 
@@ -80,7 +80,6 @@ unsafe extern "C" fn close(file: c_int) -> c_int {
         return super::fail(libc::EBADF);
     }
     kernel_locks::before_close(file);
-    super::channels::note_descriptor(file);
     // SAFETY: our caller has promised what libc's function asks.
     unsafe { next!(fn close(c_int) -> c_int)(file) }
 }

@@ -5,7 +5,7 @@ use super::inside::putting_off;
 use super::marks::Origin;
 use super::space::FRONTIER;
 use super::state::{on_private_stack, runtime, with_driver};
-use super::{handlers, ordering, pause, sampling, signals, site, turns};
+use super::{handlers, ordering, pause, signals, site, turns};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
@@ -36,12 +36,8 @@ pub(super) fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
         Call::Ask(Question::Region { bytes, .. } | Question::Scratch { bytes, .. }) => bytes,
         _ => 0,
     };
-    let begins_interval = sampling::begins_interval(&call);
     let outcome =
         turns::in_turn(call, deadline, |call, deadline| make_from(site::origin_of(&call), call, deadline));
-    if begins_interval {
-        sampling::begin_interval();
-    }
     if let Ok(Answer::Address(start)) = outcome {
         FRONTIER.fetch_max(start.0 + size, Relaxed);
         site::note_allocation(start.0 as usize..(start.0 + size) as usize);
@@ -63,12 +59,7 @@ pub(super) fn make_from(origin: Option<Origin>, call: Call, deadline: Option<Dea
         }
     };
     on_private_stack(move || match call {
-        Call::Touch { .. }
-        | Call::Alive(_)
-        | Call::RefreshUnasked
-        | Call::Stay
-        | Call::MayDefer
-        | Call::Count(..) => ordering::around(call, make),
+        Call::Touch { .. } | Call::Alive(_) | Call::Stay => ordering::around(call, make),
         _ => {
             let may_wait = matches!(call, Call::Lock(_) | Call::Wait { .. } | Call::Ask(_));
             handlers::around_call(may_wait, || ordering::around(call, make))

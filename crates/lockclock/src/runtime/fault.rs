@@ -1,12 +1,12 @@
 //! The fault handler: tells a touch of shared memory from a real fault, and makes the first a call.
 
 use super::fatal::fatal;
-use super::hints::{is_checked, is_profiled};
+use super::hints::is_profiled;
 use super::inside::privately;
 use super::marks::Origin;
-use super::space::is_mapped_shared;
+use super::space::is_shared;
 use super::state::{may_fault, runtime, with_driver};
-use super::{calls, exempt, hidden, operands, ordering, own_time, sampling, signals, site, step, turns};
+use super::{calls, exempt, operands, ordering, own_time, signals, site, step, turns};
 use iced_x86::Mnemonic;
 use libc::{SIGSEGV, c_int, c_void, siginfo_t, ucontext_t};
 use lockclock_memory::{Address, PAGE_SIZE};
@@ -49,10 +49,7 @@ pub fn on_real_fault(serve: fn(usize, &mut ucontext_t) -> bool) {
 pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     if signal == libc::SIGTRAP {
         // SAFETY: the kernel passes it.
-        step::end(unsafe { &mut *context.cast() });
-        return if is_checked() {
-            sampling::after_step()
-        };
+        return step::end(unsafe { &mut *context.cast() });
     }
     // SAFETY: as above.
     if unsafe { (*info).si_code > 0 && signals::leave_programs_stack(&mut *context.cast()) } {
@@ -69,7 +66,7 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     // SAFETY: the kernel passes both, and an address with every fault.
     let (info, address, access) = unsafe { (&mut *info, (*info).si_addr(), access(&*context.cast())) };
     let was_sent = info.si_code <= 0;
-    let ours = !was_sent && is_mapped_shared(address.addr());
+    let ours = !was_sent && is_shared(address.addr());
     let (true, Some(access)) = (ours, access) else {
         // SAFETY: as above.
         step::end(unsafe { &mut *context.cast() });
@@ -107,17 +104,7 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
         own_time::uncounted(|| match calls::make_from(origin, touch, None) {
             // SAFETY: as above.
             Ok(Answer::Watched) => step::begin(address, unsafe { &mut *context.cast() }),
-            Ok(Answer::Hidden) => hidden::note_touch(page),
-            Ok(_) => {
-                ordering::after_fault(began);
-                if let Some(Origin { code }) = origin.filter(|_| is_checked()) {
-                    // SAFETY: as above.
-                    let context = unsafe { &mut *context.cast() };
-                    if sampling::after_fault(address, access, instruction(context), code) {
-                        step::trap_after(context);
-                    }
-                }
-            }
+            Ok(_) => ordering::after_fault(began),
             // Another worker has the page. This one may wait for it at the next fault, since it will then have none.
             Err(_) => ordering::show(),
         });

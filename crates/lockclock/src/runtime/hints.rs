@@ -10,8 +10,6 @@ static ENTRY: LazyLock<usize> = LazyLock::new(|| unsafe { libc::getauxval(libc::
 static CALLER: AtomicUsize = AtomicUsize::new(0);
 /// Whether the job is profiled.
 static IS_PROFILED: AtomicBool = AtomicBool::new(false);
-/// Whether it is checked for races, and so is profiled too.
-static IS_CHECKED: AtomicBool = AtomicBool::new(false);
 
 /// Notes the address to which the next call will return. That spares a profile the search for it.
 pub fn called_from(address: usize) {
@@ -31,14 +29,6 @@ pub(super) fn take_site() -> i32 {
 
 pub(super) fn set_profiled(is_profiled: bool) {
     IS_PROFILED.store(is_profiled, Relaxed);
-}
-
-pub(super) fn set_checked(is_checked: bool) {
-    IS_CHECKED.store(is_checked, Relaxed);
-}
-
-pub(super) fn is_checked() -> bool {
-    IS_CHECKED.load(Relaxed)
 }
 
 pub(super) fn is_profiled() -> bool {

@@ -40,10 +40,6 @@ impl Holes {
         }
     }
 
-    pub fn contains(&self, at: Address) -> bool {
-        self.0.get(&at.page()).is_some_and(|it| it.offsets.iter().any(|hole| hole.contains(&at.offset())))
-    }
-
     /// The pages that have holes.
     pub fn pages(&self) -> impl Iterator<Item = Page> {
         self.0.keys().copied()

@@ -3,11 +3,7 @@
 use super::mask::{SIGNALS, change_mask};
 use libc::{c_int, c_void, siginfo_t};
 use std::cell::Cell;
-use std::sync::atomic::{
-    AtomicBool,
-    Ordering::{Relaxed, SeqCst},
-    compiler_fence,
-};
+use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
 
 /// Whether a thread's stores are [exempt](super::exempt).
 #[derive(Clone, Copy, PartialEq)]
@@ -25,11 +21,6 @@ impl Exemption {
         !matches!(self, Self::None | Self::Handler { asks_for_pages: true })
     }
 }
-
-/// Whether there is a [`Brief`]. Assembly may set it in place of one.
-pub static IS_BRIEF: AtomicBool = AtomicBool::new(false);
-/// Whether any thread has deferred a signal since one was last dropped. Such assembly must then make and drop one.
-pub static HAS_DEFERRED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     pub(super) static EXEMPTION: Cell<Exemption> = const { Cell::new(Exemption::None) };
@@ -72,60 +63,6 @@ pub fn privately<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
-/// One thread's way to be [`inside`] for a few instructions. A shared library needs a call to find each thread-local variable.
-#[derive(Clone, Copy)]
-pub(super) struct Door {
-    thread: usize,
-    inside: &'static Cell<bool>,
-    deferred: &'static Cell<u64>,
-    interrupt: &'static Cell<Option<fn()>>,
-}
-
-#[inline(always)]
-fn thread_pointer() -> usize {
-    let pointer;
-    // SAFETY: each thread's block begins with its own address.
-    unsafe { std::arch::asm!("mov {}, fs:0", out(reg) pointer, options(nostack, readonly, preserves_flags)) };
-    pointer
-}
-
-impl Door {
-    /// # Safety
-    /// It must not be used once the calling thread has ended.
-    pub unsafe fn new() -> Self {
-        fn lasting<T>(cell: &Cell<T>) -> &'static Cell<T> {
-            // SAFETY: the promise of `new`, and only that thread gets through the door.
-            unsafe { &*std::ptr::from_ref(cell) }
-        }
-        let (inside, deferred, interrupt) =
-            (INSIDE.with(lasting), DEFERRED.with(lasting), INTERRUPT.with(lasting));
-        Self { thread: thread_pointer(), inside, deferred, interrupt }
-    }
-
-    /// False if the caller is another thread, or is inside already.
-    #[inline(always)]
-    pub fn enter(&self) -> bool {
-        let has_entered = self.thread == thread_pointer() && !self.inside.replace(true);
-        compiler_fence(SeqCst);
-        has_entered
-    }
-
-    #[inline(always)]
-    pub fn leave(&self) {
-        #[cold]
-        #[inline(never)]
-        fn catch_up() {
-            privately(|| ());
-        }
-        compiler_fence(SeqCst);
-        self.inside.set(false);
-        compiler_fence(SeqCst);
-        if self.interrupt.get().is_some() || self.deferred.get() != 0 {
-            catch_up();
-        }
-    }
-}
-
 /// Runs `work`, which may make calls and touch shared memory, as one step: the program's signal handlers wait until
 /// it ends. So that they do not wait for long, a signal soon ends a `Call::Wait`, as if its time were up.
 pub fn holding_handlers<T>(work: impl FnOnce() -> T) -> T {
@@ -137,33 +74,6 @@ pub fn holding_handlers<T>(work: impl FnOnce() -> T) -> T {
     compiler_fence(SeqCst);
     deliver_deferred();
     result
-}
-
-/// The same for a few instructions of the one thread that takes interrupts, which neither fault nor call. It uses no thread-local data,
-/// which takes a call in a shared library.
-pub struct Brief(());
-
-impl Brief {
-    /// Holds the handlers until it is dropped.
-    #[inline(always)]
-    pub fn begin() -> Self {
-        IS_BRIEF.store(true, Relaxed);
-        compiler_fence(SeqCst);
-        Self(())
-    }
-}
-
-impl Drop for Brief {
-    #[inline(always)]
-    fn drop(&mut self) {
-        compiler_fence(SeqCst);
-        IS_BRIEF.store(false, Relaxed);
-        compiler_fence(SeqCst);
-        if HAS_DEFERRED.load(Relaxed) {
-            HAS_DEFERRED.store(false, Relaxed);
-            deliver_deferred();
-        }
-    }
 }
 
 /// Runs a handler of the runtime's own. The signals that were deferred before it are left to the code that it has interrupted, since its
@@ -218,7 +128,7 @@ pub(super) fn is_exempt() -> bool {
 }
 
 pub(super) fn holds_handlers() -> bool {
-    HOLDS_HANDLERS.get() || IS_BRIEF.load(Relaxed) && IS_INTERRUPTIBLE.get()
+    HOLDS_HANDLERS.get()
 }
 
 /// The signals whose handlers are waiting to run.
@@ -236,7 +146,6 @@ fn set_inside(inside: bool) {
 /// Makes the signal pending again, and has it stay blocked when the relay returns.
 pub(super) fn defer(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     DEFERRED.set(DEFERRED.get() | 1 << (signal - 1));
-    HAS_DEFERRED.store(true, Relaxed);
     send_again(signal, info, context);
 }
 

@@ -24,21 +24,20 @@ use std::time::Duration;
 const FIRST_LOOK: Duration = Duration::from_micros(50);
 const LAST_LOOK: Duration = Duration::from_millis(10);
 
-static SERVE: OnceLock<fn(Call)> = OnceLock::new();
+static SERVE: OnceLock<fn()> = OnceLock::new();
 static ON_REMINDER: OnceLock<fn(bool)> = OnceLock::new();
 
 thread_local! {
     static IS_HOLDING: Cell<bool> = const { Cell::new(false) };
     static IS_EXCHANGING: Cell<bool> = const { Cell::new(false) };
     static IS_WANTED: Cell<bool> = const { Cell::new(false) };
-    static IS_OFFERED: Cell<bool> = const { Cell::new(false) };
     static IS_SERVING: Cell<bool> = const { Cell::new(false) };
     /// The number of the interrupt after which this thread last gave up the stale pages, though it does not take the signal.
     static CAUGHT_UP: Cell<Option<(&'static Interrupt, u32)>> = const { Cell::new(None) };
 }
 
-/// Has the calling thread run `serve` for each interrupt, with the call that shows it the news. Its handler of the signal must be in place, and call [`handle`].
-pub fn accept(serve: fn(Call)) {
+/// Has the calling thread run `serve` for each interrupt. Its handler of the signal must be in place, and call [`handle`].
+pub fn accept(serve: fn()) {
     SERVE.get_or_init(|| serve);
     IS_INTERRUPTIBLE.set(true);
     on_private_stack(|| with_driver(|driver| driver.interrupt().accept()));
@@ -98,12 +97,6 @@ pub(super) fn on_reminder(give_way: fn(bool)) {
 /// Serves an interrupt that nobody has sent, now or as the thread leaves the runtime.
 pub fn serve_soon() {
     IS_WANTED.set(true);
-    handle();
-}
-
-/// The same for a thread that has merely computed for long.
-pub fn offer_news() {
-    IS_OFFERED.set(true);
     handle();
 }
 
@@ -216,15 +209,12 @@ fn serve_one() {
     INTERRUPT.set(None);
     pause::forbidden(|| {
         let interrupt = on_private_stack(|| with_driver(|driver| driver.interrupt()));
-        let is_needed = interrupt.take() | IS_WANTED.replace(false);
-        if is_needed | IS_OFFERED.replace(false) {
+        if interrupt.take() | IS_WANTED.replace(false) {
             // Whoever it stands still for may be standing still for it.
             while !privately(|| interrupt.await_leave()) {
                 ON_REMINDER.get().expect("only a worker whose stores are ordered has pages")(true);
             }
-            SERVE.get().inspect(|serve| {
-                serve(if is_needed { Call::Alive(runtime().welcome.worker) } else { Call::RefreshUnasked })
-            });
+            SERVE.get().inspect(|serve| serve());
         }
     });
     IS_SERVING.set(false);

@@ -116,12 +116,8 @@ impl Marks {
             Call::Wait { cond, .. } | Call::Enqueue { cond, .. } => State::Wait(cond.0.0),
             Call::Signal { cond, .. } => State::Signal(cond.0.0),
             Call::Publish
-            | Call::Atomic(_)
-            | Call::Batch(_)
             | Call::Show
             | Call::PublishAroundSections
-            | Call::PublishUnasked
-            | Call::Collect
             | Call::PublishSection(_)
             | Call::PublishInitialiser(_) => State::Publish,
             Call::Ask(Question::Barrier(barrier)) => {

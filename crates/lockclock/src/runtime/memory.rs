@@ -32,8 +32,6 @@ pub(super) struct SharedMemory {
     /// The copies that have been compared in this call, and that the rank's other threads must not store to until it ends.
     sealed: RefCell<BTreeSet<Page>>,
     guarded: BTreeSet<Page>,
-    /// The runs of pages that have been mapped, protected or dropped, and that the node has yet to count.
-    pub protection_changes: u64,
 }
 
 impl SharedMemory {
@@ -69,7 +67,6 @@ impl SharedMemory {
             tally,
             sealed: RefCell::default(),
             guarded: BTreeSet::new(),
-            protection_changes: 0,
         })
     }
 
@@ -109,7 +106,6 @@ impl SharedMemory {
             tally: Some(Written::default()),
             sealed: RefCell::default(),
             guarded: BTreeSet::new(),
-            protection_changes: 0,
         })
     }
 
@@ -133,19 +129,11 @@ impl SharedMemory {
         }
     }
 
-    /// See [`Pages::set_executable`].
-    pub(super) fn set_executable(&mut self, page: Page, is_executable: bool) -> std::io::Result<()> {
-        assert!(self.covers(&(page..page.next())), "only a shared page is ours to protect");
-        // SAFETY: it lies in the ranges.
-        unsafe { self.pages.set_executable(page, is_executable) }
-    }
-
     fn covers(&self, pages: &Range<Page>) -> bool {
         self.ranges().any(|range| range.start <= pages.start && pages.end <= range.end)
     }
 
     fn note(&mut self, pages: &Range<Page>, is_writable: bool) {
-        self.protection_changes += 1;
         self.tally.iter_mut().for_each(|tally| tally.note(pages, is_writable));
     }
 
@@ -155,10 +143,7 @@ impl SharedMemory {
         // SAFETY: the caller's promise.
         unsafe { self.pages.replace(pages_of(range)) }?;
         space::add(range);
-        if range.start < self.stack.end && self.stack.start < range.end {
-            self.is_stack_shared = true;
-            space::set_withdrawn(&(0..0));
-        }
+        self.is_stack_shared |= range.start < self.stack.end && self.stack.start < range.end;
         Ok(())
     }
 }
@@ -197,12 +182,7 @@ impl Memory for SharedMemory {
         unsafe { self.pages.map(pages, self.image.as_fd(), access == Access::Write) }
     }
 
-    fn note_update(&mut self, page: Page) {
-        self.tally.iter_mut().for_each(|tally| tally.since_checkpoint.add_run(page..page.next()));
-    }
-
     fn map_zeroes(&mut self, pages: Range<Page>) {
-        self.protection_changes += 1;
         unsafe { self.pages.map_zeroes(pages) }
     }
 
@@ -233,7 +213,6 @@ impl Memory for SharedMemory {
     }
 
     fn guard(&mut self, page: Page, is_guarded: bool) {
-        self.protection_changes += u64::from(self.guarded.contains(&page) != is_guarded);
         if is_guarded && self.guarded.insert(page) {
             protect_copy(page, MprotectFlags::empty());
         } else if !is_guarded && self.guarded.remove(&page) && !self.sealed.get_mut().contains(&page) {

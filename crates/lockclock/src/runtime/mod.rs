@@ -10,7 +10,6 @@
 //! `calls` as the program does, and calls take the `driver` from the process's `state`.
 
 mod alarm;
-mod allowance;
 pub mod barred;
 mod borrowing;
 mod calls;
@@ -24,7 +23,6 @@ mod fault;
 mod fork_safe;
 mod freeze;
 pub mod handlers;
-pub mod hidden;
 mod hints;
 mod holes;
 pub mod host;
@@ -45,9 +43,6 @@ mod own_time;
 pub mod pause;
 mod probe;
 mod prologue;
-mod sampling;
-pub mod shortcuts;
-pub mod signalfd;
 pub(crate) mod signals;
 mod site;
 mod space;
@@ -65,9 +60,7 @@ pub use fatal::{at_once, fatal, fatal_without_memory, warn};
 pub use fault::{on_real_fault, on_trap, refuse_foreign_locks};
 pub use freeze::freeze;
 pub use hints::called_from;
-pub use inside::{
-    Brief, HAS_DEFERRED, IS_BRIEF, deferred, holding_handlers, inside, leaving_deferred, privately,
-};
+pub use inside::{deferred, holding_handlers, inside, leaving_deferred, privately};
 pub use lockclock_sys::channel::Note;
 pub use lockclock_sys::futex::Deadline;
 pub use notes::note;
@@ -75,10 +68,10 @@ pub use overruns::{forget_skipped, skipped_periods};
 pub use own_time::own_time;
 pub use signals::{
     action_of, adopt_thread, deferred_fatal, die, divert_termination, in_handler, is_in_handler, keep_sigsys,
-    may_be_in_handler, note_programs_stack, on_crash, on_exhaustion, on_own_crash, on_termination,
-    pass_on_sigsys, reserve_signal, signals_relayed, take_handled,
+    may_be_in_handler, note_programs_stack, on_crash, on_exhaustion, on_own_crash, pass_on_sigsys,
+    reserve_signal, signals_relayed, take_handled,
 };
-pub use site::{note_allocation, note_region, without_unwinding};
+pub use site::{note_allocation, note_region};
 pub use space::{is_beyond_kernel, is_shared, map_on_demand, overlaps_shared, shared_ranges};
 pub(crate) use state::is_driving;
 pub use state::{forbid_faults, joined, keeps_faults, may_fault, on_private_stack};
@@ -160,8 +153,7 @@ pub unsafe fn share(range: Range<usize>) {
     on_private_stack(move || {
         // SAFETY: the caller's promise.
         if let Err(error) = with_driver(|driver| unsafe { driver.memory().share(&range) }) {
-            let obstacle = lockclock_sys::address_space::obstacle();
-            fatal(format_args!("cannot share the memory at {range:#x?}: {error}{obstacle}"));
+            fatal(format_args!("cannot share the memory at {range:#x?}: {error}"));
         }
     });
 }
@@ -175,11 +167,6 @@ pub fn claim_stack(range: Range<usize>) {
     });
 }
 
-/// Has faults on that stack count as [real ones](on_real_fault) until it is shared. Any thread may say so.
-pub fn withdraw_stack() {
-    with_driver(|driver| space::set_withdrawn(&driver.memory().stack));
-}
-
 /// Has these bytes stay this worker's own, though the pages around them are about to be shared.
 ///
 /// # Safety
@@ -190,12 +177,6 @@ pub unsafe fn keep_private(ranges: Vec<Range<usize>>) {
         // SAFETY: the caller's promise.
         with_driver(|driver| ranges.iter().for_each(|range| unsafe { driver.memory().holes.add(range) }))
     });
-}
-
-/// Lets the code in the shared page at `address` run until that page is next closed, if it can be read now; or forbids that.
-pub fn set_executable(address: usize, is_executable: bool) -> std::io::Result<()> {
-    let page = Address(address as u64).page();
-    on_private_stack(move || with_driver(|driver| driver.memory().set_executable(page, is_executable)))
 }
 
 /// The address of something that must lie in shared memory, since that is its name in the job.

@@ -50,16 +50,6 @@ pub(super) fn only_stored(context: &ucontext_t, faulted: Address) -> Vec<Range<A
         .collect()
 }
 
-/// Whether it is sure to write the memory that it faults on, and not atomically.
-pub(super) fn is_plain_store(instruction: &Instruction) -> bool {
-    let mut factory = InstructionInfoFactory::new();
-    let [operand] = factory.info(instruction).used_memory() else { return false };
-    let is_atomic = instruction.has_lock_prefix() || instruction.mnemonic() == iced_x86::Mnemonic::Xchg;
-    matches!(operand.access(), OpAccess::Write | OpAccess::ReadWrite)
-        && !is_atomic
-        && !instruction.has_op_mask()
-}
-
 pub(super) fn decode(address: usize) -> Instruction {
     let decode = |length| {
         // SAFETY: the processor has just fetched an instruction from there. The next page is read only if that goes on in it.

@@ -26,7 +26,6 @@ use lockclock_sys::warden::Standing;
 use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 /// A worker with so many copies shows them at its next fault. Each takes two pages of memory.
 const MOST_COPIES: usize = 1024;
@@ -162,15 +161,6 @@ fn show_and_cede() {
             cede(false);
         })
     });
-}
-
-/// For another thread of the worker's process: returns once the stores that the worker has made so far have been shown.
-pub fn await_showing() {
-    let turn = || (TURN_ENDS.load(Relaxed) != 0).then(|| TURN_BEGAN.load(Relaxed));
-    let first = turn();
-    while is_on() && (HAS_EARLIER.load(Relaxed) || first.is_some() && turn() == first) {
-        std::thread::sleep(Duration::from_nanos(SHORTEST_TURN_NANOSECONDS));
-    }
 }
 
 /// Has `send` pass on what must be out before any store is seen, since each could be a flag. It is told whether the thread may be
@@ -332,7 +322,7 @@ pub(super) fn around<T>(call: Call, make: impl FnOnce(Call) -> T) -> T {
             })
         }
         _ if !is_on() => make(call),
-        Call::Alive(_) | Call::RefreshUnasked | Call::Stay | Call::MayDefer => make(call),
+        Call::Alive(_) | Call::Stay => make(call),
         Call::Touch { .. } => {
             if with_driver(|driver| driver.worker().copies()) >= most_copies() {
                 show();

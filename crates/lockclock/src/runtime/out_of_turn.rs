@@ -1,9 +1,8 @@
-//! Calls that any thread of a rank, or any handler, may make at any time: a publication, a look for what others have published, and
-//! the declaration of a channel.
+//! Calls that any thread of a rank, or any handler, may make at any time: a publication, and a look for what others have published.
 //!
 //! They take no [turn](super::turns), since the thread that has it may be waiting for the caller, in a section or for another rank.
 //!
-//! Why it is safe. No such call waits for a worker, and each is made without letting go of the driver, so no other thread finds it in
+//! Why it is safe. Neither call waits for a worker, and each is made without letting go of the driver, so no other thread finds it in
 //! progress. A call that is in the way is finished first, or its wait is adjourned. A publication treats the open sections as
 //! any other does, whichever thread they are of: it saves them so far, or holds their bytes back.
 
@@ -29,7 +28,7 @@ pub(crate) fn make(call: &Call) {
     };
     let unpaused = || inside::holding_handlers(|| pause::forbidden_to_all(attempt)?);
     on_private_stack(|| {
-        while ordering::aside(unpaused).map(|outcome| outcome.expect("no such call is refused")).is_none() {
+        while ordering::aside(unpaused).map(|outcome| outcome.expect("neither call is refused")).is_none() {
             turns::stand_aside();
             Deadline::after(PACE).sleep();
         }

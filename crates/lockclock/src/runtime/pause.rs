@@ -3,13 +3,12 @@
 //! A pause begins between calls, or where the program's one call is about to look for its answer. No ticket for a sleep
 //! is held there, so nothing refers to the line or to the image, and both can be replaced.
 
-use super::inside::{BENEATH_HANDLER, holding_handlers, inside, serve_interrupts};
+use super::inside::{BENEATH_HANDLER, inside, serve_interrupts};
 use super::notes::note;
 use super::state::{on_private_stack, runtime, with_driver};
 use super::{alarm, exempt};
 use lockclock_sys::channel::Note;
 use lockclock_sys::futex::Deadline;
-use lockclock_sys::image::WorkersPage;
 use lockclock_sys::warden::{Standing, Tally};
 use std::cell::Cell;
 use std::os::fd::RawFd;
@@ -41,7 +40,7 @@ pub fn on_pause(stand_still: fn()) {
 pub fn request() {
     IS_WANTED.set(true);
     if !is_busy() {
-        holding_handlers(|| within(1, take_chance));
+        within(1, take_chance);
     } else {
         runtime().news().wake();
     }
@@ -51,7 +50,7 @@ pub fn request() {
 /// hardly ever be found in between.
 pub fn catch_up() {
     if IS_WANTED.get() && !is_busy() {
-        holding_handlers(|| on_private_stack(|| within(1, take_chance)));
+        on_private_stack(|| within(1, take_chance));
     }
 }
 
@@ -122,17 +121,12 @@ pub(super) fn within<T>(depth: u32, work: impl FnOnce() -> T) -> T {
 
 pub(super) fn take_chance() {
     if IS_WANTED.get() && DEPTH.get() == 1 {
-        // A handler that jumped out of a pause would leave it unfinished, and the next would wait for ever.
-        holding_handlers(pause);
+        let _paused = PAUSED.write().expect("never poisoned");
+        note(Note::Paused(true));
+        ON_PAUSE.get().inspect(|stand_still| forbidden(|| alarm::without(|| exempt::during(stand_still))));
+        note(Note::Paused(false));
+        IS_WANTED.set(false);
     }
-}
-
-fn pause() {
-    let _paused = PAUSED.write().expect("never poisoned");
-    note(Note::Paused(true));
-    ON_PAUSE.get().inspect(|stand_still| forbidden(|| alarm::without(|| exempt::during(stand_still))));
-    note(Note::Paused(false));
-    IS_WANTED.set(false);
 }
 
 /// Takes the call in progress to its end, or to where it only waits for another worker.
@@ -154,9 +148,4 @@ pub fn tally() -> Tally {
 /// The descriptor by which the node is woken.
 pub fn bell() -> RawFd {
     with_driver(|driver| driver.bell())
-}
-
-/// Runs `work` on the page that the node's workers share. A reference to it may be kept only until the next pause.
-pub fn with_workers_page<T>(work: impl FnOnce(&'static WorkersPage) -> T) -> T {
-    holding_handlers(|| forbidden(|| work(on_private_stack(|| with_driver(|driver| driver.workers_page())))))
 }

@@ -48,7 +48,6 @@ static RUNNER: OnceLock<Runner> = OnceLock::new();
 static AFTER_JUMP: OnceLock<fn()> = OnceLock::new();
 /// A bit for each signal whose handler has begun lately.
 static HANDLED: AtomicU64 = AtomicU64::new(0);
-static ON_TERMINATION: OnceLock<fn(&siginfo_t)> = OnceLock::new();
 static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
 static ON_EXHAUSTION: OnceLock<fn()> = OnceLock::new();
 /// Whether the kernel's action for `SIGSYS` stays as it is, whatever the program asks for.
@@ -339,11 +338,6 @@ pub fn divert_termination(divert: fn(&siginfo_t) -> bool) {
     replace_action(libc::SIGTERM, Some(action_of(libc::SIGTERM)));
 }
 
-/// Has `tell` see each SIGTERM before the program does.
-pub fn on_termination(tell: fn(&siginfo_t)) {
-    ON_TERMINATION.get_or_init(|| tell);
-}
-
 extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     if signal == libc::SIGABRT && std::io::Error::last_os_error().raw_os_error() == Some(libc::ENOMEM) {
         ON_EXHAUSTION.get().inspect(|explain| explain());
@@ -355,10 +349,6 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     // SAFETY: likewise.
     if is_dropped(unsafe { &mut *info }) {
         return;
-    }
-    if let Some(tell) = ON_TERMINATION.get().filter(|_| signal == libc::SIGTERM && joined()) {
-        // SAFETY: likewise.
-        tell(unsafe { &*info });
     }
     // SAFETY: likewise.
     if signal == libc::SIGTERM && joined() && DIVERSION.get().is_some_and(|divert| divert(unsafe { &*info }))

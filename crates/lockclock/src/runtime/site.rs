@@ -1,21 +1,18 @@
 //! Where in the program a call was made, so that `lockclock top` and `--profile` can name its line.
 
-use super::hints::{caller, is_checked, is_profiled};
+use super::hints::{caller, is_profiled};
 use super::marks::Origin;
 use super::notes::note_at;
 use super::pause;
-use super::space::is_stack_withdrawn;
 use super::state::may_fault;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_sys::caller::Code;
 use lockclock_sys::channel::Note;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// Smaller allocations are not named in a profile, since finding their line would cost more than making them.
 const LEAST_NAMED_BYTES: usize = 16 << 10;
-/// With `--check`, a worker names so many of those all the same.
-const NAMED_SMALL_ALLOCATIONS: usize = 1000;
 /// Set while the stack is being unwound, since that may fault, and during [`without_unwinding`].
 static MUST_NOT_UNWIND: AtomicBool = AtomicBool::new(false);
 
@@ -28,9 +25,7 @@ pub fn note_region(body: usize, is_leader: bool) {
 
 /// Tells a profile that the program is being given these bytes, so that it can name them by the line that asked.
 pub fn note_allocation(Range { start, end }: Range<usize>) {
-    static SMALL: AtomicUsize = AtomicUsize::new(0);
-    let is_among_first = || is_checked() && SMALL.fetch_add(1, Relaxed) < NAMED_SMALL_ALLOCATIONS;
-    if is_profiled() && (end - start >= LEAST_NAMED_BYTES || is_among_first()) {
+    if is_profiled() && end - start >= LEAST_NAMED_BYTES {
         note_at(callers(), move |sites| Note::Allocation { sites, range: start as u64..end as u64 });
     }
 }
@@ -41,13 +36,8 @@ pub(super) fn origin_of(call: &Call) -> Option<Origin> {
         _ if !is_profiled() => None,
         Call::Ask(Question::Leave { .. } | Question::End { .. } | Question::Frontier) => None,
         Call::Watch(_) | Call::Glance(_) | Call::Borrow { .. } | Call::Handed(_) | Call::Watched => None,
-        Call::Touch { .. }
-        | Call::Unlock(_)
-        | Call::UnlockOwn(_)
-        | Call::Alive(_)
-        | Call::Stay
-        | Call::MayDefer => None,
-        Call::RefreshUnasked | Call::Count(..) | Call::Renew(_) | Call::SaveOuter(_) => None,
+        Call::Touch { .. } | Call::Unlock(_) | Call::UnlockOwn(_) | Call::Alive(_) | Call::Stay => None,
+        Call::Renew(_) | Call::SaveOuter(_) => None,
         _ => Some(Origin { code: locate(caller().saturating_sub(1)) }),
     }
 }
@@ -61,15 +51,14 @@ pub(super) fn locate(guess: usize) -> Option<Code> {
 
 /// The program's innermost frames.
 pub(super) fn callers<const N: usize>() -> [Option<Code>; N] {
-    // A fault on a withdrawn stack is served by calls, which would come here again.
-    if !may_fault() || MUST_NOT_UNWIND.load(Relaxed) || is_stack_withdrawn() {
+    if !may_fault() || MUST_NOT_UNWIND.load(Relaxed) {
         return [None; N];
     }
     without_unwinding(|| pause::forbidden(Code::callers))
 }
 
 /// Runs `work`, whose calls and faults do not look for their place on the stack.
-pub fn without_unwinding<R>(work: impl FnOnce() -> R) -> R {
+pub(super) fn without_unwinding<R>(work: impl FnOnce() -> R) -> R {
     let before = MUST_NOT_UNWIND.swap(true, Relaxed);
     let result = work();
     MUST_NOT_UNWIND.store(before, Relaxed);

@@ -44,25 +44,6 @@ pub fn map_on_demand(range: Range<usize>) {
     ON_DEMAND[1].store(range.end, Release);
 }
 
-/// The worker's stack, while it has been [withdrawn](super::withdraw_stack).
-static WITHDRAWN: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
-
-pub(super) fn set_withdrawn(range: &Range<usize>) {
-    WITHDRAWN[0].store(range.start, Release);
-    WITHDRAWN[1].store(range.end, Release);
-}
-
-pub(super) fn is_stack_withdrawn() -> bool {
-    WITHDRAWN[1].load(Acquire) != 0
-}
-
-/// Whether a fault at `address` is one for the page logic.
-pub(super) fn is_mapped_shared(address: usize) -> bool {
-    let [low, high] = &WITHDRAWN;
-    let end = high.load(Acquire);
-    is_shared(address) && !(low.load(Acquire)..end).contains(&address)
-}
-
 /// All shared addresses. The ranges may overlap.
 pub fn shared_ranges() -> impl Iterator<Item = Range<usize>> {
     RANGES[..COUNT.load(Acquire)].iter().map(|[low, high]| low.load(Acquire)..high.load(Acquire))

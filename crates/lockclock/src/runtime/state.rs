@@ -1,6 +1,6 @@
 //! What a process has once it is a worker, and the turns that its threads take with that.
 
-use super::driver::{Driver, GENERATION};
+use super::driver::Driver;
 use super::fatal::fatal;
 use super::inside::{INTERRUPT, privately};
 use super::space::{self, overlaps_shared};
@@ -97,7 +97,6 @@ pub(super) extern "C" fn disown() {
     RUNTIME.get().inspect(|runtime| runtime.process.store(getpid().as_raw_pid(), Relaxed));
     // What came while the thread was in the runtime is for the parent to serve.
     INTERRUPT.set(None);
-    GENERATION.fetch_add(1, Relaxed);
     space::clear();
 }
 

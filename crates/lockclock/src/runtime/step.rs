@@ -63,11 +63,6 @@ pub(super) fn begin(address: Address, context: &mut ucontext_t) {
     }
     let watch = if WAITS.get() { Call::Watch(uses) } else { Call::Glance(uses) };
     calls::make_from(None, watch, None).expect("a watch without a deadline is never refused");
-    trap_after(context);
-}
-
-/// Has the instruction that has faulted trap once it has run.
-pub(super) fn trap_after(context: &mut ucontext_t) {
     if BEFORE.get().is_some() {
         return;
     }

@@ -11,9 +11,9 @@ use libc::{c_int, siginfo_t};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::ancestry;
-use lockclock_sys::user_signal::{self, BOTH, Header, Mark};
+use lockclock_sys::user_signal::{BOTH, Header, Mark};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 /// Signals that come by the two routes further apart than this are two sendings.
 const PAIRING_SECONDS: i16 = 10;
@@ -24,9 +24,6 @@ const SENDERS: usize = 8;
 /// For each of the two signals, packed [`Unpaired`]s. A handler can take no lock.
 static UNPAIRED: [[AtomicU64; SENDERS]; BOTH.len()] = [const { [const { AtomicU64::new(0) }; _] }; _];
 static NEXT_SLOT: AtomicUsize = AtomicUsize::new(0);
-
-/// Whether an admitted one has been made pending again. A duplicate that has come just before has swallowed it, and stands for it.
-static IS_PUT_BACK: [AtomicBool; BOTH.len()] = [const { AtomicBool::new(false) }; _];
 
 /// One sender's signals that have come by one route alone.
 #[derive(Clone, Copy, Default)]
@@ -61,25 +58,6 @@ impl Unpaired {
 pub fn admit(info: &mut siginfo_t) -> bool {
     let header = Header::of(info);
     let Some(index) = BOTH.iter().position(|&it| it == header.number) else { return true };
-    IS_PUT_BACK[index].swap(false, Relaxed) | is_new(header, index)
-}
-
-/// Takes the signal if it is pending, and makes it pending again unless it is a duplicate. True if it has dropped one.
-pub fn drop_duplicate(signal: c_int) -> bool {
-    let Some(index) = BOTH.iter().position(|&it| it == signal) else { return false };
-    // Otherwise these calls would be trapped, and served as the program's.
-    super::privately(|| {
-        let Some(mut info) = user_signal::take_pending(signal) else { return false };
-        let is_admitted = admit(&mut info);
-        if is_admitted {
-            IS_PUT_BACK[index].store(true, Relaxed);
-            user_signal::put_back(&info);
-        }
-        !is_admitted
-    })
-}
-
-fn is_new(header: &mut Header, index: usize) -> bool {
     let is_forwarded = header.is(Mark::Forwarded) || header.is(Mark::Replayed);
     let is_direct = header.code == libc::SI_USER && !header.is(Mark::Admitted);
     if !(is_forwarded || is_direct) || !joined() || is_child_of_vfork() {

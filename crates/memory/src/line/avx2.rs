@@ -1,7 +1,7 @@
 //! The operations on lines with AVX2, where a line is two registers. Ragged lines are packed a word at a time.
 #![allow(unsafe_code, reason = "instructions that only some processors have")]
 
-use super::{BLANK, LINE_SIZE, LINES, Line, of, take};
+use super::{BLANK, LINE_SIZE, LINES, Line, of, single_run, take};
 use crate::PageBytes;
 use std::arch::x86_64::*;
 use std::mem::transmute;
@@ -18,10 +18,9 @@ impl Avx2 {
 }
 
 const WORD: usize = size_of::<u64>();
-type Word = [u8; WORD];
 
 /// For each set of eight bits, the shuffle that brings the bytes picked to the front, and the one that takes them back.
-const SHUFFLES: [(Word, Word); 256] = {
+const SHUFFLES: [([u8; WORD], [u8; WORD]); 256] = {
     const ZERO: u8 = 0x80;
     let mut table = [([ZERO; WORD], [ZERO; WORD]); 256];
     let mut index = 0;
@@ -74,10 +73,12 @@ fn blend_line(to: &Line, from: &Line, bits: u64) -> Line {
     store([blend(0), blend(1)])
 }
 
+/// Shuffles the first word of `bytes`.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn shuffle(word: Word, order: Word) -> Word {
+fn shuffle(bytes: &[u8], order: [u8; WORD]) -> [u8; WORD] {
     let register = |word| _mm_cvtsi64_si128(i64::from_le_bytes(word));
+    let word = *bytes.first_chunk().expect("there is a word");
     _mm_cvtsi128_si64(_mm_shuffle_epi8(register(word), register(order))).to_le_bytes()
 }
 
@@ -114,42 +115,39 @@ operations! {
     }
 
     fn pack(lines: &[Line], bits: &[u64], out: &mut Vec<u8>) {
-        out.reserve(bits.len() * LINE_SIZE);
-        let (start, mut length) = (out.as_mut_ptr(), out.len());
         for (line, &bits) in lines.iter().zip(bits).filter(|(_, bits)| **bits != 0) {
             if bits == u64::MAX {
-                // SAFETY: there is room for every line in whole.
-                unsafe { start.add(length).cast::<Line>().write(*line) };
-                length += LINE_SIZE;
-                continue;
-            }
-            for (word, eight) in line.as_chunks().0.iter().zip(bits.to_le_bytes()) {
-                // SAFETY: as above.
-                unsafe { start.add(length).cast::<Word>().write(shuffle(*word, SHUFFLES[usize::from(eight)].0)) };
-                length += eight.count_ones() as usize;
+                out.extend_from_slice(line);
+            } else if let Some(run) = single_run(bits) {
+                out.extend_from_slice(&line[run]);
+            } else {
+                let (mut packed, mut count) = (BLANK, 0);
+                for (word, eight) in line.chunks_exact(WORD).zip(bits.to_le_bytes()) {
+                    packed[count..][..WORD].copy_from_slice(&shuffle(word, SHUFFLES[usize::from(eight)].0));
+                    count += eight.count_ones() as usize;
+                }
+                out.extend_from_slice(&packed);
+                out.truncate(out.len() - LINE_SIZE + count);
             }
         }
-        // SAFETY: all those bytes have been stored.
-        unsafe { out.set_len(length) };
     }
 
     fn unpack(packed: &[u8], bits: &[u64], lines: &mut Vec<Line>) {
-        let (mut rest, mut padded) = (packed, BLANK);
+        let mut rest = packed;
         for &bits in bits {
-            // The shuffles leave out whatever follows the line's own bytes.
-            let own = if let Some(line) = rest.first_chunk() {
-                line
-            } else {
-                padded[..rest.len()].copy_from_slice(rest);
-                &padded
-            };
-            take(&mut rest, bits);
-            let (line, mut count) = (lines.push_mut(if bits == u64::MAX { *own } else { BLANK }), 0);
+            let own = take(&mut rest, bits);
+            let line = lines.push_mut(own.first_chunk().copied().unwrap_or(BLANK));
             if bits == 0 || bits == u64::MAX {
                 continue;
             }
-            for (word, eight) in line.as_chunks_mut().0.iter_mut().zip(bits.to_le_bytes()) {
-                *word = shuffle(*own[count..].first_chunk().expect("there is a word"), SHUFFLES[usize::from(eight)].1);
+            if let Some(run) = single_run(bits) {
+                line[run].copy_from_slice(own);
+                continue;
+            }
+            let (mut padded, mut count) = (BLANK, 0);
+            padded[..own.len()].copy_from_slice(own);
+            for (word, eight) in line.chunks_exact_mut(WORD).zip(bits.to_le_bytes()) {
+                word.copy_from_slice(&shuffle(&padded[count..], SHUFFLES[usize::from(eight)].1));
                 count += eight.count_ones() as usize;
             }
         }

@@ -64,15 +64,10 @@ operations! {
     }
 
     fn pack(lines: &[Line], bits: &[u64], out: &mut Vec<u8>) {
-        out.reserve(bits.len() * LINE_SIZE);
-        let (start, mut length) = (out.as_mut_ptr(), out.len());
         for (line, &bits) in lines.iter().zip(bits) {
-            // SAFETY: there is room for every line in whole.
-            unsafe { _mm512_storeu_si512(start.add(length).cast(), _mm512_maskz_compress_epi8(bits, load(line))) };
-            length += bits.count_ones() as usize;
+            out.extend_from_slice(&store(_mm512_maskz_compress_epi8(bits, load(line))));
+            out.truncate(out.len() - LINE_SIZE + bits.count_ones() as usize);
         }
-        // SAFETY: all those bytes have been stored.
-        unsafe { out.set_len(length) };
     }
 
     fn unpack(packed: &[u8], bits: &[u64], lines: &mut Vec<Line>) {

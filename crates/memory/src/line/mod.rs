@@ -21,10 +21,8 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod portable;
-mod renew;
 mod store;
 
-pub use renew::Differences;
 pub use store::store;
 
 use crate::{PAGE_SIZE, PageBytes};

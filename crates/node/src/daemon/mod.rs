@@ -9,7 +9,7 @@ use crate::keepalive::Keepalive;
 use crate::launcher::Launcher;
 use crate::net::Network;
 use crate::out_of_band::{Farewell, OutOfBand};
-use crate::plan::{Plan, Standing};
+use crate::plan::Plan;
 use crate::profile::{Profiler, Update};
 use crate::scripts::Scripts;
 use crate::seal::{Lane, random};
@@ -18,9 +18,9 @@ use crate::source::Source;
 use crate::trace::Recorder;
 use crate::workers::{Stop, Workers};
 use lockclock_protocol::call::{Answer, Refusal};
-use lockclock_protocol::job::{Ending, Exit, Mode, Welcome};
-use lockclock_protocol::node::{Event, Node, boot_number, linger};
-use lockclock_protocol::request::{Done, Reply};
+use lockclock_protocol::job::{Exit, Mode, Welcome};
+use lockclock_protocol::node::{Event, Node, linger};
+use lockclock_protocol::request::{Done, Reply, Request};
 use lockclock_protocol::restart::{Chore, Chores, Findings};
 use lockclock_protocol::wire::Peer;
 use lockclock_protocol::{Slot, Time, WorkerId};
@@ -107,12 +107,9 @@ impl<'a> Daemon<'a> {
     ) -> Self {
         let image_path: PathBuf =
             format!("/proc/{}/fd/{}", std::process::id(), image.as_fd().as_raw_fd()).into();
-        let boot = boot_number(u64::from_le_bytes(random()), plan.standing != Standing::Known);
+        let boot = u64::from_le_bytes(random());
         let mut node =
             Node::new(slot, plan.job.clone(), Box::new(image), boot, network.packet_limit(), now());
-        if plan.report {
-            node = node.counting_hops();
-        }
         if let Some(data) = &plan.data {
             node = node.with_disk(data.resume, boot);
         }
@@ -145,7 +142,6 @@ impl<'a> Daemon<'a> {
     pub fn run(&mut self, mut poll: Poll) -> io::Result<()> {
         let mut events = Events::with_capacity(MAX_EVENTS);
         let mut keepalive = Keepalive::start(self.node.heartbeat_interval())?;
-        lockclock_sys::cores::shorten_slice();
         if self.slot == Slot(0) {
             // Those that started earlier have their join requests ready, and would otherwise wait to repeat them.
             (1..self.plan.job.slots()).for_each(|other| self.network.greet(Slot(other), now()));
@@ -153,8 +149,8 @@ impl<'a> Daemon<'a> {
         let mut turned = now();
         loop {
             keepalive.visit(&self.node, &self.network, turned);
-            if let Some(engine) = self.node.engine() {
-                self.network.meet_another(self.plan.job.mode, engine.counters().tokens, turned);
+            if self.node.view().is_some() {
+                self.network.meet_another(turned);
                 let findings = self.chore.take().and_then(|it| self.chores.begin(it, &mut self.node, now()));
                 self.report_chore(findings);
             }
@@ -205,8 +201,7 @@ impl<'a> Daemon<'a> {
 
     /// Returns when there is input, or something is due.
     fn wait(&mut self, poll: &mut Poll, events: &mut Events) -> io::Result<()> {
-        let spin = if self.workers.lend_cores() { Self::spin_on_loan } else { Self::spin };
-        if self.workers.leave_room() && spin(self, poll, events) {
+        if self.workers.leave_room() && self.spin(poll, events) {
             return Ok(());
         }
         self.network.watch()?;
@@ -237,19 +232,6 @@ impl<'a> Daemon<'a> {
         } else {
             self.spinner.spin(if is_stepping || has_plenty { LONG_SPIN } else { SPIN }, has_input)
         }
-    }
-
-    /// The same for as long as a worker lends its core, and no timeout is due.
-    fn spin_on_loan(&mut self, poll: &mut Poll, events: &mut Events) -> bool {
-        let until = Time::earlier(self.node.poll_timeout(), Some(now() + LONG_SPIN));
-        while self.workers.go_to_lender() {
-            let (is_due, polled) = (Some(now()) >= until, poll.poll(events, Some(Duration::ZERO)).is_ok());
-            if self.network.glance() || polled && (is_due || !events.is_empty() || !self.workers.are_quiet())
-            {
-                return true;
-            }
-        }
-        false
     }
 
     fn is_done(&self) -> bool {
@@ -344,6 +326,7 @@ impl<'a> Daemon<'a> {
 
     /// A posted release waits until the next request is read, in case the two can be joined.
     fn receive_requests(&mut self) {
+        let mut posted: Option<(WorkerId, Request)> = None;
         while let Some((worker, request)) = self.workers.receive() {
             trace!("from worker {}: {request:?}", worker.0);
             let request = match request {
@@ -353,6 +336,21 @@ impl<'a> Daemon<'a> {
                     continue;
                 }
             };
+            if posted.as_mut().is_some_and(|(from, last)| *from == worker && last.join(&request)) {
+                continue;
+            }
+            self.pass_on(&mut posted);
+            if request.is_posted() {
+                posted = Some((worker, request));
+            } else {
+                self.node.handle_request(worker, request, self.workers.last_heard());
+            }
+        }
+        self.pass_on(&mut posted);
+    }
+
+    fn pass_on(&mut self, posted: &mut Option<(WorkerId, Request)>) {
+        if let Some((worker, request)) = posted.take() {
             self.node.handle_request(worker, request, self.workers.last_heard());
         }
     }
@@ -427,8 +425,7 @@ impl<'a> Daemon<'a> {
                 }
                 self.workers.send(worker, &reply, time);
             }
-            Event::Served(_) => {}
-            Event::Found(finding) => self.profiler.iter_mut().for_each(|it| it.add_finding(&finding)),
+            Event::Collect(worker) => self.workers.collect(worker),
             Event::Remind { worker, is_urgent } => self.workers.remind(worker, is_urgent),
             Event::Interrupt { worker, is_held } => self.workers.interrupt(worker, is_held),
             Event::Interrupted(sender) => {
@@ -437,10 +434,7 @@ impl<'a> Daemon<'a> {
             }
             Event::Start { worker, start, run } if self.phase == Phase::Running => {
                 let job = self.node.job().clone();
-                if let Standing::Ahead(reason) = &self.plan.standing {
-                    self.complain(reason.clone());
-                    self.node.handle_exit(worker, Exit::Status(Ending::FAILED), now());
-                } else if let Err(error) = self.workers.start(&Welcome { worker, job, start, run }) {
+                if let Err(error) = self.workers.start(&Welcome { worker, job, start, run }) {
                     self.fail_to_start(worker, &error);
                 }
             }
@@ -463,19 +457,13 @@ impl<'a> Daemon<'a> {
                 self.share_scripts();
                 self.workers.stop(match self.plan.job.mode {
                     Mode::Threads => Stop::AfterFlush,
-                    Mode::Ranks(_) => Stop::DeclarersLater,
+                    Mode::Ranks(_) => Stop::AtOnce,
                 });
                 if self.plan.apart {
                     self.farewell.begin(self.slot, &self.node.status(), now());
                 }
             }
-            Event::Finished => {
-                self.phase = Phase::Finished(now());
-                if let Mode::Ranks(_) = self.plan.job.mode {
-                    // Every node has answered the farewell, and had killed its other ranks before that.
-                    self.workers.stop(Stop::AtOnce);
-                }
-            }
+            Event::Finished => self.phase = Phase::Finished(now()),
             Event::Expelled => self.leave("was dropped from the job, having been silent or cut off".into()),
             Event::GaveUp(why) => self.leave(format!("gave up: {why}")),
             Event::Refused(error) => self.leave(format!("gave up: {error}")),
@@ -537,7 +525,6 @@ impl<'a> Daemon<'a> {
                 Order::Stop(ending) => self.stop(ending),
                 Order::Shun(slot) => _ = self.shunned.insert(slot),
                 Order::GiveUp(ending) => self.stop_as(None, ending),
-                Order::ReleaseReserve => self.gauge.release_reserve(),
                 Order::Chore(chore) => self.chore = Some(chore),
                 Order::Signal(signal) => self.workers.forward(signal),
                 Order::Bind(_) | Order::Go => {}

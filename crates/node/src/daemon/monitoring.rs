@@ -137,11 +137,6 @@ impl Daemon<'_> {
         figures.wire = self.network.wire();
         figures.bytes_by_purpose = traffic.by_purpose().map(|(name, bytes)| (name.into(), bytes)).collect();
         figures.counters = self.node.engine().map(|engine| by_name(engine.counters())).unwrap_or_default();
-        let lazy_sections = self.node.engine().map_or(0, |engine| engine.lazy_sections());
-        figures.sections += lazy_sections;
-        figures.counters.insert("lazy_sections".into(), lazy_sections);
-        figures.sequential_hops = self.node.engine().map_or(0, |engine| engine.sequential_hops());
-        figures.counters.insert("protection_changes".into(), self.workers.protection_changes());
         figures.counters.insert("resent_packets".into(), traffic.overhead.resent_packets);
         figures.counters.insert("bare_acks".into(), traffic.overhead.bare_acks);
         figures.counters.insert("detours".into(), traffic.overhead.detours);

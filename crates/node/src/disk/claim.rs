@@ -18,8 +18,6 @@ use std::time::{Duration, Instant};
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 const LOCK_POLL: Duration = Duration::from_millis(20);
 const LOCK: &str = ".lock";
-/// A node's folder has this name, and then its slot.
-pub(super) const NODE_PREFIX: &str = "node-";
 const PRIVATE: Mode = Mode::RUSR.union(Mode::WUSR);
 
 /// Why a job cannot have its folder.

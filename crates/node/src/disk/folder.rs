@@ -1,6 +1,6 @@
 //! A node's folder of `--data`: numbered files, in a folder that it has claimed.
 
-use super::claim::{Claim, FolderError, NODE_PREFIX};
+use super::claim::{Claim, FolderError};
 use lockclock_protocol::Slot;
 use lockclock_protocol::disk::Folder;
 use rustix::fs::OFlags;
@@ -33,7 +33,7 @@ struct Open {
 impl DataFolder {
     /// Locks the folder of `slot` in `data`, if it exists.
     pub fn claim(data: &Path, slot: Slot) -> Result<Self, FolderError> {
-        Ok(Self { claim: Claim::take(data.join(format!("{NODE_PREFIX}{}", slot.0)))?, open: None })
+        Ok(Self { claim: Claim::take(data.join(format!("node-{}", slot.0)))?, open: None })
     }
 
     fn open(&mut self, number: u64, writable: bool) -> io::Result<&mut Open> {

@@ -17,8 +17,6 @@ use std::time::Duration;
 pub const AT_ONCE: [u8; TIMESTAMP_BYTES] = [0; TIMESTAMP_BYTES];
 /// What a packet takes on a wire beside its text, roughly: sealing, UDP, IP and Ethernet.
 const HEADER_BYTES: usize = 80;
-/// A timer's wake-up takes about so long in a virtual machine, so the end of each delay is spent awake.
-const IMMINENT: Duration = Duration::from_micros(25);
 
 struct Held {
     lane: Lane,
@@ -66,7 +64,7 @@ impl DelayLine {
         self.held.insert((u64::from_le_bytes(timestamp), self.received), packet);
     }
 
-    /// Delivers the packets whose time has come.
+    /// Delivers the packets whose time has come, and sets the timer for the next.
     pub fn release(&mut self, mut deliver: impl FnMut(Lane, Slot, &[u8])) {
         let now = emulation::now();
         while let Some(first) = self.held.first_entry().filter(|first| first.key().0 <= now) {
@@ -78,23 +76,11 @@ impl DelayLine {
                 self.held.insert((due, number), Held { is_queued: true, ..packet });
             }
         }
-    }
-
-    fn next_due(&self) -> Option<u64> {
-        self.held.keys().next().map(|&(due, _)| due)
-    }
-
-    /// Whether a packet's time comes so soon that the event loop must keep turning.
-    pub fn is_imminent(&self) -> bool {
-        self.next_due().is_some_and(|due| due <= emulation::now() + IMMINENT.as_nanos() as u64)
-    }
-
-    /// Has the poll return when the next packet is imminent. Call it before each sleep.
-    pub fn set_timer(&mut self) {
-        if let Some(due) = self.next_due().filter(|&due| due != self.timer_due && !self.is_imminent()) {
+        if let Some(&(due, _)) = self.held.keys().next()
+            && due != self.timer_due
+        {
             self.timer_due = due;
-            let it_value =
-                (Duration::from_nanos(due) - IMMINENT).try_into().expect("it is a time of this clock");
+            let it_value = Duration::from_nanos(due).try_into().expect("it is a time of this clock");
             let setting = Itimerspec { it_interval: Timespec::default(), it_value };
             timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &setting).expect("the timer is open");
         }

@@ -20,7 +20,6 @@ use crate::seal::{self, Carrier, Lane, Refusal, Sealer};
 use crate::source::Source;
 use crate::version::Version;
 use delay_line::DelayLine;
-use lockclock_protocol::job::Mode;
 use lockclock_protocol::{Slot, Time};
 use mio::{Interest, Registry, event::Event, unix::SourceFd};
 use serde::{Deserialize, Serialize};
@@ -40,12 +39,6 @@ const MAX_HELD: usize = 64;
 /// Batches of datagrams, and turns of connections, that are read before the node answers any.
 const BATCHES_PER_TURN: usize = 32;
 const READS_PER_TURN: usize = 8;
-/// The nodes that are greeted ahead of need at the start, which in a job of up to 65 is all. Each token that comes adds some,
-/// since it is locks that go from any node to any other.
-const FIRST_MEETINGS: u64 = 32;
-const MEETINGS_PER_TOKEN: u64 = 4;
-/// Ranks have no serial start, and may all ask for one lock at once. Its token would then wait for a handshake at every node.
-const FIRST_MEETINGS_OF_RANKS: u64 = 128;
 /// Ethernet's MTU, assumed where there is no route to ask.
 const COMMON_MTU: usize = 1500;
 
@@ -214,7 +207,6 @@ impl Network {
 
     /// Has the poll announce datagrams, also those that have already come.
     pub fn watch(&mut self) -> io::Result<()> {
-        self.delay_line.iter_mut().for_each(DelayLine::set_timer);
         if std::mem::replace(&mut self.is_watched, true) {
             return Ok(());
         }
@@ -228,21 +220,12 @@ impl Network {
         let inbox = self.inbox.as_mut().expect("receiving does not nest");
         self.udp.receive(inbox);
         self.datagrams_ready = !inbox.is_empty();
-        self.datagrams_ready || self.has_imminent()
-    }
-
-    /// The same for a node that sleeps again so soon that changing the poll would not pay.
-    pub fn glance(&mut self) -> bool {
-        self.due().is_some() || !self.is_watched && self.look()
-    }
-
-    fn has_imminent(&self) -> bool {
-        self.delay_line.as_ref().is_some_and(DelayLine::is_imminent)
+        self.datagrams_ready
     }
 
     /// How soon there is work to do that no event will announce.
     pub fn due(&self) -> Option<Duration> {
-        if self.datagrams_ready || self.listener_ready || self.tcp.has_unread() || self.has_imminent() {
+        if self.datagrams_ready || self.listener_ready || self.tcp.has_unread() {
             Some(Duration::ZERO)
         } else {
             self.udp.has_backlog().then_some(Duration::from_millis(1))
@@ -350,13 +333,10 @@ impl Network {
         }
     }
 
-    /// Greets one more node ahead of need, so that no lock has to wait for that handshake. This node has had so many `tokens`.
-    pub fn meet_another(&mut self, mode: Mode, tokens: u64, now: Time) {
-        let first = if mode == Mode::Threads { FIRST_MEETINGS } else { FIRST_MEETINGS_OF_RANKS };
-        let met = (self.peers.len() / 2 - self.to_meet.len()) as u64;
-        if met < first + MEETINGS_PER_TOKEN * tokens
-            && let Some(peer) =
-                std::iter::from_fn(|| self.to_meet.pop()).find(|&peer| !self.sealer.has_session(peer))
+    /// Greets one more node ahead of need, so that no lock has to wait for that handshake.
+    pub fn meet_another(&mut self, now: Time) {
+        if let Some(peer) =
+            std::iter::from_fn(|| self.to_meet.pop()).find(|&peer| !self.sealer.has_session(peer))
         {
             self.greet(peer, now);
         }

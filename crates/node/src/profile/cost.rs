@@ -18,12 +18,6 @@ pub enum Measure {
     Barrier,
     /// The longest that any member computed, which no network could shorten.
     Span,
-    /// The part of the computing, and of what was charged as imbalance, that was spent waiting for a core.
-    Queued,
-    /// The part of the imbalance that is explained by the last member's having waited longer for a core than the others.
-    Crowding,
-    /// In how many phases a lock was taken.
-    Phases,
     /// Waits for another machine.
     RoundTrips,
     /// What the worker's node sent and received meanwhile.

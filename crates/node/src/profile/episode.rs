@@ -3,7 +3,7 @@
 //! The member that was busy for longest held up the others, so the episode's time goes to whatever that one did. What it
 //! computed beyond the members' mean is imbalance. The time that is left over is the barrier's own.
 
-use super::Measure::{self, Barrier, Bytes, Computing, Crowding, Faults, Imbalance, Passes, Queued, Span};
+use super::Measure::{Barrier, Bytes, Computing, Faults, Imbalance, Passes, Span};
 use super::{Cost, Fault, Kind, Location, Profile};
 use lockclock_protocol::Slot;
 use serde::{Deserialize, Serialize};
@@ -50,8 +50,8 @@ impl Phase {
         readers.max_by_key(|(_, charge)| charge.cost[Faults]).map(|&(location, _)| location)
     }
 
-    fn total(&self, measure: Measure) -> u64 {
-        self.own.cost[measure] + self.others.iter().map(|(_, charge)| charge.cost[measure]).sum::<u64>()
+    fn computing(&self) -> u64 {
+        self.own.cost[Computing] + self.others.iter().map(|(_, charge)| charge.cost[Computing]).sum::<u64>()
     }
 }
 
@@ -64,8 +64,6 @@ pub struct Episode {
     last: (Phase, Location, Slot),
     total_duration: u64,
     total_computing: u64,
-    total_queued: u64,
-    /// The most that a member would have computed with a core to itself.
     most_computing: u64,
     /// `main`'s phase, if nothing but this episode's members runs meanwhile.
     mains: Option<Phase>,
@@ -78,9 +76,8 @@ impl Episode {
             members,
             arrived: 1,
             total_duration: phase.duration,
-            total_computing: phase.total(Computing),
-            total_queued: phase.total(Queued),
-            most_computing: phase.total(Computing) - phase.total(Queued),
+            total_computing: phase.computing(),
+            most_computing: phase.computing(),
             mains: is_whole_job.then(|| Phase { own: Charge::default(), others: Vec::new(), ..phase }),
             last: (phase, location, slot),
         }
@@ -90,7 +87,6 @@ impl Episode {
         self.arrived += other.arrived;
         self.total_duration += other.total_duration;
         self.total_computing += other.total_computing;
-        self.total_queued += other.total_queued;
         self.most_computing = self.most_computing.max(other.most_computing);
         self.mains = self.mains.take().or(other.mains);
         if other.last.0.busy > self.last.0.busy {
@@ -110,13 +106,11 @@ impl Episode {
             Some(mains) => (mains.duration, mains.bytes, mains.pushed),
             None => (self.total_duration / arrived, phase.bytes, None),
         };
-        let excess = phase.total(Computing).saturating_sub(self.total_computing / arrived);
-        let crowding = phase.total(Queued).saturating_sub(self.total_queued / arrived);
+        let excess = phase.computing().saturating_sub(self.total_computing / arrived);
         let Phase { mut own, others, busy, .. } = phase;
         let imbalance = excess.min(own.cost[Computing]);
         own.cost[Computing] -= imbalance;
         own.cost[Imbalance] += imbalance;
-        own.cost[Crowding] = crowding.min(imbalance);
         own.cost[Barrier] = duration.saturating_sub(busy);
         own.cost[Span] = self.most_computing;
         own.cost[Bytes] =
@@ -130,8 +124,7 @@ impl Episode {
             }
             profile.row(reader).of_job[Passes] += 1;
         }
-        profile.work += self.total_computing - self.total_queued;
-        profile.queued += self.total_queued;
+        profile.work += self.total_computing;
         *profile.row(location).laggards.entry(slot).or_default() += imbalance;
         for (location, Charge { cost, fault }) in others.into_iter().chain([(location, own)]) {
             let row = profile.row(location);
@@ -169,15 +162,5 @@ mod tests {
         let row = &profile.rows[&LOCATION];
         assert_eq!([Computing, Imbalance, Faults, Barrier].map(|it| row.of_job[it]), [20, 10, 60, 10]);
         assert_eq!((profile.work, row.laggards[&Slot(1)]), (40, 10));
-    }
-
-    #[test]
-    fn waiting_for_a_core_is_no_work_and_explains_an_imbalance() {
-        let mut crowded = Phase { duration: 100, busy: 90, ..Phase::default() };
-        (crowded.own.cost[Computing], crowded.own.cost[Queued]) = (90, 60);
-        let mut profile = member(0, 30, 0);
-        profile.add_arrivals(7, Episode::new(crowded, LOCATION, Slot(1), 2, false));
-        assert_eq!([Imbalance, Crowding, Span].map(|it| profile.rows[&LOCATION].of_job[it]), [30, 30, 30]);
-        assert_eq!((profile.work, profile.queued), (60, 60));
     }
 }

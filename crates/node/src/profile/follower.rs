@@ -3,7 +3,6 @@
 //! A phase ends at a barrier or with its worker. One of `main`'s also ends when `main` ceases or begins to be alone. A
 //! phase that ends at no barrier is an episode with one member.
 
-use super::cores::{CoreTimes, Queueing};
 use super::episode::{Episode, Phase};
 use super::{BULK, Fault, Kind, Location, Measure, Profile};
 use lockclock_protocol::job::Mode;
@@ -46,7 +45,6 @@ pub struct Follower {
     latest: Option<(u64, u32, Option<Site>)>,
     /// Where `main` last read in bulk while it was alone, and the most bytes that it has fetched there.
     reading: Option<(Location, u64)>,
-    queueing: Queueing,
     phase: Phase,
 }
 
@@ -66,13 +64,8 @@ impl Follower {
             regions: Vec::new(),
             is_forking: false,
             latest: None,
-            queueing: Queueing::default(),
             phase: Phase::default(),
         }
-    }
-
-    pub fn handle_core_times(&mut self, times: CoreTimes, now: u64) {
-        self.queueing.handle_reading(times, now, self.since.0);
     }
 
     pub fn handle_mark(&mut self, mark: &Mark, profile: &mut Profile) {
@@ -121,7 +114,6 @@ impl Follower {
     fn advance(&mut self, now: (u64, Flow), profile: &mut Profile) {
         let (then, flow) = std::mem::replace(&mut self.since, now);
         let time = now.0.saturating_sub(then);
-        let queued = self.queueing.take(then, time);
         let (sent, received) =
             (now.1.sent.saturating_sub(flow.sent), now.1.received.saturating_sub(flow.received));
         if self.is_paused && self.worker == WorkerId(0) {
@@ -144,7 +136,7 @@ impl Follower {
         {
             profile.row(location).held += time;
         }
-        self.charge(time, queued, sent + received);
+        self.charge(time, sent + received);
         // Pages that are read again and again come with barriers, and no longer fault. Halos flow both ways.
         if let (State::Barrier { .. }, Some((reader, bytes))) = (self.state, self.reading)
             && (bytes / 2..bytes * 2).contains(&received.saturating_sub(sent))
@@ -153,7 +145,7 @@ impl Follower {
         }
     }
 
-    fn charge(&mut self, time: u64, queued: u64, bytes: u64) {
+    fn charge(&mut self, time: u64, bytes: u64) {
         let (location, measure) = self.account();
         self.phase.duration += time;
         self.phase.bytes += bytes;
@@ -168,9 +160,6 @@ impl Follower {
             return;
         }
         charge.cost[measure] += time;
-        if measure == Measure::Computing {
-            charge.cost[Measure::Queued] += queued;
-        }
         charge.cost[Measure::Bytes] += bytes;
         if let State::ReadFault(address) | State::WriteFault(address) = self.state {
             // The clock is as good as dice for this.
@@ -218,9 +207,8 @@ impl Follower {
             (State::Acquire(lock), State::InSection(count)) if count as usize > self.holds.len() => {
                 let location = Location { kind: Kind::Call, site: self.site };
                 self.holds.push((lock, location));
-                let cost = &mut self.phase.charge(Some(location)).cost;
-                (cost[Measure::Passes], cost[Measure::Phases]) = (cost[Measure::Passes] + 1, 1);
-                profile.row(location).add_lock(lock);
+                self.phase.charge(Some(location)).cost[Measure::Passes] += 1;
+                profile.row(location).lock.get_or_insert(lock);
             }
             (State::Unlock(lock), _) => self.holds.retain(|held| held.0 != lock),
             _ => {}

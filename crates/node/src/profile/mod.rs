@@ -5,13 +5,11 @@
 //! clocks are compared. A node settles the episodes whose members are all its own, and passes on the rest to be
 //! [merged](Profile::merge) with other nodes' parts of them.
 
-mod cores;
 mod cost;
 mod episode;
 mod follower;
 mod row;
 
-pub use cores::CoreTimes;
 pub use cost::{Cost, Measure};
 pub use row::{Fault, Kind, Location, Row};
 
@@ -20,13 +18,11 @@ use crate::trace::Sample;
 use episode::Episode;
 use follower::Follower;
 use lockclock_protocol::job::Mode;
-use lockclock_protocol::wire::Finding;
 use lockclock_protocol::{Slot, WorkerId};
 use lockclock_sys::channel::{Change, Flow, Site, State};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 /// With more bytes than this, a pass waits for them and not only for round trips.
 pub const BULK: u64 = 256 << 10;
@@ -36,21 +32,14 @@ const UPDATE_GAP: u64 = 100_000_000;
 const MAX_UNSETTLED: usize = 1 << 16;
 /// Allocations that are remembered. Further ones have no name.
 const MAX_ALLOCATIONS: usize = 1 << 16;
-/// Races in one update, and those of them that have the same sites and are as certain. Further ones are dropped.
-const MAX_RACES: usize = 256;
-const MAX_LIKE_RACES: usize = 8;
 
 /// Where some workers' time went. Times are in nanoseconds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Profile {
     /// The sums for each location.
     pub rows: FxHashMap<Location, Row>,
-    /// All that all workers have computed, and for how long they have waited for a core besides.
+    /// All that all workers have computed.
     pub work: u64,
-    /// See [`Self::work`].
-    pub queued: u64,
-    /// How long a core of each node takes over the same work.
-    pub paces: BTreeMap<Slot, u64>,
     /// The time during which `main` had threads that it had not yet joined, other than OpenMP's.
     pub threaded: u64,
     /// The part of that in which `main` did not wait for them.
@@ -61,8 +50,6 @@ pub struct Profile {
     pub files: BTreeMap<u32, String>,
     /// By its start, the end of the latest allocation there, and the locations that asked for it.
     pub allocations: BTreeMap<u64, (u64, [Option<Site>; 2])>,
-    /// With `--check`.
-    pub findings: Vec<Finding>,
     unsettled: FxHashMap<u64, Episode>,
 }
 
@@ -70,13 +57,10 @@ impl Profile {
     /// Adds another node's profile, or a later one.
     pub fn merge(&mut self, other: Self) {
         self.work += other.work;
-        self.queued += other.queued;
-        self.paces.extend(other.paces);
         self.threaded += other.threaded;
         self.main_threaded += other.main_threaded;
         self.threads = self.threads.max(other.threads);
         self.files.extend(other.files);
-        self.findings.extend(other.findings);
         other
             .allocations
             .into_iter()
@@ -91,12 +75,6 @@ impl Profile {
     /// Charges the episodes of which some members have not been heard from.
     pub fn settle_all(&mut self) {
         std::mem::take(&mut self.unsettled).into_values().for_each(|episode| episode.settle(self));
-    }
-
-    /// The latest allocation that has this address, and the locations that asked for it.
-    pub fn allocation_at(&self, address: u64) -> Option<(Range<u64>, [Option<Site>; 2])> {
-        let (&start, &(end, sites)) = self.allocations.range(..=address).next_back()?;
-        (address < end).then_some((start..end, sites))
     }
 
     fn row(&mut self, location: Location) -> &mut Row {
@@ -152,14 +130,14 @@ pub(crate) struct Profiler {
 impl Profiler {
     pub fn new(slot: Slot, plan: &Plan, source: u64) -> Self {
         let incarnation = u64::from_le_bytes(*plan.identity.first_chunk().expect("a hash is longer"));
-        let profile = Profile { paces: [(slot, cores::pace())].into(), ..Profile::default() };
+        let (followers, profile) = Default::default();
         Self {
             slot,
             mode: plan.job.mode,
             incarnation,
             source,
             updates: 0,
-            followers: FxHashMap::default(),
+            followers,
             profile,
             now: Default::default(),
             due: 0,
@@ -168,12 +146,6 @@ impl Profiler {
 
     pub fn add(&mut self, sample: &Sample) {
         self.now = (sample.time, sample.flow);
-        for (worker, times) in &sample.core_times {
-            self.followers
-                .get_mut(worker)
-                .into_iter()
-                .for_each(|it| it.handle_core_times(*times, sample.time));
-        }
         for (worker, marks) in &sample.marks {
             let new = || Follower::new(*worker, self.slot, self.mode, self.incarnation);
             let follower = self.followers.entry(*worker).or_insert_with(new);
@@ -181,17 +153,6 @@ impl Profiler {
             if marks.last().is_some_and(|mark| matches!(mark.change, Change::State(State::Ended, _))) {
                 self.followers.remove(worker);
             }
-        }
-    }
-
-    pub fn add_finding(&mut self, finding: &Finding) {
-        let findings = &mut self.profile.findings;
-        let kind = |it: &Finding| {
-            if let Finding::Race(race) = it { Some((race.sites(), race.certainty())) } else { None }
-        };
-        let like = findings.iter().filter(|it| kind(it) == kind(finding)).count();
-        if kind(finding).is_none() || findings.len() < MAX_RACES && like < MAX_LIKE_RACES {
-            findings.push(finding.clone());
         }
     }
 

@@ -66,8 +66,6 @@ pub struct Row {
     pub laggards: BTreeMap<Slot, u64>,
     /// The first lock that was taken here.
     pub lock: Option<u64>,
-    /// Whether others were too.
-    pub has_many_locks: bool,
     /// How long all workers together held the locks that they took here.
     pub held: u64,
     /// Whether the program allocates memory here.
@@ -81,14 +79,9 @@ impl Row {
         self.of_workers.add(&other.of_workers, 1);
         other.faults.into_iter().for_each(|(fault, time)| self.add_faults(fault, time));
         other.laggards.into_iter().for_each(|(slot, time)| *self.laggards.entry(slot).or_default() += time);
-        self.has_many_locks |= other.has_many_locks;
-        other.lock.into_iter().for_each(|lock| self.add_lock(lock));
+        self.lock = self.lock.or(other.lock);
         self.held += other.held;
         self.allocates |= other.allocates;
-    }
-
-    pub(super) fn add_lock(&mut self, lock: u64) {
-        self.has_many_locks |= *self.lock.get_or_insert(lock) != lock;
     }
 
     pub(super) fn add_faults(&mut self, mut fault: Fault, time: u64) {

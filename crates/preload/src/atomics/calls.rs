@@ -2,8 +2,7 @@
 
 use super::foresight::{Caller, show_caller};
 use super::operations::{self, Order};
-use lockclock_protocol::call::Operation;
-use lockclock_sys::word::Word;
+use super::word::Word;
 
 /// Defines a function that is given its return address as `site`, in the register after its own arguments.
 macro_rules! with_site {
@@ -35,10 +34,10 @@ macro_rules! sized {
             }
 
             #[inline(always)]
-            unsafe fn update(word: usize, order: Order, site: usize, operation: Operation) -> $type {
+            unsafe fn update(word: usize, order: Order, site: usize, change: impl Fn($type) -> Option<$type> + Copy) -> $type {
                 // SAFETY: the program asks for this update.
                 let word = unsafe { Word::new(word, $bytes) };
-                operations::update(word, order, site, operation) as $type
+                operations::update(word, order, site, move |old| change(old as $type).map(u128::from)) as $type
             }
 
             with_site!(
@@ -46,7 +45,7 @@ macro_rules! sized {
                 $swaps_register,
                 |word: usize, expected: *mut $type, value: $type, order: Order; site| -> bool {
                     let wanted = expected.read_unaligned();
-                    let found = update(word, order, site, Operation::CompareSwap { expected: wanted.into(), new: value.into() });
+                    let found = update(word, order, site, move |old| (old == wanted).then_some(value));
                     if found != wanted {
                         expected.write_unaligned(found);
                     }
@@ -59,13 +58,13 @@ macro_rules! sized {
             with_site!(concat!("__atomic_store_", $bytes), $register, |word: usize, value: $type, order: Order; site| -> () {
                 operations::store(Word::new(word, $bytes), value.into(), order, site)
             });
-            sized!(@update $bytes, $type, $register, "exchange", Operation::swap, old);
-            sized!(@both $bytes, $type, $register, "add", Operation::Add);
-            sized!(@both $bytes, $type, $register, "sub", |value| Operation::Add(value.wrapping_neg()));
-            sized!(@both $bytes, $type, $register, "and", |value| Operation::bitwise(|old| old & value));
-            sized!(@both $bytes, $type, $register, "or", |value| Operation::bitwise(|old| old | value));
-            sized!(@both $bytes, $type, $register, "xor", |value| Operation::bitwise(|old| old ^ value));
-            sized!(@both $bytes, $type, $register, "nand", |value| Operation::bitwise(|old| !(old & value)));
+            sized!(@update $bytes, $type, $register, "exchange", |_old, value| value, old);
+            sized!(@both $bytes, $type, $register, "add", <$type>::wrapping_add);
+            sized!(@both $bytes, $type, $register, "sub", <$type>::wrapping_sub);
+            sized!(@both $bytes, $type, $register, "and", |old, value| old & value);
+            sized!(@both $bytes, $type, $register, "or", |old, value| old | value);
+            sized!(@both $bytes, $type, $register, "xor", |old, value| old ^ value);
+            sized!(@both $bytes, $type, $register, "nand", |old, value| !(old & value));
         };
     )*};
     (@both $bytes:literal, $type:ty, $register:literal, $name:literal, $operation:expr) => {
@@ -74,10 +73,9 @@ macro_rules! sized {
     };
     (@update $bytes:literal, $type:ty, $register:literal, $name:expr, $operation:expr, $result:ident) => {
         with_site!(concat!("__atomic_", $name, "_", $bytes), $register, |word: usize, value: $type, order: Order; site| -> $type {
-            const OPERATION: fn(u128) -> Operation = $operation;
-            let operation = OPERATION(value.into());
-            let old = update(word, order, site, operation);
-            sized!(@choose $result, old, operation.apply(old.into()).map_or(old, |new| new as $type))
+            const OPERATION: fn($type, $type) -> $type = $operation;
+            let old = update(word, order, site, move |old| Some(OPERATION(old, value)));
+            sized!(@choose $result, old, OPERATION(old, value))
         });
     };
     (@choose old, $old:expr, $new:expr) => { $old };
@@ -95,7 +93,7 @@ sized! {
 /// Sets or clears an `atomic_flag`, and tells whether it was set.
 unsafe fn swap_flag(flag: usize, value: bool, order: Order, site: usize) -> bool {
     // SAFETY: the program asks for this update.
-    operations::update(unsafe { Word::new(flag, 1) }, order, site, Operation::swap(value.into())) != 0
+    operations::update(unsafe { Word::new(flag, 1) }, order, site, move |_| Some(value.into())) != 0
 }
 
 with_site!("atomic_flag_test_and_set", "rsi", |flag: usize; site| -> bool { swap_flag(flag, true, Order::SEQ_CST, site) });
@@ -109,7 +107,7 @@ with_site!("atomic_flag_clear_explicit", "rdx", |flag: usize, order: Order; site
 
 #[unsafe(naked)]
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn atomic_thread_fence(order: Order) {
+unsafe extern "C" fn atomic_thread_fence(order: Order) {
     extern "C" fn fence(caller: &Caller, order: Order) {
         operations::fence(order, caller);
     }

@@ -1,5 +1,6 @@
 //! Names an atomic instruction in an inner loop. That makes a job thousands of times slower, so that it looks hung.
 
+use super::kept::Effect;
 use super::source::place_of;
 use crate::base::commons::{Place, Record};
 use crate::base::context::{Solo, me};
@@ -10,8 +11,6 @@ use std::time::Duration;
 
 /// A thread crawls if for so long it has spent all but this share of its time on atomic instructions, and has made so many.
 const SPELL: Duration = Duration::from_secs(10);
-/// One that is quicker has waited for no other node.
-const SLOW: Duration = Duration::from_micros(20);
 const SHARE_LEFT: u32 = 10;
 const LEAST_INSTRUCTIONS: u32 = 2000;
 
@@ -28,18 +27,13 @@ struct Spell {
 
 static LATEST: Solo<Spell> = Solo::new();
 
-/// Runs the work of the instruction at `site`, which says whether it counts. One that only finds a lock taken is a wait.
-pub fn time<T>(site: usize, work: impl FnOnce() -> (T, bool)) -> T {
+/// Runs the work of the instruction at `site`. One that only finds a lock taken is a wait, and does not count.
+pub fn time(site: usize, work: impl FnOnce() -> Effect) {
     let began = clock::now();
-    let (result, counts) = work();
-    let ended = clock::now();
-    if counts && ended.saturating_sub(began) >= SLOW {
-        LATEST.with(|spell| spell.add(site, began, ended)).into_iter().for_each(warn);
+    if work() == Effect::Unchanged {
+        return;
     }
-    result
-}
-
-fn warn(worst: usize) {
+    let Some(worst) = LATEST.with(|spell| spell.add(site, began, clock::now())) else { return };
     if !HAS_WARNED.glance_at(|&has| has) && !HAS_WARNED.with(|has| std::mem::replace(has, true)) {
         runtime::warn(format_args!(
             "{} has done little but atomic instructions for {SPELL:?}, most of all at {}. Each takes round trips between \

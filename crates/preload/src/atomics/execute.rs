@@ -2,10 +2,9 @@
 //!
 //! The processor itself runs the same operation at the same width, so every result and flag is its own.
 
+use super::word::Word;
 use iced_x86::{Instruction, Mnemonic, OpKind, Register};
 use libc::*;
-use lockclock_protocol::call::Operation;
-use lockclock_sys::word::Word;
 use std::arch::asm;
 
 /// Carry, parity, half carry, zero, sign and overflow.
@@ -77,59 +76,6 @@ impl Registers<'_> {
         let compares =
             matches!(instruction.mnemonic(), Mnemonic::Cmpxchg | Mnemonic::Cmpxchg8b | Mnemonic::Cmpxchg16b);
         !compares || self.0[REG_EFL as usize] as u64 & ZERO_FLAG != 0
-    }
-
-    /// Has `access` do the instruction's work on its word, and then sets the registers as that would have. False if `access` declines.
-    pub fn execute_by(
-        &mut self,
-        instruction: &Instruction,
-        access: impl Fn(Operation) -> Option<u128>,
-    ) -> bool {
-        let make = |operation| match operation {
-            Some(operation) => access(operation),
-            None => {
-                let mut expected = access(Operation::Load)?;
-                loop {
-                    let found = access(Operation::CompareSwap {
-                        expected,
-                        new: self.result_for(instruction, expected),
-                    })?;
-                    if std::mem::replace(&mut expected, found) == found {
-                        break Some(found);
-                    }
-                }
-            }
-        };
-        let Some(mut found) = make(self.operation_of(instruction)) else { return false };
-        // SAFETY: it is private, as wide as any operand, and aligned.
-        unsafe { self.execute(instruction, (&raw mut found).expose_provenance()) };
-        true
-    }
-
-    /// What an instruction would leave in a word that held `old`.
-    fn result_for(&self, instruction: &Instruction, mut old: u128) -> u128 {
-        // SAFETY: as above, and the registers are a copy.
-        unsafe { Registers(&mut { *self.0 }).execute(instruction, (&raw mut old).expose_provenance()) };
-        old
-    }
-
-    /// `None` for a negation, which is no sum and mixes its bits.
-    fn operation_of(&self, instruction: &Instruction) -> Option<Operation> {
-        use Mnemonic::*;
-        let bits = 8 * instruction.memory_size().size() as u32;
-        let low = |register, bits: u32| u128::from(self.get(register)) & ((1 << bits) - 1);
-        let expected = match instruction.mnemonic() {
-            Neg => return None,
-            Add | Adc | Sub | Sbb | Xadd | Inc | Dec => {
-                return Some(Operation::Add(self.result_for(instruction, 0)));
-            }
-            Cmpxchg => low(Register::RAX, bits),
-            Cmpxchg8b | Cmpxchg16b => {
-                low(Register::RDX, bits / 2) << (bits / 2) | low(Register::RAX, bits / 2)
-            }
-            _ => return Some(Operation::bitwise(|old| self.result_for(instruction, old))),
-        };
-        Some(Operation::CompareSwap { expected, new: self.result_for(instruction, expected) })
     }
 
     unsafe fn operate(&mut self, instruction: &Instruction, word: usize) {

@@ -12,7 +12,7 @@ const WIDEST_STORE: u64 = 64;
 #[repr(C)]
 pub struct Caller {
     pub(super) kept: [u64; KEPT.len()],
-    pub next: usize,
+    pub(super) next: usize,
 }
 
 /// The body of a naked function, which calls another with its [`Caller`] and its first argument.
@@ -52,24 +52,17 @@ struct Known {
 
 impl Caller {
     /// Its stack pointer.
-    pub fn stack(&self) -> usize {
+    pub(super) fn stack(&self) -> usize {
         std::ptr::from_ref(self).addr() + size_of::<Self>()
-    }
-
-    /// The registers that outlast a call.
-    pub fn outlasting() -> impl Iterator<Item = Register> {
-        KEPT.into_iter().chain([Register::RSP])
-    }
-
-    /// Those, with their values.
-    pub fn registers(&self) -> impl Iterator<Item = (Register, u64)> {
-        Self::outlasting().zip(self.kept.into_iter().chain([self.stack() as u64]))
     }
 
     /// Whether it uses shared memory before its next branch or call, as far as moves and sums tell.
     pub fn will_use_shared_memory(&self) -> bool {
         let (mut known, mut factory) = (Known::default(), InstructionInfoFactory::new());
-        self.registers().for_each(|(register, value)| known.values[register.number()] = Some(value));
+        KEPT.iter()
+            .zip(self.kept)
+            .for_each(|(register, value)| known.values[register.number()] = Some(value));
+        known.values[Register::RSP.number()] = Some(self.stack() as u64);
         // SAFETY: the decoder reads no further than the instructions that are about to be run.
         let code = unsafe { bytes(self.next..self.next + PAGE_SIZE) };
         let is_straight = |instruction: &Instruction| instruction.flow_control() == FlowControl::Next;

@@ -8,7 +8,7 @@
 //! Waiters are counted too, so that a wake can say how many it has woken. One that leaves for another reason may take the place of one that is
 //! woken, but then both return.
 
-use super::{operations, order_writes, publish, refresh};
+use super::{order_writes, publish, refresh};
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::Solo;
 use crate::base::patience::deadline;
@@ -20,7 +20,6 @@ use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::{CondId, LockId};
-use lockclock_sys::word::Word;
 use rustc_hash::FxBuildHasher;
 use rustix::io::Errno;
 use std::hash::BuildHasher;
@@ -121,7 +120,7 @@ fn wait(word: usize, expected: u32, deadline: Option<Deadline>) -> Result<usize,
     with_bucket(word, |lock| {
         refresh();
         // SAFETY: the word is the caller's.
-        if operations::load(unsafe { Word::new(word, size_of::<u32>()) }) != expected.into() {
+        if unsafe { (word as *const u32).read_volatile() } != expected {
             return Err(Errno::AGAIN);
         }
         let until = deadline.filter(|it| it.left() < LONGEST_WAIT).unwrap_or(Deadline::after(LONGEST_WAIT));

@@ -5,14 +5,14 @@
 
 use super::calls::with_site;
 use super::operations::{self, Order};
+use super::word::Word;
 use super::{is_jobs, is_worker, lock_of, publish, ranks, with_word};
 use crate::base::context::ACTIVE;
 use crate::base::interposers::interposers;
 use crate::base::layout;
 use crate::synchronisation::insist;
 use lockclock::runtime;
-use lockclock_protocol::call::{Call, Operation};
-use lockclock_sys::word::Word;
+use lockclock_protocol::call::Call;
 use std::ptr::null;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
 use std::sync::atomic::AtomicBool;
@@ -125,7 +125,7 @@ with_site!("__atomic_store", "r8", |size: usize, object: *mut u8, value: *const 
 with_site!("__atomic_exchange", "r9", |size: usize, object: *mut u8, value: *const u8, result: *mut u8, order: Order; site| -> () {
     if let Some(word) = as_word(object, size) {
         let value = get(value, size);
-        return put(result, size, operations::update(word, order, site, Operation::swap(value)));
+        return put(result, size, operations::update(word, order, site, move |_| Some(value)));
     }
     giving(result, size, |result| {
         result.copy_from(value, size);
@@ -137,7 +137,7 @@ with_site!("__atomic_exchange", "r9", |size: usize, object: *mut u8, value: *con
 with_site!("__atomic_compare_exchange", "r9", |size: usize, object: *mut u8, expected: *mut u8, value: *const u8, order: Order; site| -> bool {
     if let Some(word) = as_word(object, size) {
         let (wanted, value) = (get(expected, size), get(value, size));
-        let found = operations::update(word, order, site, Operation::CompareSwap { expected: wanted, new: value });
+        let found = operations::update(word, order, site, move |old| (old == wanted).then_some(value));
         if found != wanted {
             put(expected, size, found);
         }

@@ -9,7 +9,7 @@
 
 pub mod asymmetric;
 mod calls;
-pub mod code;
+mod code;
 mod crawling;
 mod doubtful;
 mod execute;
@@ -26,19 +26,16 @@ mod source;
 pub mod spinning;
 mod threads;
 mod ticks;
-pub mod tokens;
 pub mod unblocking;
+mod word;
 
-pub use calls::atomic_thread_fence;
-pub use lockclock_sys::word::Word;
-pub use operations::{Order, relaxed, store, update};
 pub use sites::{Found, is_libatomics};
-pub use threads::is_contested;
 
 use crate::base::context::{in_program, is_child, me};
+use crate::base::stack::is_still_private;
 use crate::base::{commons, iostreams, layout};
-use crate::services::{output, stacks, thread_locals};
-use crate::synchronisation::{self, locked, off_shared_stack};
+use crate::services::{output, thread_locals};
+use crate::synchronisation::{self, locked};
 use execute::Registers;
 use iced_x86::{Instruction, Register};
 use libc::{REG_RIP, ucontext_t};
@@ -47,6 +44,7 @@ use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use scan::Kind;
+use word::Word;
 
 /// More than nearly any function keeps on its stack.
 const FRAME_BYTES: usize = 64 << 10;
@@ -84,39 +82,25 @@ pub fn serve(context: &mut ucontext_t) -> bool {
 fn perform(instruction: &Instruction, kind: Kind, registers: &mut Registers) {
     // SAFETY: the program was about to execute it.
     let word = unsafe { registers.word_of(instruction) };
-    crate::moments::before_atomic(word.address(), true);
     if let Some(count) = stand_in_for_count(word) {
         let mut stand_in = [count; Word::WIDEST / size_of::<i32>()];
         // SAFETY: it is private, and as wide as any operand.
         unsafe { registers.execute(instruction, stand_in.as_mut_ptr().expose_provenance()) };
         return;
     }
-    let is_contested = threads::is_contested(word.address());
-    let by_token = |operation| {
-        tokens::take_shortcut(word, operation)
-            .or_else(|| tokens::access(word, operation, instruction.ip() as usize))
-    };
-    if !(is_contested && registers.execute_by(instruction, by_token)) {
-        // SAFETY: the program was about to do just this.
-        let mut execute = || unsafe { registers.execute(instruction, word.address()) };
-        if is_contested {
-            return threads::update(
-                word,
-                instruction.ip() as usize,
-                kind == Kind::FloatingUpdate,
-                &mut execute,
-            );
-        }
-        execute();
+    // SAFETY: the program was about to do just this.
+    let mut execute = || unsafe { registers.execute(instruction, word.address()) };
+    if threads::is_contested(word.address()) {
+        return threads::update(word, instruction.ip() as usize, kind == Kind::FloatingUpdate, &mut execute);
     }
+    execute();
     if is_handwritten_fence(instruction, registers, word.address()) && threads::has_company() {
         order_writes();
     }
 }
 
-#[inline(always)]
 fn stand_in_for_count(word: Word) -> Option<i32> {
-    iostreams::stand_in_for_count(word.address(), is_worker)
+    is_worker().then(|| iostreams::stand_in_for_count(word.address())).flatten()
 }
 
 /// A locked instruction on a private variable of the function's own can have no other purpose.
@@ -138,7 +122,7 @@ fn is_jobs(word: usize) -> bool {
         // SAFETY: the program was about to use the word.
         unsafe { (word as *const u8).read_volatile() };
     }
-    is_worker() && stacks::is_shared_word(word)
+    is_worker() && runtime::is_shared(word) && !is_still_private(word)
 }
 
 /// Atomics of different widths that overlap take the same lock. Its address is odd, so that it is not the name of a mutex that lies beside the word.
@@ -147,6 +131,11 @@ fn lock_of(word: usize) -> LockId {
         return runs::lock();
     }
     LockId(Address((word / Word::WIDEST * Word::WIDEST + 1) as u64))
+}
+
+/// Runs `work` for one of the program's calls. Frames on a shared stack would count as written under a word's lock.
+fn off_shared_stack<T>(work: impl FnOnce() -> T) -> T {
+    runtime::holding_handlers(move || runtime::on_private_stack(work))
 }
 
 /// Publishes, and runs `work` under the lock of a shared word. Handlers use atomics too, so none runs meanwhile.
@@ -177,12 +166,8 @@ fn order_writes() {
 
 /// Shows this thread what others have published. Its own publication may not, since it may have nothing to send.
 fn refresh() {
-    refresh_by(Call::Alive(me()));
-}
-
-fn refresh_by(call: Call) {
     thread_locals::give_back();
-    let _ = runtime::call(call);
+    let _ = runtime::call(Call::Alive(me()));
 }
 
 /// Whether the caller is in a section of the program's, no part of which may outlive its death.

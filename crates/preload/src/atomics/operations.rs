@@ -1,24 +1,20 @@
 //! The atomic operations of marked code: [`load`], [`store`], [`update`] and [`fence`].
 //!
-//! A thread's shared words go by [`tokens`]. Ranks, strict jobs and jobs that outlive their workers have none, and nor has a word that
-//! lies on two pages.
-//!
-//! Why that is safe. Such a word is changed only under its lock, and that is published while all other workers stand still, who then give
-//! up their stale pages. So a plain load finds the latest value, and all that was written before it. Either way every operation is
-//! sequentially consistent, whichever order it names, and the weak fences that compilers leave out are not missed.
+//! Why it is safe. A shared word is changed only under its lock, and that is published while all other workers stand still, who then give
+//! up their stale pages. So a plain load finds the latest value, and all that was written before it. Every operation is thus sequentially
+//! consistent, whichever order it names, and the weak fences that compilers leave out are not missed.
 //!
 //! A compare-and-swap that finds another value is just such a load. An update that would leave the word as it is publishes, and then
 //! counts as made at a load that still finds the value. Whoever changes the word next is shown that publication, and so is whoever sees the
 //! change. Neither takes the lock or interrupts anybody, so those who wait for a spin lock do not hold its owner up.
 
 use super::foresight::Caller;
-use super::{kept, off_shared_stack, ranks, spinning, threads, tokens};
+use super::word::Word;
+use super::{kept, off_shared_stack, ranks, spinning, threads};
 use crate::base::context::ACTIVE;
-use crate::{moments, synchronisation};
+use crate::synchronisation;
 use libc::c_int;
 use lockclock::runtime;
-use lockclock_protocol::call::Operation;
-use lockclock_sys::word::Word;
 use std::sync::atomic;
 
 /// A memory order, as C numbers them.
@@ -35,38 +31,26 @@ impl Order {
 
 #[inline(always)]
 pub fn load(word: Word) -> u128 {
-    moments::before_atomic(word.address(), false);
-    spinning::note_atomic_load();
-    tokens::take_shortcut(word, Operation::Load).unwrap_or_else(|| load_without_shortcut(word))
-}
-
-#[inline(never)]
-fn load_without_shortcut(word: Word) -> u128 {
-    if !is_contested(word) {
-        let may_tear = word.needs_update_to_load() && !runtime::is_shared(word.address());
-        return if may_tear { word.update(Some) } else { word.load() };
-    } else if !ACTIVE.get() {
+    if ACTIVE.get() {
+        spinning::note_atomic_load();
+        kept::note_load();
+    } else if runtime::is_shared(word.address()) {
         return ranks::load(word);
     }
-    tokens::access(word, Operation::Load, 0).unwrap_or_else(|| {
-        kept::note_load();
-        word.load()
-    })
+    word.load()
 }
 
 /// For the call that returns to `site`.
 #[inline(always)]
 pub fn store(word: Word, value: u128, order: Order, site: usize) {
-    moments::before_atomic(word.address(), true);
-    if tokens::take_shortcut(word, Operation::Store(value)).is_some() {
-    } else if !is_contested(word) {
+    if !is_contested(word) {
         word.store(value);
-        fence_locally(order);
-    } else if order == Order::VOLATILE && super::is_in_discardable_section() {
-        store_in_section(word, value);
-    } else {
-        update_shared(word, order, site, Operation::Store(value));
+        return fence_locally(order);
     }
+    if order == Order::VOLATILE && super::is_in_discardable_section() {
+        return store_in_section(word, value);
+    }
+    update(word, order, site, move |_| Some(value));
 }
 
 /// An atomic's change is saved at once, but this store must not outlive its holder. It is held back, so whoever polls for it waits for the unlock.
@@ -81,48 +65,23 @@ fn is_contested(word: Word) -> bool {
     if ACTIVE.get() { threads::is_contested(word.address()) } else { runtime::is_shared(word.address()) }
 }
 
-/// Gives the value that it has found, for the call that returns to `site`.
+/// As [`Word::update`], for the call that returns to `site`.
 #[inline(always)]
-pub fn update(word: Word, order: Order, site: usize, operation: Operation) -> u128 {
-    moments::before_atomic(word.address(), true);
+pub fn update(word: Word, order: Order, site: usize, change: impl Fn(u128) -> Option<u128> + Copy) -> u128 {
     if let Some(count) = super::stand_in_for_count(word) {
         (count as u32).into()
-    } else if let Some(found) = tokens::take_shortcut(word, operation) {
-        found
-    } else if is_contested(word) {
-        update_shared(word, order, site, operation)
+    } else if !is_contested(word) {
+        word.update(change)
+    } else if ACTIVE.get() {
+        update_in_thread(word, order, site, change)
     } else {
-        word.update(|old| operation.apply(old))
+        update_in_rank(word, change)
     }
-}
-
-/// A relaxed [`update`] of a word of at most 8 bytes.
-#[inline(always)]
-pub fn relaxed(word: Word, site: usize, operation: Operation) -> u64 {
-    update(word, Order::RELAXED, site, operation) as u64
-}
-
-#[inline(never)]
-fn update_shared(word: Word, order: Order, site: usize, operation: Operation) -> u128 {
-    let unused = u128::BITS as usize - 8 * word.range().len();
-    let change = move |old| operation.apply(old).map(|new| new << unused >> unused);
-    if !ACTIVE.get() {
-        return update_in_rank(word, change);
-    }
-    if tokens::is_retry(word, operation)
-        && let Some(old) = off_shared_stack(move || without_change(word, &change, synchronisation::publish))
-    {
-        return old;
-    }
-    // A line of source is found by any byte of its call.
-    tokens::access(word, operation, site - 1)
-        .unwrap_or_else(|| off_shared_stack(move || update_under_lock(word, order, site - 1, &change)))
 }
 
 /// Atomics need none. A sequentially consistent one publishes all the same, since OpenMP's `flush` is for plain accesses too.
 pub fn fence(order: Order, caller: &Caller) {
     fence_locally(order);
-    moments::IS_FENCED.set(true);
     if order == Order::SEQ_CST && threads::has_company() {
         spinning::around_called_fence(caller, || off_shared_stack(super::order_writes));
     }
@@ -135,19 +94,31 @@ fn fence_locally(order: Order) {
     }
 }
 
+#[inline(never)]
 fn update_in_rank(word: Word, change: impl Fn(u128) -> Option<u128> + Copy) -> u128 {
     without_change(word, &change, synchronisation::publish)
         .unwrap_or_else(|| ranks::atomically(&[word.range()], || word.update(change)))
 }
 
-fn update_under_lock(word: Word, order: Order, site: usize, change: &dyn Fn(u128) -> Option<u128>) -> u128 {
+#[inline(never)]
+fn update_in_thread(
+    word: Word,
+    order: Order,
+    site: usize,
+    change: impl Fn(u128) -> Option<u128> + Copy,
+) -> u128 {
+    off_shared_stack(move || update_contested(word, order, site, &change))
+}
+
+fn update_contested(word: Word, order: Order, site: usize, change: &dyn Fn(u128) -> Option<u128>) -> u128 {
     if !kept::has_one()
         && let Some(old) = without_change(word, change, super::publish)
     {
         return old;
     }
     let mut old = 0;
-    threads::update(word, site, matches!(order, Order::RELAXED | Order::VOLATILE), &mut || {
+    // A line of source is found by any byte of its call.
+    threads::update(word, site - 1, matches!(order, Order::RELAXED | Order::VOLATILE), &mut || {
         old = word.update(change);
         change(old).is_some()
     });

@@ -5,6 +5,7 @@
 
 use super::execute::Registers;
 use super::sites;
+use super::word::Word;
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, layout, signals, stop};
@@ -15,7 +16,6 @@ use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
-use lockclock_sys::word::Word;
 use std::cell::Cell;
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
@@ -83,7 +83,7 @@ fn listen() {
     take_signal();
     // A sheltered call has the signal blocked, but any handler reopens that.
     runtime::handlers::begin(|| {});
-    runtime::interrupts::accept(|_| refresh());
+    runtime::interrupts::accept(refresh);
 }
 
 /// Has `exec` replace the program, or fail. An interrupt would kill the new one, which has no handler for it.

@@ -24,8 +24,8 @@ const LONGEST_INSTRUCTION: usize = 15;
 
 /// Files whose atomics are left alone, by the stems of their names. Each keeps the state of one process with them, and
 /// what it would do for shared objects is done by our interposers.
-const LOCAL_FILES: [&str; 9] =
-    ["libc", "ld", "libpthread", "libgcc_s", "libgfortran", "libgomp", "libomp", "libiomp5", "linux-vdso"];
+const LOCAL_FILES: [&str; 7] =
+    ["libc", "ld", "libpthread", "libgcc_s", "libgfortran", "libgomp", "linux-vdso"];
 
 /// What `main` found in a file that every worker loads, so that threads need not decode it again.
 #[derive(Clone, Serialize, Deserialize)]
@@ -134,17 +134,11 @@ pub fn is_programs_code(address: usize) -> bool {
 fn is_local(object: &Object) -> bool {
     LOCAL_FILES.iter().any(|stem| image::stem(object.file_name()) == stem.as_bytes())
         || object.is_this_library()
-        // Numba calls its LLVM under one lock, and every thread would take seconds to decode it.
-        || image::stem(object.file_name()) == b"libllvmlite"
         || object.is_python() && !object.name.is_empty()
 }
 
-/// A file's atomics. The Python interpreter's need no traps, since its threads take turns under one mutex. Nor do
-/// MKL's, whose code takes a second to search: its locks are replaced, and the rest serve its private globals and its own threads.
+/// A file's atomics. The Python interpreter's need no traps, since its threads take turns under one mutex.
 fn search(object: &Object) -> Vec<(usize, Kind)> {
-    if object.is_mkl() {
-        return Vec::new();
-    }
     let mut found = scan::atomics_in(object);
     if object.is_python() {
         found.retain(|&(site, _)| !object.is_interpreter_at(site));

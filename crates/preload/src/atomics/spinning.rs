@@ -17,8 +17,6 @@ use super::{code, is_worker, kept, refresh, runs, sites, ticks};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, commons, single_thread, stop};
-use crate::moments::{self, Moment};
-use crate::services::mappings::pollers;
 use crate::services::{output, settings, streams};
 use crate::trust::strict;
 use crate::{heap, restart};
@@ -38,8 +36,6 @@ pub const TICK: c_int = INTERRUPT_SIGNAL;
 /// A thread that does not synchronise is shown the news after so many ticks, and passes on its writes after so many.
 const TICKS_PER_REFRESH: u32 = 16;
 const TICKS_PER_PUBLICATION: u32 = 256;
-/// Only after so many do those include the arrays in which all threads' results lie among each other, which every node would fetch.
-const TICKS_PER_EXCHANGE: u32 = 64 * TICKS_PER_PUBLICATION;
 /// A loop has several instructions, and a tick may come at any of them.
 const STATES_KEPT: usize = 32;
 /// A thread has stopped spinning when so many ticks in a row have found it in a new state.
@@ -59,9 +55,8 @@ static IS_POLLING: Flag = Flag::new();
 static HAS_LOADED: Flag = Flag::new();
 /// How often in a row it has come to a fence in one state, with no other call between.
 static SAME_FENCES: AtomicU32 = AtomicU32::new(0);
-/// The ticks since it last synchronised, and how many there were when it last passed on its writes.
+/// The ticks since it last synchronised, or passed on its writes.
 static QUIET_TICKS: AtomicU32 = AtomicU32::new(0);
-static PASSED_ON_AT: AtomicU32 = AtomicU32::new(0);
 /// The ticks in a row that have found it in a handler, since that last passed its stores on.
 static HANDLERS_TICKS: AtomicU32 = AtomicU32::new(0);
 static STATE_AT_FENCE: AtomicU64 = AtomicU64::new(0);
@@ -78,12 +73,8 @@ struct Watch {
 
 static WATCH: Solo<Watch> = Solo::new();
 
-/// Starts the calling thread's timer, unless that runs. If there is none to be had, the thread goes unwatched.
+/// Starts the calling thread's timer. If there is none to be had, the thread goes unwatched.
 pub fn start() {
-    if IS_WATCHED.get() {
-        return;
-    }
-    pollers::prepare();
     actions::keep_signal(TICK, take_signal, libc::SA_RESTART);
     // A handler of the program's that began on top of this one would find an interrupt taken and not served, or jump out of it.
     let programs = Signals::ALL_BUT_TRAPS.without(JOB_ENDED).without(SIGSETXID);
@@ -93,11 +84,10 @@ pub fn start() {
     actions::hold_off(TICK, libc::SIGSYS);
     runtime::ordering::before_showing(output::before_showing);
     runtime::handlers::begin(|| _ = Signals(0).with(TICK).change_mask(libc::SIG_UNBLOCK));
-    runtime::interrupts::accept(|showing| {
+    runtime::interrupts::accept(|| {
         if is_worker() {
-            moments::note(Moment::Interrupt);
             streams::note_news();
-            super::refresh_by(showing);
+            refresh();
             strict::follow();
             settings::note_interrupt();
         }
@@ -120,7 +110,6 @@ pub fn is_watched() -> bool {
 
 /// To be told of each call that the program's synchronisation makes.
 pub fn note_progress() {
-    PASSED_ON_AT.store(0, Relaxed);
     QUIET_TICKS.store(0, Relaxed);
     SAME_FENCES.store(0, Relaxed);
     if IS_POLLING.replace(false) {
@@ -160,7 +149,7 @@ pub fn around_called_fence(caller: &Caller, fence: impl FnOnce()) {
 }
 
 /// To be told of each atomic load of marked code. A thread that polls with those sees each store as it is made.
-#[inline(always)]
+#[inline]
 pub fn note_atomic_load() {
     if !HAS_LOADED.get() {
         HAS_LOADED.set(true);
@@ -194,14 +183,10 @@ pub fn note_yield(context: &ucontext_t) {
 
 /// For a thread that is about to wait for others, who may be polling for what it has written.
 fn pass_on_stores() {
-    pass_on_stores_by(Call::PublishAroundSections);
-}
-
-fn pass_on_stores_by(call: Call) {
     runtime::ordering::show();
     if !is_alone() && !commons::is_in_programs_section() {
         heap::before(&Call::Publish);
-        runtime::call(call).expect("a publication is never refused");
+        runtime::call(Call::PublishAroundSections).expect("a publication is never refused");
     }
 }
 
@@ -228,38 +213,25 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
     }
     HANDLERS_TICKS.store(0, Relaxed);
     let quiet_ticks = QUIET_TICKS.fetch_add(1, Relaxed).wrapping_add(1);
-    let is_thorough = runtime::ordering::has_begun() || quiet_ticks.is_multiple_of(TICKS_PER_EXCHANGE);
     if quiet_ticks.is_multiple_of(TICKS_PER_REFRESH) && is_worker() && !single_thread::is_single() {
-        if is_thorough {
-            runtime::interrupts::serve_soon()
-        } else {
-            runtime::interrupts::offer_news()
-        }
+        runtime::interrupts::serve_soon();
         // A store that is ordered is not even seen on its own node until then.
         runtime::ordering::show_in_passing();
     }
-    pollers::tick(site);
     if !sites::is_programs_code(site) {
         return;
     }
     kept::tick();
     single_thread::end_if_deaf(|| context.uc_sigmask.into());
-    if quiet_ticks.wrapping_sub(PASSED_ON_AT.load(Relaxed)) >= TICKS_PER_PUBLICATION
+    if quiet_ticks >= TICKS_PER_PUBLICATION
         && !runtime::ordering::has_grace()
         && is_worker()
         && !single_thread::is_single()
     {
-        let is_due =
-            PASSED_ON_AT.swap(quiet_ticks, Relaxed) / TICKS_PER_EXCHANGE != quiet_ticks / TICKS_PER_EXCHANGE;
-        pass_on_stores_by(if is_thorough || is_due {
-            Call::PublishAroundSections
-        } else {
-            Call::PublishUnasked
-        });
+        QUIET_TICKS.store(0, Relaxed);
+        pass_on_stores();
     }
-    let is_spinning = WATCH.with(|watch| watch.has_seen(state_of(context)));
-    moments::note(Moment::Tick { is_spinning });
-    if is_spinning {
+    if WATCH.with(|watch| watch.has_seen(state_of(context))) {
         pass_on_stores();
         refresh();
         IS_POLLING.set(true);

@@ -8,6 +8,7 @@
 //! others published until then. So each change is a full fence, as it is on one x86-64 machine.
 
 use super::kept::{self, Effect};
+use super::word::Word;
 use super::{crawling, is_jobs, is_worker, lock_of, order_writes, publish, runs, spinning};
 use crate::base::single_thread;
 use crate::heap;
@@ -17,7 +18,6 @@ use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
-use lockclock_sys::word::Word;
 
 /// Whether the caller is a thread of the program's, and others may be running.
 pub fn has_company() -> bool {
@@ -33,9 +33,7 @@ pub fn is_contested(word: usize) -> bool {
 /// An update that `is_relaxed` may be part of a [run](runs).
 pub fn update(word: Word, site: usize, is_relaxed: bool, execute: &mut dyn FnMut() -> bool) {
     let update = || under_lock(word, site as u64, is_relaxed && runs::have_one_lock(), execute);
-    crawling::time(site, || {
-        ((), runtime::holding_handlers(|| strict::around_update(update)) != Effect::Unchanged)
-    });
+    crawling::time(site, || runtime::holding_handlers(|| strict::around_update(update)));
 }
 
 fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() -> bool) -> Effect {

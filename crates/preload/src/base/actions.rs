@@ -36,14 +36,6 @@ pub fn restore_default(signal: c_int) {
     change_action(signal, |action| action.handler = libc::SIG_DFL);
 }
 
-/// Has the kernel run no handler when a child is stopped or goes on.
-pub fn overlook_stopped_children() {
-    let (action, flag) = (action_of(libc::SIGCHLD), libc::SA_NOCLDSTOP as usize);
-    if action.handler > libc::SIG_IGN && action.flags & flag == 0 {
-        exchange(libc::SIGCHLD, &Action { flags: action.flags | flag, ..action }, std::ptr::null_mut());
-    }
-}
-
 /// What the kernel does with a signal.
 pub fn action_of(signal: c_int) -> Action {
     let mut action = Action::default();

@@ -33,8 +33,6 @@ static OWN: OnceLock<Own> = OnceLock::new();
 pub struct Own {
     site: Site,
     stack_area: Range<usize>,
-    /// Whether another thread may have had its stack there.
-    pub may_be_inherited: bool,
 }
 
 impl Own {
@@ -52,10 +50,11 @@ pub fn own() -> &'static Own {
     OWN.get().expect("it is chosen before the program runs")
 }
 
-/// Chooses this worker's arena. It must be clear of its creator's stack, which stays mapped here after that ends.
+/// Chooses this worker's arena. It must be clear of the `lenders`' stacks, which stay mapped here after they end.
 /// `has_files` tells whether the process of a thread that has ended is still needed.
-pub fn choose(stack_bytes: usize, creators: &Range<usize>, has_files: fn(WorkerId) -> bool) {
-    let is_clear = |area: Range<usize>| creators.end <= area.start || area.end <= creators.start;
+pub fn choose(stack_bytes: usize, lenders: &[Range<usize>], has_files: fn(WorkerId) -> bool) {
+    let is_clear =
+        |area: Range<usize>| lenders.iter().all(|lent| lent.end <= area.start || area.end <= lent.start);
     let arenas = runtime::welcome().job.limits.thread_arenas.min(THREAD_ARENAS);
     let site = match (me().0 as usize).checked_sub(1) {
         None => Site::Main,
@@ -76,8 +75,7 @@ pub fn choose(stack_bytes: usize, creators: &Range<usize>, has_files: fn(WorkerI
             stop(format_args!("has no room for a stack of {stack_bytes} bytes; ask for a smaller one"))
         })
     };
-    let may_be_inherited = me().0 as usize > arenas || LARGE_STACKS.contains(&stack_area.start);
-    OWN.get_or_init(|| Own { site, stack_area, may_be_inherited });
+    OWN.get_or_init(|| Own { site, stack_area });
 }
 
 /// Room for a stack that no arena can hold: fresh while there is any, and then that of a thread which has ended.
@@ -103,11 +101,8 @@ pub fn keep() {
     }
 }
 
-/// The worker whose arena or large stack holds this address, or would if it had been created.
+/// The worker whose arena holds this address.
 pub fn tenant_at(address: usize) -> WorkerId {
-    if LARGE_STACKS.contains(&address) {
-        return LARGE.with(|large| large.iter().find(|it| address < it.1).map_or(MAIN, |it| it.2));
-    }
     let Site::Thread(index) = Site::around(address) else { return MAIN };
     HEIRS.with(|heirs| tenant(heirs, index))
 }

@@ -40,8 +40,8 @@ pub enum Place {
     OwnThreads,
     Loads,
     LibraryPlaces,
-    Stacks,
-    /// Only a lock, like the next.
+    /// Only a lock, like the next two.
+    Lending,
     Atomics,
     Loading,
     /// Only a lock.
@@ -70,14 +70,9 @@ pub enum Place {
     OptionScan,
     SystemLog,
     AccountLists,
-    Debts,
-    Semaphores,
-    SharedCode,
     /// Only a lock, like the next.
     StandardOutput,
     StandardError,
-    ThreadPrivates,
-    AffinityFormat,
 }
 
 impl Place {

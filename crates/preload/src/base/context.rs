@@ -75,7 +75,6 @@ impl Flag {
         Self(AtomicBool::new(false))
     }
 
-    #[inline(always)]
     pub fn get(&self) -> bool {
         self.0.load(Relaxed)
     }

@@ -282,9 +282,8 @@ fn note_kept(locale: usize) {
 
 /// If a word is the count of a locale that lasts for good, what an atomic instruction may be given in its place. Every stream that
 /// is made changes that count several times.
-#[inline(always)]
-pub fn stand_in_for_count(word: usize, is_worker: fn() -> bool) -> Option<i32> {
-    (HAS_KEPT.get() && is_worker() && KEPT.with(move |kept| kept.contains(&word))).then_some(FOR_GOOD)
+pub fn stand_in_for_count(word: usize) -> Option<i32> {
+    (HAS_KEPT.get() && KEPT.with(move |kept| kept.contains(&word))).then_some(FOR_GOOD)
 }
 
 pub fn is_standard_stream(ios: usize) -> bool {
@@ -329,14 +328,6 @@ fn buffer_of(library: &Library, index: usize) -> usize {
 unsafe fn empty(buffer: usize) {
     // SAFETY: the caller's promise. A buffer keeps what it cannot write, so the program's own flush fails too.
     unsafe { (*(*(buffer as *const *const Method)).add(SYNC_SLOT))(buffer as _) };
-}
-
-/// Whether the buffers that only this process has hold any output.
-#[inline(always)]
-pub fn have_unwritten() -> bool {
-    // SAFETY: they are never destroyed.
-    let has = |&buffer: &usize| matches!(unsafe { (*(buffer as *const Buffer)).areas }, [.., start, next, _] if next != start);
-    OWN_BUFFERS.get().is_some_and(|buffers| buffers[..CIN].iter().any(has))
 }
 
 /// Empties the buffers that only this process has.

@@ -32,12 +32,12 @@ pub const LARGE_STACKS: Range<usize> = stack_area(0);
 /// Heap blocks too large for any class.
 pub const VAST: Range<usize> = 2 * TB..18 * TB;
 
-/// Each worker has an *arena*, for its stack and for libc's allocations. No other living worker keeps anything there,
-/// so a pointer that has left the worker faults, and can be served or explained.
+/// Each worker has an *arena*, for its stack and for libc's allocations. No other living worker maps anything there,
+/// so a pointer that should not have left the worker faults, and can be explained.
 const ARENAS: Range<usize> = stack_area(1);
 const ARENA_BYTES: usize = GB;
-/// `main`'s arena is the first, and larger, since Fortran may keep all its arrays on that stack.
-const MAIN_ARENAS: usize = 1040;
+/// `main`'s arena is the first, and larger.
+const MAIN_ARENAS: usize = 16;
 /// The most threads that can be alive at once.
 pub const THREAD_ARENAS: usize = (ARENAS.end - ARENAS.start) / ARENA_BYTES - MAIN_ARENAS;
 /// The part at the top of an arena that is libc's.

@@ -1,9 +1,8 @@
 //! What one service must ask of another, or of the process. None may import those, so they are named here when a worker starts.
 
 use libc::c_int;
-use lockclock_protocol::WorkerId;
 use lockclock_sys::holds::Hold;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -21,10 +20,6 @@ pub struct Neighbours {
     pub may_have_children: fn() -> bool,
     /// The inodes of the files that the program's descendants have. `None` if it has no descendant.
     pub childrens_holds: fn() -> Option<BTreeMap<u64, Hold>>,
-    /// The threads that may have children, and this one.
-    pub parents: fn() -> BTreeSet<WorkerId>,
-    /// Starts the thread's timer, which a program with one thread otherwise does without.
-    pub start_ticks: fn(),
 }
 
 /// As they are in a process that has no services.
@@ -36,8 +31,6 @@ const NONE: Neighbours = Neighbours {
     flush_output: || (),
     may_have_children: || false,
     childrens_holds: || None,
-    parents: BTreeSet::new,
-    start_ticks: || (),
 };
 
 static NEIGHBOURS: OnceLock<Neighbours> = OnceLock::new();

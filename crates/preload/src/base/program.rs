@@ -5,7 +5,7 @@ use libc::{c_char, c_int, c_void};
 use lockclock::next;
 use lockclock_marking::policy::Policy;
 use lockclock_sys::channel::LINE_VARIABLE;
-use lockclock_sys::process::{GUARD_VARIABLE, THREADS_VARIABLE};
+use lockclock_sys::process::{GUARD_VARIABLE, MACHINES_VARIABLE, THREADS_VARIABLE};
 use std::env;
 use std::ffi::{CStr, CString};
 use std::os::unix::ffi::OsStrExt;
@@ -29,6 +29,8 @@ pub struct Program {
     pub executable: Object,
     /// The files loaded at the start.
     pub files: Vec<Identity>,
+    /// How many real machines the job has.
+    pub machines: u16,
 }
 
 impl Program {
@@ -40,6 +42,7 @@ impl Program {
         mut constructors: Vec<Constructor>,
         construct: Option<Constructor>,
     ) {
+        let machines = env::var(MACHINES_VARIABLE).ok().and_then(|value| value.parse().ok()).unwrap_or(1);
         let objects = image::objects();
         let files = objects.iter().filter_map(Object::identity).collect();
         let executable = objects.into_iter().next().expect("the executable is loaded");
@@ -52,6 +55,7 @@ impl Program {
             arguments,
             executable,
             files,
+            machines,
         });
     }
 }
@@ -89,7 +93,7 @@ const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
 ///
 /// It calls libc's own functions. A program may have others of those names, as `bash` does, which do nothing before its `main`.
 pub fn hide_from_children() {
-    use lockclock_sys::warden::{ADJOURNS_VARIABLE, COMMAND_VARIABLE, HIDES_VARIABLE, ID_VARIABLE, VARIABLE};
+    use lockclock_sys::warden::{ADJOURNS_VARIABLE, COMMAND_VARIABLE, HIDES_VARIABLE, VARIABLE};
     let text = |bytes: &[u8]| CString::new(bytes).expect("the environment has no zeroes");
     // SAFETY: the name is a C string, and the process has only this thread.
     let remove =
@@ -110,7 +114,7 @@ pub fn hide_from_children() {
         }
         None => remove(PRELOAD_VARIABLE),
     }
-    let wardens = [VARIABLE, COMMAND_VARIABLE, HIDES_VARIABLE, ADJOURNS_VARIABLE, ID_VARIABLE];
+    let wardens = [VARIABLE, COMMAND_VARIABLE, HIDES_VARIABLE, ADJOURNS_VARIABLE];
     [THREADS_VARIABLE, GUARD_VARIABLE, LINE_VARIABLE, Policy::VARIABLE]
         .into_iter()
         .chain(wardens)

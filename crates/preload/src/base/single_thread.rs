@@ -29,8 +29,6 @@ static HAS_IDLE_HANDLERS: Flag = Flag::new();
 static IS_DEAF: Flag = Flag::new();
 /// Whether one has ever been offered to the others. `main` becomes single again only under this lock.
 static HAS_OFFERED: ProcessWide<bool> = ProcessWide::new(false);
-/// Whether `main` counts on no other thread's having been given one.
-static EXCLUDES_HANDLERS: Flag = Flag::new();
 static IS_LEADING: Flag = Flag::new();
 /// The locks that `main` holds without the job's knowledge.
 static ELIDED: Solo<Vec<LockId>> = Solo::new();
@@ -47,14 +45,6 @@ pub fn is_single() -> bool {
     let is_single = me() == MAIN && !IS_DEAF.get() && !has_ended_for_good();
     IN_COMPANY.set(!is_single);
     is_single
-}
-
-/// For `main`. Tells `work` whether no other thread has been given a signal. If so, none is offered one until `work` is done.
-pub fn excluding_handlers(work: impl FnOnce(bool)) {
-    let may_exclude = !has_ended_for_good();
-    HAS_OFFERED.with(|has_offered| EXCLUDES_HANDLERS.set(may_exclude && !*has_offered));
-    work(EXCLUDES_HANDLERS.get());
-    EXCLUDES_HANDLERS.set(false);
 }
 
 fn has_ended_for_good() -> bool {
@@ -142,12 +132,11 @@ pub fn allows_handlers() -> bool {
 }
 
 /// The same, for the moment at which a signal is to be offered. If it may be, `main` does not [begin again](begin_again).
-/// One that must wait for [`excluding_handlers`] counts as made, so the next try succeeds.
 pub fn allows_offer() -> bool {
     HAS_OFFERED.with(|has_offered| {
         let allows = allows_handlers();
         *has_offered |= allows;
-        allows && !EXCLUDES_HANDLERS.get()
+        allows
     })
 }
 

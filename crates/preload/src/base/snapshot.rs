@@ -50,14 +50,10 @@ impl Snapshot {
         }
     }
 
-    /// Has the frames count as unknown until they are renewed.
-    pub fn forget(&mut self) {
-        self.depth = 0;
-    }
-
-    /// The frames as they last were. It is empty if they are not known.
-    pub fn into_frames(mut self) -> Vec<u8> {
-        self.bytes.drain(..self.bytes.len() - self.depth);
-        self.bytes
+    /// Gives the frames as they last were, and keeps no copy. It is empty if they are not known.
+    pub fn take(&mut self) -> Vec<u8> {
+        let mut bytes = std::mem::take(&mut self.bytes);
+        bytes.drain(..bytes.len() - std::mem::take(&mut self.depth));
+        bytes
     }
 }

@@ -2,7 +2,6 @@
 
 use super::context::Flag;
 use libc::{FILE, c_int};
-use lockclock::interpose::{channels, kernel_locks};
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -35,8 +34,7 @@ pub struct Fields {
     pub end_of_unread: *const u8,
     _start_of_read: usize,
     start_of_unwritten: *const u8,
-    end_of_unwritten: *const u8,
-    _pointers: [usize; 7],
+    _pointers: [usize; 8],
     /// The next in libc's list of all open streams.
     chain: *mut FILE,
     pub descriptor: c_int,
@@ -88,35 +86,14 @@ pub fn note_failure(stream: *mut FILE) {
     unsafe { AtomicI32::from_ptr(stream.cast()) }.fetch_or(FAILED, Relaxed);
 }
 
-/// The streams of this process. Like `exit`, it waits for no lock.
-pub fn all() -> impl Iterator<Item = *mut FILE> {
+/// The streams of this process that have output to write. Like `exit`, it waits for no lock.
+pub fn unflushed() -> impl Iterator<Item = *mut FILE> {
     let open = |stream: *mut FILE| (!stream.is_null()).then_some(stream);
     // SAFETY: the list holds only open streams.
-    unsafe { std::iter::successors(open(_IO_list_all), move |stream| open(fields(stream.addr()).chain)) }
-}
-
-/// Those that have output to write.
-pub fn unflushed() -> impl Iterator<Item = *mut FILE> {
-    // SAFETY: they are open.
-    all().filter(|&stream| unsafe { __fpending(stream) } > 0)
-}
-
-/// Gives a stream back, once a rank has said which ends of a [channel](channels) it has. A stream's own calls are not seen.
-///
-/// # Safety
-/// It must be null or open.
-pub unsafe fn declared(stream: *mut FILE) -> *mut FILE {
-    if !stream.is_null() && kernel_locks::order_memory() {
-        // SAFETY: the caller's promise.
-        let Fields { flags, descriptor, .. } = *unsafe { fields(stream.addr()) };
-        if flags & NO_READS == 0 {
-            channels::before_reading(descriptor);
-        }
-        if flags & NO_WRITES == 0 {
-            channels::before_writing(descriptor);
-        }
+    unsafe {
+        std::iter::successors(open(_IO_list_all), move |stream| open(fields(stream.addr()).chain))
+            .filter(|&stream| __fpending(stream) > 0)
     }
-    stream
 }
 
 /// # Safety
@@ -137,15 +114,4 @@ pub unsafe fn buffering(stream: *mut FILE) -> c_int {
         (0, _) => libc::_IOFBF,
         _ => libc::_IOLBF,
     }
-}
-
-/// Whether a stream of bytes has any in its buffer that are yet to be written.
-///
-/// # Safety
-/// It must be open.
-#[inline(always)]
-pub unsafe fn has_unwritten(stream: usize) -> bool {
-    // SAFETY: the caller's promise.
-    let fields = unsafe { &*(stream as *const Fields) };
-    fields.start_of_unwritten != fields.end_of_unwritten
 }

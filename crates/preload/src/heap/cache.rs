@@ -12,7 +12,6 @@
 
 use super::class::{self, Class};
 use super::depot;
-use super::lanes::Lane;
 use super::large::{DISCARDED_BYTES, Large, TOLERATED_BYTES};
 use crate::base::stores::rewrite;
 use lockclock::runtime;
@@ -40,9 +39,6 @@ const SEARCHED: usize = 256;
 struct Stock {
     fresh: Range<usize>,
     used: Vec<usize>,
-    /// Used blocks whose pages may have other threads' blocks too. They are dealt only to save a visit to the depot.
-    strangers: Vec<usize>,
-    lane: Lane,
     batch_bytes: usize,
 }
 
@@ -226,7 +222,8 @@ impl Cache {
 
     /// Whether a block has been freed, and is still with this worker.
     pub fn has_freed(&self, block: usize) -> bool {
-        self.large.has(block) || Class::at(block).is_some_and(|class| self.stocks[class.0].has(block))
+        self.large.has(block)
+            || Class::at(block).is_some_and(|class| self.stocks[class.0].used.contains(&block))
     }
 
     /// Notes a synchronisation that is about to be made.
@@ -295,9 +292,7 @@ impl Cache {
     /// Discards the dead blocks if they have more than so many bytes, and restocks all that have been.
     fn recycle_beyond(&mut self, bytes: usize) {
         self.large.discard_beyond(bytes);
-        // A program that works in batches then has each array at the same address in the next, which the nodes rely on to read ahead.
-        let mut discarded = self.large.take_discarded();
-        discarded.sort_unstable_by_key(|block| std::cmp::Reverse(block.start));
+        let discarded = self.large.take_discarded();
         discarded.iter().for_each(|block| self.restock(block.start));
         if !discarded.is_empty() {
             let share = (runtime::welcome().job.memory / DISCARDED_SHARE) as usize;
@@ -334,17 +329,13 @@ impl Cache {
     fn restock(&mut self, block: usize) {
         let Some(class) = Class::at(block) else { return depot::free_vast(block) };
         let stock = &mut self.stocks[class.0];
-        if stock.lane.is_stranger(class, block) {
-            stock.strangers.push(block)
-        } else {
-            stock.used.push(block)
-        }
+        stock.used.push(block);
         // Discarded blocks take no memory, and a worker that has asked for some will probably ask again.
         let is_cheap = class.size() >= DISCARDED_BYTES && stock.batch_bytes > 0;
-        let spare = stock.used.len() + stock.strangers.len();
-        let has_too_many = !is_cheap && spare > 2 && spare * class.size() > MAX_SPARE_BYTES;
+        let has_too_many =
+            !is_cheap && stock.used.len() > 2 && stock.used.len() * class.size() > MAX_SPARE_BYTES;
         if has_too_many && self.unsaved.is_empty() {
-            let runs = stock.take_used(class, stock.used.len().min(spare / 2));
+            let runs = stock.take_used(class, stock.used.len() / 2);
             self.pass_on(&runs);
         }
     }
@@ -354,7 +345,11 @@ impl Stock {
     /// A block, and whether it is fresh. If it goes to the depot, that takes `written_off` off its books.
     fn take(&mut self, class: Class, written_off: &mut usize) -> Option<(usize, bool)> {
         if self.used.is_empty() && self.fresh.is_empty() {
-            self.refill(class, written_off);
+            self.batch_bytes = (2 * self.batch_bytes).clamp(FIRST_BATCH_BYTES, MAX_BATCH_BYTES);
+            let count = (self.batch_bytes / class.size()).max(1);
+            let (used, fresh) = depot::take(class, count, std::mem::take(written_off));
+            self.used.extend(used.into_iter().flat_map(|run| run.step_by(class.size()).rev()));
+            self.fresh = fresh;
         }
         self.used.pop().map(|block| (block, false)).or_else(|| {
             let block = self.fresh.next()?;
@@ -363,28 +358,9 @@ impl Stock {
         })
     }
 
-    fn refill(&mut self, class: Class, written_off: &mut usize) {
-        self.batch_bytes = (2 * self.batch_bytes).clamp(FIRST_BATCH_BYTES, MAX_BATCH_BYTES);
-        let count = (self.batch_bytes / class.unit()).max(1) * class.unit() / class.size();
-        if let Some(fresh) = self.lane.take(class, count) {
-            self.fresh = fresh;
-        } else if !self.strangers.is_empty() {
-            self.used.append(&mut self.strangers);
-        } else {
-            let (used, fresh) = depot::take(class, count, std::mem::take(written_off));
-            self.used.extend(used.into_iter().flat_map(|run| run.step_by(class.size()).rev()));
-            self.fresh = fresh;
-        }
-    }
-
-    fn has(&self, block: usize) -> bool {
-        self.used.contains(&block) || self.strangers.contains(&block)
-    }
-
-    /// Removes the strangers, and the used blocks but for the `kept` that were freed last, and joins them into runs.
+    /// Removes the used blocks but for the `kept` that were freed last, and joins them into runs.
     fn take_used(&mut self, class: Class, kept: usize) -> Vec<Range<usize>> {
-        let mut blocks: Vec<_> =
-            self.used.drain(..self.used.len() - kept).chain(self.strangers.drain(..)).collect();
+        let mut blocks: Vec<_> = self.used.drain(..self.used.len() - kept).collect();
         blocks.sort_unstable();
         let runs = blocks.chunk_by(|block, next| block + class.size() == *next);
         runs.map(|run| run[0]..run[0] + run.len() * class.size()).collect()

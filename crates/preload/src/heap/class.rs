@@ -68,15 +68,6 @@ impl Class {
         }
     }
 
-    /// The fewest bytes that are both whole blocks and whole pages.
-    pub fn unit(self) -> usize {
-        self.size() * (PAGE_SIZE >> self.size().trailing_zeros().min(PAGE_SIZE.ilog2()))
-    }
-
-    pub fn shares_pages(self) -> bool {
-        !self.size().is_multiple_of(PAGE_SIZE)
-    }
-
     /// The address of its first block.
     pub fn start(self) -> usize {
         CLASSES.start + self.0 * CLASS_BYTES
@@ -108,14 +99,6 @@ mod tests {
                 let class = Class::fitting(size, alignment).unwrap();
                 assert!(class.size() >= size && (class.start() + class.size()).is_multiple_of(alignment));
             }
-        }
-    }
-
-    #[test]
-    fn a_unit_is_whole_blocks_and_whole_pages() {
-        for class in (0..COUNT).map(Class) {
-            let least = (1..).map(|blocks| blocks * class.size()).find(|it| it.is_multiple_of(PAGE_SIZE));
-            assert_eq!(Some(class.unit()), least);
         }
     }
 

@@ -4,9 +4,8 @@
 //! new life is stamped later than all of its old one.
 
 use super::class::{self, Class};
-use super::lanes::{self, DEPOT_BYTES};
 use crate::base::commons::{List, Place, Record};
-use crate::base::layout::VAST;
+use crate::base::layout::{CLASS_BYTES, VAST};
 use lockclock::runtime;
 use lockclock_protocol::call::{Call, Question};
 use std::ops::Range;
@@ -42,19 +41,11 @@ impl Depot {
     }
 }
 
-/// Runs `work` on the depot, once that has counted what this worker has taken from its lanes.
-fn visit<T>(work: impl FnOnce(&mut Depot) -> T) -> T {
-    DEPOT.with(|depot| {
-        depot.held += lanes::take_uncharged();
-        work(depot)
-    })
-}
-
 /// Has `take` take from the depot. The registry hears when the heap has grown much, so that it can tell a job which does
 /// not fit how much it needs.
 fn draw<T>(take: impl FnOnce(&mut Depot) -> T) -> T {
     let mut news = None;
-    let taken = visit(|depot| {
+    let taken = DEPOT.with(|depot| {
         let taken = take(depot);
         if depot.held > depot.told + NOTABLE_BYTES.max(depot.told / NOTABLE_SHARE) {
             (depot.told, news) = (depot.held, Some(depot.held as u64));
@@ -71,7 +62,7 @@ fn draw<T>(take: impl FnOnce(&mut Depot) -> T) -> T {
 const BATCHES_IN_ROOM: usize = 16;
 
 /// At least one block and at most `count`: runs of used ones, of which the large have been discarded, or else a run of
-/// fresh ones, which are all zeroes everywhere, and share no page with another batch. Nothing if memory is exhausted.
+/// fresh ones, which are all zeroes everywhere. Nothing if memory is exhausted.
 /// The taker has given up `written_off` bytes of blocks for good.
 pub fn take(class: Class, count: usize, written_off: usize) -> (Vec<Range<usize>>, Range<usize>) {
     draw(|depot| {
@@ -92,9 +83,9 @@ pub fn take(class: Class, count: usize, written_off: usize) -> (Vec<Range<usize>
             used.push(start..cut);
         }
         let dealt = &mut depot.dealt[class.0];
-        if taken == 0 && wanted > 0 && *dealt + wanted <= DEPOT_BYTES {
+        if taken == 0 && wanted > 0 && *dealt + wanted <= CLASS_BYTES {
             fresh = class.start() + *dealt..class.start() + *dealt + wanted;
-            *dealt += wanted.next_multiple_of(class.unit());
+            *dealt += wanted;
             taken = wanted;
         }
         depot.held += taken;
@@ -104,7 +95,7 @@ pub fn take(class: Class, count: usize, written_off: usize) -> (Vec<Range<usize>
 
 /// Takes back runs of blocks, of any classes.
 pub fn give_back(runs: &[Range<usize>]) {
-    visit(|depot| {
+    DEPOT.with(|depot| {
         for run in runs {
             let class = Class::at(run.start).expect("it came from a class");
             _ = depot.spare[class.0].try_push([run.start, run.end]);
@@ -139,19 +130,19 @@ pub fn charge(bytes: usize) -> Option<()> {
 
 pub fn refund(bytes: usize) {
     if bytes > 0 {
-        visit(|depot| depot.held = depot.held.saturating_sub(bytes));
+        DEPOT.with(|depot| depot.held = depot.held.saturating_sub(bytes));
     }
 }
 
 /// The vast block that holds `address`.
 pub fn vast_around(address: usize) -> Option<Range<usize>> {
-    visit(|depot| {
+    DEPOT.with(|depot| {
         depot.vast.iter().map(|&[start, size]| start..start + size).find(|block| block.contains(&address))
     })
 }
 
 pub fn free_vast(block: usize) {
-    visit(|depot| {
+    DEPOT.with(|depot| {
         if let Ok(index) = depot.vast.binary_search_by_key(&block, |&[start, _]| start) {
             depot.held -= depot.vast.remove(index)[1];
         }

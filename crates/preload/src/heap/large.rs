@@ -38,17 +38,6 @@ fn pages(bytes: &Range<usize>) -> Range<Page> {
     Address(bytes.start as u64).page()..Address(bytes.end.next_multiple_of(PAGE_SIZE) as u64).page()
 }
 
-/// A thread that computes is shown others' writes now and then. That ends the ownership only of the blocks that they lie in.
-fn generation_of(block: usize, size: usize) -> u64 {
-    let Range { start, end } =
-        if may_keep(block, size) { pages(&(block..block + size)) } else { Page(0)..Page::END };
-    runtime::inspect(move |worker| worker.generation_of(start..end))
-}
-
-fn may_keep(block: usize, size: usize) -> bool {
-    size <= most_own_bytes() && Class::at(block).is_some()
-}
-
 /// Makes the pages of these bytes zeroes everywhere.
 pub fn discard(bytes: &[Range<usize>]) {
     discard_pages(bytes.iter().map(pages).collect());
@@ -68,7 +57,7 @@ fn most_own_bytes() -> usize {
 impl Large {
     pub fn hand_out(&mut self, block: usize, size: usize) {
         if size >= PAGED_BYTES {
-            self.handed.insert(block, (size, generation_of(block, size)));
+            self.handed.insert(block, (size, runtime::inspect(|worker| worker.generation())));
         }
     }
 
@@ -80,12 +69,12 @@ impl Large {
     /// Takes a block that is being freed, if it is the worker's own. Gives those that must make room for it.
     pub fn keep(&mut self, block: usize) -> Option<BTreeSet<usize>> {
         let (size, generation) = self.handed.remove(&block)?;
-        if generation != generation_of(block, size) {
+        if generation != runtime::inspect(|worker| worker.generation()) {
             return None;
         }
         let bytes = block..block + size;
         runtime::call(Call::Undo(pages(&bytes))).expect("undoing is never refused");
-        if !may_keep(block, size) {
+        if size > most_own_bytes() || Class::at(block).is_none() {
             discard_pages(runtime::inspect(move |worker| worker.touched(pages(&(block..block + size)))));
             self.discarded.push(bytes);
             return Some(BTreeSet::new());

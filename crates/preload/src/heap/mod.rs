@@ -4,7 +4,6 @@ mod cache;
 mod class;
 mod depot;
 mod handed;
-mod lanes;
 mod large;
 pub mod libcs;
 pub mod malloc;
@@ -18,7 +17,6 @@ pub use depot::{charge, refund};
 
 use crate::base::context::Solo;
 use crate::base::{layout, stop};
-use crate::moments::{self, Moment};
 use cache::{Cache, Contents};
 use class::Class;
 use lockclock::runtime;
@@ -108,9 +106,6 @@ pub fn free(block: usize) {
     if Class::at(block).is_some_and(|class| class.block_around(block) != block) {
         runtime::warn(format_args!("free was given {block:#x}, which is not the start of a block"));
         std::process::abort();
-    }
-    if moments::HAS_POSTED.get() {
-        block_around(block).into_iter().for_each(|bytes| moments::note(Moment::Freeing(bytes)));
     }
     scratch::forget(block);
     CACHE.with(|cache| cache.free(block));

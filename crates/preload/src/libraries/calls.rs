@@ -5,7 +5,7 @@
 use super::catalogue::{self, Load, Request};
 use super::loader::{self, Arrival, DLOPEN, original};
 use super::{HANDLES, bypasses, handle_of, is_programs, load_all, load_each, renewal, take_in, users};
-use crate::base::commons::{self, Place};
+use crate::base::commons::Place;
 use crate::base::context::{in_program, me};
 use crate::base::image::Definition;
 use crate::base::interposers::{interposers, routed};
@@ -102,20 +102,6 @@ fn as_only_loader<R>(work: impl FnOnce() -> R) -> R {
     if single_thread::holds(lock) { work() } else { synchronisation::locked(lock, work) }
 }
 
-/// Has `work` run the constructors or destructors of these files, and publishes what they have written.
-fn running_programs_code(root: &image::Object, arrivals: &[Arrival], work: impl FnOnce()) {
-    // What the loader has written for them is nothing of the program's.
-    if commons::is_in_programs_section() && lockclock::runtime::welcome().job.outlives(me()) {
-        catalogue::publish();
-    }
-    let was_running = catalogue::RUNS_PROGRAMS_CODE.replace(true);
-    work();
-    catalogue::RUNS_PROGRAMS_CODE.set(was_running);
-    let files = arrivals.iter().map(|arrival| &arrival.object).chain([root]);
-    let own = Vec::from_iter(files.map(image::Object::extent));
-    synchronisation::publish_initialiser(Place::Loading.lock(), &own, |_| true);
-}
-
 /// Enters a load in the catalogue, unless it has changed nothing. Gives the first load that had this handle, or
 /// nothing if the request only asks after one that is closed.
 fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Option<usize> {
@@ -131,7 +117,8 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Option
     if let Some(index) = earlier
         && request.mode & libc::RTLD_GLOBAL == 0
     {
-        running_programs_code(&root, &[], || renewal::open(&root, mode, &[]));
+        renewal::open(&root, mode, &[]);
+        synchronisation::publish_with(Place::Loading.lock());
         return Some(index);
     }
     take_in(&arrivals, request.mode, true);
@@ -151,7 +138,8 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Option
     let index = catalogue::add(&load);
     HANDLES.with(|handles| handles.insert(index, handle));
     renewal::note_arrivals(index, &arrivals);
-    running_programs_code(&root, &arrivals, || renewal::open(&root, mode, &arrivals));
+    renewal::open(&root, mode, &arrivals);
+    synchronisation::publish_with(Place::Loading.lock());
     earlier.or(Some(index))
 }
 
@@ -207,8 +195,8 @@ extern "C" fn close(handle: usize) -> c_int {
     if in_program() {
         as_only_loader(|| {
             load_all();
-            let root = users::file_of(handle_of(handle - layout::HANDLES.start));
-            running_programs_code(&root, &[], || renewal::close(&root));
+            renewal::close(&users::file_of(handle_of(handle - layout::HANDLES.start)));
+            synchronisation::publish_with(Place::Loading.lock());
         });
     }
     0

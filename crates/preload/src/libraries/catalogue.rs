@@ -68,20 +68,10 @@ impl Stored {
 static LOADS: Record<List<Stored, MAX_LOADS>> = unsafe { Record::at(Place::Loads) };
 static KNOWN: Solo<Vec<Load>> = Solo::new();
 
-thread_local! {
-    /// Whether a library's constructor or destructor is running, which may load another.
-    pub static RUNS_PROGRAMS_CODE: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
-}
-
-/// Saves and publishes what has been written so far under the lock for loading.
-pub fn publish() {
-    synchronisation::publish_initialiser(Place::Loading.lock(), &[], |_| RUNS_PROGRAMS_CODE.get());
-}
-
 /// Lists a load, and gives its index.
 pub fn add(load: &Load) -> usize {
     let stored = Stored::copy_of(&postcard::to_stdvec(load).expect("a load can be encoded"));
-    publish();
+    synchronisation::publish_with(Place::Loading.lock());
     let Ok(index) = LOADS.with(|loads| loads.try_push(stored).map(|()| loads.len() - 1)) else {
         stop(format_args!("has loaded more than {MAX_LOADS} libraries"));
     };

@@ -8,16 +8,13 @@
 //! and its [`loader`] is given those contents and that address. So a worker loads only what it uses, which for the
 //! threads of a Python program is one kernel among a hundred modules.
 
-mod blas;
 mod bypasses;
 mod calls;
 mod catalogue;
 mod compilers;
-mod first_calls;
 mod first_values;
 mod fortrans_runtime;
 pub mod loader;
-mod mpi;
 pub mod renewal;
 pub mod startup;
 mod statics;
@@ -39,7 +36,7 @@ use std::ffi::CStr;
 use std::ops::Range;
 
 /// The runtimes of C, C++ and Fortran, by the stems of their names. Their globals describe one process.
-const RUNTIMES: &str = "ld libc libm libmvec libdl libpthread libgcc_s libstdc++ libgfortran libquadmath libgomp libomp libiomp5 libatomic liblockclock";
+const RUNTIMES: &str = "ld libc libm libmvec libdl libpthread libgcc_s libstdc++ libgfortran libquadmath libgomp libatomic liblockclock";
 
 /// This process's handle for each load of the catalogue that it has made or begun.
 static HANDLES: Solo<BTreeMap<usize, *mut c_void>> = Solo::new();
@@ -50,9 +47,13 @@ fn is_runtime(path: &[u8]) -> bool {
     RUNTIMES.split(' ').any(|name| name.as_bytes() == image::stem(path))
 }
 
-/// Whether each worker has its own globals of the library at this path.
+/// Whether each worker has its own globals of the library at this path. OpenBLAS keeps only a pool of work buffers
+/// there. Were that shared, every call would take a lock of the job's, and fetch a buffer from another machine.
 fn is_private(path: &[u8], library: &Object) -> bool {
-    is_runtime(path) || blas::is_one(path, library)
+    let is_its_own = |(name, _): (&CStr, _)| name.to_string_lossy().contains("openblas_set_num_threads");
+    let is_openblas = String::from_utf8_lossy(image::file_name(path)).contains("openblas")
+        && library.functions().any(is_its_own);
+    is_runtime(path) || is_openblas
 }
 
 /// Whether `address` lies in the executable, or in a library whose globals are shared.
@@ -94,7 +95,8 @@ pub fn refuse_private_routine(routine: usize) {
     if let Some(library) = image::around(routine).filter(|library| !is_runtime(library.file_name())) {
         stop(format_args!(
             "had {} start threads, which cannot work, since each thread has its own globals of that library. Call it \
-             from your own threads instead, and leave it with one",
+             from your own threads instead, and leave it with one: for OpenBLAS, link its pthread or serial build, \
+             and do not call openblas_set_num_threads",
             library.path().display()
         ));
     }
@@ -108,8 +110,6 @@ unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> b
     bypasses::bind_aliases(object);
     heap::wrappers::note_programs(object);
     compilers::set_aside(object);
-    blas::bind_caller(object);
-    mpi::bind(object);
     for globals in object.globals(is_shared_variable) {
         let start = globals.pages.start;
         let kept = start..if is_first { globals.initialised_end.max(start) } else { start };
@@ -142,10 +142,7 @@ fn take_in(arrivals: &[loader::Arrival], mode: c_int, is_first: bool) {
             thread_data::set_apart(&arrival.object);
         }
     }
-    for arrival in arrivals.iter().filter(|arrival| arrival.constructors.is_none()) {
-        heap::wrappers::bind(&arrival.object);
-        blas::bind_library(&arrival.object);
-    }
+    arrivals.iter().filter(|it| it.constructors.is_none()).for_each(|it| heap::wrappers::bind(&it.object));
     cores::undo_binding();
     if iostreams::start() {
         settings::note_cxx();

@@ -4,7 +4,7 @@
 //! once there is shared memory for them to use. A rank that restarts runs them once its warden sees what they do, and
 //! not again when it is brought back.
 
-use super::{blas, bypasses, is_private, share_globals};
+use super::{bypasses, is_private, share_globals};
 use crate::base::context::{MAIN, me};
 use crate::base::image::{self, Constructor, Object, Withheld};
 use crate::base::program::{Strings, environ, program, strings};
@@ -84,7 +84,6 @@ pub unsafe fn share() {
              lockclock's, as libpthread does before glibc 2.34; use a newer glibc, or link that library statically"
         ));
     }
-    image::objects().iter().for_each(blas::bind_library);
     // The executable has room for each variable of a library's that it uses, and the library uses that too.
     let is_shared_variable = |name: &CStr| shared().any(|(library, _)| library.symbol(name).is_some());
     for object in shared().map(|(library, _)| library).chain([&program().executable]) {

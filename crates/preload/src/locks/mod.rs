@@ -13,7 +13,6 @@ mod rwlock;
 mod semaphore;
 mod spin;
 pub mod stalled;
-mod unlinked;
 
 pub use barrier::new_instance;
 
@@ -21,14 +20,14 @@ use crate::base::context::in_program;
 use crate::base::layout;
 use crate::libraries::reach;
 use crate::services::mappings::{self, outsiders};
-use crate::services::stacks;
+use lockclock::runtime;
 use lockclock_memory::Address;
 
 /// Whether an object lies in shared memory.
 fn is_shared<T>(object: *const T) -> bool {
     reach(object.addr());
     mappings::reach(object.addr());
-    stacks::is_shared(object.addr())
+    runtime::is_shared(object.addr())
 }
 
 /// Whether a private one lies where named semaphores do, which other threads on this machine may have opened too.
@@ -62,9 +61,9 @@ macro_rules! waits {
     };
     (@one $type:ty, $knows_holder:expr, $wait:ident, $name:ident($($parameter:ident: $kind:ty),*), $patience:expr) => {
         interposers! {
-            fn [$name](object: *mut $type, $($parameter: $kind),*) -> c_int as real => match super::unlinked::resolve(object) {
-                object if is_shared(object) => $wait(name_of(object), $patience).err().unwrap_or(0),
-                object => {
+            fn [$name](object: *mut $type, $($parameter: $kind),*) -> c_int as real => match is_shared(object) {
+                true => $wait(name_of(object), $patience).err().unwrap_or(0),
+                false => {
                     let take = || super::inherited::by_libc(object, || real(object, $($parameter),*));
                     let result = $crate::restart::owners::taking($knows_holder(object), take);
                     if super::is_named(object) {

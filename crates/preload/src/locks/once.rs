@@ -3,7 +3,7 @@
 //! Each is a word under a lock at its own address. The initialiser runs in that lock's section, so if its
 //! worker dies, its writes are discarded and the next caller runs it. A worker may read a fresh word beside
 //! stale data, so it trusts only a word that it has itself read under the lock.
-//! Code that tests a guard inline does so by a plain load, so the byte that it tests is set only once no thread can have stale data.
+//! Code that tests a guard inline does so by a plain load, so the byte that it tests is set only before a program's first thread.
 
 use super::{name_of, private_guard};
 use crate::base::commons::{Place, Record};
@@ -122,9 +122,7 @@ unsafe fn finish(word: *mut u32) {
 /// Leaves, so that the next caller sees all that this one has written, even within the program's sections.
 fn hand_over(word: *mut u32) {
     if !(is_alone() && in_program()) {
-        let is_guard = |lock| STATE.with(|state| state.guards.iter().any(|&(_, guard)| guard == lock));
-        let mark = word.addr()..word.wrapping_add(1).addr();
-        synchronisation::publish_initialiser(LockId(name_of(word)), &[mark], |lock| !is_guard(lock));
+        synchronisation::publish_with(LockId(name_of(word)));
     }
     leave(word);
 }
@@ -259,19 +257,6 @@ fn word_of(guard: *mut u64) -> *mut u32 {
     guard.cast::<u32>().wrapping_add(1)
 }
 
-/// Has every thread give up the pages that an initialiser has made stale, so that any which sees its guard's byte sees what it has written.
-/// False if that cannot be, since a section may yet be discarded.
-fn show_to_all() -> bool {
-    let is_possible = !runtime::welcome().job.outlives_workers() && !runtime::in_handler();
-    if is_possible && !single_thread::is_single() {
-        synchronisation::publish();
-        if !runtime::ordering::is_on() {
-            runtime::interrupts::send();
-        }
-    }
-    is_possible
-}
-
 interposers! {
     fn [__cxa_guard_acquire](guard: *mut u64) -> c_int
         => match guard.cast::<u8>().read_volatile() {
@@ -285,7 +270,7 @@ interposers! {
             return private_guard::leave(&*guard.cast(), true);
         }
         finish(word_of(guard));
-        if in_program() && (is_alone() || show_to_all()) {
+        if is_alone() && in_program() {
             guard.cast::<u8>().write(1);
         }
     };

@@ -9,14 +9,14 @@ use super::inherited::by_libc;
 use super::mutex::{acquire, acquire_as};
 use super::stalled::{self, Kind};
 use super::{any_lock, is_shared, name_of, waits};
-use crate::base::context::{ACTIVE, ProcessWide, in_program};
+use crate::base::context::{ACTIVE, ProcessWide};
 use crate::base::errors::status;
 use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
+use crate::base::single_thread;
 use crate::base::stores::settle;
-use crate::base::{single_thread, stack};
 use crate::restart::owners::leaving;
-use crate::synchronisation::{self, off_shared_stack, synchronise};
+use crate::synchronisation::{self, synchronise};
 use libc::{c_int, pthread_rwlock_t, pthread_rwlockattr_t};
 use lockclock::runtime::barred::{self, ADDRESS_BITS, SEATS_MARK};
 use lockclock::runtime::{self, Deadline};
@@ -89,7 +89,7 @@ fn writers_lock(lock: Address) -> LockId {
 }
 
 fn with_writers<R>(lock: Address, work: impl FnOnce(&mut Writers) -> R) -> R {
-    off_shared_stack(move || {
+    runtime::holding_handlers(|| {
         // SAFETY: they are in the caller's lock.
         synchronisation::locked(writers_lock(lock), || unsafe {
             let mut now = read_writers(lock);
@@ -140,14 +140,14 @@ fn remove_writer(lock: Address) {
 /// Whether there is one that has not died, or the lock is barred. It is assumed if that cannot be learnt by the deadline.
 /// To strike the dead off may take any time, so only a caller without a deadline does.
 fn has_writer(lock: Address, deadline: Option<Deadline>) -> bool {
-    let look = move || {
+    let look = || {
         synchronisation::synchronise_until(Call::Lock(writers_lock(lock)), deadline).ok()?;
         // SAFETY: they are in the caller's lock.
         let now = unsafe { read_writers(lock) };
         synchronisation::insist(Call::UnlockOwn(writers_lock(lock)));
         Some(now)
     };
-    let Some(Writers { unnamed, named, .. }) = off_shared_stack(look) else { return true };
+    let Some(Writers { unnamed, named, .. }) = runtime::holding_handlers(look) else { return true };
     let may_ask = runtime::welcome().job.outlives_workers();
     let lives = |name: u32| {
         let is_dead = may_ask && runtime::call(Call::Alive(WorkerId(name - 1))) == Ok(Answer::Alive(false));
@@ -214,11 +214,8 @@ fn read(lock: Address, patience: Patience) -> Result<(), c_int> {
         }
         _ => Err(error),
     })?;
-    let number = off_shared_stack(move || {
-        let number = find_seat(lock);
-        leave(LockId(lock));
-        number
-    });
+    let number = find_seat(lock);
+    leave(LockId(lock));
     let number = number.ok_or(libc::EAGAIN)?;
     if !ACTIVE.get() {
         // SAFETY: it is a seat of the caller's lock. One that is barred keeps only writers out, but its exit must know of it.
@@ -302,14 +299,9 @@ fn first_occupied(lock: Address, patience: Patience, turn: Duration) -> Option<L
     };
     // SAFETY: the count is in the caller's lock.
     let count = unsafe { seats(lock).read_volatile() }.min(MAX_SEATS - 1);
-    let visit = |seat, patience| acquire(seat, patience).map(|()| leave(seat)).is_ok();
-    // Handlers must run during a wait, so only a first try can be made off a shared stack.
-    let is_watched = in_program() && stack::is_mapped() && runtime::welcome().job.outlives_workers();
-    let tries_first = is_watched && !matches!(turn(), Patience::None);
-    (0..count).map(|number| seat(lock, number)).find(|&seat| {
-        let is_free = tries_first && off_shared_stack(move || visit(seat, Patience::None));
-        !is_free && !visit(seat, turn())
-    })
+    (0..count)
+        .map(|number| seat(lock, number))
+        .find(|&seat| acquire(seat, turn()).map(|()| leave(seat)).is_err())
 }
 
 fn unlock(lock: Address) -> c_int {

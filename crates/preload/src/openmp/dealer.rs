@@ -1,5 +1,4 @@
-//! Who runs which chunk of a `monotonic` loop that is `dynamic` or `guided`. Its threads cannot [steal](super::thief), which would
-//! give them chunks out of order.
+//! Who runs which chunk of a `dynamic` or `guided` loop.
 //!
 //! Long chunks, such as the shots of a survey, are dealt one by one to whoever is free. Short ones, such as the rows
 //! of a grid, are not worth a message each, and their pages should stay where they are. So each thread gets one
@@ -11,9 +10,9 @@
 //! on how the next loop is run. Each thread's chunks ascend, which `lastprivate` relies on.
 
 use super::decks::{Card, Deal, Name};
+use super::schedule::share;
 use super::team::Team;
 use lockclock::runtime::own_time;
-use lockclock_protocol::stealing::share;
 use std::ops::Range;
 use std::time::Duration;
 

@@ -1,30 +1,19 @@
-//! How the runtimes' names come to us. Outside a threads program, such as in ranks, they go on to the [original](super::originals).
+//! How libgomp's names come to us. Outside a threads program, such as in ranks, they go on to libgomp itself.
 
-use super::originals::Original;
 use crate::base::context::{ACTIVE, in_program, is_child};
+use libc::c_void;
+use lockclock::interpose::Next;
 use lockclock::runtime;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// Gives functions their names in a runtime's interface: `exports! { barrier: GOMP_barrier, GOMP_loop_end; }`.
-/// A second function may serve the calls of a rank whose first argument passes a test. A line that begins with `as` defines its
-/// function too, as unsafe code that may rely on what the interface asks of its caller.
+/// Gives functions their names in libgomp's interface: `exports! { barrier: GOMP_barrier, GOMP_loop_end; }`.
+/// A second function may serve the calls of a rank whose first argument passes a test.
 macro_rules! exports {
-    ($(as $($name:ident),+ = |$($parameter:tt: $type:ty),*| -> $result:ty { $call:expr })+) => {$(
-        const _: () = {
-            #[allow(unused_unsafe, clippy::macro_metavars_in_unsafe, reason = "a line uses what it needs")]
-            unsafe extern "C" fn serve($($parameter: $type),*) -> $result {
-                // SAFETY: our caller has promised what the interface asks.
-                unsafe { $call }
-            }
-            exports! { serve: $($name),+; }
-        };
-    )+};
     (also in ranks where $test:expr; $($ours:path, $ranks:path: $($name:ident),+;)*) => {$($(
         $crate::base::interposers::routed! {
             $name = |first, caller| {
-                static ORIGINAL: $crate::openmp::originals::Original =
-                    $crate::openmp::originals::Original::new(concat!(stringify!($name), "\0"));
+                static ORIGINAL: lockclock::interpose::Next = lockclock::interpose::Next::new(concat!(stringify!($name), "\0"));
                 let test: fn(usize) -> bool = $test;
                 if $crate::openmp::exports::is_in_rank() && test(first) {
                     return ($ranks as *const ()).addr();
@@ -36,8 +25,7 @@ macro_rules! exports {
     ($($ours:path: $($name:ident),+;)*) => {$($(
         $crate::base::interposers::routed! {
             $name = |_, caller| {
-                static ORIGINAL: $crate::openmp::originals::Original =
-                    $crate::openmp::originals::Original::new(concat!(stringify!($name), "\0"));
+                static ORIGINAL: lockclock::interpose::Next = lockclock::interpose::Next::new(concat!(stringify!($name), "\0"));
                 $crate::openmp::exports::choose(&ORIGINAL, $ours as *const (), caller)
             };
         }
@@ -56,20 +44,33 @@ pub fn set_call_site(return_address: usize) {
     CALL_SITE.store(return_address, Relaxed);
 }
 
+/// The function that the program would have called without us. A linker that found every name in this
+/// library may have left libgomp out, so it is loaded if need be.
+pub fn original(function: &Next) -> *mut c_void {
+    // SAFETY: both names are C strings.
+    function.found_by(|name| unsafe {
+        let find = |library| Some(libc::dlsym(library, name.as_ptr())).filter(|it| !it.is_null());
+        let load = || Some(libc::dlopen(c"libgomp.so.1".as_ptr(), libc::RTLD_NOW)).filter(|it| !it.is_null());
+        find(libc::RTLD_NEXT).or_else(|| find(load()?)).unwrap_or_else(|| {
+            runtime::fatal(format_args!("no OpenMP runtime here has {name:?}; install libgomp"))
+        })
+    })
+}
+
 pub fn is_in_rank() -> bool {
     !ACTIVE.get() && !is_child() && runtime::joined()
 }
 
 /// Where a call of the interface is to go.
-pub fn choose(function: &Original, ours: *const (), caller: usize) -> usize {
+pub fn choose(function: &Next, ours: *const (), caller: usize) -> usize {
     if !in_program() {
-        return function.for_caller(caller).addr();
+        return original(function).addr();
     }
     set_call_site(caller);
     ours.addr()
 }
 
 /// For a function that has nothing to do. It tells the forms that can be cancelled that they have not been.
-pub extern "C" fn nothing() -> libc::c_int {
-    0
+pub extern "C" fn nothing() -> bool {
+    false
 }

@@ -1,4 +1,4 @@
-//! The locks of [`critical`](super::critical), the `omp_` locks, and the lock with which the compiler merges reductions. Each is named by its address.
+//! `critical`, the `omp_` locks, and the lock with which the compiler merges reductions. Each is named by its address.
 //!
 //! OpenMP's locks pass on all that a thread has written, while the job's carry only what is written under them.
 //! So a thread publishes before it takes one, which others need not wait for. What it writes inside then goes
@@ -10,7 +10,6 @@ use crate::base::context::Solo;
 use crate::base::patience::Patience;
 use crate::base::stop;
 use crate::locks::stalled::{self, Kind};
-use crate::posted::riding::{self, MERGE_LOCK};
 use crate::synchronisation::{insist, synchronise};
 use libc::{c_int, c_void};
 use lockclock::runtime;
@@ -18,6 +17,8 @@ use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 
+/// The locks that have no place in the program. This library lies at the same address in every worker.
+static UNNAMED: [u64; 2] = [0; 2];
 static HELD: Solo<Vec<Held>> = Solo::new();
 
 struct Held {
@@ -28,11 +29,12 @@ struct Held {
     has_had_inner: bool,
 }
 
-pub fn named<T>(place: *const T) -> LockId {
+fn named<T>(place: *const T) -> LockId {
     LockId(Address(place.addr() as u64))
 }
 
 fn acquire(lock: LockId, how: fn(LockId) -> Call) -> bool {
+    insist(Call::Publish);
     runtime::called_from(call_site());
     let patience = if how(lock) == Call::Lock(lock) { Patience::Endless } else { Patience::None };
     let taken = synchronise(how(lock)).is_ok() && stalled::admit(lock, Kind::Small, patience).is_ok();
@@ -57,19 +59,13 @@ fn deepen(lock: LockId) -> Option<c_int> {
     })
 }
 
-pub extern "C" fn set(lock: *const c_void) {
-    insist(Call::Publish);
-    set_unpublished(lock);
-}
-
-pub fn set_unpublished(lock: *const c_void) {
+extern "C" fn set(lock: *const c_void) {
     if !acquire(named(lock), Call::Lock) {
         stop(format_args!("waited for the OpenMP lock at {lock:p}, which it holds already"));
     }
 }
 
 extern "C" fn test(lock: *const c_void) -> c_int {
-    insist(Call::Publish);
     acquire(named(lock), Call::TryLock).into()
 }
 
@@ -83,7 +79,7 @@ extern "C" fn test_nestable(lock: *const c_void) -> c_int {
     deepen(named(lock)).unwrap_or_else(|| test(lock))
 }
 
-pub extern "C" fn unset(place: *const c_void) {
+extern "C" fn unset(place: *const c_void) {
     let lock = named(place);
     let Some(index) = HELD.with(|held| held.iter().rposition(|held| held.lock == lock)) else {
         stop(format_args!(
@@ -107,18 +103,32 @@ extern "C" fn set_up(lock: *const c_void) {
     stalled::revive(named(lock));
 }
 
-/// Guards an update that no instruction can make, such as that of several reductions. A user's combiner may follow
-/// pointers to anything that the other threads have written.
-pub extern "C" fn begin_atomic() {
-    riding::recall_if_awaited(None);
-    set((&raw const MERGE_LOCK).cast());
+extern "C" fn begin_critical() {
+    set((&raw const UNNAMED[0]).cast());
 }
 
-pub extern "C" fn end_atomic() {
-    unset((&raw const MERGE_LOCK).cast());
+extern "C" fn end_critical() {
+    unset((&raw const UNNAMED[0]).cast());
+}
+
+/// Guards an update that no instruction can make, such as that of several reductions. A user's combiner may follow
+/// pointers to anything that the other threads have written.
+extern "C" fn begin_atomic() {
+    set((&raw const UNNAMED[1]).cast());
+}
+
+extern "C" fn end_atomic() {
+    unset((&raw const UNNAMED[1]).cast());
 }
 
 // A lock's bytes are never looked at.
+exports! {
+    begin_critical: GOMP_critical_start;
+    end_critical: GOMP_critical_end;
+    set: GOMP_critical_name_start;
+    unset: GOMP_critical_name_end;
+}
+
 exports! {
     also in ranks where |_| true;
     begin_atomic, ranks::begin_atomic: GOMP_atomic_start;

@@ -3,9 +3,8 @@
 use super::dealer::{self, Hand};
 use super::decks::Name;
 use super::ordered::Queue;
-use super::schedule::{Chunks, Iterations, Kind, MONOTONIC, Schedule};
+use super::schedule::{Chunks, Iterations, Schedule};
 use super::team::Team;
-use super::thief::Thief;
 use super::{team, with_task};
 use std::ops::Range;
 
@@ -31,11 +30,9 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// `kind` is an `omp_sched_t`. The compiler resolves `auto` by itself, and uses that number and 0 for the schedule of `omp_set_schedule`.
-    pub fn new(iterations: Iterations, kind: u32, chunk: u64, ordering: Ordering) -> Self {
-        let given = Schedule::numbered(kind, chunk).filter(|schedule| schedule.kind != Kind::Auto);
-        let mut schedule = given.unwrap_or_else(|| with_task(|task| task.settings.schedule));
-        schedule.monotonic |= kind & MONOTONIC != 0;
+    /// With no `schedule`, it has that of `omp_set_schedule`.
+    pub fn new(iterations: Iterations, schedule: Option<Schedule>, ordering: Ordering) -> Self {
+        let schedule = schedule.unwrap_or_else(|| with_task(|task| task.settings.schedule));
         Self { iterations, schedule, ordering }
     }
 }
@@ -48,7 +45,6 @@ enum Source {
     /// These, all at once.
     Block(u64, u64),
     Dealt(Hand),
-    Stolen(Thief),
     /// Whichever is next of the team's sections, in which these begin at this number.
     Sections(u64),
 }
@@ -76,11 +72,6 @@ impl Loop {
                 history.sections += count;
                 history.sections - count
             })),
-            Ordering::Independent
-                if schedule.is_free() && !schedule.monotonic && count > team.size.into() =>
-            {
-                Source::Stolen(Thief::new(team, count))
-            }
             Ordering::Independent if schedule.is_free() => {
                 let (region, is_later) =
                     with_task(|task| (task.region, std::mem::replace(&mut task.has_met_loop, true)));
@@ -111,7 +102,6 @@ impl Loop {
                 });
                 return next..count.min(next + 1);
             }
-            Source::Stolen(thief) => return thief.next(team).unwrap_or_default(),
             Source::Block(start, end) => *start..*end,
             Source::Dealt(hand) => match hand.draw(team, count) {
                 (chunks, true) => return chunks,
@@ -153,12 +143,7 @@ pub fn next() -> Option<[u64; 2]> {
     })?
 }
 
-/// All those of the loop that this thread is in.
-pub fn iterations() -> Option<Iterations> {
-    with_task(|task| Some(task.current_loop.as_ref()?.chunks.iterations))
-}
-
-/// Like [`next`], one iteration at a time, in a loop whose step is 1.
+/// The same, one iteration at a time, in a loop whose step is 1.
 pub fn next_one() -> Option<u64> {
     let [first, end] =
         with_loop(|current, _| current.rest).filter(|[first, end]| first < end).or_else(next)?;

@@ -1,24 +1,19 @@
-//! OpenMP: the interfaces of GCC's runtime, libgomp, and of [LLVM's](llvm), served on the job's workers.
+//! OpenMP: the interface of GCC's runtime, libgomp, served on the job's workers.
 //!
-//! The compiler turns each construct into calls of its interface, which [`exports`] catches. A region runs on a
+//! The compiler turns each construct into calls of that interface, which [`exports`] catches. A region runs on a
 //! [`pool`] of threads that live on. They are a [`Team`], and all that passes between them goes with the team's
 //! one barrier, or under its one lock. Whatever can be worked out by each thread alone is, so a region with
 //! static loops takes no lock, and adds one small write to the program's own.
 
 mod affinity;
 mod allocators;
-mod blind;
-mod critical;
 mod dealer;
 mod decks;
 mod exports;
 mod lineage;
-mod llvm;
 mod locks;
 mod loops;
-mod members;
 mod ordered;
-mod originals;
 mod parallel;
 mod pool;
 mod queries;
@@ -30,7 +25,6 @@ mod settings;
 mod task_reductions;
 mod tasks;
 mod team;
-mod thief;
 mod worksharing;
 
 pub use pool::dismiss_all;
@@ -38,11 +32,10 @@ pub use tasks::explain_overflow;
 
 use crate::base::context::Solo;
 use crate::base::stop;
+use crate::heap;
 use crate::services::thread_locals;
-use crate::{heap, posted};
 use libc::c_void;
 use lineage::Lineage;
-use lockclock_protocol::tasks::Ticket;
 use loops::Loop;
 use settings::Settings;
 use std::sync::atomic::AtomicU64;
@@ -58,24 +51,12 @@ type Function = unsafe extern "C" fn(*mut c_void);
 
 impl Body {
     fn run(self) {
-        posted::riding::beneath(|| self.run_at_top());
-    }
-
-    /// For the body of a region whose updates ride on its barriers.
-    fn run_at_top(self) {
         // SAFETY: the compiler gave the two together.
         unsafe { self.0(self.1) }
     }
 }
 
-/// The clauses of the next `parallel` or `teams` construct, for an interface that gives them beforehand. Each is 0 if it has none.
-#[derive(Clone, Copy, Default)]
-struct Asked {
-    threads: u32,
-    teams: u32,
-}
-
-/// What this thread is running: its part in its innermost region, which OpenMP calls an implicit task, or an explicit one within that.
+/// What OpenMP calls an implicit task: this thread's part in its innermost region.
 #[derive(Clone, Copy)]
 struct Task {
     /// Tells it from this thread's other tasks.
@@ -93,13 +74,6 @@ struct Task {
     reductions: Reductions,
     is_final: bool,
     is_explicit: bool,
-    /// The name of the innermost `taskgroup` around it, or 0.
-    group: u64,
-    /// Itself or its nearest ancestor, of the tasks that were offered to the team.
-    ancestor: Ticket,
-    /// Whether it has offered a child since its last `taskwait`.
-    has_offered: bool,
-    asked: Asked,
 }
 
 impl Task {
@@ -117,63 +91,27 @@ impl Task {
             reductions: Reductions::NONE,
             is_final: false,
             is_explicit: false,
-            group: 0,
-            ancestor: Ticket::default(),
-            has_offered: false,
-            asked: Asked::default(),
         }
-    }
-
-    fn next_serial() -> u64 {
-        static BEGUN: AtomicU64 = AtomicU64::new(0);
-        BEGUN.fetch_add(1, Relaxed) + 1
-    }
-
-    /// Tells it from all other tasks and groups of its team.
-    fn name(&self) -> u64 {
-        self.name_for(self.serial)
-    }
-
-    fn name_for(&self, serial: u64) -> u64 {
-        serial * u64::from(self.team.size) + u64::from(self.team.number)
     }
 
     /// Runs `work` as this task, and then goes back to the one before.
     fn run(self, work: impl FnOnce()) {
-        let outer = self.enter();
+        static BEGUN: AtomicU64 = AtomicU64::new(0);
+        let serial = BEGUN.fetch_add(1, Relaxed) + 1;
+        let outer = switch_to(Some(Self { serial, scratch: None, ..self }));
         work();
-        Self::return_to(outer);
-    }
-
-    /// Begins one whose body the program calls by itself.
-    fn begin(self) {
-        let outer = (self.enter(), posted::riding::set_at_top(false));
-        SUSPENDED.with(|suspended| suspended.push(outer));
-    }
-
-    /// Ends the last that was [begun](Self::begin).
-    fn end() {
-        let (outer, was_at_top) = SUSPENDED.with(Vec::pop).expect("the compiler pairs its calls");
-        posted::riding::set_at_top(was_at_top);
-        Self::return_to(outer);
-    }
-
-    /// Gives the task that was running.
-    #[inline(always)]
-    fn enter(self) -> Option<Self> {
-        let serial = Self::next_serial();
-        TASK.with(|task| task.replace(Self { serial, scratch: None, ..self }))
-    }
-
-    #[inline(always)]
-    fn return_to(outer: Option<Self>) {
-        TASK.with(|task| std::mem::replace(task, outer)?.scratch).into_iter().for_each(free);
+        let ended = switch_to(outer);
+        ended.and_then(|task| task.scratch).into_iter().for_each(free);
     }
 }
 
 static TASK: Solo<Option<Task>> = Solo::new();
-/// The tasks that [`Task::begin`] has suspended, and whether each was running the body of its region.
-static SUSPENDED: Solo<Vec<(Option<Task>, bool)>> = Solo::new();
+
+/// Gives the task that was running.
+fn switch_to(next: Option<Task>) -> Option<Task> {
+    allocators::make_default(next.and_then(|task| task.settings.allocator));
+    TASK.with(|task| std::mem::replace(task, next))
+}
 
 /// Looks at the running task, or changes it. `work` must neither synchronise nor call the program.
 fn with_task<R>(work: impl FnOnce(&mut Task) -> R) -> R {

@@ -10,7 +10,6 @@ use super::{Body, Function, Task, pool, thread_locals, with_task};
 use crate::base::context::MAIN;
 use crate::base::single_thread;
 use crate::libraries::refuse_private_routine;
-use crate::posted::riding;
 use crate::trap::delivery;
 use crate::trust;
 use libc::c_void;
@@ -22,47 +21,36 @@ use std::mem::MaybeUninit;
 impl Region {
     /// `threads` is what the `num_threads` clause asks for, or 0.
     pub fn new(body: Body, threads: u32) -> Self {
-        Self::at(body.0 as usize, body, threads)
-    }
-
-    /// The same for a body of ours, which calls the program's function at `address`.
-    pub fn at(address: usize, body: Body, threads: u32) -> Self {
         let (settings, lineage) = with_task(|task| (task.settings, task.lineage));
         let team = match settings.team_size(threads, &lineage) {
             1 => Team::ALONE,
             size => {
-                trust::before_team(address);
+                trust::before_team(body.0 as usize);
                 pool::team_of(size, lineage.active_level, &settings)
             }
         };
         Self {
-            address,
             body,
             team,
             settings: settings.one_level_down(),
             lineage: Lineage { thread_locals: thread_locals::own(), ..lineage },
             first_loop: None,
             reductions: Reductions::NONE,
-            rides: !team.is_alone() && riding::is_possible(),
         }
     }
 
     /// Runs it, as its leader.
     pub fn lead(self) {
         if self.team.is_alone() {
-            self.take_part(0, false);
-            return;
+            return self.take_part(0, false);
         }
-        refuse_private_routine(self.address);
-        runtime::note_region(self.address, true);
+        refuse_private_routine(self.address());
+        runtime::note_region(self.address(), true);
         further_down(|| {
             single_thread::in_company(|| {
                 trust::before_company();
                 pool::fork(self, self.lineage.active_level);
-                if self.take_part(0, false) {
-                    pool::fork(self.merging(), self.lineage.active_level);
-                    self.merging().take_part(0, false);
-                }
+                self.take_part(0, false);
             })
         });
         single_thread::begin_again();
@@ -102,7 +90,7 @@ extern "C" fn parallel(function: Function, data: *mut c_void, threads: u32) {
 }
 
 /// A `teams` construct outside `target`. Its teams may not synchronise, so they run one after another.
-pub extern "C" fn teams(function: Function, data: *mut c_void, count: u32, thread_limit: u32) {
+extern "C" fn teams(function: Function, data: *mut c_void, count: u32, thread_limit: u32) {
     let outer = with_task(|task| *task);
     let first = outer.settings.first_team(count, thread_limit);
     for team_number in 0..first.teams {
@@ -115,7 +103,7 @@ unsafe extern "C" fn parallel_with_reductions(function: Function, data: *mut c_v
     let mut region = Region::new(Body(function, data), threads);
     // SAFETY: the compiler has put them there.
     region.reductions = unsafe { data.cast::<Reductions>().read() };
-    region.reductions.register(region.team.size);
+    region.reductions.register(region.team.size, Team::ALONE);
     region.lead();
     region.team.size
 }

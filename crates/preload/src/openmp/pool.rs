@@ -3,7 +3,6 @@
 //! A thread has the same number in every region, so it keeps its `threadprivate` data, and the pages of its part
 //! of each array stay on its machine.
 
-use super::members;
 use super::region::Region;
 use super::settings::Settings;
 use super::team::Team;
@@ -76,11 +75,6 @@ pub fn dismiss_all() {
     }
 }
 
-fn own_place() -> Place {
-    let Welcome { job, worker, .. } = runtime::welcome();
-    GIVEN_PLACE.get().copied().flatten().unwrap_or(job.place_of(*worker))
-}
-
 /// Where a new member of the team is to run.
 ///
 /// An inner team stays on its leader's node. `main`'s fills the nodes in order, beginning with `main` itself, unless
@@ -88,9 +82,9 @@ fn own_place() -> Place {
 fn place_for(team: Team, depth: usize, settings: &Settings) -> Option<Place> {
     let Welcome { job, worker, .. } = runtime::welcome();
     if depth > 0 {
-        return Some(own_place());
+        return Some(GIVEN_PLACE.get().copied().flatten().unwrap_or(job.place_of(*worker)));
     }
-    let places = u64::from(job.places());
+    let places = u64::from(job.slots()) * u64::from(job.workers_per_node.get());
     let (number, size) = (u64::from(team.number), u64::from(team.size));
     let room = if settings.max_active_levels > 1 { places.max(size) } else { size };
     if *worker == MAIN { Some(Place((number * room / size) as u32)) } else { None }
@@ -105,7 +99,6 @@ fn recruit(whole: Team, depth: usize, settings: &Settings) {
     }
     crate::atomics::runs::choose_one_lock();
     let place = place_for(whole, depth, settings);
-    members::note_recruit(depth, whole.number, place, own_place());
     creation::spawn(serve, heap::copy_of(&[(whole, place)]).cast(), settings.stack_bytes, place);
 }
 
@@ -119,7 +112,7 @@ unsafe extern "C" fn serve(argument: *mut c_void) -> *mut c_void {
         runtime::note(Note::Idle);
         match whole.receive() {
             Order::Run(region) if whole.number < region.team.size => {
-                region.take_part(whole.number, region.team.size == whole.size);
+                region.take_part(whole.number, region.team.size == whole.size)
             }
             Order::Run(_) => {}
             Order::Regroup(larger) => whole = larger.seen_by(whole.number),

@@ -1,12 +1,11 @@
 //! The `omp_` functions that read and change the running task's settings.
 //!
 //! Fortran's names end in `_`, and take their arguments by reference. Those that end in `_8_` take 64-bit integers.
-//! Only functions that need no state, such as `omp_get_wtime`, are left to the program's own runtime.
+//! Functions that do not depend on teams, such as `omp_get_wtime` and `omp_alloc`, are left to libgomp.
 
-use super::exports::{exports, nothing};
+use super::exports::exports;
 use super::lineage::{Ancestor, MAX_ACTIVE_LEVELS};
 use super::schedule::{MONOTONIC, Schedule};
-use super::settings::Settings;
 use super::{Task, with_task};
 use crate::base::cores::processors;
 use libc::c_int;
@@ -45,9 +44,6 @@ getters! {
     omp_get_num_procs, omp_get_num_procs_: |_| processors();
     omp_get_dynamic, omp_get_dynamic_: |task| task.settings.dynamic;
     omp_get_cancellation, omp_get_cancellation_: |_| false;
-    omp_get_place_num, omp_get_place_num_: |_| -1;
-    omp_get_default_device, omp_get_default_device_: |task| task.settings.default_device;
-    omp_get_max_task_priority, omp_get_max_task_priority_: |_| Settings::max_task_priority();
     omp_in_parallel, omp_in_parallel_: |task| (task.lineage.active_level > 0);
     omp_in_final, omp_in_final_: |task| task.is_final;
     omp_in_explicit_task, omp_in_explicit_task_: |task| task.is_explicit;
@@ -68,9 +64,6 @@ with_integer! {
     }
     omp_set_dynamic, omp_set_dynamic_, omp_set_dynamic_8_: |task, dynamic| {
         task.settings.dynamic = dynamic != 0
-    }
-    omp_set_default_device, omp_set_default_device_, omp_set_default_device_8_: |task, device| {
-        task.settings.default_device = device
     }
     omp_set_nested, omp_set_nested_, omp_set_nested_8_: |task, nested| {
         let levels = &mut task.settings.max_active_levels;
@@ -119,17 +112,11 @@ extern "C" fn get_schedule<T: From<c_int>, const IN_C: bool>(kind: &mut u32, chu
     *chunk = (schedule.chunk as c_int).into();
 }
 
-extern "C" fn clock_tick() -> f64 {
-    1e-9
-}
-
 exports! {
-    clock_tick: omp_get_wtick, omp_get_wtick_;
     set_schedule: omp_set_schedule;
     set_schedule_in_fortran::<i32>: omp_set_schedule_;
     set_schedule_in_fortran::<i64>: omp_set_schedule_8_;
     get_schedule::<i32, true>: omp_get_schedule;
     get_schedule::<i32, false>: omp_get_schedule_;
     get_schedule::<i64, false>: omp_get_schedule_8_;
-    nothing: omp_pause_resource, omp_pause_resource_, omp_pause_resource_all, omp_pause_resource_all_;
 }

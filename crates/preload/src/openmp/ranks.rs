@@ -3,7 +3,7 @@
 //! The lock under which the compiler makes an update that no instruction can names no address, and mostly guards private memory.
 //! So the job's is added to it only if the code that follows [will use a region](Caller::will_use_shared_memory).
 
-use super::originals::Original;
+use super::exports::original;
 use crate::atomics::foresight::{Caller, show_caller};
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::patience::Patience;
@@ -11,6 +11,7 @@ use crate::base::{layout, stop};
 use crate::locks::stalled::{self, Kind};
 use crate::synchronisation::{insist, synchronise, synchronise_until};
 use libc::{c_int, c_void};
+use lockclock::interpose::Next;
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
@@ -81,15 +82,15 @@ pub extern "C" fn unset(place: *const c_void) {
     }
 }
 
-fn call_libgomp(function: &Original) {
+fn call_libgomp(function: &Next) {
     // SAFETY: neither of its two functions has an argument or a result.
-    unsafe { std::mem::transmute::<*mut c_void, extern "C" fn()>(function.in_runtime(false))() }
+    unsafe { std::mem::transmute::<*mut c_void, extern "C" fn()>(original(function))() }
 }
 
 #[unsafe(naked)]
 pub unsafe extern "C" fn begin_atomic() {
     extern "C" fn begin(caller: &Caller) {
-        static START: Original = Original::new("GOMP_atomic_start\0");
+        static START: Next = Next::new("GOMP_atomic_start\0");
         call_libgomp(&START);
         if caller.will_use_shared_memory() && runtime::holding_handlers(take_updates) {
             HOLDS_UPDATES.set(true);
@@ -122,7 +123,7 @@ fn take_updates() -> bool {
 }
 
 pub extern "C" fn end_atomic() {
-    static END: Original = Original::new("GOMP_atomic_end\0");
+    static END: Next = Next::new("GOMP_atomic_end\0");
     if HOLDS_UPDATES.replace(false) {
         insist(Call::UnlockOwn(UPDATES));
     }

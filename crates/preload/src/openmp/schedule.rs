@@ -1,9 +1,8 @@
 //! The arithmetic of loops: their iterations, and the chunks that a schedule cuts them into.
 
-use lockclock_protocol::stealing::share;
 use std::ops::Range;
 
-/// Set in a schedule's number when each thread must get its chunks in order.
+/// Set in a schedule's number when each thread must get its chunks in order, as here it always does.
 pub const MONOTONIC: u32 = 1 << 31;
 
 /// The values of a loop's variable. Arithmetic wraps, so that one type serves signed and unsigned loops.
@@ -11,7 +10,7 @@ pub const MONOTONIC: u32 = 1 << 31;
 pub struct Iterations {
     start: u64,
     end: u64,
-    pub step: u64,
+    step: u64,
     pub count: u64,
 }
 
@@ -28,23 +27,6 @@ impl Iterations {
             false => start.saturating_sub(end).div_ceil(step.wrapping_neg()),
         };
         Self { start, end, step, count }
-    }
-
-    /// From the first value to the last, at the furthest.
-    pub fn inclusive(first: i128, last: i128, step: i64) -> Self {
-        let distance = if step > 0 { last - first } else { first - last };
-        let count = u64::try_from(distance).map_or(0, |distance| distance / step.unsigned_abs() + 1);
-        let (start, step) = (first as u64, step as u64);
-        Self { start, end: start.wrapping_add(count.wrapping_mul(step)), step, count }
-    }
-
-    /// The variable's value in the first and the last of the iterations that have these [bounds](Self::bounds).
-    pub fn first_and_last(&self, [first, end]: [u64; 2]) -> [u64; 2] {
-        [first, end.wrapping_sub(self.step)]
-    }
-
-    pub fn ends_with(&self, [_, end]: [u64; 2]) -> bool {
-        end == self.end
     }
 
     pub fn up_to(end: u64) -> Self {
@@ -126,6 +108,12 @@ impl Chunks {
     }
 }
 
+/// One of so many nearly equal parts of `0..count`. The compiler cuts static loops in the same way by itself.
+pub fn share(count: u64, parts: u64, part: u64) -> Range<u64> {
+    let start_of = |part: u64| (count / parts).saturating_mul(part).saturating_add(part.min(count % parts));
+    start_of(part)..start_of(part + 1)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -151,5 +139,10 @@ mod tests {
             }
             assert_eq!(next, -3);
         }
+    }
+
+    #[test]
+    fn the_first_shares_are_the_larger() {
+        assert_eq!([0, 1, 2].map(|part| share(8, 3, part)), [0..3, 3..6, 6..8]);
     }
 }

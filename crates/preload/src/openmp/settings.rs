@@ -22,7 +22,6 @@ pub struct Settings {
     pub stack_bytes: Option<usize>,
     /// What `omp_set_default_allocator` was given.
     pub allocator: Option<usize>,
-    pub default_device: i32,
     /// What a `teams` construct has unless it says otherwise: how many, and the thread limit of each. 0 if not set.
     pub max_teams: u32,
     pub teams_thread_limit: u32,
@@ -51,21 +50,13 @@ impl Settings {
                 .min(MAX_ACTIVE_LEVELS),
             dynamic: read("OMP_DYNAMIC", boolean).unwrap_or(false),
             schedule: read("OMP_SCHEDULE", schedule).unwrap_or(Schedule::new(Kind::Dynamic, 1)),
-            stack_bytes: ["OMP_STACKSIZE", "GOMP_STACKSIZE", "KMP_STACKSIZE"]
-                .into_iter()
-                .find_map(|name| read(name, bytes)),
+            stack_bytes: read("OMP_STACKSIZE", bytes).or_else(|| read("GOMP_STACKSIZE", bytes)),
             allocator: None,
-            default_device: read("OMP_DEFAULT_DEVICE", |text| text.parse().ok()).unwrap_or(0),
             max_teams: read("OMP_NUM_TEAMS", positive).unwrap_or(0),
             teams_thread_limit: read("OMP_TEAMS_THREAD_LIMIT", positive).unwrap_or(0),
             team_number: 0,
             teams: 1,
         }
-    }
-
-    /// Priorities are only hints, and are not taken.
-    pub fn max_task_priority() -> u32 {
-        read("OMP_MAX_TASK_PRIORITY", positive).unwrap_or(0)
     }
 
     /// How many threads a region gets that has `asked` for so many, or for 0.

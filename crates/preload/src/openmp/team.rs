@@ -8,17 +8,13 @@ use super::exports::call_site;
 use super::{allocate, decks, free};
 use crate::base::context::Solo;
 use crate::locks::new_instance;
-use crate::posted::riding;
 use crate::synchronisation::{insist, locked, signal};
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Barrier, Call, Question};
-use lockclock_protocol::posted::Exchange;
-use lockclock_protocol::tasks::RollCall;
 use lockclock_protocol::{CondId, LockId};
 use rustc_hash::FxHashMap;
 use std::mem::MaybeUninit;
-use std::num::NonZeroU32;
 
 /// Room for whatever is broadcast with one barrier.
 type Mailbox = MaybeUninit<[u64; 64]>;
@@ -34,7 +30,6 @@ pub struct Guarded {
     /// How many sections have been dealt, in all.
     pub sections: u64,
     pub decks: decks::Decks,
-    pub roll_call: RollCall,
 }
 
 /// A team's record in the shared heap. It starts as zeroes, and its address names the barrier and the lock.
@@ -51,9 +46,6 @@ pub struct History {
     pub next_turn: Turn,
     pub sections: u64,
     pub deals: decks::History,
-    /// Where its tasks are offered, if any ever has been.
-    pub board: Option<*mut libc::c_void>,
-    pub is_board_open: bool,
 }
 
 static HISTORIES: Solo<FxHashMap<*mut Record, History>> = Solo::new();
@@ -67,42 +59,30 @@ pub struct Team {
     pub size: u32,
     /// The member's. Thread 0 is the *leader*, which began the region.
     pub number: u32,
-    /// As in its [`Exchange`], if it has one.
-    per_node: Option<NonZeroU32>,
 }
 
 impl Team {
     /// A thread by itself, which needs no record.
-    pub const ALONE: Self =
-        Self { record: std::ptr::null_mut(), instance: 0, size: 1, number: 0, per_node: None };
+    pub const ALONE: Self = Self { record: std::ptr::null_mut(), instance: 0, size: 1, number: 0 };
 
     /// A new team, as its leader sees it.
     pub fn new(size: u32) -> Self {
-        let team =
-            Self { size, instance: new_instance(), per_node: riding::members_per_page(size), ..Self::ALONE };
-        let bytes = size_of::<Record>() + team.exchange().map_or(0, Exchange::bytes);
-        Self { record: allocate(bytes, PAGE_SIZE).cast(), ..team }
+        Self {
+            record: allocate(size_of::<Record>(), PAGE_SIZE).cast(),
+            instance: new_instance(),
+            size,
+            number: 0,
+        }
     }
 
     /// For its leader, once no member will use its record again.
     pub fn disband(self) {
-        HISTORIES.with(|histories| histories.remove(&self.record)?.board).into_iter().for_each(free);
+        HISTORIES.with(|histories| histories.remove(&self.record));
         free(self.record.cast());
-    }
-
-    /// It lies after the record.
-    pub fn exchange(self) -> Option<Exchange> {
-        let start = Address((self.record.addr() + size_of::<Record>()) as u64);
-        Some(Exchange { start, members: self.size, per_node: self.per_node?.get() })
     }
 
     pub fn seen_by(self, number: u32) -> Self {
         Self { number, ..self }
-    }
-
-    /// Tells it from every other team of the job.
-    pub fn instance(self) -> u64 {
-        self.instance
     }
 
     pub fn is_alone(self) -> bool {
@@ -123,7 +103,7 @@ impl Team {
         }
     }
 
-    pub fn next_barrier(self) -> u64 {
+    fn next_barrier(self) -> u64 {
         self.history(|history| history.barriers + 1)
     }
 

@@ -5,9 +5,9 @@ use super::exports::{exports, nothing};
 use super::loops::Ordering::*;
 use super::loops::{self, Ordering, Plan};
 use super::region::Region;
-use super::schedule::{Iterations, Kind, MONOTONIC};
+use super::schedule::{Iterations, Kind, Schedule};
 use super::task_reductions::Reductions;
-use super::{Body, Function, allocate, free, tasks, team, with_task};
+use super::{Body, Function, allocate, free, team, with_task};
 use libc::c_void;
 
 /// Where a call puts a bound of the next iterations. A loop that the compiler schedules by itself has none.
@@ -19,14 +19,17 @@ type Scratch<'a> = Option<&'a mut *mut c_void>;
 const STATIC: u32 = Kind::Static as u32;
 const DYNAMIC: u32 = Kind::Dynamic as u32;
 const RUNTIME: u32 = 0;
-const MONOTONIC_DYNAMIC: u32 = DYNAMIC | MONOTONIC;
-const MONOTONIC_RUNTIME: u32 = RUNTIME | MONOTONIC;
+
+/// The compiler resolves `auto` by itself, and uses that number for a `runtime` schedule.
+fn schedule(number: u32, chunk: u64) -> Option<Schedule> {
+    Schedule::numbered(number, chunk).filter(|schedule| schedule.kind != Kind::Auto)
+}
 
 fn start(iterations: Iterations, kind: u32, chunk: u64, ordering: Ordering, from: Bound, to: Bound) -> bool {
     if from.is_none() {
         return true;
     }
-    loops::begin(Plan::new(iterations, kind, chunk, ordering));
+    loops::begin(Plan::new(iterations, schedule(kind, chunk), ordering));
     next(from, to)
 }
 
@@ -34,19 +37,12 @@ extern "C" fn next(from: Bound, to: Bound) -> bool {
     loops::next().zip(from.zip(to)).map(|(bounds, (from, to))| [*from, *to] = bounds).is_some()
 }
 
-/// A barrier that brings every member what the leader has composed.
-fn broadcast(compose: &dyn Fn() -> *mut c_void) -> *mut c_void {
-    let team = team();
-    let composed = if team.is_leader() { compose() } else { std::ptr::null_mut() };
-    tasks::finishing_all(team, || team.broadcast(|| composed))
-}
-
 /// Sets up what a construct's clauses need the team to share.
 extern "C" fn share(reductions: Reductions, scratch: Scratch) {
     let team = team();
-    reductions.register_by(team.size, broadcast);
+    reductions.register(team.size, team);
     if let Some(scratch) = scratch {
-        let block = broadcast(&|| allocate(scratch.addr(), align_of::<u128>()));
+        let block = team.broadcast(|| allocate(scratch.addr(), align_of::<u128>()));
         *scratch = block;
         // After that barrier, nobody is still in the team's last construct.
         let kept = if team.is_leader() { Some(block) } else { None };
@@ -65,15 +61,13 @@ macro_rules! loop_starts {
                 start($iterations, KIND, chunk, $ordering, from, to)
             }
 
-            pub extern "C" fn at_runtime<const KIND: u32>($($name: $type,)* from: Bound, to: Bound) -> bool {
-                start($iterations, KIND, 0, $ordering, from, to)
+            pub extern "C" fn at_runtime($($name: $type,)* from: Bound, to: Bound) -> bool {
+                start($iterations, RUNTIME, 0, $ordering, from, to)
             }
 
             pub extern "C" fn general(
                 $($name: $type,)* kind: u32, chunk: u64, from: Bound, to: Bound, reductions: Reductions, scratch: Scratch,
             ) -> bool {
-                // The memory may be for `lastprivate(conditional)`, in which each thread keeps only its latest value.
-                let kind = if scratch.is_some() { kind | MONOTONIC } else { kind };
                 share(reductions, scratch);
                 start($iterations, kind, chunk, $ordering, from, to)
             }
@@ -98,13 +92,13 @@ extern "C" fn parallel_loop<const KIND: u32>(
     step: i64,
     chunk: u64,
 ) {
-    let plan = Plan::new(Iterations::signed(first, end, step), KIND, chunk, Independent);
+    let plan = Plan::new(Iterations::signed(first, end, step), schedule(KIND, chunk), Independent);
     Region { first_loop: Some(plan), ..Region::new(Body(function, data), threads) }.lead();
 }
 
 /// Sections are numbered from 1, and dealt like the iterations of a loop.
 fn sections(count: u32) -> Plan {
-    Plan::new(Iterations::signed(1, i64::from(count) + 1, 1), DYNAMIC, 1, Ordering::Sections)
+    Plan::new(Iterations::signed(1, i64::from(count) + 1, 1), schedule(DYNAMIC, 1), Ordering::Sections)
 }
 
 extern "C" fn parallel_sections(function: Function, data: *mut c_void, threads: u32, count: u32) {
@@ -130,60 +124,59 @@ extern "C" fn start_scope(reductions: Reductions) {
 }
 
 /// The leader runs every `single`, so nobody has to ask, and what it writes there stays on one machine.
-pub extern "C" fn start_single() -> bool {
+extern "C" fn start_single() -> bool {
     team().is_leader()
 }
 
 /// Gives the leader null, and the others what it passes to [`end_copying_single`].
-pub extern "C" fn start_copying_single() -> *mut c_void {
-    if start_single() { std::ptr::null_mut() } else { broadcast(&|| unreachable!("the leader sends")) }
+extern "C" fn start_copying_single() -> *mut c_void {
+    if start_single() { std::ptr::null_mut() } else { team().receive() }
 }
 
-pub extern "C" fn end_copying_single(variables: *mut c_void) {
-    broadcast(&|| variables);
+extern "C" fn end_copying_single(variables: *mut c_void) {
+    team().broadcast(|| variables);
 }
 
 /// It tells the forms that can be cancelled that they have not been.
-pub extern "C" fn barrier() -> libc::c_int {
-    let team = team();
-    crate::posted::riding::pass_barrier(|| tasks::finishing_all(team, || team.barrier()), || team.barrier());
-    0
+extern "C" fn barrier() -> bool {
+    team().barrier();
+    false
 }
 
 exports! {
     signed::fixed::<STATIC>: GOMP_loop_static_start;
-    signed::fixed::<MONOTONIC_DYNAMIC>: GOMP_loop_dynamic_start, GOMP_loop_guided_start;
-    signed::fixed::<DYNAMIC>: GOMP_loop_nonmonotonic_dynamic_start, GOMP_loop_nonmonotonic_guided_start;
-    signed::at_runtime::<MONOTONIC_RUNTIME>: GOMP_loop_runtime_start;
-    signed::at_runtime::<RUNTIME>: GOMP_loop_nonmonotonic_runtime_start, GOMP_loop_maybe_nonmonotonic_runtime_start;
+    signed::fixed::<DYNAMIC>: GOMP_loop_dynamic_start, GOMP_loop_nonmonotonic_dynamic_start,
+        GOMP_loop_guided_start, GOMP_loop_nonmonotonic_guided_start;
+    signed::at_runtime: GOMP_loop_runtime_start, GOMP_loop_nonmonotonic_runtime_start,
+        GOMP_loop_maybe_nonmonotonic_runtime_start;
     signed::general: GOMP_loop_start;
     signed_ordered::fixed::<STATIC>: GOMP_loop_ordered_static_start;
     signed_ordered::fixed::<DYNAMIC>: GOMP_loop_ordered_dynamic_start, GOMP_loop_ordered_guided_start;
-    signed_ordered::at_runtime::<RUNTIME>: GOMP_loop_ordered_runtime_start;
+    signed_ordered::at_runtime: GOMP_loop_ordered_runtime_start;
     signed_ordered::general: GOMP_loop_ordered_start;
 
     unsigned::fixed::<STATIC>: GOMP_loop_ull_static_start;
-    unsigned::fixed::<MONOTONIC_DYNAMIC>: GOMP_loop_ull_dynamic_start, GOMP_loop_ull_guided_start;
-    unsigned::fixed::<DYNAMIC>: GOMP_loop_ull_nonmonotonic_dynamic_start, GOMP_loop_ull_nonmonotonic_guided_start;
-    unsigned::at_runtime::<MONOTONIC_RUNTIME>: GOMP_loop_ull_runtime_start;
-    unsigned::at_runtime::<RUNTIME>: GOMP_loop_ull_nonmonotonic_runtime_start, GOMP_loop_ull_maybe_nonmonotonic_runtime_start;
+    unsigned::fixed::<DYNAMIC>: GOMP_loop_ull_dynamic_start, GOMP_loop_ull_nonmonotonic_dynamic_start,
+        GOMP_loop_ull_guided_start, GOMP_loop_ull_nonmonotonic_guided_start;
+    unsigned::at_runtime: GOMP_loop_ull_runtime_start, GOMP_loop_ull_nonmonotonic_runtime_start,
+        GOMP_loop_ull_maybe_nonmonotonic_runtime_start;
     unsigned::general: GOMP_loop_ull_start;
     unsigned_ordered::fixed::<STATIC>: GOMP_loop_ull_ordered_static_start;
     unsigned_ordered::fixed::<DYNAMIC>: GOMP_loop_ull_ordered_dynamic_start, GOMP_loop_ull_ordered_guided_start;
-    unsigned_ordered::at_runtime::<RUNTIME>: GOMP_loop_ull_ordered_runtime_start;
+    unsigned_ordered::at_runtime: GOMP_loop_ull_ordered_runtime_start;
     unsigned_ordered::general: GOMP_loop_ull_ordered_start;
 
     doacross::fixed::<STATIC>: GOMP_loop_doacross_static_start, GOMP_loop_ull_doacross_static_start;
     doacross::fixed::<DYNAMIC>: GOMP_loop_doacross_dynamic_start, GOMP_loop_doacross_guided_start,
         GOMP_loop_ull_doacross_dynamic_start, GOMP_loop_ull_doacross_guided_start;
-    doacross::at_runtime::<RUNTIME>: GOMP_loop_doacross_runtime_start, GOMP_loop_ull_doacross_runtime_start;
+    doacross::at_runtime: GOMP_loop_doacross_runtime_start, GOMP_loop_ull_doacross_runtime_start;
     doacross::general: GOMP_loop_doacross_start, GOMP_loop_ull_doacross_start;
 
     parallel_loop::<STATIC>: GOMP_parallel_loop_static;
-    parallel_loop::<MONOTONIC_DYNAMIC>: GOMP_parallel_loop_dynamic, GOMP_parallel_loop_guided;
-    parallel_loop::<DYNAMIC>: GOMP_parallel_loop_nonmonotonic_dynamic, GOMP_parallel_loop_nonmonotonic_guided;
-    parallel_loop::<MONOTONIC_RUNTIME>: GOMP_parallel_loop_runtime;
-    parallel_loop::<RUNTIME>: GOMP_parallel_loop_nonmonotonic_runtime, GOMP_parallel_loop_maybe_nonmonotonic_runtime;
+    parallel_loop::<DYNAMIC>: GOMP_parallel_loop_dynamic, GOMP_parallel_loop_nonmonotonic_dynamic,
+        GOMP_parallel_loop_guided, GOMP_parallel_loop_nonmonotonic_guided;
+    parallel_loop::<RUNTIME>: GOMP_parallel_loop_runtime, GOMP_parallel_loop_nonmonotonic_runtime,
+        GOMP_parallel_loop_maybe_nonmonotonic_runtime;
 
     next: GOMP_loop_static_next, GOMP_loop_dynamic_next, GOMP_loop_guided_next, GOMP_loop_runtime_next,
         GOMP_loop_nonmonotonic_dynamic_next, GOMP_loop_nonmonotonic_guided_next, GOMP_loop_nonmonotonic_runtime_next,

@@ -7,16 +7,14 @@
 
 use super::inheritance::Inheritance;
 use crate::base::actions::change_action;
-use crate::base::context::{Flag, IS_CHILD};
+use crate::base::context::IS_CHILD;
 use crate::base::layout::VIEWS;
 use crate::base::program::strings;
 use crate::base::signature::Argument;
 use crate::base::stop;
-use crate::base::system_call::{Emulated, SystemCall, borrow};
-use crate::base::system_calls::{self, Effect};
+use crate::base::system_call::{Emulated, SystemCall};
 use crate::heap::malloc::HAS_CHILD_ALLOCATED;
 use crate::remote::descriptors;
-use crate::restart::{self, files, lost_id, queries};
 use crate::trap::dispatch;
 use libc::{c_int, c_void};
 use lockclock::runtime;
@@ -56,10 +54,6 @@ enum Request {
     Changed(usize, bool),
     /// It has work of its own, and ends.
     Refused,
-    /// It would have passed on the [`lost_id`], and ends.
-    LostId,
-    /// It is about to do what going back cannot undo. Answered by one byte, once the warden knows.
-    Effect,
 }
 
 struct Child {
@@ -68,8 +62,6 @@ struct Child {
     /// The inode of what it has for the descriptors of other threads that it may not use.
     stand_in: Option<u64>,
     latest: AtomicPtr<Twin>,
-    /// Whether it has sent [`Request::Effect`].
-    is_recorded: Flag,
 }
 
 /// A page as the parent knows it. Each is a mapping of its own, since another thread may have had the allocator at the `fork`.
@@ -105,13 +97,7 @@ pub fn begin(Birth { parent, shared, frames, inheritance }: Birth) {
     // Another thread may have had the allocator at the `fork`.
     let inheritance = ManuallyDrop::new(inheritance);
     let stand_in = inheritance.as_ref().inspect(|it| it.take_up()).and_then(|it| inode_of(it.unusable()?));
-    let child = CHILD.get_or_init(|| Child {
-        parent,
-        shared,
-        stand_in,
-        latest: AtomicPtr::default(),
-        is_recorded: Flag::new(),
-    });
+    let child = CHILD.get_or_init(|| Child { parent, shared, stand_in, latest: AtomicPtr::default() });
     IS_CHILD.set(true);
     change_action(libc::SIGSEGV, |action| action.handler = (on_fault as *const ()).addr());
     for range in &child.shared {
@@ -175,11 +161,6 @@ pub fn serve(child: &OwnedFd, process: libc::pid_t) -> Vec<Change> {
                 let pages = receive_page().zip(receive_page());
                 changes.extend(pages.map(|(before, after)| Change { address, may_dangle, before, after }));
             }
-            Request::Effect => {
-                files::record(lockclock_sys::warden::Change::Spawn);
-                _ = retry_on_intr(|| send(child, &[0], SendFlags::NOSIGNAL));
-            }
-            Request::LostId => lost_id::refuse(),
             Request::Refused => refuse_fork(),
         }
     }
@@ -366,13 +347,8 @@ pub fn watch(call: SystemCall) -> Emulated {
         SYS_execve | SYS_execveat => {
             let lists = if call.number == SYS_execve { 1..3 } else { 2..4 };
             // SAFETY: the call's pointers are null or good. Measuring a string makes it present.
-            let texts =
-                || call.arguments[lists.clone()].iter().flat_map(|&list| unsafe { strings(list as _) });
-            texts().for_each(|text| _ = std::hint::black_box(text));
-            if lost_id::is_among(texts()) {
-                child.tell(Request::LostId);
-                runtime::at_once(EXIT_FAILURE)
-            }
+            let texts = call.arguments[lists].iter().flat_map(|&list| unsafe { strings(list as _) });
+            texts.for_each(|text| _ = std::hint::black_box(text));
             child.send_changes();
             child.tell(Request::Exec);
         }
@@ -388,37 +364,7 @@ pub fn watch(call: SystemCall) -> Emulated {
         _ => {}
     }
     child.touch_arguments(call);
-    if restart::is_active() && !child.is_recorded.get() && has_effect(call) {
-        child.is_recorded.set(true);
-        child.tell(Request::Effect);
-        if retry_on_intr(|| rustix::io::read(&child.parent, std::hint::black_box(&mut [0_u8]))) != Ok(1) {
-            runtime::at_once(EXIT_FAILURE)
-        }
-    }
     None
-}
-
-/// Whether a child's call, whose arguments have been touched, may change what going back would have to undo.
-fn has_effect(call: SystemCall) -> bool {
-    use libc::*;
-    let [first, second, third, ..] = call.arguments;
-    let is_a = |kind, descriptor| status_of(descriptor).is_some_and(|it| it.st_mode & S_IFMT == kind);
-    match call.number {
-        // SAFETY: the call's pointers are null or good.
-        SYS_execve if first != 0 => unsafe {
-            let path = std::ffi::CStr::from_ptr(first as _);
-            let is_query = queries::is_query(path, strings(second as _).fuse().skip(1));
-            let prints_to_file = is_a(S_IFREG, STDOUT_FILENO) || is_a(S_IFREG, STDERR_FILENO);
-            (!is_query || prints_to_file) && rustix::fs::access(path, rustix::fs::Access::EXISTS).is_ok()
-        },
-        SYS_execveat => true,
-        SYS_openat => third as c_int & (O_ACCMODE | O_DIRECTORY) != O_DIRECTORY,
-        // By such a pipe a child tells its parent that `exec` has failed.
-        SYS_write if is_a(S_IFIFO, first as c_int) => {
-            rustix::io::fcntl_getfd(borrow(first as c_int)) != Ok(rustix::io::FdFlags::CLOEXEC)
-        }
-        _ => !matches!(system_calls::row(call.number).effect, Effect::Repeatable),
-    }
 }
 
 /// Stops the job for a `fork` that is not followed by `exec`.

@@ -9,14 +9,12 @@ use super::inheritance::Inheritance;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
-use crate::base::program::strings;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{layout, locales, signals, stack, unlisted_children};
 use crate::remote::descriptors;
 use crate::remote::handover::lift;
 use crate::remote::mapped;
-use crate::restart::{files, lost_id};
-use crate::services::{mappings, output, random, settings, stacks};
+use crate::services::{mappings, output, random, settings};
 use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
 use crate::synchronisation;
 use crate::trap::{confinement, forward, strays};
@@ -87,12 +85,7 @@ fn fork_and_list(frames: Option<usize>) -> pid_t {
     if !runtime::in_handler() {
         output::flush_streams();
     }
-    files::before_fork();
-    output::flush_own();
-    if in_program() && !is_alone() {
-        // Otherwise another thread could withdraw it in the middle of the `fork`.
-        stacks::share_own();
-    }
+    output::before_spawn();
     let (own, private_from) = stack::own();
     let frames = frames.filter(|frames| own.contains(frames));
     let private = frames.map_or(0..0, |frames| private_from.max(frames / PAGE_SIZE * PAGE_SIZE)..own.end);
@@ -166,13 +159,11 @@ interposers! {
     fn [fork]() -> pid_t where in_program() => fork_handlers::around(|| fork_for_program(None));
     fn [system](command: *const c_char) -> c_int as real => {
         let command = command.as_ref().map(|text| CStr::from_ptr(text).to_owned());
-        let command = command.as_deref().map_or(null(), CStr::as_ptr);
-        unlisted_children::counting(|| running_shell(command, move || real(command)))
+        unlisted_children::counting(|| running_shell(move || real(command.as_deref().map_or(null(), CStr::as_ptr))))
     };
     fn [posix_spawn, posix_spawnp](
         child: *mut pid_t, path: *const c_char, actions: Actions, attributes: Attributes, arguments: Texts, environment: Texts,
     ) -> c_int as real => starting(|| {
-        lost_id::keep_from_child(strings(arguments).chain(strings(environment)));
         if in_program() {
             mappings::transfers::before_spawn();
         }
@@ -211,18 +202,13 @@ pub fn may_be_running() -> bool {
         || latest(|&(_, parent)| parent != me()).is_some()
 }
 
-/// The threads that may have children, and this one.
-pub fn parents() -> BTreeSet<WorkerId> {
-    let mut parents = PARENTS.glance_at(|children| BTreeSet::from_iter(children.iter().map(|it| it.1)));
-    parents.extend(unlisted_children::parents().into_iter().chain([me()]));
-    parents
-}
-
 /// The files that the descendants of all threads have, by inode. `None` if no thread has a child.
 pub fn holds() -> Option<BTreeMap<u64, Hold>> {
+    let mut parents = PARENTS.glance_at(|children| BTreeSet::from_iter(children.iter().map(|it| it.1)));
+    parents.extend(unlisted_children::parents().into_iter().chain([me()]));
     let look = |()| runtime::on_private_stack(holds::of_descendants);
     let all =
-        Vec::from_iter(parents().into_iter().filter_map(|parent| crate::remote::try_ask(parent, look, ())?));
+        Vec::from_iter(parents.into_iter().filter_map(|parent| crate::remote::try_ask(parent, look, ())?));
     (!all.is_empty()).then(|| holds::firmest(all.into_iter().flatten().collect()))
 }
 

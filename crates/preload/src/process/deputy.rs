@@ -6,7 +6,7 @@
 
 use crate::base::context::{IS_DEPUTY, MAIN, me};
 use crate::base::rights;
-use crate::remote::pieces::{Kind, Line, Message};
+use crate::remote::pieces::{Kind, Line};
 use crate::remote::{self, INTERRUPT, descriptors};
 use crate::trap::{dispatch, strays};
 use lockclock::next;
@@ -66,10 +66,6 @@ fn deal_requests() {
         if Kind::of(&bytes) == Kind::Note {
             strays::receive(caller, &bytes, || spawn(|| strays::watch_own()));
             continue;
-        } else if let (Kind::Brief, [head @ .., _]) = (Kind::of(&bytes), &bytes[..]) {
-            let request = Message { head: head.to_vec(), bulk: Vec::new() };
-            answer(&mut ToCaller { caller, queue: mpsc::channel().1 }, request);
-            continue;
         }
         let deputy = deputies.entry(caller.worker).or_insert_with(|| Deputy::hire(caller));
         match Kind::of(&bytes) {
@@ -121,14 +117,10 @@ impl Line for ToCaller {
 
 fn serve(mut line: ToCaller) {
     while let Some(request) = line.receive_whole() {
-        answer(&mut line, request);
+        BUSY.fetch_add(1, SeqCst);
+        let response = remote::run(request);
+        line.send_whole(&response.head, &[&response.bulk]);
+        BUSY.fetch_sub(1, SeqCst);
         descriptors::end_if_all_closed();
     }
-}
-
-fn answer(line: &mut ToCaller, request: Message) {
-    BUSY.fetch_add(1, SeqCst);
-    let response = remote::run(request);
-    line.send_whole(&response.head, &[&response.bulk]);
-    BUSY.fetch_sub(1, SeqCst);
 }

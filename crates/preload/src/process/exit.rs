@@ -9,7 +9,7 @@ use crate::base::context::{Flag, in_program, is_child};
 use crate::base::interposers::interposers;
 use crate::base::layout::{self, Arena};
 use crate::base::{arenas, iostreams, locales, stack, stop, trampolines};
-use crate::services::{stacks, streams};
+use crate::services::streams;
 use crate::{fortran, libraries, trust};
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
@@ -80,24 +80,17 @@ fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
                 || trampolines::follow(address, context)
                 || streams::build_at(address)
                 || locales::build_at(address)
-                || crate::openmp::borrow_leaders(address))
-        || stacks::reach(address);
+                || crate::openmp::borrow_leaders(address));
     if !is_served {
-        explain_fault(address, context.uc_mcontext.gregs[libc::REG_RSP as usize] as usize);
+        explain_fault(address);
     }
     is_served
 }
 
 /// Stops the job if a fault came of using something that is not shared. Any other is left to be a crash.
-fn explain_fault(address: usize, pointer: usize) {
+fn explain_fault(address: usize) {
     if !in_program() {
         return;
-    } else if layout::arena_use(pointer).is_some() && !arenas::own().stack_area().contains(&pointer) {
-        stop(format_args!(
-            "had a stack overflow, with a frame larger than its stack of {} bytes; make large arrays allocatable, or raise \
-             `ulimit -s` and OMP_STACKSIZE",
-            stack::own().0.len()
-        ));
     }
     match layout::arena_use(address) {
         Some(Arena::Libc) => stop(format_args!(
@@ -105,12 +98,13 @@ fn explain_fault(address: usize, pointer: usize) {
              wide characters and one of fmemopen or fopencookie work only in the thread that made them"
         )),
         Some(Arena::Stack) if !arenas::own().stack_area().contains(&address) => stop(format_args!(
-            "used another thread's thread-local data, or went beyond its stack, at {address:#x}; put the data in the heap"
+            "used another thread's stack or thread-local data, at {address:#x}. A stack is shared only with its \
+             thread's descendants; put the data in the heap"
         )),
         Some(Arena::Stack) => crate::openmp::explain_overflow(),
         None if runtime::is_shared(address) && in_program() => stop(format_args!(
-            "jumped to {address:#x}, in memory that threads share, where no code can run unless it is of mmap or malloc, \
-             and mprotect has allowed that"
+            "jumped to {address:#x}, in memory that threads share, where no code can run. If that is code which a just-in-time \
+             compiler has made, compile it ahead of time into a library"
         )),
         None if layout::ATTACHMENTS.contains(&address) => stop(format_args!(
             "used another thread's named semaphore, System V segment, device, MAP_STACK or executable mapping at {address:#x}, \

@@ -14,7 +14,7 @@ use crate::base::context::{in_program, is_child, is_rank};
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::system_calls::{self, Service, Support};
-use crate::base::{deferral, signals, single_thread, stop};
+use crate::base::{signals, single_thread, stop};
 use crate::libraries::loader;
 use crate::restart::{effects, files};
 use crate::services::{output, settings};
@@ -82,7 +82,6 @@ fn consider(call: SystemCall) -> Emulated {
     }
     // Our own handlers return through libc too, once the program has asked to handle faults, as Rust's do.
     if call.number != libc::SYS_rt_sigreturn {
-        crate::posted::before_system_call();
         atomics::kept::give_up_quietly();
     }
     confinement::catch_up();
@@ -94,7 +93,6 @@ fn consider(call: SystemCall) -> Emulated {
         Support::Supported(_) | Support::Harmless => {}
     }
     pointers::refuse_others(call);
-    deferral::before_system_call(call);
     if only_allocates(call) || is_quick(call) || output::IS_PRINTING_EARLY.get() {
         return services::serve_program(call);
     }

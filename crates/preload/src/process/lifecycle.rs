@@ -9,7 +9,7 @@ use crate::base::{arenas, guards, signals, stack, stop};
 use crate::locks::stalled;
 use crate::remote::descriptors;
 use crate::services::output::stand_ins;
-use crate::services::{mappings, stacks, streams};
+use crate::services::{mappings, streams};
 use crate::threads::creation::{self, Launch};
 use crate::threads::{handles, join};
 use crate::trap::{dispatch, strays};
@@ -106,9 +106,11 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
     strays::greet();
     checkpoint::start();
     launch.confinement.adopt();
-    let stack_top = stack::begin_frames();
-    stacks::follow_last_tenant();
-    entry.write(Entry { routine: launch.routine, argument: launch.argument, stack_top });
+    entry.write(Entry {
+        routine: launch.routine,
+        argument: launch.argument,
+        stack_top: stack::begin_frames(),
+    });
 }
 
 /// Makes the calling thread the program's.

@@ -3,11 +3,11 @@
 use super::{children, masks, timers, usage};
 use crate::atomics::{self, spinning};
 use crate::base::context::{MAIN, is_alone, me};
+use crate::base::rights;
 use crate::base::signal_set::Signals;
 use crate::base::signals::HAS_FORMER_ID;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::system_calls::{self, Service};
-use crate::base::{rights, signalfd};
 use crate::remote::vacancies;
 use crate::restart::files;
 use crate::services::{mappings, output, settings, streams};
@@ -106,11 +106,7 @@ fn serve(service: Service, call: SystemCall) -> Emulated {
             mappings::deferred::before_sealing()
         }
         Seeks => streams::before_seek(first as c_int, second as i64, third as c_int),
-        SignalDescriptors => {
-            let signals = Signals(call.words::<1>(1)?[0]);
-            signalfd::note_set(signals);
-            strays::note_reader(signals);
-        }
+        SignalDescriptors => strays::note_reader(Signals(call.words::<1>(1)?[0])),
         Sleeps => spinning::rest(),
         Input | MemoryAdvice | Seals => {}
         // These have had their turn.

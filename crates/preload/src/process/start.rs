@@ -7,10 +7,10 @@ use crate::base::image::{self, Constructor, Identity, Object};
 use crate::base::interposers::interposers;
 use crate::base::neighbours::{self, Neighbours};
 use crate::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
-use crate::base::{arenas, clock, complaints, cores, layout, rights, stop};
+use crate::base::{arenas, clock, complaints, cores, layout, rights, stack, stop};
 use crate::remote::descriptors;
 use crate::services::mappings::{transfers, unseen};
-use crate::services::{output, stacks, streams};
+use crate::services::{output, streams};
 use crate::threads::creation::Launch;
 use crate::trap::{dispatch, strays};
 use crate::{atomics, duties, heap, libraries, remote, synchronisation};
@@ -45,7 +45,6 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
         }
         runtime::warn(format_args!("{report}"));
     }));
-    lockclock_sys::address_space::lift_limits();
     runtime::on_exhaustion(rights::blame_limit_on_memory);
     image::bypass_stubs();
     checkpoint::greet();
@@ -69,8 +68,6 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
         flush_output: output::flush_own,
         may_have_children: children::may_be_running,
         childrens_holds: children::holds,
-        parents: children::parents,
-        start_ticks: atomics::spinning::start,
     });
     clock::start(|| remote::try_ask(MAIN, |()| lockclock_sys::clock::now(), ()));
     output::start();
@@ -82,11 +79,11 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     strays::note_ignored();
     runtime::on_trap(atomics::serve);
     share_memory();
-    arenas::choose(launch.whole_stack_bytes(), &launch.creators_stack, |thread| {
+    arenas::choose(launch.whole_stack_bytes(), &launch.lenders, |thread| {
         descriptors::owners().contains(&thread)
     });
     heap::malloc::start();
-    stacks::map(&launch.creators_stack);
+    stack::share_lenders(&launch.lenders);
     ACTIVE.set(true);
     lifecycle::run(launch)
 }
@@ -109,19 +106,13 @@ fn check_files(expected: &[Identity]) {
     }
 }
 
-/// Python's packages do not ask OpenMP how many threads to use. Unless these variables say, they count one machine's.
-/// Numba would also rather have its team from TBB, which cannot work.
+/// Python's packages do not ask OpenMP how many threads to use. Unless this variable says, they count one machine's.
 fn size_pythons_teams() {
-    if me() != MAIN || !image::objects().iter().any(Object::is_python) {
-        return;
-    }
-    let size = cores::processors().to_string();
-    let layers = ("NUMBA_THREADING_LAYER_PRIORITY", "omp workqueue tbb");
-    for (name, value) in [("OMP_NUM_THREADS", &*size), ("NUMBA_NUM_THREADS", &size), layers] {
-        if !is_set(name) {
-            // SAFETY: the process has only this thread.
-            unsafe { env::set_var(name, value) };
-        }
+    const TEAM_VARIABLE: &str = "OMP_NUM_THREADS";
+    let is_python = || image::objects().iter().any(Object::is_python);
+    if me() == MAIN && !is_set(TEAM_VARIABLE) && is_python() {
+        // SAFETY: the process has only this thread.
+        unsafe { env::set_var(TEAM_VARIABLE, cores::processors().to_string()) };
     }
 }
 

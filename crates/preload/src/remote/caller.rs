@@ -1,6 +1,6 @@
 //! The caller's end of an RPC.
 
-use super::pieces::{self, Kind, Line, Message};
+use super::pieces::{Kind, Line};
 use crate::base::context::{MAIN, Solo};
 use crate::base::signals::{own_process, own_thread};
 use lockclock::runtime::{self, Deadline, mail};
@@ -59,7 +59,7 @@ pub struct Caller<'a> {
 
 impl<'a> Caller<'a> {
     pub fn new(peer: Peer, interrupts: &'a dyn Fn() -> bool, deadline: Option<Deadline>) -> Self {
-        mail::expect([peer.worker].into());
+        mail::expect(peer.worker);
         Self { peer, interrupts, deadline }
     }
 }
@@ -81,7 +81,7 @@ impl Line for Caller<'_> {
                 runtime::die(signal);
             }
             match mail::response(Some(Deadline::after(INTERRUPT_POLL))) {
-                Some((_, Mail::Response(mail))) => return Some(mail),
+                Some(Mail::Response(mail)) => return Some(mail),
                 Some(_) => return None,
                 None if has_job_ended() || self.deadline.is_some_and(Deadline::has_passed) => return None,
                 None if (self.interrupts)() => self.send(Kind::Interrupt.with(Vec::new())),
@@ -89,25 +89,6 @@ impl Line for Caller<'_> {
             }
         }
     }
-}
-
-/// Sends one small request to all these at once. Gives the response of each that answers by the deadline, or `None` if it has ended.
-pub fn call_each(peers: &[Peer], head: &[u8], deadline: Deadline) -> BTreeMap<WorkerId, Option<Message>> {
-    mail::expect(peers.iter().map(|peer| peer.worker).collect());
-    for &peer in peers {
-        Caller { peer, interrupts: &|| false, deadline: Some(deadline) }.send_whole(head, &[]);
-    }
-    let mut responses = BTreeMap::new();
-    while responses.len() < peers.len() && !has_job_ended() && !deadline.has_passed() {
-        match mail::response(Some(Deadline::after(INTERRUPT_POLL))) {
-            Some((from, Mail::Response(mail))) => {
-                _ = responses.insert(from, Some(pieces::unpack_single(&mail)))
-            }
-            Some((from, _)) => _ = responses.entry(from).or_insert(None),
-            None => {}
-        }
-    }
-    responses
 }
 
 /// The node tells a process's first thread. For any other, that signal means that it is to halt.

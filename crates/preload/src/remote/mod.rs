@@ -28,10 +28,10 @@ use libc::c_int;
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question, Refusal};
-use pieces::{Kind, Line, Message};
+use pieces::{Line, Message};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem::transmute;
 
 /// What can go with an RPC, or come back from one.
@@ -81,47 +81,9 @@ pub fn ask_until<A: Carried, R: Carried>(
     if worker == me() {
         return Some(runtime::privately(|| work(argument)));
     }
-    let head = encode_plain(work, argument);
-    Some(exchange(worker, |caller| caller.send_whole(&head, &[]), &|| false, deadline.into())?.0)
-}
-
-/// Like [`try_ask`], for `work` that is small and never waits. The thread that receives requests does it, so no deputy is started.
-pub fn ask_briefly<A: Carried, R: Carried>(worker: WorkerId, work: fn(A) -> R, argument: A) -> Option<R> {
-    if worker == me() {
-        return Some(runtime::privately(|| work(argument)));
-    }
-    let send = |caller: &mut Caller| {
-        caller.send(Kind::Brief.with(encode_plain(work, argument)));
-        Some(())
-    };
-    Some(exchange(worker, send, &|| false, None)?.0)
-}
-
-/// Like [`ask_until`] for many other workers, in one round trip. The argument and the result must be small. A worker that has not
-/// answered by the deadline is left out.
-pub fn ask_each<A: Carried, R: Carried>(
-    workers: impl Iterator<Item = WorkerId>,
-    work: fn(A) -> R,
-    argument: A,
-    deadline: Deadline,
-) -> BTreeMap<WorkerId, Option<R>> {
-    with_mail(|| {
-        let responses = caller::call_each(
-            &Vec::from_iter(workers.filter_map(locate)),
-            &encode_plain(work, argument),
-            deadline,
-        );
-        responses
-            .into_iter()
-            .map(|(worker, response)| (worker, response.map(|it| decode(&it.head))))
-            .collect()
-    })
-}
-
-fn encode_plain<A: Carried, R: Carried>(work: fn(A) -> R, argument: A) -> Vec<u8> {
     // SAFETY: as in `run`.
     let call: Bulky<_, R> = |(work, argument), _| unsafe { transmute::<usize, fn(A) -> R>(work)(argument) };
-    encode(call, (work as usize, argument))
+    Some(exchange(worker, &encode(call, (work as usize, argument)), &[], &|| false, deadline.into())?.0)
 }
 
 /// Like [`ask`], with bulk each way. An RPC that [sleeps](interruptibly) fails with `EINTR` once `interrupts` says so.
@@ -137,8 +99,7 @@ pub fn ask_with<A: Carried, R: Carried>(
     let copy = is_viewed.then(|| bulk.concat());
     let copy = copy.as_deref().map(|copy| [copy]);
     let bulk = copy.as_ref().map_or(bulk, |copy| copy);
-    let head = encode(work, argument);
-    exchange(worker, |caller| caller.send_whole(&head, bulk), &interrupts, None).or_else(|| await_end(worker))
+    exchange(worker, &encode(work, argument), bulk, &interrupts, None).or_else(|| await_end(worker))
 }
 
 /// Whether a thread of this number has been created.
@@ -164,27 +125,21 @@ fn await_end<R>(worker: WorkerId) -> Option<R> {
 
 fn exchange<R: Carried>(
     worker: WorkerId,
-    send: impl FnOnce(&mut Caller) -> Option<()>,
+    head: &[u8],
+    bulk: &[&[u8]],
     interrupts: &dyn Fn() -> bool,
     deadline: Option<Deadline>,
 ) -> Option<(R, Vec<u8>)> {
+    synchronisation::before_rpc();
     let exchange = || {
         let mut caller = Caller::new(locate(worker)?, interrupts, deadline);
-        send(&mut caller)?;
+        caller.send_whole(head, bulk)?;
         let Message { head, bulk } = caller.receive_whole()?;
-        Some((decode(&head), bulk))
+        let (result, released): (_, Vec<c_int>) =
+            postcard::from_bytes(&head).expect("the same library wrote it");
+        descriptors::release(&released);
+        Some((result, bulk))
     };
-    with_mail(exchange)
-}
-
-fn decode<R: Carried>(head: &[u8]) -> R {
-    let (result, released): (_, Vec<c_int>) = postcard::from_bytes(head).expect("the same library wrote it");
-    descriptors::release(&released);
-    result
-}
-
-fn with_mail<R>(exchange: impl FnOnce() -> R) -> R {
-    synchronisation::before_rpc();
     // A checkpoint has no mail in it.
     runtime::ordering::aside(|| runtime::privately(|| runtime::pause::forbidden(exchange)))
 }

@@ -21,20 +21,11 @@ pub enum Kind {
     Interrupt,
     /// It is no part of an RPC, and is not for a deputy.
     Note,
-    /// The whole head of a request that needs no deputy.
-    Brief,
 }
 
 impl Kind {
-    const ALL: [Self; 7] = [
-        Self::Part,
-        Self::Paced,
-        Self::Last,
-        Self::Acknowledgement,
-        Self::Interrupt,
-        Self::Note,
-        Self::Brief,
-    ];
+    const ALL: [Self; 6] =
+        [Self::Part, Self::Paced, Self::Last, Self::Acknowledgement, Self::Interrupt, Self::Note];
 
     pub fn of(mail: &[u8]) -> Self {
         Self::ALL[usize::from(*mail.last().expect("the same library wrote it"))]
@@ -100,21 +91,11 @@ pub trait Line {
                 _ => {}
             }
         }
-        Some(unpack(bulk))
+        let (rest, &head_bytes) = bulk.split_last_chunk().expect("the same library wrote it");
+        let head = rest[rest.len() - usize::from_ne_bytes(head_bytes)..].to_vec();
+        bulk.truncate(rest.len() - head.len());
+        Some(Message { head, bulk })
     }
-}
-
-/// A message that is known to fit in one piece.
-pub fn unpack_single(mail: &[u8]) -> Message {
-    assert_eq!(Kind::of(mail), Kind::Last);
-    unpack(mail[..mail.len() - 1].to_vec())
-}
-
-fn unpack(mut bulk: Vec<u8>) -> Message {
-    let (rest, &head_bytes) = bulk.split_last_chunk().expect("the same library wrote it");
-    let head = rest[rest.len() - usize::from_ne_bytes(head_bytes)..].to_vec();
-    bulk.truncate(rest.len() - head.len());
-    Message { head, bulk }
 }
 
 #[cfg(test)]

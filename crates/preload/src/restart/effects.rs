@@ -175,17 +175,6 @@ fn is_own(process: pid_t) -> bool {
     [signals::own_process(), signals::own_thread()].contains(&process) || process > 0 && is_child()
 }
 
-/// Whether a call sends SIGKILL to the program that makes it.
-pub fn kills_program(call: SystemCall) -> bool {
-    let [target, second, third, ..] = call.arguments.map(|it| it as c_int);
-    match call.number {
-        SYS_kill | SYS_tkill if second == SIGKILL => {}
-        SYS_tgkill if third == SIGKILL => {}
-        _ => return false,
-    }
-    [signals::own_process(), signals::own_thread(), signals::mains_process()].contains(&target)
-}
-
 fn is_stateless(status: &Stat) -> bool {
     FileType::from_raw_mode(status.st_mode).is_char_device()
         && major(status.st_rdev) == MEMORY_DEVICES

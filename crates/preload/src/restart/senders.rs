@@ -47,7 +47,7 @@ pub(super) fn is_the_jobs(sender: c_int) -> bool {
 /// Asks the warden whether a process has descended from the program.
 ///
 /// A handler may have interrupted any other talk with the warden, so this has a connection of its own. It allocates nothing.
-pub(super) fn ask_descent(pid: c_int) -> Option<bool> {
+fn ask_descent(pid: c_int) -> Option<bool> {
     let address = net::SocketAddrUnix::new_abstract_name(DOOR.try_lock().ok()?.as_bytes()).ok()?;
     let socket =
         net::socket_with(net::AddressFamily::UNIX, net::SocketType::STREAM, net::SocketFlags::CLOEXEC, None)

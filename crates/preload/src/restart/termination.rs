@@ -43,16 +43,6 @@ pub fn start() {
             actions::keep_signal(SIGTERM, handle, libc::SA_RESTART);
             actions::hold_off(PAUSE_SIGNAL, SIGTERM);
         }
-    } else {
-        runtime::on_termination(announce);
-    }
-}
-
-/// Without `--data` the signal is the program's. The question tells the warden that it has come, so that a machine which is
-/// shutting down takes no checkpoint of what the program makes of it.
-fn announce(info: &siginfo_t) {
-    if info.si_code == libc::SI_USER {
-        senders::ask_descent(sender(info));
     }
 }
 
@@ -95,9 +85,6 @@ fn divert(info: &siginfo_t) -> bool {
 /// For a signal that is to go to another process, which could not tell who its sender is. `None` unless that matters, and
 /// otherwise whether it has been taken from the program.
 pub fn divert_early(info: &siginfo_t) -> Option<bool> {
-    if !ADJOURNS.get() && info.si_signo == SIGTERM && super::is_active() {
-        announce(info);
-    }
     (ADJOURNS.get() && info.si_signo == SIGTERM && info.si_code == libc::SI_USER).then(|| divert(info))
 }
 

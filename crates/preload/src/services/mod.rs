@@ -4,6 +4,5 @@ pub mod mappings;
 pub mod output;
 pub mod random;
 pub mod settings;
-pub mod stacks;
 pub mod streams;
 pub mod thread_locals;

@@ -108,8 +108,6 @@ static PLACE_CHANGES: AtomicU64 = AtomicU64::new(0);
 /// A hash of `TZ`, as of the last `tzset`. Two zones may differ only in summer.
 static ZONE: AtomicU64 = AtomicU64::new(0);
 static STACK_BYTES: AtomicU64 = AtomicU64::new(0);
-/// Whether a function of libc's may have changed a setting since the last post.
-static IS_CHANGED: Flag = Flag::new();
 static MAY_BE_BEHIND: Flag = Flag::new();
 static IS_SUSPENDED: Flag = Flag::new();
 static IS_PUT_OFF: Flag = Flag::new();
@@ -310,13 +308,8 @@ interposers! {
         follow_after_interrupt();
         real(name)
     };
-    fn [setlocale](category: c_int, name: *const c_char) -> *mut c_char as real where !name.is_null() => {
-        note_change();
-        real(category, name)
-    };
     fn [tzset]() as real where IS_PROGRAMS.get() => {
         let name = libc::getenv(c"TZ".as_ptr()).as_ref().map(|name| CStr::from_ptr(name));
-        note_change();
         ZONE.store(FxBuildHasher.hash_one(name), Relaxed);
         real()
     };
@@ -355,7 +348,6 @@ impl Settings {
     }
 
     fn post_changes(&mut self) {
-        IS_CHANGED.set(false);
         let asks_kernel = IS_KERNELS_CHANGED.get();
         IS_KERNELS_CHANGED.set(false);
         let may_differ = |setting: &&mut Setting| asks_kernel || !matches!(setting, Setting::Folder(..));
@@ -421,17 +413,6 @@ pub fn note_system_call(number: i64) {
     if number == libc::SYS_umask {
         PLACE_CHANGES.fetch_add(1, Relaxed);
     }
-}
-
-/// To be told of each function that may change a setting.
-pub fn note_change() {
-    IS_CHANGED.set(true);
-}
-
-/// Whether one has been called since the last post, or such a system call.
-#[inline(always)]
-pub fn may_have_changed() -> bool {
-    IS_CHANGED.get() | IS_KERNELS_CHANGED.get()
 }
 
 /// To be called before the program synchronises.

@@ -7,7 +7,6 @@ use crate::base::context::in_program;
 use crate::base::image::Constructor;
 use crate::base::interposers::interposers;
 use crate::base::program::{Strings, strings};
-use crate::base::stream_fields::declared;
 use crate::base::stream_fields::stdout;
 use crate::base::unlisted_children;
 use crate::heap::results;
@@ -102,38 +101,19 @@ unsafe fn after_fopen(stream: Stream, path: Text, mode: Text) -> Stream {
     }
 }
 
-/// Has a rank say which end it will have, if this is a named pipe.
-unsafe fn before_opening(path: Text, mode: Text) {
-    // SAFETY: the caller owes both strings.
-    unsafe {
-        let flags = match std::ffi::CStr::from_ptr(mode).to_bytes() {
-            mode if mode.contains(&b'+') => libc::O_RDWR,
-            [b'r', ..] => libc::O_RDONLY,
-            _ => libc::O_WRONLY,
-        };
-        lockclock::interpose::channels::before_opening(libc::AT_FDCWD, path, flags);
-    }
-}
-
 interposers! {
     fn [fopen, fopen64](path: Text, mode: Text) -> Stream as real
-        => streams::open_by_descriptors_name(path, mode).unwrap_or_else(|| with_private(path, |path| {
-            before_opening(path, mode);
-            declared(after_fopen(streams::opening(|| real(path, mode)), path, mode))
-        }));
+        => streams::open_by_descriptors_name(path, mode).unwrap_or_else(|| with_private(path, |path| after_fopen(streams::opening(|| real(path, mode)), path, mode)));
     fn [popen](command: Text, mode: Text) -> Stream as real => {
         unlisted_children::add();
-        let stream = with_private(command, |command| streams::opening(|| running_shell(command, || real(command, mode))));
+        let stream = with_private(command, |command| streams::opening(|| running_shell(|| real(command, mode))));
         if stream.is_null() {
             unlisted_children::remove();
         }
         stream
     };
     fn [freopen, freopen64](path: Text, mode: Text, stream: Stream) -> Stream as real
-        => with_private(path, |path| {
-            before_opening(path, mode);
-            declared(streams::reopening(stream, || real(path, mode, stream)))
-        });
+        => with_private(path, |path| streams::reopening(stream, || real(path, mode, stream)));
 
     fn [fread, fread_unlocked](buffer: *mut c_void, size: usize, count: usize, stream: Stream) -> usize as real
         => transfer(real, Use::Fills, buffer, size, count, stream);
@@ -174,7 +154,6 @@ interposers! {
 
     /// A stream's buffer must be private. C lets the library use one of its own instead of the one offered.
     fn [setvbuf](stream: Stream, buffer: *mut c_char, mode: c_int, size: usize) -> c_int as real => {
-        crate::services::settings::note_change();
         let buffer = if is_shared(buffer.addr()) { std::ptr::null_mut() } else { buffer };
         if streams::is_foreign(stream) { streams::set_buffering(stream, mode) } else { real(stream, buffer, mode, size) }
     };

@@ -4,10 +4,9 @@
 
 use super::whole_calls::with_private;
 use crate::base::interposers::interposers;
-use crate::services::output::behind_socket::after_status;
 use crate::services::output::by_name;
 use libc::{c_char, c_int, c_uint, c_void, clockid_t, mode_t, off_t, timespec};
-use lockclock::interpose::{IS_STAGED_BELOW, channels};
+use lockclock::interpose::IS_STAGED_BELOW;
 use lockclock::staged;
 
 type Path = *const c_char;
@@ -16,49 +15,30 @@ const STAT: usize = size_of::<libc::stat>();
 const TIME: usize = size_of::<timespec>();
 
 staged! {
-    fn [__read_chk](fd: c_int, buffer: *mut c_void => Fills(count), count: usize, room: usize) -> isize, first channels::before_reading(fd);
+    fn [__read_chk](fd: c_int, buffer: *mut c_void => Fills(count), count: usize, room: usize) -> isize;
     fn [__pread_chk, __pread64_chk](fd: c_int, buffer: *mut c_void => Fills(count), count: usize, at: off_t, room: usize) -> isize;
-    fn [__recv_chk](fd: c_int, buffer: *mut c_void => Fills(count), count: usize, room: usize, flags: c_int) -> isize, first channels::before_reading(fd);
+    fn [__recv_chk](fd: c_int, buffer: *mut c_void => Fills(count), count: usize, room: usize, flags: c_int) -> isize;
     fn [__recvfrom_chk](
         fd: c_int, buffer: *mut c_void => Fills(count), count: usize, room: usize, flags: c_int,
         from: *mut c_void => Updates(length.as_ref().map_or(0, |&length| length as usize)),
         length: *mut libc::socklen_t => Updates(size_of::<libc::socklen_t>()),
-    ) -> isize, first channels::before_reading(fd);
+    ) -> isize;
     fn [getrandom](buffer: *mut c_void => Fills(count), count: usize, flags: c_uint) -> isize;
     fn [getentropy](buffer: *mut c_void => Updates(count), count: usize) -> c_int;
 }
 
-/// Has `open` open a path, which may be a named pipe.
-unsafe fn opening(folder: c_int, path: Path, flags: c_int, open: impl Fn(Path) -> c_int) -> c_int {
-    // SAFETY: the caller owes a string, or null.
-    let file = unsafe {
-        let open = |path| {
-            channels::before_opening(folder, path, flags);
-            open(path)
-        };
+interposers! {
+    fn [open, open64](path: Path, flags: c_int, mode: mode_t) -> c_int as real => {
+        let open = |path| by_name::after_open(real(path, flags, mode), path, flags);
         if IS_STAGED_BELOW.get() { open(path) } else { with_private(path, open) }
     };
-    channels::note_descriptor(file);
-    file
-}
-
-interposers! {
-    fn [open, open64](path: Path, flags: c_int, mode: mode_t) -> c_int as real
-        => opening(libc::AT_FDCWD, path, flags, |path| by_name::after_open(real(path, flags, mode), path, flags));
-    fn [__open_2, __open64_2](path: Path, flags: c_int) -> c_int as real
-        => opening(libc::AT_FDCWD, path, flags, |path| real(path, flags));
-    fn [openat, openat64](folder: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int as real
-        => opening(folder, path, flags, |path| real(folder, path, flags, mode));
-    fn [__openat_2, __openat64_2](folder: c_int, path: Path, flags: c_int) -> c_int as real
-        => opening(folder, path, flags, |path| real(folder, path, flags));
-    fn [creat, creat64](path: Path, mode: mode_t) -> c_int as real
-        => opening(libc::AT_FDCWD, path, libc::O_WRONLY, |path| real(path, mode));
 }
 
 staged! {
-    fn [access](path: Path => Text, flags: c_int) -> c_int;
-    fn [unlinkat](folder: c_int, path: Path => Text, flags: c_int) -> c_int;
-    fn [mkdir, mkfifo, chmod](path: Path => Text, mode: mode_t) -> c_int;
+    fn [__open_2, __open64_2, access](path: Path => Text, flags: c_int) -> c_int;
+    fn [openat, openat64](folder: c_int, path: Path => Text, flags: c_int, mode: mode_t) -> c_int;
+    fn [__openat_2, __openat64_2, unlinkat](folder: c_int, path: Path => Text, flags: c_int) -> c_int;
+    fn [creat, creat64, mkdir, mkfifo, chmod](path: Path => Text, mode: mode_t) -> c_int;
     fn [unlink, remove, rmdir, chdir](path: Path => Text) -> c_int;
     fn [rename, link, symlink](from: Path => Text, to: Path => Text) -> c_int;
     fn [truncate, truncate64](path: Path => Text, length: off_t) -> c_int;
@@ -67,8 +47,7 @@ staged! {
     fn [mkstemp, mkstemp64](template: *mut c_char => Updates(libc::strlen(template) + 1)) -> c_int;
 
     fn [stat, stat64, lstat, lstat64](path: Path => Text, found: *mut c_void => Updates(STAT)) -> c_int;
-    fn [fstat, fstat64](fd: c_int, found: *mut libc::stat => Updates(STAT)) -> c_int
-        => |result| after_status(fd, found, result);
+    fn [fstat, fstat64](fd: c_int, found: *mut c_void => Updates(STAT)) -> c_int;
     fn [fstatat, fstatat64](folder: c_int, path: Path => Text, found: *mut c_void => Updates(STAT), flags: c_int) -> c_int;
 }
 

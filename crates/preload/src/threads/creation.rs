@@ -6,7 +6,6 @@ use crate::base::program::{Routine, program};
 use crate::base::signal_set::Signals;
 use crate::base::{guards, rights, single_thread, stack, stop};
 use crate::libraries;
-use crate::services::stacks;
 use crate::synchronisation::synchronise;
 use crate::threads::surroundings::Surroundings;
 use crate::threads::{handles, join};
@@ -41,8 +40,8 @@ pub struct Launch {
     /// `main` has its own.
     pub surroundings: Option<Surroundings>,
     pub files: Vec<Identity>,
-    /// Its creator's stack, into which its argument often points.
-    pub creators_stack: Range<usize>,
+    /// The stacks of others that it can reach.
+    pub lenders: Vec<Range<usize>>,
 }
 
 impl Launch {
@@ -61,7 +60,7 @@ impl Launch {
             confinement: Confinement::capture(),
             surroundings: None,
             files,
-            creators_stack: 0..0,
+            lenders: Vec::new(),
         }
     }
 
@@ -143,14 +142,13 @@ fn create(
     blocked: Option<Signals>,
 ) -> Result<(), Refusal> {
     rights::refuse_own_root();
-    crate::posted::riding::end();
     crate::trap::processor_timers::refuse_threads();
     let launch = Launch {
         handle,
         role,
         blocked: blocked.unwrap_or_else(Signals::blocked),
         surroundings: Some(Surroundings::capture(role)),
-        creators_stack: stacks::share_own(),
+        lenders: stack::lend(),
         ..Launch::new(routine, argument, stack_bytes)
     };
     let start = Start { bytes: postcard::to_stdvec(&launch).expect("a launch can be encoded"), place };

@@ -6,7 +6,7 @@
 use crate::base::commons::{Place, Record};
 use crate::base::context::{MAIN, in_program, me};
 use crate::base::interposers::interposers;
-use crate::base::signals::{self, Sent};
+use crate::base::signals::Sent;
 use crate::remote;
 use crate::trap::delivery;
 use libc::{c_char, c_int, clockid_t, pthread_attr_t, pthread_t};
@@ -14,7 +14,6 @@ use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
-use rustix::process::Pid;
 use std::ffi::CStr;
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -64,13 +63,8 @@ pub fn set_own(handle: pthread_t) {
     OWN.store(handle, Relaxed);
 }
 
-pub fn own() -> pthread_t {
+fn own() -> pthread_t {
     OWN.load(Relaxed)
-}
-
-/// The worker that has created this thread, which is not `main`.
-pub fn creator() -> WorkerId {
-    WorkerId(((own() - MAINS - 1) >> INDEX_BITS) as u32)
 }
 
 fn of_child(index: u64) -> pthread_t {
@@ -122,15 +116,6 @@ fn if_here(thread: pthread_t, change: impl FnOnce(pthread_t) -> c_int) -> c_int 
     if is_elsewhere(thread) { 0 } else { change(shown(thread)) }
 }
 
-fn pin(mask: Vec<u8>) {
-    let cores = Vec::from_iter((0..8 * mask.len()).filter(|core| mask[core / 8] & (1 << (core % 8)) != 0));
-    if let Some(thread) = Pid::from_raw(signals::programs_thread())
-        && signals::is_own_thread(thread.as_raw_pid())
-    {
-        lockclock_sys::cores::confine(thread, &cores);
-    }
-}
-
 interposers! {
     fn [pthread_self]() -> pthread_t where in_program() => own();
     fn [pthread_setname_np](thread: pthread_t, name: *const c_char) -> c_int as real => {
@@ -151,14 +136,7 @@ interposers! {
     };
     fn [pthread_setschedprio](thread: pthread_t, value: usize) -> c_int as real
         => if_here(thread, |thread| real(thread, value));
-    /// Cores that the other thread's machine lacks are no error, since the program may have counted those of all machines.
-    fn [pthread_setaffinity_np](thread: pthread_t, bytes: usize, cores: *const u8) -> c_int as real => {
-        if let Some(worker) = is_elsewhere(thread).then(|| worker(thread)).flatten() {
-            remote::try_ask(worker, pin, std::slice::from_raw_parts(cores, bytes).to_vec());
-        }
-        if_here(thread, |thread| real(thread, bytes, cores))
-    };
-    fn [pthread_setschedparam](thread: pthread_t, second: usize, third: usize) -> c_int as real
+    fn [pthread_setaffinity_np, pthread_setschedparam](thread: pthread_t, second: usize, third: usize) -> c_int as real
         => if_here(thread, |thread| real(thread, second, third));
     fn [pthread_getaffinity_np, pthread_getschedparam](thread: pthread_t, second: usize, third: usize)
         -> c_int as real => real(shown(thread), second, third);

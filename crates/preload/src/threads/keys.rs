@@ -3,9 +3,8 @@
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Solo, in_program, is_child};
 use crate::base::interposers::interposers;
-use crate::services::stacks;
 use libc::{c_int, c_void, pthread_key_t};
-use lockclock::next;
+use lockclock::{next, runtime};
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
@@ -58,7 +57,7 @@ unsafe extern "C" fn destroy_values(_: *mut c_void) {
 
 interposers! {
     fn [pthread_key_create](key: *mut pthread_key_t, destructor: Destructor) -> c_int
-        where in_program() && stacks::is_shared(key.addr()) => {
+        where in_program() && runtime::is_shared(key.addr()) => {
         let Ok(index) = DESTRUCTORS.with(|list| list.try_push(destructor).map(|()| list.len() - 1)) else { return libc::EAGAIN };
         key.write(FIRST_KEY + index as pthread_key_t);
         0

@@ -24,9 +24,6 @@ pub fn attach(call: SystemCall) -> Emulated {
             _ => return None,
         }
     };
-    if call.number == libc::SYS_shmat || flags as c_int & libc::MAP_SHARED != 0 {
-        crate::base::deferral::note_attachment();
-    }
     effects::mapping(call).into_iter().for_each(files::before);
     Some(placed.make())
 }

@@ -3,11 +3,9 @@
 
 use crate::base::context::is_alone;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::base::system_calls::{self, Contact};
 use crate::remote;
 use crate::remote::descriptors::{is_channel, owner_of, regular};
 use crate::services::mappings::outsiders::{self, Moment};
-use crate::services::mappings::suspension;
 use crate::synchronisation::publish_in_passing;
 use libc::*;
 
@@ -103,52 +101,44 @@ pub fn with_other_lockers(call: SystemCall, make: impl FnOnce(SystemCall) -> Emu
     Some(result)
 }
 
-/// Has `make` make a call, and keeps mappings in step if a running child may notice it, or may have decided its result.
+/// Has `make` make a call, and keeps mappings in step if a child may be at its other end.
 pub fn with_children(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
-    let (contact, [descriptor, command, ..]) =
-        (system_calls::contact(call.number), call.arguments.map(|it| it as c_int));
-    let is_transfer = TELLS.contains(&call.number) || READS.contains(&call.number);
-    if contact == Contact::Inward || is_transfer && descriptor <= STDERR_FILENO {
-        return make(call);
-    }
+    let [descriptor, command, ..] = call.arguments.map(|argument| argument as c_int);
     let meets = is_meeting(call) || call.number == SYS_fcntl && [F_SETLK, F_SETLKW].contains(&command);
-    if meets {
-        outsiders::look_for_new_children();
-    }
-    if [SYS_semop, SYS_semtimedop].contains(&call.number) {
-        suspension::USES_SEMOP.set(true);
-    }
+    let (writes, reads) = (TELLS.contains(&call.number), READS.contains(&call.number));
+    let tells = meets || writes || call.number == SYS_kill;
+    let hears = meets || reads || call.awaits_event();
     let is_on_channel = || match owner_of(descriptor) {
         Some(owner) => remote::try_ask(owner, is_channel, descriptor) == Some(true),
         None => is_channel(descriptor),
     };
-    let is_direct =
-        || meets || call.number == SYS_kill || call.awaits_event() || is_transfer && is_on_channel();
-    let hearing = |is_direct| if is_direct { Moment::Hearing } else { Moment::Looking };
+    let is_transfer = writes || reads;
+    if !(tells || hears) || is_transfer && descriptor <= STDERR_FILENO {
+        return make(call);
+    } else if meets {
+        outsiders::look_for_new_children();
+    }
     if !outsiders::may_share() {
         // Another thread may start the first child while this one waits.
         let result = make(call);
-        if !is_alone() && result.is_some() && outsiders::may_share() {
-            outsiders::keep_in_step(hearing(is_direct()));
+        let has_heard = hears && !is_alone() && matches!(result, Some(Ok(_)));
+        if has_heard && outsiders::may_share() && (!is_transfer || is_on_channel()) {
+            outsiders::keep_in_step(Moment::Hearing);
         }
         return result;
-    }
-    let is_direct = is_direct();
-    if contact == Contact::Tells {
-        let parts = [SYS_close, SYS_shutdown].contains(&call.number);
-        outsiders::keep_in_step(match (is_direct, parts) {
-            (true, true) => Moment::Parting,
-            (true, false) => Moment::Telling,
-            (false, _) => Moment::Acting,
-        });
-    } else if lasts(call) && (is_direct || !is_transfer) {
-        outsiders::keep_in_step(Moment::Waiting);
-    }
-    if is_direct && TELLS.contains(&call.number) {
+    } else if is_transfer && !is_on_channel() {
         return make(call);
     }
-    // Even a failure is news, such as that a name is gone.
+    if tells {
+        let parts = [SYS_close, SYS_shutdown].contains(&call.number);
+        outsiders::keep_in_step(if parts { Moment::Parting } else { Moment::Telling });
+    }
+    if !hears {
+        return make(call);
+    }
     let result = make(call).unwrap_or_else(|| call.make_staged());
-    outsiders::keep_in_step(hearing(is_direct));
+    if result.is_ok() {
+        outsiders::keep_in_step(Moment::Hearing);
+    }
     Some(result)
 }

@@ -21,5 +21,6 @@ pub mod processor_timers;
 pub mod record_locks;
 pub mod sequel;
 pub mod shelter;
+mod signal_waits;
 pub mod strays;
 pub mod wrappers;

@@ -67,8 +67,8 @@ enum Note {
     Used(processor_timers::Used),
 }
 
-/// In `main`'s process: the other threads, each with how often this process had been brought back when it said where it runs.
-static THREADS: ProcessWide<BTreeMap<WorkerId, (Peer, u64)>> = ProcessWide::new(BTreeMap::new());
+/// In `main`'s process: the other threads.
+static THREADS: ProcessWide<BTreeMap<WorkerId, Peer>> = ProcessWide::new(BTreeMap::new());
 
 /// And what any of them has had a `signalfd` for, with those of which that is news.
 static READ: ProcessWide<(Signals, Signals)> = ProcessWide::new((Signals(0), Signals(0)));
@@ -176,7 +176,7 @@ fn send_to_main(note: &Note) {
 /// In `main`'s process.
 fn send_to_others(note: &Note) {
     THREADS
-        .with(|threads| Vec::from_iter(threads.values().map(|&(peer, _)| peer)))
+        .with(|threads| Vec::from_iter(threads.values().copied()))
         .into_iter()
         .for_each(|to| send(to, note));
 }
@@ -254,15 +254,6 @@ fn is_at_ease() -> bool {
         && runtime::inspect(|worker| worker.held().next().is_none())
 }
 
-fn revivals() -> u64 {
-    crate::restart::REVIVALS.load(Relaxed)
-}
-
-/// In `main`'s process: the threads that have said where they run, since the job last went back.
-pub fn greeters() -> Vec<Peer> {
-    THREADS.with(|threads| threads.values().filter(|it| it.1 == revivals()).map(|it| it.0).collect())
-}
-
 pub fn forget(thread: WorkerId) {
     THREADS.with(|threads| threads.remove(&thread));
     PARENTS.with(|parents| parents.remove(&thread));
@@ -281,7 +272,7 @@ pub fn parents() -> Vec<WorkerId> {
 /// For the thread that deals requests out.
 pub fn receive(from: Peer, mail: &[u8], start_watching: impl FnOnce()) {
     match postcard::from_bytes(mail).expect("the same library wrote it") {
-        Note::Here => _ = THREADS.with(|threads| threads.insert(from.worker, (from, revivals()))),
+        Note::Here => _ = THREADS.with(|threads| threads.insert(from.worker, from)),
         Note::Reads(Signals(more)) => {
             READ.with(|(all, news)| (all.0, news.0) = (all.0 | more, news.0 | more))
         }

@@ -1,6 +1,5 @@
 //! Which of the loaded files are marked, trusted and unknown.
 
-use super::inline_copies;
 use crate::base::context::is_alone;
 use crate::base::image::{self, Object};
 use lockclock::runtime;
@@ -47,17 +46,7 @@ fn sharing() -> Sharing {
 }
 
 fn unknown(file: &Object) -> Option<Unknown> {
-    match class_of(file) {
-        Class::Marked => None,
-        Class::Unknown(code) => Some(code),
-        Class::Trusted(_) => {
-            let mut copies =
-                inline_copies::called_by_marked_code(file).into_iter().map(CStr::to_string_lossy);
-            let symbol = copies.find(|symbol| !is_trusted(symbol))?.into();
-            let path = std::fs::canonicalize(file.path()).unwrap_or_else(|_| file.path().into());
-            Some(Unknown::InlineCopy { path: path.to_string_lossy().into(), symbol })
-        }
-    }
+    if let Class::Unknown(code) = class_of(file) { Some(code) } else { None }
 }
 
 /// In a rank, the runtime is marked by the Rust crate.

@@ -5,14 +5,13 @@
 use super::{files, generated};
 use crate::base::context::ProcessWide;
 use crate::base::image::{self, Object};
-use crate::base::{layout, stop};
+use crate::base::stop;
 use lockclock::runtime;
 use lockclock_marking::class::Unknown;
 use lockclock_memory::PAGE_SIZE;
 use rangemap::RangeMap;
 use rustix::io::Errno;
 use rustix::mm::{MprotectFlags, mprotect};
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// Pages of code.
@@ -35,8 +34,6 @@ struct Gates {
     generated: RangeMap<usize, MprotectFlags>,
     /// Whether some may be executable.
     has_open_generated: bool,
-    /// The shared pages whose gates are open. Even so, they fault whenever the page logic has closed them.
-    open_shared: BTreeSet<usize>,
     closings: u64,
 }
 
@@ -44,7 +41,6 @@ static GATES: ProcessWide<Gates> = ProcessWide::new(Gates {
     files: Vec::new(),
     generated: RangeMap::new(),
     has_open_generated: false,
-    open_shared: BTreeSet::new(),
     closings: 0,
 });
 
@@ -99,9 +95,6 @@ impl Gates {
     fn close_all(&mut self) {
         self.closings += 1;
         self.files.iter_mut().for_each(|file| file.set(true));
-        std::mem::take(&mut self.open_shared)
-            .into_iter()
-            .for_each(|page| generated::set_executable(page, false));
         if std::mem::take(&mut self.has_open_generated) {
             for (pages, more) in generated::find() {
                 self.generated.insert(pages.clone(), more);
@@ -118,8 +111,6 @@ impl Gates {
             Segment { pages: page..page + PAGE_SIZE, more }.allow(MprotectFlags::EXEC);
             self.generated.remove(page..page + PAGE_SIZE);
             self.has_open_generated = true;
-        } else if layout::is_heap(address) {
-            self.open_shared.insert(address / PAGE_SIZE * PAGE_SIZE);
         }
     }
 }
@@ -150,27 +141,12 @@ pub fn count() -> usize {
 
 /// The gate of the code at `address`, if it has one.
 pub fn at(address: usize) -> Option<Gate> {
-    let is_shared = generated::is_shared(address);
     GATES.with(|gates| {
         let code = match gates.files.iter().find(|file| file.has(address)) {
             Some(file) => file.code.clone(),
-            None if is_shared => Some(Unknown::Generated),
             None => gates.generated.get(&address).map(|_| Some(Unknown::Generated))?,
         };
         Some(Gate { code, closings: gates.closings })
-    })
-}
-
-/// Lets the code at this shared address run, unless it `has_gate` and that is closed.
-pub fn pass_shared(address: usize, has_gate: bool) -> bool {
-    // SAFETY: the program has jumped there. The load brings the page in.
-    unsafe { (address as *const u8).read_volatile() };
-    GATES.with(|gates| {
-        let may_pass = !has_gate || gates.open_shared.contains(&(address / PAGE_SIZE * PAGE_SIZE));
-        if may_pass {
-            generated::set_executable(address, true);
-        }
-        may_pass
     })
 }
 

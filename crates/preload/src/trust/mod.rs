@@ -12,7 +12,6 @@ pub mod company;
 mod files;
 mod gates;
 mod generated;
-mod inline_copies;
 pub mod strict;
 
 pub use files::policy;
@@ -20,7 +19,6 @@ pub use files::policy;
 use crate::base::context::{ACTIVE, Flag, IS_PROGRAMS, in_program, is_alone, is_child};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{image, trampolines};
-use crate::moments::{self, Moment};
 use company::Role;
 use libc::{REG_ERR, REG_RSP, c_int, ucontext_t};
 use lockclock::runtime;
@@ -138,11 +136,7 @@ pub fn around_system_call(call: SystemCall, make: impl FnOnce(SystemCall) -> Emu
         libc::SYS_shmat => has(libc::SHM_EXEC),
         _ => false,
     };
-    if !may_add_code || !in_program() || is_child() {
-        return make(call);
-    }
-    generated::note_request(call.arguments[0]);
-    if strict::is_complete() {
+    if !may_add_code || !in_program() || is_child() || strict::is_complete() {
         return make(call);
     }
     let result = make(call).unwrap_or_else(|| call.make_staged());
@@ -156,14 +150,9 @@ pub fn around_system_call(call: SystemCall, make: impl FnOnce(SystemCall) -> Emu
 /// Sees to a fault at a closed gate, so that the thread can go on. False for any other.
 pub fn serve(address: usize, context: &mut ucontext_t) -> bool {
     let register = |name| context.uc_mcontext.gregs[name as usize];
-    let has_gate = || !strict::is_complete() && !files::policy().trusts_generated();
-    if register(REG_ERR) & FETCH == 0 {
+    let Some(gate) = (register(REG_ERR) & FETCH != 0).then(|| gates::at(address)).flatten() else {
         return false;
-    } else if generated::is_shared(address) && gates::pass_shared(address, has_gate()) {
-        return true;
-    }
-    let Some(gate) = gates::at(address) else { return false };
-    moments::note(Moment::UnknownCode);
+    };
     let stack = register(REG_RSP) as *const usize;
     let is_no_worker = is_child() || !runtime::joined();
     match &gate.code {

@@ -3,8 +3,7 @@
 //! Why it is safe. The thread that is to run unknown code first notes that in a record, and publishes while all others stand still. Each
 //! looks at the record before its program's next step, and so does a thread that starts later. What they have stored until then, in sections
 //! too, was no atomic's value, and is shown together with their first ordered stores. Only an atomic update that was under way could still
-//! be mixed with a plain store to its word, so those are waited for. Then all tokens are recalled, which publishes what was done under them. No
-//! thread makes another atomic access until that is over.
+//! be mixed with a plain store to its word, so those are waited for.
 
 use super::gates;
 use crate::base::commons::{List, Place, Record};
@@ -89,8 +88,6 @@ pub(super) fn turn(code: &Unknown) {
                 // This thread may have followed another, and so have shown its stores only to their readers.
                 runtime::interrupts::send();
                 await_updates();
-                runtime::call(Call::RecallTokens).expect("it is never refused");
-                runtime::interrupts::send();
             }
             JOBS.with(|job| job.stage = Stage::Complete);
         }
@@ -124,29 +121,6 @@ pub fn around_update<T>(mut update: impl FnMut() -> T) -> T {
     let result = runtime::interrupts::after(|| (!ordering::has_begun()).then(&mut update));
     IS_UPDATING.store(false, SeqCst);
     result.unwrap_or_else(update)
-}
-
-/// Makes an atomic access by a token, unless the job is strict.
-pub fn unless_ordered<T>(access: impl FnOnce() -> T) -> Option<T> {
-    IS_UPDATING.store(true, SeqCst);
-    let result = runtime::interrupts::after(|| (!ordering::has_begun()).then(access));
-    IS_UPDATING.store(false, SeqCst);
-    result.or_else(|| {
-        await_turn();
-        None
-    })
-}
-
-/// For a thread whose stores are ordered: waits until no token is left.
-#[inline]
-pub fn await_turn() {
-    static HAS_WAITED: Flag = Flag::new();
-    if !is_complete() && !HAS_WAITED.get() {
-        while JOBS.with(|job| job.stage) == Stage::Turning {
-            ordering::aside(|| Deadline::after(POLL).sleep());
-        }
-        HAS_WAITED.set(true);
-    }
 }
 
 /// Has the job turn strict for this code at the next [`settle`].

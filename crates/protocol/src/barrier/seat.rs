@@ -1,4 +1,4 @@
-//! A seat: three words of a node's image, on which a team of its workers meets without a word to anyone.
+//! A seat: two words of a node's image, on which a team of its workers meets without a word to anyone.
 //!
 //! Why it is safe. A seat belongs to one barrier and to as many workers as fill it, so each generation that it counts
 //! is one that POSIX allows. Any of them, or their node, may *close* it for good. Whoever has arrived and not passed
@@ -46,23 +46,7 @@ impl Seat {
         Word(self.0 * STRIDE + 1)
     }
 
-    /// Not zero once a member has arrived with writes that need a second copy, and lack it.
-    fn debt_word(self) -> Word {
-        Word(self.0 * STRIDE + 2)
-    }
-
-    pub(crate) fn note_debt(self, image: &dyn Image) {
-        if !self.has_debt(image) {
-            image.word(self.debt_word()).store(1, SeqCst);
-        }
-    }
-
-    pub(crate) fn has_debt(self, image: &dyn Image) -> bool {
-        image.word(self.debt_word()).load(SeqCst) != 0
-    }
-
     pub(crate) fn open(self, image: &dyn Image) {
-        image.word(self.debt_word()).store(0, SeqCst);
         image.word(self.word()).store(0, SeqCst);
     }
 

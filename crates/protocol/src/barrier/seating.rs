@@ -34,8 +34,6 @@ pub(crate) struct Seating {
     members: BTreeMap<Seat, Vec<WorkerId>>,
     /// Each worker's seats, the oldest first.
     seats: FxHashMap<WorkerId, Vec<(Barrier, Seat)>>,
-    /// In a job that outlives its workers, the seats whose debts have not been collected.
-    uncollected: BTreeSet<Seat>,
 }
 
 impl Seating {
@@ -59,14 +57,13 @@ impl Seating {
         // With `--data`, what a barrier publishes must reach the disks before it returns.
         history.is_seated = may_seat && history.local_meetings > history.doubt && cx.log_writer.is_none();
         if history.is_seated {
-            let seat = self.give(barrier, members, &*cx.image);
-            self.uncollected.extend(seat.filter(|_| cx.job.outlives_workers()));
+            self.give(barrier, members, &*cx.image);
         }
     }
 
     /// Seats a team, unless the node has no seat left.
-    fn give(&mut self, barrier: Barrier, team: &[WorkerId], image: &dyn Image) -> Option<Seat> {
-        let seat = (0..SEATS).map(Seat).find(|seat| !self.members.contains_key(seat))?;
+    fn give(&mut self, barrier: Barrier, team: &[WorkerId], image: &dyn Image) {
+        let Some(seat) = (0..SEATS).map(Seat).find(|seat| !self.members.contains_key(seat)) else { return };
         seat.open(image);
         self.members.insert(seat, team.to_vec());
         for &worker in team {
@@ -74,19 +71,6 @@ impl Seating {
             seats.push((barrier, seat));
             seats.iter().rev().skip(SEATS_PER_WORKER).for_each(|(_, oldest)| oldest.close(image));
         }
-        Some(seat)
-    }
-
-    /// Whether a meeting may have published bytes that are not yet on their way to two machines.
-    pub fn has_debt(&self, image: &dyn Image) -> bool {
-        self.uncollected.iter().any(|seat| seat.has_debt(image))
-    }
-
-    /// Closes every seat, so that no debt is added, and gives the workers whose writes must now be sent.
-    pub fn collect_debts(&mut self, image: &dyn Image) -> Vec<WorkerId> {
-        self.close_all(image);
-        let seats = std::mem::take(&mut self.uncollected).into_iter().filter(|seat| seat.has_debt(image));
-        seats.filter_map(|seat| self.members.get(&seat)).flatten().copied().collect()
     }
 
     /// A worker has brought its arrival to the node, so its team must follow.
@@ -117,7 +101,6 @@ impl Seating {
             members.retain(|&member| member != worker);
             if members.is_empty() {
                 self.members.remove(&seat);
-                self.uncollected.remove(&seat);
             }
         }
         if seats.is_empty() {

@@ -5,7 +5,7 @@
 mod logger;
 
 use protobuf::Message as _;
-use raft::eraftpb::{Entry, Message, MessageType};
+use raft::eraftpb::{Entry, Message};
 use raft::storage::MemStorage;
 use raft::{Config, RawNode};
 
@@ -37,12 +37,6 @@ pub fn start(id: u64, voters: impl Iterator<Item = u64>, message_bytes: usize) -
 pub fn tick(raft: &mut Raft, turn: usize) {
     raft.raft.set_randomized_election_timeout(ELECTION_TICKS + turn);
     raft.tick();
-}
-
-/// Starts an election at once, in which the others vote though they have lately heard from a leader.
-pub fn depose_leader(raft: &mut Raft) {
-    let (msg_type, to, term) = (MessageType::MsgTimeoutNow, raft.raft.id, raft.raft.term);
-    raft.step(Message { msg_type, from: raft.raft.leader_id, to, term, ..Message::default() }).ok();
 }
 
 pub fn handle_message(raft: &mut Raft, bytes: &[u8]) {

@@ -19,15 +19,6 @@ pub(crate) struct DeadBytes {
     tombstones: RangeMap<Page, Stamp>,
 }
 
-impl super::Context {
-    /// Learns of the discards that this node may have missed, by joining after them.
-    pub fn learn_tombstones(&mut self, tombstones: Vec<(Range<Page>, Stamp)>) {
-        planted::bug!(JoinerLacksTombstones => return);
-        self.time = tombstones.iter().fold(self.time, |latest, &(_, time)| latest.max(time));
-        self.dead_bytes.learn(tombstones);
-    }
-}
-
 impl DeadBytes {
     pub fn freeze(&mut self, worker: WorkerId, pages: &[Range<Page>]) {
         self.frozen.insert(worker, pages.iter().cloned().collect());

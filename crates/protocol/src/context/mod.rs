@@ -1,31 +1,24 @@
 //! What the agent and the home both know, and the outbox that both write to.
 
-mod announcements;
-mod critical_path;
 mod dead_bytes;
-mod gate;
 mod output;
 mod pending_requests;
-mod races;
 
 pub use output::Event;
 
 use crate::disk::LogWriter;
-use crate::races::{History, Recorder};
 use crate::registry::Ask;
 use crate::store::BYGONE;
+use crate::types::bias::BiasWord;
 use crate::types::job::Job;
 use crate::types::view::View;
 use crate::wire::{Message, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer, Visit};
-use crate::{Epoch, LockId, NodeId, ShardId};
-use announcements::Announced;
-use critical_path::CriticalPath;
+use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
 use dead_bytes::DeadBytes;
-use gate::Gate;
 use lockclock_memory::{Block, Image, Page, Stamp};
 use pending_requests::PendingRequests;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// The engine's one unit of time, for all that waits in the hope of company.
@@ -34,7 +27,7 @@ pub const TICK: Duration = Duration::from_millis(20);
 /// What one node has done so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
-    /// Critical sections that its workers ended, but for lazy ones.
+    /// Critical sections that its workers ended.
     pub sections: u64,
     /// Bytes that those sections changed.
     pub changed_bytes: u64,
@@ -44,24 +37,12 @@ pub struct Counters {
     pub received_bytes: u64,
     /// Tokens that it was given.
     pub tokens: u64,
-    /// Synchronisations that may have reached it from other nodes.
-    pub synchronisations: u64,
-    /// Tags that it asked for.
-    pub tags: u64,
-    /// Tags that it pulled, as their home.
-    pub pulls: u64,
     /// Releases that it sent to its witness.
     pub witnessed: u64,
-    /// Publications that it first sent whole to a witness, since they had what was written before meetings on seats.
-    pub deposits: u64,
     /// Grants that named pages instead of bringing their bytes.
     pub lazy_grants: u64,
     /// Faults that its workers brought to it.
     pub faults: u64,
-    /// Publications that it made for them.
-    pub publications: u64,
-    /// Messages that it sent to other nodes.
-    pub messages: u64,
     /// Pages that it fetched from their homes, or borrowed.
     pub pages_fetched: u64,
     /// Unlocked bytes that its workers published.
@@ -96,10 +77,6 @@ pub struct Counters {
     pub wishes: u64,
     /// Those that it passed on to the arbiter.
     pub wishes_sent: u64,
-    /// Tokens of atomic words that it was given.
-    pub atomic_tokens: u64,
-    /// Atomic accesses that it made as their words' home.
-    pub atomics_served: u64,
     /// Barrier rounds that it took part in.
     pub rounds: u64,
     /// Barriers that were passed on meshes whose first node it is.
@@ -110,27 +87,17 @@ pub(crate) struct Context {
     pub me: NodeId,
     pub job: Job,
     pub view: View,
-    /// The last epoch that is known to have been settled. The first is so from its start.
-    pub settled: Epoch,
-    announced: Vec<Announced>,
     pub image: Box<dyn Image>,
     /// Past every stamp that this node has shown to a worker.
     pub time: Stamp,
     /// Every write earlier than this is at its page's home, and every cache of it has had a notice.
     pub low_watermark: Stamp,
     pub dead_bytes: DeadBytes,
-    pub gate: Gate,
     pub counters: Counters,
-    /// Whether this input has sent unlocked bytes home, or has made a release.
-    pub has_sent_bytes: bool,
-    pub critical_path: CriticalPath,
     /// The last request for any token. A token cannot count its own, since it may be forgotten.
     visit: Visit,
     /// With `--data`.
     pub log_writer: Option<Box<LogWriter<Message>>>,
-    /// With `--check`: the node's own writes, and those of all nodes to the pages that it is home to.
-    pub recorder: Option<Box<Recorder>>,
-    history: History,
     pub events: VecDeque<Event>,
     /// New copies that have become whole, and the epochs in which they were filled.
     pub fills: Vec<(ShardId, Epoch)>,
@@ -142,26 +109,21 @@ pub(crate) struct Context {
     pub pending: PendingRequests,
     /// The nodes with which this one had a mesh when the epoch began.
     pub meshed: BTreeSet<NodeId>,
+    /// A worker keeps its bias word for life, since it may look there at any time.
+    pub bias_words: BTreeMap<WorkerId, BiasWord>,
 }
 
 impl Context {
     pub fn new(me: NodeId, job: Job, view: View, image: Box<dyn Image>) -> Self {
         Self {
             me,
-            settled: Epoch::FIRST,
-            announced: vec![Announced::NOTHING; job.slots().into()],
-            recorder: job.is_checked.then(Box::default),
-            history: History::default(),
             job,
             view,
             image,
             time: Stamp::ZERO,
             low_watermark: Stamp::ZERO,
             dead_bytes: DeadBytes::default(),
-            gate: Gate::default(),
             counters: Counters::default(),
-            has_sent_bytes: false,
-            critical_path: CriticalPath::default(),
             visit: Visit::default(),
             log_writer: None,
             events: VecDeque::new(),
@@ -171,6 +133,7 @@ impl Context {
             unreported_fills: None,
             pending: PendingRequests::default(),
             meshed: BTreeSet::new(),
+            bias_words: BTreeMap::new(),
         }
     }
 
@@ -185,11 +148,12 @@ impl Context {
         self.time
     }
 
+    /// Some pages are about to stop being owned here. Whoever writes them after that must have the node stamp it.
+    pub fn freeze_biases(&self) {
+        self.bias_words.values().for_each(|word| word.freeze(&*self.image));
+    }
+
     pub fn emit(&mut self, event: Event) {
-        if let Event::Reply { worker, .. } | Event::Start { worker, .. } = event {
-            self.critical_path.note_answer(worker);
-        }
-        self.note_acquire(&event);
         self.events.push_back(event);
     }
 
@@ -197,12 +161,6 @@ impl Context {
         if to == self.me {
             self.loopback.push_back(message);
         } else if self.view.has(to) {
-            self.counters.messages += 1;
-            self.announce_epoch(to, &message);
-            self.outbox.extend(self.critical_path.change_for(to).map(|change| (to, Message::Depth(change))));
-            if self.gate.must_warn(to) {
-                self.outbox.push((to, Message::Untimed));
-            }
             self.outbox.push((to, message));
         }
     }
@@ -214,7 +172,7 @@ impl Context {
     }
 
     pub fn send_home(&mut self, message: Message) {
-        self.send(message.home(&self.view).expect("it is for a home"), message);
+        self.send(self.view.primary(message.home(&self.view).expect("it is for a home")), message);
     }
 
     pub fn tell_lock_home(&mut self, lock: LockId, message: ToLockHome) {
@@ -275,33 +233,10 @@ impl Context {
 
     /// Whether a witness may stand for a lock's home. What it keeps is not on disk, nor within `--cache`.
     pub fn has_witnesses(&self) -> bool {
-        !self.job.runs_ahead()
+        self.job.outlives_workers()
             && self.log_writer.is_none()
-            && self.job.copies >= 2
+            && self.job.copies == 2
             && self.job.cache.is_none()
-    }
-
-    /// Whether a primary may change places with its backup. A disk's log cannot be cut short, and a job with tags writes
-    /// every lock back in each epoch.
-    pub fn may_reorder(&self) -> bool {
-        let job = &self.job;
-        job.machines >= job.limits.machines_to_reorder
-            && job.chain_length() == 2
-            && self.log_writer.is_none()
-            && !job.has_tags()
-    }
-
-    /// Whether a silent machine may be suspended. Its chains confirm nothing meanwhile, so only witnesses can save. A job
-    /// that a death would end gains nothing by it.
-    pub fn may_suspend(&self) -> bool {
-        self.job.outlives_workers() && self.may_reorder() && self.has_witnesses()
-    }
-
-    /// Whether this node's home serves before the suspended nodes have reported. The last epoch must have left nothing undone.
-    pub fn has_interim(&self) -> bool {
-        let follows_settled = self.settled.0 + 1 == self.view.epoch.0;
-        planted::bug!(InterimAfterUnsettledEpoch => let follows_settled = true);
-        follows_settled && !self.view.reordering.suspended.is_empty() && !self.view.is_suspended(self.me)
     }
 
     /// Whether unlocks can return before their lock's home has the release, so that a round must begin with a flush.

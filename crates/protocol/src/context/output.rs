@@ -3,7 +3,7 @@
 use crate::types::job::{Death, Ending};
 use crate::types::view::Member;
 use crate::wire::request::Reply;
-use crate::wire::{Finding, Peer, PeerError};
+use crate::wire::{Peer, PeerError};
 use crate::{Epoch, WorkerId};
 use lockclock_memory::Page;
 
@@ -18,6 +18,8 @@ pub enum Event {
         /// The reply.
         reply: Reply,
     },
+    /// Take in the releases that this worker has posted. Until then, or its next other request, they may lie on its line.
+    Collect(WorkerId),
     /// Have a worker give up its stale pages before its program goes on.
     Interrupt {
         /// The worker.
@@ -34,8 +36,6 @@ pub enum Event {
         /// The other stands still meanwhile, and may have pages too.
         is_urgent: bool,
     },
-    /// This node has just made a worker's atomic access. It is for a driver that checks their order.
-    Served(WorkerId),
     /// Start a worker.
     Start {
         /// Its name.
@@ -45,8 +45,6 @@ pub enum Event {
         /// As in its [`Welcome`](crate::types::job::Welcome).
         run: u32,
     },
-    /// With `--check`: tell the user when the job has ended.
-    Found(Finding),
     /// Tell the user.
     Warning(String),
     /// Tell the user that the job goes on without a worker. Every node says this of every death.

@@ -3,8 +3,8 @@
 //! Each is safe to repeat, and a new epoch sends them all again, in their first order.
 
 use super::Context;
+use crate::WorkerId;
 use crate::wire::{Message, RequestId};
-use crate::{Epoch, WorkerId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
@@ -47,11 +47,9 @@ impl Context {
         *self.pending.counts.entry(worker).or_default() += 1;
     }
 
-    pub fn resend_requests(&mut self, previous: Epoch) {
+    pub fn resend_requests(&mut self) {
         for (_, message) in self.pending.by_id.clone().into_values() {
-            if !(message.outlasts_reordering() && self.view.has_only_reordered(previous)) {
-                self.send_home(message);
-            }
+            self.send_home(message);
         }
     }
 }

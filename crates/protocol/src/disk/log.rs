@@ -4,11 +4,7 @@
 //! checkpoint is synced. A frame is written only when all before it is synced, and an empty one marks the end
 //! until then. So a crash can spoil only a frame that no header follows, which nobody was told of. Any other
 //! bad byte is damage, and nothing of a damaged log is used.
-//!
-//! A segment has one format. So a log that an earlier release has left goes on in a new segment, with no checkpoint: it
-//! is read as if its frames followed the old ones. Nothing is rewritten, and the old segments go at a later checkpoint.
 
-use super::formats::{Decoder, decoder};
 use super::frame::{FORMAT, FRAME_HEADER, FrameHeader, Position, SEGMENT_HEADER, SegmentHeader};
 use super::image::Image;
 use super::log_size::{LogSize, Room};
@@ -40,12 +36,10 @@ pub trait Folder {
 /// Why a log cannot be read.
 #[derive(Debug, thiserror::Error)]
 enum Corruption {
-    #[error("it is of format {0}")]
-    Version(u32),
+    #[error("it is of another version")]
+    Version,
     #[error("segment {} is bad at byte {}", .0.segment, .0.offset)]
     At(Position),
-    #[error("segment {} has a record out of order at byte {}", .0.segment, .0.offset)]
-    OutOfOrder(Position),
     #[error("a segment is missing")]
     Incomplete,
     #[error("segments {0} and {1} are from different times; empty a folder before you put a backup into it")]
@@ -62,17 +56,13 @@ pub struct Log<F> {
     end: Position,
     /// What follows `end` was left by an earlier process.
     ragged: bool,
-    /// That of the last segment.
-    format: u32,
-    /// The segment that the last checkpoint began.
-    first_needed: u64,
 }
 
 impl<F: Folder> Log<F> {
     /// The log in `folder`, which stays within three times its live data plus about `slack` bytes.
     pub fn new(folder: F, slack: usize) -> Self {
         let end = Position { segment: 0, offset: 0 };
-        Self { folder, gauge: LogSize::new(slack), end, ragged: false, format: FORMAT, first_needed: 0 }
+        Self { folder, gauge: LogSize::new(slack), end, ragged: false }
     }
 
     /// Does a disk task. Only one that writes changes anything in the folder.
@@ -86,7 +76,7 @@ impl<F: Folder> Log<F> {
         };
         Done(match read {
             Ok(image) => Ok(Progress::Read(Box::new(image))),
-            Err(Corruption::Version(format)) => Err(Failure::Version(format)),
+            Err(Corruption::Version) => Err(Failure::Version),
             Err(flaw) => Ok(Progress::Read(Box::new(Image::damaged(flaw.to_string())))),
         })
     }
@@ -94,13 +84,13 @@ impl<F: Folder> Log<F> {
     fn write(&mut self, records: &[Record]) -> io::Result<Room> {
         let mut frame = vec![0; FRAME_HEADER];
         for record in records {
-            if begins_checkpoint(record) || self.format != FORMAT {
+            if matches!(record, Record::Blank(_) | Record::Head(..)) {
                 self.commit(&mut frame)?;
                 self.begin_segment(record)?;
             } else {
                 let before = frame.len();
                 frame = postcard::to_extend(record, frame).expect("a record can be encoded");
-                self.count(record, frame.len() - before);
+                self.gauge.count(record, frame.len() - before);
             }
             if matches!(record, Record::Blank(_) | Record::Complete) {
                 self.commit(&mut frame)?;
@@ -118,7 +108,9 @@ impl<F: Folder> Log<F> {
             return Ok(());
         }
         let Position { segment, offset } = self.end;
-        self.trim()?;
+        if std::mem::take(&mut self.ragged) {
+            self.folder.truncate(segment, offset)?;
+        }
         header.copy_from_slice(&FrameHeader::of(records).encode(self.end));
         self.folder.write(segment, offset, frame)?;
         self.folder.sync(segment)?;
@@ -128,50 +120,33 @@ impl<F: Folder> Log<F> {
         self.folder.write(segment, self.end.offset, &FrameHeader::of(&[]).encode(self.end))
     }
 
-    /// Cuts off what an earlier process has torn, and syncs what it had not, before anything is built on that.
-    fn trim(&mut self) -> io::Result<()> {
-        if std::mem::take(&mut self.ragged) {
-            self.folder.truncate(self.end.segment, self.end.offset)?;
-        }
-        Ok(())
-    }
-
     fn begin_segment(&mut self, first: &Record) -> io::Result<()> {
         let start =
             Position { segment: self.folder.list()?.last().map_or(1, |&(last, _)| last + 1), offset: 0 };
-        let follows = if let Record::Blank(_) = first { 0 } else { self.trim().map(|()| self.end.offset)? };
+        let follows = if let Record::Head(..) = first { self.end.offset } else { 0 };
         let record = postcard::to_stdvec(first).expect("a record can be encoded");
         let header = SegmentHeader { format: FORMAT, follows }.encode(start);
         let bytes = [header, FrameHeader::of(&record).encode(start.after(SEGMENT_HEADER)), record].concat();
         self.folder.create(start.segment, &bytes)?;
-        (self.end, self.ragged, self.format) = (start.after(bytes.len()), false, FORMAT);
-        self.count(first, bytes.len());
+        (self.end, self.ragged) = (start.after(bytes.len()), false);
+        self.gauge.count(first, bytes.len());
         Ok(())
     }
 
-    /// Takes note of a record in the last segment.
-    fn count(&mut self, record: &Record, size: usize) {
-        if begins_checkpoint(record) {
-            self.first_needed = self.end.segment;
-        }
-        self.gauge.count(record, size);
-    }
-
     fn remove_earlier(&mut self) -> io::Result<()> {
-        let mut earlier = self.folder.list()?.into_iter().filter(|&(segment, _)| segment < self.first_needed);
+        let mut earlier = self.folder.list()?.into_iter().filter(|&(segment, _)| segment < self.end.segment);
         earlier.try_for_each(|(segment, _)| self.folder.remove(segment))
     }
 
     fn glance(&mut self) -> Result<Image, Corruption> {
         let Some(&(segment, length)) = self.folder.list()?.last() else { return Ok(Image::default()) };
-        let (_, decode) = self.header(segment)?;
+        self.header(segment)?;
         let at = Position { segment, offset: SEGMENT_HEADER as u64 };
         let first = self.frame(at, length)?.ok_or(Corruption::At(at))?;
-        let (lineage, mut standing) = match decode(&first).map_err(|_| Corruption::At(at))?.0 {
-            Record::Blank(lineage) => (lineage, Metadata::default()),
-            Record::Head(lineage, standing, _) => (lineage, *standing),
-            // It goes on from a segment of an earlier format.
-            _ => return self.load(),
+        let (lineage, mut standing) = match postcard::from_bytes(&first) {
+            Ok(Record::Blank(lineage)) => (lineage, Metadata::default()),
+            Ok(Record::Head(lineage, standing, _)) => (lineage, *standing),
+            _ => return Err(Corruption::At(at)),
         };
         // A log that began blank has its label within its first few frames, if its run began.
         let mut next = at.after(FRAME_HEADER + first.len());
@@ -180,7 +155,7 @@ impl<F: Folder> Log<F> {
         {
             let mut unread = &frame[..];
             while !unread.is_empty() {
-                let (record, rest) = decode(unread).map_err(|_| Corruption::At(next))?;
+                let (record, rest) = postcard::take_from_bytes(unread).map_err(|_| Corruption::At(next))?;
                 standing.follow(&record);
                 unread = rest;
             }
@@ -204,7 +179,7 @@ impl<F: Folder> Log<F> {
         let mut segments = vec![(last, length)];
         for &(before, _) in files.iter().rev().skip(1) {
             let next = last + 1 - segments.len() as u64;
-            match self.header(next)?.0.follows {
+            match self.header(next)?.follows {
                 end @ 1.. => segments.push((before, end)),
                 _ => break,
             }
@@ -224,14 +199,15 @@ impl<F: Folder> Log<F> {
 
     /// Replays a segment up to `end`, or to the first frame that is not good.
     fn replay(&mut self, segment: u64, end: u64, image: &mut Image) -> Result<(), Corruption> {
-        let (header, decode) = self.header(segment)?;
-        (self.end, self.format) = (Position { segment, offset: SEGMENT_HEADER as u64 }, header.format);
+        self.header(segment)?;
+        self.end = Position { segment, offset: SEGMENT_HEADER as u64 };
         while let Some(frame) = self.frame(self.end, end)? {
             let mut unread = &frame[..];
             while !unread.is_empty() {
-                let (record, rest) = decode(unread).map_err(|_| Corruption::At(self.end))?;
-                self.count(&record, unread.len() - rest.len());
-                image.replay(&record).map_err(|_| Corruption::OutOfOrder(self.end))?;
+                let (record, rest) =
+                    postcard::take_from_bytes(unread).map_err(|_| Corruption::At(self.end))?;
+                self.gauge.count(&record, unread.len() - rest.len());
+                image.replay(&record).map_err(|_| Corruption::At(self.end))?;
                 unread = rest;
             }
             self.end = self.end.after(FRAME_HEADER + frame.len());
@@ -246,12 +222,11 @@ impl<F: Folder> Log<F> {
         Ok(bytes)
     }
 
-    fn header(&mut self, segment: u64) -> Result<(SegmentHeader, Decoder), Corruption> {
+    fn header(&mut self, segment: u64) -> Result<SegmentHeader, Corruption> {
         let at = Position { segment, offset: 0 };
         let header =
             SegmentHeader::decode(&self.read(at, SEGMENT_HEADER as u64)?, at).ok_or(Corruption::At(at))?;
-        let decode = decoder(header.format).ok_or(Corruption::Version(header.format))?;
-        Ok((header, decode))
+        if header.format == FORMAT { Ok(header) } else { Err(Corruption::Version) }
     }
 
     /// The records of the frame at `at`, if it has any, is intact, and lies before `end`.
@@ -276,10 +251,6 @@ impl<F: Folder> Log<F> {
         }
         Ok(false)
     }
-}
-
-fn begins_checkpoint(record: &Record) -> bool {
-    matches!(record, Record::Blank(_) | Record::Head(..))
 }
 
 #[cfg(test)]

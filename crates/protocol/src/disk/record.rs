@@ -1,17 +1,14 @@
-//! What a node writes to its disk. Any change to these types, or to those in them, needs a new `frame::FORMAT`,
-//! and a way to read the old one in `formats`.
+//! What a node writes to its disk. Any change to these types, or to those in them, needs a new `frame::FORMAT`.
 
 use crate::registry::Registry;
 use crate::store::{Op, Piece, Seq};
-use crate::types::job::{Consistency, Dealing, Job, Mode, Regime};
-use crate::types::limits::{Limits, LoggedLimits};
+use crate::types::job::Job;
 use crate::types::view::{Copy, View};
 use crate::{NodeId, ShardId};
 use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 /// So many runs back, a folder of another history is told from one that is merely old.
 const FORERUNNERS: usize = 32;
@@ -70,34 +67,8 @@ impl Run {
 pub struct Label {
     pub run: Run,
     pub node: NodeId,
-    #[serde(with = "LoggedJob")]
     pub job: Job,
     pub view: View,
-}
-
-/// A job's settings, as they are logged. A new one must be skipped here.
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Job")]
-pub(super) struct LoggedJob {
-    machines: u16,
-    #[serde(skip)]
-    guests: u16,
-    #[serde(skip)]
-    racks: crate::job::Racks,
-    nodes_per_host: u16,
-    dealing: Dealing,
-    count_main: bool,
-    copies: u8,
-    mode: Mode,
-    consistency: Consistency,
-    regime: Regime,
-    failure_timeout: Duration,
-    memory: u64,
-    cache: Option<u64>,
-    #[serde(skip)]
-    is_checked: bool,
-    #[serde(with = "LoggedLimits")]
-    limits: Limits,
 }
 
 /// All that a folder says besides its shards: what a census weighs.

@@ -16,6 +16,6 @@ pub fn is_scratch(op: &Op, scratch: &RangeSet<Address>) -> bool {
         Op::Register(asks) => asks.iter().all(|ask| matches!(ask, Ask::Question(_, _, Question::Barrier(_)))),
         Op::Write(write) => write.block.pages(write.pages()).all(is_within),
         Op::Own(block, pages, ..) => block.pages(*pages).all(is_within),
-        Op::Save(..) | Op::Forget(_) | Op::Mark | Op::Custody(..) => false,
+        Op::Save(..) | Op::Forget(_) | Op::Mark => false,
     }
 }

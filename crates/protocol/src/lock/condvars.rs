@@ -83,7 +83,7 @@ impl Waiter {
         self.alarmed = true;
     }
 
-    /// The homes forget their queues when the members or the copies change, so all who were in one are woken. One that is joining still has its
+    /// The homes forget their queues in a new epoch, so all who were in one are woken. One that is joining still has its
     /// mutex, and asks again.
     pub fn enter(&mut self) {
         if let Queued::In(_) = self.queued {

@@ -4,14 +4,11 @@
 //! made under it is in the log. Releases are logged in clock order without gaps. A grant gives confirmed
 //! bytes, and whatever is not yet confirmed whole, so that its receiver can have it saved after a crash.
 
-use super::custody::{Custody, is_local};
 use crate::context::Context;
 use crate::replication::chain::Chains;
-use crate::wire::{
-    Op, Pace, Probe, ReleaseBatch, Successor, ToLockHome, ToLockUser, ToPageHome, TokenRequest, Trier, Visit,
-};
+use crate::wire::{Op, Probe, ReleaseBatch, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 use crate::{LockId, NodeId, ShardId};
-use lockclock_memory::{Clock, Stamp};
+use lockclock_memory::Clock;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -21,9 +18,6 @@ use tracing::debug;
 /// Machines that are queued from where the token was last heard of. That is enough to hide the round
 /// trip that extends the queue; all others wait in the pool, where one machine's nodes find each other.
 const MACHINES_AHEAD: usize = 5;
-
-/// With so many places in its queue, the home asks the last to tell it when the token moves on.
-const LONG_QUEUE: usize = MACHINES_AHEAD - 2;
 
 /// A node that has the token, or will have.
 #[derive(Clone, Copy)]
@@ -51,16 +45,13 @@ struct Queue {
     pool: SmallVec<[(NodeId, TokenRequest); 1]>,
     /// The token is with a node that has a place.
     out: bool,
-    /// The clock at which it came back, and how far its releases were then known to be witnessed.
+    /// The clock at which it came back.
     due: Clock,
-    witnessed: Clock,
-    /// The time of its last release, if it has come back in this epoch. Earlier ones are in their pages.
-    released: Stamp,
     /// The node that returned it, if some releases had yet to come. It keeps them until they are saved.
     debtor: Option<NodeId>,
     /// Releases that are logged and not confirmed, and releases that came before their predecessors.
     unsaved: SmallVec<[Arc<ReleaseBatch>; 2]>,
-    early: SmallVec<[(Arc<ReleaseBatch>, NodeId, Pace); 1]>,
+    early: SmallVec<[(Arc<ReleaseBatch>, NodeId); 1]>,
     /// Requests that wait for a clock to be saved.
     awaiting: Vec<(NodeId, ToLockHome)>,
     /// The last node granted to, and how many times in a row.
@@ -74,21 +65,11 @@ pub(crate) struct Locks {
     former: FxHashMap<LockId, Vec<NodeId>>,
     /// Shards of whose tokens too little is known until the job has settled, such as those that were taken over.
     inherited: BTreeSet<ShardId>,
-    /// Those were taken over from suspended nodes in this very epoch, so `former` has all that is not reported.
-    knows_inherited: bool,
-    custody: Custody,
-    /// How many tokens each shard has lately been asked for.
-    pub requests: FxHashMap<ShardId, u32>,
 }
 
 impl Locks {
-    pub fn enter(&mut self, inherited: &[ShardId], chains: &mut Chains, cx: &Context) {
+    pub fn enter(&mut self, inherited: &[ShardId], chains: &Chains, cx: &Context) {
         self.inherited.extend(inherited);
-        (self.knows_inherited, self.custody) = (cx.has_interim(), Custody::of_new_epoch());
-        // A token that waited at its node's gate is void, and must not overtake the write-backs that take the place of tags.
-        let awaits_write_backs = cx.job.has_tags();
-        planted::bug!(VoidTokenSkipsGate => let awaits_write_backs = false);
-        self.inherited.extend(cx.own_shards().filter(|_| awaits_write_backs));
         for (lock, queue) in self.queues.drain().filter(|(_, queue)| queue.out || queue.debtor.is_some()) {
             let former = self.former.entry(lock).or_default();
             if queue.out {
@@ -97,9 +78,6 @@ impl Locks {
             former.extend(queue.debtor);
         }
         for shard in cx.own_shards() {
-            for lock in chains.store_mut(shard).custody.drain().filter(|_| inherited.contains(&shard)) {
-                self.former.entry(lock).or_default().extend(&cx.view.reordering.suspended);
-            }
             for op in chains.unconfirmed(shard) {
                 if let Op::Save(lock, batch, _) = op {
                     self.queues.entry(*lock).or_default().unsaved.push(batch.clone());
@@ -111,26 +89,8 @@ impl Locks {
     /// Whether a dead node may have held the lock. Then part of its section may have been saved through
     /// another lock, and the next holder must wait until that has been written back into the pages.
     fn is_suspect(&self, lock: LockId, cx: &Context) -> bool {
-        (!self.knows_inherited && self.inherited.contains(&cx.view.shard_of_lock(lock)))
+        self.inherited.contains(&cx.view.shard_of_lock(lock))
             || self.former.get(&lock).is_some_and(|nodes| nodes.iter().any(|&node| !cx.view.has(node)))
-    }
-
-    /// Whether a suspended node may have the token, or a release that no other has.
-    pub fn awaits_suspended(&self, lock: LockId, cx: &Context) -> bool {
-        planted::bug!(SuspendedHolderIgnored => return false);
-        self.former.get(&lock).is_some_and(|nodes| nodes.iter().any(|&node| cx.view.is_suspended(node)))
-    }
-
-    pub fn handle_all_reported(&mut self) {
-        self.custody.handle_all_reported();
-    }
-
-    /// The backup knows that a lock's token may come to this machine.
-    pub fn handle_custody(&mut self, lock: LockId, chains: &mut Chains, cx: &mut Context) {
-        for (from, message) in self.custody.confirm(lock) {
-            self.handle(from, lock, message, chains, cx);
-        }
-        self.custody.review(lock, |cx| self.queues[&lock].needs_custody(cx), chains, cx);
     }
 
     pub fn handle_settled(&mut self, chains: &Chains, cx: &mut Context) {
@@ -145,7 +105,7 @@ impl Locks {
     pub fn expects(&self, from: NodeId, lock: LockId, message: &ToLockHome) -> bool {
         let queue = || self.queues.get(&lock);
         match *message {
-            ToLockHome::Return { visit, .. } => queue().is_some_and(|it| it.position(from, visit).is_some()),
+            ToLockHome::Return(visit, ..) => queue().is_some_and(|it| it.position(from, visit).is_some()),
             ToLockHome::Holding { .. } => queue().is_none_or(|queue| !queue.out),
             _ => true,
         }
@@ -159,7 +119,6 @@ impl Locks {
         chains: &mut Chains,
         cx: &mut Context,
     ) {
-        let Some(message) = self.custody.admit(from, lock, message, chains, cx) else { return };
         let suspect = self.is_suspect(lock, cx);
         let queue = self.queues.entry(lock).or_default();
         let saved = chains.lock_state(lock, cx).clock();
@@ -168,8 +127,6 @@ impl Locks {
                 debug!(%lock, node = from.0, queued = queue.places.len() + queue.pool.len(), "a node asks for the token");
                 queue.forget_through(from);
                 queue.pool.push((from, request));
-                let requests = self.requests.entry(cx.view.shard_of_lock(lock)).or_default();
-                *requests = requests.saturating_add(1);
             }
             ToLockHome::Try(trier) => {
                 if !trier.is_queued {
@@ -182,11 +139,11 @@ impl Locks {
                 queue.places.drain(..queue.position(from, visit).map_or(0, |index| index + 1));
                 queue.probe(lock, End::Last, trier, chains, cx);
             }
-            ToLockHome::Return { visit, clock, witnessed, released } => {
+            ToLockHome::Return(visit, clock) => {
                 let returner = queue.position(from, visit);
                 queue.places.drain(..=returner.expect("a token is returned by a node that was given it"));
                 debug!(%lock, node = from.0, clock = clock.0, "the token is back");
-                (queue.out, queue.due, queue.witnessed, queue.released) = (false, clock, witnessed, released);
+                (queue.out, queue.due) = (false, clock);
                 queue.debtor = (queue.logged(saved) < clock).then_some(from);
             }
             ToLockHome::Keeping(visit) => _ = queue.places.drain(..queue.position(from, visit).unwrap_or(0)),
@@ -196,33 +153,22 @@ impl Locks {
                 queue.places.push(Place { node: from, visit, since });
                 queue.out = true;
             }
-            ToLockHome::Submit(batch, pace) => {
+            ToLockHome::Submit(batch) => {
                 queue.forget_before(from);
-                queue.early.push((batch, from, pace));
+                queue.early.push((batch, from));
                 queue.log(lock, chains, cx);
             }
-            ToLockHome::Resubmit(batch) => {
-                planted::bug!(ResubmitterTakenForHolder => queue.forget_before(from));
-                queue.early.push((batch, from, Pace::Prompt));
-                queue.log(lock, chains, cx);
-            }
-            ToLockHome::Await(clock, pace) if clock <= saved => {
-                cx.tell_lock_user(from, lock, ToLockUser::Saved(saved, pace))
+            ToLockHome::Await(clock) if clock <= saved => {
+                cx.tell_lock_user(from, lock, ToLockUser::Saved(saved))
             }
             ToLockHome::Read { block, pages, since, through } if through <= saved => {
                 let bytes = chains.lock_state(lock, cx).read(block, pages, since);
                 cx.tell_lock_user(from, lock, ToLockUser::Bytes(bytes));
             }
-            ToLockHome::Pull { block, pages, through } if through <= saved => {
-                let mut changes = chains.lock_state(lock, cx).read(block, pages, Clock::ZERO).changes;
-                changes.set_clock(Clock::ZERO);
-                cx.counters.written_back_bytes += changes.len() as u64;
-                cx.tell_page_home(block, ToPageHome::Pulled(lock, Arc::new((&changes).into())));
-            }
             // These are answered from the lock state, and so wait until that has come far enough.
-            ToLockHome::Await(..) | ToLockHome::Read { .. } | ToLockHome::Pull { .. } => {
+            ToLockHome::Await(_) | ToLockHome::Read { .. } => {
                 queue.awaiting.push((from, message));
-                queue.hurry_if_awaited(lock, chains, cx);
+                chains.hurry(cx.view.shard_of_lock(lock), cx);
             }
         }
         queue.extend(lock, chains, cx);
@@ -232,7 +178,6 @@ impl Locks {
         } else {
             debug!(%lock, "no grant until the job has settled, since a dead node may have held this lock");
         }
-        self.custody.review(lock, |cx| queue.needs_custody(cx), chains, cx);
     }
 
     /// What holds between any two of a node's steps.
@@ -276,12 +221,6 @@ impl Locks {
 impl Queue {
     fn logged(&self, saved: Clock) -> Clock {
         self.unsaved.last().map_or(saved, |batch| batch.through)
-    }
-
-    fn needs_custody(&self, cx: &Context) -> bool {
-        let askers =
-            self.places.iter().map(|place| place.node).chain(self.pool.iter().map(|&(node, _)| node));
-        askers.chain(self.debtor).any(|node| is_local(node, cx))
     }
 
     fn position(&self, node: NodeId, visit: Visit) -> Option<usize> {
@@ -334,9 +273,7 @@ impl Queue {
         }
         if let Some(last) = last {
             debug!(%lock, node = node.0, after = last.node.0, "a node is queued to get the token directly");
-            let wants_word = self.places.len() >= LONG_QUEUE;
-            let successor =
-                Successor { node, since, saved, written_back: lock_state.written_back(), wants_word };
+            let successor = Successor { node, since, saved, written_back: lock_state.written_back() };
             cx.tell_lock_user(last.node, lock, ToLockUser::Follow(last.visit, successor));
         }
         self.places.push(Place { node, visit: request.visit, since });
@@ -361,26 +298,22 @@ impl Queue {
     fn log(&mut self, lock: LockId, chains: &mut Chains, cx: &mut Context) {
         let shard = cx.view.shard_of_lock(lock);
         let saved = chains.lock_state(lock, cx).clock();
-        while let Some(index) = self.early.iter().position(|(batch, ..)| batch.after <= self.logged(saved)) {
-            let (batch, from, pace) = self.early.swap_remove(index);
+        while let Some(index) = self.early.iter().position(|(batch, _)| batch.after <= self.logged(saved)) {
+            let (batch, from) = self.early.swap_remove(index);
             if batch.through > self.logged(saved) {
                 debug!(%lock, node = from.0, clock = batch.through.0, "logging a release");
                 self.unsaved.push(batch.clone());
                 planted::bug!(SavedBeforeBackup
-                    => cx.tell_lock_user(from, lock, ToLockUser::Saved(batch.through, Pace::Prompt)));
-                chains.append_at(pace, shard, Op::Save(lock, batch, from), None, cx);
+                    => cx.tell_lock_user(from, lock, ToLockUser::Saved(batch.through)));
+                chains.append(shard, Op::Save(lock, batch, from), None, cx);
             } else if batch.through > saved {
-                self.awaiting.push((from, ToLockHome::Await(batch.through, pace)));
+                self.awaiting.push((from, ToLockHome::Await(batch.through)));
             } else {
-                cx.tell_lock_user(from, lock, ToLockUser::Saved(saved, pace));
+                cx.tell_lock_user(from, lock, ToLockUser::Saved(saved));
             }
         }
-        self.hurry_if_awaited(lock, chains, cx);
-    }
-
-    fn hurry_if_awaited(&self, lock: LockId, chains: &mut Chains, cx: &mut Context) {
-        if self.awaiting.iter().any(|(_, request)| !matches!(request, ToLockHome::Await(_, Pace::Lazy))) {
-            chains.hurry(cx.view.shard_of_lock(lock), cx);
+        if !self.awaiting.is_empty() {
+            chains.hurry(shard, cx);
         }
     }
 
@@ -403,18 +336,12 @@ impl Queue {
             lock_update.clock = batch.through;
             lock_update.nested |= batch.nested;
         }
-        lock_update.witnessed = self.witnessed.min(lock_update.clock);
-        planted::bug!(GrantCallsAllWitnessed => lock_update.witnessed = lock_update.clock);
         let grants =
             self.regular.filter(|&(node, _)| node == first.node).map_or(1, |(_, n)| n.saturating_add(1));
         debug!(%lock, node = first.node.0, clock = lock_update.clock.0, in_a_row = grants, "granting the token");
         self.regular = Some((first.node, grants));
         self.out = true;
         let keep = grants >= cx.job.limits.grants_to_keep;
-        cx.tell_lock_user(
-            first.node,
-            lock,
-            ToLockUser::Token { lock_update, keep, large: None, released: self.released },
-        );
+        cx.tell_lock_user(first.node, lock, ToLockUser::Token { lock_update, keep, large: None });
     }
 }

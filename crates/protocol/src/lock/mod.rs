@@ -6,7 +6,6 @@
 //! Nothing here knows about pages. A lock's bytes leave as [`NewBytes`], and a turn as a [`Grant`]. The node passes them on.
 
 mod condvars;
-mod custody;
 mod guesses;
 mod home;
 mod sections;

@@ -2,7 +2,6 @@
 
 use super::guesses::Guesses;
 use crate::LockId;
-use crate::types::permit::PermitSlot;
 use crate::types::shared::{Shared, change_all};
 use lockclock_memory::{Changes, Clock};
 use rustc_hash::FxHashSet;
@@ -22,8 +21,6 @@ pub(super) struct Held {
 pub(super) struct Sections {
     pub held: Vec<Held>,
     pub guesses: Guesses,
-    /// Its slot for notices, if its latest acquire was for a lazy section.
-    pub lazily: Option<PermitSlot>,
     /// Locks whose bytes it has met since its last publication.
     used: FxHashSet<LockId>,
     /// The publishing mutexes among them.
@@ -40,9 +37,7 @@ impl Sections {
     }
 
     pub fn begin(&mut self, lock: LockId, shown: Clock, publishing: bool) {
-        if self.lazily.is_none() {
-            self.held.push(Held { lock, shown, owed: None });
-        }
+        self.held.push(Held { lock, shown, owed: None });
         self.used.insert(lock);
         if publishing {
             self.used_publishing.insert(lock);
@@ -98,10 +93,10 @@ impl Sections {
         }
     }
 
-    /// A barrier has written back every lock. Gives those that it had used.
-    pub fn pass_barrier(&mut self) -> FxHashSet<LockId> {
+    /// A barrier has written back every lock.
+    pub fn pass_barrier(&mut self) {
+        self.used.clear();
         self.used_publishing.retain(|&lock| self.held.iter().any(|held| held.lock == lock));
-        std::mem::take(&mut self.used)
     }
 
     pub fn retain_used(&mut self, is_known: impl Fn(&LockId) -> bool) {

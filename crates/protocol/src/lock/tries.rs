@@ -50,10 +50,6 @@ impl Tries {
         self.workers.drain(..self.covered.take().unwrap_or(0) as usize).collect()
     }
 
-    pub fn winner(&self) -> Option<WorkerId> {
-        self.workers.last().copied()
-    }
-
     /// The token is here, and free.
     pub fn take_winner(&mut self) -> Option<WorkerId> {
         self.workers.pop()

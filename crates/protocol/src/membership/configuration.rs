@@ -5,11 +5,12 @@
 //! sent only after Raft has committed it, so every node's list is a prefix of the same list.
 
 use super::placement::Placement;
-use crate::types::job::{Dealing, Job};
-use crate::types::view::{Member, Reordering, View};
+use crate::types::job::Job;
+use crate::types::view::{Member, View};
 use crate::{Epoch, Machine, NodeId, ShardId, Slot};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::num::NonZeroU16;
 
 /// One decision of the voters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,12 +27,6 @@ pub enum ViewChange {
     Settle,
     /// These are the voters now: one more or one fewer than before.
     Voters(Vec<NodeId>),
-    /// This machine is suspended in place of any other, and the chains that it leads are reversed. It starts a new epoch.
-    Suspend(Machine),
-    /// No machine is suspended, and those that were lead their chains again. It starts a new epoch.
-    Reinstate,
-    /// These chains are reversed, to relieve their primaries. It starts a new epoch.
-    Reverse(Vec<ShardId>),
 }
 
 /// One attempt to form a job.
@@ -39,6 +34,8 @@ pub enum ViewChange {
 pub struct Formation {
     /// The boot number of the process in slot 0.
     pub boot: u64,
+    /// That process's setting, which becomes the job's.
+    pub workers_per_node: NonZeroU16,
 }
 
 /// Counts the changes of the set of voters. A majority of grants or of reports counts only if all are of one generation.
@@ -52,19 +49,6 @@ struct Occupant {
     boot: Option<u64>,
     /// The length of the list of view changes just after the one that dropped it.
     vacated: Option<usize>,
-}
-
-impl Occupant {
-    fn is_guest(&self) -> bool {
-        self.vacated.is_none() && self.boot.is_some_and(|it| it & GUEST_BIT != 0)
-    }
-}
-
-const GUEST_BIT: u64 = 1 << 63;
-
-/// The number by which a process asks to join. It also says whether a running job is to admit it as one of its [guests](View::guests).
-pub fn boot_number(random: u64, is_guest: bool) -> u64 {
-    if is_guest { random | GUEST_BIT } else { random & !GUEST_BIT }
 }
 
 #[derive(Debug, getset::Getters, getset::CopyGetters)]
@@ -81,8 +65,6 @@ pub struct Configuration {
     #[getset(get = "pub")]
     revoked: BTreeSet<NodeId>,
     joining: BTreeSet<NodeId>,
-    /// The shards that suspensions have taken from these nodes.
-    displaced: BTreeMap<ShardId, NodeId>,
     #[getset(get = "pub")]
     voters: Vec<NodeId>,
     #[getset(get_copy = "pub")]
@@ -99,10 +81,10 @@ pub fn voters_for(machines: usize) -> usize {
     }
 }
 
-/// The last node on each of some machines that are far apart. Slot 0 is avoided, since it also starts as the registry's primary.
+/// The last node on each of the first machines. Slot 0 is avoided, since it also starts as the registry's primary.
 pub fn first_voters(job: &Job) -> Vec<NodeId> {
-    let machines = job.ring().quorum(voters_for(job.machines.into())).into_iter();
-    machines.map(|machine| NodeId((machine as u32 + 1) * u32::from(job.nodes_per_host) - 1)).collect()
+    let machines = 1..=voters_for(job.machines.into()) as u32;
+    machines.map(|machine| NodeId(machine * u32::from(job.nodes_per_host) - 1)).collect()
 }
 
 impl View {
@@ -111,14 +93,7 @@ impl View {
         let members =
             (0..job.slots()).map(|slot| Member { id: NodeId(slot.into()), slot: Slot(slot) }).collect();
         let chains = Placement::first(job).chains().to_vec();
-        Self {
-            epoch: Epoch::FIRST,
-            members,
-            chains,
-            neighbourhood_bits: job.limits.neighbourhood_bits,
-            reordering: Reordering::default(),
-            guests: BTreeSet::new(),
-        }
+        Self { epoch: Epoch::FIRST, members, chains, neighbourhood_bits: job.limits.neighbourhood_bits }
     }
 }
 
@@ -133,7 +108,6 @@ impl Configuration {
             placement: Placement::first(job),
             revoked: BTreeSet::new(),
             joining: BTreeSet::new(),
-            displaced: BTreeMap::new(),
             voters: first_voters(job),
             generation: Generation::default(),
         }
@@ -159,9 +133,6 @@ impl Configuration {
                 self.voters.clone_from(voters);
                 self.generation.0 += 1;
             }
-            ViewChange::Suspend(machine) => self.suspend(*machine),
-            ViewChange::Reinstate => self.reinstate(),
-            ViewChange::Reverse(shards) => self.reorder(shards, Vec::new()),
         }
         if !self.joining.is_empty() && self.placement.is_all_filled() && !self.placement.has_surplus() {
             self.joining.clear();
@@ -192,27 +163,6 @@ impl Configuration {
         self.begin_epoch();
     }
 
-    fn suspend(&mut self, machine: Machine) {
-        let (view, nodes) = (&self.view, Vec::from_iter(self.nodes_on(machine)));
-        let led = Vec::from_iter(view.shards().filter(|&shard| nodes.contains(&view.primary(shard))));
-        led.iter().for_each(|&shard| _ = self.displaced.entry(shard).or_insert(view.primary(shard)));
-        self.reorder(&led, nodes);
-    }
-
-    fn reinstate(&mut self) {
-        let mut displaced = std::mem::take(&mut self.displaced);
-        displaced.retain(|&shard, node| self.view.chain(shard).copies[1].node == *node);
-        self.reorder(&Vec::from_iter(displaced.into_keys()), Vec::new());
-    }
-
-    fn reorder(&mut self, shards: &[ShardId], suspended: Vec<NodeId>) {
-        self.placement.reverse(shards);
-        let Reordering { epochs, reversed, .. } = std::mem::take(&mut self.view.reordering);
-        self.begin_epoch();
-        let reversed = &reversed ^ &shards.iter().copied().collect();
-        self.view.reordering = Reordering { epochs: epochs + 1, reversed, suspended };
-    }
-
     fn seated(&self) -> Vec<NodeId> {
         let seated = self.occupants.iter().filter(|occupant| occupant.vacated.is_none());
         let mut nodes = Vec::from_iter(seated.map(|occupant| occupant.node));
@@ -223,33 +173,13 @@ impl Configuration {
     fn begin_epoch(&mut self) {
         let epoch = Epoch(self.view.epoch.0 + 1);
         let members = self.seated().into_iter().map(|id| Member { id, slot: self.job.slot_of(id) }).collect();
-        self.view = View {
-            epoch,
-            members,
-            chains: self.placement.chains_after(&self.view, epoch),
-            reordering: Reordering::default(),
-            guests: self.occupants.iter().filter(|it| it.is_guest()).map(|it| it.node).collect(),
-            ..self.view
-        };
-        self.displaced.retain(|_, node| self.view.has(*node));
+        self.view =
+            View { epoch, members, chains: self.placement.chains_after(&self.view, epoch), ..self.view };
     }
 
     /// Takes what the job's formation settled. No view depends on it.
-    pub fn adopt(&mut self, dealing: Dealing) {
-        self.job.dealing = dealing;
-    }
-
-    /// How many epochs have only reversed chains.
-    pub fn reorderings(&self) -> u32 {
-        let reorders = |it: &&ViewChange| {
-            matches!(it, ViewChange::Suspend(_) | ViewChange::Reinstate | ViewChange::Reverse(_))
-        };
-        self.view_changes.iter().filter(reorders).count() as u32
-    }
-
-    /// Whether some machine has yet to be reinstated.
-    pub fn has_suspended(&self) -> bool {
-        !(self.displaced.is_empty() && self.view.reordering.suspended.is_empty())
+    pub fn adopt(&mut self, formation: Formation) {
+        self.job.workers_per_node = formation.workers_per_node;
     }
 
     pub fn majority(&self) -> usize {

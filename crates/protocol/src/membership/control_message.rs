@@ -2,8 +2,7 @@
 //! repeated or late. The sender repeats each until it sees the effect.
 
 use super::configuration::{Configuration, Formation, Generation, ViewChange};
-use super::load::Load;
-use crate::types::job::{Dealing, Ending, Job};
+use crate::types::job::{Ending, Job};
 use crate::{Epoch, Machine, NodeId, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -23,9 +22,9 @@ pub enum ControlMessage {
         boot: u64,
         formation: Formation,
     },
-    /// The job is running, and was made by this formation, with these cores. Processes that promised to join it are its founders;
+    /// The job is running, and was made by this formation. Processes that promised to join it are its founders;
     /// any other must join as a new member.
-    Running(Formation, Dealing, ViewChanges),
+    Running(Formation, ViewChanges),
     /// The process with this boot number will never be let in.
     Refused {
         boot: u64,
@@ -51,30 +50,15 @@ pub enum ControlMessage {
     Resigned(NodeId),
     /// The job is over, everyone knows, and the sender has gone.
     Farewell(Ending),
-    /// To a voter: a worker of the sender's waits for a lock because this machine does not answer.
-    Accusation(Machine),
-    /// From a voter to the nodes of that machine, and their answer.
-    Probe,
-    Probed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JoinRequest {
     pub boot: u64,
-    /// Its racks come only as their [digest](crate::job::Racks::digest).
     pub job: Job,
-    pub racks: u32,
     pub promise: Option<Formation>,
     /// How many view changes the sender knows.
     pub known: usize,
-}
-
-impl JoinRequest {
-    /// Whether its sender has the settings of this job.
-    pub fn agrees_with(&self, job: &Job) -> bool {
-        self.racks == job.racks.digest()
-            && Job { racks: job.racks.clone(), ..self.job.clone() }.agrees_with(job)
-    }
 }
 
 /// A member's heartbeat. It asks a voter for a lease, and for any view changes that the member lacks.
@@ -99,7 +83,6 @@ pub struct Heartbeat {
     /// Copies that the sender filled in `epoch`, and that no view change records yet.
     pub filled: Vec<ShardId>,
     pub epoch: Epoch,
-    pub load: Load,
 }
 
 /// A voter's answer to a heartbeat.

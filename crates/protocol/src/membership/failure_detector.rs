@@ -128,11 +128,6 @@ impl FailureDetector {
         self.members.get(&node).is_some_and(|watched| watched.silence < self.timing.silence_ticks() / 2)
     }
 
-    /// Whether no more than one of a member's heartbeats is overdue.
-    pub fn is_prompt(&self, node: NodeId) -> bool {
-        self.members.get(&node).is_some_and(|watched| watched.silence <= LATE_TICKS)
-    }
-
     /// What a member last said of its own losses.
     pub fn losses(&self, node: NodeId) -> u8 {
         self.members.get(&node).map_or(0, |watched| watched.losses)

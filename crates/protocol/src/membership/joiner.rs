@@ -11,10 +11,9 @@ use super::configuration::Formation;
 use super::control_message::{ControlMessage, JoinRequest, ViewChanges};
 use super::step::Step;
 use super::timing::FORMATION_PATIENCE;
-use crate::types::job::{Dealing, Job, Racks};
-use crate::{Machine, NodeId, Slot, Time};
+use crate::types::job::Job;
+use crate::{NodeId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU16;
 use std::time::Duration;
 use tracing::debug;
 
@@ -46,17 +45,14 @@ pub struct Joiner {
     give_up_at: Time,
     /// In slot 0: when each slot last promised.
     promised: BTreeMap<Slot, Time>,
-    /// In slot 0: the cores of each real machine that has promised, and the dealing once all have. That is settled only once.
-    cores: BTreeMap<Machine, NonZeroU16>,
-    dealing: Option<Dealing>,
     /// In slot 0: why the job cannot be formed.
     refusal: Option<String>,
 }
 
 impl Joiner {
     pub fn new(boot: u64, step: &Step) -> Self {
-        let now = step.now;
-        let promise = (step.slot == FIRST_SLOT).then_some(Formation { boot });
+        let (workers_per_node, now) = (step.configuration.job().workers_per_node, step.now);
+        let promise = (step.slot == FIRST_SLOT).then_some(Formation { boot, workers_per_node });
         Self { boot, promise, join_request_at: now, give_up_at: now + FORMATION_PATIENCE, ..Self::default() }
     }
 
@@ -88,9 +84,8 @@ impl Joiner {
     }
 
     fn request_to_join(&self, target: Slot, step: &mut Step) {
-        let (job, known) = (step.configuration.job(), step.configuration.view_changes().len());
-        let (job, racks) = (Job { racks: Racks::default(), ..job.clone() }, job.racks.digest());
-        let join_request = JoinRequest { boot: self.boot, job, racks, promise: self.promise, known };
+        let (job, known) = (step.configuration.job().clone(), step.configuration.view_changes().len());
+        let join_request = JoinRequest { boot: self.boot, job, promise: self.promise, known };
         step.outbox.push_back((target, ControlMessage::JoinRequest(Box::new(join_request))));
     }
 
@@ -108,11 +103,11 @@ impl Joiner {
                 self.promise = Some(formation);
                 self.request_to_join(from, step);
             }
-            ControlMessage::Running(formation, dealing, news) => {
+            ControlMessage::Running(formation, news) => {
                 if self.running.replace(formation).is_none() {
                     self.give_up_at = self.give_up_at + VACANCY_TIMEOUTS * step.timing.promise;
                 }
-                step.configuration.adopt(dealing);
+                step.configuration.adopt(formation);
                 return self.catch_up(from, news, step);
             }
             ControlMessage::Refused { boot, reason } if boot == self.boot => {
@@ -139,9 +134,9 @@ impl Joiner {
 
     fn coordinate(&mut self, from: Slot, join_request: &JoinRequest, step: &mut Step) {
         let (job, now, outbox) = (step.configuration.job(), step.now, &mut step.outbox);
-        let formation = Formation { boot: self.boot };
-        if self.refusal.is_none() && !join_request.agrees_with(job) {
-            self.refusal = Some(mismatch(from, join_request, job));
+        let formation = Formation { boot: self.boot, workers_per_node: job.workers_per_node };
+        if self.refusal.is_none() && !join_request.job.agrees_with(job) {
+            self.refusal = Some(mismatch(from, &join_request.job, job));
             self.give_up_at = now + REFUSAL_LINGER;
         }
         if let Some(reason) = self.refusal.clone() {
@@ -154,14 +149,8 @@ impl Joiner {
             if self.promised.insert(from, now).is_none() {
                 debug!(slot = from.0, missing = self.missing(job, now).count(), "a slot has checked in");
             }
-            let machine = job.machine_of(from);
-            self.cores.extend(join_request.job.dealing.cores_of(machine).map(|cores| (machine, cores)));
             if self.missing(job, now).next().is_none() {
-                let dealing =
-                    self.dealing.get_or_insert_with(|| job.dealing.with_cores(self.cores.values().copied()));
-                let running = |slot| {
-                    (Slot(slot), ControlMessage::Running(formation, dealing.clone(), ViewChanges::default()))
-                };
+                let running = |slot| (Slot(slot), ControlMessage::Running(formation, ViewChanges::default()));
                 outbox.extend((0..job.slots()).map(running));
             }
         }
@@ -192,15 +181,12 @@ impl Joiner {
 }
 
 /// Tells the user which settings of the node in `slot` are not the job's.
-pub(super) fn mismatch(slot: Slot, request: &JoinRequest, ours: &Job) -> String {
-    let theirs = &request.job;
+pub fn mismatch(slot: Slot, theirs: &Job, ours: &Job) -> String {
     let settings = |job: &Job| {
         let Job {
             machines,
-            guests: _,
-            racks: _,
             nodes_per_host,
-            dealing,
+            workers_per_node: _,
             count_main,
             copies,
             mode,
@@ -209,15 +195,11 @@ pub(super) fn mismatch(slot: Slot, request: &JoinRequest, ours: &Job) -> String 
             failure_timeout,
             memory,
             cache,
-            is_checked,
             limits,
         } = job;
         [
             format!("{machines} machines"),
             format!("--nodes-per-host {nodes_per_host}"),
-            dealing
-                .given()
-                .map_or("no --workers-per-node".to_owned(), |it| format!("--workers-per-node {it}")),
             if *count_main { "--count-main" } else { "no --count-main" }.to_owned(),
             format!("--copies {copies}"),
             format!("{mode:?}"),
@@ -229,14 +211,12 @@ pub(super) fn mismatch(slot: Slot, request: &JoinRequest, ours: &Job) -> String 
             format!("--failure-timeout {failure_timeout:?}"),
             format!("--memory {memory}"),
             cache.map_or("no --cache".to_owned(), |cache| format!("--cache {cache}")),
-            if *is_checked { "--check" } else { "no --check" }.to_owned(),
             format!("{limits:?}"),
         ]
     };
     let differing = settings(theirs).into_iter().zip(settings(ours)).filter(|(theirs, ours)| theirs != ours);
-    let mut differences: Vec<_> =
+    let differences: Vec<_> =
         differing.map(|(theirs, ours)| format!("{theirs} instead of {ours}").to_lowercase()).collect();
-    differences.extend((request.racks != ours.racks.digest()).then(|| "other racks".to_owned()));
     format!(
         "machine {} was started with other settings than the job ({}); start the same command on every machine",
         theirs.machine_of(slot).0,

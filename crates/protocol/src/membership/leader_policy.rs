@@ -218,15 +218,10 @@ impl LeaderPolicy {
         if let Some(learner) = learner {
             return learner.caught_up.then_some(Proposal::Promote(learner.node));
         }
-        if voters.len() < wanted {
-            return best_recruit(configuration, detector).map(Proposal::AddLearner);
-        }
-        // A rack that has come back takes a voter from one that had to have most.
-        let crowd = |node| voters_beside(node, configuration);
-        let &surplus =
-            voters.iter().find(|&&voter| voter != self.me && crowd(voter) >= configuration.majority())?;
-        (crowd(best_recruit(configuration, detector)?) + 1 < crowd(surplus))
-            .then_some(Proposal::Remove(surplus))
+        let machine = |node| configuration.job().machine_of_node(node);
+        let is_apart = |node| voters.iter().all(|&voter| machine(voter) != machine(node));
+        let candidates = configuration.view().nodes().filter(|&node| detector.hears(node) && is_apart(node));
+        candidates.take(wanted - voters.len()).next().map(Proposal::AddLearner)
     }
 
     fn admit(&mut self, configuration: &Configuration) -> Option<ViewChange> {
@@ -247,23 +242,6 @@ impl LeaderPolicy {
         votes.retain(|_, votes| *votes >= configuration.majority());
         votes.into_keys().collect()
     }
-}
-
-/// How many voters are in a node's rack.
-fn voters_beside(node: NodeId, configuration: &Configuration) -> usize {
-    let rack = |node| configuration.job().rack_of_node(node);
-    configuration.voters().iter().filter(|&&voter| rack(voter) == rack(node)).count()
-}
-
-/// The node that would make the best further voter: in the rack that has fewest, and as far from them all as can be.
-fn best_recruit(configuration: &Configuration, detector: &FailureDetector) -> Option<NodeId> {
-    let (job, ring) = (configuration.job(), configuration.job().ring());
-    let machine = |node| usize::from(job.machine_of_node(node).0);
-    let distance =
-        |node| configuration.voters().iter().map(|&it| ring.distance(machine(it), machine(node))).min();
-    let candidates =
-        configuration.view().nodes().filter(|&node| detector.hears(node) && distance(node) != Some(0));
-    candidates.min_by_key(|&node| (voters_beside(node, configuration), std::cmp::Reverse(distance(node))))
 }
 
 /// Whether a working majority of the voters is left without `nodes`.

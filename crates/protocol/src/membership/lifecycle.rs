@@ -7,7 +7,7 @@ use super::local_member::LocalMember;
 use super::step::Step;
 use crate::transport::{Links, Transmit};
 use crate::types::job::{Ending, Job};
-use crate::{Epoch, Machine, NodeId, ShardId, Slot, Time};
+use crate::{Epoch, NodeId, ShardId, Slot, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tracing::{debug, info, warn};
@@ -117,20 +117,6 @@ impl Membership {
     /// This node's copy of `shard` became whole in `epoch`.
     pub fn handle_filled(&mut self, shard: ShardId, epoch: Epoch) {
         self.step.filled.insert((epoch, shard));
-    }
-
-    /// This node's shards have been asked for so many more tokens.
-    pub fn count_lock_requests(&mut self, requests: Vec<(ShardId, u32)>) {
-        self.step.gauge.count_requests(requests);
-    }
-
-    /// Asks the voters to suspend a machine that holds up a worker here.
-    pub fn accuse(&mut self, machine: Machine, now: Time) {
-        self.step.now = now;
-        for voter in self.step.configuration.voters().clone() {
-            self.step.send(voter, ControlMessage::Accusation(machine));
-        }
-        self.finish_step();
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

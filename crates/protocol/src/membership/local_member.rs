@@ -1,7 +1,6 @@
 //! This node as a member. Every member sends heartbeats and learns view changes. A voter also runs a failure detector
 //! and Raft, and the voter that leads runs the leader's policy.
 
-use super::balancer::Balancer;
 use super::configuration::{Formation, ViewChange, first_voters};
 use super::control_message::{
     CONTROL_MESSAGE_ENTRIES, ControlMessage, Grant, Heartbeat, JoinRequest, ViewChanges,
@@ -11,10 +10,8 @@ use super::flood::Flood;
 use super::joiner::mismatch;
 use super::leader_policy::LeaderPolicy;
 use super::lease::Lease;
-use super::load::Load;
-use super::raft_group::{Proposal, RaftGroup};
+use super::raft_group::RaftGroup;
 use super::step::Step;
-use super::suspension::Suspensions;
 use super::timing::LATE_TICKS;
 use crate::transport::Links;
 use crate::{NodeId, Slot, Time};
@@ -46,8 +43,6 @@ pub struct LocalMember {
     /// Once made it is kept for life, even if this node stops being a voter, because Raft must never forget a vote.
     raft_group: Option<Box<RaftGroup>>,
     policy: Option<LeaderPolicy>,
-    suspensions: Suspensions,
-    balancer: Balancer,
 }
 
 impl LocalMember {
@@ -70,8 +65,6 @@ impl LocalMember {
             detector: is_voter.then(|| FailureDetector::new(timing, configuration, now)),
             raft_group: first_voters(job).contains(&me).then(|| Box::new(RaftGroup::new(me, job))),
             policy: None,
-            suspensions: Suspensions::default(),
-            balancer: Balancer::default(),
         }
     }
 
@@ -98,7 +91,7 @@ impl LocalMember {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.suspensions.poll_timeout().into_iter().fold(self.tick_at.min(self.heartbeat_at), Time::min)
+        self.tick_at.min(self.heartbeat_at)
     }
 
     pub fn handle_timeout(&mut self, links: Option<&Links>, step: &mut Step) {
@@ -110,23 +103,7 @@ impl LocalMember {
         if self.heartbeat_at <= step.now {
             self.heartbeat(step);
         }
-        self.suspensions.handle_timeout(links.map_or(Duration::ZERO, Links::round_trip), step);
-        self.replace_silent_leader(step);
         self.advance(step);
-    }
-
-    /// A leader cannot suspend its own machine. So the first voter on another does not wait for Raft's timeout.
-    fn replace_silent_leader(&mut self, step: &Step) {
-        let machine_of = |node| step.configuration.job().machine_of_node(node);
-        if let Some(raft_group) = &mut self.raft_group
-            && let Some(machine) = raft_group.leader().map(machine_of)
-            && step.configuration.voters().iter().find(|&&voter| machine_of(voter) != machine)
-                == Some(&self.id)
-            && self.suspensions.take_seconded(machine, step.now)
-        {
-            planted::bug!(SilentLeaderAwaited => return);
-            raft_group.depose_leader();
-        }
     }
 
     fn tick(&mut self, step: &mut Step) {
@@ -141,8 +118,6 @@ impl LocalMember {
         self.ticks_unleased = if leased { 0 } else { self.ticks_unleased + 1 };
         self.ticks_stranded = if leased { 0 } else { self.ticks_stranded + 1 };
         self.lease.handle_tick(self.id);
-        step.gauge.handle_tick(&step.timing, &step.configuration.job().limits, step.now);
-        self.balancer.handle_tick();
         self.raft_group.iter_mut().for_each(|raft_group| raft_group.handle_tick());
         self.policy.iter_mut().for_each(LeaderPolicy::handle_tick);
         if let Some(detector) = &mut self.detector {
@@ -192,7 +167,6 @@ impl LocalMember {
             out_of_reach: self.out_of_reach.clone(),
             filled: filled.take(CONTROL_MESSAGE_ENTRIES).collect(),
             epoch,
-            load: if self.leader == Some(to) { step.gauge.load().clone() } else { Load::default() },
         };
         step.send(to, ControlMessage::Heartbeat(heartbeat));
     }
@@ -208,13 +182,7 @@ impl LocalMember {
     }
 
     pub fn handle_message(&mut self, from: Slot, message: ControlMessage, step: &mut Step) {
-        let [sender, own] = [from, step.slot].map(|slot| step.configuration.job().machine_of(slot));
-        self.suspensions.handle_heard(sender, step.now);
         match message {
-            ControlMessage::Accusation(machine) if self.detector.is_some() => {
-                return self.suspensions.handle_accusation(machine, sender != own, step.now);
-            }
-            ControlMessage::Probe => return step.outbox.push_back((from, ControlMessage::Probed)),
             // Heartbeats and grants are by far the most common, and what follows from them can wait for the next
             // tick.
             ControlMessage::Heartbeat(heartbeat) => return self.handle_heartbeat(&heartbeat, step),
@@ -259,10 +227,7 @@ impl LocalMember {
             && step.configuration.is_in(heartbeat.from)
         {
             detector.handle_heartbeat(heartbeat, &step.configuration, step.now);
-            if let Some(policy) = &mut self.policy {
-                policy.handle_heartbeat(heartbeat);
-                self.balancer.handle_load(heartbeat.from, &heartbeat.load);
-            }
+            self.policy.iter_mut().for_each(|policy| policy.handle_heartbeat(heartbeat));
             let (generation, leads) = (step.configuration.generation(), self.policy.is_some());
             let grant = Grant { from: self.id, to: heartbeat.from, sent: heartbeat.sent, generation, leads };
             step.send(grant.to, ControlMessage::Grant(grant));
@@ -273,7 +238,6 @@ impl LocalMember {
         let job = step.configuration.job();
         if job.machine_of_node(grant.from) != job.machine_of(step.slot) {
             self.flood.handle_answer(grant.sent, step.now);
-            step.gauge.handle_answer(grant.sent, step.now);
         }
         if self.lease.handle_grant(grant) > LATE_TICKS {
             // That voter believes that this node cannot hear it, and may be about to report it as failed.
@@ -291,17 +255,16 @@ impl LocalMember {
 
     fn handle_join_request(&mut self, from: Slot, join_request: &JoinRequest, step: &mut Step) {
         let (configuration, job) = (&step.configuration, step.configuration.job());
-        let answer = if join_request.agrees_with(job) {
+        let answer = if join_request.job.agrees_with(job) {
             if let Some(policy) = self.policy.as_mut()
                 && join_request.promise != Some(self.formation)
                 && configuration.is_open_to(from, join_request.known)
             {
                 policy.handle_applicant(from, join_request.boot);
             }
-            let news = ViewChanges::after(join_request.known, configuration);
-            ControlMessage::Running(self.formation, configuration.job().dealing.clone(), news)
+            ControlMessage::Running(self.formation, ViewChanges::after(join_request.known, configuration))
         } else {
-            let reason = mismatch(from, join_request, job);
+            let reason = mismatch(from, &join_request.job, job);
             ControlMessage::Refused { boot: join_request.boot, reason }
         };
         step.outbox.push_back((from, answer));
@@ -322,16 +285,9 @@ impl LocalMember {
             if !raft_group.may_propose(&step.configuration) {
                 return;
             }
-            let configuration = &step.configuration;
-            let mut reorder = || match self.suspensions.decide(configuration, detector, step.now) {
-                _ if !configuration.revoked().is_empty() => None,
-                None if !configuration.has_suspended() => {
-                    self.balancer.decide(&step.timing, configuration, detector)
-                }
-                view_change => view_change,
+            let Some(proposal) = policy.decide(&step.configuration, detector, raft_group.learner()) else {
+                return;
             };
-            let proposal = policy.decide(configuration, detector, raft_group.learner());
-            let Some(proposal) = proposal.or_else(|| reorder().map(Proposal::ViewChange)) else { return };
             raft_group.propose(&proposal);
         }
     }
@@ -343,7 +299,6 @@ impl LocalMember {
             return;
         }
         for view_change in new {
-            self.suspensions.follow(view_change, step.now);
             match view_change {
                 ViewChange::Filled(copies) => debug!(copies = copies.len(), "new copies count as filled"),
                 _ => info!(?view_change, "the voters have decided"),

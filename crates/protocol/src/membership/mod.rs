@@ -4,13 +4,10 @@
 //! derives the same view (`configuration`, `placement`). A node may act only while it holds a `lease` from a majority
 //! of the voters, which it renews with heartbeats. Each voter runs a `failure_detector` on those heartbeats and
 //! reports to the Raft leader, whose `leader_policy` chooses the next view change to propose.
-//! Two changes only make primaries and backups change places: the `suspension` of a silent machine, and what the `balancer`
-//! takes from a slow one.
 //!
 //! A process starts as a `joiner` and becomes a `local_member`; `lifecycle` moves it from one to the other.
-//! docs/reference/FAILURES.md tells the whole story.
+//! docs/FAILURES.md tells the whole story.
 
-mod balancer;
 mod configuration;
 mod control_message;
 mod failure_detector;
@@ -19,17 +16,14 @@ mod joiner;
 mod leader_policy;
 mod lease;
 mod lifecycle;
-mod load;
 mod local_member;
 mod placement;
 mod raft_group;
 mod step;
-mod suspension;
 #[cfg(test)]
 mod tests;
 mod timing;
 
-pub use configuration::boot_number;
 pub(crate) use control_message::ControlMessage;
 pub use control_message::is_control_packet;
 pub(crate) use lifecycle::{Membership, Turn};

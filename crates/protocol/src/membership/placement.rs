@@ -2,17 +2,12 @@
 //!
 //! Every node computes this for itself from the same view changes, so it must depend on nothing else. It keeps the
 //! rules at the top of `types::view`: a copy is only ever inserted empty, to be *filled* from its neighbour, or
-//! removed, or changes places with the only other.
+//! removed.
 
 use crate::types::job::Job;
-use crate::types::racks::add_copies;
 use crate::types::view::{Chain, Copy, View};
 use crate::{Epoch, Machine, NodeId, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// The most machines with which one shares its shards. They take over its load when it dies, but the death of any of them
-/// at the same time is fatal.
-const PARTNERS: usize = 8;
 
 /// The chains as they will be in the next epoch: the current ones, with the fills recorded since.
 #[derive(Clone, Debug, getset::Getters)]
@@ -38,26 +33,22 @@ impl Duty {
 }
 
 impl Placement {
-    /// Gives each node an equal share, and spreads the backups of each machine's shards over its partners.
+    /// Gives each node an equal share, and spreads the backups of each machine's shards over all the other machines.
     pub fn first(job: &Job) -> Self {
         assert!(
             (1..=job.machines).contains(&job.chain_length().into()),
             "each copy needs a machine of its own"
         );
-        let ([slots, per_host], ring) = ([job.slots(), job.nodes_per_host].map(usize::from), job.ring());
+        let [slots, machines, per_host] = [job.slots(), job.machines, job.nodes_per_host].map(usize::from);
         let backups = usize::from(job.chain_length()) - 1;
         let wanted = job.limits.fewest_shards.div_ceil(slots).max(job.limits.shards_per_slot);
         let rounds = wanted.min(usize::from(u16::MAX) / slots);
         let chain = |shard: usize| {
             let (round, primary) = (shard / slots, shard % slots);
             let turn = (round * per_host + primary % per_host) * backups;
-            let mut machines = vec![primary / per_host];
-            let candidates = ring.candidates(machines[0], PARTNERS, turn);
-            add_copies(&mut machines, backups + 1, candidates, |machine| {
-                job.rack_of(Machine(machine as u16))
-            });
+            let hops = (turn..turn + backups).map(|turn| 1 + turn % (machines - 1));
             let nodes =
-                machines.into_iter().map(|machine| NodeId((machine * per_host + primary % per_host) as u32));
+                [0].into_iter().chain(hops).map(|hops| NodeId(((primary + hops * per_host) % slots) as u32));
             Chain {
                 copies: nodes.map(|node| Copy { node, filled: true }).collect(),
                 primary_since: Epoch::FIRST,
@@ -96,17 +87,6 @@ impl Placement {
 
     pub fn is_all_filled(&self) -> bool {
         self.chains.iter().flat_map(|chain| &chain.copies).all(|copy| copy.filled)
-    }
-
-    /// Whether every chain is two filled copies.
-    pub fn is_reversible(&self) -> bool {
-        self.chains.iter().all(|chain| chain.copies.len() == 2) && self.is_all_filled() && !self.has_surplus()
-    }
-
-    /// Makes the backups of these shards their primaries.
-    pub fn reverse(&mut self, shards: &[ShardId]) {
-        assert!(self.is_reversible(), "chains are reversed only while none is being repaired");
-        shards.iter().for_each(|shard| self.chains[usize::from(shard.0)].copies.reverse());
     }
 
     pub fn has_surplus(&self) -> bool {
@@ -154,19 +134,14 @@ impl Placement {
         }
     }
 
-    /// Appends copies to short chains, on the least loaded nodes that are far from the other copies, while there are machines for them.
+    /// Appends copies to short chains, on the least loaded nodes, while there are machines for them.
     fn replenish(&mut self, members: &[NodeId]) {
-        let (mut loads, ring) = (self.loads(members, |_| true), self.job.ring());
-        let machine = |node| usize::from(self.job.machine_of_node(node).0);
+        let mut loads = self.loads(members, |_| true);
         for shard in 0..self.chains.len() {
             while (1..self.job.chain_length().into()).contains(&self.chains[shard].copies.len()) {
                 let (before, after) = members.split_at(shard % members.len());
                 let fitting = after.iter().chain(before).filter(|&&node| self.fits(shard, node));
-                let copies = &self.chains[shard].copies;
-                let is_near =
-                    |node| copies.iter().all(|copy| !ring.are_far(machine(copy.node), machine(node)));
-                let rank = |&&node: &&NodeId| (self.shares_rack(shard, node), is_near(node), loads[&node]);
-                let Some(&node) = fitting.min_by_key(rank) else { break };
+                let Some(&node) = fitting.min_by_key(|node| loads[node]) else { break };
                 self.chains[shard].copies.push(Copy { node, filled: false });
                 *loads.entry(node).or_default() += 1;
             }
@@ -175,9 +150,8 @@ impl Placement {
 
     /// Lets `joiner` take one place of `duty` from the most loaded node, if that evens them out.
     fn relieve(&mut self, joiner: NodeId, duty: Duty, loads: &mut BTreeMap<NodeId, usize>) -> bool {
-        let movable = |&(shard, _): &(usize, &Chain)| {
-            !self.leaving.contains_key(&shard) && !self.shares_rack(shard, joiner)
-        };
+        let movable =
+            |&(shard, _): &(usize, &Chain)| !self.leaving.contains_key(&shard) && self.fits(shard, joiner);
         let places = self.chains.iter().enumerate().filter(movable).flat_map(|(shard, chain)| {
             let copies = chain.copies.iter().enumerate().filter(|&(position, _)| Duty::of(position) == duty);
             copies.map(move |(_, copy)| (shard, copy.node))
@@ -205,11 +179,6 @@ impl Placement {
             }
         }
         loads
-    }
-
-    fn shares_rack(&self, shard: usize, node: NodeId) -> bool {
-        let rack = self.job.rack_of_node(node);
-        self.chains[shard].copies.iter().any(|copy| self.job.rack_of_node(copy.node) == rack)
     }
 
     fn fits(&self, shard: usize, node: NodeId) -> bool {

@@ -93,10 +93,6 @@ impl RaftGroup {
         consensus::tick(&mut self.raft, turn);
     }
 
-    pub fn depose_leader(&mut self) {
-        consensus::depose_leader(&mut self.raft);
-    }
-
     pub fn handle_message(&mut self, bytes: &[u8]) {
         consensus::handle_message(&mut self.raft, bytes);
     }

@@ -2,7 +2,6 @@
 
 use super::configuration::Configuration;
 use super::control_message::ControlMessage;
-use super::load::LoadGauge;
 use super::timing::Timing;
 use crate::types::job::Job;
 use crate::{Epoch, Machine, NodeId, ShardId, Slot, Time};
@@ -18,14 +17,13 @@ pub struct Step {
     /// For the next heartbeats: the copies that have become whole, and the machines that have sent bulk.
     pub filled: BTreeSet<(Epoch, ShardId)>,
     pub bulk_from: BTreeSet<Machine>,
-    pub gauge: LoadGauge,
 }
 
 impl Step {
     pub fn new(slot: Slot, job: &Job, now: Time) -> Self {
         let timing = Timing::new(job.failure_timeout);
-        let (outbox, filled, bulk_from, gauge) = Default::default();
-        Self { slot, timing, configuration: Configuration::new(job), outbox, now, filled, bulk_from, gauge }
+        let (outbox, filled, bulk_from) = Default::default();
+        Self { slot, timing, configuration: Configuration::new(job), outbox, now, filled, bulk_from }
     }
 
     pub fn send(&mut self, to: NodeId, message: ControlMessage) {

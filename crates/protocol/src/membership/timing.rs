@@ -19,8 +19,6 @@ pub const LATE_TICKS: u32 = 2 * HEARTBEAT_TICKS + 1;
 const TICKS_PER_TIMEOUT: u32 = 20;
 const SHORTEST_TICK: Duration = Duration::from_millis(1);
 const LONGEST_TICK: Duration = Duration::from_millis(250);
-const SHORTEST_LOAD_WINDOW: Duration = Duration::from_secs(1);
-const HEARTBEATS_PER_LOAD_WINDOW: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -36,17 +34,13 @@ pub struct Timing {
     pub reach: Duration,
     /// How long a node does without a majority before it gives up.
     pub patience: Duration,
-    /// The time over which a node's load is measured.
-    pub load_window: Duration,
 }
 
 impl Timing {
     pub fn new(timeout: Duration) -> Self {
         let tick = (timeout / TICKS_PER_TIMEOUT).clamp(SHORTEST_TICK, LONGEST_TICK);
         let (lease, reach, patience) = (timeout * 4 / 5, timeout * 3 / 2, timeout + STRANDED_PATIENCE);
-        let heartbeat = tick * HEARTBEAT_TICKS;
-        let load_window = SHORTEST_LOAD_WINDOW.max(heartbeat * HEARTBEATS_PER_LOAD_WINDOW);
-        Self { tick, heartbeat, lease, promise: timeout, reach, patience, load_window }
+        Self { tick, heartbeat: tick * HEARTBEAT_TICKS, lease, promise: timeout, reach, patience }
     }
 
     /// A node that is silent for longer has failed. A pause may begin just before a heartbeat is due, so this allows

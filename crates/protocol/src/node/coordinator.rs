@@ -7,9 +7,9 @@
 
 use crate::barrier::{Planner, Saves};
 use crate::context::{Context, TICK};
-use crate::registry::{Ask, Exposure, Life, Registry, half_section};
+use crate::registry::{Ask, Life, Registry};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
-use crate::types::job::{Death, Exit, Mode};
+use crate::types::job::{Exit, Mode};
 use crate::wire::{Arrival, FromCoordinator, MeshId, Message, ToCoordinator};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::{Page, Stamp};
@@ -229,7 +229,7 @@ impl Coordinator {
                 // A round voids every copy of all that locks have written, so it is put off if nobody can join the dead.
                 // But one that is under way may yet seat a team, which would then never come for the next.
                 // And whoever waits for bytes that the dead has held back must find them, if they were saved after all.
-                let holds_back = registry.workers[worker.0 as usize].exposure != Exposure::None;
+                let holds_back = registry.workers[worker.0 as usize].holds_back;
                 planted::bug!(HeldBackBytesDieUnpublished => let holds_back = false);
                 let goes_ahead = exit != Exit::Status(0)
                     && cx.job.mode != Mode::Threads
@@ -244,17 +244,11 @@ impl Coordinator {
 
     fn settle(&mut self, registry: &Registry, cx: &mut Context) {
         self.tell_facts(registry, cx);
-        let mut lost = Vec::from_iter((0..).map(WorkerId).zip(&registry.workers));
-        lost.retain(|(_, record)| record.life == Life::Living && !cx.view.has(record.node));
-        let cut = lost.iter().find(|(_, record)| record.exposure == Exposure::PartlySaved);
-        if let Some(&(worker, record)) = cut {
-            // Its locks would be granted again once the job had settled.
-            let death = Death { worker, node: record.node, exit: Exit::MachineLost };
-            return self.asks.push(Ask::Stop(half_section(death.describe(&cx.job))));
+        for (index, record) in registry.workers.iter().enumerate() {
+            if record.life == Life::Living && !cx.view.has(record.node) {
+                self.admit(Ask::Exit(WorkerId(index as u32), Exit::MachineLost), registry, cx);
+            }
         }
-        let is_ending = lost.iter().any(|&(worker, _)| cx.job.death_ends_job(worker));
-        lost.into_iter()
-            .for_each(|(worker, _)| self.admit(Ask::Exit(worker, Exit::MachineLost), registry, cx));
         // This follows the deaths, so that the job's end names a worker if it can.
         if let Some((page, owner)) = self.lost {
             self.asks.push(Ask::Stop(format!(
@@ -265,7 +259,7 @@ impl Coordinator {
             )));
         }
         info!(epoch = cx.view.epoch.0, "every node has recovered, and the job is settled");
-        cx.broadcast(&Message::FromCoordinator(FromCoordinator::Settled { is_ending }));
+        cx.broadcast(&Message::FromCoordinator(FromCoordinator::Settled));
     }
 
     /// A node hears of threads that start elsewhere only with the next fact that concerns it.

@@ -4,7 +4,6 @@
 //! All else ([`Locks`], [`Pages`], [`Conds`], [`WriteBacks`]) is the primary's alone, and is rebuilt in each epoch.
 
 use super::coordinator::Coordinator;
-use super::interim::Interim;
 use crate::context::Context;
 use crate::disk::AfterSync;
 use crate::lock::{Conds, Locks};
@@ -12,7 +11,6 @@ use crate::page::home::Pages;
 use crate::page::write_back::{Occasion, WriteBacks};
 use crate::replication::chain::{Applied, Chains, Then};
 use crate::store::Effect;
-use crate::token::Directory;
 use crate::wire::{Message, Op, RequestId, ToPageUser};
 use crate::{Epoch, LockId, NodeId, ShardId};
 use lockclock_memory::{Block, Clock, Page, PageMap, PageSet};
@@ -25,8 +23,8 @@ type WriteBackRequest = (NodeId, RequestId, Vec<(LockId, Clock)>);
 /// How far the home has come in this epoch.
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Stage {
-    /// Some members have yet to report.
-    Gathering,
+    /// This many members have yet to report.
+    Gathering(usize),
     /// This many shards have yet to confirm what was reported and inherited.
     Confirming(usize),
     /// It serves, but the coordinator hears so only once the notices through this notice batch are acknowledged.
@@ -38,17 +36,15 @@ enum Stage {
 #[derive(Default)]
 pub(crate) struct Home {
     stage: Stage,
-    interim: Option<Interim>,
     pub chains: Chains,
-    pub locks: Locks,
+    locks: Locks,
     pages: Pages,
-    tokens: Directory,
     conds: Conds,
     write_backs: WriteBacks,
     /// Requests for write-backs that came before some of their releases.
     early_write_backs: Vec<WriteBackRequest>,
     /// Idle, except at the registry's primary.
-    pub coordinator: Coordinator,
+    coordinator: Coordinator,
     round_finished: bool,
 }
 
@@ -60,25 +56,12 @@ impl Home {
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
         let inherited =
             Vec::from_iter(cx.own_shards().filter(|&shard| cx.view.has_new_primary(shard, previous)));
-        (self.stage, self.interim) = (Stage::Gathering, None);
+        self.stage = Stage::Gathering(cx.view.members.len());
         self.chains.enter(cx);
-        self.locks.enter(&inherited, &mut self.chains, cx);
+        self.locks.enter(&inherited, &self.chains, cx);
         self.pages.enter(cx);
         (self.coordinator, self.round_finished) = (Coordinator::default(), false);
-        self.tokens.enter();
-        (self.write_backs, self.early_write_backs) = Default::default();
-        if !cx.view.has_only_reordered(previous) {
-            self.conds = Conds::default();
-        }
-    }
-
-    /// All but the suspended nodes have reported.
-    pub fn begin_interim(&mut self, cx: &Context) {
-        self.interim = cx.has_interim().then(|| Interim::new(&self.chains, cx));
-    }
-
-    pub fn serves_in_interim(&mut self, message: &Message, cx: &Context) -> bool {
-        self.interim.as_mut().is_some_and(|interim| interim.admits(message, &self.locks, &self.chains, cx))
+        (self.conds, self.write_backs, self.early_write_backs) = Default::default();
     }
 
     pub fn is_serving(&self) -> bool {
@@ -88,6 +71,7 @@ impl Home {
     /// Whether a sound peer could send this now. True of any message that is not for the home.
     pub fn expects(&self, from: NodeId, message: &Message) -> bool {
         match message {
+            Message::Reported { .. } => matches!(self.stage, Stage::Gathering(_)),
             Message::LockHome(lock, message) => self.locks.expects(from, *lock, message),
             Message::PageUser(_, ToPageUser::WrittenBack) => self.write_backs.expects_answer(),
             Message::Copy(shard, message) => self.chains.expects(*shard, message),
@@ -96,25 +80,28 @@ impl Home {
         }
     }
 
-    pub fn handle_all_reported(&mut self, cx: &mut Context) {
-        self.locks.handle_all_reported();
-        let shards = Vec::from_iter(cx.own_shards());
-        self.confirming(shards.len());
-        shards.into_iter().for_each(|shard| self.chains.append(shard, Op::Mark, Some(Then::Recover), cx));
+    pub fn handle_report(&mut self, from: NodeId, facts: u32, cx: &mut Context) {
+        let Stage::Gathering(unreported) = self.stage else {
+            unreachable!("a member reports once in an epoch")
+        };
+        self.coordinator.handle_report(from, facts);
+        self.stage = Stage::Gathering(unreported - 1);
+        if unreported == 1 {
+            let shards = Vec::from_iter(cx.own_shards());
+            self.confirming(shards.len());
+            shards.into_iter().for_each(|shard| self.chains.append(shard, Op::Mark, Some(Then::Recover), cx));
+        }
     }
 
     fn confirming(&mut self, shards: usize) {
         self.stage = if shards > 0 { Stage::Confirming(shards) } else { Stage::Serving };
         if shards == 0 {
-            self.interim = None;
             self.write_backs.ask(Occasion::Recovery);
         }
     }
 
-    pub fn handle_settled(&mut self, is_ending: bool, cx: &mut Context) {
-        self.tokens.handle_settled(is_ending);
+    pub fn handle_settled(&mut self, cx: &mut Context) {
         self.locks.handle_settled(&self.chains, cx);
-        self.pages.handle_settled(&mut self.chains, cx);
     }
 
     /// Takes a message, or gives it back if it is not for the home.
@@ -128,10 +115,9 @@ impl Home {
                 }
             }
             Message::PageHome(block, message) => self.pages.at(block, chains, cx).handle(from, message),
-            Message::TokenHome(block, message) => self.tokens.handle(from, block, message, cx),
             Message::Cond(id, cond, action) => {
                 self.conds.handle(from, cond, action, cx);
-                cx.send(from, Message::CondDone(id));
+                cx.send(from, Message::Done(id));
             }
             Message::WriteBack(id, locks) => self.handle_write_back((from, id, locks), cx),
             Message::PageUser(_, ToPageUser::WrittenBack) => self.write_backs.handle_acknowledged(),
@@ -169,14 +155,13 @@ impl Home {
     pub fn handle_after_sync(&mut self, after_sync: AfterSync<Message>, cx: &mut Context) {
         match (&after_sync, self.stage) {
             // Some member may not have this view on its disk yet. The mark that ends this stage is synced too.
-            (&AfterSync::Synced(shard, _), Stage::Gathering) if cx.is_primary(shard) => {}
+            (&AfterSync::Synced(shard, _), Stage::Gathering(_)) if cx.is_primary(shard) => {}
             _ => self.chains.handle_after_sync(after_sync, cx),
         }
     }
 
     pub fn check_invariants(&self, cx: &Context) {
         self.locks.check_invariants();
-        self.tokens.check_invariants();
         if cx.is_primary(ShardId::REGISTRY) {
             self.chains.registry().check_invariants();
             self.coordinator.check_invariants(cx);
@@ -202,20 +187,19 @@ impl Home {
                 occasions.into_iter().for_each(|occasion| self.finish_write_back(occasion, cx));
             } else if let Some(applied) = self.chains.poll_applied(cx) {
                 self.act(applied, cx);
-            } else if !self.tokens.advance(&mut self.pages, &mut self.chains, cx) {
+            } else {
                 break;
             }
         }
     }
 
-    /// Whether the coordinator may be told that this home has recovered, and has yet to be.
-    pub fn has_recovered(&self) -> bool {
-        matches!(self.stage, Stage::Noticing(notice_batch) if self.pages.notice_batches.have_ended(notice_batch))
-    }
-
-    /// It is being told.
-    pub fn serve(&mut self) {
-        self.stage = Stage::Serving;
+    /// True once in each epoch, when the coordinator may be told that this home has recovered.
+    pub fn take_recovery(&mut self) -> bool {
+        let recovered = matches!(self.stage, Stage::Noticing(notice_batch) if self.pages.notice_batches.have_ended(notice_batch));
+        if recovered {
+            self.stage = Stage::Serving;
+        }
+        recovered
     }
 
     /// The first page whose owner has been dropped, with that owner. A job that outlives its workers goes on without those.
@@ -250,7 +234,6 @@ impl Home {
                 self.pages.at(block, chains, cx).handle_owned(pages, owner, then)
             }
             (Op::Save(lock, ..), ..) => self.locks.handle_saved(lock, chains, cx),
-            (Op::Custody(lock, _), _, Some(Then::Custody), _) => self.locks.handle_custody(lock, chains, cx),
             (Op::Mark, _, Some(Then::WriteBack), _) => self.write_backs.handle_acknowledged(),
             (Op::Mark, _, Some(Then::Recover), Stage::Confirming(shards)) => {
                 // A tombstone must be later than the bytes that dead nodes have left, too.

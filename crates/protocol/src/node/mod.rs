@@ -11,14 +11,12 @@ pub(crate) mod agent;
 pub(crate) mod coordinator;
 pub mod engine;
 pub(crate) mod home;
-mod interim;
 mod post;
-mod roll_call;
 mod service;
 mod status;
 
 pub use crate::context::Event;
-pub use crate::membership::{FORMATION_PATIENCE, STRANDED_PATIENCE, boot_number};
+pub use crate::membership::{FORMATION_PATIENCE, STRANDED_PATIENCE};
 pub use crate::replication::Data;
 pub use crate::transport::{LARGEST_PACKET, Signal, Transmit};
 pub use status::{Status, Traffic};
@@ -87,7 +85,6 @@ pub struct Node {
     #[getset(get = "pub")]
     traffic: Traffic,
     data: Option<Data>,
-    counts_hops: bool,
 }
 
 impl Node {
@@ -113,7 +110,6 @@ impl Node {
             events: VecDeque::new(),
             traffic: Traffic::default(),
             data: None,
-            counts_hops: false,
         }
     }
 
@@ -123,15 +119,9 @@ impl Node {
         Self { data: Some(Data { resume, nonce: boot }), ..self }
     }
 
-    /// Has a new node's job count its [sequential hops](Engine::sequential_hops).
-    #[must_use]
-    pub fn counting_hops(self) -> Self {
-        Self { counts_hops: true, ..self }
-    }
-
     /// Takes a packet that the process in `from` is known to have sent.
     pub fn handle_packet(&mut self, from: Slot, bytes: &[u8], now: Time) {
-        self.set_clock(now);
+        self.now = now;
         let taken = if from.0 >= self.job().slots() || !self.is_active() {
             false
         } else if is_control_packet(bytes) {
@@ -162,17 +152,9 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
 
     /// Does what is due. Packets that have already arrived should be handled first.
     pub fn handle_timeout(&mut self, now: Time) {
-        self.set_clock(now);
+        self.now = now;
         if let Some(service) = &mut self.service {
             service.handle_timeout(now);
-            for machine in service.links.take_silent() {
-                if service.engine.would_gain_by_suspending(machine) {
-                    self.membership.accuse(machine, now);
-                }
-            }
-            if self.membership.poll_timeout().is_some_and(|due| due <= now) {
-                self.membership.count_lock_requests(service.engine.take_lock_requests());
-            }
         }
         self.membership.handle_timeout(self.service.as_ref().map(|service| &service.links), now);
         self.follow_membership();
@@ -180,21 +162,21 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
 
     /// Takes a worker's next request.
     pub fn handle_request(&mut self, worker: WorkerId, request: Request, now: Time) {
-        self.set_clock(now);
+        self.now = now;
         self.from_workers.push_back((worker, FromWorker::Request(request)));
         self.serve_workers();
     }
 
     /// Learns that a worker's process has ended, after the last of its requests.
     pub fn handle_exit(&mut self, worker: WorkerId, exit: Exit, now: Time) {
-        self.set_clock(now);
+        self.now = now;
         self.from_workers.push_back((worker, FromWorker::Exit(exit)));
         self.serve_workers();
     }
 
     /// Learns that an [`Event::Interrupted`] has been reached.
     pub fn handle_interrupted(&mut self, sender: Peer, now: Time) {
-        self.set_clock(now);
+        self.now = now;
         if let Some(service) = &mut self.service {
             service.engine.handle_interrupted(sender);
         }
@@ -202,7 +184,7 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
 
     /// Learns what the machine lacks of memory.
     pub fn handle_shortage(&mut self, shortage: Shortage, now: Time) {
-        self.set_clock(now);
+        self.now = now;
         if let Some(service) = self.service.as_mut()
             && self.membership.is_leased(now)
         {
@@ -250,29 +232,9 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
 
     /// The next thing for the driver to do. The lease is checked against this `now`, so it must be fresh.
     pub fn poll_event(&mut self, now: Time) -> Option<Event> {
-        if self.to_workers.is_empty() || !self.membership.is_leased(now) {
-            self.advance(now);
-        }
+        self.advance(now);
         let for_worker = if self.membership.is_leased(now) { self.to_workers.pop_front() } else { None };
         for_worker.or_else(|| self.events.pop_front()).or_else(|| self.take_last_event())
-    }
-
-    /// Takes the [`Event::Served`]s out of turn, and gives their workers.
-    pub fn take_served(&mut self) -> Vec<WorkerId> {
-        let mut served = Vec::new();
-        let mut sift = |events: &mut VecDeque<Event>| {
-            events.retain(|event| {
-                if let Event::Served(worker) = *event {
-                    served.push(worker);
-                    false
-                } else {
-                    true
-                }
-            })
-        };
-        sift(&mut self.events);
-        self.service.iter_mut().for_each(|service| sift(service.engine.events()));
-        served
     }
 
     /// The last event, if the node is leaving and has sent its last packets.
@@ -301,7 +263,6 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
         Status {
             id: Some(service.me),
             epoch: Some(service.epoch),
-            reorderings: configuration.reorderings(),
             nodes: service.members.clone(),
             joining: configuration.view().nodes().filter(|&node| configuration.is_joining(node)).collect(),
             under_replicated: configuration.under_replicated(),
@@ -338,11 +299,6 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
     /// The job's settings, as settled by its formation once this node is a member.
     pub fn job(&self) -> &Job {
         self.membership.configuration().job()
-    }
-
-    fn set_clock(&mut self, now: Time) {
-        self.now = now;
-        self.service.iter_mut().for_each(|service| service.engine.follow_clock(now));
     }
 
     fn is_active(&self) -> bool {
@@ -403,15 +359,12 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
         } else {
             self.membership.configuration().view().clone()
         };
-        let mut engine = Engine::new(me, job.clone(), view.clone(), image, self.data);
-        if self.counts_hops {
-            engine.count_hops();
-        }
+        let engine = Engine::new(me, job.clone(), view.clone(), image, self.data);
         self.service = Some(Service::new(me, engine, Links::new(me, job, self.packet_limit), &view));
     }
 
     fn advance(&mut self, now: Time) {
-        self.set_clock(now);
+        self.now = now;
         if !self.is_active() {
             return;
         }
@@ -442,6 +395,7 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
     fn pass_on(&mut self, event: Event) {
         match event {
             Event::Reply { .. }
+            | Event::Collect(_)
             | Event::Interrupt { .. }
             | Event::Interrupted(_)
             | Event::Remind { .. }

@@ -14,8 +14,6 @@ pub struct Status {
     pub id: Option<NodeId>,
     /// Its epoch, once it is a member.
     pub epoch: Option<Epoch>,
-    /// How many of the epochs so far have only reversed chains.
-    pub reorderings: u32,
     /// The members. A slot that is not listed is down.
     pub nodes: Vec<Member>,
     /// Those that came back, and are still copying their share of the shards.

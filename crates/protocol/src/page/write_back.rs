@@ -21,7 +21,7 @@ pub(crate) enum Occasion {
     Publisher(NodeId, RequestId, Vec<LockId>),
     /// A barrier's round: every lock.
     Round,
-    /// Recovery from a death: locks with nested releases, and all that may have had tags.
+    /// Recovery from a death: locks with nested releases.
     Recovery,
 }
 
@@ -87,8 +87,7 @@ impl Occasion {
                 planted::bug!(WriteBackSkipped => return lock_state.has_nested_bytes());
                 planted::bug!(SmallNestedReleaseDirty if !is_round && lock_state.changes().page_count() <= 2
                     => return false);
-                planted::bug!(EpochForgetsTags if !is_round => return lock_state.has_nested_bytes());
-                is_round || cx.job.has_tags() || lock_state.has_nested_bytes()
+                is_round || lock_state.has_nested_bytes()
             }));
         }
         locks

@@ -5,8 +5,6 @@
 //! kept, so a question that is put again after a failure gets the same answer and has no second effect.
 
 mod barriers;
-mod channels;
-pub(crate) mod format_11;
 mod roster;
 
 pub use roster::Roster;
@@ -112,22 +110,13 @@ pub(crate) struct Verdict {
     pub(crate) after_round: bool,
 }
 
-/// What others may know of a worker's open sections. The first two are logged as `false` and `true` are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Exposure {
-    None,
-    /// They may wait for its writes without its locks.
-    HeldBack,
-    /// And some of those writes are saved, so the sections cannot be discarded.
-    PartlySaved,
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub(crate) node: NodeId,
     pub(crate) life: Life,
     children: Vec<WorkerId>,
-    pub(crate) exposure: Exposure,
+    /// Others may wait for its writes without its locks.
+    pub(crate) holds_back: bool,
     /// The number of its last question, and the answer once there is one.
     pub(crate) asked: u64,
     pub(crate) verdict: Option<Verdict>,
@@ -143,8 +132,8 @@ pub struct Registry {
     handles_deaths: bool,
     has_private_saves: bool,
     asleep: BTreeSet<WorkerId>,
-    /// What ranks have declared, by name: the builds of their libraries, and who has the ends of [`channels`].
-    declared: BTreeMap<String, Vec<u8>>,
+    /// The builds of the ranks' libraries.
+    libraries: BTreeMap<String, Vec<u8>>,
     regions: BTreeMap<(Term, String), (Address, u64)>,
     /// Bytes of the shared address space that have been dealt.
     dealt: u64,
@@ -323,7 +312,7 @@ impl Registry {
 
     fn add_worker(&mut self, node: NodeId) -> WorkerId {
         let (life, children) = (Life::Living, Vec::new());
-        self.workers.push(Record { node, life, children, exposure: Exposure::None, asked: 0, verdict: None });
+        self.workers.push(Record { node, life, children, holds_back: false, asked: 0, verdict: None });
         self.living += 1;
         WorkerId(self.workers.len() as u32 - 1)
     }
@@ -363,10 +352,9 @@ impl Registry {
                 Ok(Answer::Done)
             }
             Question::Library { ref name, ref build } => {
-                let first = self.declared.entry(name.clone()).or_insert_with(|| build.clone());
+                let first = self.libraries.entry(name.clone()).or_insert_with(|| build.clone());
                 if first == build { Ok(Answer::Done) } else { Err(Refusal::WrongSize) }
             }
-            Question::Channel { name, end } => return self.note_end(worker, name, end, job),
             Question::Orphan => {
                 self.facts.push(Fact::Orphan);
                 // After a round every node has the fact, so the mutex's next holder cannot miss it.
@@ -382,16 +370,8 @@ impl Registry {
                 Ok(Answer::Done)
             }
             Question::HoldsBack => {
-                let exposure = &mut self.record(worker).exposure;
-                *exposure = Exposure::HeldBack.max(*exposure);
+                self.record(worker).holds_back = true;
                 Ok(Answer::Done)
-            }
-            Question::PartlySaved(is_so) => {
-                self.record(worker).exposure = if is_so { Exposure::PartlySaved } else { Exposure::HeldBack };
-                Ok(Answer::Done)
-            }
-            Question::Leave { .. } if self.record(worker).exposure == Exposure::PartlySaved => {
-                return self.end(Ending::failed(half_section(format!("{} ended", job.name_of(worker)))));
             }
             Question::HandlesDeaths => {
                 self.handles_deaths = true;
@@ -477,10 +457,9 @@ impl Registry {
         }
         let threads = job.mode == Mode::Threads;
         let ending = ending_by(Death { worker, node: self.record(worker).node, exit }, job);
-        let is_partly_saved = self.record(worker).exposure == Exposure::PartlySaved;
         match exit {
             Exit::Status(status) if threads => self.end(Ending { status, reason: None }),
-            Exit::Status(0) if !is_partly_saved => self.retire(worker, Life::Left(0)),
+            Exit::Status(0) => self.retire(worker, Life::Left(0)),
             _ if job.death_ends_job(worker) => self.end(ending),
             _ if threads && !self.handles_deaths => self.end(Ending {
                 reason: ending.reason.map(|death| {
@@ -491,7 +470,6 @@ impl Registry {
                 }),
                 ..ending
             }),
-            _ if is_partly_saved => self.end(Ending::failed(half_section(ending.reason.unwrap_or_default()))),
             _ => {
                 if matches!(exit, Exit::Status(_))
                     || (self.living == 1 && self.deaths + 1 == self.workers.len())
@@ -506,12 +484,6 @@ impl Registry {
     fn retire(&mut self, worker: WorkerId, life: Life) {
         self.record(worker).life = life;
         self.living -= 1;
-        // Its node has started it, or is gone. What it was handed is most of what a thread would cost for the rest of the job.
-        let start = self.facts.iter_mut().rev().find_map(|fact| match fact {
-            Fact::Spawned(thread, _, start) if *thread == worker => Some(start),
-            _ => None,
-        });
-        start.into_iter().for_each(|start| *start = Vec::new());
         self.joining.remove(&worker);
         self.asleep.remove(&worker);
         self.timed.remove(&worker);
@@ -544,14 +516,6 @@ impl Registry {
     }
 }
 
-/// Why the job cannot go on after the end of a worker that is [partly saved](Exposure::PartlySaved).
-pub(crate) fn half_section(end: String) -> String {
-    format!(
-        "{end}, in a critical section that cannot be discarded: an initialiser or a constructor had run within it, and was \
-         saved; run that before the lock is taken"
-    )
-}
-
 /// The job's ending, if this death is what ends it.
 fn ending_by(death: Death, job: &Job) -> Ending {
     let mut reason = death.describe(job);
@@ -564,19 +528,4 @@ fn ending_by(death: Death, job: &Job) -> Ending {
         reason.push_str("; with --on-failure restart the job would have gone back to a checkpoint");
     }
     Ending { status, reason: Some(reason) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn what_a_thread_was_handed_is_kept_only_until_it_has_left() {
-        let mut registry = Registry::default();
-        let main = registry.add_worker(NodeId(0));
-        (1..=2).for_each(|byte| registry.spawn(main, &[byte], NodeId(1)));
-        registry.retire(WorkerId(1), Life::Left(0));
-        let spawned = |thread, start| Fact::Spawned(WorkerId(thread), NodeId(1), start);
-        assert_eq!(registry.facts[..2], [spawned(1, vec![]), spawned(2, vec![2])]);
-    }
 }

@@ -27,11 +27,6 @@ pub enum Failure {
 pub const HAS_ENDED: &str = "the job has ended";
 /// How the obstacle ends that no waiting removes: the signal that stops the job has changed the program's course.
 pub const HAS_SEEN_SIGTERM: &str = "has seen a child fail, or a pipe or socket end, as SIGTERM came";
-/// Why the job cannot go back to a checkpoint that lacks a share.
-pub const IS_LOST: &str = "every copy of a part of it is lost or damaged";
-/// Why a job stops that has gone back to its start for that.
-pub const HAS_DIVERGED: &str = "every copy of a part of the checkpoint was lost, and from its start the program has not repeated \
-                                the output that was shown; give --data on a shared disk, or raise --copies";
 /// What is in the way of a checkpoint that does not fit.
 pub const IS_TOO_LARGE: &str = "a machine has too little memory free for what has changed";
 
@@ -57,13 +52,9 @@ pub struct Rules<'a> {
     pub job: &'a Job,
     /// The time between checkpoints, unless that is to follow from their cost.
     pub every: Option<Duration>,
-    /// Whether checkpoints are only the default, so that the job does without them where they cannot be taken.
-    pub are_optional: bool,
-    /// Whether its machines are emulated, and so have the same memory to spare.
-    pub is_one_computer: bool,
     /// Whether the job has `--data`.
     pub has_data: bool,
-    /// A hash of the builds of lockclock and the program that this machine had as it started.
+    /// If so, a hash of the builds of lockclock and the program with which this machine labels its folder.
     pub builds: Option<[u8; 32]>,
     /// Whether it has `--resume`.
     pub is_resuming: bool,
@@ -84,8 +75,6 @@ pub struct Rules<'a> {
 pub enum Remark<'a> {
     /// The job goes back, for this cause, to the checkpoint that had this cost.
     Restart(&'a str, Cost),
-    /// This member holds the others back, and is so many times as slow.
-    Straggler(Peer, f64),
     /// The job that is resumed had ended, with this status.
     HadEnded(i32),
     /// There is no room for all the copies of that checkpoint.
@@ -98,13 +87,6 @@ pub enum Remark<'a> {
     AwaitsInput,
     /// This is in the way of a checkpoint.
     PutOff(&'a str),
-    /// The job goes on without optional checkpoints.
-    Unprotected {
-        /// What is in their way.
-        why: &'a str,
-        /// Whether none will be tried again.
-        is_for_good: bool,
-    },
 }
 
 /// What a job with `--data` has on disk before it goes on.
@@ -161,18 +143,6 @@ pub trait Driver {
     /// Writes to this machine's disk, if the job has `--data`.
     fn keep(&self, entry: Entry) -> Result<(), String>;
 
-    /// Reads a share from any folder of `--data` that this machine sees.
-    fn fetch(&self, id: ShareId) -> Option<std::sync::Arc<Share>>;
-
-    /// Whether the rest of the job's input, or a part of its output, would be lost with this machine.
-    fn is_needed(&self, peer: Peer) -> Result<bool, Over> {
-        let has_input = !self.rules().has_head && peer == self.incarnation().founder;
-        self.change(|state| {
-            has_input && *state.input.rest() != super::Rest::Nothing
-                || state.agreement.filtered_at() == Some(peer)
-        })
-    }
-
     /// Makes the checkpoint that has been proposed the last, and keeps the heritage that results. No record may go to
     /// the file that is being replaced.
     fn commit(&self) -> Result<Result<(), String>, Over> {
@@ -204,42 +174,20 @@ pub trait Driver {
         self.change(|state| self.incarnation().members.iter().for_each(|&to| state.post(to, note())))
     }
 
-    /// Returns once every member has these records in its undo log, and all that this one has sent before them.
+    /// Returns once every member has these records in its undo log. A warden logs one change at a time.
     async fn log(&self, interval: CheckpointId, records: Vec<Record>) -> Result<(), Over> {
         for records in records.chunks(RECORDS_PER_NOTE) {
-            self.begin_logging(interval, records.to_vec())?;
+            self.change(|state| state.run.noted = 0)?;
+            self.send(self.initiator(), Note::Undo(self.me(), interval, records.to_vec()))?;
             planted::bug!(ChangedBeforeLogged => continue);
-            self.await_logged().await?;
+            self.until(|state| (state.run.noted == self.incarnation().members.len()).then_some(())).await?;
         }
         Ok(())
-    }
-
-    /// Sends records to every member's undo log.
-    fn begin_logging(&self, interval: CheckpointId, records: Vec<Record>) -> Result<(), Over> {
-        self.change(|state| {
-            state.run.unnoted += self.incarnation().members.len();
-            state.post(self.initiator(), Note::Undo(self.me(), interval, records));
-        })
-    }
-
-    /// Returns once every member has all the records that this one has sent.
-    async fn await_logged(&self) -> Result<(), Over> {
-        self.until(|state| (state.run.unnoted == 0).then_some(())).await
     }
 
     /// Ends the incarnation, so that another is chosen.
     fn fail(&self, cause: String) {
         let _ = self.change(|state| state.fail(self.incarnation().number, cause));
-    }
-
-    /// Ends an incarnation that cannot begin. If it was planned, the job goes on as it was before. Otherwise it stops.
-    fn refuse(&self, reason: String) -> Over {
-        if self.incarnation().regrouping.is_none() {
-            return self.stop(reason);
-        }
-        let _ = self.change(|state| state.intent.refusal = Some(reason.clone()));
-        self.fail(reason);
-        Over
     }
 
     /// Ends the job, which cannot be carried on.
@@ -260,17 +208,11 @@ pub enum Which {
 
 /// One machine's nodes, workers and files during one incarnation. A wait fails with [`HAS_ENDED`] if it must.
 pub trait Host {
-    /// The records that lie in the directories of which the log says so, as far as this machine sees those.
-    fn gather(&mut self, heritage: &Heritage) -> Result<Vec<super::Deferred>, Failure>;
-
     /// Fails if `--data` holds another job. Begins to find out which machines see the same files.
     fn inspect(&mut self, heritage: &Heritage) -> Result<(), Failure>;
 
     /// Fails if the files that fall to this machine cannot be put back without loss. Every member has inspected.
     fn verify(&mut self, heritage: &Heritage) -> Result<(), Failure>;
-
-    /// How its workers have spent the time since the last call.
-    fn usage(&mut self) -> Result<super::Usage, Over>;
 
     /// The bytes that this machine has to spare.
     fn room(&self) -> u64;
@@ -280,20 +222,6 @@ pub trait Host {
 
     /// Gives the machine back the memory that the warden has freed, and will not soon need again.
     fn return_memory(&self);
-
-    /// Obeys [`Order::Tidy`](super::Order::Tidy). Only a host that makes stashes is asked.
-    fn remove_void_stashes(&mut self) -> Result<(), Over> {
-        unreachable!("this host makes none")
-    }
-
-    /// What the image of a node here takes, once one has done a chore. That includes writes which no home knows of yet.
-    fn resident_bytes(&self) -> u64;
-
-    /// Keeps about so many bytes ready for the next checkpoint's pages, as far as they fit. They count as room.
-    fn stock(&mut self, bytes: u64);
-
-    /// Lets the nodes use the memory that they have kept free for checkpoints.
-    fn release_reserve(&self);
 
     /// Puts back those of the files that fall to this machine, and with `--data` syncs them.
     ///

@@ -1,4 +1,4 @@
-//! The monitors of one incarnation as a Raft group. The first proposal in its log is the successor.
+//! The members of one incarnation as a Raft group. The first proposal in its log is the successor.
 
 use super::Incarnation;
 use crate::consensus::{self, Raft};
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 const TICK: Duration = Duration::from_millis(100);
 
-/// One monitor's side. Its id is one more than its place among them.
+/// One member's side. Its id is one more than its place.
 pub struct Election {
     raft: Raft,
     next_tick: Duration,
@@ -18,8 +18,8 @@ pub struct Election {
 }
 
 impl Election {
-    pub fn new(place: usize, monitors: usize) -> Self {
-        let raft = consensus::start(place as u64 + 1, 1..=monitors as u64, usize::MAX);
+    pub fn new(place: usize, members: usize) -> Self {
+        let raft = consensus::start(place as u64 + 1, 1..=members as u64, usize::MAX);
         Self { raft, next_tick: Duration::ZERO, idle_ticks: 0, outbox: Vec::new() }
     }
 
@@ -27,15 +27,15 @@ impl Election {
         consensus::handle_message(&mut self.raft, bytes);
     }
 
-    /// Any monitor may propose, since a leader that is cut off from one of the others may never know enough to. But each
-    /// proposal goes to all, so one with `turn` others before it does so only once in as many ticks.
+    /// Any member may propose, since a leader that is cut off from one of the others may never know enough to. But each
+    /// proposal goes to all, so a member with `turn` others before it does so only once in as many ticks.
     pub fn take_turn(&mut self, turn: usize) -> bool {
         let is_due = self.idle_ticks == 0;
         self.idle_ticks = if is_due { turn } else { self.idle_ticks.min(turn + 1) };
         is_due
     }
 
-    /// For a monitor that has `turn` others before it which it can hear. Gives the successor, once that is chosen.
+    /// For a member that has `turn` others before it which it can hear. Gives the successor, once that is chosen.
     pub fn advance(
         &mut self,
         turn: usize,

@@ -9,29 +9,35 @@
 //! Once SIGTERM has come, output that others would relay stays in the manifest, since the signal may have ended them.
 //! So does an unfinished line, at any time, if they would keep that to themselves.
 
-mod fallback;
-mod regroup;
-mod schedule;
-
 use super::cut::{deal_pages, is_consistent};
-use super::stragglers::Stragglers;
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
-use super::{Departure, HAS_DIVERGED, Regrouping};
 use super::{
     Failure, HAS_ENDED, HAS_SEEN_SIGTERM, IS_TOO_LARGE, Lengths, Peer, Place, Record, Termination, Was,
 };
 use crate::job::{Ending, Mode};
+use lockclock_memory::PAGE_SIZE;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tracing::{debug, info};
 
+/// By default the job runs this many times as long as its last checkpoint took, and at least so long.
+const RUN_PER_COST: u32 = 33;
+const MIN_INTERVAL: Duration = Duration::from_secs(5);
+/// The first has all that the program has set up, so it says little about the cost of the next, which comes sooner.
+const RUN_PER_FIRST_COST: u32 = 8;
+/// The first one's cost is guessed from the fullest machine's memory, at this many bytes a second. It comes by this time
+/// at the latest.
+const GUESSED_RATE: f64 = 200e6;
+const MAX_FIRST_INTERVAL: Duration = Duration::from_secs(300);
 /// How long the job is kept waiting for its last worker to stand still.
 const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a job that resumes waits for the earlier one's standard input before it says so.
 const INPUT_REMARK: Duration = Duration::from_secs(8);
 /// How much sooner than any warden a worker may get a SIGTERM that is for every process.
 const SIGNALLING_TIME: Duration = Duration::from_secs(2);
+/// Output that is held back beyond this calls for a checkpoint as soon as the least interval has passed.
+const MAX_HELD_OUTPUT: usize = 64 << 20;
 /// A long line is let out in pieces of this size. Slurm passes it on in pieces of a size that divides this, so it keeps no rest.
 const LINE_PIECE: usize = 64 << 10;
 
@@ -55,18 +61,12 @@ struct Initiator<'a, D> {
     manifest: Manifest,
     attempts: u32,
     warnings: BTreeSet<String>,
-    stragglers: Stragglers,
 }
 
 /// Conducts one incarnation, until it or the job is over.
 pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
-    let mut initiator = Initiator {
-        term,
-        manifest: Manifest::default(),
-        attempts: 0,
-        warnings: BTreeSet::new(),
-        stragglers: Stragglers::default(),
-    };
+    let mut initiator =
+        Initiator { term, manifest: Manifest::default(), attempts: 0, warnings: BTreeSet::new() };
     initiator.begin().await?;
     initiator.run().await
 }
@@ -108,11 +108,6 @@ impl<D: Driver> Initiator<'_, D> {
     /// Why the incarnation before this one ended.
     fn cause(&self) -> String {
         let incarnation = self.term.incarnation();
-        if let Some(regrouping) = &incarnation.regrouping {
-            return regrouping.describe(|peer| self.term.host(peer));
-        } else if let Some(refusal) = &incarnation.refusal {
-            return refusal.clone();
-        }
         match &Vec::from_iter(incarnation.silent.iter().map(|&peer| self.term.host(peer)))[..] {
             [] if !incarnation.cause.is_empty() => incarnation.cause.clone(),
             [] if self.term.rules().is_resuming => "the job was stopped".into(),
@@ -127,16 +122,10 @@ impl<D: Driver> Initiator<'_, D> {
         let (term, incarnation, cause) = (self.term, self.term.incarnation(), self.cause());
         let stop = |what: String| match incarnation.number {
             0 => term.stop(what),
-            _ if incarnation.regrouping.is_some() && incarnation.obstacle.is_none() => {
-                term.refuse(format!("{cause}, but the job cannot go on like that: {what}"))
-            }
             _ => term.stop(format!("{cause}, and the job cannot go back to its checkpoint: {what}")),
         };
         incarnation.obstacle.clone().map_or(Ok(()), |what| Err(stop(what)))?;
-        self.await_leavers().await?;
-        let gathered = self.ask(Order::Gather).await?.map_err(stop)?.into_iter().flat_map(|it| it.deferred);
-        let gathered = BTreeMap::from_iter(gathered.map(|it| ((it.interval, it.id), it)));
-        let reports = self.ask(Order::Inspect(gathered.into_values().collect())).await?.map_err(stop)?;
+        let reports = self.ask(Order::Inspect).await?.map_err(stop)?;
         self.compare_builds(&reports).map_err(stop)?;
         let has_parted = reports.iter().any(|it| it.has_parted);
         let unmade = reports.into_iter().flat_map(|it| it.unmade);
@@ -146,7 +135,7 @@ impl<D: Driver> Initiator<'_, D> {
         }
         match self.ask(Order::Verify(unmade.collect())).await? {
             // Only now is it known that no other machine has the leavers' files. Nothing has been changed since they left.
-            Err(what) if has_parted && term.rules().has_data => {
+            Err(what) if has_parted => {
                 let why = format!("{cause}, and the job cannot go on now: {what}; ");
                 return self.stop_at_checkpoint(&why).and(Err(Over));
             }
@@ -163,13 +152,9 @@ impl<D: Driver> Initiator<'_, D> {
                 }
                 term.log(incarnation.attempt(0), records).await?;
             }
-            self.finish_handover().await?;
-            self.check_filter()?;
             self.announce(&cause)?;
         }
         self.show().await?;
-        let offset = self.manifest.output_offset + self.manifest.output.len() as u64;
-        term.change(|state| state.run.output_offset = Some(offset))?;
         for order in [Order::Launch, Order::Revive, Order::Go] {
             let Err(what) = self.ask(order).await? else { continue };
             if what == HAS_ENDED {
@@ -184,19 +169,13 @@ impl<D: Driver> Initiator<'_, D> {
             let reason = ending.map(|it| it.reason.unwrap_or("a worker could not be brought back".into()));
             return Err(stop(reason.unwrap_or(what)));
         }
-        term.change(|state| state.agreement.note_running())?;
-        self.stragglers = Stragglers::since(term.now());
         info!(incarnation = incarnation.number, "the workers run");
         Ok(())
     }
 
-    /// Folders that were written with different builds could never be resumed together, so none may be. Nor can a thread move to another build.
+    /// Folders that were written with different builds could never be resumed together, so none may be.
     fn compare_builds(&self, reports: &[Report]) -> Outcome<()> {
-        let (incarnation, has_data) = (self.term.incarnation(), self.term.rules().has_data);
-        let differs = |(report, &peer): (&Report, &Peer)| {
-            report.builds != reports[0].builds && (has_data || incarnation.is_joiner(peer))
-        };
-        let Some(place) = reports.iter().zip(&incarnation.members).position(differs) else { return Ok(()) };
+        let Some(place) = reports.iter().position(|it| it.builds != reports[0].builds) else { return Ok(()) };
         let [first, other] = [0, place].map(|place| self.term.host(self.term.incarnation().members[place]));
         Err(format!(
             "{other} has another build of the program or of liblockclock.so than {first}, or one of them has none; \
@@ -233,24 +212,6 @@ impl<D: Driver> Initiator<'_, D> {
         }
     }
 
-    /// Stops the job if its output would go on without what a filter on another machine has kept.
-    fn check_filter(&self) -> Result<(), Over> {
-        let (term, incarnation) = (self.term, self.term.incarnation());
-        // The filters of an earlier command have ended.
-        let logged =
-            self.manifest.filtered_at.filter(|_| self.manifest.id.founder == incarnation.founder.boot);
-        let filtered_at = term.change(|state| {
-            state.agreement.note_filter(logged);
-            state.agreement.filtered_at()
-        })?;
-        let Some(lost) = filtered_at.filter(|&it| it != incarnation.members[0]) else { return Ok(()) };
-        Err(term.stop(format!(
-            "{} was lost, and the filter that its task pipes the output through may have kept part of that; \
-             filter the output of srun instead",
-            term.host(lost)
-        )))
-    }
-
     fn announce(&self, cause: &str) -> Result<(), Over> {
         let (term, rules, manifest) = (self.term, self.term.rules(), &self.manifest);
         term.say(match &manifest.ending {
@@ -270,6 +231,44 @@ impl<D: Driver> Initiator<'_, D> {
         Ok(())
     }
 
+    /// Takes checkpoints until the program ends.
+    async fn run(&mut self) -> Result<(), Over> {
+        let (term, rules) = (self.term, self.term.rules());
+        let (mut interval, begun) = (rules.every.unwrap_or(MIN_INTERVAL), term.now());
+        loop {
+            let start = term.now();
+            let is_due = |state: &mut State| {
+                let is_full = state.run.has_many_readings
+                    || state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
+                (is_full || state.run.is_adjourning() || state.run.ending.is_some()).then_some(())
+            };
+            let is_urgent = term.watch(interval, is_due).await?.is_some();
+            term.until(|state| if state.run.is_still { is_due(state) } else { Some(()) }).await?;
+            match self.news()? {
+                (Some(ending), _) => return self.finish(ending).await,
+                (None, true) => return self.take_last_checkpoint().await,
+                (None, false) => {}
+            }
+            let had_none = self.manifest.cost.count == 0;
+            // A job that has failed once does not wait, or failures could come faster than its first checkpoint.
+            if had_none && !is_urgent && rules.every.is_none() && term.incarnation().number == 0 {
+                let due = begun + MAX_FIRST_INTERVAL.min(self.guess_cost().await? * RUN_PER_COST);
+                if term.now() < due {
+                    interval = MIN_INTERVAL.max(due.saturating_sub(term.now()));
+                    continue;
+                }
+            }
+            let start = term.now();
+            term.change(|state| state.run.has_many_readings = false)?;
+            let _warned_of = self.attempt(false).await?;
+            // Sending goes on beside the program, but one that needs the network itself then hardly moves.
+            let cost = term.now() - start;
+            let was_first = had_none && self.manifest.cost.count == 1;
+            let run = cost * if was_first { RUN_PER_FIRST_COST } else { RUN_PER_COST };
+            interval = rules.every.unwrap_or(MIN_INTERVAL.max(run));
+        }
+    }
+
     /// Tries for a while, since what is in the way may soon be gone, as a child is. Then ends the job.
     async fn take_last_checkpoint(&mut self) -> Result<(), Over> {
         let (term, start) = (self.term, self.term.now());
@@ -285,22 +284,21 @@ impl<D: Driver> Initiator<'_, D> {
         self.adjourn().await
     }
 
+    /// What the first checkpoint would cost now.
+    async fn guess_cost(&self) -> Result<Duration, Over> {
+        let mut pages = BTreeMap::<_, usize>::new();
+        let reports = self.ask(Order::Weigh).await?.unwrap_or_default();
+        for (machine, masters) in reports.into_iter().flat_map(|it| it.masters) {
+            *pages.entry(machine).or_default() += masters.len();
+        }
+        let bytes = pages.into_values().max().unwrap_or(0) * PAGE_SIZE;
+        Ok(Duration::from_secs_f64(bytes as f64 / GUESSED_RATE))
+    }
+
     /// Shows what is left of the manifest's due output, and gives its end once it is known to be out, unless its reader has gone.
     async fn let_out(&self) -> Result<Option<u64>, Over> {
         let (term, output, output_offset) =
             (self.term, self.manifest.due_output(), self.manifest.output_offset);
-        let agrees = |it: &super::Heritage| {
-            it.history.agrees_with(
-                output_offset,
-                output,
-                self.manifest.ending.as_ref().is_some_and(|it| it.status == 0),
-            )
-        };
-        let is_same = term.change(|state| state.heritage.iter().all(agrees))?;
-        planted::bug!(SecondRunUnchecked => let is_same = true);
-        if !is_same {
-            return Err(term.stop(HAS_DIVERGED.into()));
-        }
         // The count on disk may have been lost with the machine that showed what came before.
         term.change(|state| state.agreement.note_shown(output_offset))?;
         let rest = unshown(output, output_offset, term.change(|state| state.agreement.shown())?);
@@ -308,8 +306,7 @@ impl<D: Driver> Initiator<'_, D> {
         term.show(end - rest.len() as u64, rest);
         term.until(|state| match state.agreement.shown() >= end {
             true => Some(Some(end)),
-            false if self.manifest.ending.is_some() => state.is_output_cut.then_some(None),
-            false => state.defers_output(output.len()).then_some(None),
+            false => state.is_output_cut.then_some(None),
         })
         .await
     }
@@ -347,7 +344,7 @@ impl<D: Driver> Initiator<'_, D> {
     /// Makes a checkpoint the last, with the first `output` bytes of what is held back.
     async fn commit(&mut self, manifest: Manifest, output: usize) -> Result<(), Over> {
         let mut kept = self.manifest.output.to_vec();
-        self.term.change(|state| kept.extend(state.run.take_output(output)))?;
+        self.term.change(|state| kept.extend(state.run.output.drain(..output)))?;
         let waits = self.term.rules().needs_whole_lines && manifest.ending.is_none();
         let (unfinished, output) = (if waits { unfinished(&kept) } else { 0 }, Arc::new(kept.into()));
         let input = self.term.change(|state| state.input.digest(manifest.input_read))?;
@@ -357,17 +354,11 @@ impl<D: Driver> Initiator<'_, D> {
         // The program may have ended since the cut.
         let is_covered = |it: &mut super::Rewrite| it.final_length.is_none() || manifest.ending.is_some();
         self.term.change(|state| rewrites.extend(state.run.rewrites.extract_if(.., is_covered)))?;
-        let filtered_at = self.term.change(|state| state.agreement.filtered_at())?;
-        let manifest = Manifest { rewrites: Arc::new(rewrites), filtered_at, ..manifest };
+        let manifest = Manifest { rewrites: Arc::new(rewrites), ..manifest };
         self.manifest = Manifest { input, output, unfinished, output_offset, output_file, ..manifest };
         let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
         planted::bug!(OutputLetOutEarly => self.let_out().await?);
-        let has_stashes =
-            self.term.change(|state| state.heritage.iter().any(|it| !it.undo.stashes().is_empty()))?;
         self.ask(Order::Commit).await?.map_err(|what| self.term.stop(what))?;
-        if has_stashes {
-            let _ = self.ask(Order::Tidy).await?;
-        }
         self.show().await
     }
 
@@ -382,10 +373,10 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// The members that are shutting down, if no other has had SIGTERM by the time that it would, and the job can do without them.
     async fn leavers(&self) -> Result<Vec<Peer>, Over> {
-        let members = self.term.incarnation().members.len();
+        let (members, copies) = (self.term.incarnation().members.len(), self.term.rules().job.copies);
         let must_stop = |state: &mut State| {
             let all = &state.run.terminations;
-            let are_too_many = 2 * all.len() >= members || self.term.rules().job.copies == 1;
+            let are_too_many = 2 * all.len() >= members || all.len() >= copies.into();
             (are_too_many || all.values().any(|&it| it == Termination::Command)).then_some(())
         };
         let must_stop = self.term.watch(SIGNALLING_TIME, must_stop).await?.is_some();
@@ -408,8 +399,10 @@ impl<D: Driver> Initiator<'_, D> {
         if leavers.is_empty() {
             return self.stop_at_checkpoint("");
         }
-        let leavers = leavers.into_iter().map(|peer| (peer, Departure::Notice)).collect();
-        self.part(Regrouping { leavers, joiners: Vec::new() }).await
+        let _ = self.ask(Order::Part).await?;
+        // Their silence ends the incarnation.
+        leavers.iter().try_for_each(|&leaver| self.term.send(leaver, Note::Leave))?;
+        self.term.until(|_| None).await
     }
 
     /// Ends a job that SIGTERM has stopped, and that can be resumed. Its last words begin with `why`.
@@ -457,7 +450,7 @@ impl<D: Driver> Initiator<'_, D> {
         self.commit(manifest, term.change(|state| state.run.output.len())?).await
     }
 
-    /// Tries to take a checkpoint.
+    /// Tries to take a checkpoint. The user is warned of what is in its way, unless it `is_last` and will be tried again.
     async fn attempt(&mut self, is_last: bool) -> Result<Outcome<()>, Over> {
         match self.take_checkpoint(is_last).await {
             Ok(()) => Ok(Ok(())),
@@ -467,6 +460,9 @@ impl<D: Driver> Initiator<'_, D> {
                     let _ = self.ask(Order::Go).await?;
                 }
                 let _ = self.ask(Order::Abandon).await?;
+                if !is_last && self.news()?.0.is_none() && what != HAS_ENDED {
+                    self.warn(what.clone());
+                }
                 Ok(Err(what))
             }
         }
@@ -538,11 +534,9 @@ impl<D: Driver> Initiator<'_, D> {
         self.ask(Order::Save(dealt)).await?.map(|_| (manifest, output)).map_err(Failure::Obstacle)
     }
 
-    async fn pause(&mut self) -> Result<Census, Failure> {
+    async fn pause(&self) -> Result<Census, Failure> {
         let (start, mut earlier) = (self.term.now(), Census::default());
         while self.term.now() - start < PAUSE_PATIENCE {
-            // A worker that waits for that cannot stand still.
-            self.reveal_output().await?;
             let reports = self.ask(Order::Pause).await?.map_err(Failure::Obstacle)?;
             let later = reports.into_iter().map(|it| it.census).fold(Census::default(), Census::join);
             if is_consistent(&earlier, &later) {

@@ -34,8 +34,6 @@ pub enum Rest {
     Awaited,
     /// It ends there.
     Nothing,
-    /// There is more than is kept. Only a job that will not go back can have it.
-    Overflow,
     /// There may be more, but the job cannot have it. If the program asks for it, the job stops with this reason.
     Unreadable(String),
 }

@@ -34,20 +34,14 @@ impl LocalCheckpoint {
     }
 
     pub(super) fn get(&self, key: Key) -> Option<&Contents> {
-        self.candidates(key).find_map(|position| self.shares[position].1.pages.get(&key))
-    }
-
-    /// The positions of all shares, beginning with the one that a new page would be dealt to.
-    fn candidates(&self, key: Key) -> impl Iterator<Item = usize> + Clone + use<> {
-        let dealt = (key.1.0 / STRIPE_PAGES) as usize % self.shares.len();
-        (dealt..self.shares.len()).chain(0..dealt)
+        self.shares[self.position_of(key)].1.pages.get(&key)
     }
 
     /// Where the share stands that has a page, or that it would be dealt to.
     fn position_of(&self, key: Key) -> usize {
-        let mut all = self.candidates(key);
-        let holder = all.clone().find(|&position| self.shares[position].1.pages.contains_key(&key));
-        holder.or(all.next()).expect("every member has a share")
+        let dealt = (key.1.0 / STRIPE_PAGES) as usize % self.shares.len();
+        let mut positions = std::iter::once(dealt).chain(0..self.shares.len());
+        positions.find(|&position| self.shares[position].1.pages.contains_key(&key)).unwrap_or(dealt)
     }
 
     /// The next one: what has been `read`, and the pages of this one that have not `changed`.

@@ -18,10 +18,6 @@ use std::sync::Arc;
 /// The most pieces that a member has on their way. Orders, output and the undo log wait behind those.
 const WINDOW_PIECES: usize = 32;
 
-/// A node may need memory for each page that is being read. Where there is so much to spare, it holds one more batch at a time.
-const ROOM_PER_BATCH: u64 = 64 << 20;
-const MAX_BATCH_FACTOR: u64 = 64;
-
 /// One machine in one incarnation.
 struct Member<'a, D, H> {
     term: &'a D,
@@ -37,16 +33,13 @@ struct Member<'a, D, H> {
     /// What has been read for the next, and the pages that were dealt to each machine for that.
     read: Vec<Share>,
     deals: Vec<Deal>,
-    /// How many bytes of the last were also in the one before.
-    unchanged_bytes: u64,
 }
 
 /// Obeys the initiator until the incarnation is over. Then the nodes are to be killed, and after that comes the vote.
 pub async fn serve(term: &impl Driver, host: &mut impl Host) {
     let layout = term.incarnation().layout(term.rules().job.copies.into());
     let (last, next, attempt, written, read, deals) = Default::default();
-    let mut member =
-        Member { term, host, layout, last, next, attempt, written, read, deals, unchanged_bytes: 0 };
+    let mut member = Member { term, host, layout, last, next, attempt, written, read, deals };
     while member.obey().await.is_ok() {}
 }
 
@@ -54,21 +47,13 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     async fn obey(&mut self) -> Result<(), Over> {
         let mut report = Report::default();
         let outcome = match self.term.until(|state| state.run.orders.pop_front()).await? {
-            Order::Gather => self.gather(&mut report).await,
-            Order::Inspect(deferred) => self.inspect(deferred, &mut report).await,
+            Order::Inspect => self.inspect(&mut report).await,
             Order::Verify(unmade) => self.verify(&unmade).await,
             Order::Recover => self.recover(&mut report).await,
             Order::Launch => self.launch().await,
             Order::Revive => self.host.revive().await,
             Order::Go => Ok(self.host.go()?),
-            Order::Weigh => self.weigh(&mut report).await,
-            Order::Bar(interval, what) => Ok(self.term.change(|state| state.bar(interval, what))?),
-            Order::Stock(bytes) => {
-                self.stock(bytes[self.term.place()]);
-                Ok(())
-            }
-            Order::Flush => Ok(self.host.flush_output().await?),
-            Order::Forgo => self.forgo(),
+            Order::Weigh => self.locate(&mut report).await,
             Order::Pause => self.pause(&mut report).await,
             Order::Halt => self.host.halt(&mut self.written).await,
             Order::Prepare(id) => self.prepare(id, &mut report).await,
@@ -77,7 +62,6 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Abandon => {
                 (self.read, self.next) = Default::default();
                 self.term.change(|state| drop(state.shares.take_parcels(self.attempt)))?;
-                self.host.stock(0);
                 self.host.return_memory();
                 Ok(())
             }
@@ -88,9 +72,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             }
             Order::Propose(manifest) => Ok(self.term.change(|state| state.run.proposal = Some(*manifest))?),
             Order::Commit => self.commit(),
-            Order::Tidy => Ok(self.host.remove_void_stashes()?),
-            Order::Part(regrouping) => Ok(self.term.change(|state| state.part(regrouping))?),
-            Order::Measure => Ok(self.host.usage().map(|usage| report.usage = usage)?),
+            Order::Part => Ok(self.term.change(|state| state.has_parted = true)?),
         };
         match outcome {
             Err(Failure::Over) => return Err(Over),
@@ -104,22 +86,12 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.term.until(|state| state.heritage.as_ref().map(&look)).await
     }
 
-    async fn gather(&mut self, report: &mut Report) -> Result<(), Failure> {
+    async fn inspect(&mut self, report: &mut Report) -> Result<(), Failure> {
         let (incarnation, heritage) = (self.term.incarnation(), self.heritage(Heritage::clone).await?);
         if incarnation.heirs[0] == self.term.me() && incarnation.number > 0 {
             self.term.broadcast(|| Note::Heritage(Box::new(heritage.clone())))?;
         }
-        report.deferred = self.host.gather(&heritage)?;
-        planted::bug!(DeferredRecordsForgotten => report.deferred.clear());
-        Ok(())
-    }
-
-    async fn inspect(&mut self, deferred: Vec<super::Deferred>, report: &mut Report) -> Result<(), Failure> {
-        self.term.change(|state| {
-            let heritage = state.heritage.as_mut().expect("it has gathered");
-            deferred.into_iter().for_each(|it| heritage.add_deferred(it));
-        })?;
-        self.host.inspect(&self.heritage(Heritage::clone).await?)?;
+        self.host.inspect(&heritage)?;
         report.unmade = self.term.change(|state| state.unmade.iter().copied().collect())?;
         report.has_parted = self.term.change(|state| state.has_parted)?;
         report.builds = self.term.rules().builds;
@@ -142,15 +114,10 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         // They are on their way already, so this cannot wait for the other members' reports.
         self.host
             .afford(lacking().map(|(_, keeping)| keeping.bytes).sum())
-            .map_err(|what| term.refuse(what))?;
+            .map_err(|what| term.stop(what))?;
         let mut sources = Vec::new();
         for (id, keeping) in shares().filter(|(_, keeping)| keeping.source == me) {
-            let share = match term.change(|state| state.shares.get(id))? {
-                Some(share) => share,
-                None => term.fetch(id).ok_or_else(|| {
-                    term.stop(format!("the job cannot go back to its checkpoint: {}", super::IS_LOST))
-                })?,
-            };
+            let share = term.until(|state| state.shares.get(id)).await?;
             sources.extend(keeping.lacking.iter().map(|&holder| (holder, id, share.clone())));
         }
         self.send(sources.iter().map(|(to, id, share)| (*to, share.pieces(*id, None).0)).collect()).await?;
@@ -238,32 +205,6 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         Ok(pages)
     }
 
-    async fn weigh(&mut self, report: &mut Report) -> Result<(), Failure> {
-        report.bytes_kept =
-            self.term.change(|state| state.shares.sizes().values().map(|it| it.bytes).sum())?;
-        self.locate(report).await?;
-        (report.room, report.resident_bytes) = (self.host.room(), self.host.resident_bytes());
-        Ok(())
-    }
-
-    /// Fresh memory takes several times longer to get than to fill, so the workers do not stand still for that.
-    fn stock(&mut self, bytes: u64) {
-        self.host.stock(bytes.saturating_sub(self.unchanged_bytes));
-    }
-
-    fn forgo(&mut self) -> Result<(), Failure> {
-        let shares = self.term.change(|state| {
-            state.run.has_forgone = true;
-            // Nobody is to wait for the holders of its shares.
-            state.heritage.iter_mut().for_each(|it| it.manifest.savers.clear());
-            std::mem::take(&mut state.shares)
-        })?;
-        drop((shares, std::mem::take(&mut self.last)));
-        self.host.return_memory();
-        self.host.release_reserve();
-        Ok(())
-    }
-
     async fn locate(&mut self, report: &mut Report) -> Result<(), Failure> {
         let findings = self.host.do_chore(Which::All, Chore::Locate).await?;
         for found in findings {
@@ -303,10 +244,9 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     async fn save(&mut self, deals: Vec<Deal>) -> Result<(), Failure> {
         let (term, place) = (self.term, self.term.place());
         self.read = self.host.read_workers(&self.last)?;
-        let factor = (self.host.room() / ROOM_PER_BATCH).clamp(1, MAX_BATCH_FACTOR) as usize;
-        let (size, mut batches) = (term.rules().job.limits.checkpoint_blocks * factor, Vec::new());
+        let mut batches = Vec::new();
         for (&saver, pages) in &deals[place] {
-            let blocks = Vec::from_iter(pages.blocks());
+            let (blocks, size) = (Vec::from_iter(pages.blocks()), term.rules().job.limits.checkpoint_blocks);
             batches.extend(blocks.chunks(size).enumerate().map(|(turn, it)| (turn, saver, it.to_vec())));
         }
         // The savers take turns, so that several connections are busy.
@@ -337,14 +277,11 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     fn compose(&mut self, report: &mut Report) -> Result<(), Failure> {
-        self.host.stock(0);
         let mut changed = PageMap::default();
         self.deals.drain(..).flat_map(Deal::into_values).for_each(|pages| changed.add(pages.blocks()));
         self.read.extend(self.term.change(|state| state.shares.take_parcels(self.attempt))?);
         self.next = self.last.successor(self.attempt, &changed, std::mem::take(&mut self.read));
         report.bytes_kept = self.next.shares().iter().map(|(_, share)| share.bytes()).sum();
-        let pairs = self.next.shares().iter().zip(self.last.shares());
-        self.unchanged_bytes = pairs.map(|((_, next), (_, last))| next.bytes_shared_with(last)).sum();
         report.bytes_for = self.deliveries().map(|(holder, (_, bytes))| (holder, bytes)).collect();
         (report.workers, report.room) = (self.next.workers().collect(), self.host.room());
         Ok(())

@@ -1,9 +1,8 @@
 //! The logic of `--on-failure restart`, which lives outside the job that it restarts.
 //!
 //! Each machine has a *warden*, a process that outlives failures. The wardens run the job as a series of
-//! [`Incarnation`]s, each an ordinary job with fresh nodes. They agree on the next when one fails (`agreement`, `monitors`, `election`), and
+//! [`Incarnation`]s, each an ordinary job with fresh nodes. They agree on the next when one fails (`agreement`, `election`), and
 //! choose its machines (`selection`, `lapses`), its checkpoint (`succession`), and where each part of that is to be held and run (`custody`).
-//! Machines come and go by a `regrouping`, as `stragglers` do. If a checkpoint is lost, the job's `history` leads back to its start.
 //!
 //! In each incarnation, the first member is the `initiator`. It gives one order at a time to every `member`, itself
 //! included, by `notes`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
@@ -17,24 +16,19 @@ mod agreement;
 mod chores;
 mod custody;
 mod cut;
-mod deferred;
 mod driver;
 mod election;
-mod history;
 mod initiator;
 mod input;
 mod lapses;
 mod local_checkpoint;
 mod member;
-mod monitors;
 mod notes;
 mod past;
-mod regrouping;
 mod rewrite;
 mod selection;
 mod shares;
 mod state;
-mod stragglers;
 mod succession;
 #[cfg(test)]
 mod tests;
@@ -44,27 +38,20 @@ pub use agreement::{Agreement, Beat};
 pub use chores::{Chore, Chores, Findings};
 pub use custody::Keeping;
 pub use cut::{BarrierName, Census, Deal, Masters, Written, barrier_of, doubles_of, note_pass};
-pub use deferred::{Deferred, Position};
 pub use driver::{
-    Driver, Entry, Failure, HAS_DIVERGED, HAS_ENDED, HAS_SEEN_SIGTERM, Host, IS_LOST, IS_TOO_LARGE, Over,
-    Remark, Rules, Which,
+    Driver, Entry, Failure, HAS_ENDED, HAS_SEEN_SIGTERM, Host, IS_TOO_LARGE, Over, Remark, Rules, Which,
 };
-pub use history::History;
 pub use initiator::{conduct, unshown};
 pub use input::{Digest, Input, Rest, Source};
 pub use lapses::beat_gap;
 pub use local_checkpoint::LocalCheckpoint;
 pub use member::serve;
-pub use monitors::Roles;
 pub use notes::{Cost, Heritage, Manifest, Note, Order, Report, Termination};
 pub use past::{Answer, Difference, Look, Past, Question, View};
-pub use regrouping::{Departure, Intent, Regrouping};
 pub use rewrite::Rewrite;
-pub use shares::{Contents, PageSource, Piece, Share, Shares, Size};
+pub use shares::{Contents, Piece, Share, Shares, Size};
 pub use state::{Run, Saved, State};
-pub use stragglers::Usage;
 pub use succession::{CheckpointId, Holding, Incarnation, Peer, ShareId};
 pub use undo::{
-    Attempt, Birth, Draw, Length, Lengths, Lock, OldBytes, Place, Reading, Record, Seen, Traits, UndoLog,
-    Version, Was,
+    Attempt, Birth, Draw, Length, Lengths, Lock, Place, Reading, Record, Seen, Traits, UndoLog, Version, Was,
 };

@@ -24,20 +24,12 @@ pub enum Note {
     Report(Box<Report>),
     /// For the initiator: what workers have written to standard output.
     Output(ByteBuf),
-    /// From the initiator: the name, device and inode of the file in which it shows that, if it is one.
-    OutputFile(Option<(OsString, [u64; 2])>),
-    /// For the initiator: a worker or its child is about to look at that file, so all that has been printed must be there.
-    Reveal,
-    /// It is.
-    Revealed,
     /// Standard input from this offset on, and what follows it.
     Input(usize, ByteBuf, Rest),
     /// Where that comes from.
     InputSource(Source),
     /// For the initiator, which passes it on to all, so that all have one order: what a member is about to change.
     Undo(Peer, CheckpointId, Vec<Record>),
-    /// For the initiator: this machine is short of memory, so optional checkpoints may have to go.
-    Short,
     /// Your `Undo` is kept here.
     Noted,
     /// For a member that does not know the checkpoint from which the incarnation begins.
@@ -48,10 +40,8 @@ pub enum Note {
     Taken,
     /// For the initiator: take a last checkpoint, for this reason.
     Adjourn(Termination),
-    /// For the initiator: go on without this member.
-    Drain(Peer, super::Departure),
-    /// This machine cannot go or come now, for that reason.
-    Refused(Peer, String),
+    /// Your machine is shutting down, and the job is to go on without it.
+    Leave,
 }
 
 /// What a warden knows of a SIGTERM.
@@ -69,10 +59,8 @@ pub enum Termination {
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "lowercase")]
 pub enum Order {
-    /// Learn which checkpoint it is, and find the deferred records that its log may lack.
-    Gather,
-    /// Add these to the log, and see that your folder is not another job's. Change nothing yet.
-    Inspect(Vec<super::Deferred>),
+    /// Learn which checkpoint it is, and see that your folder is not another job's. Change nothing yet.
+    Inspect,
     /// Withdraw the records of these calls, and see that your files can be put back. Change none yet.
     Verify(Vec<Attempt>),
     /// Get what you must hold of the checkpoint, and put your files back.
@@ -83,16 +71,8 @@ pub enum Order {
     Revive,
     /// Let the workers run.
     Go,
-    /// Say where the master copies of pages are, and how much memory checkpoints could have, while the workers run.
+    /// Say where the master copies of pages are, while the workers run.
     Weigh,
-    /// Get memory ready for the next checkpoint, given the bytes of the master copies at each place.
-    Stock(Vec<u64>),
-    /// Log that the program has done this, which cannot be undone, since that attempt.
-    Bar(CheckpointId, String),
-    /// Send the initiator all that your workers have printed.
-    Flush,
-    /// Drop the last checkpoint, and keep no memory free for another.
-    Forgo,
     /// Stop the workers, and take a census.
     Pause,
     /// Have your ranks halt their other threads, which may change files until then.
@@ -113,12 +93,8 @@ pub enum Order {
     Propose(Box<Manifest>),
     /// That checkpoint is whole.
     Commit,
-    /// Every member has taken that commit, so remove the stashes that it has made void.
-    Tidy,
-    /// Remember that this is what ends the incarnation.
-    Part(super::Regrouping),
-    /// Say how your workers have spent the time since you were last asked.
-    Measure,
+    /// Remember that SIGTERM is what ends this incarnation, since some machines are about to leave.
+    Part,
 }
 
 /// A member's answer to an order. It fills in what that order calls for.
@@ -128,22 +104,16 @@ pub struct Report {
     pub obstacle: Option<String>,
     /// As in [`Rules::builds`](super::Rules::builds).
     pub builds: Option<[u8; 32]>,
-    /// How its workers have spent their time.
-    pub usage: super::Usage,
     /// Where its workers stand.
     pub census: Census,
     /// What they may have written since the last checkpoint.
     pub written: PageMap,
     /// Of the pages whose homes are there.
     pub masters: Masters,
-    /// As in [`Host::resident_bytes`](super::Host::resident_bytes).
-    pub resident_bytes: u64,
     /// The bytes of memory that its machine has to spare.
     pub room: u64,
     /// Those of the files that the job has written for which it answers.
     pub files: Lengths,
-    /// What it has gathered.
-    pub deferred: Vec<super::Deferred>,
     /// As in [`State::unmade`](super::State::unmade).
     pub unmade: Vec<Attempt>,
     /// As in [`State::has_parted`](super::State::has_parted).
@@ -175,8 +145,6 @@ pub struct Manifest {
     pub roster: Option<Roster>,
     /// Bytes of standard output that were known to have been shown.
     pub output_offset: u64,
-    /// The warden whose output goes through a filter that may still have some of those.
-    pub filtered_at: Option<Peer>,
     /// The rest of standard output so far. Every member is sent it, so its copies share it.
     pub output: Arc<ByteBuf>,
     /// So many of its last bytes begin a line, and wait for a later checkpoint to finish that.
@@ -246,6 +214,4 @@ pub struct Heritage {
     pub manifest: Manifest,
     /// What has been changed since.
     pub undo: UndoLog,
-    /// What came before.
-    pub history: super::History,
 }

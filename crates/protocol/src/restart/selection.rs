@@ -4,21 +4,19 @@
 //! member that has been the [suspect](Selection::suspect) of two failures in a row, even if all hear it just now. But a
 //! machine with the last copy of a share is kept, or taken back, so that the copies are repaired before it is dropped.
 //!
-//! Why it is safe. Any machines will do that have stopped, once a majority of the members has voted. The rest is only about
+//! Why it is safe. Any machines will do that have stopped and include a majority of the members. The rest is only about
 //! whether the successor will last.
 
-use super::{Departure, Holding, Incarnation, Peer, Roles};
+use super::{Holding, Incarnation, Peer};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A spare that has been left out so often since the checkpoint is taken in only for its shares. The first time may have
 /// been another's fault, and without a limit two bad machines would take turns for ever.
-pub(super) const MAX_DROPS: usize = 2;
+const MAX_DROPS: usize = 2;
 /// Futile restarts after which a member is no longer kept for its shares while another cannot hear it. It is awaited instead.
 const MAX_REPAIRS: u8 = 2;
-/// The most members that are [watched](Incarnation::watched).
-const MAX_WATCHED: usize = 3;
 
 /// A stopped member's part in choosing the successor.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,7 +24,7 @@ pub struct Vote {
     /// What it saw go wrong, if it was not only following others.
     pub cause: Option<String>,
     pub holding: Holding,
-    /// The members whose beats it has missed for the whole failure timeout.
+    /// The members that it has not heard for the whole failure timeout.
     pub silent: Vec<Peer>,
     /// Those that its nodes could not reach, in an incarnation that never formed. Wardens use TCP, and nodes need UDP too.
     pub unreached: Vec<Peer>,
@@ -45,11 +43,6 @@ impl BadLinks {
         self.0.get(&peer).map_or(0, BTreeSet::len)
     }
 
-    /// Whether they part a member from most of the monitors. It may have no other links of which to complain.
-    fn isolate(&self, peer: Peer, roles: &Roles) -> bool {
-        self.0.get(&peer).is_some_and(|ends| roles.is_quorum(|monitor| ends.contains(&monitor)))
-    }
-
     fn separate(&self, peer: Peer, others: &[Candidate]) -> bool {
         self.0.get(&peer).is_some_and(|ends| others.iter().any(|(other, _)| ends.contains(other)))
     }
@@ -58,9 +51,8 @@ impl BadLinks {
 /// What one member knows, once no member can be running any more.
 pub struct Selection<'a> {
     current: &'a Incarnation,
-    roles: &'a Roles,
     timeout: Duration,
-    /// Of the members that most monitors do not find silent.
+    /// Of the members that a majority does not find silent.
     votes: BTreeMap<Peer, &'a Vote>,
     /// What the best informed voter holds.
     latest: &'a Holding,
@@ -70,16 +62,15 @@ pub struct Selection<'a> {
 }
 
 impl<'a> Selection<'a> {
-    /// Nothing, until a majority has voted, and each other member has been silent at most of the monitors.
+    /// Nothing, until a majority has voted, and each other member has been silent at a majority.
     pub fn new(
         current: &'a Incarnation,
-        roles: &'a Roles,
         mut votes: BTreeMap<Peer, &'a Vote>,
         timeout: Duration,
     ) -> Option<Self> {
-        let testimony = |&monitor| Some(votes.get(&monitor)?.silent.iter().map(move |&peer| (peer, monitor)));
-        let accusations = BTreeSet::from_iter(roles.monitors().iter().filter_map(testimony).flatten());
-        let is_expired = |&peer: &Peer| roles.is_quorum(|monitor| accusations.contains(&(peer, monitor)));
+        let mut accusers = BTreeMap::<Peer, usize>::new();
+        votes.values().flat_map(|it| &it.silent).for_each(|&peer| *accusers.entry(peer).or_default() += 1);
+        let is_expired = |peer: &Peer| accusers.get(peer).is_some_and(|&count| current.is_majority(count));
         if !current.is_majority(votes.len())
             || !current.members.iter().all(|it| votes.contains_key(it) || is_expired(it))
         {
@@ -88,7 +79,7 @@ impl<'a> Selection<'a> {
         let latest = votes.values().map(|vote| &vote.holding).max_by_key(|it| (it.era, it.checkpoint))?;
         let cause = votes.values().filter_map(|vote| vote.cause.as_ref()).max();
         votes.retain(|peer, _| !is_expired(peer));
-        Some(Self { current, roles, timeout, votes, latest, cause, drops: current.drops_since(latest) })
+        Some(Self { current, timeout, votes, latest, cause, drops: current.drops_since(latest) })
     }
 
     /// The successor's machines, unless too few members hear each other. Of two spares on one machine, the first counts.
@@ -97,7 +88,7 @@ impl<'a> Selection<'a> {
         let mut machines = self.sound_majority(&voters).or_else(|| {
             // Those that the wardens can hear may as well try again, since the nodes' network may have healed.
             let mut voters = voters.clone();
-            voters.sort_by_key(|&(peer, _)| (cuts.isolate(peer, self.roles), cuts.count(peer)));
+            voters.sort_by_key(|&(peer, _)| cuts.count(peer));
             self.connected_majority(voters, &cuts)
         })?;
         let is_vacant = |peer: Peer, taken: &[Candidate]| taken.iter().all(|it| it.0.machine != peer.machine);
@@ -106,13 +97,9 @@ impl<'a> Selection<'a> {
                 machines.push((peer, has));
             }
         }
-        if machines.iter().any(|&it| self.is_willing(it) && !it.1.intent.is_guest) {
-            machines.retain(|&it| self.is_willing(it));
-        }
         let mut lack = self.lack(&machines);
         for &(peer, has) in voters.iter().chain(spares) {
             let may_repair = self.current.futile < MAX_REPAIRS
-                && !cuts.isolate(peer, self.roles)
                 && self.current.is_majority(voters.len() - cuts.count(peer));
             if is_vacant(peer, &machines) && (may_repair || !cuts.separate(peer, &machines)) && lack.fill(has)
             {
@@ -121,18 +108,6 @@ impl<'a> Selection<'a> {
         }
         machines.sort_by_cached_key(|&(peer, _)| self.current.place_of(peer).unwrap_or(usize::MAX));
         Some(machines)
-    }
-
-    /// Whether a machine may be a member for more than handing its shares over. A refusal reverses what was planned.
-    fn is_willing(&self, (peer, has): Candidate) -> bool {
-        match has.intent.departure {
-            None => !self.current.is_joiner(peer) || self.refusal().is_none(),
-            Some(departure) => departure != Departure::Notice && self.refusal().is_some(),
-        }
-    }
-
-    fn refusal(&self) -> Option<&String> {
-        self.votes.values().find_map(|vote| vote.holding.intent.refusal.as_ref())
     }
 
     /// Whether these machines have all of the checkpoint.
@@ -153,23 +128,7 @@ impl<'a> Selection<'a> {
         let next = self.current.successor(&machines, self.latest, copies);
         // A failure that points to nobody clears no suspect. Only a checkpoint or a new loss does.
         let suspect = self.suspect().or(self.current.suspect.filter(|_| next.futile > 0));
-        let witnesses = self.votes.iter().filter(|(_, vote)| vote.cause.is_some()).map(|(peer, _)| peer);
-        let earlier = self.current.watched.iter().filter(|_| next.futile > 0);
-        let (roles, mut seen) = (Roles::of(&next), BTreeSet::new());
-        let is_new = |&it: &Peer| roles.is_member(it) && !roles.is_monitor(it) && seen.insert(it);
-        let watched = witnesses.chain(earlier).copied().filter(is_new).take(MAX_WATCHED).collect();
-        let planned = self.votes.values().find_map(|vote| vote.holding.intent.regrouping.clone());
-        let regrouping = planned
-            .filter(|it| next.lost.is_none() && next.silent.iter().all(|peer| it.leavers.contains_key(peer)));
-        let refusal = self.refusal().cloned();
-        Incarnation {
-            cause: self.cause.cloned().unwrap_or_default(),
-            regrouping,
-            refusal,
-            suspect,
-            watched,
-            ..next
-        }
+        Incarnation { cause: self.cause.cloned().unwrap_or_default(), suspect, ..next }
     }
 
     /// Members whose wardens and nodes all reach each other, if possible without one that is suspected again.
@@ -203,10 +162,9 @@ impl<'a> Selection<'a> {
         let mut voters = Vec::from_iter(self.votes.iter().map(|(&peer, vote)| (peer, &vote.holding)));
         voters.sort_by_cached_key(|&(peer, _)| {
             let place = self.current.place_of(peer);
-            planted::bug!(ListenerBlamed => return ((false, self.votes[&peer].silent.len()), 0, false, None, place));
+            planted::bug!(ListenerBlamed => return (self.votes[&peer].silent.len(), 0, false, None, place));
             let was_suspect = Some(peer) == self.current.suspect;
-            let trouble = (troubles.isolate(peer, self.roles), troubles.count(peer));
-            (trouble, cuts.count(peer), was_suspect, lapses.get(&peer), place)
+            (troubles.count(peer), cuts.count(peer), was_suspect, lapses.get(&peer), place)
         });
         voters
     }
@@ -282,14 +240,14 @@ mod tests {
     const TIMEOUT: Duration = Duration::from_secs(1);
 
     fn peer(machine: u16) -> Peer {
-        Peer { machine, rack: crate::job::Rack(machine), ..Peer::default() }
+        Peer { machine, ..Peer::default() }
     }
 
     fn first() -> Incarnation {
         Incarnation::first((0..5).map(peer).collect())
     }
 
-    /// The successor after each member has cast a vote that `complain` has filled in. Any two that are not neighbours have a share that no third has.
+    /// The successor after each member has cast a vote that `complain` has filled in. Any two have a share that no third has.
     fn successor(current: &Incarnation, spares: &[u16], complain: impl Fn(u16, &mut Vote)) -> Incarnation {
         let (layout, id, nothing) = (current.layout(2), CheckpointId::default(), Holding::default());
         let vote = |voter: &Peer| {
@@ -302,10 +260,8 @@ mod tests {
             vote
         };
         let votes = Vec::from_iter(current.members.iter().map(vote));
-        let roles = Roles::of(current);
         let selection =
-            Selection::new(current, &roles, current.members.iter().copied().zip(&votes).collect(), TIMEOUT)
-                .unwrap();
+            Selection::new(current, current.members.iter().copied().zip(&votes).collect(), TIMEOUT).unwrap();
         let spares = spares.iter().map(|&machine| (peer(machine), &nothing));
         let spares = Vec::from_iter(spares.filter(|it| current.place_of(it.0).is_none()));
         selection.successor(&selection.machines(&spares).unwrap(), 2)
@@ -332,12 +288,11 @@ mod tests {
 
     #[test]
     fn of_two_machines_that_must_go_the_second_waits_for_the_repair() {
-        let complain =
-            |voter, vote: &mut Vote| vote.silent.extend([2, 4].contains(&voter).then(|| peer(voter - 1)));
+        let complain = |voter, vote: &mut Vote| vote.silent.extend((voter >= 3).then(|| peer(voter - 2)));
         let second = successor(&first(), &[], complain);
         let third = successor(&second, &[], complain);
         assert_eq!((second.silent, second.obstacle), (vec![peer(4)], None));
-        assert_eq!((third.silent, third.obstacle), (vec![peer(2)], None));
+        assert_eq!((third.silent, third.obstacle), (vec![peer(3)], None));
     }
 
     #[test]

@@ -88,21 +88,6 @@ impl<'de> Deserialize<'de> for Contents {
     }
 }
 
-/// Memory that a checkpoint reads.
-pub trait PageSource {
-    /// Copies so many pages, each to a buffer that the checkpoint may keep.
-    fn copy(&mut self, first: Page, count: usize) -> std::io::Result<Vec<Box<PageBytes>>>;
-
-    /// Takes back one that it does not.
-    fn reuse(&mut self, _buffer: Box<PageBytes>) {}
-}
-
-impl<F: FnMut(Page) -> PageBytes> PageSource for F {
-    fn copy(&mut self, first: Page, count: usize) -> std::io::Result<Vec<Box<PageBytes>>> {
-        Ok((first.0..).take(count).map(|page| self(Page(page)).into()).collect())
-    }
-}
-
 /// Those that one warden keeps.
 #[derive(Default)]
 pub struct Shares {
@@ -111,28 +96,25 @@ pub struct Shares {
 }
 
 impl Share {
-    /// Reads a run of pages. One that is as it was in `earlier` is shared with that. A page of zeroes in shared memory is
-    /// left out, since a new job begins with those.
-    pub fn read(
+    /// Reads a run of pages by `fill`, which is given the first of each part. One that is as it was in `earlier` is
+    /// shared with that. A page of zeroes in shared memory is left out, since a new job begins with those.
+    pub fn read<E>(
         &mut self,
         owner: Option<WorkerId>,
         pages: Range<Page>,
-        source: &mut impl PageSource,
+        mut fill: impl FnMut(Page, &mut [PageBytes]) -> Result<(), E>,
         earlier: &LocalCheckpoint,
-    ) -> std::io::Result<()> {
+    ) -> Result<(), E> {
+        let mut buffer = vec![[0; PAGE_SIZE]; READ_PAGES.min((pages.end.0 - pages.start.0) as usize)];
         for first in (pages.start.0..pages.end.0).step_by(READ_PAGES) {
-            let copies = source.copy(Page(first), READ_PAGES.min((pages.end.0 - first) as usize))?;
-            for (key, copy) in (first..).map(|page| (owner, Page(page))).zip(copies) {
-                let known = match earlier.get(key) {
-                    Some(known) if *known.0 == copy => Some(known),
-                    _ if *copy == [0; PAGE_SIZE] => owner.map(|_| &*ZEROES),
-                    _ => {
-                        self.pages.insert(key, Contents(Arc::new(copy)));
-                        continue;
-                    }
+            let buffer = &mut buffer[..READ_PAGES.min((pages.end.0 - first) as usize)];
+            fill(Page(first), buffer)?;
+            for (key, bytes) in (first..).map(|page| (owner, Page(page))).zip(&*buffer) {
+                match earlier.get(key) {
+                    Some(known) if **known.0 == *bytes => self.pages.insert(key, known.clone()),
+                    _ if owner.is_none() && *bytes == [0; PAGE_SIZE] => None,
+                    _ => self.pages.insert(key, Contents::of(bytes).expect("it is a page")),
                 };
-                self.pages.extend(known.map(|it| (key, it.clone())));
-                source.reuse(copy);
             }
         }
         Ok(())
@@ -152,13 +134,6 @@ impl Share {
 
     pub(super) fn bytes(&self) -> u64 {
         self.pages.values().map(|bytes| bytes.stored().len() as u64).sum()
-    }
-
-    pub(super) fn bytes_shared_with(&self, other: &Self) -> u64 {
-        let is_shared = |(key, bytes): &(&Key, &Contents)| {
-            other.pages.get(key).is_some_and(|it| Arc::ptr_eq(&it.0, &bytes.0))
-        };
-        self.pages.iter().filter(is_shared).map(|it| it.1.stored().len() as u64).sum()
     }
 
     /// What makes this share of `base`, for a machine that has that. Gives the bytes in the pieces too.
@@ -191,8 +166,7 @@ impl Shares {
         self.whole.iter().map(|(&id, share)| (id, size(share))).collect()
     }
 
-    /// One that is whole.
-    pub fn get(&self, id: ShareId) -> Option<Arc<Share>> {
+    pub(super) fn get(&self, id: ShareId) -> Option<Arc<Share>> {
         self.whole.get(&id).cloned()
     }
 

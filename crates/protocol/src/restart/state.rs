@@ -4,22 +4,13 @@
 //! over. From then on it takes no note of that incarnation, and neither its initiator nor its member gets to change anything.
 
 use super::{Agreement, Heritage, Holding, Incarnation, Input, Manifest, Note, Order, Peer, Report};
-use super::{Attempt, Birth, CheckpointId, Position, Record, ShareId, Shares, Termination};
-use super::{Departure, Intent, Regrouping};
+use super::{Attempt, Birth, CheckpointId, Record, ShareId, Shares, Termination};
 use crate::job::{Ending, Job};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
 
 const IS_SHUTTING_DOWN: &str = "one machine has had SIGTERM and the others have not, so it leaves the job";
-const IS_DRAINED: &str = "this machine has been drained, and the job goes on without it";
-
-/// The most output that waits for its reader, where none waits for a checkpoint.
-const MAX_FLOWING_OUTPUT: usize = 4 << 20;
-
-/// The most output that checkpoints carry for a job without a head. With more, it waits for one.
-const MAX_DETACHED_OUTPUT: usize = 16 << 20;
 
 /// One warden's.
 pub struct State {
@@ -28,8 +19,6 @@ pub struct State {
     pub agreement: Agreement,
     /// Absent until a member that knows the incarnation's checkpoint has sent it.
     pub heritage: Option<Heritage>,
-    /// This machine's, unless it is emulated.
-    cores: Option<NonZeroU16>,
     /// For as long as the heritage is the one that was read from disk.
     disk: Option<Disk>,
     /// What it has read from its disk, while it waits for a heritage with a longer undo log.
@@ -39,8 +28,6 @@ pub struct State {
     pub(super) kept: BTreeSet<ShareId>,
     /// The reader of the job's output has gone since SIGTERM came, so the rest is kept for the job that resumes.
     pub is_output_cut: bool,
-    /// The job has no head, until another attaches.
-    pub is_detached: bool,
     /// The job's standard input.
     pub input: Input,
     /// The calls of this machine's workers that are known to have changed nothing, though the log may have their records.
@@ -48,10 +35,6 @@ pub struct State {
     pub unmade: BTreeSet<Attempt>,
     /// Machines have left in good order, and no worker has been started since.
     pub has_parted: bool,
-    /// What its next vote or offer is to say of planned changes.
-    pub(super) intent: Intent,
-    /// For its next vote: the bytes of the shares that it has seen in the folders of `--data`, by incarnation, attempt and number.
-    pub stored: BTreeMap<(u32, u32, usize), u64>,
     /// What lasts for one incarnation.
     pub run: Run,
 }
@@ -80,9 +63,8 @@ pub struct Run {
     pub uncopied: Vec<(Birth, u64)>,
     /// A [`Record::ManyReadings`] has come since the last attempt at a checkpoint.
     pub(super) has_many_readings: bool,
-    /// The answers that this member's [`Note::Undo`]s have yet to get, and how many such notes it has taken from all.
-    pub(super) unnoted: usize,
-    undo_notes: u64,
+    /// How many members have kept this one's last [`Note::Undo`].
+    pub(super) noted: usize,
     pub(super) pieces_on_their_way: usize,
     is_over: bool,
     /// What this machine saw go wrong.
@@ -93,30 +75,8 @@ pub struct Run {
     /// At the initiator: the answers to its last order, by the member's place, and the output that it holds back.
     pub(super) reports: BTreeMap<usize, Report>,
     pub(super) output: Vec<u8>,
-    /// Where that begins in the job's output, once the incarnation is sure to run.
-    pub(super) output_offset: Option<u64>,
-    /// At the initiator: until the next commit, that is shown as it comes.
-    pub(super) does_output_flow: bool,
-    /// As in [`Note::OutputFile`], once that has come.
-    pub output_file: Option<Option<(std::ffi::OsString, [u64; 2])>>,
-    /// At the initiator: the senders of the [`Note::Reveal`]s that it has yet to answer.
-    pub(super) onlookers: Vec<Peer>,
-    /// How many of those this member has sent, and how many have been answered.
-    reveals: (u64, u64),
-    /// At the initiator: the program waits for input that may come only in answer to the output that is held.
-    pub is_in_dialogue: bool,
-    /// An [`Order::Bar`] has been obeyed since the last commit.
-    pub(super) is_barred: bool,
-    /// The job takes no more checkpoints.
-    pub has_forgone: bool,
-    /// At the initiator: a [`Note::Short`] has come.
-    pub(super) is_short: bool,
     /// At the initiator: the members that have asked for a last checkpoint, each with its latest reason.
     pub(super) terminations: BTreeMap<Peer, Termination>,
-    /// At the initiator: the members that are to go.
-    pub(super) leavers: BTreeMap<Peer, Departure>,
-    /// The machines that could not go or come since the last commit, and why.
-    pub refusals: BTreeMap<Peer, String>,
     /// At the initiator: no more changes to files are logged, and so none is made.
     pub(super) is_log_closed: bool,
     /// The last admitted record of something that cannot be undone, which may still be on its way to the disk.
@@ -125,21 +85,6 @@ pub struct Run {
 }
 
 impl Run {
-    /// At the initiator: the output that waits for a checkpoint, and its offset in the job's.
-    pub fn held_output(&self) -> Option<(u64, &[u8])> {
-        Some((self.output_offset?, &self.output))
-    }
-
-    /// Whether so much output waits for its reader alone that the program must wait too.
-    pub fn is_output_backed_up(&self) -> bool {
-        self.does_output_flow && self.output.len() > MAX_FLOWING_OUTPUT
-    }
-
-    pub(super) fn take_output(&mut self, count: usize) -> impl Iterator<Item = u8> {
-        self.output_offset = self.output_offset.map(|it| it + count as u64);
-        self.output.drain(..count)
-    }
-
     pub(super) fn is_adjourning(&self) -> bool {
         !self.terminations.is_empty()
     }
@@ -170,7 +115,6 @@ impl State {
             me,
             agreement,
             heritage,
-            cores: job.dealing.cores_of(crate::Machine(me.machine.min(job.machines - 1))),
             disk,
             reserve,
             shares,
@@ -179,10 +123,7 @@ impl State {
             unmade,
             run,
             is_output_cut: false,
-            is_detached: false,
             has_parted: false,
-            intent: Intent::default(),
-            stored: BTreeMap::new(),
         };
         saved.into_iter().for_each(|saved| state.adopt(saved));
         state
@@ -208,11 +149,6 @@ impl State {
         self.run.incarnation.as_ref().map(|it| it.number)
     }
 
-    /// Whether the job goes on although so many bytes of output that are due have not been shown. They stay in its checkpoints.
-    pub fn defers_output(&self, bytes: usize) -> bool {
-        self.is_output_cut || self.is_detached && bytes <= MAX_DETACHED_OUTPUT
-    }
-
     /// Whether it still works for an incarnation.
     pub fn works_for(&self, incarnation: &Incarnation) -> bool {
         self.number() == Some(incarnation.number) && !self.run.is_over
@@ -223,80 +159,11 @@ impl State {
     pub fn follow(&mut self, now: Duration) -> bool {
         let new = self.agreement.current().filter(|current| Some(current.number) != self.number()).cloned();
         let is_new = new.map(|incarnation| self.enter(incarnation)).is_some();
-        self.leave_if_done();
         self.run.is_over |= self.agreement.must_stop(now) || self.agreement.ending().is_some();
         is_new
     }
 
-    fn is_spare(&self) -> bool {
-        self.run.incarnation.as_ref().is_some_and(|it| it.place_of(self.me).is_none())
-    }
-
-    fn leave_if_done(&mut self) {
-        let reason = match self.intent.departure {
-            Some(Departure::Drain) => IS_DRAINED,
-            Some(Departure::Notice) => IS_SHUTTING_DOWN,
-            Some(Departure::Straggler) | None => return,
-        };
-        let is_running = self.agreement.is_running();
-        planted::bug!(LeftBeforeRepair => let is_running = true);
-        if is_running && self.is_spare() {
-            self.agreement.give_up(Ending { status: 0, reason: Some(reason.into()) });
-        }
-    }
-
-    /// Why this machine is to be no member, if it is not to be.
-    pub fn departure(&self) -> Option<Departure> {
-        self.intent.departure
-    }
-
-    /// Has a warden that has just started be one of the [guests](Incarnation::guests), if the job has begun without it.
-    pub fn come_as_guest(&mut self) {
-        self.intent.is_guest = true;
-    }
-
-    /// Whether it is one, or may yet be.
-    pub fn is_guest(&self) -> bool {
-        self.intent.is_guest
-    }
-
-    /// Has a spare leave, or with nothing, ask to be taken in. It does nothing to a member.
-    pub fn redirect_spare(&mut self, departure: Option<Departure>) {
-        if self.is_spare() {
-            self.intent.departure = departure;
-            self.offer();
-        }
-    }
-
-    fn offer(&mut self) {
-        let (shares, intent) = (self.shares.sizes(), self.intent.clone());
-        self.agreement.offer(Holding { shares, cores: self.cores, intent, ..Holding::default() });
-    }
-
-    /// Obeys [`Order::Part`].
-    pub(super) fn part(&mut self, regrouping: Regrouping) {
-        self.has_parted |= regrouping.leavers.values().any(|&it| it == Departure::Notice);
-        self.intent.departure = regrouping.leavers.get(&self.me).copied();
-        self.intent.regrouping = Some(regrouping);
-    }
-
     fn enter(&mut self, incarnation: Incarnation) {
-        if let Some(why) = incarnation
-            .refusal
-            .clone()
-            .filter(|_| self.run.incarnation.iter().any(|it| it.is_joiner(self.me)))
-        {
-            self.agreement.give_up(Ending::failed(why));
-        }
-        // One that is a member after a failure or a refusal stays, until it is asked to leave again.
-        let stays = incarnation.regrouping.is_none() && incarnation.place_of(self.me).is_some();
-        // A spare is taken in only after its offer, so a member of the first incarnation that it hears of began the job.
-        let is_founder = self.run.incarnation.is_none() && incarnation.place_of(self.me).is_some();
-        self.intent = Intent {
-            departure: self.intent.departure.filter(|_| !stays),
-            is_guest: self.intent.is_guest && !is_founder,
-            ..Intent::default()
-        };
         let checkpoint = incarnation.place_of(self.me).map(|_| incarnation.checkpoint);
         // A job that resumes begins as one that fails at once, and so chooses among what its machines have read.
         let is_resuming = self.disk.is_some() && incarnation.number == 0;
@@ -304,11 +171,8 @@ impl State {
             let is_heir = incarnation.heirs.contains(&self.me);
             let reserve = self.reserve.take();
             self.heritage = self.heritage.take().or(reserve);
-            if is_heir && self.run.proposal.as_ref().map(|it| it.id) == incarnation.lost.or(checkpoint) {
+            if is_heir && self.run.proposal.as_ref().map(|it| it.id) == checkpoint {
                 self.commit();
-            }
-            if is_heir && incarnation.lost.is_some() {
-                self.heritage.as_mut().expect("an heir has it").rewind();
             }
             self.disk = None;
             let given_up = if is_heir { None } else { self.heritage.take() };
@@ -317,7 +181,7 @@ impl State {
         }
         if checkpoint.is_none() {
             planted::bug!(SpareForgetsShares => self.shares = Shares::default());
-            self.offer();
+            self.agreement.offer(Holding { shares: self.shares.sizes(), ..Holding::default() });
         }
         let is_over = is_resuming || checkpoint.is_none();
         self.run = Run { incarnation: Some(Arc::new(incarnation)), is_over, ..Run::default() };
@@ -327,43 +191,17 @@ impl State {
     pub fn commit(&mut self) -> &Heritage {
         let heritage = self.heritage.as_mut().expect("it has been recovered");
         heritage.manifest = self.run.proposal.take().expect("one has been proposed");
-        heritage.history.extend(&heritage.manifest, &heritage.undo);
-        self.run.refusals.clear();
         heritage.undo.forget_before(heritage.manifest.resumes_from());
-        (self.run.is_barred, self.run.does_output_flow) = (false, false);
         self.kept.retain(|id| id.0 == heritage.manifest.id);
         self.shares.keep_only(heritage.manifest.id);
         heritage
     }
 
-    /// Asks for all output to be shown now, and gives a test of whether it has been.
-    pub fn reveal_output(&mut self) -> impl Fn(&Self) -> bool + use<> {
-        self.post(self.run.incarnation.as_ref().expect("it works for one").members[0], Note::Reveal);
-        self.run.reveals.0 += 1;
-        let number = self.run.reveals.0;
-        move |state| state.run.reveals.1 >= number
-    }
-
-    /// Obeys [`Order::Bar`].
-    pub(super) fn bar(&mut self, interval: CheckpointId, what: String) {
-        let heritage = self.heritage.as_mut().expect("it has been recovered");
-        heritage.undo.add(interval, vec![Record::Irreversible(what)]);
-        self.run.is_barred = true;
-    }
-
     /// Ends its part in an incarnation, if it still works for that, so that another is chosen.
     pub fn fail(&mut self, number: u32, cause: String) {
         if self.number() == Some(number) && !self.run.is_over {
-            if !self.agreement.is_running() && self.run.incarnation.iter().any(|it| it.is_joiner(self.me)) {
-                self.intent.refusal.get_or_insert_with(|| cause.clone());
-            }
             (self.run.is_over, self.run.cause) = (true, Some(cause));
         }
-    }
-
-    fn stored_of(&self, id: CheckpointId) -> impl Iterator<Item = (ShareId, u64)> {
-        let range = (id.incarnation, id.attempt, 0)..(id.incarnation, id.attempt, usize::MAX);
-        self.stored.range(range).map(move |(&(.., number), &bytes)| ((id, number), bytes))
     }
 
     /// Says that nothing of an incarnation runs on this machine any more, which leaves it `room` for so many bytes.
@@ -384,15 +222,6 @@ impl State {
                 },
                 shares: self.shares.sizes(),
                 room: Some(room),
-                intent: self.intent.clone(),
-                stored: manifest
-                    .into_iter()
-                    .chain(&self.run.proposal)
-                    .filter(|_| !is_from_disk)
-                    .flat_map(|it| self.stored_of(it.id))
-                    .collect(),
-                can_rewind: !is_from_disk && heritage.is_some_and(Heritage::can_rewind),
-                cores: self.cores,
             };
             // Only now, since a disk that comes too late to vote may be another job's.
             self.agreement.note_shown(self.disk.as_ref().map_or(0, |disk| disk.shown));
@@ -408,23 +237,6 @@ impl State {
             }
         }
         !self.run.is_log_closed
-    }
-
-    /// How far its undo log has come.
-    pub fn position(&self) -> Position {
-        Position { incarnation: self.number().unwrap_or(0), notes: self.run.undo_notes }
-    }
-
-    fn add_to_log(&mut self, interval: CheckpointId, records: Vec<Record>) {
-        self.run.undo_notes += 1;
-        let position = self.position();
-        let heritage = self.heritage.as_mut().expect("workers run only when all have it");
-        for record in records {
-            match record {
-                Record::Deferred(deferred) => heritage.add_deferred(*deferred),
-                record => heritage.undo.push(interval, record, position),
-            }
-        }
     }
 
     /// Has a note sent to a member, which may be this one.
@@ -444,7 +256,7 @@ impl State {
             Note::Order(order) => {
                 match order {
                     Order::Pause | Order::Finish => self.run.is_output_wanted = true,
-                    Order::Commit | Order::Abandon => self.run.is_output_wanted = false,
+                    Order::Commit => self.run.is_output_wanted = false,
                     _ => {}
                 }
                 self.run.orders.push_back(order)
@@ -466,17 +278,15 @@ impl State {
                         self.run.uncopied.push((birth, length));
                     }
                 }
-                self.add_to_log(interval, records);
+                let heritage = self.heritage.as_mut().expect("workers run only when all have it");
+                heritage.undo.add(interval, records);
                 self.post(origin, Note::Noted);
             }
             Note::Adjourn(termination) => _ = self.run.terminations.insert(from, termination),
-            Note::Drain(peer, departure) => _ = self.run.leavers.insert(peer, departure),
-            Note::Refused(peer, why) => _ = self.run.refusals.insert(peer, why),
-            Note::OutputFile(file) => self.run.output_file = Some(file),
-            Note::Reveal => self.run.onlookers.push(from),
-            Note::Revealed => self.run.reveals.1 += 1,
-            Note::Short => self.run.is_short = true,
-            Note::Noted => self.run.unnoted -= 1,
+            Note::Leave => {
+                self.agreement.give_up(Ending { status: 0, reason: Some(IS_SHUTTING_DOWN.into()) })
+            }
+            Note::Noted => self.run.noted += 1,
             Note::Heritage(heritage) => _ = self.heritage.get_or_insert(*heritage),
             Note::Piece(piece) => {
                 self.shares.take(piece);

@@ -1,31 +1,23 @@
 //! What an incarnation is, and what the next should be, given what its machines hold.
 
-use super::custody::{self, Deputies, Keeping};
-use super::{IS_LOST, Intent, Manifest, Regrouping, Size};
+use super::custody::{self, Keeping};
+use super::{Manifest, Size};
 use crate::WorkerId;
-use crate::job::{Job, Mode, Rack, Racks};
-use crate::types::racks::add_copies;
+use crate::job::{Job, Mode};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::iter::repeat_n;
-use std::num::NonZeroU16;
 
 /// Restarts in a row that may go back to one checkpoint although no machine was lost that had not been before.
 const MAX_FUTILE: u8 = 10;
 /// So many of those are kept for when a bad link has steadied.
 const LAST_TRIES: u8 = 3;
 
-/// Why a job stops that has no machine for its workers.
-const ONLY_GUESTS: &str =
-    "every machine that is left has come back without --rejoin, and so may not run the program";
-
 /// One run of one machine's warden. It remembers nothing of any other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Peer {
     /// Its place in the host list.
     pub machine: u16,
-    /// The rack of that machine.
-    pub rack: Rack,
     /// Differs for each start.
     pub boot: u64,
     /// The same for wardens that see the same local disks.
@@ -65,14 +57,6 @@ pub struct Holding {
     pub shares: BTreeMap<ShareId, Size>,
     /// The bytes of memory that its machine has to spare beside those, if that is known.
     pub room: Option<u64>,
-    /// Its machine's cores, unless that is emulated.
-    pub cores: Option<NonZeroU16>,
-    /// The shares that it could read from the folders of `--data`, with their bytes.
-    pub stored: BTreeMap<ShareId, u64>,
-    /// Whether it knows all that the job has done since its start.
-    pub can_rewind: bool,
-    /// What it knows of planned changes.
-    pub intent: Intent,
 }
 
 impl Holding {
@@ -92,22 +76,12 @@ pub struct Incarnation {
     pub number: u32,
     /// The first runs `main`, and leads the checkpoints.
     pub members: Vec<Peer>,
-    /// So many of the last have come back by a command that may be meant for another job. They vote and hold copies, but run no worker.
-    pub guests: u16,
-    /// The cores of those that have voted, and are not emulated.
-    pub(super) cores: BTreeMap<Peer, NonZeroU16>,
     /// The warden that led the first incarnation, which names the job.
     pub founder: Peer,
     /// Names the job and all that resume it.
     pub origin: u64,
     /// Where it begins.
     pub checkpoint: CheckpointId,
-    /// The checkpoint for whose loss that is the job's start.
-    pub lost: Option<CheckpointId>,
-    /// The change for which the one before was ended, unless something failed too.
-    pub regrouping: Option<Regrouping>,
-    /// Why the one before could not make such a change.
-    pub refusal: Option<String>,
     /// The members that know that checkpoint. The first tells the others.
     pub heirs: Vec<Peer>,
     /// Those whose disks have it with a shorter undo log. They keep that until they are told, in case the heirs are lost first.
@@ -120,8 +94,6 @@ pub struct Incarnation {
     pub(super) drops: BTreeMap<Peer, usize>,
     /// The member whose links last seemed to be at fault.
     pub(super) suspect: Option<Peer>,
-    /// Members that saw that one fail. All exchange beats with them, which shows whether one of their links is the cause.
-    pub(super) watched: Vec<Peer>,
     /// What else went wrong in that one.
     pub cause: String,
     /// Why the job cannot go on after all.
@@ -143,15 +115,7 @@ impl Incarnation {
             Mode::Ranks(_) if !self.shares.is_empty() => Mode::Ranks(0),
             mode => mode,
         };
-        let racks = Racks::named(self.members.iter().map(|member| member.rack));
-        Job {
-            machines: self.members.len() as u16,
-            guests: self.guests,
-            racks,
-            copies: 1,
-            mode,
-            ..whole.clone()
-        }
+        Job { machines: self.members.len() as u16, copies: 1, mode, ..whole.clone() }
     }
 
     /// The member that is to run a worker. One that the checkpoint does not have is dealt by its number, unless its creator
@@ -160,27 +124,15 @@ impl Incarnation {
         if let Some(&share) = manifest.workers.get(&worker) {
             return self.shares.get(share).map(|it| it.runner);
         }
-        let cores: Option<Vec<_>> = self.members.iter().map(|it| self.cores.get(it).copied()).collect();
-        let job = Job { dealing: whole.dealing.with_cores(cores.unwrap_or_default()), ..self.job(whole) };
+        let job = self.job(whole);
         let machine = job.machine_of(job.slot_of_place(job.place_of(worker)));
         let is_first = job.mode != Mode::Threads || worker == WorkerId(0);
-        (is_first || self.has_lost() || self.regrouping.is_some())
-            .then(|| self.members[usize::from(machine.0)])
+        (is_first || self.has_lost()).then(|| self.members[usize::from(machine.0)])
     }
 
     /// The name of one of its attempts at a checkpoint. Its beginning counts as attempt 0.
     pub fn attempt(&self, attempt: u32) -> CheckpointId {
         CheckpointId { incarnation: self.number, attempt, founder: self.founder.boot }
-    }
-
-    /// Whether it was planned in order to take this machine in.
-    pub(super) fn is_joiner(&self, peer: Peer) -> bool {
-        self.regrouping.as_ref().is_some_and(|it| it.joiners.contains(&peer))
-    }
-
-    /// The members that may run workers.
-    pub fn runners(&self) -> &[Peer] {
-        &self.members[..self.members.len() - usize::from(self.guests)]
     }
 
     /// A member's place.
@@ -207,17 +159,17 @@ impl Incarnation {
     ///
     /// The shares that it begins from go on, where they are. A member that runs none of those gets new ones.
     pub fn layout(&self, copies: usize) -> Vec<Vec<Peer>> {
-        let (runners, deputies) =
-            (BTreeSet::from_iter(self.shares.iter().map(|it| it.runner)), Deputies::among(&self.members));
-        let idle = self.members.iter().filter(|member| !runners.contains(member));
+        let idle = self.members.iter().filter(|&&member| self.shares.iter().all(|it| it.runner != member));
         let new =
             idle.flat_map(|&member| repeat_n((member, &[][..]), custody::shares_each(self.members.len())));
         let shares = self.shares.iter().map(|it| (it.runner, &it.holders[..])).chain(new);
         let holders = |(index, (runner, old)): (usize, (Peer, &[Peer]))| {
             let mut holders = vec![runner];
-            add_copies(&mut holders, copies, old.iter().copied().chain(deputies.of(runner, index)), |it| {
-                it.rack
-            });
+            for peer in old.iter().copied().chain(custody::deputies(&self.members, runner, index)) {
+                if holders.len() < copies && !holders.contains(&peer) {
+                    holders.push(peer);
+                }
+            }
             holders
         };
         shares.enumerate().map(holders).collect()
@@ -245,7 +197,6 @@ impl Incarnation {
         let origin = self.common_origin(machines);
         let mut next = Self {
             number: latest.era.max(self.number + 1),
-            cores: machines.iter().filter_map(|(peer, has)| Some((*peer, has.cores?))).collect(),
             founder: self.founder,
             origin: origin.clone().unwrap_or_default(),
             checkpoint,
@@ -263,19 +214,10 @@ impl Incarnation {
                 next.obstacle = Some("no machine has one".into())
             }
             (false, Some(shares)) => (next.heirs, next.reserves, next.shares) = (heirs, reserves, shares),
-            (false, None) if knowing().all(|(_, has)| has.can_rewind) && latest.can_rewind => {
-                (next.heirs, next.lost) = (heirs, Some(std::mem::take(&mut next.checkpoint)));
-            }
-            _ => next.obstacle = Some(IS_LOST.into()),
+            _ => next.obstacle = Some("every copy of a part of it is lost or damaged".into()),
         }
         let mains = next.shares.first().map(|share| share.runner);
-        let guests = BTreeSet::from_iter(machines.iter().filter(|it| it.1.intent.is_guest).map(|it| it.0));
-        next.members.sort_by_key(|member| (guests.contains(member), Some(*member) != mains));
-        if guests.len() < machines.len() {
-            next.guests = guests.len() as u16;
-        } else {
-            next.obstacle.get_or_insert(ONLY_GUESTS.into());
-        }
+        next.members.sort_by_key(|&member| Some(member) != mains);
         next
     }
 
@@ -301,24 +243,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn guests_are_dealt_no_place_and_cannot_go_on_alone() {
-        let peers = [0, 1, 2].map(|machine| Peer { machine, ..Peer::default() });
-        let latest = Holding { checkpoint: Some(CheckpointId::default()), ..Holding::default() };
-        let successor = |guests: [bool; 3]| {
-            let holding =
-                |is_guest| Holding { intent: Intent { is_guest, ..Intent::default() }, ..latest.clone() };
-            let machines = Vec::from_iter(peers.into_iter().zip(guests.map(holding)));
-            Incarnation::first(peers.into()).successor(&machines, &latest, 2)
-        };
-        let next = successor([true, false, true]);
-        assert_eq!((next.runners(), &next.obstacle), (&peers[1..2], &None));
-        assert_eq!(next.job(&crate::testing::job(3, 1, 2)).places(), 1);
-        assert_eq!(successor([true; 3]).obstacle.as_deref(), Some(ONLY_GUESTS));
-    }
-
-    #[test]
     fn a_disk_that_lacks_the_end_of_the_undo_log_is_no_heir() {
-        let peers = [0, 1, 2].map(|machine| Peer { machine, ..Peer::default() });
+        let peers = [0, 1, 2].map(|machine| Peer { machine, boot: 0, disks: 0 });
         let checkpoint = Some(CheckpointId { attempt: 1, ..CheckpointId::default() });
         let holding = |records| Holding { checkpoint, era: 1, records, ..Holding::default() };
         let machines = Vec::from_iter(peers.into_iter().zip([2, 5, 5].map(holding)));

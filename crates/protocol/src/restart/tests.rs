@@ -41,12 +41,7 @@ struct World {
 
 impl World {
     fn boot(&mut self, machine: usize) {
-        let me = Peer {
-            machine: machine as u16,
-            rack: crate::job::Rack(machine as u16),
-            boot: self.dice.u64(..),
-            disks: 0,
-        };
+        let me = Peer { machine: machine as u16, boot: self.dice.u64(..), disks: 0 };
         let agreement = Agreement::new(me, self.wardens.len() as u16, COPIES, TIMEOUT);
         let holding = Holding { checkpoint: Some(CheckpointId::default()), ..Holding::default() };
         let (born, wakes) = (self.now, self.now);
@@ -75,12 +70,14 @@ impl World {
                 warden.agreement.handle_beat(beat, self.now - warden.born);
             }
         }
+        let count = self.wardens.len();
         for (from, warden) in self.wardens.iter_mut().enumerate() {
             let Some(warden) = warden.as_mut().filter(|it| it.wakes <= self.now) else { continue };
             warden.follow(self.now);
-            while let Some((to, beat)) = warden.agreement.poll_beat(self.now - warden.born) {
-                let (to, delay) = (usize::from(to), self.dice.u32(0..4));
-                if self.cuts.get(&(from, to)) < Some(&self.now) && self.dice.u8(..100) >= loss {
+            for to in (0..count).filter(|&to| to != from && self.cuts.get(&(from, to)) < Some(&self.now)) {
+                let (beat, delay) =
+                    (warden.agreement.beat_for(to as u16, self.now - warden.born), self.dice.u32(0..4));
+                if self.dice.u8(..100) >= loss {
                     self.flying.push((self.now + STEP * delay, to, beat));
                 }
             }
@@ -171,10 +168,7 @@ impl World {
         let living = |of: &Incarnation| {
             Vec::from_iter(self.wardens.iter().flatten().filter(|it| of.place_of(it.me).is_some()))
         };
-        let has_majority = |of: &Incarnation| {
-            of.is_majority(living(of).len())
-                && Roles::of(of).is_quorum(|peer| living(of).iter().any(|it| it.me == peer))
-        };
+        let has_majority = |of: &Incarnation| 2 * living(of).len() > of.members.len();
         let latest = self.chosen.values().next_back().expect("the job was formed");
         let known =
             self.wardens.iter().flatten().filter_map(|it| it.agreement.current()).max_by_key(|it| it.number);
@@ -203,7 +197,7 @@ impl Warden {
     }
 
     fn follow(&mut self, now: Duration) {
-        self.agreement.handle_tick(now - self.born);
+        self.agreement.advance(now - self.born);
         if let Some(current) = self.agreement.current().filter(|it| Some(it.number) != self.number) {
             (self.number, self.is_running) = (Some(current.number), current.place_of(self.me).is_some());
             self.holding.checkpoint.take_if(|it| *it != current.checkpoint || !self.is_running);
@@ -220,7 +214,7 @@ impl Warden {
 
 fn run(seed: u64) {
     let mut dice = Rng::with_seed(seed);
-    let (count, loss) = (dice.usize(3..=13), dice.u8(..30));
+    let (count, loss) = (dice.usize(3..=7), dice.u8(..30));
     let mut world = World { dice, wardens: (0..count).map(|_| None).collect(), ..World::default() };
     (0..count).for_each(|machine| world.boot(machine));
     (0..30).for_each(|_| world.step(0));

@@ -6,14 +6,13 @@
 //! But another program may change a name between the record and the call, as when two jobs claim one task. Going back must not
 //! undo that, so the records of an [`Attempt`] are withdrawn if its call has failed or was never made.
 
-use super::{CheckpointId, Deferred, Look, Position, Question};
+use super::{CheckpointId, Look, Question};
 use crate::WorkerId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
-use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -167,39 +166,13 @@ pub struct Draw {
     pub has_ended: bool,
 }
 
-/// Bytes that lay in a file.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum OldBytes {
-    /// The log has them.
-    Kept(Arc<ByteBuf>),
-    /// They lie in a file of their warden's, on the same file system.
-    Stashed {
-        /// Its name.
-        stash: OsString,
-        /// Where.
-        range: Range<u64>,
-        /// Their CRC-32.
-        checksum: u32,
-    },
-}
-
-impl OldBytes {
-    /// How many they are.
-    pub fn length(&self) -> u64 {
-        match self {
-            Self::Kept(bytes) => bytes.len() as u64,
-            Self::Stashed { range, .. } => range.end - range.start,
-        }
-    }
-}
-
 /// One entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
     /// What lay under a name.
     Name(Place, Was),
     /// What lay in a file, from this offset on, and that file's inode.
-    Bytes(Place, u64, OldBytes, u64),
+    Bytes(Place, u64, Arc<ByteBuf>, u64),
     /// The job may make this file as long as it likes. Otherwise it adds no more than is [`Self::Appended`].
     Grown(Place),
     /// One machine's account of what it appends to a file, by which another program's bytes are told from the job's.
@@ -257,7 +230,7 @@ pub enum Record {
     /// A worker had this lock as the interval began, and takes it again if the job goes back to there.
     Held(Lock),
     /// A threads program has asked for its process id. This outlasts every checkpoint.
-    KnowsId(i32),
+    KnowsId,
     /// Its `main` has been brought back with this one.
     NewId(i32),
     /// The offset of a descriptor that the job's command was given, by its number.
@@ -294,21 +267,15 @@ pub enum Record {
     Withdrawn(Attempt),
     /// That call is to make this with a mark, by which it can be told from another program's.
     Claim(Attempt, Place),
-    /// That call has succeeded. A mark is taken off only now.
+    /// It has, and is about to take the mark off.
     Won(Attempt),
     /// A worker's working directory had this name and this inode.
     Workplace(OsString, u64, Seen),
-    /// That call is to remove or rename this, which the job may not have made, and for which another program may be racing.
-    Taking(Attempt, Place, Birth),
-    /// This directory may have [`Deferred`] records that the log lacks.
-    Deferring(OsString),
-    /// Those of one change. The log takes them out, and keeps the empty wrapping to know that it has.
-    Deferred(Box<Deferred>),
 }
 
-/// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows, and its position.
+/// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct UndoLog(pub(super) Vec<(CheckpointId, Record, Position)>);
+pub struct UndoLog(Vec<(CheckpointId, Record)>);
 
 impl Place {
     /// Its name.
@@ -334,16 +301,14 @@ impl Record {
             Self::Link(..) | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
             Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
-            Self::Deferring(_) | Self::Deferred(_) => None,
             Self::Tentative(_, record) => record.place(),
-            Self::KnowsId(_) | Self::NewId(_) | Self::Claim(..) | Self::Taking(..) | Self::Won(_) => None,
+            Self::KnowsId | Self::NewId(_) | Self::Claim(..) | Self::Won(_) => None,
             Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
         }
     }
 
-    /// Itself, or what it wraps if it is [tentative](Self::Tentative).
-    pub fn unwrapped(&self) -> &Self {
+    pub(super) fn unwrapped(&self) -> &Self {
         if let Self::Tentative(_, record) = self { record } else { self }
     }
 }
@@ -351,51 +316,27 @@ impl Record {
 impl UndoLog {
     /// Adds the records of changes that follow an attempt at a checkpoint.
     pub fn add(&mut self, interval: CheckpointId, records: Vec<Record>) {
-        let position = self.0.last().map(|it| it.2).unwrap_or_default();
-        records.into_iter().for_each(|record| self.push(interval, record, position));
-    }
-
-    pub(super) fn push(&mut self, interval: CheckpointId, record: Record, position: Position) {
-        if let Record::Withdrawn(attempt) = record {
-            self.withdraw(attempt);
+        for record in records {
+            if let Record::Withdrawn(attempt) = record {
+                self.withdraw(attempt);
+            }
+            self.0.push((interval, record));
         }
-        self.0.push((interval, record, position));
     }
 
     pub(super) fn withdraw(&mut self, attempt: Attempt) {
-        for (_, record, _) in &mut self.0 {
+        for (_, record) in &mut self.0 {
             if matches!(record, Record::Tentative(its, _) if *its == attempt) {
                 *record = Record::Withdrawn(attempt);
             }
         }
     }
 
-    /// The [outstanding](Self::outstanding) records that precede a checkpoint, with their intervals.
-    pub(super) fn outstanding_before(
-        &self,
-        checkpoint: CheckpointId,
-    ) -> impl Iterator<Item = (CheckpointId, &Record)> {
-        let outstanding = &self.0[self.0.len() - self.outstanding().count()..];
-        outstanding.iter().filter(move |it| it.0 < checkpoint).map(|it| (it.0, &it.1))
-    }
-
-    /// Puts earlier records before the outstanding ones, and drops those of changes that have been undone.
-    pub(super) fn prepend(&mut self, earlier: Vec<(CheckpointId, Record)>) {
-        let undone = self.0.len() - self.outstanding().count();
-        let lasts = |it: &Record| matches!(it, Record::KnowsId(_) | Record::Drawn(_) | Record::Copied(..));
-        self.0.extract_if(..undone, |it| !lasts(&it.1)).for_each(drop);
-        self.0.splice(
-            ..0,
-            earlier.into_iter().map(|(interval, record)| (interval, record, Position::default())),
-        );
-    }
-
     pub(super) fn forget_before(&mut self, checkpoint: CheckpointId) {
         planted::bug!(CommitForgetsLaterChanges => return self.0.clear());
         let (mut spared, mut copies, mut draws) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        for (interval, record, _) in self
-            .0
-            .extract_if(.., |(interval, it, _)| *interval < checkpoint && !matches!(it, Record::KnowsId(_)))
+        for (interval, record) in
+            self.0.extract_if(.., |(interval, it)| *interval < checkpoint && !matches!(it, Record::KnowsId))
         {
             match record {
                 Record::Spared(place) => _ = spared.insert(place, interval),
@@ -405,13 +346,12 @@ impl UndoLog {
                 _ => {}
             }
         }
-        let draws = draws.into_iter().map(|(draw, interval)| (interval, Record::Drawn(draw)));
-        let spared = spared.into_iter().map(|(place, interval)| (interval, Record::Spared(place)));
+        self.0.splice(..0, draws.into_iter().map(|(draw, interval)| (interval, Record::Drawn(draw))));
+        self.0.splice(..0, spared.into_iter().map(|(place, interval)| (interval, Record::Spared(place))));
         // A worker looks for these only when it next uses a mapped file.
         let copies =
             copies.into_iter().map(|((place, inode), interval)| (interval, Record::Copied(place, inode)));
-        let lasting = copies.chain(spared).chain(draws);
-        self.0.splice(..0, lasting.map(|(interval, record)| (interval, record, Position::default())));
+        self.0.splice(..0, copies);
     }
 
     /// The files that have been [made anew](Record::Copied), each with its old inode and its new.
@@ -460,12 +400,12 @@ impl UndoLog {
 
     /// All of them, the earliest first.
     pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
-        self.0.iter().map(|(_, record, _)| record.unwrapped())
+        self.0.iter().map(|(_, record)| record.unwrapped())
     }
 
-    /// The process id that the program has last asked for.
-    pub fn known_id(&self) -> Option<i32> {
-        self.records().rev().find_map(|it| if let Record::KnowsId(id) = it { Some(*id) } else { None })
+    /// Whether it has a [`Record::KnowsId`].
+    pub fn knows_id(&self) -> bool {
+        self.records().any(|it| matches!(it, Record::KnowsId))
     }
 
     /// The process id that the program is to take, now that it has gone back.
@@ -475,7 +415,7 @@ impl UndoLog {
 
     /// The locks that workers had at this checkpoint.
     pub fn held_at(&self, checkpoint: CheckpointId) -> impl Iterator<Item = &Lock> {
-        self.0.iter().filter_map(move |(interval, record, _)| match record {
+        self.0.iter().filter_map(move |(interval, record)| match record {
             Record::Held(lock) if *interval == checkpoint => Some(lock),
             _ => None,
         })
@@ -483,13 +423,13 @@ impl UndoLog {
 
     /// Those that were made since this [founder](CheckpointId::founder) began or resumed the job.
     pub fn records_under(&self, founder: u64) -> impl Iterator<Item = &Record> {
-        self.0.iter().filter(move |(id, ..)| id.founder == founder).map(|(_, record, _)| record.unwrapped())
+        self.0.iter().filter(move |(id, _)| id.founder == founder).map(|(_, record)| record.unwrapped())
     }
 
     /// Those of the changes that have not been undone, the earliest first.
     pub fn outstanding(&self) -> impl DoubleEndedIterator<Item = &Record> {
-        let mark = self.0.iter().rposition(|(_, record, _)| matches!(record, Record::PutBack));
-        self.0[mark.map_or(0, |it| it + 1)..].iter().map(|(_, record, _)| record.unwrapped())
+        let mark = self.0.iter().rposition(|(_, record)| matches!(record, Record::PutBack));
+        self.0[mark.map_or(0, |it| it + 1)..].iter().map(|(_, record)| record.unwrapped())
     }
 
     /// What the program has done that cannot be undone.
@@ -505,15 +445,6 @@ impl UndoLog {
             _ => None,
         });
         names.collect()
-    }
-
-    /// The stashes that have its [`OldBytes`].
-    pub fn stashes(&self) -> BTreeSet<PathBuf> {
-        let stash_of = |record: &Record| match record {
-            Record::Bytes(_, _, OldBytes::Stashed { stash, .. }, _) => Some(stash.into()),
-            _ => None,
-        };
-        self.records().filter_map(stash_of).collect()
     }
 
     /// Those names.

@@ -25,10 +25,6 @@ pub struct LockUpdate {
     pub since: Clock,
     /// Releases through this one are known to be saved.
     pub saved: Clock,
-    /// Those through this one are saved, or kept by some node and its witness.
-    pub witnessed: Clock,
-    /// From a token's last node: the home has not been sent the releases after this one, and the receiver is to do that.
-    pub submitted: Option<Clock>,
     /// The last release.
     pub clock: Clock,
     /// The latest value of each byte, with the clock at which it changed.

@@ -16,7 +16,7 @@ use crate::registry::Registry;
 use crate::types::job::Job;
 use crate::{LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Address, Block, Clock, PageSet, Stamp};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -54,8 +54,6 @@ pub(crate) struct Store {
     blocks: FxHashMap<Block, HomeBlock>,
     /// Empty, except in the registry's shard.
     pub registry: Registry,
-    /// The locks whose tokens may be on the primary's machine. Each epoch logs them anew, so no copy is filled with them.
-    pub custody: FxHashSet<LockId>,
 }
 
 impl Store {
@@ -101,8 +99,6 @@ impl Store {
                 self.blocks.entry(*block).or_default().set_owner(seq, *block, *pages, Some(*owner));
             }
             Op::Register(asks) => return Effect::Answered(self.registry.apply(asks, job)),
-            Op::Custody(lock, true) => _ = self.custody.insert(*lock),
-            Op::Custody(lock, false) => _ = self.custody.remove(lock),
             Op::Mark => {}
         }
         Effect::None

@@ -26,8 +26,6 @@ pub enum Op {
     Register(Arc<Vec<Ask>>),
     /// Changes nothing. Once it is confirmed, so is all that came before.
     Mark,
-    /// Whether a lock's token may be on the primary's own machine from now on.
-    Custody(LockId, bool),
 }
 
 /// Bytes for the pages of one block.
@@ -72,6 +70,6 @@ impl PageWrite {
 impl Op {
     /// Whether the primary waits to hear that this is confirmed.
     pub(crate) fn is_urgent(&self) -> bool {
-        !matches!(self, Self::Save(..) | Self::Forget(_) | Self::Custody(_, false))
+        !matches!(self, Self::Save(..) | Self::Forget(_))
     }
 }

@@ -41,13 +41,6 @@ pub const LARGEST_PACKET: usize = 320 << 10;
 /// of the change drops them, and this finds that out quickly.
 const ASKS_PER_CHANGE: usize = 2;
 
-/// Distant timers are put off to a multiple of this, so that a node with hundreds of links wakes once for many.
-const ALARM_GRAIN: Duration = Duration::from_millis(8);
-
-fn on_the_grain(Time(micros): Time) -> Time {
-    Time(micros.next_multiple_of(ALARM_GRAIN.as_micros() as u64))
-}
-
 /// A packet to send. It may be lost.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transmit {
@@ -105,8 +98,6 @@ pub struct Links {
     alarms: BinaryHeap<Reverse<(Time, Slot)>>,
     rtt: RttEstimator,
     paths: Paths,
-    /// The machines that have just left another ping unanswered, and that no detour reaches.
-    silent: Vec<Machine>,
     /// Pings, pongs and relayed packets that are ready to leave. Each answers an input, and all leave with the next
     /// poll.
     signals: VecDeque<Transmit>,
@@ -128,7 +119,6 @@ impl Links {
             alarms: BinaryHeap::new(),
             rtt: RttEstimator::new(job),
             paths: Paths::new(job.slot_of(me), job),
-            silent: Vec::new(),
             signals: VecDeque::new(),
             overhead: Overhead::default(),
         }
@@ -168,7 +158,7 @@ impl Links {
     /// Queues a message, of any size. One for a node that is not a member is dropped. Tells how many of its bytes will travel.
     pub fn send(&mut self, to: NodeId, message: &[u8]) -> usize {
         self.wake(self.job.slot_of(to));
-        self.push(to, message, None)
+        self.push(to, message)
     }
 
     /// The same for a notice, which is answered at once. While many peers owe such answers, a second notice for one of them
@@ -178,18 +168,12 @@ impl Links {
         {
             self.wake(self.job.slot_of(to));
         }
-        self.push(to, message, None)
+        self.push(to, message)
     }
 
-    /// Queues a message that nobody waits for. It leaves with the next packet to that peer, and by `due` in any case.
-    pub fn send_by(&mut self, due: Time, to: NodeId, message: &[u8]) -> usize {
-        self.wake(self.job.slot_of(to));
-        self.push(to, message, Some(due))
-    }
-
-    fn push(&mut self, to: NodeId, message: &[u8], due: Option<Time>) -> usize {
+    fn push(&mut self, to: NodeId, message: &[u8]) -> usize {
         let link = self.by_slot[self.job.slot_of(to).index()].as_mut().filter(|link| link.peer == to);
-        link.map_or(0, |link| link.sender.push(message, due))
+        link.map_or(0, |link| link.sender.push(message))
     }
 
     /// Takes in a packet, and delivers each message that it completes.
@@ -316,20 +300,13 @@ impl Links {
                 self.wake(slot);
             }
         }
-        self.silent.clear();
         let is_peer = |slot: Slot| self.by_slot[slot.index()].is_some();
         for Step { ping, scout } in self.paths.handle_timeout(now, &self.rtt, is_peer) {
             self.signal(ping, None, Signal::Ping(now));
             if scout.is_some() {
                 self.signal(ping, scout, Signal::Ping(now));
-                self.silent.extend(self.paths.relay(ping).is_none().then(|| self.job.machine_of(ping)));
             }
         }
-    }
-
-    /// The machines that the last timeout has found silent.
-    pub fn take_silent(&mut self) -> Vec<Machine> {
-        std::mem::take(&mut self.silent)
     }
 
     pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
@@ -341,7 +318,7 @@ impl Links {
                 return Some(Transmit { to, bytes });
             }
             self.ready.pop_front();
-            self.rest(to, now);
+            self.rest(to);
         }
         None
     }
@@ -349,9 +326,6 @@ impl Links {
     fn next_packet(&mut self, to: Slot, now: Time) -> Option<Vec<u8>> {
         let link = self.by_slot[to.index()].as_mut()?;
         let ack_is_due = link.receiver.poll_timeout().is_some_and(|at| at <= now);
-        if ack_is_due || self.rtt.hurried {
-            link.sender.release();
-        }
         let bare = || ack_is_due.then_some(Outgoing { flags: Flags::default(), segment: None });
         let Outgoing { flags, segment } = link.sender.poll(self.room, now, &mut self.rtt).or_else(bare)?;
         let (ack, owed) = link.receiver.take_ack();
@@ -386,11 +360,10 @@ impl Links {
 
     /// A link's timer is only ever made earlier. It may fire for nothing, but a busy link then touches the heap only
     /// a few times a second.
-    fn rest(&mut self, slot: Slot, now: Time) {
+    fn rest(&mut self, slot: Slot) {
         let Some(link) = &mut self.by_slot[slot.index()] else { return };
         link.ready = false;
         let due = Time::earlier(link.sender.poll_timeout(), link.receiver.poll_timeout());
-        let due = due.map(|due| if due - now > 4 * ALARM_GRAIN { on_the_grain(due) } else { due });
         if let Some(due) = due.filter(|&due| link.alarm.is_none_or(|alarm| due < alarm)) {
             link.alarm = Some(due);
             self.alarms.push(Reverse((due, slot)));

@@ -53,10 +53,6 @@ pub struct Sender {
     /// Framed messages. The first `cut` bytes are already in segments.
     stream: Vec<u8>,
     cut: usize,
-    /// Nobody waits for any of the others, so until then they leave only in full packets.
-    held_until: Option<Time>,
-    /// What follows those, in pieces that each fit a bulk packet if their messages do. Such a piece becomes a segment uncopied.
-    later: VecDeque<Vec<u8>>,
     /// The sequence number of the first segment in flight.
     first: u64,
     flight: VecDeque<Segment>,
@@ -75,20 +71,14 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub fn push(&mut self, message: &[u8], due: Option<Time>) -> usize {
-        self.held_until = if self.stream.is_empty() { due } else { self.held_until.min(due) };
-        let (room, last) = (message.len() + SPARE_BYTES, self.later.back().unwrap_or(&self.stream));
-        if !last.is_empty() && last.len() + room > LARGEST_PACKET - HEADER_ROOM {
-            self.later.push_back(Vec::new());
+    pub fn push(&mut self, message: &[u8]) -> usize {
+        if self.cut > self.stream.len() / 2 {
+            self.stream.drain(..std::mem::take(&mut self.cut));
         }
-        let last = self.later.back_mut().unwrap_or(&mut self.stream);
-        last.reserve(if last.len() < message.len() { room } else { 0 });
-        self.framer.put(message, last)
-    }
-
-    /// Lets go the messages that have waited for company.
-    pub fn release(&mut self) {
-        self.held_until = None;
+        if self.stream.is_empty() {
+            self.stream = Vec::with_capacity(message.len() + SPARE_BYTES);
+        }
+        self.framer.put(message, &mut self.stream)
     }
 
     pub fn is_drained(&self) -> bool {
@@ -96,7 +86,7 @@ impl Sender {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        Time::earlier(self.retry_at, self.held_until)
+        self.retry_at
     }
 
     pub fn handle_timeout(&mut self, now: Time, rtt: &RttEstimator) {
@@ -219,9 +209,7 @@ impl Sender {
         if std::mem::take(&mut self.to_probe) {
             return Some(Outgoing { flags: Flags::ASK, segment: None });
         }
-        self.held_until.take_if(|due| *due <= now);
         if self.stream.is_empty()
-            || self.held_until.is_some() && self.stream.len() - self.cut < room && self.later.is_empty()
             || self.flight.len() >= WINDOW_SEGMENTS
             || self.flight_bytes >= self.window.bytes()
         {
@@ -236,7 +224,7 @@ impl Sender {
     }
 
     fn launch(&mut self, room: usize, now: Time, rtt: &mut RttEstimator) -> &Segment {
-        let bulk = self.stream.len() - self.cut > SMALL_BURST * room || !self.later.is_empty();
+        let bulk = self.stream.len() - self.cut > SMALL_BURST * room;
         let largest = (self.window.bytes() / 2).max(SMALL_BURST * room).min(LARGEST_PACKET - HEADER_ROOM);
         let bytes = self.cut_off(if bulk { largest } else { room });
         self.flight_bytes += bytes.len();
@@ -266,13 +254,15 @@ impl Sender {
     }
 
     fn cut_off(&mut self, most: usize) -> Vec<u8> {
-        let start = self.cut;
-        if self.stream.len() - start > most {
-            self.cut += most;
-            return self.stream[start..self.cut].to_vec();
+        if self.cut == 0 && self.stream.len() <= most {
+            return std::mem::take(&mut self.stream);
         }
-        self.cut = 0;
-        let piece = std::mem::replace(&mut self.stream, self.later.pop_front().unwrap_or_default());
-        if start == 0 { piece } else { piece[start..].to_vec() }
+        let end = self.stream.len().min(self.cut + most);
+        let bytes = self.stream[self.cut..end].to_vec();
+        self.cut = end;
+        if end == self.stream.len() {
+            (self.stream, self.cut) = (Vec::new(), 0);
+        }
+        bytes
     }
 }

@@ -15,20 +15,16 @@ impl ByteSet {
     /// The bytes to which a diff gives a value.
     pub fn of(diff: &PageDiff) -> Self {
         let mut set = Self::default();
-        set.0.as_flattened_mut().copy_from_slice(&diff.bitmap());
+        let words = set.0.as_flattened_mut();
+        for at in diff.runs().flat_map(|(start, run)| start..start + run.len()) {
+            words[at / WORD_BITS] |= 1 << (at % WORD_BITS);
+        }
         set
     }
 
     /// Whether it has no byte.
     pub fn is_empty(&self) -> bool {
         self.0.as_flattened().iter().all(|&word| word == 0)
-    }
-
-    /// The offsets of its first byte and its last.
-    pub fn bounds(&self) -> Option<(usize, usize)> {
-        let words = || self.0.as_flattened().iter().enumerate().filter(|&(_, &word)| word != 0);
-        let ((first, low), (last, high)) = (words().next()?, words().next_back()?);
-        Some((first * WORD_BITS + low.trailing_zeros() as usize, last * WORD_BITS + high.ilog2() as usize))
     }
 
     /// Whether it has any of the bytes at these offsets.

@@ -1,7 +1,5 @@
 //! What a program asks of its worker's page logic, and what that logic needs of real memory.
 
-use super::atomic::Update;
-pub use super::atomic::{Atomic, Operation};
 use super::job::Place;
 use crate::{CondId, LockId, NodeId, WorkerId};
 use lockclock_memory::{Address, Image, Page, PageBytes, PageDiff, Stamp};
@@ -82,21 +80,11 @@ pub enum Call {
     Show,
     /// For the runtime's own ends: a [`Self::Publish`], but it hands over nothing that is written in the open sections.
     PublishAroundSections,
-    /// The same, and the showing of news, for a worker that has merely computed for long and might be polling. They promise nothing,
-    /// and leave out the pages that many nodes are writing.
-    PublishUnasked,
-    /// See there.
-    RefreshUnasked,
-    /// The next call, if it takes this lock, begins a counting section. That stores only to these pages, and must end with
-    /// [`Self::UnlockOwn`]. It passes on no earlier write, and is shown only those that lie in the same blocks.
-    Count(LockId, lockclock_memory::PageMap),
-    /// Publishes what all workers had written before their counting sections, and shows it.
-    Collect,
     /// Saves what an unlock of this lock would, and publishes that too. The lock stays held.
     PublishSection(LockId),
     /// The same for the lock under which an initialiser or a constructor has run. One that has stored over bytes of an outer section
     /// is part of that: its writes are left to the outer locks, and nothing is saved.
-    PublishInitialiser(Box<Initialiser>),
+    PublishInitialiser(LockId),
     /// Counts these bytes as written now, later than `after`, whatever they hold: for reused memory. Stops
     /// with [`Refusal::Lost`] at the first page that has died with a node.
     Rewrite {
@@ -112,9 +100,6 @@ pub enum Call {
     /// Promises that after its next barrier the worker only reads, and comes straight back to that barrier. It may then be
     /// kept at the first meeting until the second is over. No checkpoint could be taken meanwhile.
     Stay,
-    /// Promises that after its next barrier the worker does nothing that shows outside the job's memory, such as output, for as long
-    /// as it [owes](crate::worker::Worker::owes_publication) a publication. A job that outlives its workers may then use a seat.
-    MayDefer,
     /// These pages have been freed. Takes back those of the worker's stores to them that have not reached the image.
     Undo(Range<Page>),
     /// These bytes, which were free, are being dealt again. Takes back the open sections' stores to them, and has the next
@@ -123,33 +108,10 @@ pub enum Call {
     /// Saves what was written before this lock was taken, under the others that are held, and publishes nothing. It is for
     /// memory that the lock's next holder may use anew, while those sections are still open.
     SaveOuter(LockId),
-    /// An atomic access, in a job that does not outlive its workers. Answered by [`Answer::Found`]. Any but a load passes on, to whoever
-    /// uses that word later, all that a [`Self::Publish`] would.
-    Atomic(Atomic),
-    /// Some updates within one block, in the order of their addresses. Each is such an access, but one token serves them all.
-    Batch(Vec<Update>),
-    /// Follows an update by a [shortcut](crate::worker::Shortcut), after which the worker has found a notice.
-    AcquireByAtomic,
-    /// Has every node return its tokens, and publish what all the atomic accesses that have ended have done.
-    RecallTokens,
     /// Answered by [`Answer::Alive`], without a message between nodes.
     Alive(WorkerId),
     /// A question for the job's registry. Barriers, spawns and leaving publish first.
     Ask(Question),
-}
-
-/// An initialiser, or a library's constructors, that a worker has just run.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Initialiser {
-    /// The lock under which it has run.
-    pub lock: LockId,
-    /// The program's locks that were held when it began.
-    pub within: Vec<LockId>,
-    /// Memory that none of those can guard: the runtime's records, and the globals of a library that is being constructed.
-    pub exempt: Vec<Range<Address>>,
-    /// A later job may resume this one, and would find half a section even if this one stopped. So an initialiser that has written
-    /// anything else within such locks is part of their sections.
-    pub is_lasting: bool,
 }
 
 /// A question for the registry, the one replicated record of what concerns the whole job.
@@ -227,25 +189,6 @@ pub enum Question {
     Orphan,
     /// Takes back a [`Question::MarkScratch`], since these pages are being freed.
     UnmarkScratch(Range<Page>),
-    /// Says whether the worker has an open section of which an initialiser's part is saved, so that the job cannot go on without it.
-    /// The page logic asks this by itself.
-    PartlySaved(bool),
-    /// Says that a rank uses one end of a pipe or socket. The job ends if another rank has used the other.
-    Channel {
-        /// What both ends call it.
-        name: u64,
-        /// The rank's.
-        end: End,
-    },
-}
-
-/// One of the two ends of a pipe or socket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum End {
-    /// The one that receives, or a connection's lower address.
-    First,
-    /// The other.
-    Second,
 }
 
 /// What a creator says of a new thread.
@@ -300,10 +243,6 @@ pub enum Answer {
     Watched,
     /// What [`Call::Handed`] has asked.
     Handed(Handed),
-    /// The page that was touched is still absent, since it is [hidden](crate::worker::Worker::hide_pages).
-    Hidden,
-    /// What an atomic access has found in its word.
-    Found(u128),
 }
 
 /// The bytes of a word that other workers have handed over, and hold back.
@@ -390,9 +329,6 @@ pub trait Memory {
 
     /// Maps pages that are absent, or changes what mapped ones allow.
     fn map(&mut self, pages: Range<Page>, access: Access);
-
-    /// Notes that an atomic access has changed a page, which may never have been present.
-    fn note_update(&mut self, page: Page);
 
     /// Maps zeroes that cannot be written, and cost no memory, at pages that are absent.
     fn map_zeroes(&mut self, pages: Range<Page>);

@@ -10,7 +10,7 @@ pub const SHARED_BASE: Address = Address(0x2000_0000_0000);
 
 /// Where a threads program has its stacks: the very large ones, and all others.
 pub const STACK_AREAS: [std::ops::Range<Address>; 2] =
-    [Address(24 << 40)..SHARED_BASE, Address(50 << 40)..Address(85 << 40)];
+    [Address(24 << 40)..SHARED_BASE, Address(50 << 40)..Address(84 << 40)];
 
 macro_rules! ids {
     ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {
@@ -106,12 +106,4 @@ impl WorkerId {
     pub const CHECKPOINTER: Self = Self(u32::MAX);
     /// Nor this, in whose name a node makes the write-backs that it has put off.
     pub(crate) const SETTLER: Self = Self(u32::MAX - 1);
-    /// Nor this, in whose name it publishes for all its workers when another's writes are collected.
-    pub(crate) const COLLECTOR: Self = Self(u32::MAX - 3);
-    /// Nor this, in whose name it publishes for all its workers before it returns a token.
-    pub(crate) const RETURNER: Self = Self(u32::MAX - 2);
-    /// Nor this, in whose name it publishes their lazy sections.
-    pub(crate) const GATEKEEPER: Self = Self(u32::MAX - 4);
-    /// Those three.
-    pub(crate) const FOR_ALL: [Self; 3] = [Self::COLLECTOR, Self::RETURNER, Self::GATEKEEPER];
 }

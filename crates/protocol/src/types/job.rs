@@ -2,26 +2,21 @@
 
 use crate::{Limits, Machine, NodeId, Slot, WorkerId};
 use serde::{Deserialize, Serialize};
-use std::num::NonZeroU64;
+use std::num::{NonZeroU16, NonZeroU64};
 use std::time::Duration;
 
-pub use super::dealing::Dealing;
 pub use super::ids::SHARED_BASE;
-pub use super::racks::{Rack, Racks};
 
 /// A job's settings: the same on every node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Job {
     /// Machines in the host list.
     pub machines: u16,
-    /// So many of the last are dealt no workers. Only an incarnation of a job that restarts has such.
-    pub guests: u16,
-    /// Which of them may fail together.
-    pub racks: Racks,
     /// Nodes on each machine.
     pub nodes_per_host: u16,
-    /// The consecutive workers that stay together on each node. A node knows only its own machine's cores until the job is formed.
-    pub dealing: Dealing,
+    /// Consecutive workers that stay together on one node. Machines may differ in their default for this, so
+    /// each node takes it from slot 0 as the job is formed.
+    pub workers_per_node: NonZeroU16,
     /// Whether `main` takes the first place among the threads.
     pub count_main: bool,
     /// Machines that hold each saved write or, where unlocks run ahead, each checkpoint.
@@ -38,8 +33,6 @@ pub struct Job {
     pub memory: u64,
     /// The most bytes that a node and its workers keep of pages stored elsewhere.
     pub cache: Option<u64>,
-    /// Whether the nodes look for data races.
-    pub is_checked: bool,
     /// Where the protocol changes its course. Only the simulator departs from the usual ones.
     pub limits: Limits,
 }
@@ -74,37 +67,12 @@ impl Job {
 
     /// Whether nodes with these settings can be in one job.
     pub fn agrees_with(&self, other: &Self) -> bool {
-        self.dealing.agrees_with(&other.dealing)
-            && *self == Self { dealing: self.dealing.clone(), ..other.clone() }
-    }
-
-    /// The consecutive places that a slot has in each round of the dealing.
-    pub fn workers_on(&self, slot: Slot) -> u32 {
-        if self.machine_of(slot).0 >= self.machines - self.guests {
-            return 0;
-        }
-        self.dealing.workers_on(self.machine_of(slot), slot.0 % self.nodes_per_host, self.nodes_per_host)
-    }
-
-    /// The places of one round, on all slots together.
-    pub fn places(&self) -> u32 {
-        (0..self.slots()).map(|slot| self.workers_on(Slot(slot))).sum()
-    }
-
-    /// Counts the groups of places that are dealt before the one that has this place.
-    pub fn turn_of_place(&self, Place(place): Place) -> u32 {
-        let places = self.places();
-        let ends = (0..self.slots()).scan(0, |end, slot| {
-            *end += self.workers_on(Slot(slot));
-            Some(*end)
-        });
-        place / places * u32::from(self.slots())
-            + ends.take_while(|&end| end <= place % places).count() as u32
+        *self == Self { workers_per_node: self.workers_per_node, ..other.clone() }
     }
 
     /// The slot to which a place is dealt.
-    pub fn slot_of_place(&self, place: Place) -> Slot {
-        Slot((self.turn_of_place(place) % u32::from(self.slots())) as u16)
+    pub fn slot_of_place(&self, Place(place): Place) -> Slot {
+        Slot((place / u32::from(self.workers_per_node.get()) % u32::from(self.slots())) as u16)
     }
 
     /// A worker's place, unless its creator names another.
@@ -132,11 +100,6 @@ impl Job {
     /// Whether what this worker has saved is still wanted after its death, so that only an unlock may save its sections.
     pub fn outlives(&self, worker: WorkerId) -> bool {
         self.outlives_workers() && (self.mode != Mode::Threads || worker.0 != 0)
-    }
-
-    /// Whether pages' homes know which locks write them, so that any hand-over passes on what was written under any lock.
-    pub fn has_tags(&self) -> bool {
-        self.consistency == Consistency::Release
     }
 
     /// Whether an unlock returns while its save is still on the way.
@@ -167,7 +130,7 @@ impl Job {
     }
 }
 
-/// A position in the order in which workers are dealt round the nodes, [`Job::workers_on`] at a time.
+/// A position in the order in which workers are dealt round the nodes, [`Job::workers_per_node`] at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place(pub u32);
 

@@ -5,21 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Declares each limit once, as `name: type = usual, shrunk;`. The folders of `--data` have the limits in this order, so a new
-/// one must end with `, skip`, which leaves it out of them.
+/// Declares each limit once, as `name: type = usual, shrunk;`.
 macro_rules! limits {
-    ($($(#[$doc:meta])* $name:ident: $type:ty = $usual:expr, $shrunk:expr $(, $skip:ident)?;)*) => {
+    ($($(#[$doc:meta])* $name:ident: $type:ty = $usual:expr, $shrunk:expr;)*) => {
         /// A job's limits: the same on every node and in every worker.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, smart_default::SmartDefault)]
         pub struct Limits {
             $($(#[$doc])* #[default($usual)] pub $name: $type,)*
-        }
-
-        /// As they are logged. Those that are skipped are read as the usual ones.
-        #[derive(Serialize, Deserialize)]
-        #[serde(remote = "Limits", default = "Limits::default")]
-        pub(crate) struct LoggedLimits {
-            $($(#[serde($skip)])? $name: $type,)*
         }
 
         impl Limits {
@@ -46,10 +38,6 @@ limits! {
     bytes_ahead: usize = 256 << 10, 200;
     /// Releases that a node's witness may keep for it. Beyond it, unlocks wait for their locks' homes.
     witnessed_releases: usize = 4096, 5;
-    /// With more unsaved bytes than this, a lock's releases go down its chain at once. Nor is a witness sent more of earlier ones.
-    lazy_bytes: usize = 2048, 24, skip;
-    /// Ticks for which a token may wait for a packet to its home.
-    resting_ticks: usize = 2, 1, skip;
     /// A lock that a node takes again within so many of its sections counts as revisited.
     revisit_sections: u64 = 1024, 4;
     /// The most tokens that are asked for ahead of a worker that takes locks at even distances.
@@ -65,8 +53,6 @@ limits! {
 
     /// Stamps that a page may tell apart before those below the low watermark are merged.
     stamps_per_page: usize = 8, 1;
-    /// A tag is pulled unasked when its home has made so many later ones.
-    tags_per_home: usize = 1 << 19, 12, skip;
     /// Blocks that stay however small `--cache` is, so that the rows which one stencil reads are there together.
     least_blocks: usize = 16, 1;
     /// Without `--cache`, the bytes that a node may spend on locks and blocks that it has met.
@@ -79,34 +65,18 @@ limits! {
     read_ahead_pages: u64 = 8192, 3;
     /// After so many faults for scattered loads, with no publication between, each brings its whole block.
     lone_loads: u64 = 256, 2;
-    /// A worker that stores to so many narrow rows at even distances is taken to share their pages with many others.
-    column_rows: i64 = 16, 3, skip;
-    /// The blocks that `main`'s node may mean to gather at a barrier. It leaves any others to `main`'s faults.
-    gathered_blocks: usize = 4096, 3, skip;
-    /// Those that it has on their way at one time. A barrier's last message may have to queue behind them.
-    gathering_window: usize = 12, 1, skip;
     /// A page goes into the image if a section wants it, or its neighbour, within so many bypasses of the last time.
     recent_bypasses: usize = 64, 1;
     /// So many pages are worth asking another reader to pass on, which takes one hop more.
     relayed_pages: usize = 8, 1;
-    /// A rewritten array is relayed too if it has so many subscribers.
-    table_readers: usize = 3, 2, skip;
-    /// It must go on for so many blocks.
-    table_blocks: u64 = 4, 0, skip;
-    /// And so many bytes of a page must have changed.
-    table_bytes: usize = 2048, 64, skip;
     /// The most changes, or publications, that pass before faults must prove again that a shared page is used.
     trusted_changes: u16 = 4096, 2;
     /// The bytes that may come for a page that is under such a test. A step may change it in several loops.
     wasted_bytes: usize = 4096, 300;
     /// Pages that a node may have on their way to their homes. Beyond it, publications wait.
     publishing_pages: usize = 2048, 3;
-    /// A section is lazy if three quarters of so many acquires before it have found their tokens at rest. At most 32.
-    lazy_window: u32 = 16, 1, skip;
     /// The same for spills. Faults wait while the machine wants as many again.
     spilling_pages: usize = 8192, 3;
-    /// A publication for a barrier lets the node send each time that it has found so many bytes.
-    burst_bytes: u64 = 128 << 10, 200, skip;
     /// With notices on their way to more nodes than this, further ones for the same nodes wait, and leave together.
     notified_peers: usize = 16, 1;
     /// Publications for which a homed page may be written without a change. By then, comparing has cost as much as a fault.
@@ -116,17 +86,10 @@ limits! {
     /// Comparing so many pages of a block costs more than closing it and opening it again.
     costly_pages: usize = 16, 1;
 
-    // Atomics.
-
-    /// Tokens that may be out for one block. Beyond it, the oldest are recalled.
-    tokens_per_block: usize = 512, 3, skip;
-    /// Words of a block whose requests its home counts. Beyond it, it begins again.
-    streaks_per_block: usize = 1024, 4, skip;
-
     // Workers.
 
-    /// Locks that are biased to one node.
-    biased_locks: u32 = 2048, 3;
+    /// Releases that a worker posts under one bias. The next is answered, so that the node never falls far behind.
+    posted_releases: u32 = 256, 3;
     /// Pages that a worker writes in private copies between two sections, before it opens pages of the image.
     copies_between_sections: usize = 2, 1;
     /// If a worker's other sections would send a release's bytes again, and so many in all, it publishes them instead.
@@ -164,10 +127,6 @@ limits! {
     untold_saves: u32 = 16, 3;
     /// Bytes of a shard that are on their way to a new copy at one time. It bounds what repair adds to a link.
     fill_bytes: usize = 512 << 10, 64;
-    /// Jobs of fewer machines never reverse a chain. Being ready to costs a round trip for the grants to a home's own machine.
-    machines_to_reorder: u16 = 8, 3, skip;
-    /// A node that lags keeps the shards that are asked for fewer tokens a second.
-    busy_shard_requests: u32 = 20, 0, skip;
 }
 
 impl Limits {

@@ -1,16 +1,12 @@
 //! What every other module speaks of: ids, the job and its limits, the view, and the calls that a program makes.
 
-pub mod atomic;
 pub mod bias;
 pub mod byte_set;
 pub mod call;
-mod dealing;
 pub(crate) mod ids;
 pub mod job;
 pub(crate) mod limits;
 mod node_ids;
-pub mod permit;
-pub mod racks;
 pub(crate) mod shared;
 pub mod view;
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCopy {
     /// Down the chain: the next change.
-    Append(Seq, Op, super::Pace),
+    Append(Seq, Op),
     /// From the last copy to the others: every copy has the log this far.
     Confirmed(Seq),
     /// To an unfilled copy: the log goes on from here. What came before follows in pieces.
@@ -24,6 +24,4 @@ pub enum ToCopy {
     More,
     /// Down the chain, with `--data`: this copy and all before it have the log this far on disk.
     Synced(Seq),
-    /// Down the chain, before any other change of an epoch: the sender has applied the log this far, and these are the rest.
-    Resume(Seq, Vec<Op>),
 }

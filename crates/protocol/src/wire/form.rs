@@ -2,12 +2,12 @@
 
 use super::{
     Discarding, Fetched, FromCoordinator, HoldingBack, LockUpdate, Message, Op, Piece, ReleaseBatch,
-    Reservation, Roll, Seq, ToArbiter, ToCoordinator, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser,
-    ToSharer, ToTokenHome, ToTokenUser, ToWriter, Token, Want,
+    Reservation, Seq, ToArbiter, ToCoordinator, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser,
+    ToSharer, ToWriter, Want,
 };
 use crate::registry::Ask;
 use crate::types::call::Question;
-use lockclock_memory::{Address, Block, Changes, Clock, EncodedDiff, Page, PageMap, Stamp};
+use lockclock_memory::{Block, Changes, Clock, EncodedDiff, Page, PageMap, Stamp};
 use std::ops::Range;
 
 /// No clock, stamp or log gets this far. It is well above the stamps that a node takes from its own workers.
@@ -27,7 +27,7 @@ impl WellFormed for Message {
             Self::PageUser(block, message) => block.is_well_formed() && message.stays_in(*block),
             Self::Discard(_, Discarding::Freeze(pages)) => pages.iter().all(Range::is_well_formed),
             Self::Discard(_, Discarding::Frozen(time) | Discarding::Thaw(time)) => time.is_well_formed(),
-            Self::Roll(Roll::Present { tombstones, .. } | Roll::Called { tombstones, .. }) => {
+            Self::Reported { tombstones, .. } => {
                 tombstones.iter().all(|(pages, time)| pages.is_well_formed() && time.is_well_formed())
             }
             Self::HeldBack(_, HoldingBack::Changed(pages) | HoldingBack::All(pages)) => {
@@ -47,19 +47,8 @@ impl WellFormed for Message {
                 | Reservation::Assumed(pages)
                 | Reservation::Cancel(_, pages),
             ) => pages.is_well_formed(),
-            Self::Deposit(super::Deposit::Part(block, changes)) => {
-                block.is_well_formed() && is_of(*block, changes)
-            }
-            Self::TokenHome(block, message) => block.is_well_formed() && message.stays_in(*block),
-            Self::TokenUser(block, message) => block.is_well_formed() && message.stays_in(*block),
-            Self::Wrote(block, records) => {
-                let mut clues = records.iter().flat_map(|it| &it.clues);
-                block.is_well_formed()
-                    && records.iter().all(|it| it.page.block() == *block)
-                    && clues.all(|it| it.store.address.page().is_well_formed())
-            }
             Self::Time(time) => time.is_well_formed(),
-            Self::Witness { releases, .. } => releases.iter().all(|(_, batch)| batch.is_well_formed()),
+            Self::Witness { release, .. } => release.is_well_formed(),
             Self::Copy(_, message) => message.is_well_formed(),
             Self::Coordinator(ToCoordinator::RoundDone { time, .. })
             | Self::FromCoordinator(
@@ -83,9 +72,9 @@ impl WellFormed for Want {
 impl WellFormed for ToLockHome {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Submit(batch, _) | Self::Resubmit(batch) => batch.is_well_formed(),
+            Self::Submit(batch) => batch.is_well_formed(),
             Self::Holding { since, .. } => since.is_well_formed(),
-            Self::Read { block, .. } | Self::Pull { block, .. } => block.is_well_formed(),
+            Self::Read { block, .. } => block.is_well_formed(),
             _ => true,
         }
     }
@@ -107,10 +96,7 @@ impl WellFormed for ToLockUser {
 impl ToPageHome {
     fn stays_in(&self, block: Block) -> bool {
         match self {
-            Self::Publish(_, changes)
-            | Self::WriteBack(changes)
-            | Self::Pulled(_, changes)
-            | Self::Replay(.., changes) => is_of(block, changes),
+            Self::Publish(_, changes) | Self::WriteBack(changes) => is_of(block, changes),
             Self::Surrender(_, surrender) => surrender.contents.is_sound(),
             _ => true,
         }
@@ -134,31 +120,6 @@ impl ToPageUser {
     }
 }
 
-impl ToTokenHome {
-    fn stays_in(&self, block: Block) -> bool {
-        match self {
-            Self::Ask(_, atomic) => atomic.is_valid() && lies_in(block, &atomic.range()),
-            Self::Return { range, .. } | Self::Returning(range) | Self::Holding(Token { range, .. }) => {
-                lies_in(block, range)
-            }
-        }
-    }
-}
-
-impl ToTokenUser {
-    fn stays_in(&self, block: Block) -> bool {
-        match self {
-            Self::Grant(_, Token { range, .. }) | Self::Recall(range) => lies_in(block, range),
-            Self::Served(_, served) => served.bytes.latest().is_well_formed(),
-            Self::Covered(_) => true,
-        }
-    }
-}
-
-fn lies_in(block: Block, Range { start, end }: &Range<Address>) -> bool {
-    block.start().start() <= *start && start < end && *end <= block.next().start().start()
-}
-
 fn is_of(block: Block, changes: &EncodedDiff) -> bool {
     changes.latest().is_well_formed() && changes.pages().all(|page| page.block() == block)
 }
@@ -166,8 +127,7 @@ fn is_of(block: Block, changes: &EncodedDiff) -> bool {
 impl WellFormed for ToCopy {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Append(seq, op, _) => seq.is_well_formed() && op.is_well_formed(),
-            Self::Resume(seq, ops) => seq.is_well_formed() && ops.iter().all(Op::is_well_formed),
+            Self::Append(seq, op) => seq.is_well_formed() && op.is_well_formed(),
             Self::Seed(seq, registry) => seq.is_well_formed() && registry.is_consistent(),
             Self::Fill { pieces, .. } => pieces.iter().all(Piece::is_well_formed),
             Self::Confirmed(_) | Self::More | Self::Synced(_) => true,
@@ -185,7 +145,7 @@ impl WellFormed for Op {
             Self::Register(asks) => {
                 !asks.iter().any(|ask| matches!(ask, Ask::Question(.., Question::Spawn { .. })))
             }
-            Self::Forget(_) | Self::Mark | Self::Custody(..) => true,
+            Self::Forget(_) | Self::Mark => true,
         }
     }
 }
@@ -207,7 +167,7 @@ impl WellFormed for Piece {
 
 impl WellFormed for LockUpdate {
     fn is_well_formed(&self) -> bool {
-        self.saved.max(self.witnessed) <= self.clock
+        self.saved <= self.clock
             && self.clock.is_well_formed()
             && self.changes.is_well_formed()
             && self.lazy.iter().all(|extent| extent.block.is_well_formed())

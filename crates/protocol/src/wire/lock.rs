@@ -2,7 +2,7 @@
 
 use crate::NodeId;
 use crate::store::{LockBytes, LockUpdate, ReleaseBatch};
-use lockclock_memory::{Block, Clock, PageMap, PageSet, Stamp};
+use lockclock_memory::{Block, Clock, PageMap, PageSet};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -42,15 +42,6 @@ pub struct Probe {
     pub is_first: bool,
 }
 
-/// Whether anybody waits for some releases to be saved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Pace {
-    /// Somebody may, so each message about them leaves at once.
-    Prompt,
-    /// A witness stands for their chain, whose messages about them wait for company.
-    Lazy,
-}
-
 /// To a lock's home.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToLockHome {
@@ -63,23 +54,12 @@ pub enum ToLockHome {
     Vacant(Trier),
     /// In answer to a probe: nobody waits here, and the token of that visit has gone on.
     Passed(Visit, Trier),
-    /// From the token's node: save these releases. Answered by [`ToLockUser::Saved`].
-    Submit(Arc<ReleaseBatch>, Pace),
-    /// The same, promptly, from a node that does not have the token.
-    Resubmit(Arc<ReleaseBatch>),
-    /// Tell me when this clock, which is or will be submitted, is saved.
-    Await(Clock, Pace),
-    /// Here is the token back.
-    Return {
-        /// Its visit.
-        visit: Visit,
-        /// Its clock.
-        clock: Clock,
-        /// As in [`LockUpdate`].
-        witnessed: Clock,
-        /// The time of its last release.
-        released: Stamp,
-    },
+    /// Save these releases. Answered by [`ToLockUser::Saved`].
+    Submit(Arc<ReleaseBatch>),
+    /// Tell me when this clock, which another node has submitted, is saved.
+    Await(Clock),
+    /// Here is the token back, at this clock.
+    Return(Visit, Clock),
     /// The token of this visit has come, and may stay without a release.
     Keeping(Visit),
     /// At the start of an epoch: a worker of mine is inside a section.
@@ -100,15 +80,6 @@ pub enum ToLockHome {
         /// Not before this clock is saved.
         through: Clock,
     },
-    /// From a block's home: send me all the lock's bytes on some pages, whose tag is ending.
-    Pull {
-        /// The block.
-        block: Block,
-        /// The pages.
-        pages: PageSet,
-        /// Not before this clock is saved.
-        through: Clock,
-    },
 }
 
 /// To an agent that uses a lock.
@@ -123,8 +94,6 @@ pub enum ToLockUser {
         /// The pages that its last section stored to, if that was large. The receiver will probably want them. A home
         /// does not know.
         large: Option<PageMap>,
-        /// In a job with tags, a time no earlier than its last release, though that may have written nothing.
-        released: Stamp,
     },
     /// Saved bytes that the token, which comes from another node, will not bring.
     CatchUp(LockUpdate),
@@ -135,9 +104,11 @@ pub enum ToLockUser {
     /// The answer to a [`ToLockHome::Try`] that failed, with the visit of its token request.
     Busy(Visit),
     /// Every release through this clock is on all copies.
-    Saved(Clock, Pace),
+    Saved(Clock),
     /// The answer to [`ToLockHome::Read`].
     Bytes(LockBytes),
+    /// Your witness has the release with this clock.
+    Witnessed(Clock),
 }
 
 /// The node that gets a token next.
@@ -151,6 +122,4 @@ pub struct Successor {
     pub saved: Clock,
     /// The changes through this clock are in their pages, so the token need not carry or name them.
     pub written_back: Clock,
-    /// The queue is long, and the home extends it only as it hears where the token is.
-    pub wants_word: bool,
 }

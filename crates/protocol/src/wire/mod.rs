@@ -12,31 +12,24 @@ mod mail;
 mod mesh;
 mod ordering;
 mod page;
-mod patience;
 mod purpose;
-mod race;
 pub mod request;
-mod roll;
 mod route;
-mod token;
 
 pub use crate::store::{Extent, LockBytes, LockUpdate, Op, PageWrite, Piece, ReleaseBatch, Seq, Source};
 pub use copy::ToCopy;
 pub use disk::DiskMessage;
 pub use error::{Inconsistency, PeerError};
 pub(crate) use form::WellFormed;
-pub use lock::{Pace, Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
+pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 pub use mail::{Interruption, Mail, Peer};
 pub use mesh::{Founding, MeshId, News, ToMesh};
 pub use ordering::{Rank, Reservation, ToArbiter, ToWriter, Want, Wish};
 pub use page::{
-    Borrowing, Claim, Claimed, Discarding, Fetched, Lent, Pin, Pull, Resume, Sharer, Surrender, Tagged,
-    ToPageHome, ToPageUser, ToSharer, Update,
+    Borrowing, Claim, Claimed, Discarding, Fetched, Lent, Pin, Resume, Sharer, Surrender, ToPageHome,
+    ToPageUser, ToSharer, Update,
 };
 pub use purpose::Purpose;
-pub use race::{Clue, Finding, Race, Store, WriteRecord};
-pub use roll::{Attendance, Roll};
-pub use token::{Served, ToTokenHome, ToTokenUser, Token};
 
 use crate::registry::{Ask, Fact};
 use crate::types::byte_set::HeldBytes;
@@ -44,6 +37,7 @@ use crate::types::call::{Barrier, Outcome};
 use crate::{CondId, Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Clock, Page, Stamp};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// The protocol's version, which the handshake compares. It grows with each release that changes any message.
 pub const VERSION: u16 = 5;
@@ -57,8 +51,13 @@ pub struct RequestId(pub u64);
 pub enum Message {
     /// What follows is of this epoch. The sender's locks and unsaved releases come first.
     Entered(Epoch),
-    /// About what the members carry over from earlier epochs.
-    Roll(Roll),
+    /// The sender has said all that it carries over from earlier epochs.
+    Reported {
+        /// How many of the registry's facts it has.
+        facts: u32,
+        /// When pages were last discarded, for a node that has joined since.
+        tombstones: Vec<(Range<Page>, Stamp)>,
+    },
     /// To a lock's home.
     LockHome(LockId, ToLockHome),
     /// To an agent that uses a lock.
@@ -69,8 +68,6 @@ pub enum Message {
     PageUser(Block, ToPageUser),
     /// About the pages that this worker discards.
     Discard(WorkerId, Discarding),
-    /// About the writes that this worker has asked all nodes for.
-    Collect(WorkerId, Collecting),
     /// To a condition variable's home.
     Cond(RequestId, CondId, ToCondHome),
     /// A worker has been taken from a condition variable's queue.
@@ -102,24 +99,18 @@ pub enum Message {
     Disk(DiskMessage),
     /// To another node of a team that has a mesh.
     Mesh(MeshId, ToMesh),
-    /// To the sender's witness: keep these. Answered by [`Self::Witnessed`].
+    /// To the sender's witness: keep this. Answered by [`ToLockUser::Witnessed`].
     Witness {
-        /// Releases, with their locks.
-        releases: Vec<(LockId, std::sync::Arc<ReleaseBatch>)>,
+        /// Its lock.
+        lock: LockId,
+        /// One release.
+        release: std::sync::Arc<ReleaseBatch>,
         /// So many of the oldest that you keep for me are saved by now.
         saved: u32,
     },
-    /// Your witness has so many more of your releases.
-    Witnessed(u32),
     /// The sender's Lamport time, ahead of any other message if it has moved on. So whatever orders two workers also
     /// orders the stamps of their writes, though it may carry none of their bytes.
     Time(Stamp),
-    /// The depth of what follows on the job's critical path differs by so much from that of the last message. It only serves a report.
-    Depth(i32),
-    /// Between a node whose teams have met on seats and its witness.
-    Deposit(Deposit),
-    /// What follows may have happened after releases that are later than the sender's time. This is said once to each node.
-    Untimed,
     /// About the bytes that this worker holds back.
     HeldBack(WorkerId, HoldingBack),
     /// To the registry's primary, about the pages that the sender's workers may write where stores are ordered.
@@ -128,33 +119,6 @@ pub enum Message {
     Writer(ToWriter),
     /// About the pages that one node's workers will not read without the other's knowledge.
     Reservation(Reservation),
-    /// To a block's home, about its atomic words.
-    TokenHome(Block, ToTokenHome),
-    /// From there.
-    TokenUser(Block, ToTokenUser),
-    /// Return all your tokens, and publish what you have been served, for this worker of mine.
-    RecallTokens(WorkerId),
-    /// That is done.
-    TokensReturned(WorkerId),
-    /// A condition variable's home has done what it was asked.
-    CondDone(RequestId),
-    /// With `--check`, to a block's home: what the sender has just found written there.
-    Wrote(Block, Vec<WriteRecord>),
-}
-
-/// How the bytes that a node is publishing come to be kept whole by one other. Each deposit has a number.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Deposit {
-    /// Some of the next.
-    Part(Block, std::sync::Arc<lockclock_memory::EncodedDiff>),
-    /// That is whole, and replaces any earlier one.
-    End(u64),
-    /// The answer.
-    Kept(u64),
-    /// It is no longer needed.
-    Drop(u64),
-    /// The answer.
-    Dropped(u64),
 }
 
 /// How every node learns which bytes a worker has handed over while they are still in its open sections.
@@ -168,16 +132,7 @@ pub enum HoldingBack {
     Noted,
 }
 
-/// Between the node of a worker that collects, and every node.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Collecting {
-    /// Publish for all your workers.
-    Publish,
-    /// That is done.
-    Published,
-}
-
-/// What a condition variable's home is to do. Each is answered by [`Message::CondDone`].
+/// What a condition variable's home is to do. Each is answered by [`Message::Done`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCondHome {
     /// Queue this worker.
@@ -268,10 +223,7 @@ pub enum FromCoordinator {
         low_watermark: Stamp,
     },
     /// Every node has recovered, so locks that dead nodes held may be granted again.
-    Settled {
-        /// It is about to end, since they had workers.
-        is_ending: bool,
-    },
+    Settled,
     /// Answer with [`ToCoordinator::Heard`], or with `--data` with [`ToCoordinator::LastProgress`].
     Farewell,
     /// Put how far every disk has come on your own, so that an old one is known for one. Then answer that you have heard.
@@ -304,58 +256,22 @@ impl Message {
         matches!(
             self,
             Self::Mail { .. }
-                | Self::Untimed
                 | Self::Interrupt(..)
                 | Self::Interrupted(_)
                 | Self::Reservation(_)
                 | Self::Mesh(..)
-                | Self::Deposit(_)
-                | Self::PageUser(_, ToPageUser::WriteNotice { .. } | ToPageUser::TagNotice { .. })
-                | Self::PageUser(_, ToPageUser::Sharing(_))
-                | Self::TokenUser(_, ToTokenUser::Served(..))
+                | Self::PageUser(_, ToPageUser::WriteNotice { .. } | ToPageUser::Sharing(_))
                 | Self::PageHome(_, ToPageHome::Noticed { .. })
         )
-    }
-
-    /// Whether this still holds in epochs that only [reorder](crate::types::view::Reordering) chains.
-    pub(crate) fn outlasts_reordering(&self) -> bool {
-        matches!(self, Self::Cond(..) | Self::CondDone(_) | Self::Wake(_))
-    }
-
-    /// The time of the latest release that this can have followed, if it arrives `now` and may carry happens-before.
-    pub(crate) fn follows(&self, now: Stamp) -> Option<Stamp> {
-        match *self {
-            Self::LockUser(_, ToLockUser::Token { released, .. }) => Some(released),
-            _ => self.synchronises().then_some(now),
-        }
-    }
-
-    /// Whether this may carry happens-before. It is safe to say so of any message, so those that cannot are listed.
-    pub(crate) fn synchronises(&self) -> bool {
-        match self {
-            Self::LockUser(_, message) => matches!(message, ToLockUser::Token { .. }),
-            Self::LockHome(..) | Self::PageHome(..) | Self::PageUser(..) | Self::Cond(..) => false,
-            Self::WriteBack(..)
-            | Self::Done(_)
-            | Self::Copy(..)
-            | Self::Witness { .. }
-            | Self::Witnessed(_) => false,
-            Self::FromCoordinator(FromCoordinator::Round { .. } | FromCoordinator::Flush { .. }) => false,
-            Self::Coordinator(_) | Self::Discard(..) | Self::Arbiter(_) | Self::Deposit(_) => false,
-            Self::CondDone(_) | Self::Wrote(..) => false,
-            _ => true,
-        }
     }
 
     /// Whether a home must have recovered before it handles this.
     pub(crate) fn needs_recovery(&self) -> bool {
         match self {
-            Self::LockHome(_, message) => !matches!(
-                message,
-                ToLockHome::Submit(..) | ToLockHome::Resubmit(_) | ToLockHome::Holding { .. }
-            ),
+            Self::LockHome(_, message) => {
+                !matches!(message, ToLockHome::Submit(_) | ToLockHome::Holding { .. })
+            }
             Self::PageHome(..) => !self.is_timeless(),
-            Self::TokenHome(_, message) => !matches!(message, ToTokenHome::Holding(_)),
             Self::Arbiter(message) => !matches!(message, ToArbiter::Holding(_)),
             Self::WriteBack(..)
             | Self::Discard(_, Discarding::Freeze(_))

@@ -1,7 +1,7 @@
 //! The messages of a block of pages.
 
 use super::RequestId;
-use crate::{Epoch, LockId, NodeId};
+use crate::{Epoch, NodeId};
 use lockclock_memory::{Clock, EncodedDiff, Excerpts, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -20,21 +20,11 @@ pub enum ToPageHome {
         have: Vec<(Page, Clock)>,
         /// Those that I will take from their owners.
         borrowing: Option<Borrowing>,
-        /// Those whose tags must first be pulled.
-        pull: Option<Box<Pull>>,
     },
     /// Keep these unlocked writes. The acknowledgement offers pages that may now be claimed.
     Publish(RequestId, Arc<EncodedDiff>),
     /// Keep these bytes of saved releases. Answered by [`ToPageUser::WrittenBack`].
     WriteBack(Arc<EncodedDiff>),
-    /// My releases of this lock write these pages. Acknowledged when every node that has them knows that.
-    Tag(RequestId, Tagged),
-    /// The answer to [`ToPageUser::Untag`], with a clock that covers my releases. They are on their way to the lock's home.
-    Untagged(LockId, Clock),
-    /// Unasked: I have given up my licence for this lock's tag, and this clock covers my releases.
-    Retire(LockId, Clock),
-    /// From a lock's home, in answer to [`ToLockHome::Pull`](super::ToLockHome::Pull).
-    Pulled(LockId, Arc<EncodedDiff>),
     /// My workers write these pages. Answered by [`ToPageUser::Claimed`], and then acknowledged.
     Claim(RequestId, Claim),
     /// Their owner has offered me these pages, and I have accepted.
@@ -53,8 +43,6 @@ pub enum ToPageHome {
     Pin(RequestId, Pin),
     /// From the home's own node: these pages are being discarded. Forget them once they are back, and acknowledge that.
     Clear(RequestId, PageSet),
-    /// As a publication by this dead node, which had deposited it with the sender. Lost pages are left out.
-    Replay(RequestId, NodeId, Arc<EncodedDiff>),
 }
 
 /// Between the node of a worker that discards pages, and every node.
@@ -91,15 +79,6 @@ pub enum ToPageUser {
         /// The pages.
         pages: PageSet,
     },
-    /// From now on this lock may have bytes for these pages that their home lacks. Answered as a write notice is.
-    TagNotice {
-        /// For the acknowledgement.
-        notice_batch: u64,
-        /// The lock and the pages.
-        tagged: Tagged,
-    },
-    /// Your next release of this lock on these pages needs a new tag.
-    Untag(LockId, PageSet),
     /// The request is on all copies, and every other node that had its pages has had a notice. These may now be claimed.
     Acknowledged(RequestId, PageSet),
     /// The same for a write-back.
@@ -123,8 +102,6 @@ pub enum ToPageUser {
     },
     /// From their owner, or from another sharer.
     Lent(Lent),
-    /// From their owner: you had these pages before they were freed, and a worker that is now at a barrier has written them anew.
-    Rewritten(PageSet),
     /// From another node that has some of the block's owned pages.
     Sharing(ToSharer),
 }
@@ -155,30 +132,6 @@ pub struct Fetched {
     pub invited: PageSet,
     /// What the asker lacked.
     pub changes: EncodedDiff,
-    /// The locks that may have later bytes.
-    pub tags: Vec<Tagged>,
-    /// Those of them whose tags have had to be pulled, so that a lock seldom has them to itself.
-    pub contested: PageSet,
-}
-
-/// Pages for which a lock may have bytes that their home lacks.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Tagged {
-    /// The lock.
-    pub lock: LockId,
-    /// The pages.
-    pub pages: PageSet,
-    /// No release of such bytes was made before this time.
-    pub since: Stamp,
-}
-
-/// A wish for the bytes that locks have for some pages.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Pull {
-    /// The pages.
-    pub pages: PageSet,
-    /// The locks whose tokens the asker has, and whose tags may stay.
-    pub spared: Vec<LockId>,
 }
 
 /// A wish to read pages that another node owns.
@@ -274,8 +227,6 @@ pub struct Claim {
     pub shared: PageSet,
     /// They follow a lock, so their owner should offer them however often it has written them.
     pub is_for_section: bool,
-    /// The homed ones that it wants only if no other node has asked for them.
-    pub if_unshared: PageSet,
 }
 
 impl Claim {

@@ -30,11 +30,10 @@ impl Message {
     /// What this is for.
     pub fn purpose(&self) -> Purpose {
         match self {
-            Self::LockHome(_, ToLockHome::Submit(..) | ToLockHome::Resubmit(_) | ToLockHome::Await(..))
+            Self::LockHome(_, ToLockHome::Submit(_) | ToLockHome::Await(_))
             | Self::Witness { .. }
-            | Self::LockUser(_, ToLockUser::Saved(..))
-            | Self::Witnessed(_) => Purpose::Releases,
-            Self::LockHome(_, ToLockHome::Read { .. } | ToLockHome::Pull { .. })
+            | Self::LockUser(_, ToLockUser::Saved(_) | ToLockUser::Witnessed(_)) => Purpose::Releases,
+            Self::LockHome(_, ToLockHome::Read { .. })
             | Self::LockUser(_, ToLockUser::Bytes(_))
             | Self::PageHome(_, ToPageHome::Fetch { .. } | ToPageHome::Surrender(..))
             | Self::PageUser(
@@ -46,9 +45,7 @@ impl Message {
                 | ToPageUser::Relay { .. }
                 | ToPageUser::Lent(_),
             ) => Purpose::Fetches,
-            Self::LockHome(..) | Self::LockUser(..) | Self::Time(_) | Self::Untimed | Self::Depth(_) => {
-                Purpose::Grants
-            }
+            Self::LockHome(..) | Self::LockUser(..) | Self::Time(_) => Purpose::Grants,
             Self::PageHome(..) | Self::PageUser(..) | Self::Discard(..) | Self::HeldBack(..) => {
                 Purpose::Publications
             }
@@ -56,18 +53,13 @@ impl Message {
                 Purpose::Publications
             }
             Self::Arbiter(_) | Self::Writer(_) | Self::Reservation(_) => Purpose::Publications,
-            Self::Collect(..) | Self::Wrote(..) => Purpose::Publications,
-            Self::Deposit(_) => Purpose::Replication,
-            Self::TokenHome(..) | Self::TokenUser(..) | Self::RecallTokens(_) | Self::TokensReturned(_) => {
-                Purpose::Grants
-            }
             Self::Mail { .. } => Purpose::Files,
-            Self::Cond(..) | Self::CondDone(_) | Self::Wake(_) => Purpose::Conditions,
+            Self::Cond(..) | Self::Wake(_) => Purpose::Conditions,
             Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_)) => {
                 Purpose::Replication
             }
             Self::Coordinator(_) | Self::FromCoordinator(_) | Self::Mesh(..) => Purpose::Barriers,
-            Self::Copy(..) | Self::Entered(_) | Self::Roll(_) | Self::Disk(_) => Purpose::Repair,
+            Self::Copy(..) | Self::Entered(_) | Self::Reported { .. } | Self::Disk(_) => Purpose::Repair,
         }
     }
 }

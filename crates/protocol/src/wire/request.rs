@@ -4,13 +4,11 @@
 //! exceptions are marked: they are never answered, and may be sent at any time. Both have the image, so a page
 //! travels this way only as a [`Bypass`].
 
-use crate::types::atomic::Atomic;
 use crate::types::bias::Bias;
 use crate::types::byte_set::HeldBytes;
 use crate::types::call::{Access, Answer, Barrier, Handed, Outcome, Question};
 use crate::types::ids::Seat;
-use crate::types::permit::Permit;
-use crate::wire::{Interruption, Mail, Peer, Store, Wish};
+use crate::wire::{Interruption, Mail, Peer, Wish};
 use crate::{CondId, LockId, WorkerId};
 use lockclock_memory::{Address, Block, Changes, Page, PageDiff, PageMap, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
@@ -29,14 +27,7 @@ pub enum Request {
         /// What the program needs.
         access: Access,
     },
-    /// The same in a lazy section.
-    FetchLazily {
-        /// The byte that faulted.
-        address: Address,
-        /// What the program needs.
-        access: Access,
-    },
-    /// The same in another section, and tell me which of the page's bytes are dead or stamped later than this.
+    /// The same in a section, and tell me which of the page's bytes are dead or stamped later than this.
     Sift(Page, Stamp),
     /// Count these bytes as written now, whatever they hold. If a page is lost, that is a refusal.
     Rewrite {
@@ -59,20 +50,7 @@ pub enum Request {
         written: Vec<(Block, PageSet)>,
         /// Where it has unlocked writes that the unlock will pass on. Their publication can begin now.
         unlocked: Within,
-        /// For a counting section, the blocks that it uses.
-        counting: Vec<Block>,
     },
-    /// The same for a lazy section. The answer has a bias.
-    AcquireLazily {
-        /// The lock.
-        lock: LockId,
-        /// False to be refused if somebody holds it.
-        wait: bool,
-    },
-    /// My lazy section has ended, and its word is closed.
-    UnlockLazily(LockId),
-    /// It goes on as an ordinary one. I have published all that its lock has shown me.
-    Convert(LockId),
     /// My large section is ending. On which of these pages may I store its bytes myself, until my next request?
     Store(PageMap),
     /// Save this section.
@@ -115,20 +93,10 @@ pub enum Request {
         /// The earliest stamp among the bytes that the worker has not sent.
         oldest: Option<Stamp>,
     },
-    /// Have this access made, or give me a permit for it.
-    Atomic(Atomic),
-    /// Have every node return its tokens.
-    RecallTokens,
     /// Is that worker alive?
     Alive(WorkerId),
     /// Which of my pages are stale? The answer also shows that all that I have posted is taken in.
     Refresh,
-    /// The same, but for interleaved pages.
-    RefreshUnasked,
-    /// Publish, but for those.
-    PublishUnasked,
-    /// Have every node publish for all its workers.
-    Collect,
     /// Not answered: carry this to another worker.
     Mail(Peer, Mail),
     /// Answered only by mail: have every other worker give up its stale pages before its program goes on.
@@ -158,13 +126,6 @@ pub enum Request {
         /// As in [`Request::Ask`].
         oldest: Option<Stamp>,
     },
-    /// Not answered: with `--check`, the program is about to make this store.
-    Sampled {
-        /// The store.
-        store: Store,
-        /// It is sure to write its first byte, which is shared, and is not atomic.
-        is_plain: bool,
-    },
 }
 
 /// A section that is to be saved.
@@ -188,28 +149,52 @@ pub struct Release {
     pub promise: Promise,
     /// What becomes of the worker's unlocked writes.
     pub unlocked: Unlocked,
+    /// The lock is biased to the worker, which does not wait for an answer.
+    pub is_posted: bool,
+    /// How many later releases the node has [joined](Request::join) to this one.
+    #[serde(skip)]
+    pub joined: u32,
 }
 
 impl Request {
     /// Whether a [`Reply::Done`] answers it. If so, the worker has acted on the one before.
     pub fn is_answered(&self) -> bool {
-        !matches!(
-            self,
-            Self::Cancel
-                | Self::Adjourn
-                | Self::Cede
-                | Self::Mail(..)
-                | Self::Interrupt(_)
-                | Self::Sampled { .. }
-        )
+        !(self.is_posted()
+            || matches!(
+                self,
+                Self::Cancel | Self::Adjourn | Self::Cede | Self::Mail(..) | Self::Interrupt(_)
+            ))
+    }
+
+    /// Whether it can lie on the line until another request follows, or the node comes to collect it.
+    pub fn is_posted(&self) -> bool {
+        matches!(self, Self::Release(release) if release.is_posted)
+    }
+
+    /// Makes one release of two that a worker has posted in a row, if that is what these are. Nobody can have been
+    /// let in between them, and committing costs a node several times as much as this.
+    pub fn join(&mut self, next: &Self) -> bool {
+        let (Self::Release(first), Self::Release(next)) = (self, next) else { return false };
+        let are_such = first.lock == next.lock && [&*first, next].iter().all(|it| it.is_posted && !it.keep);
+        if are_such {
+            first.changes.merge(&next.changes);
+            first.opened.extend(&next.opened);
+            first.opened.sort_unstable();
+            first.opened.dedup();
+            first.stack = next.stack.clone();
+            first.time = first.time.max(next.time);
+            first.unlocked.join(&next.unlocked);
+            first.leaves_cut_section = next.leaves_cut_section;
+            first.joined += 1;
+        }
+        are_such
     }
 
     /// Whether its pages and stamps are such as a real worker could have, so that no sum with them overflows.
     pub(crate) fn is_in_range(&self) -> bool {
         const LAST_STAMP: Stamp = Stamp(u64::MAX / 2);
         match self {
-            Self::Fetch { address, .. } | Self::FetchLazily { address, .. } => address.page() < Page::END,
-            Self::Sampled { store, .. } => store.address.page() < Page::END,
+            Self::Fetch { address, .. } => address.page() < Page::END,
             Self::Sift(page, _) => *page < Page::END,
             Self::Rewrite { range, after } => range.end.page() < Page::END && *after <= LAST_STAMP,
             Self::Overwrite(page, bytes) => *page < Page::END && bytes.latest() <= LAST_STAMP,
@@ -221,7 +206,6 @@ impl Request {
                 start.page() < Page::END && start < end && *end <= start.page().next().start()
             }),
             Self::Handed(word) => word.page() < Page::END && word.offset().is_multiple_of(Handed::BYTES),
-            Self::Atomic(atomic) => atomic.is_valid(),
             Self::Exclusive(wish) => wish.page < Page::END,
             Self::Store(pages) => super::WellFormed::is_well_formed(pages),
             Self::Acquire { written, .. } => written.iter().all(|&(block, _)| block < Page::END.block()),
@@ -254,6 +238,16 @@ pub enum Unlocked {
     PassedOn(Within),
 }
 
+impl Unlocked {
+    fn join(&mut self, later: &Self) {
+        match (&mut *self, later) {
+            (_, Self::Ignored) => {}
+            (Self::PassedOn(within), Self::PassedOn(more)) => within.add(more),
+            _ => *self = later.clone(),
+        }
+    }
+}
+
 /// Where a publication must look for unlocked writes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Within {
@@ -266,6 +260,15 @@ pub enum Within {
 impl Within {
     /// There are no such writes.
     pub const NOWHERE: Self = Self::Runs(Vec::new());
+
+    /// Has the publication look in `more` too.
+    pub fn add(&mut self, more: &Self) {
+        if *self == Self::NOWHERE {
+            *self = more.clone();
+        } else if self != more && *more != Self::NOWHERE {
+            *self = Self::Anywhere;
+        }
+    }
 
     /// The runs of these ascending blocks.
     pub fn blocks(blocks: impl Iterator<Item = Block>) -> Self {
@@ -338,8 +341,6 @@ pub struct Done {
     pub held_back: Vec<Page>,
     /// Pages of the image that it may use from now on.
     pub granted: Vec<Grant>,
-    /// They are rows of an interleaved column, and it will store to each.
-    pub is_summed: bool,
     /// The answer to [`Request::Exclusive`].
     pub exclusive: PageMap,
     /// Those of them that no other worker can read before this one has ceded.
@@ -356,12 +357,8 @@ pub struct Done {
     pub is_large: bool,
     /// After a barrier: all the seats that the worker now has.
     pub seats: Vec<(Barrier, Seat)>,
-    /// The lock is granted for a lazy section.
+    /// The lock granted is biased to the worker.
     pub bias: Option<Bias>,
-    /// Its token has served a section since it came, and no other node waits for it.
-    pub was_at_rest: bool,
-    /// The answer to [`Request::Atomic`], unless the access has been made.
-    pub permit: Option<Permit>,
     /// The lock granted is a publishing mutex.
     pub publishing: bool,
     /// Some worker may have left a lock behind: it has died, or has ended while it held a mutex.

@@ -53,13 +53,7 @@ impl Worker {
     pub(super) fn note_call(&mut self, call: &Call) {
         if !matches!(
             call,
-            Call::Touch { .. }
-                | Call::Alive(_)
-                | Call::RefreshUnasked
-                | Call::PublishUnasked
-                | Call::Publish
-                | Call::Show
-                | Call::PublishAroundSections
+            Call::Touch { .. } | Call::Alive(_) | Call::Publish | Call::Show | Call::PublishAroundSections
         ) {
             self.exclusive.ceded = PageMap::default();
         }

@@ -1,8 +1,7 @@
 //! Which pages of its node's image a worker may use, and which of those it has mapped.
 //!
 //! The node grants pages for reading or for writing. Within its grants the worker maps, opens and closes pages by
-//! itself. A page is *open* while the program can store to it without a fault, and none is open in a section
-//! but a [counting](super::counting) one.
+//! itself. A page is *open* while the program can store to it without a fault, and none is open in a section.
 
 use crate::types::blocks_within;
 use crate::types::call::{Access, Memory};
@@ -55,11 +54,6 @@ impl Mappings {
     pub fn allows(&self, page: Page, access: Access) -> bool {
         let sets = self.sets(page.block());
         if access == Access::Write { sets.writable } else { sets.readable }.contains(page)
-    }
-
-    /// The same for an access to the image itself, which does not have a page that is granted as blank.
-    pub fn allows_in_image(&self, page: Page, access: Access) -> bool {
-        self.allows(page, access) && !self.sets(page.block()).blank.contains(page)
     }
 
     pub fn is_mapped(&self, page: Page) -> bool {
@@ -175,13 +169,6 @@ impl Mappings {
         let blocks = std::mem::take(&mut self.open_blocks).into_iter();
         let open: Vec<_> = blocks.map(|block| (block, self.sets(block).open)).collect();
         self.close(&open, memory);
-        open
-    }
-
-    /// The same for some pages of one block.
-    pub fn close_among(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) -> PageSet {
-        let open = pages & self.open_in(block);
-        self.close(&[(block, open)], memory);
         open
     }
 

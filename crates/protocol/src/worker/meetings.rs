@@ -3,10 +3,6 @@
 //! Why it is safe. The team shares the image, so each member sees the others' unlocked writes at once. Other nodes do
 //! not, so the worker must then have the node publish for its team before it synchronises in any other way.
 //! A member that has so synchronised may know of saved writes that only a round can bring. It goes to the registry.
-//!
-//! Where published bytes must outlive the node, the worker's output could tell of them before they had left it. So one that has
-//! written sits only if it [may defer](crate::types::call::Call::MayDefer) them, and it then leaves a debt on the seat. Whoever passes such a seat
-//! [owes](Worker::owes_publication) a publication, and makes that at once unless it may defer too.
 
 use super::Worker;
 use super::plan::Step;
@@ -23,10 +19,6 @@ pub(super) struct Meetings {
     pub must_publish: bool,
     /// Since its last barrier it has held no lock and joined no thread.
     pub has_only_stepped: bool,
-    /// Its next barrier, or the one that it is at, need not send its writes to two machines.
-    pub may_defer: bool,
-    /// It has passed a seat with a debt since its last publication.
-    pub owes: bool,
     /// It will come straight back from its next barrier.
     pub stays: bool,
     /// How it passed its last.
@@ -46,24 +38,16 @@ impl Meetings {
 }
 
 impl Worker {
-    /// Whether it must publish before anything that it does leaves the job's memory.
-    pub fn owes_publication(&self) -> bool {
-        self.meetings.owes
-    }
-
     /// Arrives at a barrier, on its seat if that can be.
     pub(super) fn meet(&mut self, barrier: Barrier, memory: &mut impl Memory) {
-        let has_unsent = self.sections_stay_whole && (self.has_written || self.meetings.owes);
-        let must_send = has_unsent && !self.meetings.may_defer;
+        // Where published bytes must outlive the node, its output could tell of them before they had left it.
+        let must_send = self.sections_stay_whole && self.has_written;
         planted::bug!(SeatKeepsPublishedBytes => let must_send = false);
         let may_sit = !self.writes.in_section() && !must_send;
         let seat = self.meetings.seats.iter().find(|seat| seat.0 == barrier && may_sit);
         planted::bug!(SeatTakenAfterLock => self.meetings.has_only_stepped |= seat.is_some());
         let fate = match (barrier, seat) {
             (Barrier::At { count, .. }, Some((_, seat, _))) if self.meetings.has_only_stepped => {
-                if has_unsent && self.meetings.may_defer {
-                    seat.note_debt(memory.image());
-                }
                 seat.arrive(count, memory.image())
             }
             _ => Fate::Closed,
@@ -81,10 +65,7 @@ impl Worker {
     fn follow(&mut self, fate: Fate, barrier: Barrier) {
         match fate {
             Fate::Waiting(arrival) => self.meetings.waiting = Some((arrival, barrier)),
-            Fate::Closed => {
-                self.meetings.may_defer = false;
-                self.steps.push_front(Step::Arrive(barrier));
-            }
+            Fate::Closed => self.steps.push_front(Step::Arrive(barrier)),
             Fate::Passed { serial } => {
                 self.outcome = Some(Ok(Answer::Passed { serial }));
                 (self.meetings.must_publish, self.meetings.stays) = (true, false);
@@ -96,10 +77,6 @@ impl Worker {
     /// After a meeting, gives up the pages that the node has learned to be stale, if there are any.
     pub(super) fn leave_seat(&mut self, barrier: Barrier, memory: &mut impl Memory) -> Option<Request> {
         let (_, seat, seen) = self.meetings.seats.iter_mut().find(|seat| seat.0 == barrier)?;
-        self.meetings.owes |= self.sections_stay_whole && seat.has_debt(memory.image());
-        if !std::mem::take(&mut self.meetings.may_defer) && self.meetings.owes {
-            self.steps.push_front(Step::PassOnTeam);
-        }
         let invalidations = seat.invalidations(memory.image());
         planted::bug!(SeatIgnoresInvalidations => let invalidations = *seen);
         if std::mem::replace(seen, invalidations) != invalidations {

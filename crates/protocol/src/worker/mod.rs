@@ -10,16 +10,12 @@
 //!
 //! The program does not stand still during a call: between two replies, a signal handler may write to any open page.
 
-mod atomics;
+mod bias;
 mod copies;
-mod counting;
 mod exclusive;
 mod handlers;
 mod held_back;
-mod hidden;
-mod initialisers;
 mod large;
-mod lazy;
 mod mappings;
 mod meetings;
 mod pages;
@@ -30,7 +26,6 @@ mod watch;
 mod writes;
 
 pub use crate::barrier::seat::{Arrival, Seat};
-pub use atomics::Shortcut;
 pub use handlers::Adjourned;
 pub use pause::{Redo, Resumption, Stance};
 
@@ -39,16 +34,13 @@ use crate::types::job::{Consistency, Job};
 use crate::wire::request::{Done, Promise, Release, Reply, Request, Unlocked, Within, WriteBack};
 use crate::{Limits, LockId, WorkerId};
 use copies::Copies;
-use lockclock_memory::{Address, Block, Page, PageDiff, PageMap, PageSet, Stamp};
+use lockclock_memory::{Address, Block, Changes, Page, PageDiff, PageMap, PageSet, Stamp};
 use mappings::Mappings;
 use meetings::Meetings;
 use plan::{Ending, Step};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use writes::Writes;
-
-/// A prime, since blocks of the heap begin at multiples of large powers of two.
-const TAKEN_BACK_PLACES: u64 = 1021;
 
 /// The locks whose bytes a worker has met since its last publication.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -66,11 +58,8 @@ pub struct Worker {
     consistency: Consistency,
     limits: Limits,
     has_cache_limit: bool,
-    is_checked: bool,
     /// Whether a section must stay whole even when an inner publishing mutex is unlocked.
     sections_stay_whole: bool,
-    /// Whether its node can have a witness.
-    can_defer: bool,
     /// Whether it is a rank with several threads. What one stores with no lock is bound to the locks that another then holds.
     has_bystanders: bool,
     /// Whether it stores only to private copies, outside sections too.
@@ -84,9 +73,6 @@ pub struct Worker {
     is_outlived: bool,
     held_back: held_back::HeldBack,
     watch: watch::Watch,
-    /// For each saved [initialiser](initialisers) that an unlock has yet to complete, the program's locks around it.
-    partly_saved: Vec<Vec<LockId>>,
-    hidden: BTreeMap<Block, PageSet>,
     /// Whether it may store a [large] section in the image, and whether it has done so for the release that follows.
     may_store: bool,
     has_stored: bool,
@@ -95,19 +81,15 @@ pub struct Worker {
     /// A time later than every write that the worker had seen or made at its last lock call or publication.
     #[getset(get_copy = "pub")]
     time: Stamp,
-    /// Changes whenever a release takes bytes from the worker, or it shows its ordered stores.
+    /// Changes whenever a release takes bytes from the worker, it shows its ordered stores, or its node takes pages back.
+    #[getset(get_copy = "pub")]
     generation: u64,
-    /// How often its node has taken pages back, by their blocks' remainders of [`TAKEN_BACK_PLACES`].
-    taken_back: BTreeMap<u64, u64>,
     mappings: Mappings,
     copies: Copies,
     tables: pages::RecentTables,
     writes: Writes,
     meetings: Meetings,
-    lazy: lazy::Lazy,
-    /// The lock and the pages of the [counting] section that is open or about to begin.
-    counting: Option<(LockId, PageMap)>,
-    permits: atomics::Permits,
+    bias: Option<bias::Granted>,
     /// The closed pages of the image that it may have written since its last acquire or publication.
     written: BTreeMap<Block, PageSet>,
     /// Whether it may have written outside a section since its last publication.
@@ -143,17 +125,12 @@ pub struct Worker {
 impl Worker {
     /// A worker with no pages.
     pub fn new(id: WorkerId, job: &Job) -> Self {
-        let mut lazy = lazy::Lazy::default();
-        lazy.is_allowed = job.runs_ahead();
         Self {
             id,
-            lazy,
             consistency: job.consistency,
             limits: job.limits,
             has_cache_limit: job.cache.is_some(),
-            is_checked: job.is_checked,
             sections_stay_whole: job.outlives_workers(),
-            can_defer: job.copies == 2 && job.cache.is_none(),
             sifting: renewal::Sifting::new(job),
             is_outlived: job.outlives(id),
             may_store: job.runs_ahead() && job.cache.is_none(),
@@ -252,14 +229,6 @@ impl Worker {
             .take_if(|_| self.awaited.is_none() && self.meetings.waiting.is_none() && self.steps.is_empty())
     }
 
-    /// A number that changes whenever a release takes bytes from the worker, it shows its ordered stores, or its node takes any of
-    /// these pages back.
-    pub fn generation_of(&self, pages: Range<Page>) -> u64 {
-        let (first, blocks) = (pages.start.block().0, pages.end.block().0 - pages.start.block().0 + 1);
-        let places = (first..first + blocks.min(TAKEN_BACK_PLACES)).map(|block| block % TAKEN_BACK_PLACES);
-        self.generation + places.filter_map(|place| self.taken_back.get(&place)).sum::<u64>()
-    }
-
     /// Those of these pages that it may have stored to in this generation.
     pub fn touched(&self, pages: Range<Page>) -> Vec<Range<Page>> {
         self.mappings.granted_within(pages)
@@ -272,22 +241,11 @@ impl Worker {
         self.guard_copies(memory);
     }
 
-    /// Has the next store to any page fault. It must be in no call.
-    pub fn trap_stores(&mut self, memory: &mut impl Memory) {
-        self.close(memory);
-        self.copies.iter().take(self.limits.copies_for_loads).for_each(|page| memory.guard(page, true));
-    }
-
     /// Whether it may have stores that no call has passed on, in private copies or on pages that it has alone.
     pub fn has_private_stores(&self, memory: &impl Memory) -> bool {
         self.writes.are_any()
             || self.exclusive.has_opened
             || self.copies.iter().any(|page| self.copies.has_changed(page, memory))
-    }
-
-    /// Whether it has a private copy of this page.
-    pub fn has_copy(&self, page: Page) -> bool {
-        self.copies.has(page)
     }
 
     /// How many private copies it has.
@@ -360,11 +318,6 @@ impl Worker {
     }
 
     fn start(&mut self, step: &Step, memory: &mut impl Memory) -> Option<Request> {
-        if matches!(step, Step::Acquire { .. } | Step::Release { ending: Ending::Keep, .. })
-            && self.convert_before(step, memory)
-        {
-            return None;
-        }
         match *step {
             Step::Touch { address, access } => return self.touch(address, access, memory),
             Step::Exclusive(address) => return Some(self.ask_exclusively(address)),
@@ -385,17 +338,10 @@ impl Worker {
                 self.steps.push_front(step.clone());
                 self.steps.push_front(Step::StoreUnlocked);
             }
-            // What its neighbours have shown the worker must be stamped before its section.
-            Step::Acquire { lock, .. } if self.meetings.must_publish && !self.will_be_lazy(lock) => {
-                self.steps.push_front(step.clone());
-                self.steps.push_front(Step::PassOnTeam);
-            }
             Step::Acquire { lock, wait, .. } => return self.acquire(lock, wait, memory),
             Step::Release { lock, ending } => return self.release(lock, ending, memory),
-            Step::EndInitialiser(ref initialiser) => self.end_initialiser(initialiser, memory),
-            Step::Unbind(lock) => self.unbind(lock),
-            Step::UnlockLazily => return self.unlock_lazily(memory),
-            Step::StampAnew => self.stamp_anew(),
+            Step::LeaveToOuter(lock) => self.writes.leave_to_outer(lock),
+            Step::Rest => self.rest(memory),
             Step::HandOver(inner) => self.hand_over_sections(inner),
             Step::Pass(ref uses) => self.pass(uses, memory),
             Step::Borrow(address) => return self.borrow(address),
@@ -421,9 +367,6 @@ impl Worker {
                 });
             }
             Step::AwaitTeam(_) => return Some(Request::AwaitTeam { oldest: self.writes.oldest() }),
-            Step::ReleaseFor(ref atomic) => self.release_for(atomic),
-            Step::Atomic(atomic) => return self.start_atomic(atomic, memory),
-            Step::AcquireByAtomic => return self.acquire_by_atomic(memory),
             Step::HasPassed => self.outcome = Some(Ok(Answer::Passed { serial: false })),
             Step::Sleep => return Some(Request::Sleep),
             Step::Doze => {
@@ -445,15 +388,25 @@ impl Worker {
     fn finish(&mut self, step: &Step, mut done: Done, memory: &mut impl Memory) {
         self.time = self.time.max(done.time);
         self.has_orphans |= done.has_orphans;
+        // A refusal does not say which pages the posted releases have made stale.
+        if !matches!(done.outcome, Err(Refusal::Busy | Refusal::TimedOut)) {
+            self.writes.posted = Changes::default();
+        }
         if let (&Step::Acquire { lock, .. }, Ok(_)) = (step, done.outcome) {
-            self.lazy.note_acquire(lock, done.was_at_rest);
-            match done.bias {
-                Some(bias) => self.take_bias(lock, bias, &done),
-                None => self.enter_section(lock, &mut done),
+            self.writes.enter(lock, done.publishing, self.is_outlived);
+            if self.keeps_stores_private {
+                let earlier = std::mem::take(&mut self.writes.unlocked);
+                earlier.into_iter().for_each(|(page, diff)| self.writes.bind(page, diff));
             }
             if done.publishing && self.consistency == Consistency::Auto {
                 self.publishing.insert(lock);
             }
+            self.note_use(lock);
+            let large = if done.is_large { std::mem::take(&mut done.predicted) } else { PageMap::default() };
+            if self.writes.sections.len() == 1 {
+                self.expected = large;
+            }
+            self.bias = done.bias.take().map(|bias| bias::Granted::new(lock, bias));
         }
         if matches!(step, Step::Arrive(_) | Step::AwaitTeam(_)) && done.outcome != Err(Refusal::Busy) {
             self.meetings.set_seats(&done.seats);
@@ -471,18 +424,12 @@ impl Worker {
         if let Step::Exclusive(_) = step {
             self.take_exclusive(&done, memory);
         }
-        if let Step::Atomic(atomic) = step {
-            self.finish_atomic(atomic, &mut done, memory);
-        }
         self.follow_held_back(step, &done, memory);
         if matches!(step, Step::Acquire { .. }) && self.writes.wants_stores() {
             self.hide_watched(self.copies.pages(), memory);
         }
         if let Some((page, later)) = done.later.as_deref() {
             self.sift(*page, later);
-        }
-        if done.is_summed && matches!(step, Step::Touch { .. }) {
-            self.open_column(&done, memory);
         }
         if step.shows_writes() {
             self.drop_unsifted(memory);
@@ -497,52 +444,25 @@ impl Worker {
         }
     }
 
-    /// Whether the lock that an answer grants is a publishing mutex.
-    fn publishes(&self, done: &Done) -> bool {
-        done.publishing || self.consistency == Consistency::Release
-    }
-
-    fn enter_section(&mut self, lock: LockId, done: &mut Done) {
-        self.writes.enter(lock, self.publishes(done), self.is_outlived);
-        if self.keeps_stores_private {
-            let earlier = std::mem::take(&mut self.writes.unlocked);
-            earlier.into_iter().for_each(|(page, diff)| self.writes.bind(page, diff));
-        }
-        self.note_use(lock);
-        let large = if done.is_large { std::mem::take(&mut done.predicted) } else { PageMap::default() };
-        if self.writes.sections.len() == 1 {
-            self.expected = large;
-        }
-    }
-
-    /// Whether a mutex passes on what was written under others with no publication, since their pages are tagged. Ordered
-    /// stores may be read with no synchronisation at all.
-    fn relies_on_tags(&self) -> bool {
-        self.consistency == Consistency::Release && !self.keeps_stores_private
-    }
-
     fn acquire(&mut self, lock: LockId, wait: bool, memory: &mut impl Memory) -> Option<Request> {
         self.just_unlocked = None;
         self.meetings.has_only_stepped = false;
-        self.copies.end_interval();
-        if let Some((_, pages)) = self.counting.clone().filter(|it| it.0 == lock && wait) {
-            return Some(self.acquire_to_count(lock, pages, memory));
-        }
         self.close(memory);
-        if self.will_be_lazy(lock) {
-            return self.acquire_lazily(lock, wait, memory);
+        self.copies.end_interval();
+        if self.take_biased(lock, memory) {
+            return None;
         }
         Some(Request::Acquire {
             lock,
             wait,
             written: std::mem::take(&mut self.written).into_iter().collect(),
             unlocked: self.take_unlocked(memory),
-            counting: Vec::new(),
         })
     }
 
     fn release(&mut self, lock: LockId, ending: Ending, memory: &mut impl Memory) -> Option<Request> {
         let keep = ending == Ending::Keep;
+        let is_posted = !keep && self.may_post(lock, memory);
         let promise = match ending {
             Ending::Keep | Ending::UnlockOwn => Promise::None,
             Ending::Unlock if self.writes.section(lock).is_some_and(|it| it.has_written) => Promise::Written,
@@ -569,21 +489,19 @@ impl Worker {
                 self.sifting.last_hand_over = self.time;
             }
             self.writes.leave(lock);
-            self.complete_partly_saved(lock, ending);
         }
         self.note_use(lock);
         let stack = self.stack(memory);
         let frames = Vec::from_iter(changes.pages().filter(|page| stack.contains(page)));
         frames.iter().for_each(|page| self.mappings.note_written(page.block()));
-        let was_counting = self.counting.take().is_some_and(|it| it.0 == lock);
         let unlocked = match ending {
             Ending::Keep => Unlocked::Ignored,
             _ if std::mem::take(&mut self.has_stored) => {
                 Unlocked::PassedOn(self.mappings.take_unpublished(memory))
             }
-            // The acquire has told of most. The others are of memory that the section has renewed.
-            Ending::Unlock => Unlocked::PassedOn(self.take_unlocked(memory)),
-            Ending::UnlockOwn if self.relies_on_tags() && !was_counting => {
+            // The acquire has told of most, unless it was biased. The others are of memory that the section has renewed.
+            Ending::Unlock => {
+                planted::bug!(BiasedUnlockPassesNothingOn => _ = self.take_unlocked(memory));
                 Unlocked::PassedOn(self.take_unlocked(memory))
             }
             Ending::UnlockOwn => Unlocked::Ignored,
@@ -592,17 +510,28 @@ impl Worker {
             // The node publishes none of them before they are saved, so it is left to the next unlock.
             frames.iter().for_each(|page| self.mappings.note_written(page.block()));
         }
-        Some(Request::Release(Release {
+        if is_posted {
+            self.writes.posted.merge(&changes);
+            self.steps.push_front(Step::Rest);
+        }
+        let request = Request::Release(Release {
             lock,
             changes,
             opened,
             stack,
             time: self.time,
             keep,
-            leaves_cut_section: self.cut_sections().next().is_some() || !self.partly_saved.is_empty(),
+            leaves_cut_section: self.cut_sections().next().is_some(),
             promise,
             unlocked,
-        }))
+            is_posted,
+            joined: 0,
+        });
+        if !is_posted {
+            return Some(request);
+        }
+        self.requests.push_back(request);
+        None
     }
 
     /// Asks for a publication, unless there is nothing to pass on.
@@ -624,7 +553,6 @@ impl Worker {
         let within = if self.meetings.must_publish { Within::Anywhere } else { own };
         // The heap is not told of each time that ordered stores are shown, and they may hand a block over.
         self.generation += u64::from(self.keeps_stores_private);
-        (self.meetings.owes, self.lazy.is_unpublished) = (false, false);
         self.written.clear();
         self.renewed.clear();
         self.copies.note_publication();

@@ -5,9 +5,7 @@ use super::mappings::CLOSED_TOGETHER;
 use super::plan::Step;
 use crate::types::call::{Access, Answer, Memory};
 use crate::wire::request::{Bypass, Done, Request};
-use lockclock_memory::{
-    Address, Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageDiff, PageMap, PageSet, runs,
-};
+use lockclock_memory::{Address, Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, runs};
 use smallvec::SmallVec;
 use std::hint::black_box;
 use std::ops::Range;
@@ -36,10 +34,6 @@ impl Worker {
     /// Makes a page fit for an access, or asks the node for it.
     pub(super) fn touch(&mut self, at: Address, access: Access, memory: &mut impl Memory) -> Option<Request> {
         let page = at.page();
-        if self.hidden_in(page.block()).contains(page) {
-            self.outcome = Some(Ok(Answer::Hidden));
-            return None;
-        }
         let access = if self.keeps_stores_private && self.copies.has(page) { Access::Write } else { access };
         if access == Access::Write && !self.may_store_to(page) {
             self.steps.push_front(Step::Touch { address: at, access });
@@ -63,7 +57,7 @@ impl Worker {
         let needs_copy = self.needs_copy(page, access, memory);
         if !self.mappings.allows(page, if needs_copy { Access::Read } else { access }) {
             self.steps.push_front(Step::Touch { address: at, access });
-            return Some(self.fetch(at, access));
+            return Some(Request::Fetch { address: at, access });
         }
         self.shed_if_crowded(memory);
         if is_watched {
@@ -88,31 +82,19 @@ impl Worker {
             }
             return None;
         }
-        self.map(&[page], access, memory);
-        None
-    }
-
-    /// Maps or opens each of these pages of the image, with its neighbours.
-    fn map(&mut self, pages: &[Page], access: Access, memory: &mut impl Memory) {
         let own: Vec<Page> =
             self.writes.pages().chain(memory.unshareable()).chain(self.held_back_pages()).collect();
         let covered: Vec<_> = memory.ranges().collect();
         let eligible = |block: Block| {
             let inside = covered.iter().fold(PageSet::NONE, |all, range| all | block.part_of(range));
             let own: PageSet = own.iter().copied().filter(|page| page.block() == block).collect();
-            planted::bug!(NeighbourMapsHiddenPage => return inside & !own & !self.copies.in_block(block));
-            inside
-                & !own
-                & !self.copies.in_block(block)
-                & !self.hidden.get(&block).copied().unwrap_or_default()
+            inside & !own & !self.copies.in_block(block)
         };
-        for &page in pages.iter().filter(|&&page| pages.len() == 1 || eligible(page.block()).contains(page)) {
-            match access {
-                Access::Read => self.mappings.map(page, eligible, memory),
-                Access::Write => {
-                    let may_open = |block| self.exclusive.may_open(self.keeps_stores_private, block);
-                    self.mappings.open(page, |block| eligible(block) & may_open(block), memory)
-                }
+        match access {
+            Access::Read => self.mappings.map(page, eligible, memory),
+            Access::Write => {
+                let may_open = |block| self.exclusive.may_open(self.keeps_stores_private, block);
+                self.mappings.open(page, |block| eligible(block) & may_open(block), memory)
             }
         }
         if access == Access::Write {
@@ -120,32 +102,11 @@ impl Worker {
             self.has_written = true;
             self.copies.note_fault(false);
         }
-    }
-
-    /// Opens all the rows that an answer has granted for writing, each of which would be a fault.
-    pub(super) fn open_column(&mut self, done: &Done, memory: &mut impl Memory) {
-        if self.writes.in_section() || self.keeps_stores_private || self.expects_order || memory.crowded() {
-            return;
-        }
-        let writable = done.granted.iter().filter(|grant| grant.access == Access::Write);
-        let closed = writable.flat_map(|it| it.block.pages(it.pages & !self.mappings.open_in(it.block)));
-        let rows = Vec::from_iter(runs(PageMap::from_iter(closed).pages()).map(|run| run.start));
-        if rows.len() > 1 {
-            self.mappings.open_widely();
-            self.map(&rows, Access::Write, memory);
-        }
-    }
-
-    fn fetch(&self, address: Address, access: Access) -> Request {
-        if self.lazy.open.is_some() {
-            Request::FetchLazily { address, access }
-        } else {
-            Request::Fetch { address, access }
-        }
+        None
     }
 
     /// A section usually goes on to write what it reads, and a copy is quicker to make of a page that is not mapped.
-    pub(super) fn needs_copy(&self, page: Page, access: Access, memory: &impl Memory) -> bool {
+    fn needs_copy(&self, page: Page, access: Access, memory: &impl Memory) -> bool {
         let may_write = || {
             self.may_store_to(page)
                 && !self.mappings.is_only_read(page)
@@ -168,7 +129,7 @@ impl Worker {
         let covered = memory.ranges().fold(PageSet::NONE, |all, range| all | block.part_of(&range));
         let wanted = pages & covered & self.mappings.readable_in(block) & !self.copies.in_block(block);
         let wanted: PageSet = block.pages(wanted).filter(|&page| self.unsifted(page).is_none()).collect();
-        for run in runs(block.pages(wanted & !self.watched_among(block, wanted) & !self.hidden_in(block))) {
+        for run in runs(block.pages(wanted & !self.watched_among(block, wanted))) {
             let pages = (run.start.0..run.end.0).map(|page| memory.image().busy_page(Page(page)));
             self.make_copies(run.start, &mut SmallVec::<[_; 1]>::from_iter(pages), access, memory);
         }
@@ -182,8 +143,7 @@ impl Worker {
         }
         let is_covered = memory.ranges().any(|range| range.contains(&page));
         let can_go = self.writes.in_section() && memory.unshareable().all(|other| other != page);
-        let is_wanted =
-            !self.copies.has(page) && !self.is_watched(page) && !self.hidden_in(page.block()).contains(page);
+        let is_wanted = !self.copies.has(page) && !self.is_watched(page);
         if is_covered && can_go && is_wanted && self.copies.len() < self.limits.copies_for_loads {
             let mut whole = [[0; PAGE_SIZE]];
             whole[0][offset.into()..][..bytes.len()].copy_from_slice(bytes);
@@ -198,14 +158,7 @@ impl Worker {
         access: Access,
         memory: &mut impl Memory,
     ) {
-        let (block, run) = (first.block(), PageSet::run(first, pages.len() as u32));
-        // A counting section leaves pages open.
-        if let open = run & self.mappings.open_in(block)
-            && !open.is_empty()
-        {
-            *self.written.entry(block).or_default() |= open;
-        }
-        self.mappings.unmap(block, run, memory);
+        self.mappings.unmap(first.block(), PageSet::run(first, pages.len() as u32), memory);
         for (page, bytes) in (first.0..).map(Page).zip(&mut *pages) {
             self.writes.overlay(page, bytes);
         }
@@ -256,10 +209,12 @@ impl Worker {
     pub(super) fn store_unlocked(&mut self, memory: &mut impl Memory) -> Option<Request> {
         loop {
             let page = self.writes.unlocked.pages().next()?;
+            let is_posted = self.writes.posted.get(page).is_some();
+            planted::bug!(StoreOvertakesPostedBytes => let is_posted = false);
             let overwrites = self.has_overwritten_in(page);
-            if !(overwrites || self.mappings.allows(page, Access::Write)) {
+            if is_posted || !(overwrites || self.mappings.allows(page, Access::Write)) {
                 self.steps.push_front(Step::StoreUnlocked);
-                return Some(self.fetch(page.start(), Access::Write));
+                return Some(Request::Fetch { address: page.start(), access: Access::Write });
             }
             let diff = self.writes.unlocked.remove(page).expect("the page was listed");
             self.mappings.note_written(page.block());
@@ -334,7 +289,7 @@ impl Worker {
             }
         }
         for &(block, pages) in &done.stale {
-            *self.taken_back.entry(block.0 % super::TAKEN_BACK_PLACES).or_default() += 1;
+            self.generation += 1;
             self.shed_if_crowded(memory);
             let copies: Vec<Page> = block.pages(pages & self.copies.in_block(block)).collect();
             if !copies.is_empty() {

@@ -10,8 +10,7 @@ use crate::LockId;
 use crate::types::call::{Call, Memory, Question};
 use crate::wire::request::Pass;
 use crate::wire::request::Request;
-use lockclock_memory::{Block, Changes, Page, PageDiff, PageSet};
-use std::collections::BTreeMap;
+use lockclock_memory::{Changes, Page, PageDiff};
 
 /// How far a worker's call has come.
 #[derive(Clone, Debug, PartialEq)]
@@ -45,7 +44,6 @@ pub struct Resumption {
     generation: u64,
     /// It may already have passed its next meeting.
     pass: Pass,
-    hidden: BTreeMap<Block, PageSet>,
 }
 
 /// One step of a [`Resumption`].
@@ -118,23 +116,17 @@ impl Worker {
         }
         steps.extend(stores(self.copies.changes(memory).collect()));
         planted::bug!(RedoneUnderAllLocks => steps.sort_by_key(|step| matches!(step, Redo::Store(..))));
-        let (just_unlocked, generation, pass) =
-            (self.just_unlocked, self.generation_of(Page(0)..Page::END), self.meetings.pass);
+        let (just_unlocked, generation, pass) = (self.just_unlocked, self.generation, self.meetings.pass);
         let programs = self.writes.sections.iter().filter(|it| it.is_programs);
         let programs = programs.map(|section| (section.lock, section.is_cut)).collect();
         let partly_saved =
             self.writes.sections.iter().filter(|it| it.is_partly_saved).map(|it| it.lock).collect();
         let expects_order = self.expects_order;
-        let hidden = self.hidden.clone();
-        Resumption { hidden, steps, just_unlocked, programs, partly_saved, expects_order, generation, pass }
+        Resumption { steps, just_unlocked, programs, partly_saved, expects_order, generation, pass }
     }
 
     /// Has a new worker, which has taken the steps, go on as the old one would have.
-    pub fn resume(&mut self, resumption: &Resumption, memory: &mut impl Memory) {
-        for (&block, &pages) in &resumption.hidden {
-            planted::bug!(HiddenPagesForgotten => continue);
-            self.hide_pages(block, pages, memory);
-        }
+    pub fn resume(&mut self, resumption: &Resumption) {
         self.generation += resumption.generation + 1;
         self.meetings.pass = resumption.pass;
         self.expects_order = resumption.expects_order;

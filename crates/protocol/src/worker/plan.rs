@@ -1,7 +1,7 @@
 //! Each call as a list of steps. This is where the memory model's rules on publication are kept.
 
 use super::{Used, Worker};
-use crate::types::call::{Access, Atomic, Barrier, Call, Initialiser, Question, Refusal};
+use crate::types::call::{Access, Barrier, Call, Question, Refusal};
 use crate::types::job::Consistency;
 use crate::wire::request::{Pass, Request};
 use crate::{CondId, LockId};
@@ -38,11 +38,10 @@ pub(super) enum Step {
         lock: LockId,
         ending: Ending,
     },
-    EndInitialiser(Box<Initialiser>),
-    /// The first and the last part of a [lazy](super::lazy) unlock, and the last of a conversion.
-    Unbind(LockId),
-    UnlockLazily,
-    StampAnew,
+    /// Leaves what has been written under this lock bound only to the others.
+    LeaveToOuter(LockId),
+    /// Follows a release that was posted.
+    Rest,
     /// Saves the open sections so far or [holds their bytes back](super::held_back), but for this publishing mutex's.
     HandOver(Option<LockId>),
     /// Lets one instruction use [watched](super::watch) pages.
@@ -56,10 +55,6 @@ pub(super) enum Step {
     /// With the publishing mutex that is being unlocked, if any.
     Publish(Option<LockId>),
     Show,
-    /// The three parts of an [atomic access](super::atomics).
-    ReleaseFor(Atomic),
-    Atomic(Atomic),
-    AcquireByAtomic,
     /// Turns into one of the next two.
     Meet(Barrier),
     LeaveSeat(Barrier),
@@ -93,10 +88,9 @@ impl Step {
     pub fn shows_writes(&self) -> bool {
         match self {
             Self::Acquire { .. } | Self::LeaveSeat(_) | Self::Ask(_) => true,
-            Self::Arrive(_) | Self::AwaitTeam(_) | Self::Atomic(_) | Self::AcquireByAtomic => true,
+            Self::Arrive(_) | Self::AwaitTeam(_) => true,
             Self::Send(request) => {
                 matches!(**request, Request::Alive(_) | Request::Rewrite { .. } | Request::AwaitBytes { .. })
-                    || matches!(**request, Request::RefreshUnasked | Request::Collect)
             }
             _ => false,
         }
@@ -124,7 +118,6 @@ impl Worker {
                 self.then(Step::Send(Request::Rewrite { range, after }.into()));
             }
             Call::Discard(pages) => self.then(Step::Discard(pages)),
-            Call::MayDefer => self.meetings.may_defer = self.can_defer,
             Call::Stay => self.meetings.stays = true,
             Call::Undo(pages) => self.then(Step::Undo(pages)),
             Call::Renew(range) => self.then(Step::Renew(range)),
@@ -142,7 +135,7 @@ impl Worker {
             Call::Lock(lock) => self.plan_lock(lock),
             Call::TryLock(lock) => {
                 self.plan_comparison();
-                self.then(Step::Acquire { lock, wait: false, timed: true });
+                self.steps.extend([Step::PassOnTeam, Step::Acquire { lock, wait: false, timed: true }]);
             }
             Call::Unlock(lock) | Call::UnlockOwn(lock) => {
                 let publishing = self.writes.section(lock).ok_or(Refusal::NotHeld)?.publishing;
@@ -166,37 +159,23 @@ impl Worker {
             Call::Signal { cond, all, publishes } => self.plan_signal(cond, all, publishes),
             Call::Publish => self.plan_publication(Step::Publish(None)),
             Call::Show => self.plan_publication(Step::Show),
-            Call::PublishUnasked => {
-                self.plan_comparison();
-                if self.has_written || self.used != Used::None || self.meetings.must_publish {
-                    self.then(Step::Send(Request::PublishUnasked.into()));
-                }
-            }
-            Call::RefreshUnasked => self.then(Step::Send(Request::RefreshUnasked.into())),
-            Call::Count(lock, pages) => self.counting = Some((lock, pages)),
-            Call::Collect => self.then(Step::Send(Request::Collect.into())),
             Call::PublishAroundSections => {
                 self.plan_comparison();
                 self.then(Step::Publish(None));
             }
-            Call::PublishInitialiser(it) if !self.holds(it.lock) => return Err(Refusal::NotHeld),
-            Call::PublishInitialiser(it) => self.steps.extend([Step::Compare, Step::EndInitialiser(it)]),
-            Call::PublishSection(lock) if !self.holds(lock) => return Err(Refusal::NotHeld),
-            Call::PublishSection(lock) => {
+            Call::PublishSection(lock) | Call::PublishInitialiser(lock) if !self.holds(lock) => {
+                return Err(Refusal::NotHeld);
+            }
+            Call::PublishInitialiser(lock)
+                if self.writes.section(lock).is_some_and(|it| it.builds_on_outer) =>
+            {
+                self.steps.extend([Step::Compare, Step::LeaveToOuter(lock)]);
+            }
+            Call::PublishSection(lock) | Call::PublishInitialiser(lock) => {
                 self.plan_comparison();
                 self.steps.extend([Step::Release { lock, ending: Ending::Keep }, Step::Publish(None)]);
             }
-            Call::Atomic(atomic) => self.plan_atomic(atomic),
-            Call::Batch(updates) => self.plan_batch(updates),
-            Call::AcquireByAtomic => self.then(Step::AcquireByAtomic),
-            Call::RecallTokens => self.then(Step::Send(Request::RecallTokens.into())),
-            Call::Alive(worker) => {
-                // It may have been told something behind the nodes' backs, and a check for races needs the teller's time.
-                if self.is_checked && worker == self.id && !self.expects_order {
-                    self.then(Step::Send(Request::Collect.into()));
-                }
-                self.then(Step::Send(Request::Alive(worker).into()));
-            }
+            Call::Alive(worker) => self.then(Step::Send(Request::Alive(worker).into())),
             Call::Ask(question) => self.plan_question(question),
         }
         Ok(())
@@ -215,14 +194,11 @@ impl Worker {
     fn plan_lock(&mut self, lock: LockId) {
         let publishes = self.consistency == Consistency::Release || self.publishing.contains(&lock);
         self.plan_comparison();
-        if self.will_count(lock) {
-            return self.plan_count(lock);
-        }
-        if publishes && !self.writes.in_section() && !self.relies_on_tags() && !self.will_be_lazy(lock) {
+        if publishes && !self.writes.in_section() {
             self.steps.extend([Step::Close, Step::Publish(Some(lock))]);
         }
         planted::bug!(TeamNotPublished => self.meetings.must_publish = false);
-        self.then(Step::Acquire { lock, wait: true, timed: true });
+        self.steps.extend([Step::PassOnTeam, Step::Acquire { lock, wait: true, timed: true }]);
     }
 
     /// Under `auto` an unlock passes on unlocked writes, and those of a rank's threads may be bound to any lock. Where sections stay
@@ -235,14 +211,11 @@ impl Worker {
 
     /// The runtime's own locks hand over nothing of the program's, so they leave its sections alone.
     fn plan_unlock(&mut self, lock: LockId, publishing: bool, is_programs: bool) {
-        if self.lazy.open.is_some() {
-            return self.plan_lazy_unlock(lock);
-        }
         self.steps.extend([Step::StoreSection, Step::Compare, Step::AgeCopies]);
         if publishing && is_programs {
             self.then(Step::HandOver(Some(lock)));
         }
-        if publishing && !self.relies_on_tags() {
+        if publishing {
             self.then(Step::Publish(Some(lock)));
         }
         let ending = if is_programs { Ending::Unlock } else { Ending::UnlockOwn };
@@ -251,9 +224,9 @@ impl Worker {
 
     /// The worker joins the queue while it still holds the mutex, so no wake-up can be lost.
     fn plan_enqueuing(&mut self, cond: CondId, lock: LockId, publishes: bool) -> Result<(), Refusal> {
-        let was_publishing = self.writes.section(lock).ok_or(Refusal::NotHeld)?.publishing;
-        let begins = publishes && self.consistency == Consistency::Auto && !was_publishing;
-        let publishing = begins || was_publishing;
+        let section = self.writes.section(lock).ok_or(Refusal::NotHeld)?;
+        let begins = publishes && self.consistency == Consistency::Auto && !section.publishing;
+        let publishing = begins || section.publishing;
         if begins {
             self.then(Step::Ask(Question::Publishing(lock)));
         }
@@ -305,12 +278,12 @@ impl Worker {
             }
             Question::Spawn { .. } => return self.plan_publication(Step::Ask(question)),
             Question::Leave { .. } => {
-                self.steps.extend([Step::Compare, Step::Abandon, Step::StoreUnlocked, Step::UnlockLazily]);
+                self.steps.extend([Step::Compare, Step::Abandon, Step::StoreUnlocked]);
             }
             Question::Join(_) | Question::TryJoin(_) => {
                 self.meetings.has_only_stepped = false;
                 // The barriers of the other workers will show this one's saved writes, though it is not at them.
-                if self.used != Used::None || self.meetings.must_publish || self.lazy.is_unpublished {
+                if self.used != Used::None || self.meetings.must_publish {
                     self.then(Step::Publish(None));
                 }
             }

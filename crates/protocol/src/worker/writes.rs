@@ -41,13 +41,6 @@ pub(super) struct Section {
     pages: Pages,
 }
 
-impl Section {
-    /// What its release would save.
-    pub fn changes(&self) -> impl Iterator<Item = (Page, &PageDiff)> {
-        self.pages.iter().filter_map(|(&page, diff)| Some((page, &**diff.as_ref()?)))
-    }
-}
-
 /// The pages that a section could have stored to, with its changes. A twin cannot see a store of the value that was
 /// already there.
 type Pages = BTreeMap<Page, Shared<PageDiff>>;
@@ -61,6 +54,8 @@ pub(super) struct Writes {
     repeated: Pages,
     /// Bytes written outside any section, which go to the image as soon as the node allows it.
     pub unlocked: Changes,
+    /// The bytes of releases that the node may not have taken in yet.
+    pub posted: Changes,
 }
 
 impl Writes {
@@ -310,7 +305,8 @@ impl Writes {
 
     /// The worker's bytes that the image lacks, the oldest first.
     fn layers(&self) -> impl Iterator<Item = &Changes> {
-        [&self.unlocked, &self.unreleased].into_iter()
+        planted::bug!(PostedBytesForgotten => return [&self.unlocked, &self.unlocked, &self.unreleased].into_iter());
+        [&self.posted, &self.unlocked, &self.unreleased].into_iter()
     }
 
     pub fn unreleased(&self, page: Page) -> Option<&PageDiff> {
@@ -336,7 +332,7 @@ impl Writes {
         self.layers().flat_map(Changes::pages)
     }
 
-    /// Those bytes in stages: what was written before each lock was taken, and then the rest.
+    /// Those bytes but for the posted ones, in stages: what was written before each lock was taken, and then the rest.
     pub fn stages(&self) -> impl Iterator<Item = (Changes, Option<LockId>)> {
         let before = |section: &Section| {
             let within =

@@ -130,10 +130,9 @@ impl Oracle {
             }
         }
         self.worker_mut(id).known.learn(&learnt);
-        let may_defer = std::mem::take(&mut self.worker_mut(id).may_defer);
         if is_local {
             self.confirm(id);
-            if self.outlives_workers && !may_defer {
+            if self.outlives_workers {
                 self.published.learn(&self.workers[id.0 as usize].unlocked);
             }
             let published = self.offer_private(id);

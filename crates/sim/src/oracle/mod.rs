@@ -6,7 +6,6 @@
 //!
 //! A broken promise is a panic that says which.
 
-mod atomics;
 mod barriers;
 mod checkpoint;
 mod history;
@@ -46,16 +45,12 @@ pub struct Oracle {
     barriers: Barriers,
     tenures: Tenures,
     tries: Tries,
-    atomics: atomics::Atomics,
     /// Batches whose unlock has returned.
     saved: Knowledge,
     /// Those of them that an unlock saved, and that every later barrier must show, unless unlocks run ahead.
     promised: Knowledge,
     /// What completed publications have passed on: any later acquire shows it.
     published: Knowledge,
-    /// With that, what happened before them under locks that their workers never held. It is shown to whoever is told of
-    /// a publication behind the nodes' backs, and so asks its node for news.
-    announced: Knowledge,
     /// Waiters that the signals so far may still wake.
     wakeups: BTreeMap<CondId, usize>,
     regions: BTreeMap<String, Address>,
@@ -82,8 +77,6 @@ struct Worker {
     open: Vec<BatchId>,
     /// All the batches that it has made outside any lock.
     unlocked: Knowledge,
-    /// Those that it has made under locks, or was shown by the very locks that they are bound to.
-    carried: Knowledge,
     /// Those that it has handed over while they were open. Whoever comes after that must wait for them.
     held_back: Vec<BatchId>,
     /// Those that its last unlock saved.
@@ -92,8 +85,6 @@ struct Worker {
     changed: Vec<(BatchId, Address)>,
     /// The unlocked writes that barriers within its node have published to its team alone. Its next acquire publishes them to all.
     owed: Knowledge,
-    /// It has promised that nothing will follow from its next barrier, outside its node, before it publishes.
-    may_defer: bool,
     /// What it passes on to whoever takes a lock after it.
     past: Past,
     /// While it waits on a condition variable: what happened before every signal that could be the one to wake it.
@@ -157,11 +148,9 @@ impl Oracle {
             barriers: Barriers::default(),
             tenures: Tenures::default(),
             tries: Tries::default(),
-            atomics: atomics::Atomics::default(),
             saved: Knowledge::default(),
             promised: Knowledge::default(),
             published: Knowledge::default(),
-            announced: Knowledge::default(),
             wakeups: BTreeMap::new(),
             regions: BTreeMap::new(),
             troubled: false,
@@ -315,7 +304,6 @@ impl Oracle {
     fn may_change(&self, id: WorkerId, at: Address) -> bool {
         self.history.is_settled(at, &self.worker(id).known)
             && !self.is_in_others_section(id, at..Address(at.0 + 1))
-            && !self.is_in_atomic(at)
     }
 
     /// Takes `range` out of use until it is rewritten, if the worker could free it without a race.
@@ -380,7 +368,6 @@ impl Oracle {
                 worker.unlocked.add(batch);
             } else {
                 worker.open.push(batch);
-                worker.carried.add(batch);
             }
             batch
         })
@@ -398,8 +385,8 @@ impl Oracle {
             }
             _ => false,
         };
-        let published = if *call == Call::Alive(id) { &self.announced } else { &self.published }.clone();
-        let pending = Pending { call: call.clone(), begun_alive, published, publishes };
+        let pending =
+            Pending { call: call.clone(), begun_alive, published: self.published.clone(), publishes };
         self.worker_mut(id).call = Some(pending);
         self.note_claim(id, call);
         if !begun_alive {
@@ -413,17 +400,13 @@ impl Oracle {
                 self.unlock(id, lock, publishes);
             }
             &Call::Wait { lock, .. } => self.unlock(id, lock, publishes),
-            &Call::UnlockOwn(lock) => self.unlock(id, lock, false),
             &Call::Signal { cond, all, publishes } => {
                 self.begin_signal(id, publishes);
                 *self.wakeups.entry(cond).or_default() += if all { self.workers.len() } else { 1 };
             }
-            Call::Atomic(atomic) => self.begin_atomic(id, atomic),
-            Call::Batch(updates) => updates.iter().for_each(|&it| self.begin_atomic(id, &it.into())),
             Call::Publish => self.save_so_far(id),
             Call::Ask(Question::Join(_)) => self.worker_mut(id).has_only_stepped = false,
             Call::Ask(Question::MarkScratch(pages)) => self.mark_scratch(id, pages.clone()),
-            Call::MayDefer => self.worker_mut(id).may_defer = true,
             Call::Stay => self.worker_mut(id).stays = true,
             &Call::Ask(Question::Barrier(barrier)) => self.arrive(id, barrier),
             Call::Ask(Question::Spawn { .. }) => {
@@ -477,21 +460,12 @@ impl Oracle {
             }
             (&Call::Signal { publishes, .. }, Ok(Answer::Done)) => self.signal(id, publishes, just_unlocked),
             (Call::Publish, Ok(Answer::Done)) => self.publish(id),
-            (Call::Atomic(atomic), Ok(Answer::Found(found))) => self.end_atomic(id, atomic, found),
-            (Call::Batch(updates), Ok(Answer::Done)) => self.end_batch(id, updates),
-            (Call::Stay | Call::MayDefer | Call::RecallTokens, Ok(Answer::Done)) => {}
-            (Call::UnlockOwn(_), Ok(Answer::Done)) => self.confirm(id),
-            // The programs that make these check for themselves what they are shown.
-            (
-                Call::Count(..) | Call::Collect | Call::RefreshUnasked | Call::PublishUnasked,
-                Ok(Answer::Done),
-            ) => {}
+            (Call::Stay, Ok(Answer::Done)) => {}
             (Call::Discard(pages), Ok(Answer::Done)) => self.discard(id, pages),
             (Call::Rewrite { range, .. }, Ok(_)) => self.rewrite(id, range.clone()),
             (Call::Rewrite { range, .. }, Err(Refusal::Lost(page))) => self.refuse(id, range.clone(), page),
             (Call::Ask(Question::Leave { .. }), Ok(_)) => self.publish(id),
             (&Call::Alive(other), Ok(Answer::Alive(alive))) => {
-                self.worker_mut(id).known.learn(&pending.published);
                 if !alive && !self.has_left(other) {
                     self.reported_dead(other);
                     self.bequeath(other, id);

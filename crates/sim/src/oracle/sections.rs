@@ -108,7 +108,7 @@ impl Oracle {
     }
 
     /// The worker's sections may have been saved so far, or not. Others may see their writes, but cannot count on it.
-    pub(super) fn offer_open(&mut self, id: WorkerId) {
+    fn offer_open(&mut self, id: WorkerId) {
         let worker = &mut self.workers[id.0 as usize];
         worker.batch = None;
         for &batch in &worker.open {
@@ -178,7 +178,6 @@ impl Oracle {
         let worker = &mut self.workers[id.0 as usize];
         if let Some(last) = self.locks[&lock].versions.last() {
             worker.known.learn(&last.carries);
-            worker.carried.learn(&last.carries.among(|it| self.history.batches[it].locks.contains(&lock)));
             worker.known.learn(&last.past.published);
             worker.past.learn(&last.past);
             worker.depends_on.push(last.release);
@@ -296,12 +295,7 @@ impl Oracle {
     /// A publication other than an unlock returned. It passes its knowledge to no one in particular, so to all.
     pub(super) fn publish(&mut self, id: WorkerId) {
         self.confirm(id);
-        let mut passed_on = self.offer_private(id);
-        if self.consistency == Consistency::Release {
-            self.announced.learn(&passed_on);
-            let carried = &self.worker(id).carried;
-            passed_on = passed_on.among(|it| carried.has(it) || self.history.batches[it].locks.is_empty());
-        }
+        let passed_on = self.offer_private(id);
         self.published.learn(&passed_on);
         self.forget_stores(id);
     }

@@ -52,11 +52,6 @@ impl Oracle {
         }
     }
 
-    /// A worker writes outside any lock, whichever it holds.
-    pub(super) fn note_writer(&mut self, id: WorkerId) {
-        self.tenures.writers.extend(self.worker(id).node);
-    }
-
     /// A worker's publication is over. Unless it holds a lock, none of its stores needs its page any longer.
     pub(super) fn forget_stores(&mut self, id: WorkerId) {
         if self.worker(id).held.is_empty() {

@@ -93,15 +93,14 @@ impl Arena {
         self.take(PAGE, 8 * PAGE).start
     }
 
-    /// So many fresh bytes.
-    pub fn take(&mut self, length: u64, alignment: u64) -> Range<Address> {
+    fn take(&mut self, length: u64, alignment: u64) -> Range<Address> {
         let start = self.next.next_multiple_of(alignment);
         self.next = start + length;
         Address(start)..Address(self.next)
     }
 
     /// Sometimes leaves a gap, to another page or to another block and so another home.
-    pub fn skip(&mut self, percent: u32, dice: &mut Dice) {
+    fn skip(&mut self, percent: u32, dice: &mut Dice) {
         if dice.chance(percent) {
             let longest = dice.pick(&[2 * PAGE, 2 * BLOCK_PAGES * PAGE]);
             self.next += dice.roll(0..=longest);

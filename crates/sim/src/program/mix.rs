@@ -5,7 +5,6 @@ use super::{Patience, Thread};
 use crate::Dice;
 use lockclock_memory::{Address, Stamp};
 use lockclock_protocol::call::Call;
-use lockclock_protocol::job::SHARED_BASE;
 use lockclock_protocol::{LockId, WorkerId};
 use std::cell::Cell;
 use std::ops::Range;
@@ -224,8 +223,7 @@ impl<'a> Mix<'a> {
             return None;
         }
         field.guard.set(Guard::Nobody);
-        // An odd name keeps the section from being lazy, so that the acquire stamps all earlier writes.
-        let allocator = LockId(Address(SHARED_BASE.0 + (1 << 35) + 16 * u64::from(thread.id.0) + 1));
+        let allocator = self.arena.own_locks[thread.id.0 as usize];
         thread.lock(allocator).await;
         let time = thread.time();
         thread.unlock(allocator).await;

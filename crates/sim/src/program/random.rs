@@ -7,15 +7,12 @@ use super::churn::Churn;
 use super::grid::Grid;
 use super::mix::{Habits, Mix};
 use super::pot::Pot;
-use super::relay::Relay;
 use super::rota::Rota;
 use super::scramble::Scramble;
 use super::shots::Shots;
 use super::stack::Stack;
 use super::steps::Steps;
-use super::sums::Sums;
 use super::team::Team;
-use super::words::Words;
 use super::{Patience, Task, Thread};
 use crate::Dice;
 use lockclock_memory::{Address, Page};
@@ -67,9 +64,6 @@ enum Stage {
     Rota(Rota),
     Shots(Shots),
     Stack(Stack),
-    Sums(Sums),
-    Relay(Relay),
-    Words(Words),
 }
 
 impl Stage {
@@ -187,37 +181,6 @@ impl RandomProgram {
         }
     }
 
-    /// Has all workers hand data on before they do anything else.
-    pub fn begin_with_relays(&mut self, dice: &mut Dice) {
-        self.stages.truncate(4);
-        for _ in 0..dice.roll(1..=2) {
-            let relay = Relay::draw(self.workers, &mut self.arena, dice);
-            tracing::info!("{relay:?}");
-            self.stages.insert(1, Stage::Relay(relay));
-        }
-    }
-
-    /// Has all workers post updates before they do anything else. The job must end with any of them.
-    #[must_use]
-    pub fn with_sums(mut self, may_stay: bool) -> Self {
-        let dice = &mut Dice::new(self.seed.rotate_left(16));
-        self.stages.truncate(2);
-        for _ in 0..2 {
-            self.stages.insert(1, Stage::Sums(Sums::draw(self.workers, may_stay, &mut self.arena, dice)));
-        }
-        self
-    }
-
-    /// Has all workers use atomics before they do anything else, and again later.
-    pub fn begin_with_atomics(&mut self, dice: &mut Dice) {
-        self.stages.truncate(4);
-        for first in [true, false].into_iter().take(dice.pick(&[1, 2])) {
-            let words = Words::draw(&mut self.arena, dice);
-            tracing::info!("{words:?}");
-            self.stages.insert(if first { 1 } else { self.stages.len() }, Stage::Words(words));
-        }
-    }
-
     /// Has most programs begin by marking scratch memory, without which a job that outlives its workers owns no page.
     pub fn begin_with_marks(&mut self) {
         let dice = &mut Dice::new(self.seed);
@@ -249,18 +212,10 @@ impl RandomProgram {
         self
     }
 
-    /// All the pages of its data.
-    pub fn pages(&self) -> std::ops::Range<Page> {
-        self.arena.pages()
-    }
-
     /// None of its pages, or one or two.
     pub fn draw_pages(&self, dice: &mut Dice) -> Vec<Page> {
-        let mut ranges: Vec<_> =
+        let ranges: Vec<_> =
             self.arena.fields.iter().map(|field| &field.bytes).chain(&self.arena.slabs).collect();
-        if let Some(Stage::Words(words)) = self.stages.get(1) {
-            ranges = words.data().collect();
-        }
         (0..dice.pick(&[0, 0, 1, 2])).map(|_| dice.pick(&ranges).start.page()).collect()
     }
 
@@ -342,11 +297,6 @@ impl RandomProgram {
                 Stage::Churn(churn) => churn.run(mix, self.everyone).await,
                 Stage::Shots(shots) => shots.run(mix, self.team_of(mix.thread.id).map(|it| it.barrier)).await,
                 Stage::Stack(stack) => stack.run(mix, self.everyone).await,
-                Stage::Relay(relay) => relay.run(mix, self.team_of(mix.thread.id).map(|it| it.barrier)).await,
-                Stage::Sums(sums) => _ = sums.run(mix.thread, self.everyone, mix.dice).await,
-                Stage::Words(words) => {
-                    words.run(mix, self.everyone, self.team_of(mix.thread.id).map(|it| it.barrier)).await
-                }
                 Stage::Scramble(scramble) => scramble.run(mix).await,
                 Stage::Pot(pot) => {
                     for &chance in &pot.steps {

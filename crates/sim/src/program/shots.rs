@@ -7,7 +7,7 @@ use super::mix::Mix;
 use crate::Dice;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
-use lockclock_protocol::call::{Barrier, Call, Question};
+use lockclock_protocol::call::{Barrier, Question};
 use std::time::Duration;
 
 #[derive(Debug)]
@@ -60,11 +60,6 @@ impl Shots {
                 mix.run(1).await;
             }
             if let Some(barrier) = barrier {
-                // In some jobs every third worker does not defer.
-                let may_defer = !mix.thread.oracle.borrow().ends_with_any_failure();
-                if may_defer && (self.straying == 0 || mix.thread.id.0 % 3 != 2) {
-                    mix.thread.just(Call::MayDefer).await;
-                }
                 _ = mix.thread.ask(Question::Barrier(barrier)).await;
             }
             self.look(mix).await;

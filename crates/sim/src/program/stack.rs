@@ -2,7 +2,6 @@
 
 use super::arena::Arena;
 use super::mix::Mix;
-use super::progress::Progress;
 use crate::Dice;
 use lockclock_memory::{Address, PAGE_SIZE, Page};
 use lockclock_protocol::call::{Barrier, Call, Question};
@@ -24,8 +23,6 @@ pub struct Stack {
     small: u32,
     nested: u32,
     neighbours: u32,
-    /// What comes before.
-    progress: Progress,
 }
 
 impl Stack {
@@ -39,8 +36,7 @@ impl Stack {
         let mut rare = || dice.pick(&[0, 0, 10, 40]);
         let (small, nested, neighbours) = (rare(), rare(), rare());
         let length = limits.dense_bytes as u64 + 40;
-        let progress = Progress::draw(workers, arena, dice);
-        Self { progress, lock, image: arena.run(pages), length, steps, small, nested, neighbours }
+        Self { lock, image: arena.run(pages), length, steps, small, nested, neighbours }
     }
 
     fn pages(&self) -> Vec<Page> {
@@ -49,9 +45,6 @@ impl Stack {
 
     pub async fn run(&self, mix: &mut Mix<'_>, barrier: Barrier) {
         let thread = mix.thread;
-        if !thread.is_mortal() {
-            self.progress.run(mix).await;
-        }
         for &(meets, alone) in &self.steps {
             if mix.dice.chance(self.neighbours) {
                 self.work_beside(mix).await;

@@ -94,11 +94,6 @@ impl Steps {
             if self.has_regions && thread.oracle.borrow().ends_with_any_failure() {
                 self.join(step, me, mix).await;
             }
-            // In some teams nobody defers, and in some the first member now and then does not.
-            let defers = self.steps > 12 && (self.straying == 0 || me > 0 || step % 8 != 7);
-            if defers && !thread.oracle.borrow().ends_with_any_failure() {
-                thread.just(Call::MayDefer).await;
-            }
             _ = thread.ask(Question::Barrier(self.barrier)).await;
             self.read(step, mix).await;
             let field = &mix.arena.fields[mix.dice.index(mix.arena.fields.len())].bytes;

@@ -1,8 +1,8 @@
 //! What a simulated program can do. Programs are `async` functions, which stop at each load, store and call.
 
 use crate::Oracle;
-use lockclock_memory::{Address, Block, Page, PageSet, Stamp};
-use lockclock_protocol::call::{Call, Operation, Outcome, Question};
+use lockclock_memory::{Address, Stamp};
+use lockclock_protocol::call::{Call, Outcome, Question};
 use lockclock_protocol::{CondId, LockId, WorkerId};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
@@ -19,13 +19,11 @@ pub type Task = Pin<Box<dyn Future<Output = ()>>>;
 #[derive(Debug)]
 pub enum Step {
     Call(Call, Patience),
-    /// Within one page. Nothing is loaded if that is hidden.
+    /// Within one page.
     Load(Address, usize),
     /// Within one page. Bytes that would race are left out.
     Store(Address, Vec<u8>),
     Compute(Duration),
-    Hide(Block, PageSet),
-    Reveal(Range<Page>),
 }
 
 /// When a call's deadline passes.
@@ -134,16 +132,6 @@ impl Thread {
         self.take(Step::Compute(time)).await;
     }
 
-    /// Hides pages from its own loads.
-    pub async fn hide(&self, block: Block, pages: PageSet) {
-        self.take(Step::Hide(block, pages)).await;
-    }
-
-    /// Undoes that.
-    pub async fn reveal(&self, pages: Range<Page>) {
-        self.take(Step::Reveal(pages)).await;
-    }
-
     /// Loads bytes, which the oracle checks.
     pub async fn load(&self, range: Range<Address>) -> Vec<u8> {
         let mut bytes = Vec::new();
@@ -189,14 +177,12 @@ impl Thread {
     pub async fn call(&self, call: Call, patience: Patience) -> Outcome {
         let (released, acquired) = match call {
             Call::Lock(lock) | Call::TryLock(lock) => (None, Some(lock)),
-            Call::Unlock(lock) | Call::UnlockOwn(lock) => (Some(lock), None),
+            Call::Unlock(lock) => (Some(lock), None),
             Call::Wait { lock, .. } => (Some(lock), Some(lock)),
             _ => (None, None),
         };
-        let publishes = matches!(
-            call,
-            Call::Publish | Call::Batch(_) | Call::Ask(Question::Barrier(_) | Question::Spawn { .. })
-        ) || matches!(call, Call::Atomic(atomic) if atomic.operation != Operation::Load);
+        let publishes =
+            matches!(call, Call::Publish | Call::Ask(Question::Barrier(_) | Question::Spawn { .. }));
         if released.is_some() || publishes {
             self.leave_marks(released).await;
         }

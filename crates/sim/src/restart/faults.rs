@@ -7,8 +7,7 @@ use super::Twist;
 use super::fleet::{Event, Fleet, Input};
 use super::outages::Loss;
 use crate::{Dice, trace};
-use lockclock_protocol::job::Racks;
-use lockclock_protocol::restart::{Departure, Note, Order, Peer, Termination};
+use lockclock_protocol::restart::{Note, Order, Peer, Termination};
 use std::collections::BTreeSet;
 
 /// The blows that are yet to fall. Each seed leaves out some moments and some harms, so that the others go deeper.
@@ -19,8 +18,6 @@ pub struct Aim {
     /// What the next waits for, and how many such notes it lets pass first.
     moment: Moment,
     passes: u64,
-    /// The incarnations in which a twist has struck.
-    twisted: BTreeSet<u32>,
 }
 
 pub enum Blow {
@@ -35,8 +32,6 @@ pub enum Blow {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Harm {
     Crash,
-    /// Of every machine in its rack.
-    RackLoss,
     /// Of one worker or node.
     Kill,
     Pause,
@@ -47,8 +42,6 @@ pub enum Harm {
     Cut,
     /// Its link loses packets, one way or both.
     Loss,
-    /// It is asked to leave, and mostly comes back later.
-    Drain,
     /// These two need `--data`.
     Blackout,
     Adjournment,
@@ -88,7 +81,7 @@ impl Moment {
 impl Aim {
     pub fn draw(has_data: bool, dice: &mut Dice) -> Self {
         use {Harm::*, Moment::*};
-        let mut harms = vec![Crash, Crash, Kill, Harm::Pause, Isolation, Outage, Cut, Drain, Harm::Loss];
+        let mut harms = vec![Crash, Crash, Kill, Harm::Pause, Isolation, Outage, Cut, Harm::Loss];
         harms.extend([Blackout, Blackout, Adjournment].into_iter().filter(|_| has_data));
         let mut moments = vec![Recovery, Recovery, Launch, Moment::Pause, Save, Store, Commit, Other];
         harms.retain(|_| dice.chance(50));
@@ -98,7 +91,7 @@ impl Aim {
         // Kills cost little, so a job that suffers nothing else can go back to many different moments.
         let blows =
             dice.pick(if harms.iter().all(|&it| it == Kill) { &[0, 10, 30] } else { &[1, 2, 3, 4, 6, 8] });
-        let mut aim = Self { blows, moments, harms, moment: Commit, passes: 0, twisted: BTreeSet::new() };
+        let mut aim = Self { blows, moments, harms, moment: Commit, passes: 0 };
         aim.choose_moment(false, dice);
         aim
     }
@@ -114,10 +107,7 @@ impl Aim {
 impl Fleet {
     /// A note is sent or arrives, and the next blow may have been waiting for that.
     pub fn watch_for(&mut self, note: &Note, from: Peer, to: Peer) {
-        if matches!(self.plan.twist, Some(Twist::LoneCommit | Twist::RackLoss | Twist::SecondLoss)) {
-            return;
-        }
-        if matches!(self.plan.twist, Some(Twist::Drains | Twist::DoubleLoss | Twist::Straggler)) {
+        if matches!(self.plan.twist, Some(Twist::LoneCommit | Twist::SecondLoss)) {
             return;
         }
         let (aim, dice, moment) = (&mut self.aim, &mut self.dice, Moment::of(note));
@@ -134,11 +124,7 @@ impl Fleet {
         let (one, other) =
             dice.pick(&[(from.machine, to.machine), (to.machine, from.machine), (any, to.machine)]);
         let delay = dice.up_to(self.plan.lag) * dice.pick(&[0, 0, 1, 4]);
-        let harm = match dice.pick(&aim.harms) {
-            Harm::Crash if self.plan.setup.job.racks != Racks::default() && dice.chance(50) => Harm::RackLoss,
-            harm => harm,
-        };
-        self.agenda.after(delay, Event::Blow(Blow::Strike(harm, one, other)));
+        self.agenda.after(delay, Event::Blow(Blow::Strike(dice.pick(&aim.harms), one, other)));
         aim.blows -= 1;
         // The next is aimed once this one has fallen.
         aim.passes = u64::MAX;
@@ -148,18 +134,6 @@ impl Fleet {
     pub fn intercepts(&mut self, note: &Note, from: Peer, number: u32) -> bool {
         match self.plan.twist {
             Some(Twist::LoneCommit) => self.intercepts_commit(note, from, number),
-            Some(Twist::RackLoss) if self.judge.checked() == 2 && self.tally.faults == 0 => {
-                self.agenda.at(self.now(), Event::Blow(Blow::Strike(Harm::RackLoss, 0, 0)));
-                false
-            }
-            Some(Twist::Drains) => {
-                self.lose_both_copies(note, number, Harm::Drain);
-                false
-            }
-            Some(Twist::DoubleLoss) => {
-                self.lose_both_copies(note, number, Harm::Crash);
-                false
-            }
             Some(Twist::SecondLoss) => {
                 self.lose_two_in_turn(note, number);
                 false
@@ -168,43 +142,11 @@ impl Fleet {
         }
     }
 
-    fn lose_both_copies(&mut self, note: &Note, number: u32, harm: Harm) {
-        let Some(holders) = self.latest().map(|it| it.layout(2).swap_remove(0)) else { return };
-        let blows = match (note, number) {
-            (Note::Order(Order::Pause), 0) if self.judge.checked() >= 2 => [harm; 2].into(),
-            (Note::Order(Order::Verify(_)), 2) if harm == Harm::Drain => vec![Harm::Crash],
-            _ => return,
-        };
-        if self.aim.twisted.insert(number) {
-            for (harm, holder) in blows.into_iter().zip(holders) {
-                self.agenda.at(self.now(), Event::Blow(Blow::Strike(harm, holder.machine, holder.machine)));
-            }
-        }
-    }
-
-    /// Ends a warden that has left a job which goes on.
-    pub fn let_leave(&mut self, machine: usize) {
-        if let Some(me) =
-            self.wardens[machine].as_ref().filter(|it| it.state.agreement.has_given_up()).map(|it| it.me)
-        {
-            let is_replaced = self.world.as_ref().is_some_and(|(latest, _)| latest.place_of(me).is_none());
-            assert!(
-                is_replaced || self.latest().is_some_and(|it| it.refusal.is_some()),
-                "a machine leaves before its shares are copied"
-            );
-            self.crash(me);
-            if self.dice.chance(80) {
-                self.agenda
-                    .after(self.dice.up_to(self.job().failure_timeout), Event::Blow(Blow::Boot(me.machine)));
-            }
-        }
-    }
-
     fn lose_two_in_turn(&mut self, note: &Note, number: u32) {
         match (note, number, self.tally.faults) {
             (Note::Order(Order::Commit), 0, 0) => self.harm(Harm::Isolation, 3, 3),
-            (Note::Order(Order::Gather), 1, 1) => {
-                self.agenda.at(self.now(), Event::Blow(Blow::Strike(Harm::Crash, 1, 1)))
+            (Note::Order(Order::Inspect), 1, 1) => {
+                self.agenda.at(self.now(), Event::Blow(Blow::Strike(Harm::Crash, 4, 4)))
             }
             _ => {}
         }
@@ -262,15 +204,11 @@ impl Fleet {
         let mut culprits = BTreeSet::from([machine]);
         (self.disturbed, self.tally.faults) = (self.disturbed.max(until), self.tally.faults + 1);
         match harm {
-            Harm::Crash | Harm::RackLoss => {
-                let is_hit = |it: &Peer| *it == me || harm == Harm::RackLoss && it.rack == me.rack;
-                for victim in Vec::from_iter(self.wardens.iter().flatten().map(|it| it.me).filter(is_hit)) {
-                    self.crash(victim);
-                    culprits.insert(victim.machine);
-                    // Mostly it comes back, or else few jobs would have a majority for long.
-                    if self.dice.chance(80) && self.plan.twist != Some(Twist::RackLoss) {
-                        self.agenda.at(until, Event::Blow(Blow::Boot(victim.machine)));
-                    }
+            Harm::Crash => {
+                self.crash(me);
+                // Mostly it comes back, or else few jobs would have a majority for long.
+                if self.dice.chance(80) {
+                    self.agenda.at(until, Event::Blow(Blow::Boot(machine)));
                 }
             }
             Harm::Kill => {
@@ -304,13 +242,6 @@ impl Fleet {
                     culprits.extend(0..self.job().machines);
                 }
             }
-            Harm::Drain => self.with(me, |state, _| {
-                tracing::info!("m{machine} is to be drained");
-                let incarnation = state.run.incarnation.clone().filter(|it| state.works_for(it));
-                incarnation
-                    .into_iter()
-                    .for_each(|it| state.post(it.members[0], Note::Drain(me, Departure::Drain)));
-            }),
             Harm::Blackout => self.black_out(),
             Harm::Adjournment => self.with(me, |state, _| {
                 tracing::info!("m{machine} is told to adjourn");

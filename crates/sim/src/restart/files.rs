@@ -1,7 +1,7 @@
 //! A file system that all machines share, in which each worker appends what it prints to a file of its own.
 
 use super::term::Term;
-use lockclock_protocol::restart::{CheckpointId, Deferred, Driver, Over, Place, Record, UndoLog, Was};
+use lockclock_protocol::restart::{CheckpointId, Driver, Over, Place, Record, UndoLog, Was};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -30,17 +30,6 @@ pub fn undo(log: &UndoLog, files: &mut Files) {
     }
 }
 
-/// A deferred record is never taken away, so going back meets stale ones too.
-async fn log_or_defer(term: &Term, interval: CheckpointId, record: Record) -> Result<(), Over> {
-    if term.plan.has_data || interval.attempt % 2 == 1 {
-        return term.log(interval, vec![record]).await;
-    }
-    let (position, number) = (term.change(|state| state.position())?, term.fleet().deferred.len() as u64);
-    let deferred = Deferred { id: (term.me().boot, number), interval, position, records: vec![record] };
-    term.fleet().deferred.push(deferred.clone());
-    term.begin_logging(interval, vec![Record::Deferred(deferred.into())])
-}
-
 impl Recorder {
     pub fn begin(&self, interval: CheckpointId) {
         self.interval.set(Some(interval));
@@ -62,7 +51,7 @@ impl Recorder {
             if self.logged.borrow_mut().insert(place.clone()) {
                 let length = term.fleet().files.get(&place).map_or(0, Vec::len) as u64;
                 let record = Record::Name(place.clone(), Was::File(length, Default::default()));
-                log_or_defer(&term, self.interval.get().unwrap_or(start), record).await?;
+                term.log(self.interval.get().unwrap_or(start), vec![record]).await?;
             }
             let append = || {
                 let now = term.now();

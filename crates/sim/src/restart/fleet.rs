@@ -10,9 +10,7 @@ use crate::world::Agenda;
 use crate::{Dice, Tally, World, trace};
 use lockclock_protocol::Machine;
 use lockclock_protocol::job::{Ending, Job};
-use lockclock_protocol::restart::{
-    Beat, Heritage, Incarnation, Peer, Roles, Saved, Share, ShareId, Shares, State,
-};
+use lockclock_protocol::restart::{Beat, Heritage, Incarnation, Peer, Saved, Share, ShareId, Shares, State};
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::rc::Rc;
@@ -30,8 +28,6 @@ pub struct Fleet {
     pub wardens: Vec<Option<Warden>>,
     pub disks: Vec<Disk>,
     pub files: Files,
-    /// The records that lie beside those.
-    pub deferred: Vec<lockclock_protocol::restart::Deferred>,
     /// The latest incarnation that has been launched. Nothing that an earlier one's nodes do can matter any more.
     pub world: Option<(Incarnation, World)>,
     pub links: BTreeMap<(Peer, Peer, u32), Link>,
@@ -79,8 +75,8 @@ pub enum Event {
 pub enum Input {
     /// One of its threads has slept long enough, or its nodes have news.
     Wake,
-    /// It is time to beat.
-    Tick,
+    /// It is time to beat, and whether that is the regular beat.
+    Tick(bool),
     Beat(Box<Beat>),
     /// The next note is due from a member of this incarnation.
     Note(Peer, u32),
@@ -113,7 +109,6 @@ impl Fleet {
             judge: Judge::new(plan.setup.job.copies.into()),
             agenda: Agenda::new(),
             files: Files::new(),
-            deferred: Vec::new(),
             world: None,
             links: BTreeMap::new(),
             cuts: BTreeMap::new(),
@@ -140,18 +135,13 @@ impl Fleet {
 
     /// Starts a machine's warden.
     pub fn boot(&mut self, machine: u16) {
-        let rack = self.job().rack_of(Machine(machine));
-        let me = Peer { machine, rack, boot: self.dice.roll(0..=u32::MAX.into()), disks: 0 };
+        let me = Peer { machine, boot: self.dice.roll(0..=u32::MAX.into()), disks: 0 };
         let saved = self.is_resuming.then(|| self.disks[usize::from(machine)].read());
         let pace = 1.0 + self.dice.pick(&[-1e-6, 0.0, 1e-6]) * self.plan.setup.weather.drift as f64;
-        let (mut state, born) = (State::new(me, self.job(), saved), self.now());
-        if is_doubtful(me) {
-            state.come_as_guest();
-        }
-        state.input.add(0, &[], lockclock_protocol::restart::Rest::Nothing);
+        let (state, born) = (State::new(me, self.job(), saved), self.now());
         self.wardens[usize::from(machine)] =
             Some(Warden { me, state, paused_until: born, shown: 0, born, pace });
-        self.soon(me, Input::Tick);
+        self.soon(me, Input::Tick(true));
     }
 
     /// Nothing, if that run of it has ended.
@@ -168,12 +158,16 @@ impl Fleet {
     pub fn with<T>(&mut self, me: Peer, change: impl FnOnce(&mut State, Duration) -> T) -> T {
         let now = self.now();
         let warden = self.warden(me).expect("only a living warden acts");
-        let now = warden.clock(now);
+        let (now, news) = (warden.clock(now), warden.state.agreement.news());
+        let unsent = warden.state.agreement.receivers().count();
         let result = change(&mut warden.state, now);
         self.changes += 1;
         self.send_notes(me);
-        self.warden(me).expect("it still lives").state.follow(now);
-        self.send_beats(me, now);
+        let state = &mut self.warden(me).expect("it still lives").state;
+        state.follow(now);
+        if state.agreement.news() != news || state.agreement.receivers().count() > unsent {
+            self.soon(me, Input::Tick(false));
+        }
         result
     }
 
@@ -248,7 +242,7 @@ impl Fleet {
         trace::set_actor(trace::Actor::Warden(me.machine));
         match input {
             Input::Wake => self.hear_nodes(me),
-            Input::Tick => self.tick(me),
+            Input::Tick(is_regular) => self.beat(me, is_regular),
             Input::Beat(beat) => self.with(me, |state, now| state.agreement.handle_beat(*beat, now)),
             Input::Note(from, number) => self.deliver(from, me, number),
             Input::Break(number) => self.fail(me, number, "a connection broke"),
@@ -272,12 +266,11 @@ impl Fleet {
         self.wardens.iter().flatten().filter_map(|it| it.state.agreement.current()).max_by_key(|it| it.number)
     }
 
-    /// Whether most of its members live, and most of its monitors.
+    /// Whether most of its members live.
     pub fn has_majority(&self) -> bool {
         self.latest().is_some_and(|latest| {
-            let lives = |peer: Peer| self.wardens[usize::from(peer.machine)].iter().any(|it| it.me == peer);
-            latest.is_majority(latest.members.iter().filter(|&&it| lives(it)).count())
-                && Roles::of(latest).is_quorum(lives)
+            let living = self.wardens.iter().flatten().filter(|it| latest.place_of(it.me).is_some());
+            latest.is_majority(living.count())
         })
     }
 
@@ -288,26 +281,6 @@ impl Fleet {
         if let Some(last) = self.latest().filter(is_loss).filter(|_| self.plan.twist != Some(Twist::Shortage))
         {
             self.judge.check_loss(last, |peer| self.wardens.iter().flatten().any(|it| it.me == *peer));
-        }
-    }
-
-    /// Judges going back to the start for the same reason.
-    pub fn check_rewind(&mut self, incarnation: &Incarnation) {
-        let Some(checkpoint) = incarnation.lost else { return };
-        let is_new = self.judge.rewinds.insert(checkpoint);
-        assert!(!is_new || self.judge.may_stop(), "the job goes back to its start without need");
-        if is_new && self.plan.twist != Some(Twist::Shortage) {
-            let lives = |peer: &Peer| self.wardens.iter().flatten().any(|it| it.me == *peer);
-            self.judge.check_loss(incarnation, lives);
-        }
-    }
-
-    /// Shows a warden that is about to vote what the folders of `--data` have, if they are on a shared disk.
-    pub fn note_stored_shares(&mut self, me: Peer) {
-        if self.plan.has_data && (self.plan.has_head || self.plan.twist == Some(Twist::DoubleLoss)) {
-            let shares = self.disks.iter().flat_map(|disk| disk.shares.keys());
-            let stored = shares.map(|&(id, number)| ((id.incarnation, id.attempt, number), 0)).collect();
-            self.with(me, |state, _| state.stored = stored);
         }
     }
 
@@ -340,22 +313,12 @@ impl Fleet {
             Some(ending) => {
                 let is_futile =
                     self.tally.faults >= 10 && ending.reason.as_ref().is_some_and(|it| it.contains(FUTILE));
-                let has_diverged = !self.judge.rewinds.is_empty()
-                    && ending.reason.as_deref() == Some(lockclock_protocol::restart::HAS_DIVERGED);
-                let is_barred = self.judge.is_unprotected
-                    && ending.reason.as_ref().is_some_and(|it| it.ends_with(super::host::IS_BARRED));
-                assert!(
-                    self.judge.may_stop() || has_diverged || is_futile || is_barred,
-                    "the job stopped without need: {ending:?}"
-                );
+                assert!(self.judge.may_stop() || is_futile, "the job stopped without need: {ending:?}");
                 Tally { stopped: 1, ..Tally::default() }
             }
         };
         let restarts = self.latest().map_or(0, |latest| latest.number);
-        assert!(
-            restarts == 0 || self.tally.faults > 0 || self.plan.twist == Some(Twist::Straggler),
-            "the job was restarted, though nothing had failed"
-        );
+        assert!(restarts == 0 || self.tally.faults > 0, "the job was restarted, though nothing had failed");
         self.end_world();
         verdict + self.tally + Tally { checkpoints: self.judge.checked(), ..Tally::default() }
     }
@@ -369,9 +332,4 @@ impl Fleet {
         }
         text + &self.world.as_ref().map(|(_, world)| world.describe()).unwrap_or_default()
     }
-}
-
-/// Whether a warden comes as a guest, if the job has begun without it. Only one machine's do, so guests are never all that is left.
-fn is_doubtful(warden: Peer) -> bool {
-    warden.machine == 1 && warden.boot.is_multiple_of(2)
 }

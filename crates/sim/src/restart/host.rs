@@ -7,10 +7,7 @@ use super::fleet::Fleet;
 use super::term::Term;
 use crate::World;
 use lockclock_memory::{Image, PAGE_SIZE, Page, PageMap, runs};
-use lockclock_protocol::restart::Usage;
-use lockclock_protocol::restart::{
-    Census, CheckpointId, Chore, Driver, Failure, Findings, Heritage, IS_TOO_LARGE,
-};
+use lockclock_protocol::restart::{Census, CheckpointId, Chore, Driver, Failure, Findings, Heritage};
 use lockclock_protocol::restart::{HAS_ENDED, Host, LocalCheckpoint, Note, Over, Peer, Report, Share, Which};
 use lockclock_protocol::{Machine, WorkerId};
 use std::collections::BTreeSet;
@@ -19,9 +16,6 @@ use std::time::Duration;
 
 /// How long workers get to stand still, before a census is reported without them.
 const CENSUS_PATIENCE: Duration = Duration::from_millis(3);
-
-/// How a job's last words end if its undo log bars going back.
-pub const IS_BARRED: &str = "which cannot be undone";
 
 pub struct Machinery {
     term: Term,
@@ -53,11 +47,7 @@ impl Machinery {
 
     fn meet_obstacle(&self) -> Result<(), Failure> {
         let is_there = self.term.fleet().dice.chance(self.term.plan.obstacles);
-        // A job that meets many would soon give checkpoints up for good.
-        let may_be_memory = self.term.rules().are_optional && self.term.plan.obstacles <= 10;
-        let is_memory = is_there && may_be_memory && self.term.fleet().dice.chance(5);
-        let what = if is_memory { IS_TOO_LARGE } else { "something cannot be saved" };
-        if is_there { Err(Failure::Obstacle(what.into())) } else { Ok(()) }
+        if is_there { Err(Failure::Obstacle("something cannot be saved".into())) } else { Ok(()) }
     }
 }
 
@@ -67,15 +57,8 @@ fn has_appended_all(world: &mut World, machine: Machine) -> bool {
 }
 
 impl Host for Machinery {
-    fn gather(&mut self, _: &Heritage) -> Result<Vec<lockclock_protocol::restart::Deferred>, Failure> {
-        // Those from before a checkpoint that is lost may have been removed since.
-        let since = self.term.incarnation().lost.unwrap_or_default();
-        Ok(self.term.fleet().deferred.iter().filter(|it| it.interval >= since).cloned().collect())
-    }
-
-    fn inspect(&mut self, Heritage { manifest, undo, .. }: &Heritage) -> Result<(), Failure> {
-        let what = undo.irreversible().filter(|_| manifest.ending.is_none());
-        what.map_or(Ok(()), |what| Err(Failure::Obstacle(format!("the program {what}, {IS_BARRED}"))))
+    fn inspect(&mut self, _: &Heritage) -> Result<(), Failure> {
+        Ok(())
     }
 
     fn verify(&mut self, _: &Heritage) -> Result<(), Failure> {
@@ -88,32 +71,14 @@ impl Host for Machinery {
 
     /// Now and then there is none as the pages are dealt, so that other members save this one's.
     fn room(&self) -> u64 {
-        // With the lesser, pages are read in small batches.
-        let plenty = if self.attempt.attempt % 3 == 2 { u64::MAX } else { 127 << 20 };
-        if self.is_dealing && self.term.fleet().dice.chance(20) { 0 } else { plenty }
-    }
-
-    fn resident_bytes(&self) -> u64 {
-        0
+        if self.is_dealing && self.term.fleet().dice.chance(20) { 0 } else { u64::MAX }
     }
 
     fn afford(&self, _: u64) -> Result<(), String> {
         Ok(())
     }
 
-    fn usage(&mut self) -> Result<Usage, Over> {
-        let is_starved = self.term.plan.twist == Some(Twist::Straggler) && self.term.me().machine == 1;
-        Ok(Usage { ran: Duration::from_millis(400), waited: Duration::from_secs(4) * is_starved.into() })
-    }
-
     fn return_memory(&self) {}
-
-    fn release_reserve(&self) {
-        assert!(self.term.rules().are_optional, "checkpoints that were asked for are given up");
-        self.term.fleet().judge.see_forgoing(self.term.me());
-    }
-
-    fn stock(&mut self, _: u64) {}
 
     async fn undo(&mut self, heritage: &Heritage, _: &mut Report) -> Result<(), Failure> {
         if self.term.place() == 0 {
@@ -197,12 +162,11 @@ impl Host for Machinery {
     fn read_pages(&mut self, pages: &PageMap, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
         let (mut image, mut share) = (self.with(|world, at| world.image_on(at))?, Share::default());
         for run in runs(pages.pages()) {
-            let mut source = |page| {
-                let mut bytes = [[0; PAGE_SIZE]];
-                image.read(page, &mut bytes);
-                bytes[0]
+            let fill = |first, bytes: &mut _| {
+                image.read(first, bytes);
+                Ok::<_, Failure>(())
             };
-            share.read(None, run, &mut source, earlier)?;
+            share.read(None, run, fill, earlier)?;
         }
         Ok(vec![share])
     }
@@ -212,8 +176,11 @@ impl Host for Machinery {
         self.is_dealing = false;
         let (workers, mut share) = (self.with(|world, at| world.standing_on(at))?, Share::default());
         for worker in workers {
-            let mut source = |_| [(self.attempt.attempt / 2) as u8; PAGE_SIZE];
-            share.read(Some(worker), Page(0)..Page(1), &mut source, earlier)?;
+            let fill = |_, bytes: &mut [_]| {
+                bytes.fill([(self.attempt.attempt / 2) as u8; PAGE_SIZE]);
+                Ok::<_, Failure>(())
+            };
+            share.read(Some(worker), Page(0)..Page(1), fill, earlier)?;
             share.processes.insert(worker, Default::default());
         }
         self.meet_obstacle().map(|()| vec![share])
@@ -259,16 +226,9 @@ impl Fleet {
         let Some(place) = incarnation.place_of(me) else { return };
         let output = Vec::from_iter(world.stations(Machine(place as u16)).flat_map(|it| it.output.drain(..)));
         let incarnation = incarnation.clone();
-        // One job in sixteen now and then looks at the file that takes its output.
-        let looks = incarnation.origin % 16 == 5 && !output.is_empty() && self.dice.chance(5);
-        self.judge.is_unprotected |= looks;
         self.with(me, |state, _| {
             if !output.is_empty() && state.works_for(&incarnation) {
-                assert!(!state.is_guest(), "a guest runs a worker");
                 state.post(incarnation.members[0], Note::Output(output.into()));
-                if looks {
-                    _ = state.reveal_output();
-                }
             }
         });
     }

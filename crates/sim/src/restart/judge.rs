@@ -2,25 +2,18 @@
 //!
 //! A checkpoint counts only when it is whole on all its machines, and holds just what had been written. Output that is
 //! shown is never undone, and all of it comes once. Files are put back.
-//! The job stops only if machines of as many racks are lost as there are copies, and never while each share is on one that lives.
+//! The job stops only if as many machines are lost as there are copies, and never while each share is on one that lives.
 //! No sound machine is dropped for another's fault.
 
 use super::files::Files;
 use crate::World;
 use crate::world::{Lineage, Moment};
 use lockclock_memory::PAGE_SIZE;
-use lockclock_protocol::job::Rack;
-use lockclock_protocol::restart::{CheckpointId, Departure, Incarnation, Manifest, Peer, Share, ShareId};
+use lockclock_protocol::restart::{CheckpointId, Incarnation, Manifest, Peer, Share, ShareId};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Judge {
-    /// The user has been told that a failure may end the job, or the program has looked at its output.
-    pub is_unprotected: bool,
-    /// A member has dropped its checkpoint for want of memory.
-    has_forgone: bool,
-    /// The checkpoints for whose loss the job has gone back to its start.
-    pub rewinds: BTreeSet<CheckpointId>,
     copies: usize,
     /// Each attempt at a checkpoint that the job could still go back to, with the number of members that took it.
     moments: BTreeMap<CheckpointId, (Moment, usize)>,
@@ -30,13 +23,11 @@ pub struct Judge {
     /// All that the program has printed, once a warden has committed its end.
     whole_output: Option<Lineage>,
     screen: Vec<u8>,
-    /// The last incarnation to be launched.
-    launched: u32,
     /// Bytes that the user has been told may come twice, less those that have.
     may_repeat: u64,
-    /// The members of the last incarnation to be launched, which had all its copies, and the racks of those lost since.
+    /// The members of the last incarnation to be launched, which had all its copies, and the machines lost since.
     holders: Vec<Peer>,
-    lost: BTreeSet<Rack>,
+    lost: BTreeSet<u16>,
     /// The first incarnation since then that each of them was not in.
     left_out: BTreeMap<Peer, u32>,
     /// Its checkpoint and the fewest copies that a share of that has, if it has said that memory is short.
@@ -52,13 +43,6 @@ fn are_printed(files: &Files, printed: &[[u8; 4]]) -> bool {
     let mut printed = printed.to_vec();
     printed.sort_by_key(|line| line[0]);
     files.values().flatten().eq(&printed)
-}
-
-/// Whether each worker's `first` lines are the first of `all` its lines.
-fn begins_with(all: &[[u8; 4]], first: &[[u8; 4]]) -> bool {
-    let of = |lines: &[[u8; 4]], worker| Vec::from_iter(lines.iter().copied().filter(|it| it[0] == worker));
-    let workers = BTreeSet::from_iter(first.iter().map(|line| line[0]));
-    workers.into_iter().all(|worker| of(all, worker).starts_with(&of(first, worker)))
 }
 
 impl Judge {
@@ -124,12 +108,6 @@ impl Judge {
         moment.oracle.check_checkpoint(&pages);
     }
 
-    /// A member has dropped all its shares, since the job does without checkpoints from now on.
-    pub fn see_forgoing(&mut self, member: Peer) {
-        self.has_forgone = true;
-        self.shares.values_mut().for_each(|(_, holders)| _ = holders.remove(&member));
-    }
-
     pub fn see_harm(&mut self, culprits: BTreeSet<u16>) {
         self.culprits.push(culprits);
     }
@@ -157,8 +135,7 @@ impl Judge {
             return;
         }
         let is_whole_on = |counts: &dyn Fn(&Peer) -> bool| {
-            let mut shares =
-                self.shares.iter().filter(|(id, _)| id.0 == last.lost.unwrap_or(last.checkpoint));
+            let mut shares = self.shares.iter().filter(|(id, _)| id.0 == last.checkpoint);
             shares.all(|(_, (_, holders))| holders.iter().any(|it| lives(it) && counts(it)))
         };
         assert!(!is_whole_on(&has_stayed), "a checkpoint is given up whose holders were only cut off");
@@ -177,7 +154,7 @@ impl Judge {
         self.resuming.iter_mut().for_each(|(_, members)| members.extend(&incarnation.members));
         let lost = self.holders.iter().filter(|&&holder| incarnation.place_of(holder).is_none());
         for &holder in lost {
-            self.lost.insert(holder.rack);
+            self.lost.insert(holder.machine);
             self.left_out.entry(holder).or_insert(incarnation.number);
         }
     }
@@ -192,18 +169,7 @@ impl Judge {
             self.moments.get(&id).expect("the job goes back behind a checkpoint that all had").0.clone()
         });
         let printed = moment.as_ref().map_or(&[][..], |moment| &moment.lineage.printed);
-        // After going back to the start, the program has yet to catch up with the screen.
-        assert!(
-            self.has_shown_only(printed)
-                || !self.rewinds.is_empty() && begins_with(self.screen.as_chunks().0, printed),
-            "output that has been shown is undone"
-        );
-        let is_asked_for = incarnation
-            .regrouping
-            .as_ref()
-            .is_some_and(|it| !it.leavers.values().any(|&it| it == Departure::Notice));
-        let last_run = std::mem::replace(&mut self.launched, incarnation.number);
-        assert!(!is_asked_for || id.incarnation == last_run && id.attempt > 0, "a planned change loses work");
+        assert!(self.has_shown_only(printed), "output that has been shown is undone");
         assert!(are_printed(files, printed), "a file has not been put back");
         moment
     }
@@ -230,7 +196,11 @@ impl Judge {
 
     /// Whether each worker's lines on the screen are the first of those that it has printed.
     fn has_shown_only(&self, printed: &[[u8; 4]]) -> bool {
-        begins_with(printed, self.screen.as_chunks().0)
+        let of =
+            |lines: &[[u8; 4]], worker| Vec::from_iter(lines.iter().copied().filter(|it| it[0] == worker));
+        let shown = self.screen.as_chunks().0;
+        let workers = BTreeSet::from_iter(shown.iter().map(|line| line[0]));
+        workers.into_iter().all(|worker| of(printed, worker).starts_with(&of(shown, worker)))
     }
 
     /// The job has ended well.
@@ -255,9 +225,7 @@ impl Judge {
     }
 
     pub fn may_stop(&self) -> bool {
-        let racks = BTreeSet::from_iter(self.holders.iter().map(|holder| holder.rack));
         let shortfall = self.shortfall.filter(|(id, _)| self.moments.contains_key(id));
-        self.has_forgone
-            || self.lost.len() >= shortfall.map_or(self.copies, |it| it.1).min(racks.len()).max(1)
+        self.lost.len() >= shortfall.map_or(self.copies, |it| it.1).min(self.holders.len()).max(1)
     }
 }

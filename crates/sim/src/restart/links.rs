@@ -20,24 +20,22 @@ pub struct Link {
 }
 
 impl Fleet {
-    pub fn tick(&mut self, me: Peer) {
-        self.has_waited |= self.with(me, |state, now| {
-            state.agreement.handle_tick(now);
-            !state.agreement.awaited(now).is_empty()
+    pub fn beat(&mut self, me: Peer, is_regular: bool) {
+        let others = Vec::from_iter(self.wardens.iter().flatten().map(|it| it.me).filter(|&it| it != me));
+        let (beats, is_waiting) = self.with(me, |state, now| {
+            state.agreement.advance(now);
+            let beats =
+                Vec::from_iter(others.iter().map(|&to| (to, state.agreement.beat_for(to.machine, now))));
+            (beats, !state.agreement.awaited(now).is_empty())
         });
-        self.agenda.after(beat_gap(self.job().failure_timeout), Event::For(me, Input::Tick));
-    }
-
-    /// Given the warden's clock.
-    pub fn send_beats(&mut self, me: Peer, now: Duration) {
-        while let Some((machine, beat)) = self.warden(me).and_then(|it| it.state.agreement.poll_beat(now)) {
-            self.tally.beats += 1;
-            if let Some(to) = self.wardens[usize::from(machine)].as_ref().map(|it| it.me)
-                && !self.is_cut(me.machine, machine)
-                && !self.dice.chance(self.plan.setup.weather.loss)
-            {
+        self.has_waited |= is_waiting;
+        for (to, beat) in beats {
+            if !self.is_cut(me.machine, to.machine) && !self.dice.chance(self.plan.setup.weather.loss) {
                 self.soon(to, Input::Beat(Box::new(beat)));
             }
+        }
+        if is_regular {
+            self.agenda.after(beat_gap(self.job().failure_timeout), Event::For(me, Input::Tick(true)));
         }
     }
 
@@ -57,7 +55,6 @@ impl Fleet {
                 delay: self.plan.lag * if self.dice.chance(self.plan.slow_links) { 8 } else { 1 },
             });
             link.notes.push_back(note);
-            self.tally.notes += 1;
             let delay = self.plan.setup.weather.latency + self.dice.up_to(link.delay);
             self.agenda.after(delay, Event::For(to, Input::Note(me, number)));
         }

@@ -15,12 +15,12 @@ mod term;
 
 use crate::program::{RandomProgram, Task, Thread};
 use crate::trial::{draw_setup, draw_workers};
-use crate::{Dice, Main, Setup, Tally, Trial, Weather, trace};
+use crate::{Dice, Main, Setup, Tally, Trial, trace};
 use files::Recorder;
 use fleet::Fleet;
 use host::Machinery;
 use lockclock_protocol::Limits;
-use lockclock_protocol::job::{Consistency, Ending, Mode, Racks, Regime};
+use lockclock_protocol::job::{Consistency, Ending, Mode, Regime};
 use lockclock_protocol::node::STRANDED_PATIENCE;
 use lockclock_protocol::restart::{self, Driver, Peer};
 use std::cell::RefCell;
@@ -46,18 +46,8 @@ pub enum Twist {
     Shortage,
     /// A commit reaches only the leader, which then crashes before it has told the next incarnation anything.
     LoneCommit,
-    /// The fourth of five machines is cut off and dropped, and a partner of its crashes before any share has been copied again.
+    /// The fourth of five machines is cut off and dropped, and the fifth crashes before any share has been copied again.
     SecondLoss,
-    /// Of five machines, two that have the only copies of a share are drained, and a third crashes while those are handed over.
-    Drains,
-    /// Two such machines crash together. With `--data`, all see each other's folders.
-    DoubleLoss,
-    /// The second of five machines is starved.
-    Straggler,
-    /// Checkpoints are only the default, and so many are put off that the job does without them for a while, or for good.
-    Optional,
-    /// The first rack crashes as the second checkpoint is committed, and nothing else fails.
-    RackLoss,
 }
 
 /// All that is fixed about a seed's job.
@@ -124,26 +114,15 @@ impl Plan {
     }
 }
 
-/// Runs a random program, which begins with posted updates or atomics if its trial asks for those.
-pub fn run(limits: Limits, signals: u32, trial: Trial, mut dice: Dice) -> Tally {
+/// Runs a random program.
+pub fn run(limits: Limits, signals: u32, mut dice: Dice) -> Tally {
     let (workers, seed) = (draw_workers(&mut dice), dice.roll(0..=u64::MAX));
     let mut setup = draw_setup(workers, Trial::Restarts, limits, &mut dice);
     setup.signals = signals;
-    if trial == Trial::Racks {
-        let (racks, machines) = dice.pick(&[(3, 9), (5, 10), (3, 12), (4, 16)]);
-        let dealt = Racks::named((0..machines).map(|machine| machine % racks));
-        setup.job.racks = if dice.chance(50) { dealt } else { Racks::equal(racks, machines) };
-        (setup.job.machines, setup.job.nodes_per_host) = (machines, 1);
-    }
     setup.job.mode = dice.pick(&[Mode::Threads, Mode::Ranks(workers)]);
     let mode = setup.job.mode;
     let draw = move || {
-        let dice = &mut Dice::new(seed);
-        let mut program = RandomProgram::draw(mode, workers, dice).with_discards().without_regions();
-        if trial == Trial::Atomics {
-            program.begin_with_atomics(dice);
-        }
-        Rc::new(if trial == Trial::Sums { program.with_sums(false) } else { program })
+        Rc::new(RandomProgram::draw(mode, workers, &mut Dice::new(seed)).with_discards().without_regions())
     };
     setup.unshareable = draw().draw_pages(&mut dice);
     let program = move || {
@@ -170,40 +149,15 @@ pub fn run_twisted(seed: u64, twist: Option<Twist>, program: fn(Thread) -> Task)
     let mut setup = draw_setup(2, Trial::Restarts, Limits::USUAL, &mut dice);
     let job = &mut setup.job;
     (job.mode, job.consistency, job.count_main) = (Mode::Threads, Consistency::Auto, true);
-    job.dealing = NonZeroU16::MIN.into();
+    job.workers_per_node = NonZeroU16::MIN;
     if twist == Some(Twist::KillAtEnd) {
         (job.machines, job.nodes_per_host, job.copies) = (2, 1, 2);
     }
-    if matches!(twist, Some(Twist::SecondLoss | Twist::Drains | Twist::DoubleLoss | Twist::Straggler)) {
+    if twist == Some(Twist::SecondLoss) {
         (job.machines, job.copies) = (5, 2);
     }
     let plan = Plan::draw(setup, Box::new(move || Box::new(move |thread| Some(program(thread)))), &mut dice);
-    let plan = if twist == Some(Twist::Optional) {
-        Plan { has_data: false, obstacles: if seed.is_multiple_of(2) { 10 } else { 60 }, ..plan }
-    } else {
-        plan
-    };
     play(Plan { twist, ..plan }, dice)
-}
-
-/// Runs a threads program on so many machines in eight racks, of which it loses the first.
-///
-/// # Panics
-/// As [`run`](crate::run).
-pub fn run_losing_a_rack(machines: u16, program: fn(Thread) -> Task) -> Tally {
-    let mut dice = Dice::new(0);
-    let mut setup = Setup {
-        weather: Weather::STILL,
-        packet_limit: 1400,
-        ..draw_setup(2, Trial::Racks, Limits::USUAL, &mut dice)
-    };
-    let job = &mut setup.job;
-    (job.machines, job.racks, job.nodes_per_host, job.copies) = (machines, Racks::equal(8, machines), 1, 2);
-    (job.mode, job.consistency, job.count_main) = (Mode::Threads, Consistency::Release, true);
-    job.dealing = NonZeroU16::MIN.into();
-    let plan = Plan::draw(setup, Box::new(move || Box::new(move |thread| Some(program(thread)))), &mut dice);
-    let (every, lag) = (Duration::from_millis(50), Weather::STILL.latency);
-    play(Plan { twist: Some(Twist::RackLoss), every, lag, obstacles: 0, has_data: false, ..plan }, dice)
 }
 
 fn play(plan: Plan, dice: Dice) -> Tally {
@@ -227,7 +181,6 @@ impl Run {
         loop {
             let woken = self.fleet.borrow_mut().step();
             woken.into_iter().for_each(|machine| self.poll(machine));
-            woken.into_iter().for_each(|machine| self.fleet.borrow_mut().let_leave(machine));
             let fleet = self.fleet.borrow();
             if let Some(ending) =
                 woken.and_then(|machine| fleet.wardens[machine].as_ref()?.state.agreement.ending())
@@ -272,7 +225,6 @@ impl Threads {
             ((term.me(), term.incarnation().number), term.incarnation().place_of(term.me()));
         tracing::info!("{:?}", term.incarnation());
         term.fleet().judge.enter(term.incarnation());
-        term.fleet().check_rewind(term.incarnation());
         let initiator = term.clone();
         let conduct = async move { _ = restart::conduct(&initiator).await };
         let recorder = Rc::new(Recorder::default());
@@ -283,7 +235,6 @@ impl Threads {
             term.dawdle().await;
             let is_short = term.plan.twist == Some(Twist::Shortage) && term.fleet().dice.chance(70);
             let room = if is_short { 0 } else { u64::MAX };
-            term.fleet().note_stored_shares(term.me());
             term.fleet().with(term.me(), |state, now| state.vote(term.incarnation(), room, now));
         };
         Self {

@@ -3,7 +3,6 @@
 use super::fleet::{Event, Fleet, Input};
 use super::{Plan, Twist};
 use lockclock_protocol::restart::{Driver, Entry, Incarnation, Over, Peer, Remark, Rules, State, unshown};
-use lockclock_protocol::restart::{Share, ShareId};
 use std::cell::{RefCell, RefMut};
 use std::future::poll_fn;
 use std::rc::Rc;
@@ -101,8 +100,6 @@ impl Driver for Term {
             empties_output: false,
             job: &setup.job,
             every: Some(every),
-            are_optional: self.plan.twist == Some(Twist::Optional),
-            is_one_computer: false,
             has_data,
             builds: None,
             is_resuming: self.is_resuming,
@@ -147,12 +144,7 @@ impl Driver for Term {
                 assert!(self.plan.twist == Some(Twist::Shortage), "copies are given up without need");
                 self.fleet().judge.allow_fewer_copies(&self.incarnation);
             }
-            Remark::Unprotected { .. } => {
-                assert!(self.rules().are_optional, "output flows, though checkpoints were asked for");
-                self.fleet().judge.is_unprotected = true;
-            }
-            Remark::Straggler(..)
-            | Remark::Restart(..)
+            Remark::Restart(..)
             | Remark::HadEnded(_)
             | Remark::AwaitsInput
             | Remark::KeepsOutput(_)
@@ -170,10 +162,6 @@ impl Driver for Term {
         let rest = unshown(output, offset, std::mem::replace(shown, end.max(*shown)));
         fleet.judge.show(end - rest.len() as u64, rest);
         readers.into_iter().for_each(|warden| fleet.soon(warden, Input::Shown(end)));
-    }
-
-    fn fetch(&self, id: ShareId) -> Option<Arc<Share>> {
-        self.fleet().disks.iter().find_map(|disk| disk.shares.get(&id)).cloned().map(Arc::new)
     }
 
     /// The judge sees each entry, whether or not there is a disk.

@@ -93,14 +93,6 @@ impl World {
         }
     }
 
-    /// Has each of a machine's nodes take so long over a packet, while the next ones wait.
-    pub fn slow_down(&mut self, machine: Machine, per_packet: Duration) {
-        trace::set_actor(trace::Actor::Fate);
-        tracing::info!("{machine:?} takes {per_packet:?} over each packet");
-        self.slots_of(machine)
-            .for_each(|slot| self.network.inboxes.entry(slot).or_default().per_packet = per_packet);
-    }
-
     /// Loses all that one machine sends to another.
     pub fn cut(&mut self, from: Machine, to: Machine) {
         trace::set_actor(trace::Actor::Fate);
@@ -131,11 +123,6 @@ impl World {
     pub fn mend_from(&mut self, machine: Machine) {
         let slots: Vec<_> = self.slots_of(machine).collect();
         self.network.cuts.retain(|(from, _)| !slots.contains(from));
-    }
-
-    /// Lets all that one node sends and is sent get through again.
-    pub fn mend_around(&mut self, slot: Slot) {
-        self.network.cuts.retain(|&(from, to)| from != slot && to != slot);
     }
 
     /// Mends every cut.

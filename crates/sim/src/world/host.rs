@@ -67,10 +67,9 @@ impl World {
     pub(super) fn boot(&mut self, slot: Slot) {
         let (boot, now) = (self.dice.roll(0..=u64::MAX), self.host(slot).clock.read(self.now()));
         trace::set_actor(trace::Actor::Node(slot));
-        // A machine knows only its own cores, and takes the others to be like it.
-        let (whole, machines) = (&self.job().dealing, self.job().machines);
-        let own = whole.cores_of(self.job().machine_of(slot));
-        let job = Job { dealing: whole.with_cores((0..machines).filter_map(|_| own)), ..self.job().clone() };
+        // Every machine would choose otherwise, and slot 0's choice must prevail.
+        let workers_per_node = self.job().workers_per_node.saturating_add(slot.0);
+        let job = Job { workers_per_node, ..self.job().clone() };
         let image = SharedImage::default();
         self.host_mut(slot).image = image.clone();
         let mut node = Node::new(slot, job, Box::new(image), boot, self.setup.packet_limit, now);
@@ -89,11 +88,9 @@ impl World {
         trace::set_actor(trace::Actor::Node(slot));
         give(node, host.clock.read(self.agenda.now()));
         node.check_invariants();
-        let served = node.take_served();
         if !std::mem::replace(&mut host.draining, true) {
             self.agenda.after(self.dice.up_to(self.setup.weather.batch), Event::Drain(slot));
         }
-        served.into_iter().for_each(|worker| self.oracle.borrow_mut().make_atomic(worker));
     }
 
     /// Tells a node that its machine would like so many pages of memory back.
@@ -146,13 +143,13 @@ impl World {
     }
 
     fn act_on(&mut self, slot: Slot, event: node::Event) {
-        if !matches!(event, node::Event::Reply { .. }) {
+        if !matches!(event, node::Event::Reply { .. } | node::Event::Collect(_)) {
             tracing::info!("{event:?}");
             self.tell_warden(slot, &event);
         }
         match event {
             node::Event::Reply { worker, reply } => self.reply(worker, &reply),
-            node::Event::Served(worker) => self.oracle.borrow_mut().make_atomic(worker),
+            node::Event::Collect(worker) => self.collect(worker),
             node::Event::Interrupt { .. } | node::Event::Interrupted(_) | node::Event::Remind { .. } => {
                 unreachable!("no simulated worker interrupts others, or has its stores ordered")
             }
@@ -161,28 +158,16 @@ impl World {
                 assert!(self.oracle().may_be_dead(death.worker), "the user was wrongly told of {death:?}")
             }
             node::Event::Warning(text) => self.tally.damaged_disks += u64::from(text.contains("damaged")),
-            node::Event::Found(finding) => panic!("a program without races is reported: {finding:?}"),
             node::Event::PageLost(_) => self.oracle.borrow_mut().ask_to_stop(),
             node::Event::NewView { epoch, lost, .. } => {
-                if epoch > self.epoch {
-                    self.epoch = epoch;
-                    self.count_view(slot);
-                }
+                self.tally.views += u64::from(epoch > self.epoch);
+                self.epoch = self.epoch.max(epoch);
                 lost.into_iter().for_each(|member| self.dropped(member));
             }
             node::Event::Ended(ending) => self.ended(slot, ending),
             node::Event::Finished => self.host_mut(slot).node = None,
             node::Event::Refused(error) => panic!("{slot:?} refused a message: {error}"),
             node::Event::Expelled | node::Event::GaveUp(_) => self.halt(slot),
-        }
-    }
-
-    fn count_view(&mut self, slot: Slot) {
-        self.tally.views += 1;
-        match self.host(slot).node.as_ref().and_then(Node::view).map(|view| &view.reordering) {
-            Some(reordering) if !reordering.suspended.is_empty() => self.tally.suspensions += 1,
-            Some(reordering) if reordering.epochs > 0 => self.tally.reversals += 1,
-            _ => {}
         }
     }
 
@@ -209,8 +194,6 @@ impl World {
         self.tally.recalls += counters.pages_surrendered;
         self.tally.pages_moved += counters.pages_moved;
         self.tally.pages_stored += counters.pages_stored;
-        self.tally.deposits += counters.deposits;
-        self.tally.atomics_served += counters.atomics_served;
         self.tally.mesh_meetings += counters.mesh_meetings;
         self.tally.pages_lent += counters.pages_lent;
         self.tally.zeroes_freed += counters.zeroes_freed;

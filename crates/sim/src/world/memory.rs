@@ -17,8 +17,6 @@ const WORDS_AT_ONCE: usize = 256;
 pub struct SharedImage {
     shared: Rc<Shared>,
     is_workers: bool,
-    /// The atomic accesses through this handle that the oracle has yet to hear of: each word, and what was found there.
-    updates: Vec<(Address, u128)>,
 }
 
 struct Shared {
@@ -48,19 +46,6 @@ impl SharedImage {
     }
 }
 
-/// As [`Image::update`], in a copy of a page.
-pub fn update(
-    page: &mut PageBytes,
-    word: Address,
-    bytes: usize,
-    change: &dyn Fn(u128) -> Option<u128>,
-) -> u128 {
-    let word = &mut page[word.offset()..][..bytes];
-    let found = word.iter().rev().fold(0, |higher, &byte| higher << 8 | u128::from(byte));
-    change(found).inspect(|new| word.copy_from_slice(&new.to_le_bytes()[..bytes]));
-    found
-}
-
 impl Image for SharedImage {
     fn read(&mut self, first: Page, pages: &mut [PageBytes]) {
         self.prepare(first..Page(first.0 + pages.len() as u64));
@@ -83,13 +68,6 @@ impl Image for SharedImage {
         self.change(page, |page| {
             diff.runs().for_each(|(at, bytes)| page[at..][..bytes.len()].copy_from_slice(bytes))
         });
-    }
-
-    fn update(&mut self, word: Address, bytes: usize, change: &dyn Fn(u128) -> Option<u128>) -> u128 {
-        let mut found = 0;
-        self.change(word.page(), |page| found = update(page, word, bytes, change));
-        self.updates.push((word, found));
-        found
     }
 
     fn free(&mut self, pages: Range<Page>) {
@@ -127,19 +105,14 @@ pub struct Pages {
     room: usize,
     /// Pages that are never mapped, as if they had private bytes.
     unshareable: Vec<Page>,
-    stack: Range<Page>,
     pub written: Written,
 }
 
 impl Pages {
     /// Memory that is crowded once `room` pages are present.
-    pub fn new(image: SharedImage, room: usize, unshareable: Vec<Page>, stack: Range<Page>) -> Self {
+    pub fn new(image: SharedImage, room: usize, unshareable: Vec<Page>) -> Self {
         let image = SharedImage { is_workers: true, ..image };
-        Self { image, present: BTreeMap::new(), room, unshareable, stack, written: Written::default() }
-    }
-
-    pub fn take_updates(&mut self) -> Vec<(Address, u128)> {
-        std::mem::take(&mut self.image.updates)
+        Self { image, present: BTreeMap::new(), room, unshareable, written: Written::default() }
     }
 
     pub fn has(&self, page: Page) -> bool {
@@ -194,7 +167,7 @@ impl Memory for Pages {
     }
 
     fn stack(&self) -> Range<Page> {
-        self.stack.clone()
+        Page(0)..Page(0)
     }
 
     fn guard(&mut self, _: Page, is_guarded: bool) {
@@ -210,10 +183,6 @@ impl Memory for Pages {
                 "{page:?} was mapped"
             );
         }
-    }
-
-    fn note_update(&mut self, page: Page) {
-        self.written.since_checkpoint.add_run(page..page.next());
     }
 
     fn map_zeroes(&mut self, pages: Range<Page>) {

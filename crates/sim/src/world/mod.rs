@@ -1,7 +1,6 @@
 //! One job on simulated machines: the real nodes and the real workers' page logic, with nothing else real.
 
 mod agenda;
-mod atomics;
 mod disks;
 mod faults;
 mod handler;
@@ -15,7 +14,7 @@ mod station;
 mod watch;
 
 pub(crate) use agenda::Agenda;
-pub use disks::Data;
+pub(crate) use disks::Data;
 pub use memory::SharedImage;
 pub use network::Weather;
 pub(crate) use revival::{Lineage, Moment};
@@ -58,8 +57,6 @@ pub struct Setup {
     pub signals: u32,
     /// Pages that no worker can map, as if each had private bytes there.
     pub unshareable: Vec<Page>,
-    /// Pages that every worker takes for its own stack.
-    pub stack: std::ops::Range<Page>,
     /// Whether workers may die, so that releases must leave marks for the oracle.
     pub mortal: bool,
 }
@@ -130,8 +127,7 @@ impl World {
         Self::with_data(setup, dice, main, None)
     }
 
-    /// The same for a job that may have `--data`.
-    pub fn with_data(setup: Setup, dice: Dice, main: Main, data: Option<Data>) -> Self {
+    pub(crate) fn with_data(setup: Setup, dice: Dice, main: Main, data: Option<Data>) -> Self {
         let mut world = Self::switched_off(setup, dice, main, data);
         world.machines().for_each(|machine| world.restart(machine));
         world
@@ -235,11 +231,6 @@ impl World {
     /// The time since the world began.
     pub fn now(&self) -> Duration {
         self.agenda.now()
-    }
-
-    /// When the next thing will happen.
-    pub fn next_event_at(&self) -> Duration {
-        self.agenda.peek().unwrap_or(self.now())
     }
 
     /// The job's settings.

@@ -73,13 +73,6 @@ impl Weather {
     }
 }
 
-/// The queue in front of a node that takes time over its packets.
-#[derive(Default)]
-pub struct Inbox {
-    pub per_packet: Duration,
-    empty_at: Duration,
-}
-
 pub struct Network {
     weather: Weather,
     jammed_until: BTreeMap<(Slot, Slot), Duration>,
@@ -87,13 +80,11 @@ pub struct Network {
     pub cuts: BTreeSet<(Slot, Slot)>,
     /// The directions in which nothing gets straight through.
     pub stalls: BTreeSet<(Slot, Slot)>,
-    pub inboxes: BTreeMap<Slot, Inbox>,
 }
 
 impl Network {
     pub fn new(weather: Weather) -> Self {
-        let (jammed_until, cuts, stalls, inboxes) = Default::default();
-        Self { weather, jammed_until, cuts, stalls, inboxes }
+        Self { weather, jammed_until: BTreeMap::new(), cuts: BTreeSet::new(), stalls: BTreeSet::new() }
     }
 
     /// When each copy of a packet arrives.
@@ -120,12 +111,6 @@ impl Network {
             self.cuts.contains(&(from, to)) || self.cuts.contains(&ends) || self.stalls.contains(&(from, to));
         let lost = blocked || dice.chance(weather.loss);
         let copies = if lost { 0 } else { 1 + usize::from(dice.chance(weather.repeats)) };
-        let queued = self.inboxes.get_mut(&to).filter(|_| !lost).map_or(Duration::ZERO, |inbox| {
-            inbox.empty_at = inbox.empty_at.max(now) + inbox.per_packet;
-            inbox.empty_at - now
-        });
-        (0..copies)
-            .map(|_| *departure + queued + weather.latency + weather.delay(weather.jitter, dice))
-            .collect()
+        (0..copies).map(|_| *departure + weather.latency + weather.delay(weather.jitter, dice)).collect()
     }
 }

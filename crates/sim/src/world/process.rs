@@ -47,6 +47,8 @@ pub struct Process {
     sat_in: u64,
     arrived_in: u64,
     pub to_node: VecDeque<Result<Request, Exit>>,
+    /// How many of the last of those the node has not been told of.
+    uncalled: usize,
     pub to_worker: VecDeque<Reply>,
 }
 
@@ -80,8 +82,6 @@ impl Process {
         match &self.state {
             State::Faulting(Step::Load(at, _) | Step::Store(at, _), _) => vec![at.page()],
             State::Borrowing(Step::Store(at, _), _) => vec![at.page()],
-            State::Calling(Call::Atomic(atomic), _) => vec![atomic.address.page()],
-            State::Calling(Call::Batch(updates), _) => updates.iter().map(|it| it.address.page()).collect(),
             State::Overwriting(page) => vec![*page],
             State::Gone(pages) => pages.clone(),
             _ => Vec::new(),
@@ -185,7 +185,6 @@ impl World {
                 self.host(slot).image.clone(),
                 self.setup.room,
                 self.setup.unshareable.clone(),
-                self.setup.stack.clone(),
             ),
             is_main: task.is_some(),
             thread,
@@ -195,6 +194,7 @@ impl World {
             sat_in: 0,
             arrived_in: 0,
             to_node: VecDeque::new(),
+            uncalled: 0,
             to_worker: VecDeque::new(),
         };
         self.oracle.borrow_mut().start(id, process.node);
@@ -224,13 +224,29 @@ impl World {
     }
 
     fn send(&mut self, id: WorkerId, message: Result<Request, Exit>) {
+        let is_posted = message.as_ref().is_ok_and(Request::is_posted);
         self.process(id).to_node.push_back(message);
-        self.agenda.after(self.setup.weather.ring_delay(&mut self.dice), Event::ToNode(id));
+        self.process(id).uncalled += 1;
+        if !is_posted {
+            self.collect(id);
+        }
+    }
+
+    /// The node is to read all that is on a worker's line.
+    pub(super) fn collect(&mut self, id: WorkerId) {
+        for _ in 0..std::mem::take(&mut self.process(id).uncalled) {
+            self.agenda.after(self.setup.weather.ring_delay(&mut self.dice), Event::ToNode(id));
+        }
     }
 
     pub(super) fn ring_to_node(&mut self, id: WorkerId) {
         let process = self.process(id);
-        let (slot, Some(message)) = (process.slot, process.to_node.pop_front()) else { return };
+        let (slot, Some(mut message)) = (process.slot, process.to_node.pop_front()) else { return };
+        while let (Ok(request), Some(Ok(next))) = (&mut message, process.to_node.front())
+            && request.join(next)
+        {
+            process.to_node.pop_front();
+        }
         if self.setup.shortages > 0 && self.dice.chance(self.setup.shortages) {
             let pages = self.dice.pick(&[0, 1, 1000]);
             self.run_short(slot, pages);
@@ -332,7 +348,6 @@ impl World {
             }
             self.send(id, Ok(through_ring(&request)));
         }
-        self.note_update(id);
         self.sleep_on_seat(id);
         if self.is_in_handler(id) {
             return;
@@ -352,9 +367,6 @@ impl World {
 
     fn finish(&mut self, id: WorkerId, outcome: Outcome) {
         match std::mem::replace(&mut self.process(id).state, State::Running) {
-            State::Faulting(Step::Load(..), _) if outcome == Ok(Answer::Hidden) => {
-                self.agenda.after(Duration::ZERO, Event::Resume(id))
-            }
             State::Faulting(access, faults) if outcome == Ok(Answer::Watched) => {
                 self.watch(id, access, faults)
             }
@@ -419,20 +431,10 @@ impl World {
         };
         match step {
             Step::Compute(time) => self.agenda.after(time, Event::Resume(id)),
-            Step::Hide(block, pages) => {
-                process.worker.hide_pages(block, pages, &mut process.memory);
-                self.agenda.after(Duration::ZERO, Event::Resume(id));
-            }
-            Step::Reveal(pages) => {
-                process.worker.reveal(pages);
-                self.agenda.after(Duration::ZERO, Event::Resume(id));
-            }
             Step::Call(..) if self.allowance == 0 => {
                 self.process(id).state = State::Parked(step);
                 self.parked.push(id);
             }
-            Step::Call(Call::Atomic(atomic), _) if self.skip_call(id, atomic) => {}
-            Step::Call(Call::Batch(updates), _) if self.skip_batch(id, &updates) => {}
             Step::Call(call, patience) => self.call(id, call, patience),
             Step::Load(..) | Step::Store(..) => self.access(id, step, 0),
         }

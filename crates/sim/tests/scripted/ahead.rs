@@ -15,25 +15,11 @@ const WHILE: Duration = Duration::from_millis(100);
 
 /// Worker 2 has a bias on the lock, which guards the word at the address.
 fn with_a_bias() -> (Story, LockId, Address) {
-    after_sections(26)
-}
-
-/// The last has written 5.
-fn after_sections(count: u64) -> (Story, LockId, Address) {
     let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.regime = Regime::RunAhead);
     let x = story.page_at(&[2]);
     let lock = story.lock_at(&[2], x);
-    (5..5 + count).rev().for_each(|value| story.writes(2, lock, x, value));
+    (1..=5).for_each(|value| story.writes(2, lock, x, value));
     story.settle();
-    (story, lock, x)
-}
-
-/// The same, and worker 3 has it too. All is published.
-fn with_a_shared_bias() -> (Story, LockId, Address) {
-    let (mut story, lock, x) = with_a_bias();
-    story.does(2, async |t| t.just(Call::Publish).await);
-    (0..20).for_each(|_| assert_eq!(story.reads(3, lock, x), 5));
-    story.writes(2, lock, x, 5);
     (story, lock, x)
 }
 
@@ -85,32 +71,7 @@ pub fn an_acquire_of_a_biased_lock_shows_what_has_been_published() {
 }
 
 #[test]
-fn neighbours_hand_a_biased_lock_over_while_the_node_stands_still() {
-    let (mut story, lock, x) = with_a_shared_bias();
-    story.world.pause(Machine(1), WHILE, false);
-    let start = story.world.now();
-    for value in 6..=20 {
-        story.writes(2, lock, x, value);
-        assert_eq!(story.reads(3, lock, x), value);
-    }
-
-    assert_eq!(story.world.now(), start);
-}
-
-#[test]
-pub fn a_worker_publishes_what_a_neighbours_lazy_section_has_shown_it() {
-    let (mut story, lock, x) = with_a_shared_bias();
-    assert_eq!(story.gets(4, x), 5);
-    story.writes(2, lock, x, 6);
-    assert_eq!(story.reads(3, lock, x), 6);
-    story.does(3, async |t| t.just(Call::Publish).await);
-    story.does(4, async |t| t.just(Call::Alive(t.id)).await);
-
-    assert_eq!(story.gets(4, x), 6);
-}
-
-#[test]
-pub fn a_round_waits_for_a_lazy_section_whose_page_has_yet_to_get_home() {
+pub fn a_round_waits_for_a_posted_release_whose_page_has_yet_to_get_home() {
     let (mut story, lock, x) = with_a_bias();
     let y = story.page_at(&[3]);
     story.sets(2, y, 1);
@@ -121,12 +82,12 @@ pub fn a_round_waits_for_a_lazy_section_whose_page_has_yet_to_get_home() {
     story.writes(2, lock, y, 2);
     story.meet_with_round(&[0, 1]);
 
-    assert_eq!([y, x].map(|at| story.gets(0, at)), [2, 6]);
+    assert_eq!(story.gets(0, y), 2);
 }
 
 #[test]
 pub fn a_write_back_waits_for_a_release_that_the_token_has_overtaken() {
-    let (mut story, lock, x) = after_sections(5);
+    let (mut story, lock, x) = with_a_bias();
     story.cut(1, 2);
     story.writes(2, lock, x, 6);
     story.writes(6, lock, after(x, 8), 7);

@@ -85,7 +85,7 @@ fn a_living_holder_does_not_notice_that_its_home_died() {
 
 #[test]
 fn an_unlock_waits_for_the_backup() {
-    let mut story = Story::without_witnesses(4, 4);
+    let mut story = Story::new(4, 4);
     let x = story.page_at(&[3]);
     let lock = story.lock_at(&[0, 2], x);
     story.cut(0, 2);
@@ -126,13 +126,13 @@ fn thirteen_of_sixteen_machines_die_one_after_another() {
 fn losing_both_copies_stops_the_job_and_a_third_copy_saves_it() {
     for copies in [2, 3] {
         let mut story = Story::with(6, 6, |setup| setup.job.copies = copies);
-        let x = story.page_at(&[1, 4]);
-        let lock = story.lock_at(&[1, 4], x);
+        let x = story.page_at(&[1, 2]);
+        let lock = story.lock_at(&[1, 2], x);
         story.writes(0, lock, x, 1);
         story.crash(1);
-        story.crash(4);
+        story.crash(2);
         if copies == 2 {
-            assert!(story.stops().contains("machines [1, 4]"));
+            assert!(story.stops().contains("machines [1, 2]"));
         } else {
             assert_eq!(story.reads(3, lock, x), 1);
         }

@@ -3,6 +3,7 @@
 use crate::story::{Story, TIMEOUT, after, barrier_of, read, write};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::{Call, Question, Refusal};
+use lockclock_protocol::job::Consistency;
 use lockclock_protocol::{Epoch, WorkerId};
 use lockclock_sim::program::Thread;
 use std::time::Duration;
@@ -69,8 +70,7 @@ fn a_page_whose_claim_was_cut_short_by_a_new_epoch_does_not_go_stale_for_ever() 
 
 #[test]
 fn a_token_that_came_back_ahead_of_a_lost_release_waits_for_recovery() {
-    let mut story =
-        Story::with(7, 7, |setup| (setup.job.copies, setup.job.limits.witnessed_releases) = (3, 0));
+    let mut story = Story::with(7, 7, |setup| setup.job.copies = 3);
     let x = story.page_at(&[4]);
     let (a, b) = (story.lock_at(&[0], x), story.lock_at(&[3], x));
     story.does(5, async move |t| {
@@ -112,17 +112,11 @@ fn a_broken_barrier_waits_for_all_its_survivors_though_an_outsider_died_too() {
 #[test]
 fn a_handlers_store_just_before_a_section_does_not_overwrite_it() {
     let mut story = Story::with(4, 8, |setup| {
-        setup.job.cache = Some(2 * PAGE_SIZE as u64);
+        (setup.job.consistency, setup.job.cache) = (Consistency::Release, Some(2 * PAGE_SIZE as u64));
         setup.job.limits.least_blocks = 1;
     });
     let (tally, other) = (story.page_at(&[1, 2]), story.page_at(&[3]));
     let lock = story.lock_at(&[1, 2], tally);
-    // The acquire of a mutex that has met a condition variable begins with a publication.
-    story.does(0, async move |t| {
-        t.lock(lock).await;
-        t.signal(lockclock_protocol::CondId(tally), false).await;
-        t.unlock(lock).await;
-    });
     (1..=8).for_each(|value| story.writes(0, lock, tally, value));
     story.sets(0, other, 1);
     story.cut(0, 3);

@@ -48,9 +48,9 @@ pub fn a_mutex_does_not_overtake_the_buffer_that_it_hands_over() {
 }
 
 #[test]
-fn a_biased_mutex_passes_on_a_buffer_that_was_lent_meanwhile() {
+pub fn a_biased_mutex_passes_on_a_buffer_that_was_lent_meanwhile() {
     let (mut story, buffer, [(lock, flag), _]) = scene(true);
-    for round in (8..=40).rev() {
+    for round in 1..=8 {
         story.sets(1, buffer, round);
         story.writes(1, lock, flag, round);
         story.settle();

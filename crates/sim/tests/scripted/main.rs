@@ -1,15 +1,9 @@
 //! Worlds driven by hand: stories of failures, and golden traces of the common paths.
 
 mod ahead;
-mod atomics;
-mod balance;
-mod checks;
 mod conditions;
-mod deposits;
 mod detours;
 mod discards;
-mod disks;
-mod epochs;
 mod failures;
 mod found;
 mod golden;
@@ -28,18 +22,13 @@ mod planted_bugs;
 mod promises;
 mod races;
 mod restarts;
-mod results;
-mod scale;
 mod seats;
 mod sharing;
 mod spawns;
 mod spills;
 mod story;
-mod suspensions;
 mod teams;
 mod tenure;
-mod third_locks;
-mod traffic;
 mod tries;
 mod turns;
 mod waiters;

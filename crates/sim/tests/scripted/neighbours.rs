@@ -4,7 +4,7 @@
 use crate::story::{Story, after, read, write};
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
 use lockclock_protocol::call::{Barrier, Call, Question, Refusal};
-use lockclock_protocol::job::{Consistency, Dealing, OnFailure};
+use lockclock_protocol::job::{Consistency, OnFailure};
 use lockclock_protocol::{Limits, WorkerId};
 use std::num::NonZeroU16;
 
@@ -68,7 +68,7 @@ pub fn no_part_of_an_unsaved_section_leaves_with_a_page() {
 
 #[test]
 pub fn halves_of_two_seated_teams_fill_the_barrier_that_they_share() {
-    let mut story = Story::with(3, 8, |setup| setup.job.dealing = NonZeroU16::new(4).unwrap().into());
+    let mut story = Story::with(3, 8, |setup| setup.job.workers_per_node = NonZeroU16::new(4).unwrap());
     let (x, barrier) = (story.page_at(&[2]), Barrier::At { address: Address(8), count: 4, instance: 0 });
     for team in [[0, 1, 2, 3], [4, 5, 6, 7]] {
         (0..2).for_each(|_| story.meet_at(barrier, &team));
@@ -106,7 +106,7 @@ pub fn a_late_write_back_does_not_bury_a_newer_unlocked_write() {
 pub fn an_eviction_leaves_a_page_to_the_neighbour_that_writes_it() {
     let mut story = Story::with(3, 6, |setup| {
         (setup.job.cache, setup.job.limits) = (Some(2 * PAGE_SIZE as u64), Limits::SHRUNK);
-        setup.job.dealing = NonZeroU16::new(2).unwrap().into();
+        setup.job.workers_per_node = NonZeroU16::new(2).unwrap();
     });
     let x = story.page_at(&[2]);
     story.sets(2, x, 1);
@@ -199,14 +199,4 @@ fn what_a_worker_wrote_before_its_last_barrier_outlives_its_death_at_the_next() 
         story.does(3, async move |t| t.ask(Question::Barrier(barrier)).await),
         Err(Refusal::OwnerDead)
     );
-}
-
-#[test]
-pub fn unequal_machines_agree_on_who_runs_which_rank() {
-    let cores = [1, 4, 2].map(|cores| NonZeroU16::new(cores).unwrap());
-    let mut story = Story::with(3, 8, |setup| setup.job.dealing = Dealing::default().with_cores(cores));
-    for team in [&[0, 7][..], &[1, 2, 3, 4], &[5, 6]] {
-        story.seat(team);
-    }
-    assert_eq!(story.world.tally().meetings, 3, "each team is on one node");
 }

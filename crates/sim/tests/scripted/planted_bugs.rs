@@ -13,13 +13,8 @@ macro_rules! catches {
 }
 
 use crate::ahead::*;
-use crate::atomics::*;
-use crate::balance::*;
 use crate::conditions::*;
-use crate::deposits::*;
 use crate::discards::*;
-use crate::disks::*;
-use crate::epochs::*;
 use crate::failures::*;
 use crate::handovers::*;
 use crate::held_back::*;
@@ -35,56 +30,23 @@ use crate::restarts::*;
 use crate::seats::*;
 use crate::sharing::*;
 use crate::spills::*;
-use crate::suspensions::*;
 use crate::tenure::*;
-use crate::third_locks::*;
 use crate::tries::*;
 use crate::witnesses::*;
 
 catches! {
-    neighbours_release: NeighboursReleaseUnpublished by a_worker_publishes_what_it_has_acquired_from_a_neighbour saying "wrong byte",
-    stale_permit: PermitHidesStalePages by a_worker_that_acquires_from_a_neighbour_gives_up_its_stale_pages saying "wrong byte",
-    unshared_permit: PermitStaysUnshared by a_workers_copies_are_refreshed_once_a_neighbour_has_a_permit_too saying "wrong byte",
-    served_tag: TaggedPageServed by a_contended_word_that_was_set_under_a_lock_has_that_value saying "wrong atomic",
-    untimed_word: UntimedWordHidden by what_a_worker_was_told_behind_its_node_s_back_goes_on_with_its_mutex,
-    kept_pages: EpochKeepsTaggedPages by a_page_is_not_read_between_the_end_of_its_tag_and_the_write_back,
-    void_token: VoidTokenSkipsGate by a_token_that_a_new_epoch_finds_at_the_gate_does_not_overtake_the_write,
-    returned_token: ReturnedTokenSkipsGate by a_token_that_goes_home_does_not_overtake_another_lock_s_write,
-    passed_token: PassedTokenSkipsGate by a_token_that_is_passed_on_does_not_overtake_another_lock_s_write,
-    probed_token: ProbedTokenSkipsGate by a_token_that_is_tried_for_does_not_overtake_another_lock_s_write,
-    early_signal: PublicationSkipsGate by a_signal_does_not_overtake_a_neighbour_s_write,
-    early_exit: PublicationSkipsGate by an_exit_does_not_overtake_a_neighbour_s_write,
-    forgotten_tags: EpochForgetsTags by the_write_is_found_whichever_home_dies_before_it_is_read,
     outsiders_save: SavedBehindBarriers by a_barrier_of_some_shows_what_an_outsider_has_saved,
-    overtaken_report: ReportNotAwaited by a_home_waits_for_a_report_that_the_roll_call_has_overtaken,
-    suspended_holder: SuspendedHolderIgnored by a_suspended_holder_keeps_its_lock_and_its_section,
-    unknown_grant: GrantOvertakesCustody by a_suspended_home_grants_its_own_worker_nothing,
-    early_custody: CustodyStaysEarly by a_suspended_home_grants_its_own_worker_nothing,
-    forgotten_custody: CustodyEndsWithItsEpoch by a_token_that_is_held_through_one_suspension_is_known_in_the_next,
-    second_interim: InterimAfterUnsettledEpoch by a_machine_that_has_missed_two_epochs_may_have_any_token_of_its_own,
-    unknown_cacher: InterimWriteMissesCacher by a_write_waits_for_every_node_that_had_the_page_from_the_suspended_home saying "the old page",
-    stuck_unlock: WaitingUnlockLeftToItsChain by an_unlock_whose_witness_and_backup_has_died_returns_as_soon saying "waited for the drop",
-    diverged_log: DemotedPrimaryKeepsItsLog by a_primary_that_comes_back_as_the_backup_takes_the_others_log,
-    twice_on_disk: NewCopyResumesEmpty by a_machine_that_joins_while_disks_are_busy_leaves_every_log_readable saying "never taken back",
-    moved_queue: CondQueueFollowsPrimary by a_waiter_sleeps_through_a_suspension_and_is_woken_by_its_signal,
-    silent_leader: SilentLeaderAwaited by so_they_are_if_the_leader_and_the_registry_die,
-    flapping_suspension: FalseAlarmsForgotten by a_machine_that_keeps_pausing_is_soon_left_alone saying "it was suspended",
-    flapping_shards: RelievedMachineTakesShards by no_shard_goes_back_to_a_machine_that_has_been_relieved saying "given shards again",
     last_copies: LastCopiesDropped by a_split_that_parts_both_copies_from_the_voters_is_waited_out,
     idle_owner: IdleNodeKeepsSavedPage by a_node_that_falls_idle_sends_home_the_pages_that_it_took_over,
     seated_bytes: SeatKeepsPublishedBytes by what_a_team_on_one_node_has_published_outlives_that_node,
-    deposit_overtaken: DepositOvertaken by a_machine_that_dies_while_it_publishes_leaves_no_counter_ahead_of_its_data saying "is torn",
-    deposit_in_part: DepositLacksTeam by a_machine_that_dies_while_it_publishes_leaves_no_counter_ahead_of_its_data saying "is torn",
-    deposit_forgotten: DepositNotReplayed by a_machine_that_dies_while_it_publishes_leaves_no_counter_ahead_of_its_data saying "is torn",
     held_back_read: HeldBackBytesRead by a_reader_waits_for_the_unlock_but_not_for_a_neighbour,
     held_back_on_a_seat: SeatHidesHeldBackBytes by the_word_of_them_passes_through_a_seat,
     held_back_by_the_dead: HeldBackBytesDieUnpublished by a_reader_finds_what_was_saved_just_before_its_holder_died,
     early_stamp: StampedBeforeOverwritten by a_kill_at_any_moment_of_the_store_leaves_the_saved_write_or_the_store saying "wrong byte",
     unstamped_store: OverwriteUnstamped by a_store_of_the_value_from_before_the_section_counts saying "wrong byte",
     torn_word: TornWord by an_inner_unlock_saves_what_it_stored_to_and_no_neighbour_in_the_word,
-    lazy_neighbour: NeighboursSectionUnpublished by a_worker_publishes_what_a_neighbours_lazy_section_has_shown_it,
-    lazy_in_round: FlushMissesLazySections by a_round_waits_for_a_lazy_section_whose_page_has_yet_to_get_home,
     stale_bias: BiasHidesStalePages by an_acquire_of_a_biased_lock_shows_what_has_been_published,
+    missed_post: FlushMissesPostedReleases by a_round_waits_for_a_posted_release_whose_page_has_yet_to_get_home,
     half_stored: HalfStoredSectionFreed by a_lock_whose_holder_dies_with_its_section_half_stored_is_never_granted,
     unpublished_store: StoredSectionUnpublished by the_next_holder_gives_up_a_copy_that_it_read_during_a_large_section,
     early_release: ReleaseBeforeItsCauses by a_release_waits_for_the_unsaved_one_that_its_maker_was_shown,
@@ -108,16 +70,10 @@ catches! {
     missed_round: SeatTakenAfterLock by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
     buried_reuse: RewriteBuriesOwnBytes by a_block_that_is_reused_within_a_section_keeps_the_bytes_that_equal_its_old_ones,
     early_unlock: UnlockOvertakesUnlockedWrites by a_mutex_does_not_overtake_the_buffer_that_it_hands_over,
+    silent_bias: BiasedUnlockPassesNothingOn by a_biased_mutex_passes_on_a_buffer_that_was_lent_meanwhile,
     forgotten_handover: HandoverEndsUnwritten by what_a_mutex_has_handed_over_is_written_back_for_the_lock_that_takes_it_on,
     near_witness: AnyWitnessWillDo by a_witness_is_on_another_machine,
-    witnessed_gap: WitnessedOverAGap by a_witness_is_sent_the_unsafe_releases_that_a_token_has_brought saying "wrong byte",
-    gathered_for_a_tick: GatheredNeverSubmitted by a_release_that_has_waited_for_the_one_before_does_not_wait_for_a_tick_too saying "still waits",
-    lone_witness: OneWitnessSuffices by with_three_copies_an_unlock_waits_for_both_witnesses saying "should have had to wait",
-    trusting_grant: GrantCallsAllWitnessed by a_witness_is_sent_the_unsafe_releases_that_a_token_has_brought saying "wrong byte",
-    unwitnessed_unlock: UnlockOvertakesWitness by an_unlock_waits_for_the_witness saying "should have had to wait",
-    unnested_witness: WitnessForgetsNesting by a_nested_release_that_only_the_witness_has_is_seen_through_the_outer_lock saying "wrong byte",
-    dropped_inheritance: InheritedReleasesUnsubmitted by a_token_s_next_node_submits_what_it_was_passed saying "waited in vain",
-    queue_jumper: ResubmitterTakenForHolder by a_node_that_submits_what_it_has_passed_on_does_not_jump_the_queue saying "Return",
+    witnessed_gap: WitnessedOverAGap by a_witness_does_not_answer_for_an_earlier_release_that_it_lacks,
     silent_witness: WitnessKeepsSilent by a_witnessed_release_outlives_either_machine,
     forgotten_block: ForgottenBlockAwaited by a_section_fetches_again_the_pages_that_were_spilled_before_it_used_them,
     ignored_proposal: ProposalIgnored by a_checkpoint_outlives_the_only_member_that_took_its_commit,
@@ -162,11 +118,6 @@ catches! {
     lost_recall: RecallMissesMovedPage by a_recall_that_finds_the_page_gone_is_sent_again_to_its_heir,
     swept_token: TokenForgottenDirty by a_sweep_keeps_a_token_that_was_used_while_it_waited,
     given_up_pages: GivenUpPagesForgotten by a_job_goes_on_with_fewer_copies_where_memory_is_short,
-    flowing_output: OutputFlowsUnlogged by a_job_whose_output_has_flowed_goes_back_only_to_a_later_checkpoint saying "shown is undone",
-    short_history: HistoryForgetsFiles by a_job_that_loses_both_copies_of_a_share_goes_back_to_its_disks_or_its_start saying "has not been put back",
-    second_run: SecondRunUnchecked by a_job_that_loses_both_copies_of_a_share_goes_back_to_its_disks_or_its_start saying "not the program's",
-    early_leaver: LeftBeforeRepair by both_holders_of_a_share_are_drained_though_its_new_runner_crashes saying "before its shares are copied",
-    hasty_drain: RegroupedWithoutCheckpoint by both_holders_of_a_share_are_drained_though_its_new_runner_crashes saying "loses work",
     empty_spare: SpareForgetsShares by a_machine_that_was_dropped_brings_back_the_last_copy_of_a_share saying "a spare had",
     rebound_write: RedoneUnderAllLocks by an_inner_unlock_after_a_restart_saves_nothing_of_the_outer_section,
     forgotten_unlock: LastUnlockForgotten by a_signal_after_a_restart_makes_the_mutex_that_was_just_unlocked_publish,

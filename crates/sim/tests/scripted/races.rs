@@ -220,7 +220,7 @@ fn a_team_sees_an_outsider_s_write_that_a_member_has_heard_of_through_another_lo
 
 #[test]
 pub fn releases_that_are_saved_as_one_are_nested_if_any_of_them_is() {
-    let mut story = Story::without_witnesses(5, 12);
+    let mut story = Story::new(5, 12);
     let (x, y) = (story.page_at(&[0]), after(story.page_at(&[0]), 8));
     let (outer, inner) = (story.lock_at(&[2], x), story.lock_at(&[3, 4], x));
     story.does(1, async move |t| t.lock(inner).await);
@@ -239,22 +239,4 @@ pub fn releases_that_are_saved_as_one_are_nested_if_any_of_them_is() {
     story.crash(1);
 
     assert_eq!(story.reads(2, outer, x), 3);
-}
-
-#[test]
-pub fn a_release_that_has_waited_for_the_one_before_does_not_wait_for_a_tick_too() {
-    let mut story = Story::without_witnesses(5, 12);
-    let x = story.page_at(&[0]);
-    let lock = story.lock_at(&[3, 4], x);
-    story.writes(6, lock, x, 1);
-    story.does(1, async move |t| t.lock(lock).await);
-    let second = story.blocks(6, async move |t| write(&t, lock, x, 3).await);
-    story.blocks(11, async move |t| t.lock(lock).await);
-    story.does(1, async move |t| {
-        t.set(x, 2).await;
-        t.unlock(lock).await;
-    });
-    story.world.run_for(lockclock_protocol::node::engine::TICK / 2);
-
-    assert!(story.is_done(&second), "the second unlock still waits");
 }

@@ -151,39 +151,6 @@ pub fn a_job_goes_on_with_fewer_copies_where_memory_is_short() {
     );
 }
 
-#[test]
-pub fn a_job_whose_output_has_flowed_goes_back_only_to_a_later_checkpoint() {
-    let tallies = Vec::from_iter((0..SEEDS).map(|seed| run_twisted(seed, Some(Twist::Optional), writers)));
-    assert!(
-        tallies.iter().any(|it| it.restarts > 0 && it.finished > 0)
-            && tallies.iter().any(|it| it.stopped > 0)
-    );
-}
-
-#[test]
-pub fn both_holders_of_a_share_are_drained_though_its_new_runner_crashes() {
-    let tallies = Vec::from_iter((0..SEEDS / 4).map(|seed| run_twisted(seed, Some(Twist::Drains), writers)));
-    assert!(tallies.iter().all(|tally| tally.finished == 1));
-    assert!(tallies.iter().any(|tally| tally.faults == 3));
-}
-
-#[test]
-pub fn a_job_that_loses_both_copies_of_a_share_goes_back_to_its_disks_or_its_start() {
-    let tallies =
-        Vec::from_iter((0..SEEDS / 4).map(|seed| run_twisted(seed, Some(Twist::DoubleLoss), writers)));
-    assert!(tallies.iter().filter(|tally| tally.faults == 2 && tally.finished == 1).count() > 10);
-}
-
-#[test]
-fn a_straggler_is_set_aside_once() {
-    let work =
-        |t| pair(t, async |t, _| t.compute(WHILE * 20).await, async |t, _| t.compute(WHILE * 20).await);
-    for seed in 0..3 {
-        let tally = run_twisted(seed, Some(Twist::Straggler), work);
-        assert_eq!((tally.finished, tally.restarts), (1, 1), "seed {seed}");
-    }
-}
-
 /// The leader may have left two meetings while the other's release is still on its way.
 #[test]
 pub fn a_checkpoint_does_not_split_two_meetings_that_are_passed_at_once() {

@@ -17,7 +17,7 @@ fn a_team_keeps_its_seat_while_outsiders_unlocks_run_ahead() {
     let lock = story.lock_at(&[0], y);
     story.seat(&[2, 3]);
     for step in 1..=100 {
-        story.writes([4, 6][step as usize % 2], lock, y, step);
+        story.writes(4, lock, y, step);
         story.sets(2, x, step);
         story.meet_on_seat(&[2, 3]);
         assert_eq!(story.gets(3, x), step);

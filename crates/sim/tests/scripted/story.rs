@@ -33,11 +33,6 @@ impl Story {
         Self::with(machines, ranks, |_| {})
     }
 
-    /// The same with no witnesses, as under `--data` or `--cache`.
-    pub fn without_witnesses(machines: u16, ranks: u32) -> Self {
-        Self::with(machines, ranks, |setup| setup.job.limits.witnessed_releases = 0)
-    }
-
     /// Five machines with two workers each, in order.
     pub fn in_pairs(on_failure: OnFailure) -> Self {
         Self::in_pairs_with(on_failure, |_| {})
@@ -45,34 +40,18 @@ impl Story {
 
     pub fn in_pairs_with(on_failure: OnFailure, adjust: impl FnOnce(&mut Setup)) -> Self {
         Self::with(5, 10, |setup| {
-            setup.job.dealing = NonZeroU16::new(2).expect("it is not zero").into();
+            setup.job.workers_per_node = NonZeroU16::new(2).expect("it is not zero");
             (setup.job.regime, setup.mortal) = (on_failure.into(), on_failure == OnFailure::Continue);
             adjust(setup);
         })
     }
 
     pub fn with(machines: u16, ranks: u32, adjust: impl FnOnce(&mut Setup)) -> Self {
-        let mut story = Self::unformed(machines, ranks, adjust);
-        story.until("the job forms", |world| world.workers().count() == ranks as usize && world.is_healthy());
-        story
-    }
-
-    /// The nodes have only just been started.
-    pub fn unformed(machines: u16, ranks: u32, adjust: impl FnOnce(&mut Setup)) -> Self {
-        let mut setup = Self::setup(machines, ranks);
-        adjust(&mut setup);
-        Self { world: World::new(setup, Dice::new(0), Box::new(|_| None)) }
-    }
-
-    pub fn setup(machines: u16, ranks: u32) -> Setup {
         let job = Job {
             machines,
             nodes_per_host: 1,
-            dealing: NonZeroU16::MIN.into(),
-            racks: Default::default(),
-            guests: 0,
+            workers_per_node: NonZeroU16::MIN,
             count_main: true,
-            is_checked: false,
             copies: 2,
             mode: Mode::Ranks(ranks),
             consistency: Consistency::Auto,
@@ -82,7 +61,7 @@ impl Story {
             cache: None,
             limits: lockclock_protocol::Limits { neighbourhood_bits: 0, ..Default::default() },
         };
-        Setup {
+        let mut setup = Setup {
             job,
             weather: Weather::STILL,
             packet_limit: 1400,
@@ -90,9 +69,12 @@ impl Story {
             shortages: 0,
             signals: 0,
             unshareable: Vec::new(),
-            stack: lockclock_memory::Page(0)..lockclock_memory::Page(0),
             mortal: true,
-        }
+        };
+        adjust(&mut setup);
+        let mut story = Self { world: World::new(setup, Dice::new(0), Box::new(|_| None)) };
+        story.until("the job forms", |world| world.is_healthy() && world.workers().count() == ranks as usize);
+        story
     }
 
     pub fn until(&mut self, what: &str, done: impl FnMut(&World) -> bool) {
@@ -138,16 +120,10 @@ impl Story {
 
     /// A lock whose chain starts with these machines. It lies in the second half of the page that starts at `page`.
     pub fn lock_at(&self, chain: &[u16], page: Address) -> LockId {
-        let lock =
-            locks_in(page).find(|&lock| self.chain_of(self.view().shard_of_lock(lock)).starts_with(chain));
+        let mut locks =
+            (PAGE_SIZE / 2..PAGE_SIZE).step_by(8).map(|offset| LockId(after(page, offset as u64)));
+        let lock = locks.find(|&lock| self.chain_of(self.view().shard_of_lock(lock)).starts_with(chain));
         lock.expect("some shard has that chain")
-    }
-
-    /// The same for a lock of this shard.
-    pub fn lock_in(&self, shard: ShardId, page: Address) -> LockId {
-        locks_in(page)
-            .find(|&lock| self.view().shard_of_lock(lock) == shard)
-            .expect("the page has such a lock")
     }
 
     /// Sets a worker going, and lets no time pass.
@@ -281,10 +257,6 @@ impl Story {
         assert_ne!(ending.status, 0);
         ending.reason.clone().expect("a job that stops says why")
     }
-}
-
-fn locks_in(page: Address) -> impl Iterator<Item = LockId> {
-    (PAGE_SIZE / 2..PAGE_SIZE).step_by(8).map(move |offset| LockId(after(page, offset as u64)))
 }
 
 pub fn after(start: Address, offset: u64) -> Address {

@@ -1,7 +1,6 @@
 //! What lies in the memory that a node and its workers share.
 
 use super::Interrupt;
-use super::loan::Loan;
 use super::ring::Ring;
 use crate::futex::Event;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fstat, ftruncate, memfd_create};
@@ -37,8 +36,6 @@ pub(super) struct Wires {
     pub is_parting: AtomicU32,
     /// The [namespace](crate::process::namespace_of_ids) in which that id counts. It is stored last.
     pub namespace: AtomicU64,
-    /// One more than the number of the core that is kept for this worker, if any is.
-    pub own_core: AtomicU32,
     pub to_node: Ring,
     pub to_worker: Ring,
     /// The worker's marks. It is never touched unless the job is traced or profiled.
@@ -59,20 +56,12 @@ pub(super) struct Board {
     pub received: AtomicU64,
     /// A bit for each line that wants attention.
     pub calling: [AtomicU64; MAX_LINES / 64],
-    /// How many runs of pages the workers have mapped, protected or dropped. It only describes.
-    pub protection_changes: AtomicU64,
-    pub loan: Loan,
 }
 
 impl Board {
     /// Says that a line wants attention.
     pub fn call(&self, line: usize) {
         self.calling[line / 64].fetch_or(1 << (line % 64), SeqCst);
-    }
-
-    /// Whether the node has yet to see that.
-    pub fn is_calling(&self, line: usize) -> bool {
-        self.calling[line / 64].load(SeqCst) & 1 << (line % 64) != 0
     }
 }
 

@@ -7,20 +7,15 @@ use super::{Change, Flow, Garbled, Hints, Interrupt, Wanted};
 use crate::descriptor::out_of_the_way;
 use crate::futex::Event;
 use crate::image::ImageFile;
-use crate::spin::{Manner, OwnCore};
-use rustix::process::Pid;
-use rustix::thread::{sched_getcpu, sched_yield};
+use crate::spin::Manner;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::time::{Duration, Instant};
 
-/// The node's caches are warm where it last ran. For so long, others leave it to the worker of that core to lend it again.
-const GRACE: Duration = Duration::from_micros(40);
-/// The same at a barrier. It must outlast a move, which makes somebody late, or each move would cause the next.
-const LONG_GRACE: Duration = Duration::from_micros(250);
+/// The node is told of one in so many quiet flushes, so that it reads them while the worker goes on.
+const QUIET_FLUSHES: u32 = 32;
 
 /// The worker's end of its line. Its methods never block: sleep on [`Line::news`].
 pub struct Line {
@@ -28,10 +23,9 @@ pub struct Line {
     wires: &'static Wires,
     board: Mapped<Board>,
     bell: OwnedFd,
-    /// It is read before the program runs, which could overwrite it.
-    borrower: Option<Pid>,
     inbox: Inbox,
     outbox: Outbox,
+    quiet_flushes: u32,
     marker: Marker,
 }
 
@@ -48,16 +42,16 @@ impl Line {
         // SAFETY: the caller's promise. They are closed only once they have proved to be ours.
         let [wires, board, bell, image] = [wires, board, bell, image]
             .map(|number| std::mem::ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(number as i32) }));
-        let mapped = (Mapped::<Wires>::open(&*wires)?, Mapped::<Board>::open(&*board)?);
+        let mapped = (Mapped::<Wires>::open(&*wires)?, Mapped::open(&*board)?);
         let [_, _, bell, image] = [wires, board, bell, image].map(std::mem::ManuallyDrop::into_inner);
         let line = Self {
             index: index as usize % MAX_LINES,
             wires: Box::leak(Box::new(mapped.0)),
-            borrower: mapped.1.loan.borrower(),
             board: mapped.1,
             bell: out_of_the_way(bell),
             inbox: Inbox::default(),
             outbox: Outbox::default(),
+            quiet_flushes: 0,
             marker: Marker::default(),
         };
         line.wires.process.store(rustix::process::getpid().as_raw_pid() as u32, SeqCst);
@@ -99,23 +93,13 @@ impl Line {
     /// How the node says that its workers may wait.
     pub fn manner(&self) -> Manner {
         let number = self.board.manner.load(Relaxed);
-        [Manner::Yield, Manner::Lend, Manner::Spin]
-            .into_iter()
-            .find(|&it| it as u32 == number)
-            .unwrap_or(Manner::Sleep)
+        [Manner::Yield, Manner::Spin].into_iter().find(|&it| it as u32 == number).unwrap_or(Manner::Sleep)
     }
 
     /// Describes the call that is beginning.
     pub fn show(&self, hints: Hints) {
         self.wires.has_deadline.store(hints.has_deadline.into(), Relaxed);
         self.wires.site.store(hints.site as u32, Relaxed);
-    }
-
-    /// Adds to the node's count of these.
-    pub fn count_protection_changes(&self, changes: u64) {
-        if changes > 0 {
-            self.board.protection_changes.fetch_add(changes, Relaxed);
-        }
     }
 
     /// Says that the process goes on after all.
@@ -153,64 +137,14 @@ impl Line {
         Ok(self.outbox.is_empty())
     }
 
-    /// The same for a request that the worker will [lend its core](Self::lend_core) for. One that `can_wait` does not move the
-    /// node at once: an arrival at a barrier is of no use before the others have come.
-    pub fn flush_lending(&mut self, can_wait: bool) -> Result<(), Garbled> {
+    /// The same, but the node is told only now and then, or if it has to make room.
+    pub fn flush_quietly(&mut self) -> Result<(), Garbled> {
         self.outbox.flush(&self.wires.to_node)?;
-        self.board.call(self.index);
-        let (loan, began) = (&self.board.loan, Instant::now());
-        while can_wait
-            && loan.core().is_some_and(|core| core != sched_getcpu())
-            && began.elapsed() < LONG_GRACE
-        {
-            if self.board.asleep.load(SeqCst) == 0 || !self.board.is_calling(self.index) {
-                return Ok(());
-            }
-            std::hint::spin_loop();
+        self.quiet_flushes = (self.quiet_flushes + 1) % QUIET_FLUSHES;
+        if self.quiet_flushes == 0 || !self.outbox.is_empty() {
+            self.call_node();
         }
-        self.begin_loan();
-        self.wake_node();
         Ok(())
-    }
-
-    /// Waits for news without sleeping, while the node may have this core. False if none has come within `limit`.
-    pub fn lend_core(&self, core: &mut OwnCore, limit: Duration, can_wait: bool) -> bool {
-        let (loan, mut unlent_since) = (&self.board.loan, None);
-        let (is_lent, grace) =
-            (|| loan.core() == Some(sched_getcpu()), if can_wait { LONG_GRACE } else { GRACE });
-        let came = core.spin(limit, is_lent, || {
-            if self.has_news() {
-                return true;
-            } else if let Some(lender) = loan.lender() {
-                unlent_since = None;
-                if lender == self.index {
-                    loan.name_core();
-                    sched_yield();
-                }
-            } else if (loan.core() == Some(sched_getcpu())
-                || unlent_since.get_or_insert_with(Instant::now).elapsed() > grace)
-                && self.begin_loan()
-            {
-                self.wake_node();
-            }
-            self.has_news()
-        });
-        self.end_loan();
-        came
-    }
-
-    fn begin_loan(&self) -> bool {
-        self.board.loan.begin(self.index, self.borrower.filter(|_| self.board.asleep.load(SeqCst) != 0))
-    }
-
-    /// Takes this worker's core back, if it is lent.
-    pub fn end_loan(&self) {
-        self.board.loan.end(self.index);
-    }
-
-    /// The core that is kept for this worker, where there is just one for each.
-    pub fn own_core(&self) -> Option<usize> {
-        (self.wires.own_core.load(Relaxed) as usize).checked_sub(1).filter(|_| self.manner() == Manner::Lend)
     }
 
     /// The next message, if all of it has come.
@@ -228,10 +162,6 @@ impl Line {
 
     fn call_node(&self) {
         self.board.call(self.index);
-        self.wake_node();
-    }
-
-    fn wake_node(&self) {
         if self.board.asleep.load(SeqCst) != 0 && self.board.asleep.swap(0, SeqCst) != 0 {
             rustix::io::write(&self.bell, &1u64.to_ne_bytes())
                 .expect("the program closed a descriptor that is not its own");

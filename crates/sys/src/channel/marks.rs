@@ -75,18 +75,6 @@ pub struct Site {
     pub offset: u32,
 }
 
-impl From<Site> for u64 {
-    fn from(Site { file, offset }: Site) -> Self {
-        Self::from(file) << u32::BITS | Self::from(offset)
-    }
-}
-
-impl From<u64> for Site {
-    fn from(packed: u64) -> Self {
-        Self { file: (packed >> u32::BITS) as u32, offset: packed as u32 }
-    }
-}
-
 /// What a profile must know besides a worker's states.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {

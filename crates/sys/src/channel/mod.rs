@@ -11,7 +11,6 @@ mod frames;
 mod interrupt;
 mod layout;
 mod line;
-mod loan;
 mod marks;
 mod ring;
 mod switchboard;

@@ -15,10 +15,6 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::time::{Duration, Instant};
-
-/// How long the node stays pinned without a lender. The core's worker may then be computing while another core is idle.
-const PINNED: Duration = Duration::from_millis(1);
 
 /// One worker's line. The number is used again after [`Switchboard::disconnect`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,7 +39,6 @@ pub struct Switchboard {
     posted: Vec<LineId>,
     wake_thread: Option<WakeThread>,
     manner: Manner,
-    last_lent: Instant,
 }
 
 /// The descriptors that every worker gets.
@@ -84,10 +79,9 @@ struct End {
 }
 
 impl Switchboard {
-    /// A switchboard with no lines, whose workers will all have this image. They lend their cores to the calling thread.
+    /// A switchboard with no lines, whose workers will all have this image.
     pub fn new(image: &ImageFile) -> io::Result<Self> {
-        let (board, file) = Mapped::<Board>::create()?;
-        board.loan.become_borrower();
+        let (board, file) = Mapped::create()?;
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         Ok(Self {
             board,
@@ -99,7 +93,6 @@ impl Switchboard {
             posted: Vec::new(),
             wake_thread: None,
             manner: Manner::Sleep,
-            last_lent: Instant::now(),
         })
     }
 
@@ -129,7 +122,6 @@ impl Switchboard {
     /// Closes the line of a process that has ended, and gives the whole messages that it left there.
     pub fn disconnect<M: DeserializeOwned>(&mut self, line: LineId) -> Vec<M> {
         let Some(mut end) = self.lines[line.0].take() else { return Vec::new() };
-        self.board.loan.end(line.0);
         if end.garbled || end.inbox.drain(&end.wires.to_node).is_err() {
             return Vec::new();
         }
@@ -160,6 +152,11 @@ impl Switchboard {
         None
     }
 
+    /// Has a line looked at as if its worker had called.
+    pub fn look_at(&self, line: LineId) {
+        self.board.call(line.0);
+    }
+
     /// Looks at every line. Call it now and then: one worker can wipe the others' calls off the board.
     pub fn sweep(&mut self) {
         (0..self.lines.len()).for_each(|line| self.attend(LineId(line)));
@@ -182,10 +179,7 @@ impl Switchboard {
     fn attend(&mut self, line: LineId) {
         let Some(Some(end @ End { garbled: false, .. })) = self.lines.get_mut(line.0) else { return };
         match end.inbox.fill(&end.wires.to_node) {
-            Ok(true) => {
-                self.board.loan.end(line.0);
-                end.wires.news.wake();
-            }
+            Ok(true) => end.wires.news.wake(),
             Ok(false) => {}
             Err(Garbled) => end.garbled = true,
         }
@@ -217,7 +211,6 @@ impl Switchboard {
     /// Interrupts a worker's program, at once. If it `is_held`, it stands still until an interrupt that is not.
     pub fn interrupt(&self, line: LineId, is_held: bool) {
         self.lines[line.0].iter().for_each(|end| end.wires.interrupt.send(is_held));
-        self.board.loan.end(line.0);
     }
 
     /// The number of a worker's latest interrupt.
@@ -235,16 +228,13 @@ impl Switchboard {
     /// Interrupts it to say that another worker waits for one of its pages.
     pub fn remind(&self, line: LineId, is_urgent: bool) {
         self.lines[line.0].iter().for_each(|end| end.wires.interrupt.remind(is_urgent));
-        self.board.loan.end(line.0);
     }
 
     /// Hands over what was sent, and wakes each receiver once. What does not fit follows in later flushes.
     /// The wake thread does the waking if there is a `spare_core` for it.
     pub fn flush(&mut self, spare_core: bool) {
         self.post();
-        self.unpin_if_unlent();
         for line in self.posted.drain(..) {
-            self.board.loan.end(line.0);
             match (&self.lines[line.0], &mut self.wake_thread) {
                 (Some(end), Some(wake_thread)) if spare_core && self.manner != Manner::Yield => {
                     wake_thread.wake(&end.wires)
@@ -253,29 +243,6 @@ impl Switchboard {
                 (None, _) => {}
             }
         }
-    }
-
-    fn unpin_if_unlent(&mut self) {
-        if self.board.loan.lender().is_some() {
-            self.last_lent = Instant::now();
-        } else if self.board.loan.core().is_some() && self.last_lent.elapsed() > PINNED {
-            self.board.loan.unpin();
-        }
-    }
-
-    /// Goes to the core that a waiting worker has lent the node, and tells whether there is one.
-    pub fn go_to_lender(&self) -> bool {
-        self.board.loan.follow()
-    }
-
-    /// Tells a worker which core is kept for it.
-    pub fn keep_core(&self, line: LineId, core: usize) {
-        self.lines[line.0].iter().for_each(|end| end.wires.own_core.store(core as u32 + 1, Relaxed));
-    }
-
-    /// How the workers have been told to wait.
-    pub fn manner(&self) -> Manner {
-        self.manner
     }
 
     /// Wakes one receiver of what has been posted, ahead of the others.
@@ -326,11 +293,6 @@ impl Switchboard {
     pub fn show_flow(&self, flow: Flow) {
         self.board.sent.store(flow.sent, Relaxed);
         self.board.received.store(flow.received, Relaxed);
-    }
-
-    /// How many runs of pages all workers have mapped, protected or dropped so far.
-    pub fn protection_changes(&self) -> u64 {
-        self.board.protection_changes.load(Relaxed)
     }
 
     /// The marks that a worker has left since this was last asked: at most one ring's worth.

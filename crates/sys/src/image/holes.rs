@@ -39,7 +39,7 @@ impl Puncher {
         let puncher = Self { file: file.try_clone()?, backlog: Mutex::default(), changed: Condvar::new() };
         let puncher = Arc::new(puncher);
         let own = puncher.clone();
-        crate::cores::spawn("puncher", move || own.serve())?;
+        std::thread::Builder::new().name("puncher".into()).spawn(move || own.serve())?;
         Ok(puncher)
     }
 

@@ -11,7 +11,7 @@ mod windows;
 use crate::descriptor::out_of_the_way;
 use holes::{Puncher, punch};
 use lockclock_memory::{
-    Address, Differences, HUGE_PAGES, Image, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp, WORDS, Word,
+    Address, HUGE_PAGES, Image, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp, WORDS, Word,
 };
 use prefault::Prefaulter;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
@@ -22,22 +22,16 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::AtomicU32;
 use windows::{Window, Windows};
 
 const WORDS_BYTES: usize = WORDS as usize * size_of::<AtomicU32>();
-const TAIL_BYTES: usize = WORDS_BYTES + size_of::<WorkersPage>();
-
-/// A page that a node's workers share, and that the node never looks at.
-pub type WorkersPage = [AtomicU64; PAGE_SIZE / size_of::<u64>()];
 
 /// One process's handle on an image. Its methods panic when the kernel refuses, which leaves no way on.
 pub struct ImageFile {
     file: OwnedFd,
     /// They lie beyond the last page, where no fetch or eviction reaches. They stay mapped for the life of the process.
     words: &'static [AtomicU32],
-    /// It follows those.
-    pub workers_page: &'static WorkersPage,
     windows: Windows,
     /// Each is started when it is first wanted.
     prefaulter: Option<Prefaulter>,
@@ -47,7 +41,7 @@ pub struct ImageFile {
 impl ImageFile {
     /// An image of zeroes.
     pub fn create() -> io::Result<Self> {
-        let size = Page::END.start().0 + TAIL_BYTES as u64;
+        let size = Page::END.start().0 + WORDS_BYTES as u64;
         if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < size) {
             return Err(io::Error::other(
                 "shared memory is a vast sparse file in memory; set `ulimit -f unlimited`",
@@ -66,12 +60,10 @@ impl ImageFile {
     }
 
     fn with(file: OwnedFd) -> io::Result<Self> {
-        let window = std::mem::ManuallyDrop::new(Window::map(&file, Page::END.start().0, TAIL_BYTES, true)?);
+        let window = std::mem::ManuallyDrop::new(Window::map(&file, Page::END.start().0, WORDS_BYTES, true)?);
         // SAFETY: the window is that long, aligned and never unmapped, and any bits are a valid atomic.
         let words = unsafe { std::slice::from_raw_parts(window.start.as_ptr().cast(), WORDS as usize) };
-        // SAFETY: the same.
-        let workers_page = unsafe { window.start.byte_add(WORDS_BYTES).cast().as_ref() };
-        Ok(Self { file, words, workers_page, windows: Windows::default(), prefaulter: None, puncher: None })
+        Ok(Self { file, words, windows: Windows::default(), prefaulter: None, puncher: None })
     }
 
     /// From now on stores only by system calls. So no stray pointer of this process can reach a page that it has not been given.
@@ -145,22 +137,6 @@ impl Image for ImageFile {
         unsafe { libc::memcmp(start.cast(), bytes.as_ptr().cast(), PAGE_SIZE) == 0 }
     }
 
-    fn renew_twin(&mut self, page: Page, twin: &mut PageBytes) -> Differences {
-        self.prepare(page..page.next());
-        match self.windows.if_frequent(&self.file, page.start()) {
-            // SAFETY: the window holds the page.
-            Some(start) => unsafe { Differences::renew_from(twin, start.cast()) },
-            None => Differences::renew(twin, &self.page(page)),
-        }
-    }
-
-    fn blend_in_place(&mut self, page: Page, diff: &PageDiff) -> bool {
-        self.prepare(page..page.next());
-        let start = self.windows.if_frequent(&self.file, page.start()).filter(|_| self.windows.are_writable);
-        // SAFETY: the window holds the page, which other processes at most read.
-        start.map(|start| diff.write_to(unsafe { &mut *start.cast() })).is_some()
-    }
-
     fn store(&mut self, page: Page, diff: &PageDiff) {
         if !self.windows.are_writable {
             return diff.runs().for_each(|(at, run)| self.write(Address(page.start().0 + at as u64), run));
@@ -168,14 +144,6 @@ impl Image for ImageFile {
         self.prepare(page..page.next());
         // SAFETY: the window holds the page.
         unsafe { diff.store_to(self.windows.on(&self.file, page.start())) }
-    }
-
-    fn update(&mut self, at: Address, bytes: usize, change: &dyn Fn(u128) -> Option<u128>) -> u128 {
-        self.prepare(at.page()..at.page().next());
-        // SAFETY: the window holds the page, within which the word lies.
-        let word =
-            unsafe { crate::word::Word::new(self.windows.on(&self.file, at).expose_provenance(), bytes) };
-        word.update(|old| change(old).or(word.needs_update_to_load().then_some(old)))
     }
 
     fn expect(&mut self, pages: Range<Page>) {

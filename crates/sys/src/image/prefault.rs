@@ -27,10 +27,10 @@ pub(super) struct Prefaulter {
 impl Prefaulter {
     pub fn start(file: &OwnedFd) -> io::Result<Self> {
         let (file, mut queues) = (Arc::new(file.try_clone()?), Vec::new());
-        for _ in 0..crate::cores::allowed().len().clamp(1, MOST_THREADS) {
+        for _ in 0..std::thread::available_parallelism()?.get().min(MOST_THREADS) {
             let (file, (queue, work)) = (file.clone(), channel());
             queues.push(queue);
-            crate::cores::spawn("prefault", move || serve(&file, &work))?;
+            std::thread::Builder::new().name("prefault".into()).spawn(move || serve(&file, &work))?;
         }
         Ok(Self { queues, asked: BTreeSet::new() })
     }

@@ -354,26 +354,6 @@ impl Pages {
         unsafe { madvise(start, length, Advice::LinuxDontNeed) }.expect("cannot drop shared pages");
     }
 
-    /// Gives or takes the right to execute a page, unless nothing can be done with that. Any other change of the page may take it too.
-    ///
-    /// # Safety
-    /// See [`Self::map`].
-    pub unsafe fn set_executable(&mut self, page: Page, is_executable: bool) -> io::Result<()> {
-        let is = |kind| self.runs.is(page, kind);
-        let mut flags = MprotectFlags::READ;
-        flags.set(MprotectFlags::WRITE, !is(Kind::Readable) && !is(Kind::Zeroes));
-        flags.set(MprotectFlags::EXEC, is_executable);
-        if is(Kind::Hidden)
-            || is(Kind::Kept)
-            || self.userfault.is_none() && (is(Kind::Absent) || is(Kind::Replaced))
-        {
-            return Ok(());
-        }
-        let (start, length) = span(&(page..page.next()));
-        // SAFETY: the caller's promise. The page allows the same loads and stores as before.
-        Ok(unsafe { mprotect(start, length, flags) }?)
-    }
-
     /// Whether the kernel's limit on mappings is near.
     pub fn is_crowded(&self) -> bool {
         self.runs.edges() + self.seam_count > self.most_runs

@@ -61,10 +61,6 @@ impl Runs {
         PageSet(self.block(block)[3])
     }
 
-    pub fn is(&self, page: Page, kind: Kind) -> bool {
-        self.block(page.block()).map(|bits| PageSet(bits).contains(page)) == kind.bits()
-    }
-
     pub fn set(&mut self, pages: Range<Page>, kind: Kind) {
         for (block, PageSet(mask)) in Block::covering(pages) {
             let [before, old, after] =

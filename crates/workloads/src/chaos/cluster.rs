@@ -20,7 +20,6 @@ const USUAL_COPIES: usize = 2;
 #[derive(Debug, Deserialize)]
 struct Status {
     under_replicated: usize,
-    reorderings: u32,
     nodes: Vec<Node>,
 }
 
@@ -89,7 +88,7 @@ impl Cluster {
         let hosts: Vec<_> = self.network.addresses().iter().map(ToString::to_string).collect();
         let log = File::options().create(true).append(true).open(self.log_path(machine))?;
         let mut command = self.network.command(machine, self.lockclock.as_os_str());
-        command.args(["run", "--hosts", &hosts.join(","), "--host-index", &machine.to_string(), "--rejoin"]);
+        command.args(["run", "--hosts", &hosts.join(","), "--host-index", &machine.to_string()]);
         // A namespace looks like a real machine. The job's own arguments come later, and prevail.
         command.arg("--workers-per-node=1");
         command.args(["--port", PORT, "--name", &self.name, "--key-file"]).arg(self.folder.join("key"));
@@ -198,11 +197,6 @@ impl Cluster {
             &command.args(["status", "--json", "--name", &self.name]).output().ok()?.stdout,
         )
         .ok()
-    }
-
-    /// Whether a machine says that lock homes have moved to their backups.
-    pub fn has_reordered(&self, machine: usize) -> bool {
-        self.status(machine).is_some_and(|status| status.reorderings > 0)
     }
 
     fn own_nodes(&self, machine: usize) -> impl Iterator<Item = Node> {

@@ -35,7 +35,7 @@ int main(int argc, char **argv) {
         if (!waits_at_barrier && read(answers, &byte, 1) != 1) return 3;
     } else {
         while (atomic_load(&s->signals) < 2) usleep(1000);
-        if (!waits_at_barrier && system("printf a >answers")) return 3; /* A rank may not write to another itself. */
+        if (!waits_at_barrier && write(answers, &byte, 1) != 1) return 3;
         puts("seen");
     }
     lockclock_barrier();

@@ -83,21 +83,15 @@ static void *count_keys(void *unused) {
     return unused;
 }
 
-/* The kernel may give a timer's signal to any thread that has not blocked it. */
-static pthread_t start_with_blocked(int blocked, void *(*work)(void *)) {
-    sigset_t signals;
-    pthread_t thread;
-    sigemptyset(&signals), sigaddset(&signals, blocked);
-    pthread_sigmask(SIG_BLOCK, &signals, NULL);
-    pthread_create(&thread, NULL, work, NULL);
-    pthread_sigmask(SIG_UNBLOCK, &signals, NULL);
-    return thread;
-}
-
 /* The answer is the same if the alarm comes before the join. */
 static pthread_t start_with_alarm(void *(*work)(void *), void (*handler)(int)) {
+    sigset_t alarms;
+    pthread_t thread;
+    sigemptyset(&alarms), sigaddset(&alarms, SIGALRM);
     signal(SIGALRM, handler);
-    pthread_t thread = start_with_blocked(SIGALRM, work);
+    pthread_sigmask(SIG_BLOCK, &alarms, NULL);
+    pthread_create(&thread, NULL, work, NULL);
+    pthread_sigmask(SIG_UNBLOCK, &alarms, NULL);
     ualarm(MAIN_IS_JOINING_BY, handler == watch ? 50000 : 0);
     return thread;
 }
@@ -117,7 +111,7 @@ int main(int argc, char **argv) {
     }
     if (!strcmp(argv[1], "scatter")) pthread_create(&thread, NULL, count_keys, NULL);
     if (!strcmp(argv[1], "jump")) {
-        thread = start_with_blocked(SIGVTALRM, answer_jump);
+        pthread_create(&thread, NULL, answer_jump, NULL);
         signal(SIGVTALRM, jump);
         if (!sigsetjmp(back, 1)) {
             setitimer(ITIMER_VIRTUAL, &(struct itimerval){.it_value.tv_usec = 30000}, NULL);

@@ -80,14 +80,6 @@ fn channels() {
     });
 }
 
-/// A channel without room has its messages on the stack of whichever side waits.
-fn rendezvous() {
-    let (sender, receiver) = mpsc::sync_channel(0);
-    let adder = thread::spawn(move || receiver.iter().sum::<usize>());
-    thread::spawn(move || (0..LETTERS).for_each(|it| sender.send(it).unwrap()));
-    println!("{}", adder.join().unwrap());
-}
-
 /// A bounded channel marks a slot as full with a plain store, and these slots cover several pages.
 fn bulky_messages() {
     let (sender, receiver) = mpsc::sync_channel(3);
@@ -136,7 +128,6 @@ fn main() {
         Some("condvar") => condvar(),
         Some("channels") => channels(),
         Some("bulky") => bulky_messages(),
-        Some("rendezvous") => rendezvous(),
         Some("others") => others(),
         Some("panics") => panics(),
         other => panic!("there is no part {other:?}"),

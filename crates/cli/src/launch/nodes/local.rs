@@ -12,13 +12,11 @@ use crate::shortage;
 use anyhow::Context;
 use lockclock_node::control::{self, Notice, Order};
 use lockclock_node::program::own_path;
-use lockclock_node::seal::random;
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Exit;
 use lockclock_sys::descendants::{
     adopt_orphans, children, children_of, end_descendants, end_descendants_within, reap_orphans,
 };
-use lockclock_sys::output_socket;
 use lockclock_sys::warden::ADJOURNS_VARIABLE;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
@@ -77,12 +75,8 @@ impl NodeOptions {
             }?;
         }
         crate::heap::start_prefaulter();
-        // Workers pin the event loop to their cores, and ask the first thread which cores the node has.
-        let event_loop = std::thread::Builder::new().stack_size(8 << 20).spawn(move || {
-            crate::heap::keep_recent_blocks();
-            lockclock_node::serve(Slot(self.slot), connection, &self.program)
-        })?;
-        event_loop.join().expect("a panic aborts")?;
+        crate::heap::keep_recent_blocks();
+        lockclock_node::serve(Slot(self.slot), connection, &self.program)?;
         Ok(0)
     }
 }
@@ -192,9 +186,6 @@ impl Local {
             pipes::gather(show, flushed)?
         } else {
             let (socket, gatherer) = output::gather(style, tags.clone(), show, flushed)?;
-            if style.ends_in_file && stream == Stream::Out {
-                output_socket::name(&socket, u64::from_le_bytes(random()))?;
-            }
             (socket.try_clone()?.into(), socket.into(), gatherer)
         };
         if stream == Stream::Out {

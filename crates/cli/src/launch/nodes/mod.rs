@@ -24,7 +24,7 @@ use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::Rewrite;
-use lockclock_sys::process::{FILES_VARIABLE, MADE_A_LOG, NO_INPUT_VARIABLE};
+use lockclock_sys::process::{FILES_VARIABLE, MACHINES_VARIABLE, MADE_A_LOG, NO_INPUT_VARIABLE};
 use output::{Stream, Style};
 use rustix::fs::FileType;
 use sink::Sink;
@@ -90,10 +90,9 @@ pub fn style(setting: &Setting) -> Style {
     let file = if setting.checkpoints.is_some() { setting.ends.output_shape } else { Shape::own() };
     Style {
         file: file.filter(|_| !whole_lines && !setting.tags_output),
-        ends_in_file: file.is_some(),
         whole_lines,
         tagged: setting.tags_output,
-        merged: setting.ends.holds_errors,
+        merged: false,
         is_piped: setting.job.mode == Mode::Threads && !setting.tags_output,
         redraws: io::stdout().is_terminal() || setting.ends.is_terminal,
     }
@@ -101,6 +100,7 @@ pub fn style(setting: &Setting) -> Style {
 
 /// What the workers of a job are given.
 pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
+    let machines = if setting.cluster.role == Role::Emulating { 1 } else { setting.job.machines };
     let terminal = io::stdout().is_terminal().then(|| (TERMINAL_VARIABLE.into(), "1".into()));
     let tagged = setting.tags_output.then(|| (TAGGED_VARIABLE.into(), "1".into()));
     let no_input = super::stdin::was_closed().then(|| (NO_INPUT_VARIABLE.into(), "1".into()));
@@ -115,7 +115,10 @@ pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
     let own = || {
         env::vars_os()
             .filter(|(name, _)| name != NO_INPUT_VARIABLE)
-            .chain([(FILES_VARIABLE.into(), files.into())])
+            .chain([
+                (MACHINES_VARIABLE.into(), machines.to_string().into()),
+                (FILES_VARIABLE.into(), files.into()),
+            ])
             .chain(terminal)
             .chain(tagged)
             .chain(no_input)

@@ -50,8 +50,6 @@ pub struct Style {
     pub is_piped: bool,
     /// Standard output is to stay a file, like this one.
     pub file: Option<Shape>,
-    /// It ends in a file, even if workers have a socket.
-    pub ends_in_file: bool,
 }
 
 /// Which worker each process is. A process that is none, such as a worker's child, has no tag.

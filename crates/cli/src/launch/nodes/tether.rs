@@ -5,10 +5,9 @@
 
 use crate::launch::stopwatch::Stopwatch;
 use lockclock_sys::descendants::end_descendants;
-use rustix::process::{Pid, Signal, getppid, kill_process};
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{env, fs, thread};
 
@@ -23,22 +22,6 @@ pub struct Tether {
 impl Tether {
     /// Kills all that this process has started, and exits, once the head has been out of reach for `patience`.
     pub fn new(patience: Duration, beat: fn()) -> Self {
-        Self::with(patience, beat, || end())
-    }
-
-    /// Instead has the connection closed then, by ending the process of sshd that serves it. If that is not this process's
-    /// parent, there is no way to, and all ends.
-    pub fn hanging_up(patience: Duration, beat: fn()) -> Self {
-        let is_sshd =
-            |pid: &Pid| fs::read(format!("/proc/{pid}/comm")).is_ok_and(|name| name.starts_with(b"sshd"));
-        let server = getppid().filter(|pid| !pid.is_init() && is_sshd(pid));
-        Self::with(patience, beat, move || {
-            let server = server.filter(|&pid| getppid() == Some(pid));
-            server.and_then(|pid| kill_process(pid, Signal::KILL).ok()).unwrap_or_else(|| end())
-        })
-    }
-
-    fn with(patience: Duration, beat: fn(), give_up: impl FnOnce() + Send + 'static) -> Self {
         let has_heard = Arc::<AtomicBool>::default();
         if let Some(ports) = env::var("SSH_CONNECTION").ok().as_deref().and_then(ports) {
             // A beat waits for as long as output does, so it has a thread of its own.
@@ -48,8 +31,8 @@ impl Tether {
                     beat();
                 }
             });
-            let has_heard = Arc::downgrade(&has_heard);
-            thread::spawn(move || await_stall(&has_heard, ports, patience).map(|()| give_up()));
+            let has_heard = has_heard.clone();
+            thread::spawn(move || watch(&has_heard, ports, patience));
         }
         Self { has_heard }
     }
@@ -59,25 +42,19 @@ impl Tether {
     }
 }
 
-/// Kills all that this process has started, and exits.
-pub fn end() -> ! {
-    end_descendants(&[]);
-    std::process::exit(1)
-}
-
-/// Gives nothing if the tether is dropped first.
-fn await_stall(has_heard: &Weak<AtomicBool>, ports: (u16, u16), patience: Duration) -> Option<()> {
+fn watch(has_heard: &AtomicBool, ports: (u16, u16), patience: Duration) -> ! {
     let (mut silence, mut stall) = (Stopwatch::start(), Stopwatch::start());
     loop {
         thread::sleep(BEAT_GAP / 2);
-        if has_heard.upgrade()?.swap(false, Relaxed) {
+        if has_heard.swap(false, Relaxed) {
             silence = Stopwatch::start();
         }
         // The kernel's table is slow to read, so it is left alone while the head speaks.
         if silence.elapsed() < 2 * BEAT_GAP || !is_stalled(ports) {
             stall = Stopwatch::start();
         } else if stall.elapsed() >= patience {
-            return Some(());
+            end_descendants(&[]);
+            std::process::exit(1);
         }
     }
 }

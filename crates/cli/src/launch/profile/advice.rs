@@ -11,16 +11,11 @@ use std::collections::BTreeMap;
 const WORTH_A_WORD: f64 = 0.15;
 /// A place that is passed so often is in a loop.
 const REPEATED: f64 = 4.0;
-/// A machine is blamed only if it has been measured to take so many times as long over the same work.
-const SLOW: f64 = 1.2;
 const BULK: f64 = profile::BULK as f64;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause {
     SlowMachine,
-    /// A machine's threads wait for its cores.
-    BusyMachine,
-    UnevenWork,
     /// A loop's iterations are dealt round the threads, so nearly all of an array is halo.
     Interleaving,
     ShortSteps,
@@ -50,12 +45,7 @@ fn cause_of(row: &Row, setting: &Setting) -> Option<Cause> {
     let moves_its_share = row.data_bytes.is_some_and(|size| bytes > BULK.max(size as f64 / machines));
     match row.kind {
         Kind::Region | Kind::Barrier if dominates(times.imbalance_s) => {
-            let cause = match row.slowness {
-                _ if row.crowding_s > times.imbalance_s / 2.0 => Cause::BusyMachine,
-                Some(SLOW..) => Cause::SlowMachine,
-                _ => Cause::UnevenWork,
-            };
-            (row.slowest_host.is_some() && machines > 1.0).then_some(cause)
+            (row.slowest_host.is_some() && machines > 1.0).then_some(Cause::SlowMachine)
         }
         Kind::Region | Kind::Barrier if !is_repeated => {
             (dominates(times.faults_s) && times.bytes > BULK).then_some(Cause::Scattered)
@@ -79,21 +69,11 @@ fn sentence(cause: Cause, row: &Row, setting: &Setting) -> String {
     let (place, data) =
         (row.place.as_deref().unwrap_or("an unknown line"), row.data.as_deref().unwrap_or("an array"));
     let bytes = show_size(times.bytes / passes);
-    let host = row.slowest_host.as_deref().unwrap_or_default();
     match cause {
         Cause::SlowMachine => format!(
-            "At {place} the others wait for {host}, whose cores take {:.1} times as long over the same arithmetic: leave it \
-             out, or deal the work as it is needed, as schedule(dynamic) does.",
-            row.slowness.unwrap_or_default()
-        ),
-        Cause::BusyMachine => format!(
-            "At {place} the others wait for {host}, whose threads wait {} longer for a core than theirs: that machine is \
-             busy, or has more threads than cores.",
-            show_time(row.crowding_s)
-        ),
-        Cause::UnevenWork => format!(
-            "At {place} the others wait for {host}, which seems neither slow nor busy: its threads have been dealt more \
-             work, or wait for files or memory, so deal the work in smaller pieces as it is needed.",
+            "At {place} the others wait for {}: if its threads have no more work than theirs, that machine is slow or \
+             busy, so leave it out.",
+            row.slowest_host.as_deref().unwrap_or_default()
         ),
         Cause::Interleaving => format!(
             "Each pass of {place} moves {bytes}, more than a machine's share of {data}: give each thread one contiguous \

@@ -1,12 +1,8 @@
-//! `--profile`: gathers the nodes' updates, and makes a `table` of them, with `advice` and a `forecast`. The same updates bring the `races` of `--check`.
+//! `--profile`: gathers the nodes' updates, and makes a `table` of them, with `advice`.
 
 mod advice;
-mod forecast;
-mod places;
-mod races;
 mod table;
 
-pub use races::Check;
 pub use table::Table;
 
 use super::setting::Setting;
@@ -24,7 +20,6 @@ pub struct Gatherer {
 #[derive(Default)]
 struct Heard {
     ended: Profile,
-    findings: races::Findings,
     /// For each source, the number of its latest update, and the phases that were then under way.
     latest: BTreeMap<u64, (u64, Profile)>,
 }
@@ -36,35 +31,25 @@ impl Gatherer {
 
     /// Updates from other machines may come out of order, and a node's last may come twice.
     pub fn hear(&self, update: Update) {
-        let Heard { ended, findings, latest } = &mut *self.heard.lock().expect("a panic aborts");
+        let Heard { ended, latest } = &mut *self.heard.lock().expect("a panic aborts");
         let latest = latest.entry(update.source).or_default();
         if update.number != latest.0 {
             ended.merge(update.ended);
-            findings.take_from(ended);
         }
         if update.number > latest.0 {
             *latest = (update.number, update.under_way);
         }
     }
 
-    /// What `--check` has found, unless nothing has been heard, as on a machine that leaves this to the first.
-    pub fn finish_check(&self, setting: &Setting) -> Option<Check> {
-        let Heard { ended, findings, latest } = &mut *self.heard.lock().expect("a panic aborts");
-        (setting.job.is_checked && !latest.is_empty())
-            .then(|| std::mem::take(findings).finish(ended, setting))
-    }
-
     /// The table of the job so far, unless nothing has been heard, as on a machine that leaves this to the first.
     pub fn finish(&self, setting: &Setting) -> Option<Table> {
-        let Heard { mut ended, latest, .. } =
-            std::mem::take(&mut *self.heard.lock().expect("a panic aborts"));
+        let Heard { mut ended, latest } = std::mem::take(&mut *self.heard.lock().expect("a panic aborts"));
         latest.into_values().for_each(|(_, under_way)| ended.merge(under_way));
         ended.settle_all();
         if ended.rows.is_empty() {
             return None;
         }
         let table = Table::new(ended, setting, self.started.elapsed().as_secs_f64());
-        let forecast = forecast::from_rows(&table.rows, setting.job.machines);
-        Some(Table { forecast, advice: advice::for_rows(&table.rows, table.wall_s, setting), ..table })
+        Some(Table { advice: advice::for_rows(&table.rows, table.wall_s, setting), ..table })
     }
 }

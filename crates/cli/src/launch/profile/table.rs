@@ -1,13 +1,16 @@
 //! A profile in seconds of the job's wall time, and in the program's own terms. Scripts rely on the names of its fields.
 
-use super::places::Places;
+use crate::launch::names::Names;
 use crate::launch::setting::Setting;
 use crate::units::{show_count, show_size, show_time};
 use lockclock_node::profile::{self, Kind, Measure, Profile};
 use lockclock_protocol::job::Mode;
+use lockclock_sys::channel::Site;
+use lockclock_sys::source::Lines;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::Path;
 
 /// Beyond so many rows, only those that take much time are printed. The others are summed up in one.
 const WORST_ROWS: usize = 10;
@@ -15,33 +18,19 @@ const WORST_ROWS: usize = 10;
 const MINOR_CAUSE: f64 = 0.05;
 /// A share of the wall time that is not worth a row or a figure.
 const NEGLIGIBLE: f64 = 0.005;
-/// Waits for a core are mentioned from this share of the computing on.
-const CROWDED: f64 = 0.1;
 const NANOSECOND: f64 = 1e-9;
 
 /// Where a job's time went.
 #[derive(Serialize)]
 pub struct Table {
     pub wall_s: f64,
-    /// The computing of all workers together, as a multiple of the wall time. Waits for a core do not count.
+    /// The computing of all workers together, as a multiple of the wall time.
     pub speedup: f64,
-    /// The share of their time in the program's own code that the workers waited for a core.
-    pub queued: f64,
     /// The same if memory and synchronisation cost nothing.
     pub allowed_speedup: f64,
     /// Worst first, but for the last, which is the time outside the program.
     pub rows: Vec<Row>,
-    pub forecast: Vec<Forecast>,
     pub advice: Option<String>,
-}
-
-/// The job's wall time on so many machines.
-#[derive(Debug, Serialize)]
-pub struct Forecast {
-    pub machines: u32,
-    pub best_s: f64,
-    pub likely_s: f64,
-    pub worst_s: f64,
 }
 
 /// One place in the program.
@@ -60,16 +49,6 @@ pub struct Row {
     pub faults_at: Option<String>,
     /// The machine that most of the imbalance was spent waiting for, if there is one.
     pub slowest_host: Option<String>,
-    /// How many times as long as the median machine that one takes over the same work.
-    pub slowness: Option<f64>,
-    /// The part of the imbalance in which its threads waited for a core.
-    pub crowding_s: f64,
-    /// How many stretches between two barriers its passes fell into, if it takes a lock.
-    #[serde(skip)]
-    pub phases: f64,
-    /// How long all workers together held its lock, if it always takes the same.
-    #[serde(skip)]
-    pub one_lock_held_s: f64,
     #[serde(skip)]
     pub lock: Option<u64>,
     #[serde(skip)]
@@ -88,8 +67,6 @@ pub struct Times {
     pub barrier_s: f64,
     /// All but the computing that the workers shared.
     pub lost_s: f64,
-    /// The part of the computing and the imbalance that was spent waiting for a core.
-    pub queued_s: f64,
     pub round_trips: f64,
     pub bytes: f64,
 }
@@ -103,7 +80,6 @@ impl Times {
         self.locks_s += other.locks_s;
         self.barrier_s += other.barrier_s;
         self.lost_s += other.lost_s;
-        self.queued_s += other.queued_s;
         self.round_trips += other.round_trips;
         self.bytes += other.bytes;
     }
@@ -117,7 +93,8 @@ impl Times {
 struct Reader<'a> {
     profile: &'a Profile,
     setting: &'a Setting,
-    places: Places<'a>,
+    names: Names,
+    files: BTreeMap<u32, Option<Lines>>,
     /// The part of the wall time that one worker's time stands for.
     weight: f64,
 }
@@ -131,7 +108,7 @@ impl Table {
         let mut by_name = BTreeMap::<_, profile::Row>::new();
         for (place, sums) in sums {
             let kind = if sums.allocates { Kind::Allocation } else { place.kind };
-            by_name.entry((kind, reader.places.line(&[place.site]))).or_default().merge(sums);
+            by_name.entry((kind, reader.line(&[place.site]))).or_default().merge(sums);
         }
         let mut rows: Vec<_> =
             by_name.into_iter().map(|((kind, place), sums)| reader.row(kind, place, &sums)).collect();
@@ -146,8 +123,6 @@ impl Table {
             wall_s,
             speedup: work * NANOSECOND / wall_s,
             allowed_speedup: work / span.max(1.0),
-            queued: profile.queued as f64 / (work + profile.queued as f64).max(1.0),
-            forecast: Vec::new(),
             rows,
             advice: None,
         }
@@ -189,17 +164,32 @@ impl<'a> Reader<'a> {
                 profile.threaded as f64 / room.max(times.sum()).max(1) as f64
             }
         };
-        Self { profile, setting, places: Places::new(&profile.files, setting), weight }
+        Self { profile, setting, names: Names::new(setting), files: BTreeMap::new(), weight }
     }
 
     fn weigh(&self, sums: &profile::Row, measure: Measure) -> f64 {
         sums.of_job[measure] as f64 + sums.of_workers[measure] as f64 * self.weight
     }
 
+    /// Names the first of some nested sites, and the line that it was called from if that is known.
+    fn line(&mut self, sites: &[Option<Site>]) -> Option<String> {
+        let mut lines = Vec::new();
+        for &Site { file, offset } in sites.iter().flatten() {
+            let path = Path::new(self.profile.files.get(&file)?);
+            let source = self.files.entry(file).or_insert_with(|| Lines::of(path));
+            lines.extend(source.iter().flat_map(|source| source.inlined_at(offset.into())));
+            if lines.is_empty() {
+                lines.push(format!("{}+{offset:#x}", path.file_name()?.display()));
+            }
+        }
+        match &lines[..] {
+            [line, caller, ..] if caller != "_start" => Some(format!("{line} from {caller}")),
+            lines => lines.first().cloned(),
+        }
+    }
+
     fn row(&mut self, kind: Kind, place: Option<String>, sums: &profile::Row) -> Row {
-        use Measure::{
-            Barrier, Bytes, Computing, Crowding, Faults, Imbalance, Locks, Passes, Phases, Queued, RoundTrips,
-        };
+        use Measure::{Barrier, Bytes, Computing, Faults, Imbalance, Locks, Passes, RoundTrips};
         let parts =
             [Computing, Imbalance, Faults, Locks, Barrier].map(|it| self.weigh(sums, it) * NANOSECOND);
         let (wall_s, [computing_s, imbalance_s, faults_s, locks_s, barrier_s]) = (parts.iter().sum(), parts);
@@ -210,10 +200,9 @@ impl<'a> Reader<'a> {
                 .flatten()
                 .unzip();
         let faults_at =
-            heaviest(sums.faults.iter().map(|(fault, &time)| (self.places.line(&[fault.site]), time)), 0.0)
+            heaviest(sums.faults.iter().map(|(fault, &time)| (self.line(&[fault.site]), time)), 0.0)
                 .flatten();
         let laggards = sums.laggards.iter().map(|(&slot, &time)| (self.setting.host(slot), time));
-        let (slowest_host, held_s) = (heaviest(laggards, 0.75), sums.held as f64 * NANOSECOND);
         Row {
             kind,
             place,
@@ -225,7 +214,6 @@ impl<'a> Reader<'a> {
                 locks_s,
                 barrier_s,
                 lost_s,
-                queued_s: self.weigh(sums, Queued) * NANOSECOND,
                 round_trips,
                 bytes,
             },
@@ -233,29 +221,23 @@ impl<'a> Reader<'a> {
             data,
             data_bytes,
             faults_at,
-            slowest_host: slowest_host.map(String::from),
-            slowness: slowest_host.and_then(|host| self.slowness(host)),
-            crowding_s: self.weigh(sums, Crowding) * NANOSECOND,
-            phases: self.weigh(sums, Phases),
-            one_lock_held_s: if sums.has_many_locks { 0.0 } else { held_s },
+            slowest_host: heaviest(laggards, 0.75).map(String::from),
             lock: sums.lock,
-            held_s,
+            held_s: sums.held as f64 * NANOSECOND,
         }
-    }
-
-    /// Machines that are loopback addresses of one have the same cores, whatever each has measured.
-    fn slowness(&self, host: &str) -> Option<f64> {
-        let paces = &self.profile.paces;
-        let own = paces.iter().filter(|(slot, _)| self.setting.host(**slot) == host).map(|it| *it.1).min()?;
-        let mut all = Vec::from_iter(paces.values().copied());
-        all.sort_unstable();
-        (!self.setting.cluster.is_emulated()).then(|| own as f64 / all[(all.len() - 1) / 2].max(1) as f64)
     }
 
     /// The name and the size of the allocation or the global at an address.
     fn data_at(&mut self, address: u64) -> Option<(String, u64)> {
-        let data = self.places.data_at(address, self.profile.allocation_at(address));
-        data.map(|(name, range)| (name, range.end - range.start))
+        match self.profile.allocations.range(..=address).next_back() {
+            Some((start, (end, sites))) if address < *end => {
+                Some((format!("the allocation at {}", self.line(sites)?), end - start))
+            }
+            _ => self
+                .names
+                .variable_at(address)
+                .map(|(name, range)| (format!("`{name}`"), range.end - range.start)),
+        }
     }
 }
 
@@ -339,27 +321,6 @@ impl fmt::Display for Table {
             "The program's serial part and imbalance allow {:.1} times the speed of one thread, and this run had {:.2}.",
             self.allowed_speedup, self.speedup
         )?;
-        if self.queued >= CROWDED {
-            write!(
-                out,
-                " Its threads waited for a core during {:.0}% of their computing.",
-                100.0 * self.queued
-            )?;
-        }
-        if !self.forecast.is_empty() {
-            write!(
-                out,
-                "\nWith threads in proportion, and a core and enough work for each, the same job would take on"
-            )?;
-        }
-        self.forecast.iter().try_for_each(|forecast| write!(out, "\n{forecast}"))?;
         self.advice.iter().try_for_each(|advice| write!(out, "\n{advice}"))
-    }
-}
-
-impl fmt::Display for Forecast {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let [best, likely, worst] = [self.best_s, self.likely_s, self.worst_s].map(show_time);
-        write!(out, "{:>8} machines: {likely} (from {best} to {worst})", self.machines)
     }
 }

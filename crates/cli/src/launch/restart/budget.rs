@@ -40,12 +40,6 @@ pub fn room() -> u64 {
     Gauge::of_warden().spare()
 }
 
-/// The same, but a machine that is mostly free is spared the time for that.
-pub fn rough_room() -> u64 {
-    let gauge = Gauge::of_warden();
-    if gauge.is_mostly_free() { gauge.spare() } else { room() }
-}
-
 /// Refuses to take more than this machine has room for.
 pub fn afford(bytes: u64, host: &str) -> Result<(), String> {
     let spare = Some(Gauge::of_warden().spare()).filter(|&spare| bytes <= spare).unwrap_or_else(room);

@@ -16,11 +16,10 @@ use lockclock_protocol::restart::{
 use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Mutex, OnceLock};
 
 /// The heritage, and after it each later part of the undo log.
 const HERITAGE: &str = "heritage";
@@ -38,7 +37,7 @@ pub struct Folder {
     /// Those that it has read besides, of machines that had other places then.
     adopted: Mutex<Vec<Claim>>,
     pub writes: Writes,
-    label: Label,
+    pub label: Label,
     /// That of the first file that was read, or why this job may not use that file.
     origin: OnceLock<Result<u64, String>>,
 }
@@ -108,8 +107,10 @@ impl Folder {
             file => BufReader::new(file.inspect_err(warn).ok()?),
         };
         let header = next::<(Label, u64)>(&mut file);
-        let origin =
-            header.map(|(label, origin)| self.label.objection(&label, claim.path()).map_or(Ok(origin), Err));
+        let origin = header.map(|(label, origin)| match self.label.difference(&label) {
+            Some(what) => Err(format!("--data holds a job that had {what}, in {}", claim.path().display())),
+            None => Ok(origin),
+        });
         let read = match origin {
             Err(error) => Err(error),
             Ok(origin) if *self.origin.get_or_init(|| origin.clone()) != origin => {
@@ -164,46 +165,6 @@ impl Folder {
 
     pub fn keep_shown(&self, incarnation: &Incarnation, bytes: u64) -> io::Result<()> {
         self.write(SHOWN, incarnation.origin, |file| append(file, &bytes))
-    }
-
-    /// The folders of `--data` that this machine sees. On a shared disk, those are all.
-    fn all_folders(&self) -> impl Iterator<Item = PathBuf> {
-        let entries = fs::read_dir(self.claim.path().parent().unwrap_or(Path::new(".")))
-            .into_iter()
-            .flatten()
-            .flatten();
-        entries.filter(|it| it.file_name().to_string_lossy().starts_with(MACHINE)).map(|it| it.path())
-    }
-
-    /// The bytes of the shares that those seem to have, by incarnation, attempt and number.
-    pub fn stored_shares(&self) -> BTreeMap<(u32, u32, usize), u64> {
-        let describe = |entry: fs::DirEntry| {
-            let name = entry.file_name();
-            let (incarnation, rest) = name.to_str()?.strip_prefix(SHARE)?.split_once('-')?;
-            let (attempt, number) = rest.split_once('-')?;
-            Some((
-                (incarnation.parse().ok()?, attempt.parse().ok()?, number.parse().ok()?),
-                entry.metadata().ok()?.len(),
-            ))
-        };
-        self.all_folders().flat_map(fs::read_dir).flatten().flatten().filter_map(describe).collect()
-    }
-
-    /// Reads a share from any of them. Their machines may still live, so none is claimed or changed.
-    pub fn fetch(&self, origin: u64, id: ShareId) -> Option<Arc<Share>> {
-        self.all_folders().find_map(|folder| {
-            let path = folder.join(format!("{}{}", Self::prefix(id.0), id.1));
-            let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-            let file = rustix::fs::open(path, flags, rustix::fs::Mode::empty()).ok()?;
-            let is_own =
-                rustix::fs::fstat(&file).ok()?.st_uid == rustix::fs::stat(self.claim.path()).ok()?.st_uid;
-            let (mut file, mut shares) = (BufReader::new(File::from(file)), Shares::default());
-            (is_own && next::<(Label, u64)>(&mut file).ok()?.1 == origin).then_some(())?;
-            while shares.get(id).is_none() {
-                shares.take(self.writes.watch(|| next(&mut file)).ok()?);
-            }
-            shares.get(id)
-        })
     }
 
     /// All that an earlier job has left for this machine, which is one of so many.

@@ -1,11 +1,9 @@
 //! This machine's nodes, workers and files, as a member's orders reach them.
 
 use super::budget::{self, Budget};
-use super::copier::{Copier, Stock, Supply};
-use super::files::deferral::{self, Deferral};
 use super::files::{self, Aside, Duty, Recorder, Survey, locks};
 use super::inquiries;
-use super::logging::{log, record};
+use super::logging::record;
 use super::nodes::Running;
 use super::process;
 use super::run::{Phase, Run, Worker};
@@ -23,10 +21,9 @@ use lockclock_sys::file_locks;
 use lockclock_sys::warden::{Preparation, ToWorker, ask_to_pause};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, OpenOptions};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -38,8 +35,6 @@ const EXIT_PATIENCE: Duration = Duration::from_millis(200);
 const LOCK_REMARK: Duration = Duration::from_secs(1);
 /// The most threads that read a checkpoint. With more, starting them would take longer than a batch of pages does.
 const MOST_READERS: usize = 8;
-/// Each takes so many blocks at a time.
-const BLOCKS_PER_TURN: usize = 4;
 
 /// One machine in one incarnation.
 struct Machine {
@@ -49,26 +44,15 @@ struct Machine {
     image: PathBuf,
     /// Of the checkpoint that is being read.
     budget: Budget,
-    stock: Stock,
     /// While it goes back: what it has left for others to find, and then what falls to it.
     survey: Option<Survey>,
     duty: Duty,
-    meter: super::usage::Meter,
 }
 
 /// Serves as a member. Returns when the incarnation is over, and nothing of it runs here, with the last picture of it.
 pub fn serve(term: Term) -> Option<Picture> {
     let (nodes, image, survey, duty) = Default::default();
-    let mut machine = Machine {
-        term: term.clone(),
-        nodes,
-        image,
-        budget: Budget::new(1),
-        stock: Stock::default(),
-        survey,
-        duty,
-        meter: Default::default(),
-    };
+    let mut machine = Machine { term: term.clone(), nodes, image, budget: Budget::new(1), survey, duty };
     let (me, incarnation) = (term.warden.me, term.incarnation.clone());
     if term.warden.streams == Streams::Own && [incarnation.founder, incarnation.heirs[0]].contains(&me) {
         let term = term.clone();
@@ -78,9 +62,6 @@ pub fn serve(term: Term) -> Option<Picture> {
         super::dismissals::announce(&term);
         let term = term.clone();
         thread::spawn(move || complete(restart::conduct(&term)));
-    }
-    if term.rules().are_optional {
-        super::fallback::start(&term);
     }
     complete(restart::serve(&term, &mut machine));
     machine.nodes?.kill()
@@ -97,14 +78,13 @@ fn read_in_parts<T: Sync>(
     read: impl Fn(&T, &mut Share) -> Result<(), Failure> + Sync,
 ) -> Result<Vec<Share>, Failure> {
     let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_READERS);
-    let next = AtomicUsize::new(0);
-    let read_part = || {
-        let (mut part, mut own) =
-            (Share::default(), std::iter::from_fn(|| things.get(next.fetch_add(1, Relaxed))));
-        own.try_for_each(|thing| read(thing, &mut part)).map(|()| part)
+    let read_part = |things: &[T]| {
+        let mut part = Share::default();
+        things.iter().try_for_each(|thing| read(thing, &mut part)).map(|()| part)
     };
     thread::scope(|scope| {
-        let readers = Vec::from_iter((0..threads.min(things.len())).map(|_| scope.spawn(read_part)));
+        let parts = things.chunks(things.len().div_ceil(threads).max(1));
+        let readers = Vec::from_iter(parts.map(|things| scope.spawn(|| read_part(things))));
         readers.into_iter().map(|reader| reader.join().expect("a panic aborts")).collect()
     })
 }
@@ -112,14 +92,6 @@ fn read_in_parts<T: Sync>(
 impl Machine {
     fn nodes(&self) -> &Running {
         self.nodes.as_ref().expect("the initiator has them launched first")
-    }
-
-    fn supply(&self) -> Supply<'_> {
-        Supply { stock: &self.stock, budget: &self.budget }
-    }
-
-    fn secret(&self) -> deferral::Secret {
-        self.term.warden.setting.secret(self.term.incarnation.origin)
     }
 
     fn await_workers(&self, is_ready: impl Fn(&Phase) -> bool) -> Result<(), Failure> {
@@ -206,9 +178,9 @@ impl Machine {
         let recorder = term.with(|state| state.run.workers.recorder.clone())?;
         let mut recorder = recorder.lock().expect("a panic aborts");
         let lacks_names_since = recorder.lacks_names_since();
-        let records = next.map(|_| [recorder.settle(), recorder.strike_off_locks()].concat());
-        log(term, &mut recorder, records.unwrap_or_default())?;
         if let Some(next) = next {
+            let records = [recorder.settle(), recorder.strike_off_locks()].concat();
+            complete(term.log(recorder.interval, records))?;
             recorder.begin(next);
             let written = term.with(|state| {
                 let places = |it: &Heritage| {
@@ -310,10 +282,6 @@ impl Machine {
 }
 
 impl Host for Machine {
-    fn gather(&mut self, heritage: &Heritage) -> Result<Vec<restart::Deferred>, Failure> {
-        deferral::gather(&heritage.undo, self.secret()).map_err(Failure::Obstacle)
-    }
-
     fn inspect(&mut self, heritage: &Heritage) -> Result<(), Failure> {
         let (term, incarnation) = (&self.term, &self.term.incarnation);
         if let Some(folder) = &term.warden.folder
@@ -340,11 +308,7 @@ impl Host for Machine {
         if let Some(what) = heritage.undo.irreversible() {
             return Err(Failure::Obstacle(format!("the program {what} since then, which cannot be undone")));
         }
-        let mut lost = files::claims::lost_to_others(&heritage.undo, term.me(), &incarnation.members);
-        // An earlier attempt to go back, which has trusted the files, may have put such a name back and not finished.
-        if term.warden.setting.variable(files::TRUST_VARIABLE).is_none() {
-            lost.extend(files::claims::never_made(heritage, term.me(), &incarnation.members));
-        }
+        let lost = files::claims::lost_to_others(&heritage.undo, term.me(), &incarnation.members);
         term.with(|state| state.logic.unmade.extend(lost))?;
         self.survey = Some(Survey::begin(heritage, incarnation, term.me(), term.rules().is_resuming));
         Ok(())
@@ -365,7 +329,6 @@ impl Host for Machine {
             let mut neighbours = incarnation.members.iter().filter(|it| it.disks == self.term.me().disks);
             let has_new_disks = !neighbours.any(|it| heritage.manifest.savers.contains(it));
             if !is_trusted {
-                files::claims::check_takings(heritage)?;
                 files::check_written(&duty, |place| is_resumed || has_new_disks && place.disks.is_some())?;
                 files::check_workplaces(&heritage.undo, self.term.me(), incarnation.founder)?;
             }
@@ -388,25 +351,8 @@ impl Host for Machine {
         Ok(())
     }
 
-    fn usage(&mut self) -> Result<restart::Usage, Over> {
-        let thread_of = |worker: &Worker| Some((worker.line.as_ref()?.0, worker.thread?));
-        Ok(self
-            .meter
-            .read(self.term.with(|state| state.run.workers.all.values().filter_map(thread_of).collect())?))
-    }
-
     fn room(&self) -> u64 {
-        budget::rough_room() + self.stock.bytes()
-    }
-
-    fn resident_bytes(&self) -> u64 {
-        let nodes = u64::from(self.term.warden.setting.job.nodes_per_host);
-        // A node that is gone ends the incarnation.
-        self.image.metadata().map_or(0, |it| it.blocks() * 512 * nodes)
-    }
-
-    fn stock(&mut self, bytes: u64) {
-        self.stock = Stock::of(bytes, &Budget::new(self.term.warden.setting.job.copies));
+        budget::room()
     }
 
     fn afford(&self, bytes: u64) -> Result<(), String> {
@@ -417,23 +363,12 @@ impl Host for Machine {
         crate::heap::trim();
     }
 
-    fn remove_void_stashes(&mut self) -> Result<(), Over> {
-        self.term
-            .look(|state| std::mem::take(&mut state.void_stashes))
-            .map(|void| files::stash::remove(&void))
-    }
-
-    fn release_reserve(&self) {
-        self.nodes().release_reserve();
-    }
-
     async fn undo(&mut self, heritage: &Heritage, report: &mut Report) -> Result<(), Failure> {
         self.survey = None;
         let (term, duty) = (&self.term, std::mem::take(&mut self.duty));
         let await_lease = || term.wait(|state| state.logic.agreement.lease_left(term.now())).map(drop);
         let aside = Aside::new(term.incarnation.origin, term.me().disks);
         let was_there = aside.path().exists();
-        deferral::clear(&heritage.undo, self.secret());
         report.spared = files::undo(&duty, &heritage.undo, &aside, await_lease)?;
         report.copies = files::copies(&duty);
         if !was_there && aside.path().exists() {
@@ -452,9 +387,7 @@ impl Host for Machine {
         let (interval, setting, disks) =
             (term.incarnation.attempt(0), &term.warden.setting, term.warden.me.disks);
         let reruns_children = setting.checkpoints.is_some_and(|it| it.reruns_children);
-        let mut recorder = Recorder::new(interval, disks, &setting.ends.outputs(), reruns_children);
-        recorder.stashes.are_durable = term.warden.folder.is_some();
-        recorder.deferral = Deferral::new(self.secret(), term.me().boot);
+        let recorder = Recorder::new(interval, disks, &setting.ends.outputs(), reruns_children);
         let log = term.with(|state| state.logic.heritage.as_ref().map(|it| it.undo.clone()))?;
         let log = log.filter(|_| setting.variable(files::TRUST_VARIABLE).is_none());
         let past = log.map(|log| files::looks::past(&log, disks)).unwrap_or_default();
@@ -560,8 +493,7 @@ impl Host for Machine {
         };
         let mut written = term.with(|state| {
             report.input_read = state.run.workers.feed.read();
-            let Heritage { manifest, undo, .. } =
-                state.logic.heritage.as_ref().expect("it has been recovered");
+            let Heritage { manifest, undo } = state.logic.heritage.as_ref().expect("it has been recovered");
             let earlier = manifest.files.iter().filter(|(place, _)| is_own(place) || changed.contains(place));
             let mut written = BTreeMap::from_iter(earlier.map(|(place, it)| (place.clone(), it.is_own)));
             for record in undo.outstanding() {
@@ -594,9 +526,8 @@ impl Host for Machine {
             return Err(Failure::Obstacle(format!("the program {}", restart::HAS_SEEN_SIGTERM)));
         }
         self.budget = Budget::new(job.copies);
-        let supply = self.supply();
         read_in_parts(&self.prepared()?, |(worker, pid, shared), part| {
-            process::read(*worker, *pid, shared.as_deref().unwrap_or_default(), part, earlier, supply)
+            process::read(*worker, *pid, shared.as_deref().unwrap_or_default(), part, earlier, &self.budget)
                 .map_err(|error| {
                     Failure::Obstacle(format!("{} cannot be saved: {error}", job.name_of(*worker)))
                 })
@@ -605,11 +536,9 @@ impl Host for Machine {
 
     fn read_pages(&mut self, pages: &PageMap, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
         let image = File::open(&self.image)?;
-        let (blocks, supply) = (Vec::from_iter(pages.blocks()), self.supply());
-        read_in_parts(&Vec::from_iter(blocks.chunks(BLOCKS_PER_TURN)), |blocks, part| {
-            let mut copier = Copier::new(&image, supply);
-            let mut all = blocks.iter().flat_map(|&(block, pages)| runs(block.pages(pages)));
-            Ok(all.try_for_each(|run| part.read(None, run, &mut copier, earlier))?)
+        read_in_parts(&Vec::from_iter(pages.blocks()), |&(block, pages), part| {
+            let fill = process::pages_of(&image, &self.budget);
+            Ok(runs(block.pages(pages)).try_for_each(|run| part.read(None, run, &fill, earlier))?)
         })
     }
 

@@ -1,65 +1,30 @@
 //! `main`'s standard input: the job's own file if it was given one, and otherwise a pipe that its warden fills.
 
-use super::logging::record;
 use super::run::{Feed, SIGNALLING_TIME};
 use super::state::{State, Term, Warden};
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::ends::InputFile;
 use crate::launch::stdin::{self, Appetite};
-use lockclock_protocol::restart::{Driver, Note, Over, Record, Rest, Source};
+use lockclock_protocol::restart::{Driver, Note, Over, Rest, Source};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::io::Errno;
-use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGTERM;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Seek, SeekFrom, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// The most that is kept. A program that wants more is stopped, unless its checkpoints are optional.
+/// The most that is kept. A program that wants more is stopped.
 const MAX_BYTES: usize = 256 << 20;
 /// How long input that is lost is waited for, in case another member had more of it.
 const LOSS_PATIENCE: Duration = Duration::from_secs(2);
 /// How often a warden looks whether the program has taken the first piece, after which its head reads on.
 const USE_POLL: Duration = Duration::from_millis(20);
-/// How long a program waits for input before its output is hastened: so long, and so many times the last checkpoint's pause.
-const DIALOGUE_PATIENCE: Duration = Duration::from_millis(20);
-const WAIT_PER_PAUSE: u32 = 10;
-/// This follows "the program".
-pub const HAS_OVERFLOWED: &str = "has read more standard input than is kept";
-const IS_UNREADABLE: &str = "cannot read standard input";
 const IS_LOST: &str = "the rest of standard input was lost with the first machine";
-const WENT_WITH_HEAD: &str = "the rest of standard input was lost with the command that started the job";
-
-/// What was read in finding that the input is too long to keep.
-static FIRST_OVERFLOW: OnceLock<Vec<u8>> = OnceLock::new();
-
-fn too_long() -> String {
-    let size = MAX_BYTES >> 20;
-    format!(
-        "a job that restarts keeps {size} MB of standard input; redirect it from a file that every machine has"
-    )
-}
-
-/// Waits for one piece of this process's standard input beyond what is kept. Each can be had only once, in their order.
-pub fn overflow(number: usize) -> Result<ByteBuf, String> {
-    static NEXT: AtomicUsize = AtomicUsize::new(0);
-    if NEXT.fetch_add(1, Relaxed) != number {
-        return Err(too_long());
-    } else if let Some(first) = FIRST_OVERFLOW.get().filter(|_| number == 0) {
-        return Ok(first.clone().into());
-    }
-    let mut piece = vec![0; PIECE_BYTES];
-    let count =
-        stdin::read(&mut piece, Appetite::Eager).map_err(|error| format!("{IS_UNREADABLE}: {error}"))?;
-    piece.truncate(count);
-    Ok(piece.into())
-}
 
 /// Hands this process's standard input to `take`, piece by piece, from a thread of its own.
 ///
@@ -99,15 +64,18 @@ fn read_on(appetite: Appetite, take: impl Fn(usize, &[u8], Rest) + Send + 'stati
         let rest = loop {
             match stdin::read(&mut buffer, appetite) {
                 Ok(0) => break Rest::Nothing,
-                Ok(count) if offset >= MAX_BYTES => {
-                    FIRST_OVERFLOW.get_or_init(|| buffer[..count].to_vec());
-                    break Rest::Overflow;
+                Ok(_) if offset >= MAX_BYTES => {
+                    break Rest::Unreadable(format!(
+                        "a job that restarts keeps {} MB of standard input; redirect it from a file that every \
+                         machine has",
+                        MAX_BYTES >> 20
+                    ));
                 }
                 Ok(count) => {
                     take(offset, &buffer[..count], Rest::Awaited);
                     offset += count;
                 }
-                Err(error) => break Rest::Unreadable(format!("{IS_UNREADABLE}: {error}")),
+                Err(error) => break Rest::Unreadable(format!("cannot read standard input: {error}")),
             }
         };
         take(offset, &[], rest);
@@ -163,12 +131,7 @@ pub fn open(term: &Term, position: usize) -> io::Result<OwnedFd> {
         return Ok(File::create("/dev/null")?.into());
     }
     let Some(input) = file_of_job(term) else { return Ok(pipe(term, position)?.into()) };
-    let mut file = match input.open().map_or_else(|| copy(term), Ok) {
-        Err(error) if error.kind() == io::ErrorKind::FileTooLarge && term.rules().are_optional => {
-            return Ok(pipe(term, position)?.into());
-        }
-        file => file?,
-    };
+    let mut file = input.open().map_or_else(|| copy(term), Ok)?;
     file.seek(SeekFrom::Start(position as u64))?;
     let shared = file.try_clone()?;
     // If the incarnation is over, nobody will ask.
@@ -203,9 +166,8 @@ fn copy(term: &Term) -> io::Result<File> {
     let mut file = File::from(memfd_create("standard input", MemfdFlags::CLOEXEC)?);
     let written = term.wait(|state| match state.logic.input.rest() {
         Rest::Awaited if is_cut_off(term) => Some(Err(io::Error::other(IS_LOST))),
-        Rest::Awaited => state.has_lost_head.then(|| Err(io::Error::other(WENT_WITH_HEAD))),
+        Rest::Awaited => None,
         Rest::Nothing => Some(file.write_all(state.logic.input.bytes())),
-        Rest::Overflow => Some(Err(io::Error::new(io::ErrorKind::FileTooLarge, too_long()))),
         Rest::Unreadable(reason) => Some(Err(io::Error::other(reason.clone()))),
     });
     written.unwrap_or(Ok(()))?;
@@ -220,13 +182,8 @@ fn is_cut_off(term: &Term) -> bool {
 fn pipe(term: &Term, position: usize) -> io::Result<PipeReader> {
     let (reader, writer) = io::pipe()?;
     rustix::io::ioctl_fionbio(&writer, true)?;
-    let feed = Feed { position, pipe: Some(reader.try_clone()?), ..Feed::default() };
+    let feed = Feed { position, is_starving: false, pipe: Some(reader.try_clone()?), file: None };
     let _ = term.with(|state| state.run.workers.feed = feed);
-    let ends = &term.warden.setting.ends;
-    if ends.output_inode.is_none() && !ends.is_terminal && term.rules().every.is_none() {
-        let term = term.clone();
-        thread::spawn(move || keep_dialogue_going(&term));
-    }
     let term = term.clone();
     thread::spawn(move || {
         let outcome = fill(&term, &writer);
@@ -236,31 +193,6 @@ fn pipe(term: &Term, position: usize) -> io::Result<PipeReader> {
         }
     });
     Ok(reader)
-}
-
-/// Asks for a checkpoint when the program waits for input while output is held, since the input may be the answer to that. If none
-/// comes, the next waits twice as long.
-fn keep_dialogue_going(term: &Term) -> Result<(), Over> {
-    let waits_at = |State { logic, run, .. }: &mut State| {
-        let (feed, input) = (&run.workers.feed, &logic.input);
-        let waits = logic.run.held_output().is_some_and(|it| !it.1.is_empty())
-            && *input.rest() == Rest::Awaited
-            && (feed.is_starving || feed.position > 0)
-            && feed.read() == input.bytes().len();
-        waits.then_some(feed.position)
-    };
-    let (mut last, mut patience) = (None, Duration::ZERO);
-    loop {
-        let position = Some(term.wait(waits_at)?);
-        let pause = term.look(|state| state.logic.heritage.as_ref().map(|it| it.manifest.cost.pause))?;
-        let least = DIALOGUE_PATIENCE.max(pause.unwrap_or_default() * WAIT_PER_PAUSE);
-        patience =
-            if std::mem::replace(&mut last, position) == position { least.max(2 * patience) } else { least };
-        if term.wait_for(patience, |state| (waits_at(state) != position).then_some(()))?.is_none() {
-            tracing::debug!("the program may be waiting for an answer");
-            term.with(|state| state.logic.run.is_in_dialogue = true)?;
-        }
-    }
 }
 
 fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
@@ -280,82 +212,25 @@ fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
         if has_taken_all && std::mem::take(&mut head_waits) {
             report_use(term)?;
         }
-        if term.rules().are_optional && term.with(has_fed_all_that_is_kept)? {
-            return pass_overflow_on(term, pipe);
-        }
         let is_first_unread = head_waits && term.with(|state| state.run.workers.feed.position > 0)?;
         if term.wait_for(if is_first_unread { USE_POLL } else { LOSS_PATIENCE }, has_more)?.is_none() {
             match term.with(|state| state.logic.input.rest().clone())? {
                 _ if is_first_unread => continue,
-                Rest::Overflow if was_starving || has_taken_all => return Err(term.stop(too_long())),
                 Rest::Unreadable(reason) if was_starving || has_taken_all => return Err(term.stop(reason)),
-                _ if was_starving && term.with(|state| state.has_lost_head)? => {
-                    return Err(term.stop(WENT_WITH_HEAD.into()));
-                }
                 _ if was_starving && is_cut_off(term) => return Err(term.stop(IS_LOST.into())),
                 _ => continue,
             }
         }
-        await_room(pipe);
-        let is_at_end = term
-            .with(|state| {
-                let (input, feed) = (&state.logic.input, &mut state.run.workers.feed);
-                let rest = input.bytes().get(feed.position..).unwrap_or_default();
-                feed.position += write_some(pipe, rest)?;
-                feed.is_starving = false;
-                Ok(*input.rest() == Rest::Nothing && feed.position >= input.bytes().len())
-            })?
-            .map_err(|why| term.stop(why))?;
+        let _ = poll(&mut [PollFd::new(pipe, PollFlags::OUT)], Some(&Timespec { tv_sec: 1, tv_nsec: 0 }));
+        let is_at_end = term.with(|state| {
+            let (input, feed) = (&state.logic.input, &mut state.run.workers.feed);
+            let rest = input.bytes().get(feed.position..).unwrap_or_default();
+            feed.position += rustix::io::write(pipe, rest).unwrap_or(0);
+            feed.is_starving = false;
+            *input.rest() == Rest::Nothing && feed.position >= input.bytes().len()
+        })?;
         if is_at_end {
             return Ok(());
         }
     }
-}
-
-fn has_fed_all_that_is_kept(State { logic, run, .. }: &mut State) -> bool {
-    *logic.input.rest() == Rest::Overflow && run.workers.feed.position >= logic.input.bytes().len()
-}
-
-/// Fills the pipe with the input that is not kept. No checkpoint is taken from now on, since the pipe's bytes would be in none.
-fn pass_overflow_on(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
-    term.with(|state| state.run.workers.feed.has_overflowed = true)?;
-    record(term, |_| vec![Record::Irreversible(HAS_OVERFLOWED.into())])?;
-    for number in 0.. {
-        let piece = match term.warden.streams {
-            Streams::Heads => {
-                tell(&Up::WantsInput(number));
-                let loss = |state: &State| state.has_lost_head.then(|| Err(WENT_WITH_HEAD.into()));
-                term.wait(|state| loss(state).or_else(|| state.run.workers.feed.overflow.take()))?
-            }
-            Streams::Own if term.incarnation.founder == term.me() => overflow(number),
-            Streams::Own => Err(IS_LOST.into()),
-        };
-        let piece = piece.map_err(|why| term.stop(why))?;
-        if piece.is_empty() {
-            break;
-        }
-        let mut rest = &piece[..];
-        while !rest.is_empty() {
-            await_room(pipe);
-            term.with(|state| {
-                let count = write_some(pipe, rest)?;
-                state.run.workers.feed.position += count;
-                rest = &rest[count..];
-                Ok(())
-            })?
-            .map_err(|why| term.stop(why))?;
-        }
-    }
-    Ok(())
-}
-
-fn write_some(pipe: &PipeWriter, bytes: &[u8]) -> Result<usize, String> {
-    match rustix::io::write(pipe, bytes) {
-        Err(Errno::AGAIN | Errno::INTR) => Ok(0),
-        count => count.map_err(|error| format!("cannot pass standard input on: {error}")),
-    }
-}
-
-fn await_room(pipe: &PipeWriter) {
-    let _ = poll(&mut [PollFd::new(pipe, PollFlags::OUT)], Some(&Timespec { tv_sec: 1, tv_nsec: 0 }));
 }

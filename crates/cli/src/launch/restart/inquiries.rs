@@ -6,7 +6,6 @@ use super::state::Term;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Answer, Difference, Driver, Over, View};
 use lockclock_sys::warden::{Inquiry, Manner, Measure, Showing};
-use std::ffi::OsString;
 use std::path::Path;
 
 /// Decides what the worker is to find. That is recorded too, unless it is for the worker to tell.
@@ -63,29 +62,9 @@ fn describe(answer: &Answer, difference: Difference) -> Showing {
     }
 }
 
-/// The name, device and inode of the file that takes the job's output, if one does.
-pub fn output_file(term: &Term) -> Result<Option<(OsString, [u64; 2])>, Over> {
-    term.wait(|state| state.logic.run.output_file.clone())
-}
-
-/// Returns once all that has been printed is in that file, or the program has ended.
-pub fn reveal_output(term: &Term) -> Result<(), Over> {
-    let is_shown = term.with(|state| state.logic.reveal_output())?;
-    term.wait(|state| (is_shown(&state.logic) || state.logic.run.ending.is_some()).then_some(()))
-}
-
-/// Nobody sees what a child reads. The job cannot go back behind its start anyway, unless the user has vouched that it may run twice.
-pub fn before_child(term: &Term) -> Result<(), Over> {
-    let may_run_twice = term.warden.setting.checkpoints.is_some_and(|it| it.reruns_children);
-    if may_run_twice || output_file(term)?.is_none() { Ok(()) } else { reveal_output(term) }
-}
-
 /// Why no checkpoint may be taken yet.
 pub fn obstacle(term: &Term) -> Result<Option<String>, Over> {
     term.with(|state| {
-        if state.run.workers.feed.has_overflowed {
-            return Some(format!("the program {}", super::input::HAS_OVERFLOWED));
-        }
         let owed = state.run.workers.past.owed(&state.logic.heritage.as_ref()?.undo, term.warden.now())?;
         Some(format!("the program has yet to look again at {}, which has changed", owed.display()))
     })

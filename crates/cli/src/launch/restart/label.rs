@@ -5,14 +5,6 @@ use lockclock_node::program::{find_library, find_program_on};
 use lockclock_node::seal::fingerprint;
 use lockclock_node::version::{Version, build_of};
 use serde::{Deserialize, Serialize};
-use std::path::Path;
-
-const BUILD: &str = "another build of lockclock";
-/// Later releases look for this name, so it must never change.
-const RELEASE: &str = "another release of lockclock";
-/// The releases whose labels had only the version of their protocol, with which the value of [`BUILD`] began.
-const UNNAMED_RELEASES: [(&str, &str); 2] =
-    [("(Version { protocol: 3,", "0.3.0"), ("(Version { protocol: 4,", "0.3.1")];
 
 /// Each thing that must be the same, as a message names it, with its value.
 #[derive(Serialize, Deserialize)]
@@ -26,7 +18,7 @@ impl Label {
         let [library, program] = [find_library(), find_program_on(&search, &command[0])]
             .map(|path| path.ok().map(|path| build_of(&path)));
         let items = [
-            (BUILD, format!("{:?}", (Version::own(), library))),
+            ("another build of lockclock", format!("{:?}", (Version::own(), library))),
             ("another program, or another build of it", format!("{program:?}")),
             ("other arguments", format!("{:?}", &command[1..])),
             ("another working directory", format!("{:?}", std::env::current_dir().ok())),
@@ -35,7 +27,6 @@ impl Label {
             ("another --memory", job.memory.to_string()),
             ("other --nodes-per-host", job.nodes_per_host.to_string()),
             ("other --trust or --strict", setting.policy.encode()),
-            (RELEASE, env!("CARGO_PKG_VERSION").into()),
         ];
         Self(items.map(|(name, value)| (name.into(), value)).into())
     }
@@ -45,21 +36,8 @@ impl Label {
         fingerprint(format!("{:?}", &self.0[..2]).as_bytes())
     }
 
-    /// Why this job cannot use a `folder` that has the `saved` label, if it cannot.
-    pub fn objection(&self, saved: &Self, folder: &Path) -> Option<String> {
-        let ((what, _), folder) = (self.0.iter().find(|item| !saved.0.contains(item))?, folder.display());
-        Some(match saved.release().filter(|&release| Some(release) != self.release()) {
-            Some(release) => format!(
-                "--data holds a checkpoint of lockclock {release}, in {folder}, and only the build of {release} that took it can resume it"
-            ),
-            None => format!("--data holds a job that had {what}, in {folder}"),
-        })
-    }
-
-    fn release(&self) -> Option<&str> {
-        let value = |name| self.0.iter().find(|item| item.0 == name).map(|item| &*item.1);
-        let unnamed =
-            UNNAMED_RELEASES.iter().find(|it| value(BUILD).is_some_and(|build| build.starts_with(it.0)));
-        value(RELEASE).or(unnamed.map(|it| it.1))
+    /// The first thing that is not the same.
+    pub fn difference(&self, other: &Self) -> Option<&str> {
+        self.0.iter().find(|item| !other.0.contains(item)).map(|(name, _)| &**name)
     }
 }

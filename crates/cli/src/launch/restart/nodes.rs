@@ -36,9 +36,6 @@ use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
-/// How the cause of a restart ends if the program has killed itself.
-const BY_ITSELF: &str = ", which the program had sent";
-
 /// The running nodes.
 pub struct Running {
     term: Term,
@@ -64,16 +61,7 @@ pub fn pass_query(state: &State, asker: UnixStream) {
 impl Running {
     /// Starts them. `main` is to read standard input from `input_read` on.
     pub fn start(term: &Term, input_read: usize) -> anyhow::Result<Self> {
-        let setting = term
-            .warden
-            .network
-            .added
-            .complete(&term.warden.setting)
-            .for_incarnation(&term.incarnation, term.place())?;
-        if term.place() == 0 {
-            let file = setting.ends.output_file.clone().zip(setting.ends.output_inode);
-            let _ = term.broadcast(|| Note::OutputFile(file.clone()));
-        }
+        let setting = term.warden.setting.for_incarnation(&term.incarnation, term.place())?;
         let (door, (sender, events)) = (Door::open(term)?, mpsc::channel());
         let asked = term.warden.clone();
         let lasting = socket::Lasting::listen(term.incarnation.origin, move |asker| {
@@ -90,8 +78,6 @@ impl Running {
         let hides =
             term.warden.with(|state| state.logic.heritage.iter().any(|it| it.undo.any_spared().is_some()));
         environment.extend(hides.then(|| (warden::HIDES_VARIABLE.into(), "1".into())));
-        let known_id = term.warden.with(|state| state.logic.heritage.as_ref()?.undo.known_id());
-        environment.extend(known_id.map(|id| (warden::ID_VARIABLE.into(), id.to_string().into())));
         environment.push((warden::COMMAND_VARIABLE.into(), format!("{command} {founder}").into()));
         let input = if term.place() == 0 { input::open(term, input_read)?.into() } else { Stdio::null() };
         let tap = Arc::new(Tap { term: term.clone(), setting: setting.clone(), events: sender.clone() });
@@ -151,12 +137,6 @@ impl Running {
         self.wait(|run| {
             (run.nodes.chores_done.len() == count).then(|| std::mem::take(&mut run.nodes.chores_done))
         })
-    }
-
-    /// Lets them use the memory that they have kept free for checkpoints.
-    pub fn release_reserve(&self) {
-        let order = Order::ReleaseReserve;
-        self.slots().for_each(|slot| Borrowed::with(&self.local, |local| local.insist(slot, &order)));
     }
 
     /// Returns once all that the workers have written has been passed to the initiator.
@@ -265,17 +245,12 @@ impl Tap {
             let manifest =
                 state.logic.heritage.as_ref().map(|it| &it.manifest).filter(|it| !it.due_output().is_empty());
             let end = manifest.map_or(0, |it| it.output_offset + it.due_output().len() as u64);
-            let is_deferred = manifest.is_some_and(|it| state.logic.defers_output(it.due_output().len()));
-            ((state.logic.agreement.shown() >= end || is_deferred) && !state.logic.run.is_output_backed_up()
+            (state.logic.agreement.shown() >= end
                 || state.logic.run.is_output_wanted
                 || state.logic.is_output_cut)
                 .then_some(())
         })?;
         self.term.send(self.term.initiator(), Note::Output(bytes.to_vec().into()))
-    }
-
-    fn has_terminal(&self) -> bool {
-        self.setting.ends.is_terminal && !self.term.warden.with(|state| state.has_lost_head)
     }
 
     /// An incarnation numbers its slots afresh, and a trace keeps the numbers that they have in the whole job.
@@ -285,16 +260,7 @@ impl Tap {
         Group { restarts: self.term.incarnation.number, slot }
     }
 
-    /// Whether a program that has killed itself may be trying the `restart` that it was given. One that does so again from the same
-    /// checkpoint means it.
-    fn may_be_drill(&self, state: &State) -> bool {
-        let incarnation = &self.term.incarnation;
-        let is_again = incarnation.cause.ends_with(BY_ITSELF)
-            && state.logic.heritage.iter().all(|it| it.manifest.id == incarnation.checkpoint);
-        !is_again && self.setting.checkpoints.is_some_and(|it| !it.are_optional)
-    }
-
-    /// What has failed, if this is news of a failure. Only `SIGKILL` from outside is never a program's own way to crash.
+    /// What has failed, if this is news of a failure. Only `SIGKILL` is never a program's own way to crash.
     ///
     /// The program's end excuses nothing: a node has yet to pass that on, and a thread has yet to flush its streams.
     fn failure(&self, slot: Slot, news: &News, state: &State) -> Option<String> {
@@ -307,19 +273,8 @@ impl Tap {
             }
             _ if state.run.nodes.finished.contains(&slot) => None,
             News::Gone(how) | News::Notice(Notice::Left(how)) => Some(format!("the node on {host} {how}")),
-            News::Notice(Notice::Exited { worker, exit: exit @ Exit::Signal(SIGKILL), .. })
-                if state.run.workers.has_killed_itself =>
-            {
-                self.may_be_drill(state)
-                    .then(|| format!("{} on {host} {exit}{BY_ITSELF}", setting.worker(*worker)))
-            }
             News::Notice(Notice::Exited { worker, exit: exit @ Exit::Signal(SIGKILL), died })
                 if *died || !is_by_node =>
-            {
-                Some(format!("{} on {host} {exit}", setting.worker(*worker)))
-            }
-            News::Notice(Notice::Exited { worker, exit: exit @ Exit::Signal(SIGTERM), .. })
-                if state.is_machine_signalled && self.term.warden.folder.is_none() =>
             {
                 Some(format!("{} on {host} {exit}", setting.worker(*worker)))
             }
@@ -379,7 +334,7 @@ impl Sink for Tap {
 
     fn show(&self, stream: Stream, bytes: &[u8]) {
         match stream {
-            Stream::Out if self.has_terminal() => match self.term.warden.streams {
+            Stream::Out if self.setting.ends.is_terminal => match self.term.warden.streams {
                 Streams::Heads => tell(&Up::Unheld(bytes.to_vec().into())),
                 Streams::Own => _ = write_output(bytes),
             },

@@ -1,8 +1,8 @@
 //! Reading the private memory of a worker that stands still, as a debugger would: its warden is its ancestor.
 
-use super::copier::{Copier, Supply};
+use super::budget::Budget;
 use super::vdso;
-use lockclock_memory::{Address, PAGE_SIZE, Page};
+use lockclock_memory::{Address, PAGE_SIZE, Page, PageBytes};
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{LocalCheckpoint, Share};
@@ -162,19 +162,12 @@ impl Area {
             Some(_) if is_replaced => false,
             None if is_replaced => self.has_bytes_of(path, pid, part, memory)?,
             // It may have been replaced since the areas were listed.
-            _ => self.has_kept_name(pid)?,
+            _ => Self::all_of(pid)?.iter().any(|it| it.range == self.range && it.name == self.name),
         };
         if is_same {
             mapped.insert(key, hash);
         }
         Ok(is_same.then_some(hash))
-    }
-
-    /// A process may have tens of thousands of areas, so they are listed again only if the kernel will not tell of this one.
-    fn has_kept_name(&self, pid: u32) -> io::Result<bool> {
-        let link = format!("/proc/{pid}/map_files/{:x}-{:x}", self.range.start, self.range.end);
-        Ok(fs::read_link(link).is_ok_and(|it| it == self.path)
-            || Self::all_of(pid)?.iter().any(|it| it.range == self.range && it.name == self.name))
     }
 
     /// Whether it is of a program or a library with the build ID of the one at `path`. That lies in the first page, which
@@ -268,11 +261,10 @@ pub fn read(
     shared: &[Range<usize>],
     share: &mut Share,
     earlier: &LocalCheckpoint,
-    supply: Supply,
+    budget: &Budget,
 ) -> io::Result<()> {
     let open = |name| File::open(format!("/proc/{pid}/{name}"));
     let (pagemap, memory, mut mappings) = (open("pagemap")?, open("mem")?, Vec::new());
-    let mut copier = Copier::new(&memory, supply);
     for area in Area::all_of(pid)? {
         let (access, name) = (&area.access, &area.name);
         for range in outside(area.range.clone(), shared) {
@@ -289,7 +281,9 @@ pub fn read(
                 Backing::File { .. } | Backing::Stack => written(&range, &pagemap, None)?,
                 Backing::Nothing | Backing::Break => written(&range, &pagemap, Some(&memory))?,
             };
-            written.iter().try_for_each(|run| share.read(Some(worker), run.clone(), &mut copier, earlier))?;
+            written.iter().try_for_each(|run| {
+                share.read(Some(worker), run.clone(), pages_of(&memory, budget), earlier)
+            })?;
             let allowed =
                 [('r', ProtFlags::READ), ('w', ProtFlags::WRITE), ('x', ProtFlags::EXEC)].into_iter();
             let protection = allowed.filter(|it| access.contains(it.0)).map(|it| it.1.bits() as i32).sum();
@@ -308,6 +302,14 @@ pub fn read(
 /// What [`read`] has added for a worker.
 pub fn blueprint(worker: WorkerId, share: &Share) -> Blueprint {
     postcard::from_bytes(&share.processes[&worker]).expect("this build has encoded it")
+}
+
+/// A way to read pages from a file in which each lies at its address.
+pub fn pages_of(file: &File, budget: &Budget) -> impl Fn(Page, &mut [PageBytes]) -> io::Result<()> {
+    |first, pages| {
+        budget.spend(pages.len())?;
+        file.read_exact_at(pages.as_flattened_mut(), first.start().0)
+    }
 }
 
 /// The parts of `range` that none of the `others` covers.

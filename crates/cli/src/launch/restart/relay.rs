@@ -6,7 +6,7 @@
 //! Slurm tells nothing of its queue. But that has bytes only while the connection takes none, and the kernel tells of that.
 
 use super::connections::Connection;
-use super::pipeline::{self, Pipeline, Traffic};
+use super::pipeline::{self, Pipeline};
 use crate::launch::slurm::is_step_daemon;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, geteuid};
@@ -31,8 +31,6 @@ pub struct Relay {
     /// The process that has it, and its child from which this one descends.
     daemon: u32,
     task: Pid,
-    /// What the pipeline had moved before it got any output.
-    at_first: Traffic,
 }
 
 fn parent_of(pid: u32) -> Option<u32> {
@@ -89,7 +87,7 @@ impl Relay {
 
     fn find() -> Option<Self> {
         let task = own_task()?;
-        let at_first = Pipeline::to(task)?.traffic();
+        Pipeline::to(task)?;
         let (mut all, daemon) = (Connection::all().ok()?, parent_of(task.as_raw_pid() as u32)?);
         match sockets_of(daemon) {
             Ok(daemons) => all.retain(|it| daemons.contains(&it.inode)),
@@ -100,12 +98,7 @@ impl Relay {
             }
         }
         all.retain(|it| it.now().is_some());
-        Some(Self { connections: all, daemon, task, at_first })
-    }
-
-    /// Whether a program of the pipeline may have output in a buffer of its own, though all has been [delivered](Self::await_delivery).
-    pub fn may_have_kept_some(&self) -> bool {
-        Pipeline::to(self.task).is_some_and(|it| !it.has_passed_all_since(&self.at_first))
+        Some(Self { connections: all, daemon, task })
     }
 
     /// Whether Slurm's process has yet to do all that it can.

@@ -23,7 +23,7 @@ pub struct Run {
     pub nodes: NodeState,
     pub workers: WorkerState,
     pub failures: ChildFailures,
-    pub links: BTreeMap<u16, tokio::sync::mpsc::UnboundedSender<Note>>,
+    pub links: BTreeMap<u16, Sender<Note>>,
     /// To the thread that writes the undo log to `--data`, with the member from which each note has come.
     pub scribe: Option<Sender<(Peer, Note)>>,
 }
@@ -115,10 +115,6 @@ pub struct WorkerState {
     pub all: BTreeMap<WorkerId, Worker>,
     pub may_revive: bool,
     pub is_pausing: bool,
-    /// Without `--data`: a SIGTERM has reached the program.
-    pub has_had_sigterm: bool,
-    /// A worker here has sent the program SIGKILL.
-    pub has_killed_itself: bool,
     /// A thread is ending the program, so there will be no other checkpoint.
     pub is_ending: bool,
     /// The passes of those that have left.
@@ -127,8 +123,6 @@ pub struct WorkerState {
     pub written: PageMap,
     pub feed: Feed,
     pub recorder: Arc<Mutex<Recorder>>,
-    /// That has begun to defer changes.
-    pub has_deferred: bool,
     pub past: Past,
     pub watch: Arc<Mutex<Watch>>,
     pub lineage: Lineage,
@@ -151,10 +145,6 @@ pub struct Feed {
     pub pipe: Option<PipeReader>,
     /// What it has instead of a pipe, with the same offset.
     pub file: Option<File>,
-    /// The pipe gets input that is not kept.
-    pub has_overflowed: bool,
-    /// The next piece of that, from the head.
-    pub overflow: Option<Result<serde_bytes::ByteBuf, String>>,
 }
 
 impl Feed {

@@ -3,12 +3,11 @@
 //! There is one lock. Those who work for an incarnation wait on it in plain, blocking code, and every wait ends with
 //! [`Over`] as soon as that incarnation has. So nothing of an old incarnation can change what a vote has reported.
 
-use super::files::stash;
 use super::folder::Folder;
-use super::network::{BeatLinks, Network};
+use super::network::Network;
 use super::relay::Relay;
 use super::run::Run;
-use super::streams::{PIECE_BYTES, Streams, Up, insist, tell};
+use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::event::Interrupted;
 use crate::launch::nodes::console::{Cut, sync_output, write_output_in_steps};
 use crate::launch::nodes::leftovers::Leftovers;
@@ -22,7 +21,6 @@ use lockclock_protocol::restart::{self, Driver, Entry, Incarnation, Note, Over, 
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGPIPE;
 use std::io;
-use std::path::PathBuf;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
@@ -42,10 +40,7 @@ pub struct Warden {
     pub folder: Option<Folder>,
     /// Held, before the state's lock, while the undo log or the heritage is changed both there and in memory.
     journal: Mutex<()>,
-    /// The stashes that it has made, each with its interval. The log may never hear of one.
-    stashes: Mutex<Vec<(restart::CheckpointId, PathBuf)>>,
     started: Instant,
-    builds: [u8; 32],
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -53,17 +48,8 @@ pub struct Warden {
 pub struct State {
     pub logic: restart::State,
     pub run: Run,
-    beats: BeatLinks,
-    /// It sends no beats, so that the job goes on without it.
-    pub is_silent: bool,
-    /// The head that started it has gone, with the rest of the input and any terminal.
-    pub has_lost_head: bool,
     /// What the program has left running here. It is spared only if that end of the program's stands.
     pub leftovers: Option<Leftovers>,
-    /// The job is over, and the warden is about to leave those running.
-    pub spares_leftovers: bool,
-    /// The stashes that its last commit has made void.
-    pub void_stashes: std::collections::BTreeSet<PathBuf>,
     /// When a SIGTERM first reached this warden or a worker of its, since boot.
     signalled: Option<Duration>,
     /// When the head said that it has had one, likewise.
@@ -84,8 +70,7 @@ impl State {
     /// Whether the program may have seen a child fail by that signal.
     pub fn has_seen_sigterm(&self) -> bool {
         let can_go_back = || self.logic.heritage.iter().all(|it| it.undo.irreversible().is_none());
-        self.is_machine_signalled && self.run.workers.has_had_sigterm
-            || self.signalled.is_some_and(|time| self.run.failures.spoil_checkpoints(time, can_go_back()))
+        self.signalled.is_some_and(|time| self.run.failures.spoil_checkpoints(time, can_go_back()))
     }
 }
 
@@ -107,26 +92,17 @@ impl Warden {
         folder: Option<Folder>,
     ) -> Self {
         let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
-        let mut logic = restart::State::new(me, &setting.own_job(), resumes.then(Saved::default));
-        if setting.standing != lockclock_node::plan::Standing::Known {
-            logic.come_as_guest();
-        }
+        let logic = restart::State::new(me, &setting.job, resumes.then(Saved::default));
         let state = Mutex::new(State {
             logic,
             run: Run::default(),
-            beats: BeatLinks::default(),
-            is_silent: false,
-            has_lost_head: false,
             leftovers: None,
-            spares_leftovers: false,
-            void_stashes: Default::default(),
             signalled: None,
             asked_to_stop: None,
             is_machine_signalled: false,
         });
         let changed = Condvar::new();
         Self {
-            builds: super::label::Label::of(&setting).builds(),
             setting,
             me,
             network,
@@ -134,7 +110,6 @@ impl Warden {
             report,
             folder,
             journal: Mutex::new(()),
-            stashes: Mutex::default(),
             started: Instant::now(),
             state,
             changed,
@@ -154,52 +129,9 @@ impl Warden {
         }
     }
 
-    /// How messages name a machine.
-    pub fn host(&self, machine: u16) -> &str {
-        let host =
-            self.setting.cluster.hosts.get(usize::from(machine)).or_else(|| self.network.added.get(machine));
-        // A checkpoint on disk may name a machine that an earlier command had.
-        host.map_or("a machine that was added", |host| &host.name)
-    }
-
-    pub fn note_coming(&self, state: &mut State, machine: u16, host: crate::launch::cluster::Host) {
-        if machine >= self.setting.job.machines {
-            self.network.added.add(machine, host);
-        }
-        state.logic.agreement.note_coming(machine);
-    }
-
-    /// Before a monitor votes, it looks which shares it could read from `--data`, should all their holders be lost.
-    pub fn note_stored_shares(&self) {
-        let is_due = self.with(|State { logic, .. }| {
-            logic.agreement.is_monitor(self.me) && logic.agreement.ending().is_none()
-        });
-        if let Some(folder) = self.folder.as_ref().filter(|_| is_due) {
-            let stored = folder.writes.watch(|| folder.stored_shares());
-            self.with(|state| state.logic.stored = stored);
-        }
-    }
-
     /// Kills what the program had left running at an end that no longer stands.
     pub fn end_leftovers(&self) {
         self.with(|state| state.leftovers.take()).into_iter().for_each(Leftovers::end);
-    }
-
-    /// To be told of each stash that it makes. A head removes those if the job is interrupted.
-    pub fn note_stash(&self, interval: restart::CheckpointId, path: PathBuf) {
-        if self.streams == Streams::Heads && self.folder.is_none() {
-            tell(&Up::Stash(path.clone().into()));
-        }
-        self.stashes.lock().expect("a panic aborts").push((interval, path));
-    }
-
-    /// Removes the stashes of a job that has ended, unless it may be resumed.
-    pub fn remove_stashes(&self) {
-        if self.folder.is_none() {
-            let named = self.lock().logic.heritage.as_ref().map(|it| it.undo.stashes());
-            stash::remove(named.iter().flatten());
-            stash::remove(self.stashes.lock().expect("a panic aborts").iter().map(|it| &it.1));
-        }
     }
 
     pub fn now(&self) -> Duration {
@@ -212,39 +144,15 @@ impl Warden {
 
     /// Changes the state, and wakes all who wait.
     pub fn with<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let result = self.apply(&mut self.lock(), change);
-        self.changed.notify_all();
-        result
-    }
-
-    /// Takes a beat. A monitor gets thousands a second, so nobody is woken by one that changes nothing which is waited for.
-    pub fn handle_beat(&self, beat: restart::Beat) {
-        let gist = |State { logic, .. }: &State| {
-            let works = logic.run.incarnation.as_ref().is_some_and(|it| logic.works_for(it));
-            (works, logic.agreement.news())
-        };
         let mut state = self.lock();
-        let (before, is_monitors) = (gist(&state), state.logic.agreement.is_monitor(beat.from));
-        self.apply(&mut state, |state| state.logic.agreement.handle_beat(beat, self.now()));
-        if is_monitors || gist(&state) != before {
-            self.changed.notify_all();
-        }
-    }
-
-    /// Changes the state, acts on what the agreement has come to, and sends the beats that are due.
-    fn apply<T>(&self, state: &mut State, change: impl FnOnce(&mut State) -> T) -> T {
         state.logic.agreement.note_awake(self.now());
-        let result = change(state);
+        let result = change(&mut state);
         let now = self.now();
         state.logic.agreement.note_awake(now);
         if state.logic.follow(now) {
             state.run = Run::default();
         }
-        while let Some((machine, beat)) = state.logic.agreement.poll_beat(now) {
-            if !state.is_silent {
-                state.beats.send(&self.network, machine, beat);
-            }
-        }
+        self.changed.notify_all();
         result
     }
 
@@ -286,12 +194,6 @@ impl Term {
             }
             Ok(result)
         })
-    }
-
-    /// The same for a use that nobody waits for, and so wakes nobody.
-    pub fn look<T>(&self, look: impl FnOnce(&mut State) -> T) -> Result<T, Over> {
-        let mut state = self.warden.lock();
-        self.check(&state).map(|()| look(&mut state))
     }
 
     pub fn wait_for<T>(
@@ -394,10 +296,8 @@ impl Driver for Term {
         Rules {
             job: &setting.job,
             every: setting.checkpoints.and_then(|it| it.every),
-            are_optional: setting.checkpoints.is_some_and(|it| it.are_optional),
-            is_one_computer: self.warden.streams == Streams::Heads && !setting.is_remote,
             has_data: self.warden.folder.is_some(),
-            builds: Some(self.warden.builds),
+            builds: self.warden.folder.as_ref().map(|folder| folder.label.builds()),
             is_resuming: setting.data.as_ref().is_some_and(|data| data.resume),
             has_head: self.warden.streams == Streams::Heads,
             is_output_relayed: setting.ends.is_relayed,
@@ -408,7 +308,7 @@ impl Driver for Term {
     }
 
     fn host(&self, peer: Peer) -> &str {
-        self.warden.host(peer.machine)
+        &self.warden.setting.cluster.hosts[usize::from(peer.machine)].name
     }
 
     fn now(&self) -> Duration {
@@ -433,19 +333,10 @@ impl Driver for Term {
 
     fn say(&self, remark: Remark) {
         match remark {
-            Remark::Restart(cause, cost) if self.incarnation.regrouping.is_some() => say(format_args!(
-                "restart {}: {cause}; going on from checkpoint {}, on {} machines",
-                self.incarnation.number,
-                cost.count,
-                self.incarnation.members.len()
-            )),
             Remark::Restart(cause, cost) => {
                 let since = |taken: SystemTime| show_time(taken.elapsed().unwrap_or_default().as_secs_f64());
                 let whither = match cost.taken {
                     Some(taken) => format!("checkpoint {}, of {} ago", cost.count, since(taken)),
-                    None if self.incarnation.lost.is_some() => {
-                        "the start, since a part of the checkpoint is lost".into()
-                    }
                     None => format!("the start, {} ago", show_time(self.now().as_secs_f64())),
                 };
                 let (number, machines) = (self.incarnation.number, self.incarnation.members.len());
@@ -453,10 +344,6 @@ impl Driver for Term {
                     "restart {number}: {cause}; going back to {whither}, on {machines} machines"
                 ));
             }
-            Remark::Straggler(peer, slowdown) => say(format_args!(
-                "{} holds the job back: its threads wait for cores, and take {slowdown:.1} times as long as the others",
-                self.host(peer)
-            )),
             Remark::HadEnded(status) => say(format_args!(
                 "this job had already ended with {status}, so nothing is run; remove its --data to run it anew"
             )),
@@ -472,12 +359,6 @@ impl Driver for Term {
             Remark::AwaitsInput => {
                 say("waiting for the standard input that the job had before it was stopped")
             }
-            Remark::Unprotected { why, is_for_good: true } => say(format_args!(
-                "this job takes no checkpoints from now on, since {why}; the loss of a machine will end it"
-            )),
-            Remark::Unprotected { why, is_for_good: false } => say(format_args!(
-                "this job takes no checkpoints for now, since {why}; until the next, the loss of a machine may end it"
-            )),
             Remark::PutOff(what) => say(format_args!("a checkpoint is put off, since {what}")),
         }
     }
@@ -487,7 +368,7 @@ impl Driver for Term {
             return;
         } else if self.warden.streams == Streams::Heads {
             let pieces = (offset..).step_by(PIECE_BYTES).zip(output.chunks(PIECE_BYTES));
-            return insist(pieces.map(|(offset, piece)| Up::Output(offset, ByteBuf::from(piece))));
+            return pieces.for_each(|(offset, piece)| tell(&Up::Output(offset, ByteBuf::from(piece))));
         }
         // The initiator of an earlier incarnation may still be writing the same bytes to a slow reader.
         let _turn = io::stdout().lock();
@@ -518,12 +399,8 @@ impl Driver for Term {
         {
             return self.warden.with(|state| state.logic.agreement.give_up(Ending::failed(why.to_owned())));
         }
-        let filtered_at = relay.filter(|it| it.may_have_kept_some()).map(|_| self.me());
         self.warden.with(|state| match outcome {
-            Ok(()) => {
-                state.logic.agreement.note_filter(filtered_at);
-                state.logic.agreement.note_shown(offset + output.len() as u64)
-            }
+            Ok(()) => state.logic.agreement.note_shown(offset + output.len() as u64),
             Err(ending) => state.logic.agreement.end(ending),
         });
     }
@@ -534,29 +411,19 @@ impl Driver for Term {
                 return rewrites::commit(&rewrite, self.warden.folder.is_some())
                     .map_err(|why| self.stop(why));
             }
-            insist([Up::Rewrite(self.incarnation.number, rewrite)]);
-            self.wait(|state| std::mem::take(&mut state.run.nodes.is_rewritten).then(|| insist([])))
+            tell(&Up::Rewrite(self.incarnation.number, rewrite));
+            self.wait(|state| std::mem::take(&mut state.run.nodes.is_rewritten).then_some(()))
         })
-    }
-
-    fn fetch(&self, id: restart::ShareId) -> Option<Arc<restart::Share>> {
-        self.warden.folder.as_ref()?.fetch(self.incarnation.origin, id)
     }
 
     fn commit(&self) -> Result<Result<(), String>, Over> {
         let _journal = self.lock_journal();
-        let (heritage, checkpoint, mut void) = self.change(|state| {
-            let earlier = state.heritage.as_ref().map(|it| it.undo.stashes()).unwrap_or_default();
+        let heritage = self.change(|state| {
             let heritage = state.commit();
-            let void = &earlier - &heritage.undo.stashes();
-            (self.warden.folder.as_ref().map(|_| heritage.clone()), heritage.manifest.resumes_from(), void)
+            self.warden.folder.as_ref().map(|_| heritage.clone())
         })?;
         let keep = |heritage| self.write(|folder| folder.keep_heritage(&self.incarnation, &heritage));
-        Ok(heritage.map_or(Ok(()), keep).inspect(|()| {
-            let mut own = self.warden.stashes.lock().expect("a panic aborts");
-            void.extend(own.extract_if(.., |it| it.0 < checkpoint).map(|it| it.1));
-            self.warden.lock().void_stashes.append(&mut void);
-        }))
+        Ok(heritage.map_or(Ok(()), keep))
     }
 
     fn keep(&self, entry: Entry) -> Result<(), String> {

@@ -1,8 +1,6 @@
 //! The job's standard input and output. If a head started the wardens, they are the head's, and travel in messages
 //! over each warden's own.
 
-use super::requests::{Answer, Request};
-use crate::launch::cluster::Host;
 use crate::launch::nodes::leftovers::Farewell;
 use crate::launch::report::Progress;
 use lockclock_node::control;
@@ -12,7 +10,6 @@ use lockclock_sys::user_signal::UserSignal;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::io;
-use std::sync::{Arc, Mutex};
 
 /// The most input or output in one message.
 pub const PIECE_BYTES: usize = 1 << 20;
@@ -30,8 +27,6 @@ pub enum Streams {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Down {
     Input(usize, ByteBuf, Rest),
-    /// The next piece of the input that is too long to keep. It is empty at the end.
-    Overflow(Result<ByteBuf, String>),
     Shown(u64),
     /// The answer to this incarnation's [`Up::Rewrite`].
     Rewritten(u32),
@@ -46,14 +41,8 @@ pub enum Down {
     End(Ending),
     /// The connection to this machine is lost, so the job must do without it.
     Shun(u16),
-    /// A warden is being started on this machine.
-    Coming(u16, Host),
-    /// For this warden's own machine.
-    Request(Request),
     /// Someone on the head's machine wants a picture of the job.
     Query,
-    /// The job is to end at once. A head that only hangs up may leave it running.
-    Quit,
     Beat,
 }
 
@@ -62,19 +51,11 @@ pub enum Down {
 pub enum Up {
     /// Output, from this offset on.
     Output(u64, ByteBuf),
-    /// Output of this incarnation that waits for a checkpoint, from this offset on.
-    Held(u32, u64, ByteBuf),
-    /// The program wants the [`Down::Overflow`] with this number.
-    WantsInput(usize),
-    /// This file is to be removed when the job has ended.
-    Stash(std::ffi::OsString),
     /// Output for a terminal, which has waited for no checkpoint.
     Unheld(ByteBuf),
     /// Changes to the output's file, from this incarnation.
     Rewrite(u32, Rewrite),
     Progress(Progress),
-    /// To a [`Down::Request`].
-    Answer(Request, Answer),
     /// The program has read so many bytes of its input.
     InputUsed(u64),
     /// The program has ended, and has left children on this machine. [`Up::Left`] is to be waited for.
@@ -82,8 +63,6 @@ pub enum Up {
     /// The answer to [`Down::Query`], as JSON. It is empty if this warden has none.
     Picture(ByteBuf),
     Beat,
-    /// From an usher: this machine has no warden of the job.
-    Absent,
     /// The machines of the last incarnation, whose last errors may still be on their way.
     Members(Vec<u16>),
     /// With the job's last picture, as JSON.
@@ -95,20 +74,4 @@ pub enum Up {
 /// Tells the head something.
 pub fn tell(message: &Up) {
     let _ = control::send(io::stdout().lock(), message);
-}
-
-/// The last messages that called for the head's answer.
-static UNANSWERED: Mutex<Option<Arc<[Up]>>> = Mutex::new(None);
-
-/// Tells the head things that its successor must hear too. They take the place of the last such.
-pub fn insist(messages: impl IntoIterator<Item = Up>) {
-    let messages = Arc::from_iter(messages);
-    *UNANSWERED.lock().expect("a panic aborts") = Some(Arc::clone(&messages));
-    messages.iter().for_each(tell);
-}
-
-/// Tells a new head those.
-pub fn repeat_unanswered() {
-    let messages = UNANSWERED.lock().expect("a panic aborts").clone();
-    messages.unwrap_or_default().iter().for_each(tell);
 }

@@ -49,27 +49,18 @@ pub fn add(signal: UserSignal) {
 }
 
 /// Passes signals on until the incarnation is over.
-pub async fn pass_on(term: Term) -> Result<(), Over> {
-    forget_saved(&term)?;
+pub fn pass_on(term: &Term) -> Result<(), Over> {
+    forget_saved(term)?;
     for it in kept().iter_mut() {
         (it.mark, it.follows, it.reached) = (Mark::Replayed, None, BTreeSet::new());
     }
-    while forget_saved(&term)? == 0 {
-        tokio::time::sleep(DELAY).await;
-    }
-    // The recorder may be busy for long, so from the first signal on this takes a thread.
-    std::thread::spawn(move || keep_delivering(&term));
-    Ok(())
-}
-
-fn keep_delivering(term: &Term) -> Result<(), Over> {
     loop {
+        std::thread::sleep(DELAY);
         if forget_saved(term)? > 0 {
             let recorder = term.with(|state| state.run.workers.recorder.clone())?;
             let recorder = recorder.lock().expect("a panic aborts");
             term.with(|state| deliver(&state.run.workers, term.warden.setting.job.mode, recorder.interval))?;
         }
-        std::thread::sleep(DELAY);
     }
 }
 

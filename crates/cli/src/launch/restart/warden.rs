@@ -2,22 +2,20 @@
 //!
 //! One that is no member waits as a spare, and is taken into the next.
 
-use super::attachment::Entrance;
 use super::folder::Folder;
 use super::label::Label;
 use super::network::{Message, Network};
 use super::state::{Reporter, State, Term, Warden};
 use super::streams::{Down, Streams, Up, tell};
-use super::{budget, dismissals, files, host, input, nodes, regrouping};
+use super::{budget, dismissals, files, host, input, nodes};
 use crate::launch::cluster::Role;
 use crate::launch::nodes::leftovers::Leftovers;
 use crate::launch::nodes::ssh;
-use crate::launch::nodes::tether::{self, Tether};
+use crate::launch::nodes::tether::Tether;
 use crate::launch::report::Outcome;
 use crate::launch::setting::Setting;
 use crate::launch::stdin;
 use crate::launch::stopwatch::Stopwatch;
-use crate::reactor::{self, reactor};
 use crate::terminal::say;
 use anyhow::Context;
 use lockclock_node::control;
@@ -25,12 +23,13 @@ use lockclock_node::seal::{fingerprint, random};
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::node::STRANDED_PATIENCE;
 use lockclock_protocol::restart::{Beat, Driver, Note, Peer, Termination, beat_gap};
+use lockclock_sys::descendants::end_descendants;
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
+use std::collections::BTreeSet;
 use std::io::{self, Read};
-use std::ops::ControlFlow;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -52,28 +51,13 @@ const MIN_DISK_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a port is tried that a warden which was killed may still hold.
 const PORT_PATIENCE: Duration = Duration::from_secs(3);
 
-/// The most threads that serve its connections: one to send to each partner, and one to receive.
-const MAX_REACTOR_THREADS: usize = 6;
-
 /// Serves until the job has ended. Gives how, with the last picture of it that was taken here, and what it has left running.
-/// Without `--data`, it calls `terminate` at a SIGTERM for which its machine cannot be drained.
 pub fn run(
     setting: Setting,
     streams: Streams,
     report: Reporter,
-    terminate: Box<dyn FnOnce() + Send>,
 ) -> anyhow::Result<(Outcome, Option<Leftovers>)> {
-    let notices =
-        setting.data.is_none().then(|| signal_hook::iterator::Signals::new([SIGTERM])).transpose()?;
     let warden = start(setting, streams, report)?;
-    if let Some(mut notices) = notices {
-        let warden = warden.clone();
-        thread::spawn(move || {
-            notices.forever().next();
-            regrouping::leave_at_sigterm(&warden).unwrap_or_else(|_| terminate());
-        });
-    }
-    regrouping::listen(&warden)?;
     let (mut served, mut picture) = (None, None);
     nodes::listen_for_status(&warden)?;
     warden.read_folder();
@@ -91,30 +75,22 @@ pub fn run(
         } else if served.is_none() && matches!(warden.setting.cluster.role, Role::Task(_)) {
             stdin::drain();
         }
-        if served.is_none() && warden.with(|state| state.logic.is_guest()) {
-            crate::launch::rejoining::note_return(&warden.setting);
-        }
         served = Some(term.incarnation.number);
         if term.incarnation.place_of(warden.me).is_some() {
             picture = host::serve(term.clone()).or(picture);
             let room = budget::room();
-            warden.note_stored_shares();
             warden.with(|state| state.logic.vote(&term.incarnation, room, warden.now()));
         } else {
             warden.end_leftovers();
-            if streams == Streams::Own && warden.with(|state| state.logic.departure().is_none()) {
-                say("the job is running without this machine, and will take it in at a checkpoint");
+            if streams == Streams::Own {
+                say("the job is running without this machine, and will take it in at its next restart");
             }
         }
     };
-    regrouping::await_answers();
     if ending.reason.is_some() {
         warden.end_leftovers();
     }
     let has_left = warden.with(|state| state.logic.agreement.has_given_up());
-    if !has_left {
-        warden.remove_stashes();
-    }
     if has_left && ending.status != 0 && dismissals::is_dismissed(&warden) {
         ending = Ending {
             status: 0,
@@ -127,16 +103,11 @@ pub fn run(
             .wait(FAREWELL_PATIENCE, |state| state.logic.agreement.is_end_known(warden.now()).then_some(()));
         thread::sleep(LAST_BEAT_TIME);
     } else if has_left {
-        anyhow::ensure!(ending.status == 0, ending.reason.unwrap_or_default());
+        anyhow::bail!(ending.reason.unwrap_or_default());
     } else if let Some(term) = warden.term() {
-        warden.wait(Duration::MAX, |state| (!state.logic.is_detached).then_some(()));
         tell(&Up::Members(term.incarnation.members.iter().map(|member| member.machine).collect()));
     }
-    let leftovers = warden.with(|state| {
-        state.spares_leftovers = state.leftovers.as_ref().is_some_and(|it| !it.is_empty());
-        state.leftovers.take()
-    });
-    Ok((Outcome { ending, picture, has_left }, leftovers))
+    Ok((Outcome { ending, picture, has_left }, warden.with(|state| state.leftovers.take())))
 }
 
 /// A connection that cannot be taken for want of a descriptor would wait for ever.
@@ -158,37 +129,19 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     let machine = setting.cluster.own_machine().expect("a warden is one machine's");
     let terminations =
         setting.data.as_ref().map(|_| SignalsInfo::<WithRawSiginfo>::new([SIGTERM])).transpose()?;
-    let neighbours = setting.cluster.hosts.iter().filter(|host| host.ip.is_loopback()).count();
-    let cores = thread::available_parallelism().map_or(1, usize::from) / neighbours.max(1);
-    reactor::start(cores.clamp(1, MAX_REACTOR_THREADS));
-    if machine >= setting.job.machines {
-        // The job may find that out only when it first starts a thread here, and would then end.
-        lockclock_node::program::find_program_on(
-            &setting.variable("PATH").unwrap_or_default(),
-            &setting.program[0],
-        )?;
-    }
-    // A node that found that out would only seem to have died, and be started again and again.
-    lockclock_node::program::check_library()?;
     let network = Network::of(&setting, machine)?;
-    let address = network.address(machine)?;
+    let address = network.addresses[usize::from(machine)];
     afford_connections(machine, network.addresses.len())?;
     std::sync::LazyLock::force(&super::files::STARTED);
     std::sync::LazyLock::force(&super::files::FIRST_DIRECTORY);
-    let rack = setting.job.rack_of(lockclock_protocol::Machine(machine));
-    let me = Peer {
-        machine,
-        rack,
-        boot: u64::from_le_bytes(random()),
-        disks: name_of_disks(setting.data.is_some()),
-    };
+    let me =
+        Peer { machine, boot: u64::from_le_bytes(random()), disks: name_of_disks(setting.data.is_some()) };
     let folder = setting.data.as_ref().map(|data| Folder::open(&data.path, machine, Label::of(&setting)));
     let folder = folder.transpose()?.inspect(|_| files::note_sound_disks());
     let warden = Arc::new(Warden::new(setting, me, network, streams, report, folder));
-    warden.with(|state| warden.setting.added.iter().for_each(|it| state.logic.agreement.note_coming(it.0)));
     let listen = || {
-        let (listener, mut sender) = (warden.clone(), None);
-        warden.network.listen(machine, move |message| hear(&listener, &mut sender, message))
+        let listener = warden.clone();
+        warden.network.listen(machine, move |messages| hear(&listener, messages))
     };
     while let Err(error) = listen() {
         if error.kind() != io::ErrorKind::AddrInUse || warden.now() > PORT_PATIENCE {
@@ -199,7 +152,7 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     }
     if streams == Streams::Heads {
         input::note_source(&warden);
-        obey_heads(&warden)?;
+        obey_head(&warden);
     }
     if let Some(mut signals) = terminations {
         let warden = warden.clone();
@@ -215,7 +168,8 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
             }
         });
     }
-    reactor().spawn(beat(warden.clone()));
+    let beater = warden.clone();
+    thread::spawn(move || beat(&beater));
     Ok(warden)
 }
 
@@ -235,11 +189,10 @@ fn adjourn(warden: &Arc<Warden>) {
         return;
     }
     let warden = warden.clone();
-    let is_command = warden.streams == Streams::Own && !warden.setting.is_remote;
     thread::spawn(move || {
         loop {
             let termination = warden.with(|state| match state.is_machine_signalled {
-                _ if state.asked_to_stop.is_some() || is_command => Termination::Command,
+                _ if state.asked_to_stop.is_some() || !warden.setting.is_remote => Termination::Command,
                 true => Termination::Machine,
                 false => Termination::Workers,
             });
@@ -249,60 +202,39 @@ fn adjourn(warden: &Arc<Warden>) {
     });
 }
 
-/// Tells the head that this warden listens, and takes its messages from now on. When it hangs up, all ends, unless
-/// the job is to outlive it.
-fn obey_heads(warden: &Arc<Warden>) -> io::Result<()> {
-    let entrance = warden.setting.outlives_head.then(|| Entrance::open(&warden.setting)).transpose()?;
+/// Tells the head that this warden listens, and takes its messages from now on. When it hangs up, all ends.
+fn obey_head(warden: &Arc<Warden>) {
     tell(&Up::Output(0, ByteBuf::new()));
     let warden = warden.clone();
     thread::spawn(move || {
-        let tie = if entrance.is_some() { Tether::hanging_up } else { Tether::new };
-        let tether = tie(ssh::patience(warden.network.timeout), || tell(&Up::Beat));
-        obey_head(&warden, move || tether.note_heard());
-        while entrance.as_ref().is_some_and(|it| it.await_head(&warden).is_ok()) {
-            obey_head(&warden, || {});
+        let tether = Tether::new(ssh::patience(warden.network.timeout), || tell(&Up::Beat));
+        for down in control::messages(io::stdin()) {
+            tether.note_heard();
+            warden.with(|state| match down {
+                Down::Input(offset, bytes, rest) => state.logic.input.add(offset, &bytes, rest),
+                Down::Adjourn => {
+                    state.asked_to_stop.get_or_insert(lockclock_sys::warden::since_boot());
+                    adjourn(&warden)
+                }
+                Down::OutputCut => state.logic.is_output_cut = true,
+                Down::Beat => {}
+                Down::Rewritten(number) => {
+                    state.run.nodes.is_rewritten = state.logic.number() == Some(number)
+                }
+                Down::OutputStalled(shown) => {
+                    let warden = warden.clone();
+                    thread::spawn(move || warden.term().inspect(|term| term.cut_output(shown)));
+                }
+                Down::Signal(signal) => super::user_signals::add(signal),
+                Down::Query => describe(state),
+                Down::Shun(machine) => state.logic.agreement.note_gone(machine),
+                Down::End(ending) => state.logic.agreement.end(ending),
+                Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
+            });
         }
-        end_with_head(&warden)
+        end_descendants(&[]);
+        std::process::exit(1);
     });
-    Ok(())
-}
-
-/// The head hangs up as soon as it has heard of the program's last children, which may be before this process has gone.
-fn end_with_head(warden: &Warden) {
-    if !warden.with(|state| state.spares_leftovers) {
-        tether::end()
-    }
-}
-
-/// Takes one head's messages, until it hangs up.
-fn obey_head(warden: &Arc<Warden>, note_heard: impl Fn()) {
-    for down in control::messages(io::stdin()) {
-        note_heard();
-        warden.with(|state| match down {
-            Down::Input(offset, bytes, rest) => state.logic.input.add(offset, &bytes, rest),
-            Down::Adjourn => {
-                state.asked_to_stop.get_or_insert(lockclock_sys::warden::since_boot());
-                adjourn(warden)
-            }
-            Down::Overflow(piece) => state.run.workers.feed.overflow = Some(piece),
-            Down::OutputCut => state.logic.is_output_cut = true,
-            Down::Beat => {}
-            Down::Quit if state.spares_leftovers => {}
-            Down::Quit => tether::end(),
-            Down::Rewritten(number) => state.run.nodes.is_rewritten = state.logic.number() == Some(number),
-            Down::OutputStalled(shown) => {
-                let warden = warden.clone();
-                thread::spawn(move || warden.term().inspect(|term| term.cut_output(shown)));
-            }
-            Down::Signal(signal) => super::user_signals::add(signal),
-            Down::Coming(machine, host) => warden.note_coming(state, machine, host),
-            Down::Request(request) => regrouping::obey(warden.clone(), request),
-            Down::Query => describe(state),
-            Down::Shun(machine) => state.logic.agreement.note_gone(machine),
-            Down::End(ending) => state.logic.agreement.end(ending),
-            Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
-        });
-    }
 }
 
 /// Sends the head a picture of the job, as `status` would get it here.
@@ -319,85 +251,92 @@ fn describe(state: &State) {
     });
 }
 
-/// Takes the next message of a connection. Its `sender` is known once that has beaten as a member of the current incarnation.
-fn hear(warden: &Arc<Warden>, sender: &mut Option<(Peer, Term)>, message: Message) -> ControlFlow<()> {
-    match (message, &sender) {
-        (Message::Beat(beat), _) => {
-            let (from, number) = (beat.from, Beat::incarnation(&beat));
-            warden.handle_beat(*beat);
-            let is_its = |term: &Term| {
-                Some(term.incarnation.number) == number && term.incarnation.place_of(from).is_some()
-            };
-            *sender = warden.term().filter(is_its).map(|term| (from, term));
+/// Takes what comes over one connection.
+fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
+    let mut sender: Option<(Peer, Term)> = None;
+    for message in messages {
+        match (message, &sender) {
+            (Message::Beat(beat), _) => {
+                let (from, number) = (beat.from, Beat::incarnation(&beat));
+                warden.with(|state| state.logic.agreement.handle_beat(*beat, warden.now()));
+                let is_its = |term: &Term| {
+                    Some(term.incarnation.number) == number && term.incarnation.place_of(from).is_some()
+                };
+                sender = warden.term().filter(is_its).map(|term| (from, term));
+            }
+            (Message::Note(note), Some((from, term))) => {
+                _ = term.with(|state| term.take(state, *from, *note))
+            }
+            (Message::Note(_), None) => return,
         }
-        (Message::Note(note), Some((from, term))) => _ = term.with(|state| term.take(state, *from, *note)),
-        (Message::Added(hosts), _) => warden.with(|state| {
-            hosts.into_iter().for_each(|(machine, host)| warden.note_coming(state, machine, host))
-        }),
-        (Message::Note(_), None) => return ControlFlow::Break(()),
     }
-    ControlFlow::Continue(())
 }
 
 /// A warden whose disk hangs would keep every checkpoint waiting. It falls silent, so that the job goes on without it.
-async fn wait_while_disk_hangs(warden: &Warden) {
+fn wait_while_disk_hangs(warden: &Warden) {
     let patience = MIN_DISK_PATIENCE.max(warden.network.timeout.saturating_mul(DISK_TIMEOUTS));
     let hangs = || warden.folder.as_ref().is_some_and(|folder| folder.writes.stall() > patience);
-    if !hangs() {
-        return;
+    if hangs() {
+        let host = &warden.setting.cluster.hosts[usize::from(warden.me.machine)].name;
+        say(format_args!("the disk of --data on {host} does not answer, so that machine leaves the job"));
     }
-    let host = warden.host(warden.me.machine);
-    remark(format!("the disk of --data on {host} does not answer, so that machine leaves the job"));
-    warden.with(|state| state.is_silent = true);
     while hangs() {
-        tokio::time::sleep(RETRY_GAP).await;
+        thread::sleep(RETRY_GAP);
     }
-    warden.with(|state| state.is_silent = false);
-}
-
-/// Tells the user something. Beats must not wait for the reader of standard error.
-fn remark(words: String) {
-    thread::spawn(move || say(words));
 }
 
 /// Beats for ever, and gives up when too few machines answer.
-async fn beat(warden: Arc<Warden>) {
+fn beat(warden: &Warden) {
+    let (network, timeout) = (&warden.network, warden.network.timeout);
+    let others = (0..warden.setting.job.machines).filter(|&machine| machine != warden.me.machine);
+    let links: Vec<_> = others.map(|machine| (machine, network.beats_to(machine))).collect();
     let (mut waited, mut patience, mut has_remarked) = (Stopwatch::start(), FORMING_PATIENCE, false);
-    let names =
-        |machines: Vec<u16>| Vec::from_iter(machines.into_iter().map(|it| warden.host(it))).join(", ");
+    let names = |machines: Vec<u16>| {
+        let hosts = &warden.setting.cluster.hosts;
+        Vec::from_iter(machines.into_iter().map(|it| &*hosts[usize::from(it)].name)).join(", ")
+    };
     // The incarnation after which it has last told of a wait for other machines.
     let mut told = None;
     loop {
-        wait_while_disk_hangs(&warden).await;
-        warden.with(|state| {
+        wait_while_disk_hangs(warden);
+        let (news, is_formed) = warden.with(|state| {
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
-            agreement.handle_tick(now);
-            // One that is no hub misses only hubs.
-            let missing = || Some(names(agreement.missing(now))).filter(|names| !names.is_empty());
+            agreement.advance(now);
+            links.iter().for_each(|(machine, link)| drop(link.send(agreement.beat_for(*machine, now))));
+            let missing = || names(agreement.missing(now));
             let (awaited, number) = (agreement.awaited(now), agreement.current().map(|it| it.number));
             if !awaited.is_empty() && std::mem::replace(&mut told, number) != number {
-                remark(format!(
+                say(format_args!(
                     "waiting up to {} s for {}, since no other machine has a part of the checkpoint",
                     STRANDED_PATIENCE.as_secs(),
                     names(awaited)
                 ));
             }
-            if agreement.hears_majority() {
+            if agreement.hears_majority(now) {
                 (waited, patience) = (Stopwatch::start(), STRANDED_PATIENCE);
             } else if waited.elapsed() > patience {
-                let missing = missing().unwrap_or("the first machine names them".into());
-                let reason = format!("giving up, since too many machines do not answer: {missing}");
+                let reason = format!("giving up, since too many machines do not answer: {}", missing());
                 agreement.give_up(Ending { status: Ending::FAILED, reason: Some(reason) });
             } else if agreement.current().is_none()
                 && now > FORMING_REMARK
                 && !std::mem::replace(&mut has_remarked, true)
-                && let Some(missing) = missing()
             {
-                remark(format!(
-                    "still waiting for {missing}: check that the same command and key are used there"
+                say(format_args!(
+                    "still waiting for {}: check that the same command and key are used there",
+                    missing()
                 ));
             }
+            (agreement.news(), agreement.current().is_some())
         });
-        tokio::time::sleep(beat_gap(warden.network.timeout)).await;
+        let gap = if is_formed { beat_gap(timeout) } else { LAST_BEAT_TIME };
+        // Among many machines, a beat to all for each of Raft's messages would keep the leader from being heard in time.
+        warden.wait(gap, |state| {
+            let agreement = &mut state.logic.agreement;
+            let receivers = BTreeSet::from_iter(agreement.receivers());
+            for (machine, link) in links.iter().filter(|(machine, _)| receivers.contains(machine)) {
+                drop(link.send(agreement.beat_for(*machine, warden.now())));
+            }
+            (agreement.news() != news).then_some(())
+        });
     }
 }

@@ -2,12 +2,12 @@
 
 use super::files::{Recorder, looks, own, resolve};
 use super::inquiries;
-use super::logging::{log_deferred, record, record_or_defer};
+use super::logging::record;
+use super::network::ACCEPT_GAP;
 use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
 use super::state::{Term, complete};
 use super::vdso;
-use crate::reactor::{Task, reactor, take_connections};
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Draw, Driver, Over, Place, Record, Was};
@@ -35,28 +35,39 @@ const LOCKS_POLL: Duration = Duration::from_millis(100);
 /// Where one incarnation's workers find their warden. Dropping this closes it.
 pub struct Door {
     pub name: String,
-    _listening: Task,
+    listener: UnixListener,
 }
 
 impl Door {
     pub fn open(term: &Term) -> io::Result<Self> {
         let name = format!("lockclock-warden/{:016x}", u64::from_le_bytes(random()));
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
-        let term = term.clone();
-        reactor().spawn(super::user_signals::pass_on(term.clone()));
-        // A machine without workers needs none of these.
-        let mut chores = vec![hash_inputs, log_deferred, watch_locks];
-        let _listening = Task::spawn(take_connections(listener, move |socket| {
-            if is_own_users(&socket) {
-                for chore in chores.drain(..) {
-                    let term = term.clone();
-                    thread::spawn(move || chore(&term));
+        let (term, accepting) = (term.clone(), listener.try_clone()?);
+        for chore in [hash_inputs, watch_locks, super::user_signals::pass_on] {
+            let term = term.clone();
+            thread::spawn(move || chore(&term));
+        }
+        thread::spawn(move || {
+            for socket in accepting.incoming() {
+                match socket {
+                    Ok(socket) if is_own_users(&socket) => {
+                        let term = term.clone();
+                        thread::spawn(move || serve(&term, &Arc::new(socket)));
+                    }
+                    Ok(_) => {}
+                    // The door has been shut.
+                    Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
+                    Err(_) => thread::sleep(ACCEPT_GAP),
                 }
-                let term = term.clone();
-                thread::spawn(move || serve(&term, &Arc::new(socket)));
             }
-        }));
-        Ok(Self { name, _listening })
+        });
+        Ok(Self { name, listener })
+    }
+}
+
+impl Drop for Door {
+    fn drop(&mut self) {
+        let _ = rustix::net::shutdown(&self.listener, rustix::net::Shutdown::Both);
     }
 }
 
@@ -75,14 +86,14 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
     let hides = term.with(|state| state.logic.heritage.iter().any(|it| it.undo.any_spared().is_some()))?;
     let settle = |is_settled: bool| match is_settled || has_more_to_say(socket) {
         true => Ok(()),
-        false => record_or_defer(term, Recorder::settle).map(drop),
+        false => record(term, Recorder::settle).map(drop),
     };
     let recorder = term.with(|state| state.run.workers.recorder.clone())?;
     // Most looks need nothing of the warden's other threads, and do not wake them.
     let settle_looks = || {
         let is_due = recorder.lock().expect("a panic aborts").is_due();
         if is_due {
-            record_or_defer(term, Recorder::take_records)?;
+            record(term, Recorder::take_records)?;
         }
         let is_settled = recorder.lock().expect("a panic aborts").is_settled();
         settle(is_settled)
@@ -113,14 +124,16 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 {
                     note_reaping(term, pid)?;
                 }
-                let is_spawn = matches!(change, Change::Spawn);
-                let (is_settled, is_last) = prepare(term, id, pid, change)?;
-                if is_spawn {
-                    inquiries::before_child(term)?;
+                let write = if let Change::Bytes(file, bytes) = &change {
+                    Some((*file, bytes.clone()))
+                } else {
+                    None
+                };
+                let is_settled = record(term, |recorder| recorder.prepare(id, pid, change))?;
+                if let Some((file, bytes)) = write {
+                    record(term, |recorder| recorder.prepare_write(pid, file, bytes))?;
                 }
-                let lease = await_lease(term)?;
-                let answer = if is_last { ToWorker::Unwatched(lease) } else { ToWorker::Lease(lease) };
-                warden::send(socket, &encode(&answer)).map_err(|_| Over)?;
+                grant()?;
                 settle(is_settled)?;
             }
             FromWorker::Attempt { number, change, can_mark } => {
@@ -135,9 +148,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 let answer = if is_marked { ToWorker::Mark(lease) } else { ToWorker::Lease(lease) };
                 warden::send(socket, &encode(&answer)).map_err(|_| Over)?
             }
-            FromWorker::Kept(number) => {
-                settle(record_or_defer(term, |it| it.keep(Attempt { connection, number }))?)?
-            }
+            FromWorker::Kept(number) => settle(record(term, |it| it.keep(Attempt { connection, number }))?)?,
             FromWorker::Refused(number) => {
                 let attempt = Attempt { connection, number };
                 let (is_settled, lease) = while_unmade(term, attempt, |recorder| recorder.withdraw(attempt))?;
@@ -180,7 +191,6 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 grant()?
             }
             FromWorker::AskDescent(sender) => {
-                term.with(|state| state.run.workers.has_had_sigterm = term.warden.folder.is_none())?;
                 let lineage = term.with(|state| state.run.workers.lineage.clone())?;
                 let descends =
                     if bears_mark(sender, founder) { Some(true) } else { lineage.descends(sender) };
@@ -196,23 +206,11 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 settle_looks()?
             }
             FromWorker::Flush => record(term, Recorder::flush_readings).and_then(|_| grant())?,
-            FromWorker::KnowsId(id) => {
-                record_id(term, Record::KnowsId(id), |known| known != id).and_then(|()| go())?
-            }
-            FromWorker::OffersId(id) => {
-                record_id(term, Record::NewId(id), |known| known == id).and_then(|()| go())?
-            }
+            FromWorker::KnowsId => unless_id_is_known(term, Record::KnowsId).and_then(|()| go())?,
+            FromWorker::OffersId(id) => unless_id_is_known(term, Record::NewId(id)).and_then(|()| go())?,
             FromWorker::AskId => {
                 let id = term.with(|state| state.logic.heritage.as_ref()?.undo.new_id())?;
                 warden::send(socket, &encode(&ToWorker::Id(id))).map_err(|_| Over)?
-            }
-            FromWorker::AskOutputFile => {
-                let file = inquiries::output_file(term)?;
-                warden::send(socket, &encode(&ToWorker::OutputFile(file))).map_err(|_| Over)?
-            }
-            FromWorker::Reveal => inquiries::reveal_output(term).and_then(|()| grant())?,
-            FromWorker::KillsItself => {
-                term.with(|state| state.run.workers.has_killed_itself = true).and_then(|()| grant())?
             }
             FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
@@ -306,27 +304,6 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
     send(&vdso)
 }
 
-/// Logs a change. Tells whether the recorder is settled, and whether later writes to that file need no records.
-fn prepare(term: &Term, id: WorkerId, pid: u32, change: Change) -> Result<(bool, bool), Over> {
-    let write = if let Change::Bytes(file, bytes) = &change { Some((*file, bytes.clone())) } else { None };
-    // Once a directory is closed, what lies in it could be neither read nor taken away.
-    let may_close = matches!(&change, Change::Mode(name) if resolve(pid, name).is_some_and(|it| it.is_dir()));
-    let mut is_last = false;
-    let finds = |recorder: &mut Recorder| {
-        let records = recorder.prepare(id, pid, change);
-        is_last = recorder.is_done_with_emptied();
-        records
-    };
-    let is_settled = if may_close { record(term, finds)? } else { record_or_defer(term, finds)? };
-    if let Some((file, bytes)) = write {
-        record_or_defer(term, |recorder| {
-            is_last = recorder.is_done_with(pid, file);
-            recorder.prepare_write(pid, file, bytes)
-        })?;
-    }
-    Ok((is_settled, is_last))
-}
-
 /// Logs the records of an attempt that has changed nothing so far, and gives its worker's lease too. If the incarnation ends
 /// first, the next is told of that attempt.
 fn while_unmade(
@@ -334,9 +311,9 @@ fn while_unmade(
     attempt: Attempt,
     finds: impl FnOnce(&mut Recorder) -> Vec<Record>,
 ) -> Result<(bool, Duration), Over> {
-    term.warden.wait(Duration::ZERO, |state| Some(state.logic.unmade.insert(attempt)));
-    let (is_settled, lease) = (record_or_defer(term, finds)?, await_lease(term)?);
-    term.look(|state| state.logic.unmade.remove(&attempt))?;
+    term.warden.with(|state| state.logic.unmade.insert(attempt));
+    let (is_settled, lease) = (record(term, finds)?, await_lease(term)?);
+    term.with(|state| state.logic.unmade.remove(&attempt))?;
     Ok((is_settled, lease))
 }
 
@@ -351,10 +328,10 @@ fn note_reaping(term: &Term, pid: u32) -> Result<(), Over> {
     record(term, |_| [gone, vec![Record::Reaped(parent, end)]].concat()).map(drop)
 }
 
-/// Logs a record, if the program knows no process id, or one for which it `is_due`.
-fn record_id(term: &Term, new: Record, is_due: impl FnOnce(i32) -> bool) -> Result<(), Over> {
-    let known = term.with(|state| state.logic.heritage.as_ref()?.undo.known_id())?;
-    record(term, |_| Vec::from_iter(known.is_none_or(is_due).then_some(new))).map(drop)
+/// Logs a record, unless the log says that the program knows its process id.
+fn unless_id_is_known(term: &Term, new: Record) -> Result<(), Over> {
+    let is_known = term.with(|state| state.logic.heritage.iter().any(|it| it.undo.knows_id()))?;
+    record(term, |_| if is_known { Vec::new() } else { vec![new] }).map(drop)
 }
 
 /// Hashes the large files that the job reads, until the incarnation is over.

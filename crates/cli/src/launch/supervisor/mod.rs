@@ -295,9 +295,7 @@ impl<'a> Supervisor<'a> {
         let excused = matches!(self.setting.cluster.role, Role::Task(_))
             && diagnosis::others_go_on(self.setting, self.summarizer.addresses());
         let reason = match self.setting.cluster.role {
-            Role::Member(_) => {
-                "this machine has left the job; run the same command again to rejoin it, with --rejoin"
-            }
+            Role::Member(_) => "this machine has left the job; run the same command again to rejoin it",
             Role::Task(_) => "this machine has left the job",
             Role::Emulating | Role::Head => "every node is gone, and the job's memory is lost with them",
         };
@@ -360,9 +358,6 @@ impl<'a> Supervisor<'a> {
                     let is_vacant = |slot: &Slot| snapshot.status.nodes.iter().all(|node| node.slot != *slot);
                     let has_rejoined =
                         snapshot.status.id.is_some_and(|id| self.setting.job.generation_of(id) > 0);
-                    if has_rejoined {
-                        crate::launch::rejoining::note_return(self.setting);
-                    }
                     self.lost.extend(
                         (0..self.setting.job.slots()).map(Slot).filter(|it| has_rejoined && is_vacant(it)),
                     );

@@ -8,12 +8,9 @@
 mod adjourning;
 mod mailbox;
 mod rejoin;
-mod shortcuts;
 
 pub use rejoin::take_line;
-pub use shortcuts::GENERATION;
 
-use super::allowance::Allowance;
 use super::fatal::warn;
 use super::marks::Marks;
 use super::memory::SharedMemory;
@@ -27,7 +24,7 @@ use lockclock_protocol::restart;
 use lockclock_protocol::worker::{Arrival, Stance, Worker};
 use lockclock_sys::channel::{Garbled, Hints, Interrupt, Line, Wanted};
 use lockclock_sys::futex::{Deadline, Event, Ticket};
-use lockclock_sys::spin::{Manner, OwnCore, Spinner};
+use lockclock_sys::spin::{Manner, Spinner};
 use lockclock_sys::warden::BarrierName;
 use mailbox::Mailbox;
 use std::collections::{BTreeMap, VecDeque};
@@ -39,10 +36,6 @@ const SPIN: Duration = Duration::from_micros(200);
 const TURNS: Duration = Duration::from_millis(1);
 /// The same at a barrier, where it also waits for the slowest of its team, which would then have to wake it.
 const BARRIER_SPIN: Duration = Duration::from_millis(1);
-/// The same for one that has a core, which its node needs meanwhile: a few round trips between real machines.
-const LENDING: Duration = Duration::from_millis(4);
-/// The same at a barrier. It is about as long as libgomp spins there.
-const BARRIER_LENDING: Duration = Duration::from_millis(20);
 /// How long a worker waits on a seat before it takes its team to the registry, where the barrier may have other users.
 const SEAT_PATIENCE: Duration = Duration::from_millis(200);
 /// The least that a wait lasts before it is given up for a signal's handler.
@@ -72,16 +65,11 @@ pub(super) struct Driver {
     passes: BTreeMap<BarrierName, u32>,
     has_complained: bool,
     is_between_others: bool,
-    /// For the sake of [`shortcuts`].
-    guards_copies: bool,
     /// When the last lock was asked for with handlers held back.
     asked_for_lock: Option<Instant>,
     spinner: Spinner,
-    core: OwnCore,
     /// With `--trace` or `--profile`.
     marks: Option<Marks>,
-    /// For `--check`.
-    pub allowance: Allowance,
 }
 
 struct Current {
@@ -93,7 +81,6 @@ struct Current {
     /// A stand-in has given up pages during it, which other threads may need again.
     has_lost_pages: bool,
     is_passing: bool,
-    /// A join, or one of the calls with which that begins.
     is_join: bool,
     barrier: Option<BarrierName>,
     /// The earliest moment at which it may be given up for a signal's handler, if it may be at all.
@@ -126,14 +113,9 @@ pub(super) enum Progress {
 
 impl Driver {
     pub fn new(welcome: &Welcome, mut line: Line, memory: SharedMemory) -> Self {
-        let mut worker = Worker::new(welcome.worker, &welcome.job);
-        // A rank may exit within a section, which is then discarded. Its node could not tell that from a half-made lazy unlock.
-        if welcome.job.mode != lockclock_protocol::job::Mode::Threads {
-            worker.forgo_lazy_sections();
-        }
+        let worker = Worker::new(welcome.worker, &welcome.job);
         let marks = (line.wanted_marks() != Wanted::Nothing).then(|| Marks::new(welcome, &mut line));
         hints::set_profiled(line.wanted_marks() == Wanted::Sites);
-        hints::set_checked(welcome.job.is_checked);
         Self {
             worker,
             memory,
@@ -147,12 +129,9 @@ impl Driver {
             passes: BTreeMap::new(),
             has_complained: false,
             is_between_others: false,
-            guards_copies: false,
             asked_for_lock: None,
             spinner: Spinner::default(),
-            core: OwnCore::default(),
             marks,
-            allowance: Allowance::default(),
         }
     }
 
@@ -161,18 +140,12 @@ impl Driver {
     }
 
     pub fn memory(&mut self) -> &mut SharedMemory {
-        self.end_shortcuts();
         &mut self.memory
     }
 
     /// The page logic with its memory, unless a call is in progress.
     pub fn between_calls(&mut self) -> Option<(&mut Worker, &mut SharedMemory)> {
-        self.end_shortcuts();
         self.current.is_none().then_some((&mut self.worker, &mut self.memory))
-    }
-
-    pub fn reveal(&mut self, pages: std::ops::Range<lockclock_memory::Page>) {
-        self.worker.reveal(pages);
     }
 
     /// Tells whether some worker may have left a lock behind.
@@ -182,7 +155,6 @@ impl Driver {
     }
 
     pub fn expect_order(&mut self) {
-        self.end_shortcuts();
         self.worker.expect_order();
     }
 
@@ -231,10 +203,6 @@ impl Driver {
 
     pub fn privately_stored(&self) -> PageMap {
         self.worker.privately_stored(&self.memory)
-    }
-
-    pub fn workers_page(&self) -> &'static lockclock_sys::image::WorkersPage {
-        self.memory.image.workers_page
     }
 
     pub fn show_parting(&self) {
@@ -428,38 +396,21 @@ impl Driver {
 
     /// Waits without sleeping, if there is a core to spare or the answer is about to come.
     fn spin(&mut self, is_over: impl Fn(&Self) -> bool) -> bool {
-        let (mut spinner, mut core) = (std::mem::take(&mut self.spinner), std::mem::take(&mut self.core));
+        let mut spinner = std::mem::take(&mut self.spinner);
         let is_over = || is_over(self);
         let came = match self.line.manner() {
-            Manner::Lend if self.worker.arrival().is_some() => core.spin(BARRIER_LENDING, || false, is_over),
-            Manner::Lend if self.is_at_barrier() => self.line.lend_core(&mut core, BARRIER_LENDING, true),
-            Manner::Lend => self.lends_core() && self.line.lend_core(&mut core, LENDING, false),
-            Manner::Spin if self.is_at_barrier() => spinner.spin_apart(BARRIER_SPIN, is_over),
+            Manner::Spin if self.current.as_ref().is_some_and(|call| call.is_barrier) => {
+                spinner.spin_apart(BARRIER_SPIN, is_over)
+            }
             Manner::Spin => spinner.spin(SPIN, is_over),
             Manner::Yield => spinner.take_turns(TURNS, is_over),
             Manner::Sleep => self.worker.is_next() && spinner.take_turns(TURNS, is_over),
         };
-        (self.spinner, self.core) = (spinner, core);
+        self.spinner = spinner;
         came
     }
 
-    fn return_to_core(&mut self) {
-        self.line.own_core().inspect(|&core| self.core.return_to(core));
-    }
-
-    fn is_at_barrier(&self) -> bool {
-        self.current.as_ref().is_some_and(|call| call.is_barrier)
-    }
-
-    /// A `main` that waits in a join shares its core with one of its threads.
-    fn lends_core(&self) -> bool {
-        self.line.manner() == Manner::Lend
-            && !self.core.is_contested()
-            && !(self.is_joining() && self.is_blocked())
-    }
-
     fn begin(&mut self, turn: &mut Turn) {
-        self.end_shortcuts();
         self.begun += 1;
         let Turn::Waiting(call, deadline) = std::mem::replace(turn, Turn::Begun(self.begun)) else {
             unreachable!("a call begins once");
@@ -469,7 +420,7 @@ impl Driver {
         }
         self.line.show(Hints { has_deadline: deadline.is_some(), site: hints::take_site() });
         // An interrupt may come at any moment.
-        if !matches!(call, Call::Alive(_) | Call::RefreshUnasked) {
+        if !matches!(call, Call::Alive(_)) {
             self.line.forget_parting();
         }
         self.current = Some(Current {
@@ -478,13 +429,8 @@ impl Driver {
             deadline,
             is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),
             has_lost_pages: false,
-            is_passing: matches!(call, Call::Touch { .. } | Call::Alive(_) | Call::RefreshUnasked),
-            is_join: matches!(
-                call,
-                Call::Ask(Question::Join(_) | Question::Child(..))
-                    | Call::Publish
-                    | Call::PublishAroundSections
-            ),
+            is_passing: matches!(call, Call::Touch { .. } | Call::Alive(_)),
+            is_join: matches!(call, Call::Ask(Question::Join(_))),
             barrier: if self.memory.is_tallied() { restart::barrier_of(&call) } else { None },
             yields_from: self.least_wait(&call).map(Deadline::after),
             complaint: None,
@@ -571,9 +517,8 @@ impl Driver {
     fn collect(&mut self) -> Result<(), Garbled> {
         while let Some(request) = self.worker.poll_request(&mut self.memory) {
             self.line.send(&request);
-            if request.is_answered() && self.lends_core() {
-                self.return_to_core();
-                self.line.flush_lending(matches!(request, Request::Arrive { .. }))?;
+            if request.is_posted() {
+                self.line.flush_quietly()?;
             } else {
                 self.line.flush()?;
             }
@@ -582,10 +527,6 @@ impl Driver {
             self.set_aside(rest);
         } else if let Some(outcome) = self.worker.poll_outcome() {
             let call = self.current.take().expect("only a call has an outcome");
-            self.line.end_loan();
-            if call.is_barrier {
-                self.return_to_core();
-            }
             if let Some(marks) = &mut self.marks {
                 marks.end(&outcome, &mut self.line);
             }
@@ -598,7 +539,6 @@ impl Driver {
                 }
             }
             self.memory.unseal_all();
-            self.line.count_protection_changes(std::mem::take(&mut self.memory.protection_changes));
             self.finished.push((call.number, outcome));
         }
         Ok(())

@@ -62,7 +62,6 @@ impl Driver {
 
     /// Gets all that a copy of the process needs into its private memory, and gives the ranges that are not.
     pub fn prepare(&mut self) -> (Resumption, Vec<Range<usize>>) {
-        self.end_shortcuts();
         let blocked = match (self.worker.stance(), &self.current) {
             (Stance::Blocked { call, is_timed }, Some(current)) => {
                 Some((current.number, call, if is_timed { current.deadline } else { None }))
@@ -92,7 +91,7 @@ impl Driver {
 
     /// Begins the blocked call again.
     pub fn resume(&mut self, resumption: Resumption) {
-        self.worker.resume(&resumption.logic, &mut self.memory);
+        self.worker.resume(&resumption.logic);
         if let Some((number, call, deadline)) = resumption.blocked {
             self.begun = number - 1;
             self.begin(&mut Turn::Waiting(call, deadline));

@@ -199,10 +199,6 @@ impl Object {
         self.entry(DT_SONAME).map_or(self.file_name(), |offset| self.text(offset).to_bytes())
     }
 
-    pub fn is_mkl(&self) -> bool {
-        self.link_name().starts_with(b"libmkl_")
-    }
-
     /// The [`Self::link_name`]s of the libraries that it needs.
     pub fn needed(&self) -> impl Iterator<Item = &[u8]> {
         let entries = self.entries().iter().filter(|[tag, _]| *tag == DT_NEEDED.into());

@@ -90,30 +90,6 @@ pub enum Effect {
     Unknown,
 }
 
-/// How a call may be in touch with a running child.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Contact {
-    /// No other program sees it, and it learns nothing from one.
-    Inward,
-    /// It may find out what another has done, or wait for that.
-    Hears,
-    /// It may also change something that another looks at. So may every call that the table does not except.
-    Tells,
-}
-
-static CONTACTS: [Contact; NUMBERS] = {
-    let (mut contacts, mut index) = ([Contact::Tells; NUMBERS], 0);
-    while index < table::CONTACTS.len() {
-        let (number, contact) = table::CONTACTS[index];
-        (contacts[number as usize], index) = (contact, index + 1);
-    }
-    contacts
-};
-
-pub fn contact(number: i64) -> Contact {
-    CONTACTS.get(number as usize).copied().unwrap_or(Contact::Tells)
-}
-
 /// For a call that is newer than the table, or obsolete. Ranks' calls are not refused, so its effect still counts.
 const UNLISTED: Row = Row { calls: &[], support: Support::Absent, effect: Effect::Unknown };
 

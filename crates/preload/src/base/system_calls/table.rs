@@ -1,6 +1,5 @@
 //! A row for each system call of Linux on x86-64.
 
-use super::Contact::{self, *};
 use super::Effect::*;
 use super::Row;
 use super::Service::*;
@@ -140,26 +139,4 @@ pub const ROWS: &[Row] = rows! {
         __NR_reboot __NR_kexec_load __NR_kexec_file_load __NR_init_module __NR_finit_module __NR_delete_module
         __NR_sethostname __NR_setdomainname __NR_settimeofday __NR_clock_settime __NR_iopl __NR_ioperm __NR_modify_ldt
         __NR_acct __NR_vhangup __NR_syslog __NR_bpf __NR_fanotify_init __NR_fanotify_mark __NR_open_by_handle_at;
-};
-
-macro_rules! contacts {
-    ($($contact:expr => $($call:ident)+;)*) => { &[$($((linux_raw_sys::general::$call, $contact)),+),*] };
-}
-
-/// The calls that tell no other program anything. Those that start a child or end the program see to mappings by themselves.
-pub const CONTACTS: &[(u32, Contact)] = contacts! {
-    Inward => __NR_brk __NR_mmap __NR_munmap __NR_mremap __NR_mprotect __NR_pkey_mprotect __NR_madvise __NR_msync __NR_mincore
-        __NR_mlock __NR_mlock2 __NR_munlock __NR_mlockall __NR_munlockall __NR_membarrier __NR_mbind __NR_set_mempolicy
-        __NR_get_mempolicy __NR_futex __NR_restart_syscall __NR_time __NR_gettimeofday __NR_clock_gettime __NR_clock_getres
-        __NR_times __NR_getrusage __NR_alarm __NR_getitimer __NR_setitimer __NR_timer_create __NR_timer_settime
-        __NR_timer_gettime __NR_timer_getoverrun __NR_timer_delete __NR_rt_sigaction __NR_rt_sigprocmask __NR_rt_sigreturn
-        __NR_sigaltstack __NR_clone __NR_clone3 __NR_fork __NR_vfork __NR_exit __NR_exit_group __NR_set_tid_address
-        __NR_set_robust_list __NR_rseq __NR_arch_prctl __NR_prctl __NR_getpid __NR_getppid __NR_gettid __NR_getuid __NR_geteuid
-        __NR_getgid __NR_getegid __NR_getrlimit __NR_prlimit64 __NR_sched_getaffinity __NR_sched_setaffinity __NR_getcpu
-        __NR_uname __NR_sysinfo __NR_getrandom __NR_getcwd __NR_umask __NR_pipe __NR_pipe2 __NR_dup __NR_fadvise64;
-    Hears => __NR_read __NR_readv __NR_pread64 __NR_preadv __NR_preadv2 __NR_recvfrom __NR_recvmsg __NR_recvmmsg __NR_lseek
-        __NR_stat __NR_fstat __NR_lstat __NR_newfstatat __NR_statx __NR_statfs __NR_fstatfs __NR_access __NR_faccessat
-        __NR_faccessat2 __NR_readlink __NR_readlinkat __NR_getdents __NR_getdents64 __NR_chdir __NR_fchdir __NR_nanosleep
-        __NR_clock_nanosleep __NR_sched_yield __NR_poll __NR_ppoll __NR_select __NR_pselect6 __NR_epoll_wait __NR_epoll_pwait
-        __NR_epoll_pwait2 __NR_pause __NR_rt_sigsuspend __NR_rt_sigtimedwait __NR_rt_sigpending __NR_wait4 __NR_waitid;
 };

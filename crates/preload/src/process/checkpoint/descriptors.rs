@@ -1,8 +1,7 @@
 //! A worker's open files, as a copy of it opens them again. Their contents have been put back by then.
 
 use super::file_locks::Locks;
-use super::own_pipes::{PipeEnd, SpareEnds};
-use super::proofs::{KnownCopies, Proof};
+use super::proofs::Proof;
 use super::removed::Removed;
 use super::spooled::Spooled;
 use crate::base::context::{MAIN, is_rank};
@@ -47,7 +46,6 @@ enum Source {
         twin: Option<RawFd>,
     },
     Removed(Removed),
-    Pipe(PipeEnd),
     /// The first of `main`'s descriptors of the job's output, if that is a spool.
     Spool(Spooled),
 }
@@ -126,11 +124,6 @@ impl Descriptors {
                         .or_else(|| keep().map(Source::Removed))
                         .ok_or(format!("has {name} open"))?
                 }
-                _ if name.starts_with("pipe:")
-                    && let Some(end) = PipeEnd::capture(number, &status, &files) =>
-                {
-                    Source::Pipe(end)
-                }
                 // Its proof would open and close it, and so drop the lock.
                 (FileType::Directory, _) if locks.has(|it| it.is_posix) && tell(borrow(number)) != Ok(0) => {
                     return Err(format!("is listing {name}, and has a record lock on it"));
@@ -181,7 +174,7 @@ impl Descriptors {
         &self,
         own: &mut [RawFd],
         is_same_command: bool,
-        known: &KnownCopies,
+        is_resumed: bool,
     ) -> io::Result<Vec<(OsString, [u64; 2])>> {
         inherited::note();
         let needed = self.0.iter().map(|it| it.0).collect();
@@ -197,7 +190,7 @@ impl Descriptors {
         let extras: BTreeMap<_, _> = extras.collect::<io::Result<_>>()?;
         // The program's standard error may not be open yet.
         let complain = |why: String| (rustix::stdio::dup2_stderr(&streams[2]), io::Error::other(why)).1;
-        let (mut renumbered, mut copies, mut spare_ends) = (Vec::new(), Vec::new(), SpareEnds::new());
+        let (mut renumbered, mut copies) = (Vec::new(), Vec::new());
         for (number, flags, source, _) in &self.0 {
             let file = match source {
                 Source::Inherited(original, flags) => {
@@ -232,7 +225,6 @@ impl Descriptors {
                     renumbered.extend(numbers.map(|then| ((now.st_dev, now.st_ino), then)));
                     aside(file.as_fd())?
                 }
-                Source::Pipe(end) => end.restore(&mut spare_ends, aside)?,
                 Source::Removed(removed) => {
                     let explain = |error| complain(format!("a temporary file cannot be made again: {error}"));
                     aside(removed.restore().map_err(explain)?.as_fd())?
@@ -249,7 +241,7 @@ impl Descriptors {
                 // Whoever has had the lock meanwhile may have changed the file.
                 Source::Path { path, offset, proof, given, .. } => locks
                     .take_again(*number, given.is_some())
-                    .and_then(|()| proof.check(borrow(*number), path, *offset, known))
+                    .and_then(|()| proof.check(borrow(*number), path, *offset, is_resumed))
                     .map_err(|error| complain(format!("{}: {error}", path.to_string_lossy())))?,
                 Source::SameAs(_) => {}
                 _ => locks.take_again(*number, true)?,

@@ -6,13 +6,12 @@
 //! on from the middle of [`stand_still`]. Meanwhile, the warden hears of each change to [`files`] before it is made.
 //! All this holds for a `rank` too.
 
-use self::proofs::KnownCopies;
 use crate::base::context::{MAIN, in_program, is_rank, me};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, image, signals};
 use crate::restart::{CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, connect, files, is_active};
 use crate::restart::{former_ids, inherited, termination};
-use crate::services::{mappings, random};
+use crate::services::mappings;
 use crate::trap::{dispatch, strays};
 use crate::{atomics, remote};
 use descriptors::Descriptors;
@@ -45,7 +44,6 @@ pub fn greet() {
     }
     inherited::note();
     inherited::note_command(command);
-    files::open_socket();
     crate::restart::effects::HIDES.set(hides);
     threads::find_id_word();
     LazyLock::force(&threads::SYSTEMS_DATA);
@@ -98,7 +96,6 @@ extern "C" fn handle(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
 fn stand_still() {
     runtime::privately(|| {
         let blocked = Signals::ALL_BUT_TRAPS.block_exactly();
-        random::before_pause();
         let mut order = ToWorker::LookAgain;
         while let ToWorker::LookAgain = order {
             order = ask_control(&FromWorker::Paused(runtime::ordering::settle()));
@@ -177,16 +174,13 @@ fn come_back(
     let (control, door, line, command, hides): (RawFd, String, String, String, bool) =
         script::take_handover();
     crate::restart::effects::HIDES.set(hides);
-    let ToWorker::Copies(put_back) = ask(control, &encode(&FromWorker::AskCopies)) else {
-        unreachable!("there is no other answer")
-    };
-    let copies = KnownCopies { is_resumed: inherited::is_resumed_by(&command), put_back };
+    let is_resumed = inherited::is_resumed_by(&command);
     let is_same_command = inherited::note_command(command);
     let mut numbers: Vec<RawFd> = line.split(',').filter_map(|it| it.parse().ok()).chain([control]).collect();
     // Closing their files would drop the record locks that the descriptors are about to take.
     let viewed = views.map_or(Ok(Vec::new()), mappings::Saved::restore);
     // The first number in a line's description is no descriptor.
-    let restored = descriptors.restore(&mut numbers[1..], is_same_command, &copies);
+    let restored = descriptors.restore(&mut numbers[1..], is_same_command, is_resumed);
     let restored = restored.and_then(|copies| Ok([copies, viewed?].concat()));
     let copies =
         restored.and_then(|copies| surroundings.restore().map(|()| copies)).unwrap_or_else(|error| {
@@ -208,7 +202,6 @@ fn come_back(
 }
 pub mod descriptors;
 mod file_locks;
-mod own_pipes;
 mod proofs;
 pub mod rank;
 mod registrations;

@@ -101,23 +101,10 @@ fn signal_thread() {
 /// The same, and waits a little for it to be carried out.
 pub fn attend(order: Order) -> Progress {
     tell(order);
-    await_progress(|progress| matches!(progress, Progress::Done | Progress::AtBarrier))
-}
-
-/// The same, but a thread that has something to flush only halts. The order of flushes can show in a file, and that of halts cannot.
-pub fn attend_if_flushed(order: Order) -> Progress {
-    tell(Order { flushes_files: None, ..order });
-    match await_progress(|progress| progress != Progress::Running) {
-        Progress::Halted if unflushed().next().is_none() => attend(order),
-        progress => progress,
-    }
-}
-
-fn await_progress(is_enough: impl Fn(Progress) -> bool) -> Progress {
     let (deadline, mut sleep) = (Deadline::after(REPORT_GAP), SHORTEST_SLEEP);
     loop {
         match STATE.with(|state| state.progress) {
-            progress if is_enough(progress) => return progress,
+            progress @ (Progress::Done | Progress::AtBarrier) => return progress,
             _ if deadline.has_passed() && output::IS_AWAITING_READER.get() => return Progress::Printing,
             progress if deadline.has_passed() => return progress,
             Progress::Running if !IS_SIGNALLED.get() => signal_thread(),

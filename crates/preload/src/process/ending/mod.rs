@@ -3,7 +3,7 @@
 //! The thread that ends the program *conducts* it, while the job still runs:
 //!
 //! 1. It tells `main`'s process, which lets only the first such thread go on.
-//! 2. Each other thread [halts](halt) where it is, publishes what it has stored to mappings, and flushes. Those that have nothing to flush do so all at once.
+//! 2. Each other thread [halts](halt) where it is, publishes what it has stored to mappings, and flushes.
 //! 3. `main` does so last, since all output passes through it and all Fortran's units are its.
 //! 4. It flushes its own files, to which the others may have written until then. The mappings are written back, as of every saved write.
 //!    Threads that halted at a barrier flush their files only now.
@@ -22,7 +22,6 @@ use crate::base::signal_set::Signals;
 use crate::base::stop;
 use crate::remote::descriptors;
 use crate::services::{mappings, output};
-use crate::trap::strays;
 use crate::{atomics, fortran, remote, restart};
 use halt::{Order, Progress};
 use lockclock::runtime::{self, Deadline};
@@ -157,8 +156,8 @@ fn conduct(order: Order, absent: WorkerId, has_succeeded: bool) {
             halt::publish();
         }
         let mut patience = HALT_PATIENCE;
-        for (thread, has_answered) in halt_all(order, absent).into_iter().rev() {
-            match if has_answered { see_through(thread, order, patience) } else { Err("did not answer") } {
+        for thread in remote::others().into_iter().rev().filter(|&thread| thread != absent) {
+            match see_through(thread, order, patience) {
                 Ok(Progress::Running) => patience = Duration::ZERO,
                 Ok(Progress::AtBarrier) => at_barriers.push(thread),
                 Ok(_) => {}
@@ -180,21 +179,6 @@ fn conduct(order: Order, absent: WorkerId, has_succeeded: bool) {
             note_unflushed(thread, "did not answer");
         }
     }
-}
-
-/// Has all threads but `main` halt at once, and those that have nothing to flush carry out the order. Gives the rest, which must
-/// take their turns, and whether each has answered.
-fn halt_all(order: Order, absent: WorkerId) -> Vec<(WorkerId, bool)> {
-    strays::greeters().into_iter().for_each(|peer| remote::suppose_at(peer.worker, peer.node));
-    let others = remote::others();
-    let threads = others.iter().copied().filter(|&thread| thread != absent);
-    // The order of publications to a mapping can show too.
-    let is_asked = |&thread: &WorkerId| thread != MAIN && !order.publishes;
-    let deadline = Deadline::after(ANSWER_PATIENCE);
-    let answers =
-        remote::ask_each(threads.clone().filter(is_asked), halt::attend_if_flushed, order, deadline);
-    let left = threads.filter(|thread| answers.get(thread) != Some(&Some(Progress::Done)));
-    left.map(|thread| (thread, !is_asked(&thread) || answers.contains_key(&thread))).collect()
 }
 
 /// Has a thread carry out an order, and gives how far it came, or what befell it.

@@ -22,11 +22,6 @@ pub fn socket() -> RawFd {
     *SOCKET.lock().expect("never poisoned")
 }
 
-/// Connects now. Later the program may have forbidden sockets, or another thread may have the descriptor's number.
-pub fn open_socket() {
-    with_socket(drop);
-}
-
 pub fn forget_socket() {
     *SOCKET.lock().expect("never poisoned") = -1;
     LEASE_END.store(0, Relaxed);
@@ -89,7 +84,6 @@ pub(super) fn notify(message: &FromWorker) {
 /// What the warden says of a change.
 pub(super) enum Verdict {
     MayBeMade,
-    IsUnwatched,
     IsToBeMarked,
     IsMade,
     IsHidden,
@@ -106,7 +100,6 @@ pub(super) fn ask_for_lease(message: &FromWorker) -> Verdict {
     };
     match query(message) {
         ToWorker::Lease(end) => until(end, Verdict::MayBeMade),
-        ToWorker::Unwatched(end) => until(end, Verdict::IsUnwatched),
         ToWorker::Mark(end) => until(end, Verdict::IsToBeMarked),
         ToWorker::Made => Verdict::IsMade,
         ToWorker::Hidden => Verdict::IsHidden,

@@ -49,14 +49,9 @@ fn manner_of(call: SystemCall) -> Option<(Manner, usize)> {
     })
 }
 
-/// Which of such a call's arguments is a path, if any is.
-pub(super) fn place_of_path(call: SystemCall) -> Option<usize> {
-    manner_of(call).filter(|it| it.0 != Manner::List).map(|it| it.1)
-}
-
 /// Whether a call must be made by way of [`make`]. It follows no pointer.
 pub(super) fn concerns(call: SystemCall) -> bool {
-    is_active() && manner_of(call).is_some() && (!runtime::inside() || is_deputy()) && super::is_recorded()
+    is_active() && manner_of(call).is_some() && (!runtime::inside() || is_deputy()) && !is_child()
 }
 
 /// Nothing, for a name that is the system's or that the warden could not use.
@@ -193,7 +188,7 @@ pub(super) fn note_wait(call: SystemCall, result: Result<usize, Errno>) {
 }
 
 /// To be told of each of the program's calls. Whoever reads what it prints may go on to change what it has looked at.
-pub(super) fn before_call(call: SystemCall) {
+pub fn before_call(call: SystemCall) {
     let prints = [SYS_write, SYS_writev].contains(&call.number) && [1, 2].contains(&call.arguments[0]);
     if prints && !runtime::inside() && !is_child() && HAS_UNLOGGED.replace(false) {
         tell_warden(&FromWorker::Flush);
@@ -202,7 +197,6 @@ pub(super) fn before_call(call: SystemCall) {
 
 /// To be called as the worker prepares for a checkpoint or leaves the job, so that none of its looks is taken for a later one.
 pub fn before_checkpoint() {
-    super::unwatched::forget_all();
     IS_KEPT_WAITING.set(false);
     IS_IN_PRESENT.set(false);
     if HAS_UNLOGGED.replace(false) {

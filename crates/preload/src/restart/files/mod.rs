@@ -7,13 +7,11 @@ mod claims;
 mod line;
 mod listings;
 mod looks;
-mod own_output;
 pub mod process_id;
 mod sleeps;
-mod unwatched;
 
-pub use line::{copies, forget_socket, hold_lease, open_socket, socket};
-pub use looks::before_checkpoint;
+pub use line::{copies, forget_socket, hold_lease, socket};
+pub use looks::{before_call, before_checkpoint};
 pub use sleeps::outlast_pauses;
 
 use super::{
@@ -21,7 +19,6 @@ use super::{
 };
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
-use crate::base::signalfd;
 use crate::base::spans::Span;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use changes::{
@@ -33,7 +30,6 @@ use lockclock::runtime::{self, pause};
 use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL};
 use rustix::fs::{AtFlags, FileType, fstat, statat};
 use rustix::io::Errno;
-use std::cell::Cell;
 use std::os::fd::{FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::AtomicU64;
@@ -45,55 +41,22 @@ static ATTEMPTS: AtomicU64 = AtomicU64::new(0);
 /// The threads that are reading standard input.
 static READERS: AtomicU64 = AtomicU64::new(0);
 
-thread_local! {
-    static IS_UNRECORDED: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Runs `work`, whose changes need not be undone.
-pub fn unrecorded<R>(work: impl FnOnce() -> R) -> R {
-    runtime::holding_handlers(|| {
-        let before = IS_UNRECORDED.replace(true);
-        let result = work();
-        IS_UNRECORDED.set(before);
-        result
-    })
-}
-
-/// Whether the warden is to hear of what the calling thread does now.
-fn is_recorded() -> bool {
-    !is_child() && !IS_UNRECORDED.get()
-}
-
 impl SystemCall {
     /// Makes it, from where it is not trapped.
     pub fn make(self) -> Result<usize, Errno> {
-        own_output::before(self);
         let make = |call: Self| {
             let result = if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
             looks::note_wait(call, result);
             result
         };
         let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
-        let make = |call| if signalfd::concerns(call) { signalfd::make(call, make) } else { make(call) };
         if is_walk(self) { folders::follow(self, make) } else { make(self) }
-    }
-}
-
-/// To be told of each call that is trapped.
-pub fn before_call(call: SystemCall) {
-    looks::before_call(call);
-    if is_active() && effects::kills_program(call) && !runtime::inside() && !is_child() {
-        tell_warden(&FromWorker::KillsItself);
     }
 }
 
 /// Whether a call must be made by [`SystemCall::make`].
 pub fn concerns(call: SystemCall) -> bool {
-    needs_care(call)
-        || is_walk(call)
-        || looks::concerns(call)
-        || own_output::concerns(call)
-        || signalfd::concerns(call)
+    needs_care(call) || is_walk(call) || looks::concerns(call)
 }
 
 fn is_walk(call: SystemCall) -> bool {
@@ -112,7 +75,7 @@ fn needs_care(call: SystemCall) -> bool {
             || producers::concerns(call)
             || reaping::concerns(call)
             || effects::is_cut_short_by_signals(call))
-        && is_recorded()
+        && !is_child()
 }
 
 fn is_input(call: SystemCall) -> bool {
@@ -154,9 +117,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         if is_refused_rename(call) {
             return Err(Errno::EXIST);
         } else if runtime::privately(|| takes_nothing(call)) {
-            let place = looks::place_of_path(call).expect("it names what it takes");
-            // SAFETY: that is a name too. Nothing is ever there, and a seccomp filter still sees the call.
-            return unsafe { call.with(place, c"".as_ptr().addr()) }.make_raw();
+            return Err(Errno::NOENT);
         } else if source_of(call)
             .is_some_and(|file| runtime::privately(|| inherited::is_used_up(file, drawn_before)))
         {
@@ -165,7 +126,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         let read = || is_programs.then(|| reading(call)).flatten();
         let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
         let (mut attempt, mut marked) = (None, None);
-        let mut announce = |change: Change| match change.is_contestable() {
+        let announce = |change: Change| match change.is_contestable() {
             true => {
                 marked = claims::marked(call, &change);
                 let number = *attempt.insert(ATTEMPTS.fetch_add(1, Relaxed));
@@ -173,23 +134,16 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             }
             false => announce(change),
         };
-        let verdict =
-            runtime::privately(|| changes().map(|it| unwatched::unless_known(it, &mut announce)).last());
-        match verdict {
+        match runtime::privately(|| changes().map(announce).last()) {
             None => return make_plainly(call),
             Some(Verdict::IsMade) => return Ok(0),
             Some(Verdict::IsHidden) => return Err(Errno::NOENT),
-            Some(Verdict::MayBeMade | Verdict::IsUnwatched) => marked = None,
+            Some(Verdict::MayBeMade) => marked = None,
             Some(Verdict::IsToBeMarked) => {}
         }
         hold_lease();
         let call = marked.unwrap_or(call);
         let result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
-        if let (Some(Verdict::IsUnwatched), SYS_open | SYS_openat | SYS_creat, Ok(file)) =
-            (verdict, call.number, result)
-        {
-            runtime::privately(|| unwatched::add(file as RawFd));
-        }
         if let Some(number) = attempt {
             runtime::privately(|| conclude(number, call, result));
         }
@@ -278,28 +232,16 @@ pub fn before_write(file: RawFd, offset: Option<u64>, length: usize) {
 
 /// To be told before the program makes a change that is no such call.
 pub fn before(change: Change) {
-    if matches!(change, Change::Spawn) {
-        before_fork();
-    }
-    record(change);
-}
-
-/// To be told before a child is made that will have [`Change::Spawn`] [recorded](record) before it changes anything.
-pub fn before_fork() {
     if is_active() {
-        effects::note_spawning();
-        if termination::adjourns() {
-            tell_warden(&FromWorker::Spawning(crate::base::signals::own_thread()));
+        if matches!(change, Change::Spawn) {
+            effects::note_spawning();
+            if termination::adjourns() {
+                tell_warden(&FromWorker::Spawning(crate::base::signals::own_thread()));
+            }
+            if termination::misses_ends() {
+                tell_warden(&FromWorker::UnwatchedChild);
+            }
         }
-        if termination::misses_ends() {
-            tell_warden(&FromWorker::UnwatchedChild);
-        }
-    }
-}
-
-/// Has the warden log a change.
-pub fn record(change: Change) {
-    if is_active() && !IS_UNRECORDED.get() {
         runtime::privately(|| announce(change));
         hold_lease();
     }

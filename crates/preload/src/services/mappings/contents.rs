@@ -11,11 +11,11 @@
 use super::access::{File, Stores};
 use super::unsaved::{self, Foreign};
 use super::windows::Window;
-use super::{PIECE_BYTES, bytes, copy_changed, kept, pieces, suspension, views};
-use crate::base::context::{is_alone, me};
+use super::{PIECE_BYTES, bytes, copy_changed, kept, pieces, views};
+use crate::base::context::is_alone;
 use crate::base::{commons, stop};
 use crate::synchronisation::insist;
-use crate::{heap, remote, restart};
+use crate::{remote, restart};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
@@ -23,7 +23,6 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use std::arch::x86_64::__m128i;
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
@@ -35,8 +34,6 @@ const STORES_PER_LEASE_CHECK: usize = 256;
 pub enum Occasion {
     /// The file is about to be read or written, or the part to be unmapped.
     Reading,
-    /// A child may be [polling](super::pollers) it. The thread may be anywhere in the program's code.
-    Polling,
     /// The program wants it on the disk.
     Syncing,
     /// Nobody will use the mapping again. Even a file without a name may be open in another program.
@@ -72,9 +69,6 @@ unsafe fn differs(piece: Range<usize>, twin: &[u8]) -> bool {
     }
 }
 
-/// The changed pieces of a window as they all were at one moment, by their starts.
-type Still = BTreeMap<usize, Vec<u8>>;
-
 /// Who has changed a file.
 #[derive(Clone, Copy)]
 pub enum Writer<'a> {
@@ -94,24 +88,10 @@ impl Window {
         self.runs.shown(part).into_iter().flat_map(|run| pieces(run, PAGE_SIZE)).filter(is_changed).collect()
     }
 
-    /// `None` if a second look differs. Another thread is then storing there, and a pass could catch its flag without its data.
-    fn still(&self, part: &Range<usize>, changed: &[Range<usize>]) -> Option<Still> {
-        // SAFETY: each piece is the window's.
-        let take = |piece: &Range<usize>| (piece.start, unsafe { snapshot(piece.clone()) });
-        let still = Still::from_iter(changed.iter().map(take));
-        runtime::call(Call::Alive(me())).expect("it is never refused");
-        // SAFETY: the same.
-        let has_moved = |piece: &Range<usize>| unsafe { differs(piece.clone(), &still[&piece.start]) };
-        (self.changed(part) == changed && !changed.iter().any(has_moved)).then_some(still)
-    }
-
     /// Writes the stores made to `part` of a writable window to the file. False only if there were none.
     pub fn write_back(&mut self, part: Range<usize>, occasion: Occasion) -> bool {
         if part.is_empty() {
             return false;
-        } else if !is_alone() && occasion == Occasion::Polling {
-            heap::before(&Call::Publish);
-            runtime::call(Call::Publish).expect("a publication is never refused");
         } else if !is_alone() {
             insist(if commons::may_publish() { Call::Publish } else { Call::PublishAroundSections });
         }
@@ -124,12 +104,8 @@ impl Window {
             let foreign = unsaved::foreign(&part);
             window.runs.shown(&part).iter().for_each(unsaved::list);
             let changed = window.changed(&part);
-            let may_race = occasion == Occasion::Polling && !is_alone() && !changed.is_empty();
-            let Some(still) = (if may_race { window.still(&part, &changed) } else { Some(Still::new()) }) else {
-                return Some(false);
-            };
             if (!changed.is_empty() || occasion == Occasion::Syncing)
-                && let Err(error) = window.write(&changed, &still, &foreign, occasion)
+                && let Err(error) = window.write(&changed, &foreign, occasion)
             {
                 stop(format_args!(
                     "cannot write a mapping back to {:?} ({error}). Every machine needs that file, and once it is renamed \
@@ -149,7 +125,6 @@ impl Window {
     fn write(
         &mut self,
         changed: &[Range<usize>],
-        still: &Still,
         foreign: &Foreign,
         occasion: Occasion,
     ) -> Result<(), Errno> {
@@ -159,17 +134,11 @@ impl Window {
             let end_of_file = self.showing(&(0..file.facts()?.size)).end;
             let within = changed.iter().map(|piece| piece.start..piece.end.min(end_of_file));
             let within = Vec::from_iter(within.filter(|piece| !piece.is_empty()));
-            let stores = within.iter().map(|piece| self.take_stores(piece, still, foreign, occasion));
-            let store = || {
-                if occasion == Occasion::Polling {
-                    within.iter().for_each(|piece| self.refuse_rivals_in(piece, file));
-                }
-                match (file, file.is_sealed()) {
-                    (File::Here(file), false) => self.store(file, &within, stores),
-                    (_, is_sealed) => self.send(file, is_sealed, stores),
-                }
-            };
-            runtime::pause::forbidden(|| suspension::around(store))?;
+            let stores = within.iter().map(|piece| self.take_stores(piece, foreign, occasion));
+            runtime::pause::forbidden(|| match (file, file.is_sealed()) {
+                (File::Here(file), false) => self.store(file, &within, stores),
+                (_, is_sealed) => self.send(file, is_sealed, stores),
+            })?;
             if occasion == Occasion::Syncing { file.sync() } else { Ok(()) }
         };
         self.reach().with_file(OFlags::RDWR, write).unwrap_or_else(|| {
@@ -183,17 +152,10 @@ impl Window {
     }
 
     /// The stores to a piece of one page. They count as written from now on.
-    fn take_stores(
-        &self,
-        piece: &Range<usize>,
-        still: &Still,
-        foreign: &Foreign,
-        occasion: Occasion,
-    ) -> Stores {
+    fn take_stores(&self, piece: &Range<usize>, foreign: &Foreign, occasion: Occasion) -> Stores {
         let (twin, lead) = (self.twin_of(piece).expect("it has changed"), piece.start % PAGE_SIZE);
-        let taken = still.get(&piece.start).map(|it| it[..piece.len()].to_vec());
         // SAFETY: both are the window's.
-        let (mut now, twin) = unsafe { (taken.unwrap_or_else(|| snapshot(piece.clone())), bytes(twin)) };
+        let (mut now, twin) = unsafe { (snapshot(piece.clone()), bytes(twin)) };
         foreign.within(piece.clone()).for_each(|at| now[at] = twin[at]);
         let mut stores = Vec::with_capacity(now.len());
         let differing = now.iter().zip(&*twin).enumerate().filter(|(_, (now, before))| now != before);
@@ -299,18 +261,6 @@ impl Window {
             }
         }
         Ok(())
-    }
-
-    /// Stops the job if a store to a piece of one page would overwrite another program's change, of which the window has not heard.
-    fn refuse_rivals_in(&self, piece: &Range<usize>, file: File) {
-        let (offset, mut filed) = (self.offset_of(piece.start), vec![0; piece.len()]);
-        let count = file.read(&mut filed, offset).unwrap_or(0);
-        // SAFETY: both are the window's.
-        let (now, twin) =
-            unsafe { (snapshot(piece.clone()), bytes(self.twin_of(piece).expect("it has changed"))) };
-        if let Some(at) = (0..count).find(|&at| filed[at] != twin[at] && now[at] != twin[at]) {
-            self.refuse_rival(offset + at as u64);
-        }
     }
 
     fn refuse_rival(&self, offset: u64) -> ! {

@@ -9,7 +9,6 @@ use super::contents::Writer;
 use super::runs::total;
 use super::windows::{Claim, Window, may_fill};
 use super::{PIECE_BYTES, bytes, copy_changed, copy_to_zeroes, pieces, publish_contents, views, writers};
-use crate::base::neighbours::neighbours;
 use crate::base::stop;
 use crate::heap;
 use rustix::io::Errno;
@@ -90,9 +89,6 @@ impl Claim {
             self.make_twin(file)?;
         }
         self.relist(|listed| listed.is_writable = true);
-        if (neighbours().may_have_children)() {
-            (neighbours().start_ticks)();
-        }
         Ok(())
     }
 

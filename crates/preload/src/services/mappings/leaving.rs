@@ -5,7 +5,7 @@ use super::contents::Occasion;
 use super::files::with_claim;
 use super::views::{self, Role};
 use super::windows::{self, Claim, Window};
-use super::{kept, outsiders, watch};
+use super::{kept, watch};
 use crate::base::context::{MAIN, me};
 use crate::base::system_call::borrow;
 use crate::remote::mapped::Mapped;
@@ -25,9 +25,6 @@ pub fn note_names() {
 }
 
 pub fn before_leaving() {
-    if outsiders::may_share() {
-        outsiders::keep_in_step(outsiders::Moment::Computing);
-    }
     if watch::is_on() {
         windows::for_each(|it| it.is_writable, Window::settle);
     }

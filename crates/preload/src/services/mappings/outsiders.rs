@@ -1,8 +1,7 @@
 //! Other programs that use a file while the job has a copy of it. They are kept in step, or else the job stops.
 //!
 //! One may take turns by locking that file, as SQLite does with the index of its log. So its windows are written back before each such
-//! call, and catch up after it. While a child runs, the same is done for all windows around every call that the table of
-//! system calls does not list as [inward](crate::base::system_calls::Contact), and they are written back for [pollers](super::pollers).
+//! call, and catch up after it. The same is done for all windows when the program may tell a running child something, or have been told.
 //!
 //! That is a pass over the window, which a stream of calls on a pipe cannot afford. So for large ones the file is [watched](watch).
 //!
@@ -37,8 +36,6 @@ use std::time::Duration;
 const SMALL_BYTES: usize = 1 << 20;
 /// So many calls of a burst get a write-back, in case a child is about to use the file for the first time.
 const PASSES_IN_BURST: u32 = 8;
-/// Calls on files seldom tell anything, so a stop after one would mostly be needless. They also get write-backs for so long in all.
-const GRACE: Duration = Duration::from_secs(2);
 /// Another burst may begin after so many times as long as the last write-back took.
 const RESTS_BETWEEN_BURSTS: u32 = 200;
 /// A file's first bytes often announce the rest to readers that hold no lock, so at a lock they are written last.
@@ -65,54 +62,11 @@ pub fn look_for_new_children() {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Moment {
-    /// The program is about to tell a child something, as by a pipe or a signal.
+    /// The program is about to tell a child something.
     Telling,
     /// The same for the last time, as by closing a pipe.
     Parting,
-    /// It is about to make any other call that a child might notice, as by polling for a file.
-    Acting,
-    /// It is about to wait, perhaps for a child that polls the file.
-    Waiting,
-    /// Its timer has found it computing, or it is ending.
-    Computing,
-    /// It may have been told something.
     Hearing,
-    /// It has made any other call whose result a child might have decided.
-    Looking,
-}
-
-impl Moment {
-    fn catches_up(self) -> bool {
-        matches!(self, Self::Hearing | Self::Looking)
-    }
-
-    /// Whether a child learns nothing of it, so that only one which polls needs the write-back.
-    fn is_for_pollers(self) -> bool {
-        matches!(self, Self::Waiting | Self::Computing)
-    }
-}
-
-/// How many of a run of calls get a write-back.
-#[derive(Clone, Copy, Default)]
-struct Allowance {
-    passes_in_burst: u32,
-    next_burst: Duration,
-    spent: Duration,
-}
-
-impl Allowance {
-    fn permits(&mut self, now: Duration) -> bool {
-        if now >= self.next_burst {
-            self.passes_in_burst = 0;
-        }
-        self.passes_in_burst < PASSES_IN_BURST
-    }
-
-    fn charge(&mut self, began: Duration) {
-        let cost = clock::now().saturating_sub(began);
-        (self.next_burst, self.spent) = (began + cost * RESTS_BETWEEN_BURSTS, self.spent + cost);
-        self.passes_in_burst = self.passes_in_burst.saturating_add(1);
-    }
 }
 
 /// What this thread knows of a watched file.
@@ -122,10 +76,8 @@ struct Watched {
     is_shared: bool,
     /// Whether it may have changed since the window last caught up.
     has_changed: bool,
-    /// Each kind has its own, so that a program's writes to its log do not use up that of its pipe.
-    telling: Allowance,
-    acting: Allowance,
-    waiting: Allowance,
+    passes_in_burst: u32,
+    next_burst: Duration,
     /// The window's counts: of calls when the watch began, and of passes at the last look.
     calls: u64,
     passes: u64,
@@ -137,24 +89,14 @@ static WATCHED: Solo<BTreeMap<usize, Watched>> = Solo::new();
 /// Keeps all windows in step with the running children.
 pub fn keep_in_step(moment: Moment) {
     let (mut room, holds) = (SMALL_BYTES, LazyCell::new(neighbours().childrens_holds));
-    if moment.is_for_pollers() && holds.is_none() {
-        return;
-    }
-    let mut has_visited = false;
     let visit = |window: &mut Window| {
-        // The kernel keeps such a one in step.
-        let is_kernels = |it: &mut Window| it.state.is_view && !it.state.is_networked && !it.state.is_fetched;
-        if matches!(moment, Moment::Acting | Moment::Looking) && window.locked(is_kernels) {
-            return;
-        }
-        has_visited = true;
         let cost = |it: &Window| if it.state.is_view { usize::MAX } else { it.runs.bytes() };
         let (bytes, trail, calls, passes) =
             window.locked(|it| (cost(it), it.trail.get(), it.state.calls, it.state.passes));
         if let Some(rest) = room.checked_sub(bytes) {
             room = rest;
             return window.pass(moment);
-        } else if holds.is_none() || moment.is_for_pollers() && !is_parent() {
+        } else if holds.is_none() {
             return;
         }
         let (start, hold) =
@@ -179,18 +121,13 @@ pub fn keep_in_step(moment: Moment) {
         if watched.is_shared {
             window.locked(|it| it.state.was_read_behind |= it.state.watcher.is_some());
         }
-        watched.visit(window, moment, is_called);
+        watched.visit(window, if is_called && moment == Moment::Telling { Moment::Parting } else { moment });
         WATCHED.with(|all| all.insert(start, watched));
     };
-    for_each(|it| it.is_writable || !moment.is_for_pollers(), visit);
-    if moment.catches_up() && has_visited {
+    for_each(|_| true, visit);
+    if moment == Moment::Hearing {
         publish_quietly();
     }
-}
-
-/// Only such a thread passes over a large window for pollers, since each node that does fetches all of it.
-fn is_parent() -> bool {
-    runtime::on_private_stack(|| !lockclock_sys::descendants::children().is_empty())
 }
 
 /// To be told when a child has been waited for. All windows then show what it has written.
@@ -209,38 +146,30 @@ pub fn before_opening(call: SystemCall) {
 }
 
 impl Watched {
-    fn visit(&mut self, window: &mut Window, moment: Moment, is_called: bool) {
+    fn visit(&mut self, window: &mut Window, moment: Moment) {
         let began = clock::now();
+        if began >= self.next_burst {
+            self.passes_in_burst = 0;
+        }
         let is_due = match moment {
-            // A child that has just been told something might open the file unseen, while the omission is made up for.
-            _ if moment.is_for_pollers() && window.locked(|it| it.state.watcher.is_some()) => false,
-            Moment::Hearing | Moment::Looking => std::mem::take(&mut self.has_changed),
-            Moment::Telling => self.telling.permits(began) || is_called,
-            Moment::Acting => self.acting.permits(began) || is_called || self.acting.spent < GRACE,
-            Moment::Waiting => self.waiting.permits(began),
+            Moment::Hearing => std::mem::take(&mut self.has_changed),
+            Moment::Telling => self.passes_in_burst < PASSES_IN_BURST,
             Moment::Parting => true,
-            Moment::Computing => is_called,
         };
         if !is_due && !self.is_shared {
-            if !moment.catches_up() && !moment.is_for_pollers() {
+            if moment == Moment::Telling {
                 window.locked(|it| it.state.watcher = it.state.twin.and(it.state.watcher.or(Some(me()))));
             }
             return;
         }
         window.pass(moment);
-        match moment {
-            Moment::Telling | Moment::Parting => self.telling.charge(began),
-            Moment::Acting => self.acting.charge(began),
-            Moment::Waiting => self.waiting.charge(began),
-            Moment::Hearing | Moment::Looking | Moment::Computing => {}
-        }
-        let passes = window.locked(|it| it.state.passes);
-        if moment.is_for_pollers() && passes == self.passes {
-            return;
+        if moment != Moment::Hearing {
+            self.next_burst = began + clock::now().saturating_sub(began) * RESTS_BETWEEN_BURSTS;
+            self.passes_in_burst = self.passes_in_burst.saturating_add(1);
         }
         // So that whatever is seen next is known to be another's doing.
         self.has_changed |= watch::take(window.range.start).is_none_or(|uses| uses.may_be_written);
-        self.passes = passes;
+        self.passes = window.locked(|it| it.state.passes);
     }
 }
 
@@ -252,7 +181,7 @@ impl Window {
             |it: &mut Self| Some((it.state.watcher.take()?, std::mem::take(&mut it.state.was_read_behind)));
         let Some((watcher, was_read)) = self.locked(take) else { return };
         let uses = remote::try_ask(watcher, watch::take, self.range.start).flatten();
-        if self.give_stores(&ALL, Occasion::Reading) && (was_read || uses.is_some_and(|it| it.may_be_read)) {
+        if self.give_stores(&ALL) && (was_read || uses.is_some_and(|it| it.may_be_read)) {
             stop(format_args!(
                 "told a child something while {:?} lacked stores to its mapping, and another program has used that file since. A \
                  file that is mapped for writing is the job's alone; call msync before telling a running child to read it",
@@ -267,17 +196,19 @@ impl Window {
     }
 
     fn pass(&mut self, moment: Moment) {
-        let occasion = if moment.is_for_pollers() { Occasion::Polling } else { Occasion::Reading };
-        if moment.catches_up() { self.catch_up_with_others() } else { _ = self.give_stores(&ALL, occasion) }
+        match moment {
+            Moment::Hearing => self.catch_up_with_others(),
+            Moment::Telling | Moment::Parting => _ = self.give_stores(&ALL),
+        }
     }
 
     /// False if there were none. A file that this thread cannot reach is passed over, since the program has not asked for it.
-    fn give_stores(&mut self, offsets: &Range<u64>, occasion: Occasion) -> bool {
+    fn give_stores(&mut self, offsets: &Range<u64>) -> bool {
         let can_write = |it: &mut Self| {
             it.state.twin.is_some()
                 && (it.state.kept.is_some() || it.reach().with_file(OFlags::PATH, |_| ()).is_some())
         };
-        self.locked(can_write) && self.write_back(self.showing(offsets), occasion)
+        self.locked(can_write) && self.write_back(self.showing(offsets), Occasion::Reading)
     }
 }
 
@@ -306,8 +237,8 @@ impl LockedFile {
 
     pub fn write_back(&self) {
         let write_back = |window: &mut Window| {
-            window.give_stores(&(HEAD_BYTES..u64::MAX), Occasion::Reading);
-            window.give_stores(&(0..HEAD_BYTES), Occasion::Reading);
+            window.give_stores(&(HEAD_BYTES..u64::MAX));
+            window.give_stores(&(0..HEAD_BYTES));
         };
         for_each(|mapped| self.is_shown_by(mapped), write_back);
     }

@@ -7,7 +7,6 @@ use super::offsets::{UnderWay, passed};
 use super::windows::{Window, for_each};
 use super::{copies, publish_quietly, writers};
 use crate::base::context::{Flag, Solo, is_alone};
-use crate::base::neighbours::neighbours;
 use crate::base::spans::{Span, TO_END};
 use crate::base::stop;
 use crate::base::system_call::{SystemCall, borrow};
@@ -90,9 +89,6 @@ pub fn before_exit() {
 pub fn before_spawn() {
     if are_any() && !runtime::in_handler() {
         write_back_all(Occasion::Reading);
-        if is_alone() && are_any_writable() {
-            (neighbours().start_ticks)();
-        }
     }
 }
 

@@ -156,10 +156,7 @@ pub fn before(call: &Call) {
     }
     let publication = match *call {
         Call::Unlock(lock) | Call::UnlockOwn(lock) | Call::Wait { lock, .. } => Call::PublishSection(lock),
-        Call::Publish
-        | Call::Atomic(_)
-        | Call::Batch(_)
-        | Call::Ask(Question::Barrier(_) | Question::Spawn { .. }) => Call::Publish,
+        Call::Publish | Call::Ask(Question::Barrier(_) | Question::Spawn { .. }) => Call::Publish,
         _ => return,
     };
     if runtime::call(publication).is_ok() {

@@ -33,12 +33,6 @@ pub fn note(inode: u64, offsets: Range<u64>) {
     });
 }
 
-/// Whether there may be any.
-#[inline(always)]
-pub fn are_any() -> bool {
-    ARE_ANY.get()
-}
-
 /// Has mappings show those writes, unless the thread is at a place where it may be unable to take a lock.
 pub fn show() {
     if !ARE_ANY.get() || !in_program() || runtime::in_handler() || runtime::is_in_call() || IS_HALTED.get() {

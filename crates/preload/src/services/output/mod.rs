@@ -12,11 +12,9 @@
 //!
 //! A rank in a job that restarts holds back its unfinished line too, so that it is part of the checkpoint.
 
-pub mod behind_socket;
 pub mod by_name;
 mod held;
 pub mod real_file;
-mod reservation;
 pub mod stand_ins;
 
 use crate::base::context::{Flag, MAIN, ProcessWide, in_program, is_alone, is_deputy, is_rank, me};
@@ -36,7 +34,6 @@ use held::Held;
 use libc::{FILE, c_int};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime};
-use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::Call;
 use rustix::fs::tell;
 use rustix::io::Errno;
@@ -68,8 +65,6 @@ static SENDING_FROM: AtomicUsize = AtomicUsize::new(0);
 pub static IS_AWAITING_READER: Flag = Flag::new();
 /// Whether it is emptying a buffer only because, in a strict job, any store may hand over what was printed. That write is not the program's, and waits for no thread.
 pub static IS_PRINTING_EARLY: Flag = Flag::new();
-/// Whether it has printed since it last sent all on.
-static HAS_PRINTED: Flag = Flag::new();
 static PRINTS_UNLOCKED: Flag = Flag::new();
 static IS_PAST_MAIN: Flag = Flag::new();
 /// The error that is owed on each stream, or 0.
@@ -140,29 +135,14 @@ pub fn before(call: &Call) {
     let is_cut = |line: &mut Held| line.owed_before(call, true) > 0;
     let is_locked = is_locked();
     if is_locked && !runtime::in_handler() && LINES.with(|lines| is_cut(&mut lines[0])) {
-        if runtime::welcome().job.outlives(me()) {
-            stop(format_args!(
-                "synchronised while it had stdout locked with flockfile, so its death would hold up all other threads' output; \
-                 print under a mutex instead"
-            ));
-        }
-        reservation::begin();
+        stop(format_args!(
+            "synchronised while it had stdout locked with flockfile, so another thread's output could come between the \
+             parts of its own; print under a mutex instead"
+        ));
     }
     for index in 0..2 {
         send_unasked(index, |line| line.owed_before(call, is_locked && index == 0));
     }
-    if matches!(call, Call::Atomic(_) | Call::Batch(_)) && !runtime::in_handler() {
-        HAS_PRINTED.set(CALLS.iter().any(|calls| calls.load(Relaxed) > 0));
-    }
-}
-
-/// False only if [`before`] has nothing to send. Inline code can fill a buffer without a call.
-#[inline(always)]
-pub fn may_hold_back() -> bool {
-    // SAFETY: the standard streams last as long as the process.
-    let is_filled =
-        |streams: &Streams| streams.files.iter().any(|&file| unsafe { stream_fields::has_unwritten(file) });
-    HAS_PRINTED.get() || STREAMS.get().is_some_and(is_filled) || iostreams::have_unwritten()
 }
 
 /// Notes whether any loaded file puts bytes into a stream's buffer without its lock.
@@ -304,17 +284,11 @@ pub fn note_unlocked(stream: *mut FILE) {
     if let Some(index) = shared_index(stream).filter(|&index| LOCKINGS[index].load(Relaxed) > 0) {
         LOCKINGS[index].fetch_sub(1, Relaxed);
         end_call(index);
-        if reservation::is_held() && !is_locked() {
-            flush_stream(0);
-            send_unasked(0, |line| line.len());
-            reservation::end();
-        }
     }
 }
 
 /// All that is written to standard output (0) or error (1) is to stay together, until [`end_call`].
 pub fn begin_call(index: usize) {
-    HAS_PRINTED.set(true);
     CALLS[index].fetch_add(1, Relaxed);
 }
 
@@ -403,7 +377,6 @@ pub fn flush_for_good() {
     }
     if !IS_PAST_MAIN.get() {
         flush_own();
-        reservation::end();
     }
 }
 
@@ -417,7 +390,6 @@ pub fn flush_without_main() {
     });
     IS_PAST_MAIN.set(true);
     flush_for_good();
-    reservation::print_waiting();
 }
 
 /// Notes that this thread is about to close or replace a descriptor.
@@ -469,8 +441,8 @@ pub fn is_duplicate(descriptor: c_int) -> bool {
 
 /// To be called before another program is started.
 pub fn before_spawn() {
-    flush_own();
     files::before(lockclock_sys::warden::Change::Spawn);
+    flush_own();
 }
 
 fn index_of(descriptor: c_int) -> Option<usize> {
@@ -480,7 +452,6 @@ fn index_of(descriptor: c_int) -> Option<usize> {
 /// Does the program's `write` or `writev`, if it is to the job's output and other threads may be writing too.
 pub fn write_output(call: SystemCall) -> Emulated {
     let index = index_of(call.arguments[0] as c_int)?;
-    HAS_PRINTED.set(true);
     let is_in_call = CALLS[index].load(Relaxed) > 0;
     let goes_to_file = || LINES.with(|lines| lines[index].may_be_passed());
     if is_alone() && !is_rank() || !is_in_call && goes_to_file() {
@@ -539,10 +510,9 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
         let outcome = if text.is_empty() || is_rank() {
             write_all(index, &text)
         } else if is_printer() || is_tagged() {
-            crate::base::deferral::end();
-            print((me(), index, text.into(), may_be_mapped)).map(note)
+            print((index, text.into(), may_be_mapped)).map(note)
         } else {
-            let printed = remote::try_ask(MAIN, print, (me(), index, text.into(), may_be_mapped));
+            let printed = remote::try_ask(MAIN, print, (index, text.into(), may_be_mapped));
             let outcome = printed.unwrap_or(Ok(None)).map(note);
             if outcome == Err(libc::EPIPE) {
                 signals::raise(libc::SIGPIPE);
@@ -555,15 +525,10 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
 }
 
 /// Writes to this process's standard output or error. If that `may_be_mapped` and is a file, says where.
-fn print(
-    (writer, index, text, may_be_mapped): (WorkerId, usize, ByteBuf, bool),
-) -> Result<Option<Written>, c_int> {
+fn print((index, text, may_be_mapped): (usize, ByteBuf, bool)) -> Result<Option<Written>, c_int> {
     // Deputies could not finish their RPCs while a thread stood still with the turn.
     runtime::pause::forbidden(|| {
         let _turn = TURNS[index].lock().expect("never poisoned");
-        if index == 0 && reservation::keeps(writer, &text) {
-            return Ok(None);
-        }
         let stream = [rustix::stdio::stdout(), rustix::stdio::stderr()][index];
         let before = may_be_mapped.then(|| tell(stream).ok()).flatten();
         write_all(index, &text)?;

@@ -1,5 +1,5 @@
 //! Where the job's output is a file, a worker has that file, or a [spool](lockclock_sys::spool) in its place. With
-//! `--tag-output` it has [a socket](super::behind_socket).
+//! `--tag-output` it has a socket.
 
 use super::{inodes, jobs_inodes};
 use crate::base::context::{Flag, MAIN};

@@ -1,21 +1,16 @@
 //! `rand`, `drand48` and their kin: one sequence for the whole program, not the same one in every worker.
 //!
 //! A round trip for each number would make a simulation thousands of times slower. So a thread that draws many *borrows* the
-//! generator, and steps a copy in its own process until it synchronises or another thread recalls it. The other threads of its
-//! node share that `loan`.
+//! generator, and steps a copy in its own process until it synchronises or another thread recalls it.
 //!
 //! Why it is safe. The record names the one borrower, and whoever takes its lock first has that borrower's deputy end the
 //! loan and send the state. So there is one state at any time, and no number is passed over or drawn twice. A borrower that dies
 //! takes with it only draws since it last synchronised, of which nothing was saved.
 //!
-//! A thread that computes between its draws does not recall the generator, but has the borrower's process draw for it. That is one
-//! round trip and no lock, so all such threads run at once. It is not done where the borrower's death would take back the draw.
-//!
 //! A recall takes several round trips, in which nobody draws. So a thread that has lost the generator in the midst of its draws leaves it
 //! with the others for a while, as long as they go on drawing. That changes only when it asks, and it holds no lock of ours meanwhile.
 
 mod additive;
-mod loan;
 
 use crate::base::commons::{Place, Record};
 use crate::base::context::{ProcessWide, Solo, in_program, is_alone, is_child, me};
@@ -24,7 +19,6 @@ use crate::base::registrations;
 use crate::remote::{self, Carried};
 use additive::{Additive, Contents};
 use libc::{c_char, c_double, c_long, c_uint, c_ushort};
-use loan::{Counter, Holder, Loan, Terms};
 use lockclock::next;
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
@@ -37,10 +31,6 @@ use std::time::Duration;
 
 /// A thread borrows a generator once it has drawn so many numbers since it last synchronised.
 const SINGLE_DRAWS: usize = 2;
-/// It recalls another's loan once it has been back for more so many times in a row, each in under this part of a round trip.
-const HASTY_DRAWS: u32 = 8;
-const HASTE: u32 = 8;
-const ROUND_TRIPS_FOR_A_LOAN: u32 = 4;
 const PATIENCE: Duration = Duration::from_secs(5);
 /// A thread's wait for its turn grows by this factor with each recall that finds it drawing.
 const TURNS_GROWTH: u32 = 4;
@@ -135,22 +125,9 @@ impl Plain for u64 {
 /// A generator of the job, and this worker's loan of it.
 pub struct Sequence<T: Generator> {
     record: Record<Lendable<T>>,
-    loan: ProcessWide<Option<Loan<T>>>,
-    /// That of its counter.
-    index: usize,
+    loan: ProcessWide<Option<Loan<T::Copy>>>,
     /// How many numbers this thread has drawn under the record's lock since it last synchronised.
     draws: AtomicUsize,
-    guest: Solo<Guest>,
-}
-
-/// A thread's draws from another's loan.
-#[derive(Clone, Copy, Default)]
-struct Guest {
-    /// Who had the loan at the last of them.
-    host: Option<WorkerId>,
-    /// Another draw is hasty if it comes before this.
-    hasty_until: Duration,
-    hasty_draws: u32,
 }
 
 #[repr(C)]
@@ -158,176 +135,69 @@ struct Lendable<T> {
     state: T,
     /// One more than the number of the worker that has borrowed it, or 0.
     borrower: u32,
-    /// The number of its last loan.
-    loans: u32,
 }
 
-impl<T: Generator> Loan<T> {
-    /// Whether it has just been recalled from a thread that drew one number after another.
-    fn was_hasty(&self, now: Duration) -> bool {
-        let hasty_span = (self.terms.cost / (HASTE * ROUND_TRIPS_FOR_A_LOAN)).mul_f64(self.draws as f64);
-        self.end.is_some_and(|(end, _)| now < end + self.terms.cost && end < self.began + hasty_span)
-    }
+/// It stays once it is over, since the thread that has recalled it may die before it has saved the state.
+struct Loan<C> {
+    state: C,
+    draws: u64,
+    /// When it was recalled, and by whom.
+    end: Option<(Duration, WorkerId)>,
+    /// How long it took to get, and how long this thread was ready to wait before it asked.
+    cost: Duration,
+    turn: Duration,
 }
 
 impl<T: Generator> Sequence<T> {
     /// # Safety
-    /// Zeroes must be a `T`, and no other may have this place or index.
-    const unsafe fn at(place: Place, index: usize) -> Self {
+    /// Zeroes must be a `T`, and no other record may have this place.
+    const unsafe fn at(place: Place) -> Self {
         // SAFETY: the caller's promise.
         let record = unsafe { Record::at(place) };
-        Self { record, index, loan: ProcessWide::new(None), draws: AtomicUsize::new(0), guest: Solo::new() }
+        Self { record, loan: ProcessWide::new(None), draws: AtomicUsize::new(0) }
     }
 
     pub fn draw(&'static self) -> u64 {
-        if is_alone() || is_child() {
+        if is_alone() {
             return self.seed(T::step);
         }
-        self.draw_from_loan().or_else(|| self.join_neighbour()).unwrap_or_else(|| {
+        self.with_loan(T::step_copy).unwrap_or_else(|| {
             let began = clock::now();
-            let is_guest = self.is_unhurried(began);
-            let host = self.guest.with(|guest| guest.host.take()).filter(|_| is_guest);
-            let number =
-                host.and_then(|it| self.draw_from(it)).unwrap_or_else(|| self.draw_under_lock(is_guest));
+            let turn = self.await_turn();
+            let asked = clock::now();
+            let number = self.with_record(|Lendable { state, borrower }| {
+                let number = state.step();
+                if self.draws.fetch_add(1, Relaxed) >= SINGLE_DRAWS && !is_child() {
+                    let (state, cost) = (state.copy(), clock::now().saturating_sub(asked));
+                    self.loan.with(move |loan| *loan = Some(Loan { state, draws: 0, end: None, cost, turn }));
+                    *borrower = me().0 + 1;
+                }
+                number
+            });
             note_wait(clock::now().saturating_sub(began));
             number
         })
-    }
-
-    fn draw_under_lock(&'static self, is_guest: bool) -> u64 {
-        let borrower = || self.record.with(|record| record.borrower.checked_sub(1).map(WorkerId));
-        // A thread that synchronises between its draws never leaves a loan open, and seldom finds one.
-        let may_find_loan = is_guest && self.draws.load(Relaxed) >= SINGLE_DRAWS;
-        if let Some(number) = may_find_loan.then(borrower).flatten().and_then(|it| self.draw_from(it)) {
-            return number;
-        }
-        let turn = self.await_turn();
-        loop {
-            let asked = clock::now();
-            // A neighbour may have borrowed it while this thread waited, for its turn or for the lock.
-            let borrow = || {
-                self.with_record_if(|| self.neighbour().is_none(), |it| self.draw_and_borrow(it, asked, turn))
-            };
-            if let Some(number) = self.join_neighbour().or_else(borrow) {
-                return number;
-            }
-        }
-    }
-
-    fn draw_and_borrow(
-        &self,
-        Lendable { state, borrower, loans }: &mut Lendable<T>,
-        asked: Duration,
-        turn: Duration,
-    ) -> u64 {
-        let drawn = state.step();
-        if self.draws.fetch_add(1, Relaxed) >= SINGLE_DRAWS {
-            (*borrower, *loans) = (me().0 + 1, *loans % u32::MAX + 1);
-            // A guest would not bring the program's own array up to date when it synchronises.
-            let has_guests = state.contents().is_none() && !runtime::welcome().job.outlives_workers();
-            let (holder, now) = (if has_guests { Holder::Host } else { Holder::Sole }, clock::now());
-            let (state, cost) = (state.copy(), now.saturating_sub(asked));
-            let terms = Terms { number: *loans, borrower: me(), state, position: 0, cost, turn };
-            self.keep(terms, holder, now);
-        }
-        drawn
-    }
-
-    fn keep(&self, terms: Terms<T::Copy>, holder: Holder, now: Duration) {
-        self.with_counter(|counter| {
-            self.loan.with(move |kept| *kept = Some(Loan::new(terms, holder, counter, now)))
-        });
-    }
-
-    fn with_counter<R>(&self, work: impl FnOnce(Counter) -> R) -> R {
-        runtime::pause::with_workers_page(|page| work(Counter::at(page, self.index)))
-    }
-
-    /// Another thread of this node, whose loan this one could join.
-    fn neighbour(&self) -> Option<WorkerId> {
-        self.with_counter(Counter::borrower).filter(|&it| it != me() && !runtime::in_handler())
-    }
-
-    /// Copies that thread's loan, and draws from it.
-    fn join_neighbour(&'static self) -> Option<u64> {
-        let address = std::ptr::from_ref(self).expose_provenance();
-        // A handler that borrowed the generator in between would have its loan replaced.
-        runtime::holding_handlers(|| {
-            let terms = remote::ask_briefly(self.neighbour()?, Self::terms, address)??;
-            self.keep(terms, Holder::Neighbour, clock::now());
-            Some(self.draws.fetch_max(SINGLE_DRAWS + 1, Relaxed))
-        })?;
-        runtime::pause::catch_up();
-        self.draw_from_loan()
-    }
-
-    /// In the borrower's process.
-    fn terms(address: usize) -> Option<Terms<T::Copy>> {
-        Self::with_loan_at(address, |loan| loan.end.is_none().then(|| loan.terms.clone()))
-    }
-
-    /// For an RPC, which names the generator by its address.
-    fn with_loan_at<R>(address: usize, work: impl FnOnce(&mut Loan<T>) -> Option<R>) -> Option<R> {
-        // SAFETY: it is a static of this library, which lies at one address in every worker.
-        unsafe { &*(address as *const Self) }.loan.with(|loan| work(loan.as_mut()?))
-    }
-
-    /// Notes a draw that is beginning, and tells whether a round trip for each would cost this thread less than a loan.
-    fn is_unhurried(&self, now: Duration) -> bool {
-        let was_drawing = self.loan.with(|loan| loan.as_ref().is_some_and(|it| it.was_hasty(now)));
-        let hasty_draws = self.guest.with(|guest| {
-            guest.hasty_draws = if now < guest.hasty_until { guest.hasty_draws + 1 } else { 0 };
-            guest.hasty_draws
-        });
-        hasty_draws < HASTY_DRAWS && !was_drawing && !runtime::in_handler()
-    }
-
-    /// `None` unless that worker has a loan from which others may draw.
-    fn draw_from(&'static self, host: WorkerId) -> Option<u64> {
-        let (asked, address) = (clock::now(), std::ptr::from_ref(self).expose_provenance());
-        let number = remote::ask_briefly(host, Self::draw_for_guest, address)??;
-        let now = clock::now();
-        let hasty_until = now + now.saturating_sub(asked) / HASTE;
-        self.guest.with(|guest| (guest.host, guest.hasty_until) = (Some(host), hasty_until));
-        runtime::pause::catch_up();
-        Some(number)
-    }
-
-    /// In the borrower's process.
-    fn draw_for_guest(address: usize) -> Option<u64> {
-        Self::with_loan_at(address, |loan| (loan.holder == Holder::Host).then(|| loan.step())?)
     }
 
     pub fn seed<R>(&'static self, change: impl FnOnce(&mut T) -> R) -> R {
         self.with_record(|it| change(&mut it.state))
     }
 
-    fn draw_from_loan(&self) -> Option<u64> {
-        let (number, wants_counter) = self.loan.with(|loan| {
-            let loan = loan.as_mut()?;
-            let number = loan.step();
-            loan.draws += u64::from(number.is_some());
-            if number.is_none() && loan.holder == Holder::Neighbour {
-                loan.end.get_or_insert((clock::now(), loan.terms.borrower));
-            }
-            Some((number?, loan.wants_counter()))
-        })?;
-        if wants_counter {
-            self.with_counter(|counter| {
-                self.loan.with(move |loan| loan.iter_mut().for_each(|it| it.share(counter)))
-            });
-        }
-        Some(number)
+    fn with_loan<R>(&self, work: impl FnOnce(&mut T::Copy) -> R) -> Option<R> {
+        self.loan.with(move |loan| {
+            let loan = loan.as_mut().filter(|it| it.end.is_none())?;
+            loan.draws += 1;
+            Some(work(&mut loan.state))
+        })
     }
 
     /// Waits while others draw, if this thread is back for more in less time than a loan takes to get. Gives how long it was ready to.
     fn await_turn(&'static self) -> Duration {
-        if self.draws.load(Relaxed) <= SINGLE_DRAWS || runtime::in_handler() {
+        if self.draws.load(Relaxed) <= SINGLE_DRAWS || is_child() || runtime::in_handler() {
             return Duration::ZERO;
         }
         let (now, address) = (clock::now(), std::ptr::from_ref(self).expose_provenance());
-        let last =
-            self.loan.with(|loan| loan.as_ref().and_then(|it| Some((it.end?, it.terms.cost, it.terms.turn))));
+        let last = self.loan.with(|loan| loan.as_ref().and_then(|it| Some((it.end?, it.cost, it.turn))));
         let Some(((_, mut borrower), cost, turn)) = last.filter(|&((end, _), cost, _)| now < end + cost)
         else {
             return Duration::ZERO;
@@ -348,7 +218,9 @@ impl<T: Generator> Sequence<T> {
 
     /// For the borrower's deputy: how many numbers its latest loan has given, and who has recalled that.
     fn progress(address: usize) -> Option<(u64, Option<WorkerId>)> {
-        Self::with_loan_at(address, |loan| Some((loan.draws, loan.end.map(|(_, heir)| heir))))
+        // SAFETY: it is a static of this library, which lies at one address in every worker.
+        let loan = unsafe { &(*(address as *const Self)).loan };
+        loan.with(|loan| loan.as_ref().map(|it| (it.draws, it.end.map(|(_, heir)| heir))))
     }
 
     /// Runs `work` on the record, once any loan has been recalled.
@@ -356,18 +228,8 @@ impl<T: Generator> Sequence<T> {
     /// The record's unlock saves all that is written under it. So in a section that may yet be discarded, the program's memory is
     /// written after that.
     fn with_record<R>(&'static self, work: impl FnOnce(&mut Lendable<T>) -> R) -> R {
-        self.with_record_if(|| true, work).expect("it is wanted")
-    }
-
-    /// The same, if it is still wanted once the lock is held.
-    fn with_record_if<R>(
-        &'static self,
-        is_wanted: impl FnOnce() -> bool,
-        work: impl FnOnce(&mut Lendable<T>) -> R,
-    ) -> Option<R> {
         let (is_discardable, mut put_off) = (is_in_discardable_section(), None);
         let result = self.record.with(|record| {
-            is_wanted().then_some(())?;
             record.state.begin_use(is_discardable);
             self.recall(record);
             let result = work(record);
@@ -376,7 +238,7 @@ impl<T: Generator> Sequence<T> {
                 Some(contents) => contents.store(),
                 None => {}
             }
-            Some(result)
+            result
         });
         put_off.into_iter().for_each(Contents::store);
         result
@@ -394,28 +256,19 @@ impl<T: Generator> Sequence<T> {
 
     /// For the borrower's deputy.
     fn end_loan((address, heir): (usize, WorkerId)) -> Option<T::Copy> {
-        Self::with_loan_at(address, |loan| {
-            loan.stop_sharing();
+        // SAFETY: it is a static of this library, which lies at one address in every worker.
+        unsafe { &*(address as *const Self) }.loan.with(|loan| {
+            let loan = loan.as_mut()?;
             loan.end = Some((clock::now(), heir));
-            Some(loan.terms.state.clone())
+            Some(loan.state.clone())
         })
     }
 
     /// Takes the record's lock even if the loan is over, or this process could end while another is still saving the state.
     fn give_back(&'static self) {
-        let has_borrowed =
-            || self.loan.with(|loan| loan.as_ref().is_some_and(|it| it.holder != Holder::Neighbour));
-        if self.draws.swap(0, Relaxed) > SINGLE_DRAWS && has_borrowed() {
+        if self.draws.swap(0, Relaxed) > SINGLE_DRAWS {
             self.with_record(|_| ());
         }
-    }
-
-    /// No checkpoint has the counter. The borrower opens it again at its next draw.
-    fn before_pause(&self) {
-        self.loan.with(|loan| {
-            loan.take_if(|it| it.holder == Holder::Neighbour);
-            loan.iter_mut().for_each(Loan::stop_sharing);
-        });
     }
 }
 
@@ -445,9 +298,9 @@ fn switch(change: impl FnOnce(&mut Additive) -> additive::Switch) -> *mut c_char
 fn note_wait(wait: Duration) {
     static WAITED: Solo<Duration> = Solo::new();
     let before = WAITED.with(|waited| std::mem::replace(waited, *waited + wait));
-    if before < PATIENCE && before + wait >= PATIENCE {
+    if before < PATIENCE && before + wait >= PATIENCE && !is_child() {
         runtime::warn(format_args!(
-            "{} has waited {PATIENCE:?} for rand or its kin, which are one sequence, so that machines take turns; give each thread its own \
+            "{} has waited {PATIENCE:?} for rand or its kin, which are one sequence, so that threads take turns; give each its own \
              state, with rand_r or erand48",
             runtime::welcome().job.name_of(me())
         ));
@@ -461,18 +314,12 @@ pub fn give_back() {
     FORTRANS.give_back();
 }
 
-pub fn before_pause() {
-    ADDITIVE.before_pause();
-    CONGRUENTIAL.before_pause();
-    FORTRANS.before_pause();
-}
-
 // SAFETY: zero stands for the first state, which is 1.
-pub static FORTRANS: Sequence<u64> = unsafe { Sequence::at(Place::FortransRandom, 0) };
+pub static FORTRANS: Sequence<u64> = unsafe { Sequence::at(Place::FortransRandom) };
 // SAFETY: it is set up on first use.
-static ADDITIVE: Sequence<Additive> = unsafe { Sequence::at(Place::Random, 1) };
+static ADDITIVE: Sequence<Additive> = unsafe { Sequence::at(Place::Random) };
 // SAFETY: it is plain numbers.
-static CONGRUENTIAL: Sequence<Congruential> = unsafe { Sequence::at(Place::Rand48, 2) };
+static CONGRUENTIAL: Sequence<Congruential> = unsafe { Sequence::at(Place::Rand48) };
 
 fn is_programs() -> bool {
     in_program() || is_child()

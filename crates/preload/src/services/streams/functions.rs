@@ -194,7 +194,7 @@ interposers! {
         // A deputy could not write to a descriptor that is elsewhere, so the stream is opened where that is.
         let attempt = || match in_program().then(|| descriptors::owner_of(descriptor)).flatten() {
             Some(owner) => Some(remote::ask(owner, open, (descriptor, CStr::from_ptr(mode).into()))??.map_err(fail).unwrap_or(0) as _),
-            None => Some(crate::base::stream_fields::declared(opening(|| real(descriptor, mode)))),
+            None => Some(opening(|| real(descriptor, mode))),
         };
         descriptors::with_owners(attempt).unwrap_or_else(|| (fail(libc::EBADF), std::ptr::null_mut()).1)
     };

@@ -21,9 +21,7 @@ pub use functions::{
     close, flush, gathering, is_opening, lock, lock_now, open_by_descriptors_name, opening, read_foreign,
     reopening, set_buffering, unlock,
 };
-pub use proxy::{
-    build_at, discard_all, discard_if_told, is_foreign, may_have_any, note_news, read_input, start,
-};
+pub use proxy::{build_at, discard_all, discard_if_told, is_foreign, note_news, read_input, start};
 pub use retired::retire;
 pub use seeks::{before_seek, note_jobs_files};
 

@@ -161,12 +161,6 @@ pub fn discard_all() {
     }
 }
 
-/// False only if the thread has no proxy.
-#[inline(always)]
-pub fn may_have_any() -> bool {
-    MAY_HAVE_ANY.get()
-}
-
 /// To be told of each interrupt. A plain load of a flag may now hand the thread a stream that another has changed.
 pub fn note_news() {
     HAS_NEWS.set(true);

@@ -9,11 +9,10 @@ use super::{is_foreign, standard_input};
 use crate::base::context::{Flag, MAIN, in_program};
 use crate::base::interposers::interposers;
 use crate::base::stop;
-use crate::base::stream_fields::fields;
 use crate::remote;
 use crate::remote::descriptors::kind_of;
 use libc::{FILE, SEEK_CUR, SEEK_END, SEEK_SET, STDIN_FILENO, STDOUT_FILENO, c_int, off_t};
-use lockclock::interpose::{fail, output_file};
+use lockclock::interpose::fail;
 use lockclock_sys::process::{FILES_VARIABLE, MADE_A_LOG};
 use lockclock_sys::spool::is_spool;
 use rustix::fs::FileType;
@@ -71,52 +70,24 @@ pub fn before_seek(descriptor: c_int, offset: off_t, from: c_int) {
     }
 }
 
-/// Passes on the result of a seek in a stream, or of a question about its offset.
-///
-/// # Safety
-/// The stream must be open.
-unsafe fn after_seek<T: PartialOrd + Default>(stream: *mut FILE, result: T) -> T {
-    // SAFETY: the caller's promise. `fileno` would set `errno` for a stream in memory.
-    if result < T::default() && output_file::has_hindered(unsafe { fields(stream.addr()).descriptor }) {
-        output_file::refuse();
-    }
-    result
-}
-
 interposers! {
-    fn [fseeko, fseeko64, fseek](stream: *mut FILE, offset: off_t, from: c_int) -> c_int as real => {
-        if in_program() && stream.addr() == standard_input() && (offset != 0 || [SEEK_SET, SEEK_END].contains(&from)) {
+    fn [fseeko, fseeko64, fseek](stream: *mut FILE, offset: off_t, from: c_int) -> c_int as real
+        where in_program() => {
+        if stream.addr() == standard_input() && (offset != 0 || [SEEK_SET, SEEK_END].contains(&from)) {
             refuse_if_carried(STDIN_FILENO);
         }
-        if is_foreign(stream) {
-            visit(stream, Operation::Seek(offset, from)).map_or_else(fail, |_| 0)
-        } else {
-            after_seek(stream, real(stream, offset, from))
-        }
+        if is_foreign(stream) { visit(stream, Operation::Seek(offset, from)).map_or_else(fail, |_| 0) } else { real(stream, offset, from) }
     };
-    fn [ftello, ftello64, ftell](stream: *mut FILE) -> off_t as real => match is_foreign(stream) {
-        true => visit(stream, Operation::Tell).unwrap_or_else(|error| fail(error).into()),
-        false => after_seek(stream, real(stream)),
-    };
-    fn [rewind](stream: *mut FILE) as real => {
-        if is_foreign(stream) {
-            fseeko(stream, 0, SEEK_SET);
-            libc::clearerr(stream);
-        } else {
-            real(stream);
-            // It has no result, so `errno` must tell.
-            after_seek(stream, -1);
-        }
+    fn [ftello, ftello64, ftell](stream: *mut FILE) -> off_t where is_foreign(stream)
+        => visit(stream, Operation::Tell).unwrap_or_else(|error| fail(error).into());
+    fn [rewind](stream: *mut FILE) where is_foreign(stream) => {
+        fseeko(stream, 0, SEEK_SET);
+        libc::clearerr(stream);
     };
     /// An `fpos_t` begins with the offset.
-    fn [fsetpos, fsetpos64](stream: *mut FILE, position: *const off_t) -> c_int as real => match is_foreign(stream) {
-        true => fseeko(stream, *position, SEEK_SET),
-        false => after_seek(stream, real(stream, position)),
-    };
-    fn [fgetpos, fgetpos64](stream: *mut FILE, position: *mut off_t) -> c_int as real => {
-        if !is_foreign(stream) {
-            return after_seek(stream, real(stream, position));
-        }
+    fn [fsetpos, fsetpos64](stream: *mut FILE, position: *const off_t) -> c_int where is_foreign(stream)
+        => fseeko(stream, *position, SEEK_SET);
+    fn [fgetpos, fgetpos64](stream: *mut FILE, position: *mut off_t) -> c_int where is_foreign(stream) => {
         *position = ftello(stream);
         (*position).min(0) as c_int
     };

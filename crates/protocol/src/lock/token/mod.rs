@@ -1,20 +1,16 @@
 //! One lock at an agent: its token's [whereabouts], the local queue for it, and its [releases].
 //!
 //! Why it is safe. Only the node with the token adds to a lock's clock, and only one of its workers holds the token at
-//! a time. The token leaves with all that may be unsaved, and says which part of that nobody has submitted.
+//! a time. The token leaves with all that may be unsaved, and only when its node has submitted its own part of that.
 
-mod bias;
 mod releases;
 mod whereabouts;
 
 use super::tries::Tries;
-use super::user::Urgency;
 use crate::context::Context;
-use crate::wire::{
-    Extent, LockUpdate, Pace, Probe, RequestId, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit,
-};
+use crate::wire::{Extent, LockUpdate, Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Changes, Clock, Page, PageMap, Stamp, runs};
+use lockclock_memory::{Changes, Clock, Page, PageMap, runs};
 use releases::{Demand, Releases};
 use smallvec::SmallVec;
 use whereabouts::{Reason, Request, Stay, Usage, Whereabouts};
@@ -28,8 +24,6 @@ pub(crate) enum NewBytes<'a> {
     Present { lock: LockId, changes: &'a Changes },
     /// Pages on which bytes have changed after `since`, and that a lazy grant only names.
     Omitted { lock: LockId, since: Clock, extent: &'a Extent },
-    /// The token has come, so there are no others.
-    Complete { lock: LockId },
 }
 
 /// That callback.
@@ -41,7 +35,7 @@ pub(super) struct Token {
     whereabouts: Whereabouts,
     waiters: SmallVec<[WorkerId; 4]>,
     tries: Tries,
-    /// Probes that wait for the token to come, or for the gate.
+    /// Probes that wait for the token to come, or for its bias to end.
     probes: Vec<Probe>,
     /// Workers that wait for a clock to be saved.
     watchers: SmallVec<[WorkerId; 2]>,
@@ -51,11 +45,6 @@ pub(super) struct Token {
     predicted: SmallVec<[Page; 2]>,
     /// The same, if the last section was large and stored its bytes itself.
     pub large: PageMap,
-    /// What it must wait for at the gate: the tags that the node had asked for at its last release.
-    ticket: RequestId,
-    /// In a job with tags, the time of that release, wherever it was made.
-    released: Stamp,
-    lazy: bias::Lazy,
 }
 
 /// The local queue.
@@ -82,7 +71,7 @@ impl Token {
     pub fn enqueue(&mut self, worker: WorkerId, wait: bool) -> bool {
         if wait {
             self.waiters.push(worker);
-        } else if self.is_in_demand() {
+        } else if self.is_in_demand() && !self.is_biased() {
             return false;
         } else {
             self.tries.add(worker);
@@ -118,9 +107,34 @@ impl Token {
         Some(turn - self.last_turn.replace(turn)?)
     }
 
-    /// The holder's section is over.
+    pub fn is_biased(&self) -> bool {
+        self.whereabouts.stay().is_some_and(|stay| matches!(stay.usage, Usage::Biased(_)))
+    }
+
+    pub fn begin_bias(&mut self) {
+        let usage = &mut self.whereabouts.stay_mut().usage;
+        let Usage::Held(holder) = *usage else { panic!("a lock is biased to its holder") };
+        *usage = Usage::Biased(holder);
+    }
+
+    /// The worker whose bias keeps someone from this lock.
+    pub fn bias_in_the_way(&self) -> Option<WorkerId> {
+        if self.is_biased() && !self.is_unwanted() { self.holder() } else { None }
+    }
+
+    /// Gives the workers whose tries fail, since a section is open.
+    pub fn end_bias(&mut self, is_held: bool) -> Vec<WorkerId> {
+        let usage = &mut self.whereabouts.stay_mut().usage;
+        let Usage::Biased(holder) = *usage else { panic!("only a bias can end") };
+        *usage = if is_held { Usage::Held(holder) } else { Usage::Free };
+        if is_held { self.take_losers() } else { Vec::new() }
+    }
+
+    /// The holder's section is over. A bias outlasts it.
     pub fn end_section(&mut self) {
-        self.whereabouts.stay_mut().usage = Usage::Free;
+        if !self.is_biased() {
+            self.whereabouts.stay_mut().usage = Usage::Free;
+        }
     }
 
     /// Has a worker look again when more of the lock's releases are saved.
@@ -128,10 +142,6 @@ impl Token {
         if !self.watchers.contains(&worker) {
             self.watchers.push(worker);
         }
-    }
-
-    pub fn is_watched(&self) -> bool {
-        !self.watchers.is_empty()
     }
 
     pub fn take_watchers(&mut self) -> SmallVec<[WorkerId; 2]> {
@@ -161,43 +171,34 @@ impl Token {
         changes.pages().for_each(|page| self.predicted.push(page));
     }
 
-    /// Makes the holder's changes the lock's next release, and gives the clock that must be safe. With that comes how
-    /// soon the witness is to be sent it, if that is to be.
+    /// Makes the holder's changes the lock's next release, and gives the clock that must be saved.
     pub fn commit(
         &mut self,
         lock: LockId,
         mut changes: Changes,
         nested: bool,
-        may_use_witness: bool,
         merge: Merge,
         cx: &mut Context,
-    ) -> (Clock, Option<Urgency>) {
+    ) -> Clock {
         assert!(self.holder().is_some(), "only a holder makes releases");
-        self.ticket = cx.gate.ticket();
-        if cx.job.has_tags() {
-            let time = cx.time;
-            planted::bug!(EmptyReleaseHasNoTime => let time = if changes.is_empty() { self.released } else { time });
-            self.released = time;
-        }
         self.predict(&changes);
-        let bytes = changes.len();
-        if bytes > 0 {
-            changes.set_clock(self.releases.clock().next());
-            merge(NewBytes::Present { lock, changes: &changes }, cx);
-            self.releases.add(changes, nested);
+        if changes.is_empty() {
+            self.releases.await_saved(lock, cx);
+            return self.releases.clock();
         }
-        let (demand, urgency) = match (self.waiters.is_empty(), self.has_successor()) {
-            (true, false) if self.stays() => (Demand::Nobody, Urgency::AtOnce),
-            (true, false) => (Demand::Nobody, Urgency::WhenIdle),
-            (true, true) => (Demand::Elsewhere, Urgency::WhenIdle),
-            (false, false) => (Demand::Here, Urgency::WhenIdle),
-            (false, true) => (Demand::Everywhere, Urgency::None),
+        changes.set_clock(self.releases.clock().next());
+        merge(NewBytes::Present { lock, changes: &changes }, cx);
+        self.releases.add(changes, nested);
+        let demand = match (self.waiters.is_empty(), self.has_successor()) {
+            (true, false) => Demand::Nobody,
+            (true, true) => Demand::Elsewhere,
+            (false, false) => Demand::Here,
+            (false, true) => Demand::Everywhere,
         };
-        let is_for_witness = may_use_witness && self.releases.mark_for_witness(bytes, cx);
         if self.releases.are_due(demand, cx) {
-            self.releases.submit(lock, Pace::Prompt, cx);
+            self.releases.submit(lock, cx);
         }
-        (self.releases.clock(), is_for_witness.then_some(urgency))
+        self.releases.clock()
     }
 
     /// Keeps no more bytes than may still be needed.
@@ -220,79 +221,41 @@ impl Token {
         self.whereabouts.stay().is_some_and(|stay| stay.is_kept && stay.successor.is_none())
     }
 
-    /// Whether it is only waiting for a packet to its home.
-    pub fn is_resting(&self, lock: LockId, cx: &Context) -> bool {
-        matches!(self.whereabouts, Whereabouts::Here(Stay { is_kept: false, usage: Usage::Free, .. }))
-            && self.is_unwanted()
-            && cx.has_witnesses()
-            && cx.gate.is_open(self.ticket)
-            && self.releases.pace(cx) == Pace::Lazy
-            && !cx.is_primary(cx.view.shard_of_lock(lock))
-    }
-
-    /// Whether the turn that has just been given cost no journey, and causes none.
-    pub fn was_at_rest(&self) -> bool {
-        self.whereabouts.stay().is_some_and(|stay| stay.turns > 1 && stay.successor.is_none())
-    }
-
     /// Keeps the token until another node asks for it. A release must follow, from which the home learns where it is.
     pub fn keep(&mut self) {
         self.whereabouts.stay_mut().is_kept = true;
     }
 
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
-    pub fn advance(
-        &mut self,
-        lock: LockId,
-        is_lazy: impl Fn(WorkerId) -> bool,
-        cx: &mut Context,
-    ) -> Option<WorkerId> {
-        if !self.is_unwanted() {
-            self.close(cx);
+    pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<WorkerId> {
+        let holder = self.give_turn(cx);
+        if self.holder().is_none() {
+            self.travel(lock, cx);
         }
-        let holder = self.give_turn(lock, is_lazy, cx);
-        self.travel(lock, cx);
         for probe in std::mem::take(&mut self.probes) {
             self.handle_probe(lock, probe, cx);
-            // That may have returned a token which a try is waiting for.
-            self.travel(lock, cx);
         }
         holder
     }
 
-    fn give_turn(
-        &mut self,
-        lock: LockId,
-        is_lazy: impl Fn(WorkerId) -> bool,
-        cx: &mut Context,
-    ) -> Option<WorkerId> {
-        let stay = self.whereabouts.stay().filter(|stay| stay.usage == Usage::Free)?;
-        if !self.stays() && stay.turns >= cx.job.limits.turns_per_visit {
+    fn give_turn(&mut self, cx: &Context) -> Option<WorkerId> {
+        let stays = self.stays();
+        let Whereabouts::Here(stay @ Stay { usage: Usage::Free, .. }) = &mut self.whereabouts else {
+            return None;
+        };
+        if !stays && stay.turns >= cx.job.limits.turns_per_visit {
             return None;
         }
-        let is_lazy = is_lazy(self.tries.winner().or(self.waiters().next())?);
-        planted::bug!(SectionOvertakesLazyOne => let is_lazy = true);
-        if !is_lazy && !self.await_publication(lock, cx) {
-            return None;
-        }
-        let holder = self.tries.take_winner().unwrap_or_else(|| self.waiters.remove(0));
-        let stay = self.whereabouts.stay_mut();
+        let first_waiter = || (!self.waiters.is_empty()).then(|| self.waiters.remove(0));
+        let holder = self.tries.take_winner().or_else(first_waiter)?;
         (stay.usage, stay.turns) = (Usage::Held(holder), stay.turns.saturating_add(1));
         Some(holder)
     }
 
-    /// Moves the token on, or sends for it.
-    pub fn travel(&mut self, lock: LockId, cx: &mut Context) {
-        if self.holder().is_some() {
-            return;
-        }
-        let is_at_gate = self.whereabouts.stay().is_some() && !self.stays() && !self.may_leave(lock, cx);
+    fn travel(&mut self, lock: LockId, cx: &mut Context) {
         match self.whereabouts {
-            _ if is_at_gate => {}
             Whereabouts::Here(Stay { successor: Some(successor), .. }) => self.pass(lock, successor, cx),
-            Whereabouts::Here(Stay { is_kept: false, .. }) if !self.is_resting(lock, cx) => {
-                self.give_back(lock, cx)
-            }
+            Whereabouts::Here(Stay { is_kept: false, .. }) => self.give_back(lock, cx),
             _ => {}
         }
         match self.whereabouts {
@@ -307,18 +270,6 @@ impl Token {
             }
             _ => {}
         }
-    }
-
-    fn may_leave(&mut self, lock: LockId, cx: &mut Context) -> bool {
-        let is_published = self.await_publication(lock, cx);
-        planted::bug!(LazyTokenLeavesUnpublished => let is_published = true);
-        if !is_published {
-            return false;
-        }
-        planted::bug!(PassedTokenSkipsGate if self.has_successor() => return true);
-        planted::bug!(ReturnedTokenSkipsGate if !self.has_successor() && !self.stays() => return true);
-        planted::bug!(ProbedTokenSkipsGate if self.stays() => return true);
-        cx.gate.admits(lock, self.ticket)
     }
 
     fn ask(&mut self, lock: LockId, reason: Reason, cx: &mut Context) {
@@ -346,43 +297,32 @@ impl Token {
     /// Every later holder must keep what is unsaved, so much of that is saved first. But where unlocks run ahead there
     /// is no second copy to wait for.
     fn pass(&mut self, lock: LockId, successor: Successor, cx: &mut Context) {
+        self.releases.note_saved(successor.saved);
         let must_drain = !cx.job.runs_ahead() && self.releases.unsaved_bytes() > cx.job.limits.unsaved_bytes;
-        let pace = if must_drain { Pace::Prompt } else { self.releases.pace(cx) };
         if !must_drain {
-            let mut lock_update = self.releases.update_for(successor, cx);
-            if pace == Pace::Lazy && !successor.wants_word {
-                lock_update.submitted = self.releases.leave_to_successor();
-            }
-            let token = ToLockUser::Token {
-                lock_update,
-                keep: false,
-                large: Some(self.large.clone()),
-                released: self.released,
-            };
+            let lock_update = self.releases.update_for(successor, cx);
+            let token = ToLockUser::Token { lock_update, keep: false, large: Some(self.large.clone()) };
             cx.tell_lock_user(successor.node, lock, token);
         }
         // Behind the token, since the whole queue waits for that.
-        if successor.wants_word && cx.has_witnesses() && self.releases.are_submitted() {
-            cx.tell_lock_home(lock, ToLockHome::Keeping(self.whereabouts.stay_mut().visit));
-        }
-        self.releases.save(lock, pace, cx);
+        self.releases.submit(lock, cx);
+        self.releases.await_saved(lock, cx);
         if must_drain {
             self.whereabouts.stay_mut().usage = Usage::Draining;
         } else {
-            self.depart(lock, cx);
+            self.depart(cx);
         }
     }
 
-    pub fn give_back(&mut self, lock: LockId, cx: &mut Context) {
-        self.releases.save(lock, self.releases.pace(cx), cx);
-        let (visit, released) = (self.whereabouts.stay_mut().visit, self.released);
-        let (clock, witnessed) = (self.releases.clock(), self.releases.safe());
-        cx.tell_lock_home(lock, ToLockHome::Return { visit, clock, witnessed, released });
-        self.depart(lock, cx);
+    fn give_back(&mut self, lock: LockId, cx: &mut Context) {
+        self.releases.submit(lock, cx);
+        self.releases.await_saved(lock, cx);
+        let visit = self.whereabouts.stay_mut().visit;
+        cx.tell_lock_home(lock, ToLockHome::Return(visit, self.releases.clock()));
+        self.depart(cx);
     }
 
-    fn depart(&mut self, lock: LockId, cx: &mut Context) {
-        cx.gate.note_departure(lock, cx.time);
+    fn depart(&mut self, cx: &Context) {
         self.whereabouts.depart();
         self.tidy(cx);
     }
@@ -400,25 +340,22 @@ impl Token {
 
     pub fn handle_message(&mut self, lock: LockId, message: ToLockUser, merge: Merge, cx: &mut Context) {
         match message {
-            ToLockUser::Token { lock_update, keep, large, released } => {
-                self.released = released;
+            ToLockUser::Token { lock_update, keep, large } => {
                 if let Some(large) = large {
                     self.large = large;
                 }
                 self.handle_token(lock, lock_update, keep, merge, cx)
             }
             ToLockUser::CatchUp(update) => self.handle_catch_up(lock, update, merge, cx),
-            ToLockUser::Saved(clock, _) => {
+            ToLockUser::Saved(clock) => {
                 self.releases.note_saved(clock);
                 self.tidy(cx);
                 self.releases.submit_next(lock, cx);
             }
+            ToLockUser::Witnessed(clock) => self.releases.handle_witnessed(clock),
             ToLockUser::Probe(probe) => self.handle_probe(lock, probe, cx),
             ToLockUser::Follow(visit, successor) => self.whereabouts.follow(visit, successor),
             ToLockUser::Busy(_) | ToLockUser::Bytes(_) => unreachable!("the agent takes those itself"),
-        }
-        if let Whereabouts::Here(Stay { successor: Some(successor), .. }) = self.whereabouts {
-            self.releases.note_saved(successor.saved);
         }
     }
 
@@ -441,7 +378,6 @@ impl Token {
         }
         cx.counters.tokens += 1;
         self.learn(lock, update, merge, cx);
-        merge(NewBytes::Complete { lock }, cx);
     }
 
     fn handle_catch_up(&mut self, lock: LockId, update: LockUpdate, merge: Merge, cx: &mut Context) {
@@ -472,16 +408,13 @@ impl Token {
     /// Says whether another node's [try](super::tries) must fail, or helps it on its way.
     fn handle_probe(&mut self, lock: LockId, probe: Probe, cx: &mut Context) {
         let Probe { trier, visit, is_first } = probe;
-        self.close(cx);
         let (is_busy, is_current) = (self.is_in_demand(), self.whereabouts.visit() == Some(visit));
         planted::bug!(TryRefusedByAPlace => let is_busy = is_busy || (is_current && self.whereabouts.reason().is_some()));
         planted::bug!(TryWaitsForAHolder => let is_first = true);
         match self.whereabouts {
+            Whereabouts::Here(Stay { usage: Usage::Biased(_), .. }) => self.probes.push(probe),
             _ if is_busy => cx.tell_lock_user(trier.node, lock, ToLockUser::Busy(trier.token_request.visit)),
             Whereabouts::Here(_) if is_current => {
-                if !self.may_leave(lock, cx) {
-                    return self.probes.push(probe);
-                }
                 self.give_back(lock, cx);
                 cx.tell_lock_home(lock, ToLockHome::Try(trier));
             }
@@ -500,14 +433,13 @@ impl Token {
         self.tries.take_refused()
     }
 
-    /// Reports to the lock's home in a new epoch. The token survives only if a worker is using it, or a lazy section is unpublished.
+    /// Reports to the lock's home in a new epoch. The token survives only if a worker is using it.
     pub fn enter(&mut self, lock: LockId, cx: &mut Context) {
         self.releases.enter(lock, cx);
         self.tries.end_asking();
         self.probes.clear();
-        let is_published = self.await_publication(lock, cx);
-        if self.holder().is_none() && is_published {
-            return self.depart(lock, cx);
+        if self.holder().is_none() {
+            return self.depart(cx);
         }
         let stay = self.whereabouts.stay_mut();
         (stay.is_kept, stay.successor) = (false, None);
@@ -520,11 +452,9 @@ impl Token {
     }
 
     /// Whether nobody here has a use for it, and all that it has shown is in the pages.
-    pub fn is_spent(&self, cx: &Context) -> bool {
+    pub fn is_spent(&self) -> bool {
         let is_coming = matches!(self.whereabouts, Whereabouts::Coming(_));
         let is_idle = self.holder().is_none() && self.is_unwanted() && !is_coming && self.watchers.is_empty();
-        let is_idle =
-            is_idle && cx.gate.is_open(self.ticket) && self.bias_word().is_none() && self.is_published(cx);
         planted::bug!(TokenForgottenDirty => return is_idle && self.releases.are_all_saved());
         is_idle && self.releases.are_all_saved() && self.releases.clock() <= self.releases.written_back()
     }
@@ -538,7 +468,7 @@ impl Token {
     }
 
     /// What holds between any two of a node's steps.
-    pub fn check_invariants(&self, lock: LockId, cx: &Context) {
+    pub fn check_invariants(&self, cx: &Context) {
         self.releases.check_invariants(self.whereabouts.stay().is_some());
         assert!(self.holder().is_none_or(|holder| !self.waiters.contains(&holder)), "a holder does not wait");
         match &self.whereabouts {
@@ -551,20 +481,12 @@ impl Token {
                 );
             }
             Whereabouts::Here(stay) => match stay.usage {
-                Usage::Free => assert!(
-                    stay.is_kept && self.is_unwanted()
-                        || self.is_resting(lock, cx)
-                        || !cx.gate.is_open(self.ticket)
-                        || !self.is_published(cx),
-                    "only an unwanted token rests, or one at the gate"
-                ),
+                Usage::Free => assert!(stay.is_kept && self.is_unwanted(), "only an unwanted token rests"),
                 Usage::Held(_) => assert!(
                     self.tries.is_empty() && self.probes.is_empty(),
                     "a try never waits for a section"
                 ),
-                Usage::Open => {
-                    assert!(stay.is_kept && self.is_unwanted(), "a word is closed for whoever waits")
-                }
+                Usage::Biased(_) => assert!(cx.job.runs_ahead(), "a bias needs unlocks that run ahead"),
                 Usage::Draining => assert!(
                     self.has_successor() && !self.releases.are_all_saved(),
                     "a token drains for its successor"

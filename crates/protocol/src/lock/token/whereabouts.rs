@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!           ask             arrive
-//!   Away ─────────> Coming ────────> Here: Free <──> Held <──> Open
+//!   Away ─────────> Coming ────────> Here: Free <──> Held <──> Biased
 //!    ^ ^  refuse      │                     │ └────> Draining
 //!    │ └──────────────┘                     │            │
 //!    └──────────────────────────────────────┴────────────┘ depart
@@ -58,8 +58,8 @@ pub(super) struct Stay {
 pub(super) enum Usage {
     Free,
     Held(WorkerId),
-    /// Workers take it and let it go on its bias word, so one may or may not be in a section.
-    Open,
+    /// The worker takes it and lets it go by itself, so it may or may not be in a section.
+    Biased(WorkerId),
     /// It goes to its successor as soon as few enough of its bytes are unsaved.
     Draining,
 }
@@ -146,8 +146,8 @@ impl Whereabouts {
 
     pub fn holder(&self) -> Option<WorkerId> {
         match self.stay()?.usage {
-            Usage::Held(worker) => Some(worker),
-            Usage::Free | Usage::Open | Usage::Draining => None,
+            Usage::Held(worker) | Usage::Biased(worker) => Some(worker),
+            Usage::Free | Usage::Draining => None,
         }
     }
 }

@@ -7,7 +7,7 @@
 
 use super::LockUser;
 use crate::context::Context;
-use crate::wire::{Pace, ToCoordinator};
+use crate::wire::ToCoordinator;
 use crate::{LockId, WorkerId};
 use lockclock_memory::Clock;
 use rustc_hash::FxHashSet;
@@ -23,22 +23,24 @@ pub(super) struct Ahead {
 impl LockUser {
     /// Whether a worker may go on from its release. If not, it becomes one of the lock's watchers.
     pub fn may_return(&mut self, worker: WorkerId, lock: LockId, clock: Clock, cx: &mut Context) -> bool {
-        self.may_run_ahead(lock, cx) || self.await_safe(worker, lock, clock, cx)
+        if self.may_run_ahead(lock, cx) {
+            return true;
+        }
+        let token = self.token(lock);
+        if token.releases.is_saved(clock) || !token.releases.is_with_witness(clock) {
+            return self.await_saved(worker, lock, clock, cx);
+        }
+        let is_witnessed = token.releases.is_witnessed(clock);
+        if !is_witnessed {
+            token.watch(worker);
+        }
+        is_witnessed
     }
 
     /// Whether an unlock may return before its release is saved.
     fn may_run_ahead(&self, lock: LockId, cx: &Context) -> bool {
         let is_backed_up = || self.tokens.get(&lock).is_some_and(|token| token.releases.are_backed_up(cx));
         cx.job.runs_ahead() && self.ahead.locks.len() <= cx.job.limits.locks_ahead && !is_backed_up()
-    }
-
-    /// A round will probably flush soon, so what it needs may travel meanwhile.
-    pub fn expect_flush(&mut self, cx: &mut Context) {
-        for &lock in &self.ahead.locks {
-            if let Some(token) = self.tokens.get_mut(&lock) {
-                token.releases.save(lock, Pace::Prompt, cx);
-            }
-        }
     }
 
     /// Submits all that has run ahead, and tells the coordinator when it is saved.
@@ -48,7 +50,7 @@ impl LockUser {
         let flush = |lock| {
             let releases = &mut self.tokens.get_mut(&lock)?.releases;
             let clock = releases.flush(lock, cx);
-            releases.await_saved(lock, Pace::Prompt, cx);
+            releases.await_saved(lock, cx);
             Some((lock, clock))
         };
         self.ahead.flushing = Some(locks.into_iter().filter_map(flush).collect());

@@ -1,116 +1,147 @@
-//! Dealing a node's [bias words](crate::types::bias) to its locks, in a ring. The oldest bias ends when its word is needed.
+//! Granting and revoking [biases](crate::types::bias), with `--run-ahead`. A worker has at most one, and counts as its
+//! lock's holder until it ends.
+//!
+//! Why it is safe. A biased lock goes to nobody else until the bias is revoked and every release that its word counted
+//! is committed. A bias is revoked as soon as its lock is wanted, so it makes nobody wait for more than one section. It is
+//! also revoked whenever an acquire would have something to show its worker, before every flush, and by any request of
+//! its worker but a fault. So all else in the node can ignore biases.
 
 use super::LockUser;
-use crate::context::Context;
-use crate::types::bias::{Bias, BiasWord, MOST_BIASES};
-use crate::types::permit::PermitSlot;
+use crate::context::{Context, Event};
+use crate::types::bias::{BiasState, BiasWord};
+use crate::wire::request::Request;
 use crate::{LockId, WorkerId};
-use rustc_hash::FxHashSet;
+use std::collections::BTreeMap;
+
+struct Standing {
+    lock: LockId,
+    word: BiasWord,
+    committed: u32,
+    /// What its word said when it was revoked.
+    revoked: Option<BiasState>,
+}
 
 #[derive(Default)]
 pub(super) struct Biases {
-    /// The latest bias on each word, which may have ended.
-    latest: Vec<(LockId, BiasWord)>,
-    next: u32,
-    /// The locks whose words may be open, or whose lazy sections may be unpublished.
-    unpublished: FxHashSet<LockId>,
-    /// Some worker may have acquired a neighbour's unpublished writes.
-    are_shared: bool,
-    /// The publication that a flush waits for.
-    pub flush_after: Option<u64>,
+    granted: BTreeMap<WorkerId, Standing>,
+    /// The locks whose biases have ended, each with the workers whose tries fail since a section is open.
+    ended: Vec<(LockId, Vec<WorkerId>)>,
+    /// A flush waits for the biases to end, and no more are granted.
+    is_flushing: bool,
+}
+
+fn word_of(worker: WorkerId, cx: &mut Context) -> Option<BiasWord> {
+    if !cx.bias_words.contains_key(&worker) {
+        let free = BiasWord::all().find(|word| cx.bias_words.values().all(|taken| taken != word))?;
+        cx.bias_words.insert(worker, free);
+    }
+    cx.bias_words.get(&worker).copied()
 }
 
 impl LockUser {
-    pub fn shares_biases(&self) -> bool {
-        self.biases.are_shared
+    pub fn has_bias(&self, worker: WorkerId) -> bool {
+        self.biases.granted.contains_key(&worker)
     }
 
-    pub(super) fn grant_bias(&mut self, lock: LockId, slot: PermitSlot, cx: &mut Context) -> Bias {
-        let word = self.token(lock).bias_word().unwrap_or_else(|| self.deal_word(lock, cx));
-        let bias = self.token(lock).grant_bias(lock, word, slot, cx);
-        self.biases.unpublished.insert(lock);
-        self.biases.are_shared |= bias.is_from_neighbour || bias.user.0 > 0;
-        bias
+    /// Biases a lock that does not publish to the worker that has just been granted it, if that will probably want it next.
+    pub fn grant_bias(&mut self, worker: WorkerId, lock: LockId, cx: &mut Context) -> Option<BiasWord> {
+        if !cx.job.runs_ahead() || self.biases.is_flushing {
+            return None;
+        }
+        let token = &self.tokens[&lock];
+        let will_stay = token.is_unwanted() && (token.stays() || self.revisits.is_usual());
+        if !will_stay || self.held_by(worker).count() != 1 {
+            return None;
+        }
+        let word = word_of(worker, cx)?;
+        word.grant(&*cx.image);
+        self.token(lock).begin_bias();
+        self.biases.granted.insert(worker, Standing { lock, word, committed: 0, revoked: None });
+        Some(word)
     }
 
-    fn deal_word(&mut self, lock: LockId, cx: &mut Context) -> BiasWord {
-        let index = self.biases.next;
-        self.biases.next = (index + 1) % cx.job.limits.biased_locks.min(MOST_BIASES);
-        let Some((earlier, word)) = self.biases.latest.get_mut(index as usize) else {
-            self.biases.latest.push((lock, BiasWord::renew(index, &*cx.image)));
-            return self.biases.latest[index as usize].1;
+    /// Finds out whether a worker with a bias makes this request in a section. All that it posted before is committed.
+    pub fn reconcile_bias(&mut self, worker: WorkerId, request: &Request, cx: &mut Context) {
+        let Some(&Standing { lock, word, .. }) = self.biases.granted.get(&worker) else { return };
+        match request {
+            _ if request.is_posted() => self.resume_section(worker, lock, cx),
+            Request::Fetch { .. } if word.is_held(&*cx.image) => self.resume_section(worker, lock, cx),
+            Request::Fetch { .. } => {}
+            _ if request.is_answered() => self.revoke_bias(worker, cx),
+            _ => {}
+        }
+    }
+
+    /// A worker has taken the lock that is biased to it.
+    fn resume_section(&mut self, worker: WorkerId, lock: LockId, cx: &Context) {
+        if !self.sections(worker).holds(lock) {
+            let shown = self.token(lock).releases.clock();
+            self.note_turn(lock, cx);
+            self.sections(worker).begin(lock, shown, false);
+        }
+    }
+
+    /// So many releases that a worker posted have been committed.
+    pub fn count_posted(&mut self, worker: WorkerId, count: u32, cx: &mut Context) {
+        self.biases.granted.entry(worker).and_modify(|bias| bias.committed += count);
+        self.end_bias_if_due(worker, cx);
+    }
+
+    pub fn revoke_bias(&mut self, worker: WorkerId, cx: &mut Context) {
+        let Some(bias) = self.biases.granted.get_mut(&worker) else { return };
+        if bias.revoked.is_none() && bias.revoked.insert(bias.word.revoke(&*cx.image)).posted > bias.committed
+        {
+            cx.emit(Event::Collect(worker));
+        }
+        self.end_bias_if_due(worker, cx);
+    }
+
+    pub fn revoke_biases(&mut self, cx: &mut Context) {
+        for worker in Vec::from_iter(self.biases.granted.keys().copied()) {
+            self.revoke_bias(worker, cx);
+        }
+    }
+
+    fn end_bias_if_due(&mut self, worker: WorkerId, cx: &mut Context) {
+        let Some(&Standing { lock, committed, revoked: Some(state), .. }) = self.biases.granted.get(&worker)
+        else {
+            return;
         };
-        if let Some(token) = self.tokens.get_mut(earlier).filter(|it| it.bias_word() == Some(*word)) {
-            token.end_bias(cx);
+        if committed < state.posted {
+            return;
         }
-        if index == 0 {
-            // Otherwise the tokens that have lost their words could never be forgotten.
-            cx.gate.want_publication();
-            self.biases.unpublished.retain(|lock| self.tokens.contains_key(lock));
+        self.biases.granted.remove(&worker);
+        if state.is_held && committed == state.posted {
+            self.resume_section(worker, lock, cx);
         }
-        (*earlier, *word) = (lock, BiasWord::renew(index, &*cx.image));
-        *word
+        let is_held = self.sections(worker).holds(lock);
+        let refused = self.token(lock).end_bias(is_held);
+        self.biases.ended.push((lock, refused));
+        self.flush_if_due(cx);
     }
 
-    pub fn close(&mut self, lock: LockId, cx: &mut Context) {
-        self.tokens.get_mut(&lock).into_iter().for_each(|token| token.close(cx));
-    }
-
-    /// Whether a worker is in a lazy section whose word is closed.
-    pub fn holds_lazily(&self, worker: WorkerId, lock: LockId) -> bool {
-        self.tokens.get(&lock).is_some_and(|token| token.holder() == Some(worker))
-            && self.held_by(worker).all(|held| held != lock)
-    }
-
-    /// Ends such a section. The lock must then be [advanced](Self::advance).
-    pub fn end_lazy_section(&mut self, lock: LockId, cx: &mut Context) {
-        self.token(lock).end_lazy_section(cx);
-    }
-
-    /// Makes it an ordinary one instead.
-    pub fn convert(&mut self, worker: WorkerId, lock: LockId, cx: &mut Context) {
-        self.token(lock).convert(cx);
-        let (shown, publishing) = (self.token(lock).releases.clock(), self.publishing.contains(&lock));
-        self.sections(worker).lazily = None;
-        self.sections(worker).begin(lock, shown, publishing);
+    /// A lock whose bias has ended, and that must be [advanced](Self::advance), with the workers whose tries have failed.
+    pub fn take_unbiased(&mut self) -> Option<(LockId, Vec<WorkerId>)> {
+        self.biases.ended.pop()
     }
 
     /// A round is about to begin, and needs every section whose unlock has returned.
     pub fn begin_flush(&mut self, cx: &mut Context) {
-        self.close_all(cx);
-        planted::bug!(FlushMissesLazySections => return self.flush(cx));
-        if self.biases.unpublished.is_empty() {
-            return self.flush(cx);
-        }
-        self.biases.flush_after = Some(cx.gate.next_publication());
-        cx.gate.want_publication();
+        planted::bug!(FlushMissesPostedReleases => return self.flush(cx));
+        self.biases.is_flushing = true;
+        self.revoke_biases(cx);
+        self.flush_if_due(cx);
     }
 
-    fn close_all(&mut self, cx: &mut Context) {
-        self.biases.unpublished.retain(|lock| {
-            self.tokens.get_mut(lock).is_some_and(|token| {
-                token.close(cx);
-                token.holder().is_some() || !token.is_published(cx)
-            })
-        });
-    }
-
-    pub fn flush_if_due(&mut self, cx: &mut Context) {
-        if self.biases.flush_after.take_if(|publication| cx.gate.is_published(*publication)).is_some() {
+    fn flush_if_due(&mut self, cx: &mut Context) {
+        if self.biases.granted.is_empty() && std::mem::take(&mut self.biases.is_flushing) {
             self.flush(cx);
         }
     }
 
-    /// Ends the biases of a worker whose process is gone, and tells whether it was in a lazy section.
-    pub fn end_biases_of(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
-        if self.biases.latest.is_empty() {
-            return false;
-        }
-        self.tokens.values_mut().filter(|it| it.is_biased_to(worker)).for_each(|token| token.end_bias(cx));
-        self.tokens.iter().any(|(&lock, it)| it.holder().is_some() && self.holds_lazily(worker, lock))
-    }
-
-    pub fn lazy_sections(&self, cx: &Context) -> u64 {
-        self.biases.latest.iter().map(|(_, word)| word.sections(&*cx.image)).sum()
+    /// The last epoch's flush is void, and pages may have become stale.
+    pub(super) fn enter_biases(&mut self, cx: &mut Context) {
+        self.biases.is_flushing = false;
+        self.revoke_biases(cx);
     }
 }

@@ -1,25 +1,21 @@
 //! A node as the user of locks: from a worker's acquire, to its grant, to the saving of its release.
 //!
 //! Why it is safe. A release is made, and so sent or handed on, only when all that its worker was shown
-//! under its other locks is safe. What it was shown under the same lock is made safe with it. So nothing
+//! under its other locks is saved. What it was shown under the same lock is saved first anyway. So nothing
 //! saved ever depends on something that a crash can take back.
-//! With `--run-ahead` nobody waits for that ([`ahead`]).
+//! With `--run-ahead` nobody waits for that ([`ahead`]). A [`witness`] can stand for the home, but only for the release's own unlock.
 
 mod ahead;
 mod bias;
-mod resting;
 mod witness;
 mod write_back;
-
-pub(super) use witness::Urgency;
 
 use super::sections::Sections;
 use super::token::{Merge, Token};
 use crate::context::Context;
-use crate::types::bias::Bias;
-use crate::types::permit::PermitSlot;
+use crate::types::job::Consistency;
 use crate::wire::request::Release;
-use crate::wire::{Pace, ToLockUser, Visit};
+use crate::wire::{ToLockUser, Visit};
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock, Page, PageMap};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -56,10 +52,6 @@ pub(crate) struct Grant {
     pub awaited: bool,
     /// Its unlock must publish the worker's unlocked writes.
     pub publishing: bool,
-    /// The token has served a section since it came, and no other node waits for it.
-    pub was_at_rest: bool,
-    /// For a lazy section.
-    pub bias: Option<Bias>,
 }
 
 /// Whether something was true of each of the node's last sixteen sections.
@@ -86,14 +78,11 @@ pub(crate) struct LockUser {
     publishing: FxHashSet<LockId>,
     ahead: ahead::Ahead,
     biases: bias::Biases,
-    resting: resting::Resting,
     witnessing: witness::Witnessing,
     /// Sections write the page that their mutex lies on. It is then fetched while a new lock's token is on its way.
     mutex_page_writes: Habit,
     /// Sections take a lock that this node took a short while ago. Tokens then stay until another node asks.
     revisits: Habit,
-    /// Sections write none of the pages that their lock's last did. Those are then neither fetched nor copied ahead.
-    mispredictions: Habit,
     turns: u64,
 }
 
@@ -120,20 +109,16 @@ impl LockUser {
         self.held_by(worker).next().is_some()
     }
 
-    /// Whether a token will probably leave this node when its holder unlocks.
-    pub fn will_leave(&self, lock: LockId) -> bool {
-        let token = &self.tokens[&lock];
-        let is_kept = token.stays() || (self.revisits.is_usual() && !token.has_successor());
-        !is_kept && token.waiters().next().is_none()
-    }
-
     /// The waiters that the latest turn has brought near to theirs.
     pub fn coming_up(&self, lock: LockId) -> impl Iterator<Item = WorkerId> {
         self.tokens[&lock].coming_up()
     }
 
-    pub fn make_publishing(&mut self, lock: LockId, cx: &mut Context) {
-        self.tokens.get_mut(&lock).into_iter().for_each(|token| token.end_bias(cx));
+    pub fn is_publishing(&self, lock: LockId, cx: &Context) -> bool {
+        cx.job.consistency == Consistency::Release || self.publishing.contains(&lock)
+    }
+
+    pub fn make_publishing(&mut self, lock: LockId) {
         self.publishing.insert(lock);
         self.sections.values_mut().for_each(|sections| sections.note_publishing(lock));
     }
@@ -164,22 +149,12 @@ impl LockUser {
 
     /// Queues a worker for a lock, and gives the pages that its section will probably write. Gives nothing
     /// if the worker will not `wait`, and another worker here holds the lock or waits for it.
-    pub fn acquire(
-        &mut self,
-        worker: WorkerId,
-        lock: LockId,
-        wait: bool,
-        lazily: Option<PermitSlot>,
-        cx: &mut Context,
-    ) -> Option<&[Page]> {
-        self.sections(worker).lazily = lazily;
+    pub fn acquire(&mut self, worker: WorkerId, lock: LockId, wait: bool) -> Option<&[Page]> {
         let token = self.tokens.entry(lock).or_default();
-        token.close(cx);
         if !token.enqueue(worker, wait) {
             return None;
         }
-        let predicted = token.predicted(self.mutex_page_writes.is_usual().then(|| lock.0.page()));
-        Some(if self.mispredictions.is_usual() { &[] } else { predicted })
+        Some(token.predicted(self.mutex_page_writes.is_usual().then(|| lock.0.page())))
     }
 
     /// A worker waits for a lock. If its token had to be sent for, sends for those that will probably be wanted next.
@@ -208,17 +183,14 @@ impl LockUser {
 
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<Grant> {
-        let publishing = self.publishing.contains(&lock);
-        let token = self.tokens.entry(lock).or_default();
-        let is_lazy = |worker| self.sections[&worker].lazily.is_some();
-        let holder = token.advance(lock, is_lazy, cx);
-        if token.is_resting(lock, cx) {
-            self.resting.entry(cx.view.primary(cx.view.shard_of_lock(lock))).or_default().add(lock);
-        } else if token.releases.are_held_back() {
-            self.holding_back.insert(lock);
+        let publishing = self.is_publishing(lock, cx);
+        let token = self.token(lock);
+        if let Some(worker) = token.bias_in_the_way() {
+            self.revoke_bias(worker, cx);
+            return None;
         }
-        let (holder, refused) = (holder?, token.take_losers());
-        let predicted = if self.mispredictions.is_usual() { &[] } else { token.predicted(None) };
+        let (holder, refused) = (token.advance(lock, cx)?, token.take_losers());
+        let predicted = token.predicted(None);
         let grant = Grant {
             holder,
             refused,
@@ -226,14 +198,11 @@ impl LockUser {
             large: token.large.clone(),
             awaited: token.has_successor(),
             publishing,
-            was_at_rest: token.was_at_rest(),
-            bias: None,
         };
         let shown = token.releases.clock();
         self.note_turn(lock, cx);
         self.sections(holder).begin(lock, shown, publishing);
-        let bias = self.sections(holder).lazily.map(|slot| self.grant_bias(lock, slot, cx));
-        Some(Grant { bias, ..grant })
+        Some(grant)
     }
 
     fn note_turn(&mut self, lock: LockId, cx: &Context) {
@@ -244,17 +213,12 @@ impl LockUser {
 
     /// Notes what a section has written, and what it has `stored` itself.
     pub fn note_release(&mut self, lock: LockId, changes: &Changes, stored: PageMap, cx: &mut Context) {
-        let token = self.tokens.entry(lock).or_default();
-        token.expect_large(&stored, cx);
-        let predicted = token.predicted(None);
-        if !predicted.is_empty() && !changes.is_empty() {
-            self.mispredictions.note(predicted.iter().all(|&page| changes.get(page).is_none()));
-        }
+        self.token(lock).expect_large(&stored, cx);
         cx.counters.changed_bytes += changes.len() as u64;
         self.mutex_page_writes.note(changes.get(lock.0.page()).is_some());
     }
 
-    /// Whether all that a worker was shown under the locks that it holds, but for one, is safe. If not, the
+    /// Whether all that a worker was shown under the locks that it holds, but for one, is saved. If not, the
     /// worker becomes a watcher.
     pub fn await_shown_saved(&mut self, worker: WorkerId, except: Option<LockId>, cx: &mut Context) -> bool {
         planted::bug!(ReleaseBeforeItsCauses if except.is_some() => return true);
@@ -265,25 +229,22 @@ impl LockUser {
         let unsaved = held
             .filter(|held| Some(held.lock) != except)
             .map(|held| (held.lock, held.shown))
-            .find(|&(lock, clock)| self.tokens[&lock].releases.safe() < clock);
-        unsaved.is_none_or(|(lock, clock)| self.await_safe(worker, lock, clock, cx))
+            .find(|&(lock, clock)| !self.tokens[&lock].releases.is_saved(clock));
+        unsaved.is_none_or(|(lock, clock)| self.await_saved(worker, lock, clock, cx))
     }
 
-    /// Whether a clock is safe. If not, the worker becomes one of the lock's [watchers](Self::take_watchers).
-    fn await_safe(&mut self, worker: WorkerId, lock: LockId, clock: Clock, cx: &mut Context) -> bool {
+    /// Whether a clock is saved. If not, the worker becomes one of the lock's [watchers](Self::take_watchers).
+    pub fn await_saved(&mut self, worker: WorkerId, lock: LockId, clock: Clock, cx: &mut Context) -> bool {
         let token = self.token(lock);
-        if !token.releases.needs_no_chain(clock) {
-            if (token.holder() == Some(worker) || cx.job.runs_ahead()) && token.releases.are_held_back() {
-                token.releases.submit(lock, Pace::Prompt, cx);
-            }
-            token.releases.await_saved(lock, Pace::Prompt, cx);
+        if (token.holder() == Some(worker) || cx.job.runs_ahead()) && token.releases.are_held_back() {
+            token.releases.submit(lock, cx);
         }
-        let is_safe = clock <= token.releases.safe();
-        planted::bug!(UnlockOvertakesWitness => let is_safe = token.releases.needs_no_chain(clock));
-        if !is_safe {
+        let is_saved = token.releases.is_saved(clock);
+        if !is_saved {
+            token.releases.await_saved(lock, cx);
             token.watch(worker);
         }
-        is_safe
+        is_saved
     }
 
     /// The workers that wait for some clock of this lock to be saved, and should look again.
@@ -299,20 +260,18 @@ impl LockUser {
         if self.revisits.is_usual() && !changes.is_empty() {
             self.token(lock).keep();
         }
-        // A publication follows a release that keeps its lock, and needs it at the home.
-        let may_use_witness = !keep && self.may_use_witness(cx);
+        let is_witnessed = !nested && !keep && self.send_to_witness(lock, &changes, cx);
         let token = self.tokens.get_mut(&lock).expect("the lock is held");
-        let (clock, urgency) = token.commit(lock, changes, nested, may_use_witness, merge, cx);
-        if cx.flushes() && !token.releases.is_saved(clock) {
+        let clock = token.commit(lock, changes, nested, merge, cx);
+        if token.releases.are_held_back() {
+            self.holding_back.insert(lock);
+        }
+        if is_witnessed || (cx.job.runs_ahead() && !token.releases.is_saved(clock)) {
             self.ahead.locks.insert(lock);
         }
         if !keep {
             token.end_section();
         }
-        if keep && token.releases.are_held_back() {
-            self.holding_back.insert(lock);
-        }
-        urgency.inspect(|&urgency| self.queue_for_witness(lock, urgency, cx));
         clock
     }
 
@@ -327,8 +286,8 @@ impl LockUser {
         let held = self.sections(worker).held.pop().expect("the worker holds a lock");
         let token = self.tokens.get_mut(&held.lock).expect("the lock is held");
         // These bytes are saved already, so nobody need wait for this release.
-        token.commit(held.lock, Arc::unwrap_or_clone(held.owed.unwrap_or_default()), false, false, merge, cx);
-        token.releases.submit(held.lock, Pace::Prompt, cx);
+        token.commit(held.lock, Arc::unwrap_or_clone(held.owed.unwrap_or_default()), false, merge, cx);
+        token.releases.submit(held.lock, cx);
         token.end_section();
         held.lock
     }
@@ -336,17 +295,13 @@ impl LockUser {
     /// What holds between any two of a node's steps.
     pub fn check_invariants(&self, cx: &Context) {
         for (lock, token) in &self.tokens {
-            token.check_invariants(*lock, cx);
+            token.check_invariants(cx);
             if let Some(holder) = token.holder()
-                && token.last_lazy_holder() != Some(holder)
+                && !token.is_biased()
             {
                 assert!(self.sections[&holder].holds(*lock), "a lock's holder is in its section");
             }
-            let is_forgotten = if token.is_resting(*lock, cx) {
-                !self.resting.values().any(|riders| riders.has(*lock))
-            } else {
-                token.releases.are_held_back() && !self.holding_back.contains(lock)
-            };
+            let is_forgotten = token.releases.are_held_back() && !self.holding_back.contains(lock);
             assert!(!is_forgotten, "releases that are held back go with a tick");
         }
         for &worker in self.sections.keys() {
@@ -356,31 +311,27 @@ impl LockUser {
     }
 
     pub fn wants_tick(&self) -> bool {
-        !self.holding_back.is_empty() || !self.resting.is_empty()
+        !self.holding_back.is_empty()
     }
 
     /// An unlock must not wait for the end of a later section, however long that takes. Nor must a fault on a page that
     /// was evicted.
-    pub fn handle_tick(&mut self, cx: &mut Context) {
+    pub fn submit_held_back(&mut self, cx: &mut Context) {
         for lock in self.holding_back.drain() {
             if let Some(token) = self.tokens.get_mut(&lock) {
-                token.releases.submit(lock, token.releases.pace(cx), cx);
+                token.releases.submit(lock, cx);
             }
         }
-        self.end_long_rests(cx);
     }
 
     /// Reports to each lock's home in a new epoch, and asks again for the tokens that are wanted.
     pub fn enter(&mut self, cx: &mut Context) {
-        (self.ahead.flushing, self.biases.flush_after) = (None, None);
-        self.resting.clear();
+        self.ahead.flushing = None;
         self.enter_as_witness(cx);
         for (&lock, token) in &mut self.tokens {
             token.enter(lock, cx);
-            token.travel(lock, cx);
+            token.advance(lock, cx);
         }
-        if cx.has_interim() {
-            self.witness_again(cx);
-        }
+        self.enter_biases(cx);
     }
 }

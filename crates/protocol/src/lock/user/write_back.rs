@@ -2,7 +2,7 @@
 
 use super::LockUser;
 use crate::context::Context;
-use crate::wire::{Message, Pace};
+use crate::wire::Message;
 use crate::{LockId, ShardId, WorkerId};
 use lockclock_memory::Clock;
 use rustc_hash::FxHashSet;
@@ -81,13 +81,6 @@ impl LockUser {
         }
     }
 
-    /// Gives a clock that covers all of this node's releases of a lock, and sees that they get to its home.
-    pub fn submit_all(&mut self, lock: LockId, cx: &mut Context) -> Clock {
-        let Some(token) = self.tokens.get_mut(&lock) else { return Clock::ZERO };
-        token.releases.submit(lock, Pace::Prompt, cx);
-        token.releases.clock()
-    }
-
     /// Every write-back that was asked for this worker is complete.
     pub fn finish_write_backs(&mut self, worker: WorkerId) {
         let Some(sections) = self.sections.get_mut(&worker) else { return };
@@ -97,9 +90,9 @@ impl LockUser {
         }
     }
 
-    /// A barrier has written back every lock that this worker had used. Gives those locks.
-    pub fn pass_barrier(&mut self, worker: WorkerId) -> FxHashSet<LockId> {
-        self.sections(worker).pass_barrier()
+    /// A barrier has written back every lock that this worker had used.
+    pub fn pass_barrier(&mut self, worker: WorkerId) {
+        self.sections(worker).pass_barrier();
     }
 
     /// The clock through which a lock is known to be written back.
@@ -119,7 +112,7 @@ impl LockUser {
 
     /// Forgets the locks that nobody here wants and that are written back. It is as if they had never been met.
     pub fn forget_spent(&mut self, cx: &mut Context) {
-        for (lock, token) in Vec::from_iter(self.tokens.extract_if(|_, token| token.is_spent(cx))) {
+        for (lock, token) in self.tokens.extract_if(|_, token| token.is_spent()) {
             token.forget(lock, cx);
         }
         for sections in self.sections.values_mut() {

@@ -2,7 +2,6 @@
 
 use crate::membership::configuration::{Configuration, ViewChange};
 use crate::testing::{Dice, job};
-use crate::types::job::{Job, Racks};
 use crate::types::view::View;
 use crate::{Machine, NodeId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,28 +62,12 @@ fn lost(view: &View) -> usize {
 }
 
 #[test]
-fn the_first_view_is_even_and_spreads_a_machines_backups_over_a_few_that_are_far_away() {
+fn the_first_view_is_even_and_spreads_a_machines_backups_widely() {
     let job = job(64, 4, 2);
     let view = View::first(&job);
     assert_eq!((spread(&view, 0), spread(&view, 1)), ((8, 8), (8, 8)));
     let led = view.chains.iter().filter(|chain| job.machine_of_node(chain.copies[0].node) == Machine(5));
-    let backups = BTreeSet::from_iter(led.map(|chain| job.machine_of_node(chain.copies[1].node).0));
-    assert_eq!(backups, (34..=40).collect());
-}
-
-#[test]
-fn racks_that_are_lost_and_come_back_in_turn_never_take_a_shard_with_them() {
-    for (machines, racks, copies) in [(6, 3, 2), (9, 3, 3), (14, 4, 2), (32, 8, 2)] {
-        let job = Job { racks: Racks::named((0..machines).map(|it| it % racks)), ..job(machines, 2, copies) };
-        let mut configuration = Configuration::new(&job);
-        for rack in 0..racks {
-            for step in [kill, admit] {
-                (rack..machines).step_by(racks.into()).for_each(|machine| step(&mut configuration, machine));
-                assert_eq!(lost(configuration.view()), 0);
-                repair(&mut configuration);
-            }
-        }
-    }
+    assert_eq!(led.map(|chain| job.machine_of_node(chain.copies[1].node)).collect::<BTreeSet<_>>().len(), 32);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use super::cluster::Cluster;
 use crate::membership::Turn;
 use crate::testing::{TIMEOUT, job};
-use crate::types::job::{Job, Racks};
+use crate::types::job::Job;
 use crate::{Epoch, NodeId};
 use std::time::Duration;
 
@@ -38,31 +38,6 @@ fn differing_settings_are_named_to_everyone() {
             reason.contains("machine 2") && reason.contains("--copies 3 instead of --copies 2"),
             "{reason}"
         );
-    }
-}
-
-#[test]
-fn other_racks_are_named_as_other_settings() {
-    let mut cluster = Cluster::empty(job(6, 1, 2), 0);
-    cluster.start(0);
-    cluster.start_as(1, &Job { racks: Racks::equal(3, 6), ..job(6, 1, 2) });
-    assert!(why_ended(&mut cluster, 1).contains("(other racks)"));
-}
-
-#[test]
-fn the_voters_outlive_each_rack_in_turn_if_the_last_has_come_back() {
-    let job = Job { racks: Racks::equal(3, 12), ..job(12, 1, 2) };
-    let mut cluster = Cluster::formed(job.clone());
-    for rack in [0..4, 4..8, 8..12, 0..4] {
-        rack.clone().for_each(|machine| cluster.kill(machine));
-        cluster.run_until(|it| it.machines().len() == 8 && it.configuration().under_replicated() == 0);
-        rack.for_each(|machine| cluster.start(machine));
-        cluster.run_until(|cluster| {
-            let racks =
-                Vec::from_iter(cluster.configuration().voters().iter().map(|&it| job.rack_of_node(it)));
-            let is_spread = racks.iter().all(|rack| racks.iter().filter(|&it| it == rack).count() <= 2);
-            cluster.machines().len() == 12 && cluster.configuration().under_replicated() == 0 && is_spread
-        });
     }
 }
 

@@ -1,18 +1,16 @@
 //! What each of a node's workers is waiting for, and how it stands with the registry.
 
-use super::atomics;
 use crate::barrier::Wishes;
 use crate::context::{Context, TICK};
 use crate::lock::Waiter;
 use crate::page::{Fault, Occasion};
 use crate::registry::Ask;
-use crate::types::atomic::Atomic;
 use crate::types::call::{Barrier, Outcome, Question, Refusal};
 use crate::types::job::Exit;
 use crate::wire::RequestId;
 use crate::wire::request::{Done, Release, Request, Within, WriteBack};
-use crate::{LockId, NodeId, WorkerId};
-use lockclock_memory::{Address, Changes, Clock, Page, PageDiff, PageMap, Stamp};
+use crate::{LockId, WorkerId};
+use lockclock_memory::{Address, Block, Changes, Clock, Page, PageDiff, PageMap, Stamp};
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -36,16 +34,11 @@ pub(crate) enum Task {
     Discard(Vec<Range<Page>>, RequestId),
     /// For every node to have discarded them.
     Discarding,
-    /// Waits until every node has published.
-    Collecting,
     /// For every node to have noted what it holds back.
     HoldingBack,
     /// For no other worker to hold any of these bytes back.
     AwaitBytes(Vec<(Range<Address>, Stamp)>),
     Acquire(LockId),
-    Atomic(Atomic, atomics::Stage),
-    /// For these nodes to have returned all their tokens.
-    RecallTokens(Vec<NodeId>),
     /// For a page that it may be the only one to write.
     Exclusive,
     /// For those of the pages that a large section will store to that are still being claimed or fetched.
@@ -55,6 +48,8 @@ pub(crate) enum Task {
     Save(LockId, Clock),
     /// For the permission to save. The lock may leave meanwhile, and its clock be forgotten.
     Promise,
+    /// As [`Self::Save`], for a release that was posted, and is not answered.
+    SavePosted(LockId, Clock),
     /// For what it was shown under the locks that it holds to be saved, before its publication may begin.
     Publish(Publication),
     /// For that publication, and its write-backs.
@@ -97,7 +92,6 @@ pub(crate) enum Sequel {
     Refuse(Refusal),
     Arrive(Barrier, Wishes),
     Ask(Question),
-    Atomic(Atomic),
     /// The worker has ended, and the registry is to be told.
     Burial,
 }
@@ -114,8 +108,10 @@ pub(crate) struct Client {
     pub has_run_since_arrival: bool,
     /// The lock for which it has adjourned its wait, and how many of this node's workers were ahead of it.
     pub place: Option<(LockId, usize)>,
-    /// The requests that have come while it [is behind](Self::is_behind).
+    /// The requests that have come behind a posted release which has had to wait.
     pub backlog: VecDeque<Request>,
+    /// A few of the blocks that it wrote before its last acquire.
+    pub wrote_in: Vec<Block>,
     /// The pages that it has been allowed to store a large section to, until that section's release.
     pub stored: PageMap,
     /// The pages on which others have held bytes back since its last answer.
@@ -164,7 +160,10 @@ impl Client {
 
     /// Whether its next request must wait, for a release that it has posted or for a quiesced node.
     pub fn is_behind(&self) -> bool {
-        matches!(self.task, Task::Wake(_))
+        matches!(
+            self.task,
+            Task::Release(Release { is_posted: true, .. }, _) | Task::SavePosted(..) | Task::Wake(_)
+        )
     }
 
     /// The entry of a worker that [has departed](super::clients). How it ended no longer matters.

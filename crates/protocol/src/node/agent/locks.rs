@@ -6,9 +6,9 @@ use crate::context::{Context, Event};
 use crate::lock::{Grant, NewBytes};
 use crate::page::PageUser;
 use crate::registry::Ask;
+use crate::types::bias::Bias;
 use crate::types::call::{Answer, Refusal};
 use crate::types::job::Exit;
-use crate::types::permit::PermitSlot;
 use crate::wire::ToLockUser;
 use crate::wire::request::{Done, Promise, Release, Reply, Unlocked};
 use crate::{LockId, WorkerId};
@@ -19,8 +19,6 @@ fn merge_into(pages: &mut PageUser) -> impl FnMut(NewBytes, &mut Context) {
     |bytes, cx| match bytes {
         NewBytes::Present { lock, changes } => pages.merge(changes, lock, cx),
         NewBytes::Omitted { lock, since, extent } => pages.add_gaps(lock, since, extent, cx),
-        NewBytes::Complete { lock } if cx.job.has_tags() => pages.freshen_tags(lock, cx),
-        NewBytes::Complete { .. } => {}
     }
 }
 
@@ -45,22 +43,8 @@ impl Agent {
         self.advance_lock(lock, cx);
     }
 
-    pub(super) fn handle_witnessed(&mut self, cx: &mut Context) {
-        let lock = self.locks.handle_witnessed();
-        for worker in self.locks.take_watchers(lock) {
-            self.advance(worker, cx);
-        }
-    }
-
-    pub(super) fn acquire(
-        &mut self,
-        worker: WorkerId,
-        lock: LockId,
-        wait: bool,
-        lazily: Option<PermitSlot>,
-        cx: &mut Context,
-    ) {
-        let Some(predicted) = self.locks.acquire(worker, lock, wait, lazily, cx) else {
+    pub(super) fn acquire(&mut self, worker: WorkerId, lock: LockId, wait: bool, cx: &mut Context) {
+        let Some(predicted) = self.locks.acquire(worker, lock, wait) else {
             return self.refuse([worker], cx);
         };
         self.pages.prefetch(&predicted.iter().copied().collect(), cx);
@@ -80,16 +64,21 @@ impl Agent {
 
     /// Answers the lock's next holder, if it has one now.
     pub(super) fn advance_lock(&mut self, lock: LockId, cx: &mut Context) {
-        let Some(Grant { holder, refused, predicted, large, awaited, publishing, was_at_rest, bias }) =
+        let Some(Grant { holder, refused, predicted, large, awaited, publishing }) =
             self.locks.advance(lock, cx)
         else {
             return;
         };
-        let mut pages = self.pages.begin_section(holder, if bias.is_none() { &predicted } else { &[] }, cx);
-        if !large.is_empty() && bias.is_none() {
+        let mut pages = self.pages.begin_section(holder, &predicted, cx);
+        if !large.is_empty() {
             self.pages.bring_large(holder, large, &mut pages, cx);
         }
-        self.reply(holder, Ok(Answer::Done), Done { bias, was_at_rest, awaited, publishing, ..pages }, cx);
+        let word = if publishing { None } else { self.locks.grant_bias(holder, lock, cx) };
+        let bias = word.map(|word| {
+            let blocks = std::mem::take(&mut self.clients.of(holder).wrote_in);
+            Bias { word, owned: blocks.into_iter().map(|block| (block, self.pages.owned(block))).collect() }
+        });
+        self.reply(holder, Ok(Answer::Done), Done { bias, awaited, publishing, ..pages }, cx);
         for worker in self.locks.coming_up(lock) {
             cx.emit(Event::Reply { worker, reply: Reply::Next });
         }
@@ -100,9 +89,8 @@ impl Agent {
     pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
         let lock = release.lock;
         cx.time = cx.time.max(release.time);
-        cx.record_release(worker, &release);
         self.clients.of(worker).has_cut_section = release.leaves_cut_section;
-        cx.counters.sections += u64::from(!release.keep);
+        cx.counters.sections += u64::from(release.joined) + u64::from(!release.keep);
         if self.locks.held_by(worker).all(|held| held == lock) {
             let pages = release.changes.page_count();
             self.pages.keep_private_writes(&mut release.changes, cx);
@@ -124,7 +112,7 @@ impl Agent {
         if cx.job.outlives(worker) {
             self.clients.of(worker).frames = frames.collect();
         } else {
-            self.pages.count_as_unlocked(frames.collect(), lock, cx);
+            self.pages.count_as_unlocked(frames.collect());
         }
         if let Unlocked::PassedOn(within) = &release.unlocked {
             self.pages.pass_on(worker, within, cx);
@@ -170,11 +158,7 @@ impl Agent {
     /// Makes a worker's release, lets the next worker in, and gives the clock that must be saved.
     pub(super) fn commit(&mut self, worker: WorkerId, release: Release, cx: &mut Context) -> Clock {
         let Release { lock, keep, .. } = release;
-        cx.has_sent_bytes = true;
         let unread = self.ordering.shows_only_here(worker).then(|| release.changes.pages().collect());
-        if cx.job.has_tags() {
-            self.pages.tag(lock, &release.changes, !keep && self.locks.will_leave(lock), cx);
-        }
         let clock = self.locks.commit(worker, release, &mut merge_into(&mut self.pages), cx);
         unread.inspect(|pages| self.ordering.put_off(lock, clock, pages));
         if !keep {
@@ -193,16 +177,10 @@ impl Agent {
                 format!("{} ended inside an unlock, with its section half saved", cx.job.name_of(worker));
             return cx.ask_registry(Ask::Stop(reason));
         }
-        // The registry knows of that section, and stops the job at the worker's end.
-        if self.clients.of(worker).has_cut_section && cx.job.outlives(worker) {
-            return;
-        }
         // After any other status the job ends, or goes back.
         let client = self.clients.of(worker);
         let has_vanished = client.has_cut_section && client.exit == Some(Exit::Status(0));
-        // Part of a lazy section may be in the image, so its lock stays held.
-        let was_lazy = self.locks.end_biases_of(worker, cx) && client.exit == Some(Exit::Status(0));
-        if was_lazy || has_vanished && self.locks.holds_any(worker) {
+        if has_vanished && self.locks.holds_any(worker) {
             return cx.ask_registry(Ask::Stop(format!(
                 "{} ended without libc's exit while it held a lock, and part of its section had been saved; unlock first",
                 cx.job.name_of(worker)

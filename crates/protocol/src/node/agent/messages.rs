@@ -5,7 +5,7 @@ use super::client::Task;
 use crate::context::Context;
 use crate::node::home::Home;
 use crate::registry::Fact;
-use crate::wire::{FromCoordinator, HoldingBack, Message, Peer, RequestId, ToCondHome};
+use crate::wire::{FromCoordinator, HoldingBack, Message, RequestId, ToCondHome};
 use crate::{NodeId, WorkerId};
 
 impl Agent {
@@ -16,9 +16,7 @@ impl Agent {
             Message::LockUser(lock, message) => self.locks.expects(*lock, message),
             Message::PageUser(block, message) => self.pages.expects(from, *block, message),
             Message::Discard(worker, message) => self.discards.expects(from, *worker, message, cx),
-            Message::Collect(worker, message) => self.collections.expects(from, *worker, *message),
-            Message::Done(request_id) | Message::CondDone(request_id) => cx.pending.has(*request_id),
-            Message::Witnessed(releases) => self.locks.expects_answer(from, *releases),
+            Message::Done(request_id) => cx.pending.has(*request_id),
             Message::Wake(worker) => is_known(worker),
             Message::FromCoordinator(FromCoordinator::Answers(answers)) => {
                 answers.iter().all(|(worker, ..)| is_known(worker))
@@ -37,16 +35,9 @@ impl Agent {
         match message {
             Message::LockUser(lock, message) => self.handle_lock(lock, message, cx),
             Message::PageUser(block, message) => self.handle_page(from, block, message, cx),
-            Message::Witness { releases, saved } => self.locks.handle_witness(from, releases, saved, cx),
-            Message::Witnessed(releases) => {
-                (0..self.locks.handle_answer(from, releases)).for_each(|_| self.handle_witnessed(cx))
+            Message::Witness { lock, release, saved } => {
+                self.locks.handle_witness(from, (lock, release), saved, cx)
             }
-            Message::Deposit(message) => self.deposits.handle_message(from, message),
-            Message::TokenUser(_, message) => self.handle_token(message, cx),
-            Message::RecallTokens(worker) => {
-                self.tokens.handle_general_recall(Peer { worker, node: from }, cx)
-            }
-            Message::TokensReturned(worker) => self.handle_tokens_returned(from, worker, cx),
             Message::Mesh(id, message) => self.meshes.handle_message(from, id, message, cx),
             Message::Discard(worker, message) => {
                 let is_over =
@@ -56,7 +47,6 @@ impl Agent {
                     self.advance(worker, cx);
                 }
             }
-            Message::Collect(worker, message) => self.handle_collect(from, worker, message, cx),
             Message::HeldBack(worker, message) => self.handle_held_back(from, worker, message, cx),
             Message::Arbiter(_)
             | Message::Writer(_)
@@ -67,7 +57,7 @@ impl Agent {
                 self.clients.of(worker).waiter.handle_wake();
                 self.advance(worker, cx);
             }
-            Message::Done(request_id) | Message::CondDone(request_id) => self.handle_done(request_id, cx),
+            Message::Done(request_id) => self.handle_done(request_id, cx),
             _ => unreachable!("the engine gives the others to the home or the post"),
         }
     }

@@ -9,13 +9,9 @@
 //! nothing ever waits for it.
 
 mod adjournments;
-mod atomics;
 mod client;
 mod clients;
-mod collections;
-mod deposits;
 mod discards;
-mod gate;
 mod held_back;
 mod locks;
 mod messages;
@@ -30,12 +26,11 @@ use crate::context::{Context, Event};
 use crate::lock::{LockUser, Waiter};
 use crate::page::{Occasion, PageUser};
 use crate::registry::Ask;
-use crate::token::Tokens;
 use crate::types::call::{Answer, Outcome, Question, Refusal};
 use crate::types::job::{Exit, Mode};
 use crate::wire::ToCoordinator;
-use crate::wire::request::{Done, Reply, WriteBack};
-use crate::{Epoch, Machine, WorkerId};
+use crate::wire::request::{Done, Release, Reply, Request, WriteBack};
+use crate::{Epoch, WorkerId};
 use client::{Client, Sequel, Task};
 use clients::Clients;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -48,9 +43,6 @@ pub(crate) struct Agent {
     pub clients: Clients,
     pub locks: LockUser,
     pub pages: PageUser,
-    collections: collections::Collections,
-    pub deposits: deposits::Deposits,
-    tokens: Tokens,
     discards: discards::Discards,
     held_back: held_back::HeldBack,
     pub ordering: ordering::Ordering,
@@ -98,14 +90,13 @@ impl Agent {
 
     pub fn wants_tick(&self) -> bool {
         self.locks.wants_tick()
-            || self.tokens.wants_tick()
             || self.meshes.wants_tick()
             || self.ordering.has_waiters()
             || self.clients.has_new_sleepers()
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
-        self.locks.handle_tick(cx);
+        self.locks.submit_held_back(cx);
         self.meshes.handle_tick(cx);
         self.clients.count_sleep(cx);
         self.ordering.remind(true, cx);
@@ -113,15 +104,20 @@ impl Agent {
 
     /// Does what an input has left to be done, before anything that follows from it leaves the node.
     pub fn finish_input(&mut self, cx: &mut Context) {
-        self.answer_collections(cx);
         self.advance_meshes(cx);
         self.advance_ordering(cx);
-        self.advance_recalls(cx);
-        self.publish_lazy_sections(cx);
-        while let Some(worker) = self.pages.accounts.take_outdated() {
-            // A worker with a seat, a permit or a bias synchronises without asking, so it must be told of its stale pages.
-            self.seating.note_stale_pages(worker, &*cx.image);
-            self.tokens.note_stale_pages(worker, cx);
+        loop {
+            if let Some((lock, refused)) = self.locks.take_unbiased() {
+                self.refuse(refused, cx);
+                self.advance_lock(lock, cx);
+            } else if let Some(worker) = self.pages.accounts.take_outdated() {
+                // A worker with a seat or a bias synchronises without asking, so it must be told of its stale pages.
+                self.seating.note_stale_pages(worker, &*cx.image);
+                planted::bug!(BiasHidesStalePages => continue);
+                self.locks.revoke_bias(worker, cx);
+            } else {
+                return;
+            }
         }
     }
 
@@ -139,13 +135,13 @@ impl Agent {
         (client.exit, client.adjourned) = (Some(exit), None);
         match std::mem::take(&mut client.task) {
             Task::Acquire(lock) => self.locks.withdraw(worker, lock),
-            task @ (Task::Release(..) | Task::Save(..)) => client.task = task,
+            task @ (Task::Release(..) | Task::Save(..) | Task::SavePosted(..)) => client.task = task,
             _ => {}
         }
-        self.clients.of(worker).backlog.clear();
+        self.clients.of(worker).backlog.retain(Request::is_posted);
+        self.locks.revoke_bias(worker, cx);
         self.clients.of(worker).waiter.dequeue(worker, cx);
         self.seating.handle_exit(worker, &*cx.image);
-        self.tokens.forget_worker(worker);
         self.arrivals.forget(worker);
         self.ordering.forget(worker, cx);
         self.meshes.release(worker);
@@ -161,7 +157,6 @@ impl Agent {
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
         cx.meshed = self.meshes.nodes().collect();
         self.pages.enter(previous, cx);
-        self.enter_deposits(cx);
         // A node that joins cannot know whether the others' barriers have rounds.
         if self.permission == Permission::Asked || previous < Epoch::FIRST {
             self.permission = Permission::Withdrawn;
@@ -169,34 +164,16 @@ impl Agent {
         if self.has_private_saves {
             cx.ask_registry(Ask::SavedPrivately);
         }
-        self.collections.enter(cx);
-        self.enter_with_tokens(cx);
         self.discards.enter(cx);
         self.held_back.enter(cx);
         self.ordering.enter(cx);
-        cx.resend_requests(previous);
+        cx.resend_requests();
         self.meshes.enter(cx);
         self.clients.ask_again(|worker| !self.arrivals.is_unsent(worker), cx);
         self.arrivals.send_due(self.pages.in_flight.updates(), cx);
         self.locks.enter(cx);
-        if !cx.view.has_only_reordered(previous) {
-            self.clients.waiters().for_each(Waiter::enter);
-        }
+        self.clients.waiters().for_each(Waiter::enter);
         self.advance_all(cx);
-    }
-
-    /// Whether a worker waits for a lock or a save, for which it needs a node of this machine as home, backup or witness.
-    pub fn is_held_up_by(&self, machine: Machine, cx: &Context) -> bool {
-        let is_there = |node| cx.job.machine_of_node(node) == machine;
-        let keeps =
-            |lock| cx.view.chain(cx.view.shard_of_lock(lock)).copies.iter().any(|it| is_there(it.node));
-        let is_witness = self.locks.witnesses().any(is_there);
-        let is_held_up = |client: &Client| match client.task {
-            Task::Acquire(lock) => keeps(lock),
-            Task::Save(lock, _) => is_witness || keeps(lock),
-            _ => false,
-        };
-        !self.clients.select(is_held_up).is_empty()
     }
 
     fn advance_all(&mut self, cx: &mut Context) {
@@ -258,7 +235,6 @@ impl Agent {
                 let done = Done { predicted: stored.clone(), ..self.pages.take_back(worker, false, cx) };
                 (Ok(Answer::Done), done)
             }
-            Task::Atomic(atomic, stage) => return self.step_atomic(worker, atomic, stage, cx),
             Task::Acquire(_) => {
                 self.pages.advance_publication(worker, cx);
                 return Break(Some(task));
@@ -269,9 +245,6 @@ impl Agent {
             }
             Task::Discarding if !self.discards.is_under_way(worker) => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
-            }
-            Task::Collecting if !self.collections.is_under_way(worker) => {
-                (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
             }
             Task::HoldingBack if self.held_back.is_announced(worker) => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
@@ -287,11 +260,20 @@ impl Agent {
             Task::Overwrite(page, ref bytes) if self.pages.overwrite(worker, page, bytes, cx) => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
+            Task::Release(release @ Release { is_posted: true, joined, .. }, _) => {
+                let task = Task::SavePosted(release.lock, self.commit(worker, release, cx));
+                self.pages.accounts.press(worker);
+                self.locks.count_posted(worker, 1 + joined, cx);
+                return Continue(task);
+            }
+            Task::SavePosted(lock, clock) if self.locks.may_return(worker, lock, clock, cx) => {
+                return Continue(Task::Idle);
+            }
             Task::Release(release, _) => {
                 return Continue(Task::Save(release.lock, self.commit(worker, release, cx)));
             }
             Task::Save(lock, clock) if self.locks.may_return(worker, lock, clock, cx) => {
-                self.pages.count_as_unlocked(std::mem::take(&mut self.clients.of(worker).frames), lock, cx);
+                self.pages.count_as_unlocked(std::mem::take(&mut self.clients.of(worker).frames));
                 return Continue(Task::Promise);
             }
             // The release may have made a page stale, which then lacks the worker's own bytes.
@@ -342,6 +324,7 @@ impl Agent {
                 if exit.is_some()
                     && !exit_sent
                     && self.clients.of(worker).backlog.is_empty()
+                    && !self.locks.has_bias(worker)
                     && self.meshes.release(worker) =>
             {
                 // Each of its locks would carry the bytes that it had saved through another.
@@ -383,8 +366,7 @@ impl Agent {
                 return Continue(Task::Answer(Question::Barrier(barrier)));
             }
             Sequel::Ask(question) => return Continue(Task::Question(question)),
-            Sequel::Atomic(atomic) => return Continue(Task::Atomic(atomic, atomics::Stage::Released)),
-            Sequel::Acquire { lock, wait } => self.acquire(worker, lock, wait, None, cx),
+            Sequel::Acquire { lock, wait } => self.acquire(worker, lock, wait, cx),
             Sequel::Refuse(refusal) => self.reply(worker, Err(refusal), Done::default(), cx),
             Sequel::Burial => self.bury(worker, cx),
         }
@@ -395,6 +377,7 @@ impl Agent {
     fn bury(&mut self, worker: WorkerId, cx: &mut Context) {
         self.pages.forget_worker(worker, cx);
         self.seating.leave_closed(worker, &*cx.image);
+        cx.bias_words.remove(&worker);
         let client = self.clients.of(worker);
         client.exit_sent = true;
         if let Some(exit) = client.exit

@@ -5,33 +5,25 @@ use super::client::{Publication, Task};
 use crate::context::Context;
 use crate::page::{Occasion, Publisher};
 use crate::types::call::Refusal;
-use crate::wire::ToPageUser;
-use crate::wire::request::{Within, WriteBack};
+use crate::wire::request::WriteBack;
+use crate::wire::{ToPageUser, ToSharer};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::{Block, Page};
 
 impl Agent {
     pub(super) fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageUser, cx: &mut Context) {
-        if let ToPageUser::Untag(lock, pages) = message {
-            return self.handle_untag(block, lock, pages, cx);
+        if let ToPageUser::Sharing(ToSharer::Update(..)) = message {
+            self.locks.revoke_biases(cx);
         }
         let lost =
             if let ToPageUser::Lost { page, owner, .. } = message { Some((page, owner)) } else { None };
         self.pages.handle_message(from, block, message, cx);
-        self.let_tokens_through(cx);
         self.retry_faults(block, lost, cx);
-        self.advance_watchers(cx);
+        for worker in self.pages.in_flight.take_watchers() {
+            self.advance(worker, cx);
+        }
         self.arrivals.send_due(self.pages.in_flight.updates(), cx);
         self.discards.answer_freezes(&self.pages, cx);
-    }
-
-    pub fn advance_watchers(&mut self, cx: &mut Context) {
-        self.pages.has_paused_publication = false;
-        for worker in self.pages.in_flight.take_watchers() {
-            if !WorkerId::FOR_ALL.contains(&worker) {
-                self.advance(worker, cx);
-            }
-        }
     }
 
     /// Has the faults on a block ask again. Those on a page that is `lost` with its owner are ended.
@@ -48,9 +40,6 @@ impl Agent {
                 (&Task::Overwrite(wanted, _), Some((page, owner))) if wanted == page => {
                     cx.stop_for_loss(page, owner)
                 }
-                (Task::Atomic(atomic, _), Some((page, owner))) if atomic.address.page() == page => {
-                    cx.stop_for_loss(page, owner)
-                }
                 _ => self.advance(worker, cx),
             }
         }
@@ -62,15 +51,12 @@ impl Agent {
         publication: &Publication,
         cx: &mut Context,
     ) {
-        let publisher = Publisher {
-            worker,
-            team: self.team_of(worker, &publication.within),
-            occasion: publication.occasion,
-        };
+        self.locks.revoke_biases(cx);
+        let publisher = Publisher { worker, team: self.team_of(worker), occasion: publication.occasion };
         self.pages.begin_publication(publisher, &publication.within, cx);
         if cx.flushes() && publication.occasion == Occasion::Barrier {
             // They then travel beside the arrival, and not after its round has begun.
-            self.locks.expect_flush(cx);
+            self.locks.submit_held_back(cx);
         }
         match publication.write_back {
             WriteBack::Used { except } => self.locks.write_back_used(worker, except, cx),
@@ -82,12 +68,8 @@ impl Agent {
     }
 
     /// The workers whose writes a publication of this one must find.
-    fn team_of(&self, worker: WorkerId, within: &Within) -> Vec<WorkerId> {
-        // A worker that has used a token for writing, or a neighbour's bias, leaves it to the node where to look.
-        let may_have_acquired =
-            *within == Within::Anywhere && (self.tokens.are_shared() || self.locks.shares_biases());
-        planted::bug!(NeighboursReleaseUnpublished => let may_have_acquired = false);
-        if may_have_acquired || worker == WorkerId::CHECKPOINTER || WorkerId::FOR_ALL.contains(&worker) {
+    fn team_of(&self, worker: WorkerId) -> Vec<WorkerId> {
+        if worker == WorkerId::CHECKPOINTER {
             return self.clients.select(|client| !client.exit_sent);
         }
         self.seating.team_of(worker)

@@ -5,7 +5,6 @@ use super::client::{Client, Task};
 use crate::WorkerId;
 use crate::barrier::{MeshEvent, Passage, Permission, Wishes};
 use crate::context::{Context, Event};
-use crate::page::MAIN;
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
 use crate::types::job::Ending;
@@ -17,9 +16,7 @@ use std::collections::BTreeMap;
 impl Agent {
     /// Tells the coordinator that this node's home has written back its locks.
     pub fn finish_round(&mut self, cx: &mut Context) {
-        let replayed = self.pages.in_flight.is_replaying().then_some(cx.low_watermark);
-        let floors = [self.clients.floor(), self.pages.oldest(), self.deposits.oldest(), replayed];
-        let floor = floors.into_iter().flatten().fold(cx.time, Stamp::min);
+        let floor = self.clients.floor().into_iter().chain(self.pages.oldest()).fold(cx.time, Stamp::min);
         cx.tell_coordinator(ToCoordinator::RoundDone { floor, time: cx.time });
     }
 
@@ -68,12 +65,6 @@ impl Agent {
         self.arrivals.arrive(Arrival { worker, number, barrier, needs_round });
         if !self.meshes.gather(worker, barrier, wishes) {
             self.arrivals.submit(worker, self.pages.in_flight.updates(), cx);
-        }
-        let waits = |it: &Client| it.exit.is_some() || matches!(it.task, Task::Answer(_));
-        if self.clients.get(MAIN).is_some_and(|it| it.barrier().is_some())
-            && self.clients.iter().all(|(_, it)| waits(it))
-        {
-            self.pages.begin_gathering(cx);
         }
     }
 
@@ -177,8 +168,7 @@ impl Agent {
         for (worker, outcome) in answers {
             self.arrivals.forget(worker);
             if !std::mem::take(&mut self.clients.of(worker).has_run_since_arrival) {
-                let used = self.locks.pass_barrier(worker);
-                self.retire_tags(used, cx);
+                self.locks.pass_barrier(worker);
             }
             self.resume(worker, outcome, Some(pass), cx);
         }
@@ -192,9 +182,6 @@ impl Agent {
         pass: Option<Pass>,
         cx: &mut Context,
     ) {
-        if worker == MAIN {
-            self.pages.end_gathering();
-        }
         let client = self.clients.of(worker);
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
         let pages = self.pages.take_back(worker, true, cx);
@@ -226,7 +213,10 @@ impl Agent {
                 self.seating.close_all(&*cx.image);
                 self.advance_all(cx);
             }
-            Fact::Publishing(lock) => self.locks.make_publishing(lock, cx),
+            Fact::Publishing(lock) => {
+                self.locks.make_publishing(lock);
+                self.locks.revoke_biases(cx);
+            }
             Fact::Scratch(region) => {
                 cx.log_writer.iter_mut().for_each(|it| it.scratch.insert(region.clone()))
             }

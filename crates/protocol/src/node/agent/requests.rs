@@ -27,8 +27,8 @@ impl Agent {
             return self.take_request(worker, request, cx);
         }
         client.backlog.push_back(request);
-        // There can be one request, its adjourning and its cancelling.
-        if client.backlog.len() > 3 {
+        // After the posted releases can come one request, its adjourning and its cancelling.
+        if client.backlog.len() > cx.job.limits.posted_releases as usize + 3 {
             self.expel(worker, cx);
         }
     }
@@ -39,16 +39,13 @@ impl Agent {
     }
 
     pub(super) fn take_request(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
-        if let Request::Convert(lock) = request {
-            self.locks.close(lock, cx);
-        }
+        self.locks.reconcile_bias(worker, &request, cx);
         if !self.may_send(worker, &request, cx) {
             return self.expel(worker, cx);
         }
         if request.is_answered() {
             self.pages.note_request(worker, self.locks.holds_any(worker), cx);
         }
-        self.pages.note_needs(worker, &request);
         self.begin_task(worker, request, cx);
         self.advance_task(worker, cx);
     }
@@ -56,7 +53,7 @@ impl Agent {
     fn begin_task(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
         let client = self.clients.of(worker);
         match request {
-            Request::Fetch { address, access } | Request::FetchLazily { address, access } => {
+            Request::Fetch { address, access } => {
                 cx.counters.faults += 1;
                 let need = if self.locks.holds_any(worker) {
                     Need::InSection(access)
@@ -86,25 +83,12 @@ impl Agent {
                 client.task =
                     Task::publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });
             }
-            Request::Acquire { lock, wait, unlocked, .. } => {
+            Request::Acquire { lock, wait, written, unlocked } => {
+                client.wrote_in =
+                    written.iter().map(|&(block, _)| block).take(cx.job.limits.kept_copies).collect();
                 self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
                 self.pages.pass_on(worker, &unlocked, cx);
-                self.acquire(worker, lock, wait, None, cx);
-            }
-            Request::AcquireLazily { lock, wait } => {
-                self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
-                if let slot @ Some(_) = self.enrol(worker, cx) {
-                    self.acquire(worker, lock, wait, slot, cx);
-                }
-            }
-            Request::Convert(lock) => {
-                client.task = Task::PendingRequests;
-                self.locks.convert(worker, lock, cx);
-            }
-            Request::UnlockLazily(lock) => {
-                client.task = Task::PendingRequests;
-                self.locks.end_lazy_section(lock, cx);
-                self.advance_lock(lock, cx);
+                self.acquire(worker, lock, wait, cx);
             }
             Request::Store(pages) => {
                 self.pages.claim_large(&pages, cx);
@@ -146,33 +130,16 @@ impl Agent {
                     _ => (oldest, Task::Question(question)),
                 };
             }
-            Request::Atomic(atomic) => self.begin_atomic(worker, atomic, cx),
-            Request::RecallTokens => self.recall_all_tokens(worker, cx),
             Request::Alive(other) => {
-                // A worker asks about itself when it has been told something behind the nodes' backs, which carries no time.
-                if other == worker && cx.job.has_tags() {
-                    cx.gate.distrust_time();
-                }
-                self.note_synchronisation(cx.time, cx);
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Alive(!self.clients.has_retired(other))), pages, cx);
             }
-            Request::PublishUnasked => {
-                client.task =
-                    Task::publish(Occasion::Unasked, WriteBack::Used { except: None }, Sequel::Answer)
-            }
-            Request::Collect => {
-                client.task = Task::Collecting;
-                self.collections.begin(worker, cx);
-            }
-            Request::Refresh | Request::RefreshUnasked => {
+            Request::Refresh => {
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Done), pages, cx);
             }
             Request::Mail(..) => unreachable!("the engine gives it to the post"),
-            Request::Interrupt(_) | Request::Cede | Request::Sampled { .. } => {
-                unreachable!("the engine takes it out of turn")
-            }
+            Request::Interrupt(_) | Request::Cede => unreachable!("the engine takes it out of turn"),
             Request::Exclusive(wish) => {
                 cx.counters.wishes += 1;
                 client.task = Task::Exclusive;
@@ -238,11 +205,9 @@ impl Agent {
             Request::Discard(_) => cx.log_writer.is_none(),
             Request::Ask { question: Question::Barrier(_), .. } => false,
             Request::Acquire { lock, .. } => !holds(*lock),
-            Request::AcquireLazily { .. } => cx.job.runs_ahead() && !self.locks.holds_any(worker),
-            Request::UnlockLazily(lock) | Request::Convert(lock) => self.locks.holds_lazily(worker, *lock),
+            Request::Release(it) if it.is_posted && (it.keep || !cx.job.runs_ahead()) => false,
             Request::Release(release) => holds(release.lock),
             Request::Store(_) => cx.job.runs_ahead() && self.locks.holds_any(worker),
-            Request::Atomic(_) => !cx.job.outlives_workers(),
             Request::Enqueue(_) => !client.waiter.is_waiting(),
             Request::Sleep => client.waiter.is_waiting(),
             Request::Arrive { .. } => client.adjourned.is_none(),

@@ -89,12 +89,10 @@ impl Engine {
 }
 
 impl Context {
-    /// Sends a message, but with `--data` only when all that has been written is on disk.
-    pub(crate) fn send_once_synced(&mut self, to: NodeId, message: Message) {
-        match &mut self.log_writer {
-            Some(log_writer) => log_writer.then(AfterSync::Send(to, message)),
-            None => self.send(to, message),
-        }
+    /// Tells every member, but with `--data` only when all that has been written is on disk.
+    pub(super) fn broadcast_once_synced(&mut self, message: &Message) {
+        let Some(log_writer) = &mut self.log_writer else { return self.broadcast(message) };
+        self.view.nodes().for_each(|node| log_writer.then(AfterSync::Send(node, message.clone())));
     }
 
     /// Tells nodes that have come back which run this is.

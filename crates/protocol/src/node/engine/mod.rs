@@ -10,7 +10,6 @@ mod disk;
 use super::agent::Agent;
 use super::home::Home;
 use super::post::Post;
-use super::roll_call::RollCall;
 use crate::context::{Context, Event};
 pub use crate::context::{Counters, TICK};
 pub use crate::lock::LockStatus;
@@ -19,11 +18,8 @@ use crate::replication::{Data, Startup};
 use crate::types::job::{Death, Ending, Exit, Job, Mode, Shortage};
 use crate::types::view::View;
 use crate::wire::request::Request;
-use crate::wire::{
-    Attendance, Finding, FromCoordinator, Inconsistency, Message, Peer, PeerError, Roll, ToCoordinator,
-    WellFormed,
-};
-use crate::{Epoch, Machine, NodeId, ShardId, Time, WorkerId};
+use crate::wire::{FromCoordinator, Inconsistency, Message, Peer, PeerError, ToCoordinator, WellFormed};
+use crate::{Epoch, Machine, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Image, PageMap};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -35,8 +31,6 @@ pub struct Engine {
     agent: Agent,
     home: Home,
     post: Post,
-    /// From the start of an epoch until every member has reported.
-    roll_call: Option<RollCall>,
     /// The epoch that each peer last announced.
     peers: FxHashMap<NodeId, Epoch>,
     /// Messages of epochs that this node has yet to enter.
@@ -54,9 +48,8 @@ impl Engine {
     pub fn new(me: NodeId, job: Job, view: View, image: Box<dyn Image>, data: Option<Data>) -> Self {
         let cx = Context::new(me, job, view.clone(), image);
         let (home, startup) = (Home::new(&cx), data.map(|data| Box::new(Startup::new(data))));
-        let (agent, post, roll_call, peers, early, parked) = Default::default();
-        let mut engine =
-            Self { cx, agent, home, post, roll_call, peers, early, parked, halted: false, startup };
+        let (agent, post, peers, early, parked) = Default::default();
+        let mut engine = Self { cx, agent, home, post, peers, early, parked, halted: false, startup };
         if data.is_some() {
             engine.cx.log_writer = Some(Box::default());
         } else {
@@ -77,11 +70,6 @@ impl Engine {
         }
     }
 
-    /// Learns what the node's clock says. Only a check for races has a use for that.
-    pub(super) fn follow_clock(&mut self, now: Time) {
-        self.cx.recorder.iter_mut().for_each(|it| it.follow_clock(now, &mut self.cx.time));
-    }
-
     /// Takes the next message of a member's link.
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
         if let Message::Entered(epoch) = message {
@@ -90,11 +78,7 @@ impl Engine {
             self.refuse(from, Inconsistency::Malformed, &message);
         } else if let Message::Time(time) = message {
             self.cx.time = self.cx.time.max(time);
-            self.cx.recorder.iter_mut().for_each(|it| it.handle_time(from, time));
-        } else if let Message::Depth(change) = message {
-            self.cx.critical_path.handle_change(from, change);
         } else if !self.halted {
-            self.cx.critical_path.begin_message(from);
             self.admit(from, self.peers.get(&from).copied().unwrap_or(Epoch::FIRST), message);
             self.run();
         }
@@ -103,13 +87,7 @@ impl Engine {
     /// Takes a worker's next request.
     pub fn handle_request(&mut self, worker: WorkerId, request: Request) {
         if !self.halted {
-            self.cx.critical_path.begin_request(worker);
-            if self.cx.recorder.as_mut().is_some_and(|it| it.handle_request(worker, &request)) {
-                self.cx.emit(Event::Found(Finding::Strict));
-            }
             match request {
-                Request::Sampled { store, is_plain: true } => self.cx.record_store(worker, store.address),
-                Request::Sampled { .. } => {}
                 Request::Mail(to, mail) => self.post.send(worker, to, mail, &mut self.cx),
                 Request::Interrupt(kind) => self.agent.ordering.interrupt(worker, kind, &mut self.cx),
                 Request::Cede => self.agent.ordering.cede(worker, &mut self.cx),
@@ -141,8 +119,6 @@ impl Engine {
     /// Learns that a worker's process has ended, after the last of its requests.
     pub fn handle_exit(&mut self, worker: WorkerId, exit: Exit) {
         if !self.halted {
-            self.cx.critical_path.begin_exit(worker);
-            self.cx.recorder.iter_mut().for_each(|it| it.handle_exit(worker));
             self.post.handle_exit(worker, &mut self.cx);
             self.agent.handle_exit(worker, exit, &mut self.cx);
             self.run();
@@ -193,22 +169,9 @@ impl Engine {
     /// Sends what was held back in the hope of company.
     pub fn handle_tick(&mut self) {
         if !self.halted {
-            self.cx.critical_path.begin_tick();
             self.agent.handle_tick(&mut self.cx);
             self.home.handle_tick(&mut self.cx);
             self.cx.tell_observers();
-            self.run();
-        }
-    }
-
-    /// Whether [`Self::resume_publications`] should be called once the outbox has been sent.
-    pub(super) fn has_paused_publication(&self) -> bool {
-        !self.halted && self.agent.pages.has_paused_publication
-    }
-
-    pub(super) fn resume_publications(&mut self) {
-        if self.has_paused_publication() {
-            self.agent.advance_watchers(&mut self.cx);
             self.run();
         }
     }
@@ -225,31 +188,8 @@ impl Engine {
         }
     }
 
-    /// Adds to the outbox what has waited for company. Tells whether releases still wait to go to the witness, which
-    /// they do not once that `is_overdue`.
-    pub(super) fn add_riders(&mut self, is_overdue: bool) -> bool {
-        if self.halted {
-            return false;
-        }
-        if is_overdue {
-            self.agent.locks.send_to_witness(&mut self.cx);
-        }
-        self.agent.locks.add_riders(&mut self.cx);
-        while !self.cx.loopback.is_empty() && !self.halted {
-            self.run();
-            self.agent.locks.add_riders(&mut self.cx);
-        }
-        self.agent.locks.has_unsent_for_witness()
-    }
-
     /// The messages to send, each over the link to another member.
     pub fn outbox(&mut self) -> &mut Vec<(NodeId, Message)> {
-        if self.agent.deposits.holds_outbox() {
-            return &mut self.agent.deposits.express;
-        }
-        if !self.agent.deposits.express.is_empty() {
-            self.cx.outbox.splice(..0, self.agent.deposits.express.drain(..));
-        }
         &mut self.cx.outbox
     }
 
@@ -263,25 +203,6 @@ impl Engine {
         self.cx.events.pop_front()
     }
 
-    pub(super) fn events(&mut self) -> &mut std::collections::VecDeque<Event> {
-        &mut self.cx.events
-    }
-
-    /// Whether a worker here would get on if this silent machine were suspended.
-    pub(super) fn would_gain_by_suspending(&self, machine: Machine) -> bool {
-        let cx = &self.cx;
-        cx.may_suspend() && cx.settled == cx.view.epoch && self.agent.is_held_up_by(machine, cx)
-    }
-
-    /// How many tokens each shard has been asked for since the last call, if its chain could be reversed now.
-    pub(super) fn take_lock_requests(&mut self) -> Vec<(ShardId, u32)> {
-        let (cx, requests) = (&self.cx, &mut self.home.locks.requests);
-        if !(cx.may_reorder() && cx.settled == cx.view.epoch) {
-            requests.clear();
-        }
-        requests.drain().collect()
-    }
-
     pub(super) fn poll_fill(&mut self) -> Option<(ShardId, Epoch)> {
         self.cx.fills.pop()
     }
@@ -289,21 +210,6 @@ impl Engine {
     /// What this node has done so far.
     pub fn counters(&self) -> &Counters {
         &self.cx.counters
-    }
-
-    /// The lazy sections that its workers have ended. Their bytes count as unlocked writes.
-    pub fn lazy_sections(&self) -> u64 {
-        self.agent.locks.lazy_sections(&self.cx)
-    }
-
-    /// Has the job count its [sequential hops](Self::sequential_hops).
-    pub(super) fn count_hops(&mut self) {
-        self.cx.critical_path.is_counted = true;
-    }
-
-    /// The most hops that have led, one after another, to one of this node's workers. Zero unless they are counted.
-    pub fn sequential_hops(&self) -> u32 {
-        self.cx.critical_path.longest
     }
 
     /// The locks that this node's workers hold or wait for.
@@ -329,16 +235,17 @@ impl Engine {
             return self.halt(&lost, &view);
         }
         info!(epoch = view.epoch.0, members = view.members.len(), "entering an epoch");
-        self.cx.outbox.retain(|&(to, _)| view.has(to));
         self.cx.view = view;
         self.cx.unreported_fills = self.cx.has_witnesses().then(Vec::new);
         self.cx.dead_bytes.enter();
         self.parked.clear();
         self.cx.greet_joiners();
+        self.cx.broadcast(&Message::Entered(self.cx.view.epoch));
         self.home.enter(previous, &mut self.cx);
         self.agent.enter(previous, &mut self.cx);
         self.post.enter(&mut self.cx);
-        self.roll_call = Some(RollCall::answer(self.agent.facts, &mut self.cx));
+        let (facts, tombstones) = (self.agent.facts, self.cx.dead_bytes.tombstones());
+        self.cx.broadcast_once_synced(&Message::Reported { facts, tombstones });
         for (from, epoch, message) in std::mem::take(&mut self.early) {
             self.admit(from, epoch, message);
         }
@@ -385,7 +292,7 @@ impl Engine {
             self.handle_disk_message(from, message);
         } else if epoch > self.cx.view.epoch || self.startup.is_some() {
             self.early.push((from, epoch, message));
-        } else if self.cx.view.has(from) && message.holds(epoch, &self.cx.view) {
+        } else if self.cx.view.has(from) && (epoch == self.cx.view.epoch || message.is_timeless()) {
             self.dispatch(from, message);
         } else {
             debug!(from = from.0, epoch = epoch.0, "dropping a message of an earlier epoch");
@@ -401,10 +308,12 @@ impl Engine {
         while !self.halted {
             self.home.advance(&mut self.cx);
             if self.home.is_serving() {
-                self.unpark();
+                for (from, message) in std::mem::take(&mut self.parked) {
+                    self.dispatch(from, message);
+                    self.home.advance(&mut self.cx);
+                }
             }
-            if self.home.has_recovered() && !self.agent.pages.in_flight.is_replaying() {
-                self.home.serve();
+            if self.home.take_recovery() {
                 info!(epoch = self.cx.view.epoch.0, "this node has recovered");
                 let lost = self.home.lost_page(&self.cx);
                 self.cx.tell_coordinator(ToCoordinator::Recovered { lost });
@@ -413,11 +322,8 @@ impl Engine {
                 self.agent.finish_round(&mut self.cx);
             }
             self.agent.finish_input(&mut self.cx);
-            match self.cx.loopback.pop_front() {
-                Some(message) => self.dispatch(self.cx.me, message),
-                None if self.agent.advance_deposits(&mut self.cx) => {}
-                None => return,
-            }
+            let Some(message) = self.cx.loopback.pop_front() else { return };
+            self.dispatch(self.cx.me, message);
         }
     }
 
@@ -425,9 +331,6 @@ impl Engine {
     fn check(&self, from: NodeId, message: &Message) -> Result<(), Inconsistency> {
         if !message.may_pass(from, self.cx.me, &self.cx.view) {
             Err(Inconsistency::Misrouted)
-        } else if let Message::Roll(message) = message {
-            let is_expected = self.roll_call.as_ref().is_some_and(|it| it.expects(from, message));
-            is_expected.then_some(()).ok_or(Inconsistency::Unexpected)
         } else if self.agent.expects(from, message, &self.cx) && self.home.expects(from, message) {
             Ok(())
         } else {
@@ -444,10 +347,7 @@ impl Engine {
     }
 
     fn dispatch(&mut self, from: NodeId, message: Message) {
-        if message.needs_recovery()
-            && !(self.home.is_serving() && self.parked.is_empty())
-            && !self.home.serves_in_interim(&message, &self.cx)
-        {
+        if message.needs_recovery() && !(self.home.is_serving() && self.parked.is_empty()) {
             return self.parked.push((from, message));
         }
         trace!("from n{}: {message:?}", from.0);
@@ -455,15 +355,14 @@ impl Engine {
             return self.refuse(from, inconsistency, &message);
         }
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
-        if let Some(time) = message.follows(cx.time) {
-            agent.note_synchronisation(time, cx);
-            cx.recorder.iter_mut().for_each(|it| it.handle_synchronisation(from, cx.time));
-        }
         match message {
-            Message::Entered(_) | Message::Time(_) | Message::Depth(_) | Message::Disk(_) => {}
-            Message::Untimed => cx.gate.distrust_time(),
-            Message::Wrote(_, records) => cx.handle_records(from, records),
-            Message::Roll(message) => self.handle_roll(from, message),
+            Message::Entered(_) | Message::Time(_) | Message::Disk(_) => {}
+            Message::Reported { facts, tombstones } => {
+                planted::bug!(JoinerLacksTombstones => let tombstones = Vec::new());
+                cx.time = tombstones.iter().fold(cx.time, |latest, &(_, time)| latest.max(time));
+                cx.dead_bytes.learn(tombstones);
+                home.handle_report(from, facts, cx)
+            }
             Message::Mail { from: worker, to, mail } => {
                 self.post.receive(Peer { worker, node: from }, to, mail, agent.clients.presence(to), cx)
             }
@@ -473,32 +372,6 @@ impl Engine {
                     agent.handle_message(from, message, home, cx);
                 }
             }
-        }
-    }
-
-    fn handle_roll(&mut self, from: NodeId, message: Roll) {
-        if let Roll::Present { facts, .. } = message {
-            self.home.coordinator.handle_report(from, facts);
-        }
-        match self.roll_call.as_mut().expect("the roll is being called").handle(from, message, &mut self.cx) {
-            None => {}
-            Some(Attendance::Unsuspended) => {
-                info!(epoch = self.cx.view.epoch.0, "serving locks without the suspended nodes");
-                self.home.begin_interim(&self.cx);
-                self.unpark();
-            }
-            Some(Attendance::Full) => {
-                self.roll_call = None;
-                self.agent.ask_for_atomics_again(&mut self.cx);
-                self.home.handle_all_reported(&mut self.cx);
-            }
-        }
-    }
-
-    fn unpark(&mut self) {
-        for (from, message) in std::mem::take(&mut self.parked) {
-            self.dispatch(from, message);
-            self.home.advance(&mut self.cx);
         }
     }
 
@@ -516,9 +389,8 @@ impl Engine {
                 cx.counters.rounds += 1;
                 home.begin_round();
             }
-            FromCoordinator::Settled { is_ending } => {
-                cx.settled = cx.view.epoch;
-                home.handle_settled(is_ending, cx);
+            FromCoordinator::Settled => {
+                home.handle_settled(cx);
                 cx.unreported_fills.take().into_iter().flatten().for_each(|shard| cx.report_filled(shard));
                 agent.locks.handle_settled();
                 // With `--data` they have waited until now, when all that was restored is in its pages.

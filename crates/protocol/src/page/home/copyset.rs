@@ -47,18 +47,6 @@ impl Copyset {
         self.published.iter_mut().for_each(|published| *published &= !pages);
     }
 
-    pub fn unlist_at(&mut self, node: NodeId, pages: PageSet) {
-        self.cachers
-            .iter_mut()
-            .filter(|(cacher, _)| *cacher == node)
-            .for_each(|(_, cached)| *cached &= !pages);
-    }
-
-    /// The nodes that have any of these pages up to date.
-    pub fn cachers_of(&self, pages: PageSet) -> impl Iterator<Item = NodeId> {
-        self.cachers.iter().filter(move |&&(_, cached)| !(cached & pages).is_empty()).map(|&(node, _)| node)
-    }
-
     /// These pages have been discarded, so nobody writes an old copy.
     pub fn forget(&mut self, pages: PageSet) {
         self.unlist(pages);

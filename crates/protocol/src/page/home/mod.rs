@@ -9,8 +9,6 @@
 mod copyset;
 mod notice_batches;
 mod owners;
-mod tags;
-mod words;
 
 use crate::context::Context;
 use crate::replication::chain::{Chains, Then};
@@ -19,37 +17,26 @@ use crate::types::blocks_within;
 use crate::wire::{
     Borrowing, Claim, Claimed, Fetched, Message, Op, PageWrite, RequestId, Source, ToPageHome, ToPageUser,
 };
-use crate::{Epoch, LockId, NodeId, ShardId};
+use crate::{Epoch, NodeId, ShardId};
 use copyset::Copyset;
 use lockclock_memory::{Block, Changes, Clock, Page, PageMap, PageSet};
 use notice_batches::NoticeBatches;
 use owners::{Handovers, wants};
 use rustc_hash::FxHashMap;
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use tags::Tags;
 
 /// What only the primary knows of a block.
 #[derive(Default)]
 struct DirectoryEntry {
     copyset: Copyset,
     handovers: Handovers,
-    tags: Tags,
-    /// The pages with [served](words) writes that their cachers have not been told of.
-    unnoticed: PageSet,
 }
 
 #[derive(Default)]
 pub(crate) struct Pages {
     directory: FxHashMap<Block, DirectoryEntry>,
     pub notice_batches: NoticeBatches,
-    /// The latest tags that it has made, which may have ended.
-    recent_tags: VecDeque<(Block, LockId)>,
-    /// The tags of the last epoch have ended, and their locks may not all have been written back.
-    lacks_tags: bool,
-    /// The last of those that was for such writes.
-    served_batch: u64,
 }
 
 /// The home, while it handles something about one block.
@@ -66,9 +53,7 @@ fn drop_dead_bytes(block: Block, message: &mut ToPageHome, cx: &Context) {
     planted::bug!(DeadBytesReachHome => return);
     let frozen = cx.dead_bytes.frozen(block);
     match message {
-        ToPageHome::WriteBack(changes) | ToPageHome::Pulled(_, changes) | ToPageHome::Replay(.., changes) => {
-            cx.dead_bytes.sift(changes)
-        }
+        ToPageHome::WriteBack(changes) => cx.dead_bytes.sift(changes),
         ToPageHome::Publish(_, changes) if !frozen.is_empty() => cx.dead_bytes.sift(changes),
         ToPageHome::Surrender(_, surrender) if !(surrender.changed & frozen).is_empty() => {
             Arc::make_mut(surrender).changed &= !frozen
@@ -81,22 +66,10 @@ impl Pages {
     pub fn enter(&mut self, cx: &Context) {
         self.directory.retain(|&block, entry| {
             entry.copyset.enter(cx);
-            (entry.handovers, entry.tags) = Default::default();
+            entry.handovers = Handovers::default();
             cx.is_primary(cx.view.shard_of_block(block))
         });
         self.notice_batches.enter(cx);
-        self.recent_tags.clear();
-        self.lacks_tags = cx.job.has_tags();
-        planted::bug!(PageServedBeforeWriteBacks => self.lacks_tags = false);
-    }
-
-    pub fn handle_settled(&mut self, chains: &mut Chains, cx: &mut Context) {
-        if std::mem::take(&mut self.lacks_tags) {
-            let awaited = self.directory.iter().filter(|(_, entry)| !entry.handovers.parked.is_empty());
-            for block in Vec::from_iter(awaited.map(|(&block, _)| block)) {
-                self.at(block, chains, cx).retry();
-            }
-        }
     }
 
     /// Those of these pages of which it has a record, or is about to.
@@ -141,36 +114,28 @@ impl AtBlock<'_> {
             ToPageHome::Forgotten => {
                 let entry = self.entry();
                 entry.copyset.handle_forgotten(from);
-                if entry.copyset.is_empty() && entry.handovers.is_empty() && entry.tags.is_empty() {
+                if entry.copyset.is_empty() && entry.handovers.is_empty() {
                     self.home.directory.remove(&self.block);
                 }
             }
-            ToPageHome::Retire(lock, clock) => self.handle_retire(from, lock, clock),
-            ToPageHome::Untagged(lock, clock) => self.handle_untagged(from, lock, clock),
             ToPageHome::Claim(id, claim) => self.handle_claim(from, id, claim),
             ToPageHome::Moved(id, pages) => {
                 self.entry().handovers.reserve(pages);
                 self.log(Op::Own(self.block, pages, from), Then::Owned(id, None));
             }
-            ToPageHome::Fetch { need, ahead, have, borrowing: Some(borrowing), pull } => {
+            ToPageHome::Fetch { need, ahead, have, borrowing: Some(borrowing) } => {
                 let lend = |pages| ToPageUser::Lend(from, Borrowing { pages, ..borrowing });
                 let rest = !self.forward(from, borrowing.pages, lend);
                 let borrowing = Some(Borrowing { pages: borrowing.pages & rest, ..borrowing });
                 self.serve(
                     from,
-                    ToPageHome::Fetch { need: need & rest, ahead: ahead & rest, have, borrowing, pull },
+                    ToPageHome::Fetch { need: need & rest, ahead: ahead & rest, have, borrowing },
                 );
             }
             ToPageHome::Pin(id, mut pin) => {
                 let (_, stored, cx) = self.parts();
                 pin.unchanged &= !stored.owned_by(|owner| !cx.view.has(owner));
                 self.serve(from, ToPageHome::Pin(id, pin));
-            }
-            ToPageHome::Replay(id, dead, changes) => {
-                let (_, stored, cx) = self.parts();
-                let (lost, mut kept) = (stored.owned_by(|owner| !cx.view.has(owner)), Changes::default());
-                changes.for_each(|page, diff| _ = (!lost.contains(page)).then(|| kept.add(page, diff)));
-                self.serve(from, ToPageHome::Replay(id, dead, Arc::new((&kept).into())));
             }
             _ => self.serve(from, message),
         }
@@ -191,10 +156,10 @@ impl AtBlock<'_> {
         // A primary that has taken the shard over does not know who still has old copies.
         let is_heir = self.cx.view.has_new_primary(self.shard, Epoch::FIRST);
         let (entry, stored, _) = self.parts();
-        let up_to_date = entry.copyset.cached_by(|node| node == claimant) & !changing & !entry.unnoticed;
-        let used = if is_heir { PageSet::ALL } else { entry.copyset.used_by_others(claimant) };
-        let granted = claim.homed & up_to_date & entry.invited(stored) & !(claim.if_unshared & used);
+        let up_to_date = entry.copyset.cached_by(|node| node == claimant) & !changing;
+        let granted = claim.homed & up_to_date & entry.invited(stored);
         entry.handovers.reserve(granted);
+        let used = if is_heir { PageSet::ALL } else { entry.copyset.used_by_others(claimant) };
         let private = granted & stored.unwritten() & !used;
         let claimed = Claimed { granted, private, refused: kept & !granted, time: stored.time() };
         let then = Then::Owned(id, Some(claimed));
@@ -205,27 +170,8 @@ impl AtBlock<'_> {
         }
     }
 
-    /// Whether a request must wait for tags to be pulled. If so, that has been begun.
-    fn awaits_pull(&mut self, from: NodeId, message: &ToPageHome) -> bool {
-        match message {
-            ToPageHome::Fetch { .. } if self.home.lacks_tags => true,
-            ToPageHome::Fetch { pull: Some(pull), .. } => {
-                // The asker has given its copies up, and needs no notice of what it has asked for.
-                self.entry().copyset.unlist_at(from, pull.pages);
-                !self.pull(pull.pages, &pull.spared)
-            }
-            // The page's next life may want an owner.
-            ToPageHome::Clear(_, pages) => !self.pull(*pages, &[]),
-            ToPageHome::Tag(_, tagged) => self.entry().tags.hold_up(tagged.pages),
-            _ => false,
-        }
-    }
-
-    /// Answers a request or logs it, unless it must wait for tagged or owned pages.
+    /// Answers a request or logs it, unless it must wait for owned pages.
     fn serve(&mut self, from: NodeId, mut message: ToPageHome) {
-        if self.awaits_pull(from, &message) {
-            return self.entry().handovers.parked.push((from, message));
-        }
         let (block, (entry, stored, cx)) = (self.block, self.parts());
         drop_dead_bytes(block, &mut message, cx);
         // Every living owner gives up pages that are being discarded, unasked and without their bytes.
@@ -241,10 +187,7 @@ impl AtBlock<'_> {
         }
         let (id, changes, source) = match message {
             ToPageHome::Fetch { have, .. } => return self.fetch(from, need | ahead, &have),
-            ToPageHome::Tag(id, tagged) => return self.tag(from, id, tagged),
-            ToPageHome::Pulled(lock, changes) => return self.handle_pulled(lock, changes),
             ToPageHome::Publish(id, changes) => (id, changes, Source::Publication(from)),
-            ToPageHome::Replay(id, dead, changes) => (id, changes, Source::Publication(dead)),
             ToPageHome::WriteBack(changes) => (RequestId::default(), changes, Source::WriteBack),
             ToPageHome::Pin(id, _) => (id, Arc::default(), Source::Pin(need)),
             ToPageHome::Clear(id, pages) => (id, Arc::default(), Source::Discard(pages)),
@@ -270,26 +213,17 @@ impl AtBlock<'_> {
         let given = asked & !entry.away(stored);
         entry.copyset.list(from, given);
         let (invited, changes) = (given & entry.invited(stored), stored.read(block, given, have));
-        let (version, tags) = (stored.version(), entry.tags.on(given));
-        let contested = given & entry.tags.contested();
-        let fetched = Fetched { asked, given, invited, version, changes, tags, contested };
+        let fetched = Fetched { asked, given, invited, version: stored.version(), changes };
         cx.tell_page_user(from, block, ToPageUser::Fetched(fetched));
     }
 
     /// A write has been confirmed, and has changed these pages.
     pub fn handle_written(&mut self, write: &PageWrite, changed: PageSet, then: Option<Then>) {
-        if let Some(Then::Serve) = then {
-            return;
-        }
-        let named = write.pages();
-        planted::bug!(ServedWriteNeverNoticed => let named = PageSet::NONE);
-        self.notice_served_among(named);
         let writer = if let Source::Publication(node) = write.source { Some(node) } else { None };
         let returned = if let Source::Surrender(pages) = write.source { pages } else { PageSet::NONE };
         self.begin_notice_batch(changed | returned, writer);
         if let Source::Discard(pages) = write.source {
             self.entry().copyset.forget(pages);
-            self.entry().tags.forget(pages);
         }
         if let Some(Then::Acknowledge(node, id)) = then {
             let answer = match write.source {
@@ -303,9 +237,6 @@ impl AtBlock<'_> {
                 Source::Surrender(_) | Source::Discard(_) => ToPageUser::Acknowledged(id, PageSet::NONE),
             };
             self.home.notice_batches.then_send(self.shard, node, Message::PageUser(self.block, answer));
-        }
-        if let Some(Then::Pulled(lock)) = then {
-            self.end_pull(lock);
         }
         if !returned.is_empty() {
             self.entry().handovers.handle_returned(returned);

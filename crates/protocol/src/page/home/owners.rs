@@ -80,9 +80,7 @@ impl DirectoryEntry {
 
     /// The homed pages that a node may come to own.
     pub(super) fn invited(&self, stored: &HomeBlock) -> PageSet {
-        let locked = stored.saved() | self.tags.pages();
-        planted::bug!(TaggedPageClaimed => let locked = stored.saved());
-        (stored.unwritten() | self.copyset.often_published()) & !locked & !self.away(stored)
+        (stored.unwritten() | self.copyset.often_published()) & !stored.saved() & !self.away(stored)
     }
 }
 
@@ -127,10 +125,7 @@ pub(super) fn wants(message: &ToPageHome, stored: &HomeBlock) -> (PageSet, PageS
         ToPageHome::WriteBack(changes) => {
             (changes.pages().collect::<PageSet>() & !stored.owned_by(|owner| owner == BYGONE), PageSet::NONE)
         }
-        ToPageHome::Publish(_, changes) | ToPageHome::Replay(.., changes) => {
-            (changes.pages().collect(), PageSet::NONE)
-        }
-        ToPageHome::Tag(_, tagged) => (tagged.pages, PageSet::NONE),
+        ToPageHome::Publish(_, changes) => (changes.pages().collect(), PageSet::NONE),
         ToPageHome::Pin(_, pin) => (pin.changed | pin.unchanged, PageSet::NONE),
         _ => Default::default(),
     }

@@ -5,14 +5,13 @@
 
 use super::PageUser;
 use super::block::{CachedBlock, Reader};
-use super::interleaved::Needs;
 use super::predictor::Predictor;
 use super::publish::Publication;
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
 use crate::wire::request::{Done, Grant};
-use lockclock_memory::{Address, Block, Page, PageMap, PageSet};
+use lockclock_memory::{Block, Page, PageMap, PageSet};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -35,26 +34,19 @@ pub(super) struct Account {
     is_pressed: bool,
     /// It was pressed before the machine last looked at its memory, and has asked for nothing since.
     is_deaf: bool,
-    /// Its latest request was a fault in a lazy section.
-    pub is_in_lazy_section: bool,
     /// Pages that its next answer is to close, and the blocks of which earlier answers took pages back.
     pub closing: Vec<(Block, PageSet)>,
     revoked: SmallVec<[Block; 2]>,
     /// Pages that have been discarded since it was granted them.
     discarded: Vec<(Block, PageSet)>,
     pub publication: Option<Publication>,
-    pub needs: Needs,
     /// The first few pages that its latest section changed.
     pub latest_section: SmallVec<[Page; 4]>,
-    /// That section was small, and the one that is open has had no fault answered.
-    pub expects_few_pages: bool,
     /// The pages that its large section has sent for, and that it has yet to be granted.
     pub coming: PageMap,
     pub predictor: Predictor,
     /// Its faults for loads that nothing led up to, since its last publication.
     pub lone_loads: u64,
-    /// Its latest fault in an interleaved column that it stores to, since then.
-    pub column: Option<Address>,
     /// Its last load was of blank pages, so memory for those that follow would be wasted.
     pub reads_blanks: bool,
 }
@@ -95,16 +87,12 @@ impl Accounts {
 
     fn outdate_for(&mut self, block: Block, reader: &mut Reader) {
         if !std::mem::replace(&mut reader.is_outdated, true) {
-            self.list_outdated(reader.worker, block);
+            let outdated = &mut self.accounts.entry(reader.worker).or_default().outdated;
+            if outdated.is_empty() {
+                self.newly_outdated.push(reader.worker);
+            }
+            outdated.push(block);
         }
-    }
-
-    fn list_outdated(&mut self, worker: WorkerId, block: Block) {
-        let outdated = &mut self.accounts.entry(worker).or_default().outdated;
-        if outdated.is_empty() {
-            self.newly_outdated.push(worker);
-        }
-        outdated.push(block);
     }
 
     /// Has every worker that could be storing to these pages look at them when it next publishes.
@@ -242,11 +230,9 @@ impl PageUser {
         let mut done =
             Done { closed, costly, stale: std::mem::take(&mut account.discarded), ..Done::default() };
         account.is_deaf = false;
-        let is_pressed = std::mem::take(&mut account.is_pressed);
-        if is_pressed || synchronising {
+        if std::mem::take(&mut account.is_pressed) || synchronising {
             for block in std::mem::take(&mut account.outdated) {
-                let spared = if is_pressed { PageSet::NONE } else { self.may_stay_stale(worker, block) };
-                let stale = self.take_stale(worker, block, spared, cx);
+                let stale = self.take_stale(worker, block, cx);
                 done.stale.extend((!stale.is_empty()).then_some((block, stale)));
             }
         }
@@ -264,24 +250,18 @@ impl PageUser {
     }
 
     /// Pages that have become ready again stay with the worker, which finds their new bytes in the image.
-    /// Those that are `spared` stay too, until it next looks at the block.
-    fn take_stale(&mut self, worker: WorkerId, block: Block, spared: PageSet, cx: &mut Context) -> PageSet {
+    fn take_stale(&mut self, worker: WorkerId, block: Block, cx: &mut Context) -> PageSet {
         let Some(cached) = self.blocks.get_mut(&block) else { return PageSet::NONE };
         let kept = cached.ready() & !cached.subscription.unproven();
         let blank = cached.reader(worker).blank;
         let kept = if blank.is_empty() { kept } else { kept & (!blank | cached.blank()) };
         let reader = cached.reader(worker);
-        let (fresh, spared) = (kept & !reader.doubted, spared & reader.granted);
-        let kept = fresh | spared;
-        reader.doubted &= spared;
+        let kept = kept & !std::mem::take(&mut reader.doubted);
         let stale = reader.granted & !kept;
         reader.blank &= kept;
         (reader.granted, reader.lingering) = (reader.granted & kept, reader.lingering | stale);
         reader.is_outdated = false;
-        let granted = reader.granted & !reader.blank & fresh;
-        if !(spared & !fresh).is_empty() {
-            self.accounts.outdate_for(block, reader);
-        }
+        let granted = reader.granted & !reader.blank;
         self.fill_image(block, granted, cx);
         stale
     }

@@ -2,15 +2,12 @@
 
 use super::borrow::Loans;
 use super::claim::Claims;
-use super::gather::Gathered;
-use super::interleaved::Interleaving;
 use super::owner::Ownership;
 use super::rivals::Rivals;
 use super::sharers::Sharers;
 use super::state::State::{Absent, Cached, Fetching, Offered, Owned, Shared};
 use super::state::States;
 use super::subscription::Subscription;
-use super::tags::Tags;
 use super::twins::Twins;
 use super::writer::Admissions;
 use crate::context::Context;
@@ -118,15 +115,12 @@ pub(super) struct CachedBlock {
     /// Pages that may have memory in the image.
     pub resident: PageSet,
     pub gaps: SmallVec<[Gap; 1]>,
-    pub tags: Tags,
     pub ownership: Ownership,
     /// Scratch pages that nobody will own again.
     pub pinned: PageSet,
     pub loans: Loans,
     pub claims: Claims,
     pub admissions: Admissions,
-    pub interleaving: Interleaving,
-    pub gathered: Gathered,
     pub twins: Twins,
     pub rivals: Rivals,
     pub subscription: Subscription,
@@ -203,15 +197,14 @@ impl CachedBlock {
     /// These pages have just come to be owned here.
     pub fn take_up(&mut self, pages: PageSet) {
         self.drop_frames(pages);
-        self.interleaving.pages &= !pages;
         self.admissions.remove(pages);
         self.subscription.forget(pages);
         self.twins.remove(pages & !self.needs_twins());
     }
 
-    /// The homed pages that are valid, and have neither gaps nor stale tags.
+    /// The homed pages that are valid and have no gaps.
     pub fn whole(&self) -> PageSet {
-        self.gaps.iter().fold(self.states[Cached] & !self.tags.stale(), |whole, gap| whole & !gap.pages)
+        self.gaps.iter().fold(self.states[Cached], |whole, gap| whole & !gap.pages)
     }
 
     /// The pages that have no frame, because some node owns them, and that are up to date here.

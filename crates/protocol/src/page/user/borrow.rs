@@ -21,8 +21,6 @@ pub(super) struct Loans {
     spoiled: PageSet,
     /// The pages whose frames have gone since. The home may answer with only what those lacked, which is then of no use.
     pub frameless: PageSet,
-    /// The pages that their home has left out of a fetch because they had an owner, and that have not come since.
-    pub foreign: PageSet,
     /// The pages of which a writer has, and the latest time of those updates.
     overtaken: PageSet,
     overtaken_at: Stamp,
@@ -115,7 +113,6 @@ impl PageUser {
     pub(super) fn end_fetch(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
         let cached = self.block(block);
         cached.states.change(pages, Fetching, Absent);
-        cached.loans.foreign &= !cached.ready();
         cached.loans.spoiled &= !pages;
         cached.loans.frameless &= !pages;
         cached.loans.overtaken &= !pages;

@@ -31,10 +31,6 @@ impl Claims {
         self.open.pages()
     }
 
-    pub fn homed(&self) -> PageSet {
-        self.open.homed
-    }
-
     pub fn disturb(&mut self, pages: PageSet) {
         self.disturbed |= pages & self.open.homed;
     }
@@ -58,25 +54,17 @@ impl PageUser {
         if (homed | shared).is_empty() {
             return;
         }
-        let interleaved = cached.interleaving.pages;
-        let ownable = self.may_claim(block, cx) & !interleaved;
+        let ownable = self.scratch.ownable(block, cx) & !cx.dead_bytes.frozen(block);
         let homed = homed & self.claimable(block, cx);
         self.make_homed(block, shared & !ownable, cx);
-        let (shared, if_unshared) = (shared & ownable, homed & interleaved);
-        self.claim(block, Claim { homed, shared, is_for_section: false, if_unshared }, cx);
-    }
-
-    fn may_claim(&self, block: Block, cx: &Context) -> PageSet {
-        self.scratch.ownable(block, cx) & !cx.dead_bytes.frozen(block)
+        self.claim(block, Claim { homed, shared: shared & ownable, is_for_section: false }, cx);
     }
 
     /// The homed pages that this node could own.
     pub(super) fn claimable(&self, block: Block, cx: &Context) -> PageSet {
+        let ownable = self.scratch.ownable(block, cx) & !cx.dead_bytes.frozen(block);
         let invited = self.blocks[&block].claims.invited;
-        invited
-            & self.may_claim(block, cx)
-            & self.same_as_at_home(block)
-            & !self.in_flight.surrendering(block)
+        invited & ownable & self.same_as_at_home(block) & !self.in_flight.surrendering(block)
     }
 
     pub(super) fn claim(&mut self, block: Block, claim: Claim, cx: &mut Context) {

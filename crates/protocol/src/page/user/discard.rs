@@ -36,7 +36,6 @@ impl PageUser {
         for (block, pages) in blocks_within(&self.blocks, pages) {
             let readers = self.blocks[&block].readers.iter().filter(|_| cx.job.cache.is_none());
             used.add(readers.map(|it| (block, pages & (it.writable | it.long_writable | it.blank))));
-            self.remember_loan(block, pages, cx);
             self.take_from_workers(block, pages, cx);
             self.invalidate(block, pages);
             self.unpublished.remove(block, pages);
@@ -47,13 +46,11 @@ impl PageUser {
             cached.rivals.forget(pages);
             cached.claims.disturb(pages);
             cached.subscription.forget(pages);
-            cached.interleaving.forget(pages);
             cached.gaps.iter_mut().for_each(|gap| gap.pages &= !pages);
             cached.gaps.retain(|gap| !(gap.pages | gap.reading).is_empty());
             let fetching = pages & cached.states[Fetching];
             planted::bug!(DeadLoanKept => let fetching = PageSet::NONE);
             cached.loans.spoil(fetching);
-            cached.loans.foreign &= !pages;
             self.disown(block, pages, cx);
             self.recharge(block, cx);
         }

@@ -1,7 +1,6 @@
 //! A worker's faults: bringing the page to the node, and granting it with those that will probably follow.
 
 use super::PageUser;
-use super::gather::MAIN;
 use super::predictor::{Forecast, Run};
 use super::state::State::Owned;
 use crate::WorkerId;
@@ -73,11 +72,7 @@ impl PageUser {
         let mut done = self.take_back(worker, false, cx);
         let history = self.history(worker, fault);
         let forecast = self.forecast(worker, fault, history, cx);
-        let store =
-            Fault { need: Need::Unlocked(Access::Write), exclusive: fault.exclusive.clone(), ..*fault };
-        done.is_summed = self.is_summing(worker, fault, &forecast);
-        let fault = if done.is_summed { &store } else { fault };
-        self.bring(worker, fault, history, &forecast, cx);
+        self.bring(fault, history, &forecast, cx);
         let cached = self.block(fault.page().block());
         if cached.ready().contains(fault.page()) {
             done.later = fault
@@ -89,7 +84,6 @@ impl PageUser {
                     self.grant_window(worker, fault, window, &forecast, &mut done, cx);
                 }
             }
-            self.accounts.of(worker).expects_few_pages = false;
             return Some(done);
         }
         if done.stale.is_empty() && done.closed.is_empty() {
@@ -113,9 +107,7 @@ impl PageUser {
         let Some(cached) = self.blocks.get(&fault.page().block()) else { return History::New };
         let written = cached.find_reader(worker).map_or(PageSet::NONE, |reader| reader.long_writable);
         let is_here = cached.ready().contains(fault.page());
-        if self.is_interleaved(fault.page()) {
-            History::New
-        } else if is_here && cached.subscription.pages().contains(fault.page()) {
+        if is_here && cached.subscription.pages().contains(fault.page()) {
             History::Kept
         } else if cached.subscription.expired().contains(fault.page()) {
             History::Expired
@@ -134,10 +126,9 @@ impl PageUser {
             return Forecast::trusting(vec![page..page.next()], whole_block());
         }
         let own = self.block(block).states[Owned];
-        // What a node owns does not lead up to a page that it knows to be another's. So a slab that ends in a halo is
+        // What a node owns does not lead up to another's page that it has had before. So a slab that ends in a halo is
         // not taken to go on through its neighbour's.
-        let is_foreign = history != History::New || self.block(block).loans.foreign.contains(page);
-        let is_halo = is_foreign && !own.contains(fault.page());
+        let is_halo = history != History::New && !own.contains(fault.page());
         let had = |block| {
             let Some(cached) = self.blocks.get(&block) else { return PageSet::NONE };
             let Some(reader) = cached.find_reader(worker) else { return PageSet::NONE };
@@ -154,9 +145,6 @@ impl PageUser {
         }
         let sweep = self.accounts.of(worker).predictor.follow(fault.address, run, &cx.job.limits);
         let forecast = sweep.unwrap_or_else(|| run.forecast(&cx.job.limits));
-        if history == History::New && !own.contains(page) {
-            self.look_for_interleaving(worker, fault, run, &forecast);
-        }
         if forecast.is_lone && history == History::New && fault.need == Need::Unlocked(Access::Read) {
             // A worker that looks things up all over a table will come to need most of it.
             let lone_loads = &mut self.accounts.of(worker).lone_loads;
@@ -174,14 +162,7 @@ impl PageUser {
 
     /// Asks for the fault's page, and for those of the forecast that have the same history, the nearest first. A loop that comes round
     /// again touches what it touched before, and one that is new has no use for that until it has proved long.
-    fn bring(
-        &mut self,
-        worker: WorkerId,
-        fault: &Fault,
-        history: History,
-        forecast: &Forecast,
-        cx: &mut Context,
-    ) {
+    fn bring(&mut self, fault: &Fault, history: History, forecast: &Forecast, cx: &mut Context) {
         if history == History::Kept {
             return;
         }
@@ -190,37 +171,19 @@ impl PageUser {
         if history == History::Expired && matches!(fault.need, Need::Unlocked(_)) {
             windows.add([(page.block(), self.block(page.block()).subscription.expired_around(page))]);
         }
-        // A worker that fills fresh memory will stop where another's part begins.
-        let cached = self.block(page.block());
-        let is_fresh =
-            (cached.ownership.private | cached.claims.invited | cached.claims.homed()).contains(page);
-        let is_filling = is_fresh && history == History::New && matches!(fault.need, Need::Unlocked(_));
         let mut windows = Vec::from_iter(windows.blocks());
         windows.sort_by_key(|(block, _)| block.0.abs_diff(page.block().0));
-        let is_small = matches!(fault.need, Need::InSection(_)) && self.accounts.of(worker).expects_few_pages;
         for (block, window) in windows {
             let cached = self.block(block);
-            // Pages that many locks write would be out of date before another small section wanted them.
-            let window = if is_small { window & !cached.tags.probably_contested() } else { window };
             let expired = cached.subscription.expired();
             let ahead = match (history, fault.need) {
                 (History::Expired, Need::InSection(_)) => window,
                 (History::Expired, Need::Unlocked(_)) => window & expired,
                 _ if forecast.trusted.end > forecast.trusted.start.next() => window,
-                _ => window & (!expired | cached.interleaving.pages),
+                _ => window & !expired,
             };
-            let ahead = if is_filling { ahead & !cached.loans.foreign } else { ahead };
             let need = block.part_of(&(page..page.next())) & !cached.ready();
-            // Outside sections, whatever is read ahead is worth a pull. Within one, it is more likely another lock's.
-            let stale =
-                if let Need::Unlocked(_) = fault.need { ahead & cached.tags.stale() } else { PageSet::NONE };
-            self.request(
-                block,
-                need | stale,
-                ahead,
-                !(is_filling && need.is_empty()) && fault.may_borrow(forecast, cx),
-                cx,
-            );
+            self.request(block, need, ahead, fault.may_borrow(forecast, cx), cx);
             self.read_gaps(block, ahead, PageSet::NONE, cx);
         }
     }
@@ -238,13 +201,12 @@ impl PageUser {
         let (subscription, owned) = (&cached.subscription, cached.states[Owned]);
         // To grant one of these counts as proof that it is used, which has other nodes send its changes.
         let lapsed = subscription.expired() & !subscription.pages() & !owned;
-        let doubtful = !cached.interleaving.pages
-            & (subscription.unproven()
-                | match fault.need {
-                    Need::Unlocked(Access::Write) => lapsed | (cached.twins.idle() & !owned),
-                    Need::Unlocked(Access::Read) => lapsed,
-                    Need::InSection(_) => PageSet::NONE,
-                });
+        let doubtful = subscription.unproven()
+            | match fault.need {
+                Need::Unlocked(Access::Write) => lapsed | (cached.twins.idle() & !owned),
+                Need::Unlocked(Access::Read) => lapsed,
+                Need::InSection(_) => PageSet::NONE,
+            };
         // Pages that are in the image cost nothing to grant, unless they would have to be compared.
         let free = match fault.access() {
             Access::Write => owned & !cached.needs_twins(),
@@ -254,17 +216,10 @@ impl PageUser {
         let pages = pages & cached.ready() & fault.exclusive.as_ref().map_or(PageSet::ALL, |it| it.of(block));
         if let Need::Unlocked(_) = fault.need {
             let theirs = !owned | cached.ownership.sharers.writable();
-            cached.subscription.note_use(pages & theirs & !cached.interleaving.pages, &cx.job.limits);
-        }
-        if worker == MAIN && fault.need == Need::Unlocked(Access::Read) && forecast.is_long {
-            cached.gathered.note_read(pages);
+            cached.subscription.note_use(pages & theirs, &cx.job.limits);
         }
         // Other nodes probably write these pages too. A claim would void the copies that those have fetched ahead.
         if forecast.is_narrow && fault.access() == Access::Write {
-            cached.claims.invited &= !pages;
-        }
-        // The lock's next holder will write these, and fetches them sooner from their home than from an owner.
-        if self.accounts.of(worker).is_in_lazy_section {
             cached.claims.invited &= !pages;
         }
         let mut blank = PageSet::NONE;
@@ -296,8 +251,6 @@ impl PageUser {
     /// The pages' part of the answer to an acquire: what the worker must give up, and what it is `predicted` to write.
     pub fn begin_section(&mut self, worker: WorkerId, predicted: &[Page], cx: &mut Context) -> Done {
         let mut done = self.take_back(worker, true, cx);
-        let account = self.accounts.of(worker);
-        account.expects_few_pages = (1..=2).contains(&account.latest_section.len());
         done.predicted = predicted.iter().copied().collect();
         self.prefetch(&done.predicted, cx);
         for &page in predicted {

@@ -21,10 +21,7 @@ impl PageUser {
     pub fn entries_cost(&self) -> usize {
         let own =
             |cached: &CachedBlock| if cached.is_queued { 0 } else { 2 * size_of::<(Block, CachedBlock)>() };
-        self.blocks
-            .values()
-            .map(|cached| own(cached) + cached.gaps.len() * size_of::<Gap>() + cached.tags.cost())
-            .sum()
+        self.blocks.values().map(|cached| own(cached) + cached.gaps.len() * size_of::<Gap>()).sum()
     }
 
     /// The locks that have gaps, each with the clock that those reach.
@@ -47,7 +44,6 @@ impl PageUser {
         });
         for (block, cached) in bare {
             cx.counters.blocks_forgotten += 1;
-            self.tagged_blocks.forget(block, &cached.tags);
             if cached.listed {
                 cx.tell_page_home(block, ToPageHome::Forgotten);
             }

@@ -5,7 +5,7 @@
 //! epoch. Those that go to a sharer hold in any epoch, for as long as that node lives.
 
 use crate::context::Context;
-use crate::wire::{Claim, Pin, RequestId, Surrender, Tagged, ToPageHome};
+use crate::wire::{Claim, Pin, RequestId, Surrender, ToPageHome};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::{Block, EncodedDiff, PageSet, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,12 +15,7 @@ pub(super) enum Sent {
     Publish {
         diff: Arc<EncodedDiff>,
         oldest: Stamp,
-        /// They are a release's bytes, which are written through in place of a tag.
-        is_for_tag: bool,
     },
-    Tag(Tagged),
-    /// What this dead node had deposited here.
-    Replay(NodeId, Arc<EncodedDiff>),
     Claim(Claim),
     /// This node has accepted an offer, which it answers once the home knows.
     Moved {
@@ -44,7 +39,7 @@ impl Sent {
     }
 
     fn published(&self) -> Option<(&EncodedDiff, Stamp)> {
-        if let Self::Publish { diff, oldest, .. } = self { Some((diff, *oldest)) } else { None }
+        if let Self::Publish { diff, oldest } = self { Some((diff, *oldest)) } else { None }
     }
 
     fn surrendered(&self) -> PageSet {
@@ -65,11 +60,8 @@ impl Sent {
 
     /// Sends it, if it is for the block's home.
     fn send(&self, id: RequestId, block: Block, cx: &mut Context) {
-        cx.has_sent_bytes |= matches!(self, Self::Publish { .. } | Self::Surrender(_));
         let message = match self {
-            Self::Replay(dead, diff) => ToPageHome::Replay(id, *dead, diff.clone()),
             Self::Publish { diff, .. } => ToPageHome::Publish(id, diff.clone()),
-            Self::Tag(tagged) => ToPageHome::Tag(id, *tagged),
             Self::Claim(claim) => ToPageHome::Claim(id, *claim),
             Self::Moved { pages, .. } => ToPageHome::Moved(id, *pages),
             Self::Surrender(surrender) => ToPageHome::Surrender(id, surrender.clone()),
@@ -159,11 +151,6 @@ impl InFlight {
         self.about(block).any(|sent| matches!(sent, Sent::Update(_)))
     }
 
-    /// Whether this one has.
-    pub fn is_updating_at(&self, sharer: NodeId, block: Block) -> bool {
-        self.about(block).any(|sent| matches!(*sent, Sent::Update(node) if node == sharer))
-    }
-
     /// Whether some sharer of a block's pages has yet to answer, or their home has yet to hear of a move.
     pub fn is_sharing(&self, block: Block) -> bool {
         self.about(block).any(|sent| sent.sharer().is_some() || matches!(sent, Sent::Moved { .. }))
@@ -173,34 +160,9 @@ impl InFlight {
         self.requests.first_key_value().is_none_or(|(&id, _)| id > through)
     }
 
-    /// The same, for publications alone.
-    pub fn are_published(&self, through: RequestId) -> bool {
-        self.requests.range(..=through).all(|(_, (_, sent))| sent.published().is_none())
-    }
-
-    /// The stamped bytes that are on their way.
-    pub fn diffs(&self) -> impl Iterator<Item = (Block, &Arc<EncodedDiff>)> {
-        self.requests.values().filter_map(|(block, sent)| match sent {
-            Sent::Publish { diff, .. } => Some((*block, diff)),
-            _ => None,
-        })
-    }
-
-    /// Whether some of a dead node's deposit is on its way.
-    pub fn is_replaying(&self) -> bool {
-        self.requests.values().any(|(_, sent)| matches!(sent, Sent::Replay(..)))
-    }
-
-    /// Whether every request through this one is acknowledged, but for updates.
+    /// The same, but for updates.
     pub fn are_done_but_for_updates(&self, through: RequestId) -> bool {
         self.requests.range(..=through).all(|(_, (_, sent))| matches!(sent, Sent::Update(_)))
-    }
-
-    /// The same, but for tags.
-    pub fn are_done_but_for_tags(&self, through: RequestId) -> bool {
-        self.requests
-            .range(..=through)
-            .all(|(_, (_, sent))| matches!(sent, Sent::Tag(..) | Sent::Publish { is_for_tag: true, .. }))
     }
 
     /// The earliest stamp among the bytes on their way.
@@ -208,13 +170,12 @@ impl InFlight {
         self.requests.values().filter_map(|(_, sent)| Some(sent.published()?.1)).min()
     }
 
-    /// Whether every request through this one is acknowledged, but for tags. If not, the worker becomes a watcher.
+    /// Whether every request through this one is acknowledged. If not, the worker becomes a watcher.
     pub fn await_through(&mut self, worker: WorkerId, through: RequestId) -> bool {
-        let are_done = self.are_done_but_for_tags(through);
-        if !are_done {
+        if !self.are_done(through) {
             self.watch(worker);
         }
-        are_done
+        self.are_done(through)
     }
 
     /// Has a worker look again once another request is acknowledged.

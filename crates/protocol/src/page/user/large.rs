@@ -92,10 +92,9 @@ impl PageUser {
     }
 
     fn claim_for_section(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
-        self.block(block).interleaving.pages &= !pages;
         let (homed, states) = (pages & self.claimable(block, cx), &self.blocks[&block].states);
         let shared = pages & (states[Fetching] | states[Shared]) & !cx.dead_bytes.frozen(block);
-        self.claim(block, Claim { homed, shared, is_for_section: true, ..Claim::default() }, cx);
+        self.claim(block, Claim { homed, shared, is_for_section: true }, cx);
     }
 
     /// These pages follow a lock. A worker that writes them between its sections must not keep them from leaving, nor have

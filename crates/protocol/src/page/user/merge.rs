@@ -20,7 +20,7 @@ const PROVISIONAL: Stamp = Stamp(1);
 
 impl CachedBlock {
     /// Merges into a page's frame, and keeps the image in step. Where no worker writes, all of the frame may go there.
-    pub(super) fn merge(&mut self, page: Page, diff: &PageDiff, cx: &mut Context) {
+    fn merge(&mut self, page: Page, diff: &PageDiff, cx: &mut Context) {
         let is_imaged = self.imaged.contains(page);
         if is_imaged && self.writers().contains(page) {
             let news = self.change_twin(page, |bytes| bytes.merge_news(diff, Clock::ZERO), cx);
@@ -161,25 +161,22 @@ impl PageUser {
         if (need | ahead).is_empty() {
             return;
         }
-        let pull = self.begin_pull(block, need, cx);
         let cached = self.blocks.entry(block).or_default();
         let missing = cached.states[Absent] & !cached.claims.pages();
-        let (asked, interleaved) = ((need | ahead) & missing, cached.interleaving.pages);
-        let needed = asked & (need | interleaved);
+        let (needed, asked) = (need & missing, (need | ahead) & missing);
         // A few pages at the far end of a window can wait until more are wanted, but not if one is needed anyway.
         if !needed.is_empty() || (need.is_empty() && !asked.is_empty()) {
             let versions =
                 block.pages(asked).filter_map(|page| Some((page, cached.frames.get(&page)?.version)));
             let have = versions.filter(|&(_, version)| version > Clock::ZERO).collect();
-            let pages =
-                if may_borrow { asked & !interleaved & self.can_borrow(block, cx) } else { PageSet::NONE };
+            let pages = if may_borrow { asked & self.can_borrow(block, cx) } else { PageSet::NONE };
             let cached = self.block(block);
             let (subscribed, is_direct) =
                 (pages & cached.subscription.wanted(), cached.loans.take_wish_for_owner());
             cached.states.change(asked, Absent, Fetching);
             cached.listed = true;
             let borrowing = (!pages.is_empty()).then_some(Borrowing { pages, subscribed, is_direct });
-            let fetch = ToPageHome::Fetch { need: needed, ahead: asked & !needed, have, borrowing, pull };
+            let fetch = ToPageHome::Fetch { need: needed, ahead: asked & !needed, have, borrowing };
             cx.tell_page_home(block, fetch);
         }
         self.read_gaps(block, need, ahead, cx);
@@ -216,11 +213,9 @@ impl PageUser {
         let frames = cached.frames.iter_mut().filter(|(page, _)| given.contains(**page));
         frames.for_each(|(_, frame)| frame.version = fetched.version);
         cached.states.change(given, Fetching, Cached);
-        cached.loans.foreign |= fetched.asked & !fetched.given;
         let invited = fetched.invited & given & (unmentioned | cached.ownership.habitual);
         cached.claims.invited = (cached.claims.invited & !given) | invited;
         cx.counters.pages_fetched += given.len() as u64;
-        self.replace_tags(block, given, fetched, cx);
         self.end_fetch(block, fetched.asked, cx);
         self.claim_written(block, cx);
     }
@@ -243,17 +238,15 @@ impl PageUser {
     pub(super) fn capture(&mut self, block: Block, pages: PageSet, cx: &mut Context) -> PageSet {
         let cached = self.blocks.entry(block).or_default();
         let (pages, stamp) = (pages & cached.imaged, cx.next_stamp());
-        let (mut changed, mut records) = (PageSet::NONE, Vec::new());
+        let mut changed = PageSet::NONE;
         for page in block.pages(pages) {
             let diff = PageDiff::diff(&cached.twin(page), &cx.image.busy_page(page), stamp);
             if !diff.is_empty() {
                 cached.change_twin(page, |bytes| _ = bytes.merge(&diff), cx);
-                records.extend(cx.record(page, &diff));
                 self.unpublished.add(page, diff);
                 changed |= PageSet::of(page);
             }
         }
-        cx.send_records(block, records);
         let mut again = changed;
         for reader in &mut cached.readers {
             reader.note_changed(changed);

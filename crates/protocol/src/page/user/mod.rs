@@ -1,7 +1,7 @@
 //! A node as the user of pages: what its image holds, and what its workers may do with that.
 //!
 //! Why it is safe. A page is granted only while it is *ready*: owned here; or borrowed, with no notice since; or
-//! fetched from its home with no notice since, no *gap* that a lazy grant or an eviction left, and no stale [tag](tags).
+//! fetched from its home with no notice since, and no *gap* that a lazy grant or an eviction left.
 //! Whatever ends that marks the page in the account of every worker that has it, and a worker
 //! gives up such pages before any acquire or barrier returns. A publication ends only when every node that has the
 //! pages has had their new bytes or a notice. So nothing has to be carried from one worker to the next, however long
@@ -17,9 +17,7 @@ mod discard;
 mod evict;
 mod fault;
 mod forget;
-mod gather;
 mod in_flight;
-mod interleaved;
 mod large;
 mod merge;
 mod owner;
@@ -31,17 +29,13 @@ mod sharers;
 mod stacks;
 mod state;
 mod subscription;
-mod tables;
-mod tags;
 mod twins;
 mod unpublished;
 mod update;
-mod words;
 mod writer;
 
 pub(crate) use fault::{Fault, Need};
 pub(crate) use forget::ENTRIES_SHARE;
-pub(crate) use gather::MAIN;
 pub(crate) use publish::{Occasion, Publisher};
 
 use crate::context::Context;
@@ -59,8 +53,6 @@ use unpublished::Unpublished;
 
 #[derive(Default)]
 pub(crate) struct PageUser {
-    /// Counts the blocks that have been published for barriers.
-    blocks_at_barriers: u64,
     blocks: FxHashMap<Block, Box<CachedBlock>>,
     pub accounts: Accounts,
     unpublished: Unpublished,
@@ -68,18 +60,14 @@ pub(crate) struct PageUser {
     /// The lent pages that a worker has stopped writing since they were last compared. Its neighbours may not have.
     loose: BTreeMap<Block, PageSet>,
     cache: evict::Cache,
-    gathering: gather::Gathering,
     pub scratch: scratch::Scratch,
     stacks: stacks::Stacks,
-    tagged_blocks: tags::TaggedBlocks,
     /// The pages that it has cleared, here or at its home, since a checkpoint last asked.
     discarded: PageMap,
     /// Some pages that have lately bypassed the image. One displaces another that has the same place here.
     bypassed: Vec<Page>,
     /// Whether the node is quiesced at a barrier, and the diffs of contested pages that have come since.
     is_quiesced: bool,
-    /// One of the watchers waits only for the outbox to be sent.
-    pub has_paused_publication: bool,
     recent_diffs: BTreeMap<Page, PageDiff>,
     /// For pages that are copied out of the image.
     buffer: Vec<PageBytes>,
@@ -102,27 +90,16 @@ impl PageUser {
     pub fn handle_message(&mut self, from: NodeId, block: Block, message: ToPageUser, cx: &mut Context) {
         match message {
             ToPageUser::Fetched(fetched) => self.handle_fetched(block, &fetched, cx),
-            ToPageUser::Lost { asked, .. } => {
-                // Otherwise the lost page would be asked for with each of its neighbours.
-                self.block(block).interleaving.refute();
-                self.end_fetch(block, asked, cx)
-            }
+            ToPageUser::Lost { asked, .. } => self.end_fetch(block, asked, cx),
             ToPageUser::WriteNotice { notice_batch, pages } => {
                 self.handle_notice(block, pages, cx);
-                cx.send(from, Message::PageHome(block, ToPageHome::Noticed { notice_batch }));
-            }
-            ToPageUser::TagNotice { notice_batch, tagged } => {
-                self.handle_new_tag(block, tagged, cx);
                 cx.send(from, Message::PageHome(block, ToPageHome::Noticed { notice_batch }));
             }
             ToPageUser::Acknowledged(id, pages) | ToPageUser::Sharing(ToSharer::Answer(id, pages)) => {
                 self.handle_answer(block, id, pages, cx)
             }
             ToPageUser::Claimed(claimed) => self.handle_claimed(block, &claimed, cx),
-            ToPageUser::Recall(pages) => {
-                self.note_recall(block, pages);
-                self.surrender(block, pages, PageSet::ALL, cx)
-            }
+            ToPageUser::Recall(pages) => self.surrender(block, pages, PageSet::ALL, cx),
             ToPageUser::Lend(reader, borrowing) => {
                 self.handle_change(block, Change::Lend(reader, borrowing), cx)
             }
@@ -143,11 +120,8 @@ impl PageUser {
                 self.answer_pauses(block, cx);
             }
             ToPageUser::Sharing(ToSharer::Resume(resume)) => self.handle_resume(from, block, &resume, cx),
-            ToPageUser::Rewritten(pages) => self.handle_rewritten(block, pages, cx),
             ToPageUser::WrittenBack => unreachable!("write-backs are the home's"),
-            ToPageUser::Untag(..) => unreachable!("the agent takes that itself"),
         }
-        self.advance_gathering(block, cx);
     }
 
     pub fn check_invariants(&self) {
@@ -157,7 +131,6 @@ impl PageUser {
     /// A request has been answered with these pages.
     fn handle_answer(&mut self, block: Block, id: RequestId, pages: PageSet, cx: &mut Context) {
         let sent = self.in_flight.finish(id);
-        cx.gate.end_tag(id);
         let cached = self.block(block);
         cached.requests -= 1;
         match sent {
@@ -166,10 +139,6 @@ impl PageUser {
                 let lasting = if diff.is_whole() { PageSet::ALL } else { cached.ownership.habitual };
                 cached.claims.invited |= pages & cached.imaged & lasting;
                 self.claim_written(block, cx);
-            }
-            Sent::Tag(tagged) => {
-                planted::bug!(TaggerIgnoresItsTag => let tagged = crate::wire::Tagged { pages: PageSet::NONE, ..tagged });
-                self.handle_new_tag(block, tagged, cx);
             }
             Sent::Pin(_) => cached.pinned |= pages,
             Sent::Moved { pages, offer: (owner, id) } => {
@@ -183,7 +152,6 @@ impl PageUser {
             }
             Sent::Pause(writer) => cached.ownership.sharers.dismiss(!pages, |node| node == writer),
             Sent::Offer(_, offered) => self.handle_taken(block, offered, pages & offered),
-            Sent::Replay(..) => {}
             Sent::Claim(_) | Sent::Clear(_) | Sent::Leaving(_) | Sent::Surrender(_) => {}
         }
         self.answer_pauses(block, cx);
@@ -200,7 +168,6 @@ impl PageUser {
         let in_sections = pages & self.accounts.in_sections(block, cached);
         self.expire(block, pages, cx);
         self.request(block, PageSet::NONE, in_sections, false, cx);
-        self.gather_again(block, pages, cx);
     }
 
     /// Another node has changed these pages. Those that are still being read are fetched again at once.
@@ -235,7 +202,6 @@ impl PageUser {
                 cached.frames.values_mut().for_each(|frame| frame.version = Clock::ZERO);
             }
             self.invalidate(block, if has_moved { PageSet::ALL } else { shared });
-            self.end_tags(block);
             self.renew_claims(block, cx);
         }
         for (block, id, offered) in orphans {

@@ -36,8 +36,6 @@ pub(super) struct Ownership {
     pub inherited: PageSet,
     /// The pages that workers here have come back to write, and so did not merely fill.
     pub habitual: PageSet,
-    /// The pages that were part of a [table](super::tables) when they last changed.
-    pub table: PageSet,
     /// The changes that wait for the writers, and the writers that have been asked to pause.
     changes: Vec<Change>,
     paused: Vec<NodeId>,
@@ -151,21 +149,20 @@ impl PageUser {
         let (asked, time) = (borrowing.pages, cx.next_stamp());
         let (given, written) = (asked & cached.states[Owned], asked & cached.writers());
         let sharers = &mut cached.ownership.sharers;
-        // A halo is wanted sooner than a relay would bring it.
-        let halo = (written | cached.twins.pages() | borrowing.subscribed) & !cached.ownership.table;
-        let may_relay = (asked & (halo | sharers.writable() | !given)).is_empty()
+        let changing = written | cached.twins.pages() | sharers.writable() | borrowing.subscribed;
+        let may_relay = (asked & (changing | !given)).is_empty()
             && !borrowing.is_direct
-            && asked.len() >= cx.job.limits.relayed_pages;
-        let is_up_to_date = |&relay: &NodeId| !self.in_flight.is_updating_at(relay, block);
-        let relay = if may_relay { sharers.relay_for(reader, asked).filter(is_up_to_date) } else { None };
+            && asked.len() >= cx.job.limits.relayed_pages
+            && !self.in_flight.is_updating(block);
+        let relay = if may_relay { sharers.relay_for(reader, asked) } else { None };
         sharers.add(Sharer::reader(reader, given, borrowing.subscribed));
         planted::bug!(RelayedReaderUnlisted if relay.is_some() => sharers.retain_nodes(|node| node != reader));
         cached.ownership.private &= !given;
-        cached.twins.make(block, given & written, &mut self.buffer, &mut *cx.image);
-        self.accounts.expose(block, cached, given);
         if let Some(relay) = relay {
             return cx.tell_page_user(relay, block, ToPageUser::Relay { reader, pages: asked, time });
         }
+        cached.twins.make(block, given & written, &mut self.buffer, &mut *cx.image);
+        self.accounts.expose(block, cached, given);
         self.send_lent(block, (reader, asked, time), given, cx);
     }
 
@@ -189,6 +186,7 @@ impl PageUser {
         if pages.is_empty() {
             return None;
         }
+        cx.freeze_biases();
         cached.twins.remove(pages);
         cached.ownership.sharers.dismiss(pages, |node| node != heir);
         self.accounts.outdate(block, cached, pages);
@@ -217,7 +215,7 @@ impl PageUser {
         if pages.is_empty() {
             return;
         }
-        cached.twins.record_writes(block, pages, cx);
+        cx.freeze_biases();
         cx.counters.pages_surrendered += pages.len() as u64;
         for (page, now) in block.pages(pages).zip(cx.image.gather(block, pages, &mut self.buffer)) {
             if kept.contains(page) {
@@ -246,6 +244,7 @@ impl PageUser {
         let cached = self.block(block);
         let pages = cached.states.change(pages, Owned, Absent) | cached.states.change(pages, Offered, Absent);
         if !pages.is_empty() {
+            cx.freeze_biases();
             cached.ownership.dead |= pages;
             self.begin_leaving(block, pages, cx);
         }

@@ -26,14 +26,12 @@ const PAGE: i64 = PAGE_SIZE as i64;
 const LINE: i64 = 64;
 /// How many bytes from a row a fault may lie, and belong to it.
 const SLACK: i64 = 4 * PAGE;
-/// The most rows that are granted ahead. Twice as many are asked for, so that the next fault need not wait.
-pub(super) const MOST_ROWS: i64 = 256;
+/// The most rows that are asked for ahead.
+const MOST_ROWS: i64 = 256;
 /// So few rows that keep growing are arrays, which a loop goes through side by side.
 const MOST_ARRAYS: i64 = 32;
 /// The pages of a narrower row are mostly other workers'.
 const NARROW: i64 = 2 * PAGE;
-/// Narrow rows that lie so close are taken with the pages between them. Each would otherwise be a mapping of its own, and a fault.
-const CLOSE: i64 = 5 * PAGE / 2;
 /// A wider row is an array too. Otherwise, once it had been read whole, any later fault in it would fetch all the rest.
 const WIDEST_ROW: i64 = 2 * HUGE_PAGES as i64 * PAGE;
 /// One row is granted ahead for so many that have been passed.
@@ -50,31 +48,15 @@ pub(super) struct Forecast {
     pub expected: Option<Range<Page>>,
     /// Nothing led up to the fault.
     pub is_lone: bool,
-    /// A whole block did.
-    pub is_long: bool,
     /// The rows are so narrow that their pages are mostly other workers'.
     pub is_narrow: bool,
-    /// And the worker has passed many of them.
-    pub is_column: bool,
-    /// The bytes from one row to the next that the worker will come to, in a sweep.
-    pub stride: Option<i64>,
 }
 
 impl Forecast {
     /// One that is sure of all that it grants.
     pub fn trusting(fetch: Vec<Range<Page>>, grant: Vec<Range<Page>>) -> Self {
         let trusted = Page(0)..Page::END;
-        Self {
-            fetch,
-            grant,
-            trusted,
-            expected: None,
-            is_lone: false,
-            is_long: false,
-            is_narrow: false,
-            is_column: false,
-            stride: None,
-        }
+        Self { fetch, grant, trusted, expected: None, is_lone: false, is_narrow: false }
     }
 }
 
@@ -101,33 +83,13 @@ impl Run {
         let around = |near: Page| near.run_around(4 * limits.read_ahead_pages, &had);
         for gap in 0..if is_sparing { 1 } else { 2 }.min(page.0) {
             let (below, above) = (Page(page.0 - gap), Page(page.0 + gap));
-            let down = below.0 - around(below).start.0;
-            let up = if down > 0 { 0 } else { around(above).end.0 - above.0 - 1 };
+            let (down, up) = (below.0 - around(below).start.0, around(above).end.0 - above.0 - 1);
             if down > 0 || up > 0 {
                 let length = if down > 0 { down } else { up };
                 return Self { page, length, is_forward: down > 0, gap, is_sparing };
             }
         }
         Self { page, length: 0, is_forward: true, gap: 0, is_sparing }
-    }
-
-    /// Its last page before the fault.
-    pub fn previous(self) -> Option<Page> {
-        let step = if self.is_forward { -1 } else { 1 } * (1 + self.gap as i64);
-        (self.length > 0).then(|| Page(self.page.0.saturating_add_signed(step)))
-    }
-
-    /// Its pages.
-    pub fn passed(self) -> Range<Page> {
-        let (page, gap) = (self.page.0, self.gap);
-        let start = if self.is_forward { page - gap - self.length } else { page + gap + 1 };
-        Page(start)..Page(start + self.length)
-    }
-
-    /// Whether the worker has come to the fault's page by leaving bytes out.
-    pub fn is_past_edge(self, fault: Address) -> bool {
-        let depth = if self.is_forward { fault.offset() } else { PAGE_SIZE - 1 - fault.offset() };
-        self.gap > 0 || depth as i64 >= LINE
     }
 
     /// So many pages from the fault onwards, and its gap.
@@ -158,7 +120,6 @@ impl Run {
             trusted: Self { gap: 0, ..self }.pages(self.length / TRUSTED_SHARE + 1),
             expected: is_long.then(|| self.pages(self.length.min(fetched + EXPECTED_PAGES))),
             is_lone: self.length == 0,
-            is_long: self.length >= BLOCK_PAGES.min(limits.read_ahead_pages),
             ..Forecast::trusting(vec![fetch], vec![self.pages(granted)])
         }
     }
@@ -233,27 +194,17 @@ impl Sweep {
         let guessed = (window((passed * row_pages) as u64, limits) as i64 / row_pages).clamp(2, 4 * passed);
         let left = if self.passed > 0 && passed > 1 { self.rows - self.row - 1 } else { 0 };
         let known = left.min(limits.read_ahead_pages as i64 / 4 / row_pages);
-        let ahead = if known > 0 { known } else { guessed }.min(2 * MOST_ROWS);
-        let is_narrow = self.width < NARROW;
-        let is_column = is_narrow && self.rows >= limits.column_rows;
+        let ahead = if known > 0 { known } else { guessed }.min(MOST_ROWS);
         let rows = |count: i64, more: i64| {
             let rest = pages_of(byte, self.width - offset + (self.width - self.first_width) + more);
             let later =
                 (1..=count).map(|step| self.row + step * self.passed.signum()).filter(|&row| row >= 0);
             let later = later.map(|row| pages_of(self.first + row * self.stride, self.width + more));
-            let rows = [rest].into_iter().chain(later);
-            let span = |all: Range<Page>, row: Range<Page>| all.start.min(row.start)..all.end.max(row.end);
-            if is_column && self.stride.abs() <= CLOSE {
-                Vec::from_iter(rows.reduce(span))
-            } else {
-                rows.collect()
-            }
+            Vec::from_iter([rest].into_iter().chain(later))
         };
         let fetch = rows(ahead, PAGE + self.width / (2 * passed));
-        let grant = rows(ahead.min(passed / PASSED_PER_GRANTED).min(MOST_ROWS), 0);
-        let stride = Some(self.stride * self.passed.signum());
-        let is_long = self.width >= BLOCK_PAGES as i64 * PAGE;
-        Forecast { is_long, is_narrow, is_column, stride, ..Forecast::trusting(fetch, grant) }
+        let grant = rows(ahead.min(passed / PASSED_PER_GRANTED), 0);
+        Forecast { is_narrow: self.width < NARROW, ..Forecast::trusting(fetch, grant) }
     }
 }
 

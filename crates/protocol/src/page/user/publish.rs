@@ -9,13 +9,12 @@
 use super::PageUser;
 use super::in_flight::Sent;
 use super::state::State::Owned;
+use crate::WorkerId;
 use crate::context::Context;
-use crate::types::atomic::Atomic;
 use crate::types::job::Mode;
 use crate::wire::RequestId;
 use crate::wire::request::{Release, Within};
-use crate::{LockId, NodeId, WorkerId};
-use lockclock_memory::{Block, Changes, EncodedDiff, Page, PageSet, Stamp};
+use lockclock_memory::{Block, Changes, Page, PageSet, Stamp};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -29,12 +28,6 @@ pub(crate) enum Occasion {
     Barrier,
     /// To start a thread, which will probably take over what the worker has written.
     Spawn,
-    /// To release a lock, whose token will wait for the node's tags by itself.
-    Unlock,
-    /// For nobody: the worker has computed for long, and another might be polling.
-    Unasked,
-    /// To ask for this access. Whoever follows it is given its word with the answer.
-    Atomic(Atomic),
     Other,
 }
 
@@ -44,13 +37,6 @@ pub(crate) struct Publisher {
     /// The workers whose writes it must find.
     pub team: Vec<WorkerId>,
     pub occasion: Occasion,
-}
-
-impl Publisher {
-    fn awaits_tags(&self) -> bool {
-        planted::bug!(PublicationSkipsGate => return false);
-        self.occasion != Occasion::Unlock
-    }
 }
 
 /// A publication that is under way.
@@ -64,16 +50,12 @@ enum Stage {
 
 impl PageUser {
     /// Begins a publication, which must find the writes of every worker of its team.
-    pub fn begin_publication(&mut self, publisher: Publisher, within: &Within, cx: &mut Context) {
-        cx.counters.publications += 1;
+    pub fn begin_publication(&mut self, publisher: Publisher, within: &Within, cx: &Context) {
         let mut blocks = BTreeSet::from_iter(self.unpublished.blocks().chain(self.loose.keys().copied()));
         for &member in &publisher.team {
             blocks.extend(self.accounts.of(member).watched.iter().filter(|&&block| within.contains(block)));
         }
         self.age_skipped(&publisher, &blocks, cx);
-        if publisher.occasion != Occasion::Unasked {
-            blocks.iter().for_each(|&block| self.review_interleaving(&publisher, block, cx));
-        }
         let account = self.accounts.of(publisher.worker);
         if publisher.occasion == Occasion::Spawn {
             blocks.extend(&account.writing);
@@ -88,7 +70,7 @@ impl PageUser {
     /// release waits. If none of their pages is tracked and nothing is on its way, that is over at once.
     pub fn pass_on(&mut self, worker: WorkerId, within: &Within, cx: &mut Context) {
         if *within != Within::NOWHERE {
-            let publisher = Publisher { worker, team: vec![worker], occasion: Occasion::Unlock };
+            let publisher = Publisher { worker, team: vec![worker], occasion: Occasion::Other };
             self.begin_publication(publisher, within, cx);
             self.advance_publication(worker, cx);
         }
@@ -98,21 +80,12 @@ impl PageUser {
     /// one of the [watchers](super::InFlight::take_watchers).
     pub fn advance_publication(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
         let Some(mut publication) = self.accounts.of(worker).publication.take() else { return true };
-        let burst_ends = cx.counters.published_bytes + cx.job.limits.burst_bytes;
         loop {
             let Publication(publisher, stage) = &mut publication;
             match stage {
                 Stage::Comparing(blocks) if self.in_flight.pages() < cx.job.limits.publishing_pages => {
                     match blocks.first() {
                         Some(block) if self.blocks.get(block).is_some_and(|cached| cached.is_unsettled()) => {
-                            break;
-                        }
-                        // What has been found travels while the rest is compared.
-                        Some(_)
-                            if publisher.occasion == Occasion::Barrier
-                                && cx.counters.published_bytes >= burst_ends =>
-                        {
-                            self.has_paused_publication = true;
                             break;
                         }
                         Some(&block) => {
@@ -123,11 +96,6 @@ impl PageUser {
                     }
                 }
                 Stage::AwaitingAcknowledgements(last) if self.in_flight.are_done(*last) => return true,
-                Stage::AwaitingAcknowledgements(last)
-                    if !publisher.awaits_tags() && self.in_flight.are_done_but_for_tags(*last) =>
-                {
-                    return true;
-                }
                 // The barrier itself waits for the borrowers. On a mesh, their bytes and the signals then travel together.
                 Stage::AwaitingAcknowledgements(last)
                     if publisher.occasion == Occasion::Barrier
@@ -147,7 +115,6 @@ impl PageUser {
     fn age_skipped(&mut self, publisher: &Publisher, compared: &BTreeSet<Block>, cx: &Context) {
         let account = self.accounts.of(publisher.worker);
         (account.publications, account.lone_loads) = (account.publications + 1, 0);
-        account.column.take_if(|_| publisher.occasion != Occasion::Unasked);
         if account.publications.is_multiple_of(cx.job.limits.skips_per_comparison.into()) {
             let skipped: Vec<_> = account.watched.difference(compared).copied().collect();
             skipped.into_iter().for_each(|block| self.close_idle(publisher, block, cx));
@@ -158,12 +125,8 @@ impl PageUser {
         let &Publisher { worker, ref team, .. } = publisher;
         let (loose, publication) = (self.loose.remove(&block), self.accounts.of(worker).publications);
         let cached = self.block(block);
-        let spared =
-            if publisher.occasion == Occasion::Unasked { cached.interleaving.pages } else { PageSet::NONE };
-        cached.readers.iter_mut().for_each(|reader| reader.note_changed(spared));
         let members = cached.readers.iter().filter(|reader| team.contains(&reader.worker));
-        let pages =
-            members.fold(PageSet::NONE, |all, reader| all | reader.writable | reader.retiring) & !spared;
+        let pages = members.fold(PageSet::NONE, |all, reader| all | reader.writable | reader.retiring);
         let abandoned = loose.map_or(PageSet::NONE, |loose| loose | !cached.writers());
         let cost = (pages & cached.twins.pages()).len() + HOMED_COST * (pages & cached.imaged).len();
         let reader = cached.readers.iter_mut().find(|reader| reader.worker == worker);
@@ -172,42 +135,14 @@ impl PageUser {
         }
         self.update_sharers(block, pages | abandoned, cx);
         self.capture(block, pages, cx);
-        let is_spared = |it: Atomic| {
-            it.address.page().block() == block
-                && it.batch.is_none()
-                && self.unpublished.has_only_served(&it.range())
-        };
-        if !matches!(publisher.occasion, Occasion::Atomic(atomic) if is_spared(atomic)) {
-            self.send_unpublished(block, cx);
-        }
-        self.prepare_gathering(publisher, block, cx);
+        self.send_unpublished(block, cx);
         self.close_idle(publisher, block, cx);
-    }
-
-    /// Sends all that these workers have written to homed pages, however much is on its way. A page that is being claimed is scratch.
-    pub fn publish_at_once(&mut self, workers: &[WorkerId], cx: &mut Context) {
-        let blocks = BTreeSet::from_iter(workers.iter().flat_map(|&it| self.accounts.of(it).watched.clone()));
-        for block in blocks {
-            let cached = self.block(block);
-            let members = cached.readers.iter().filter(|reader| workers.contains(&reader.worker));
-            let pages = members.fold(PageSet::NONE, |all, reader| all | reader.writable | reader.retiring);
-            let pages = pages & !cached.claims.pages();
-            self.capture(block, pages, cx);
-        }
-        Vec::from_iter(self.unpublished.blocks())
-            .into_iter()
-            .for_each(|block| self.send_unpublished(block, cx));
-    }
-
-    /// Publishes in the name of a dead node.
-    pub fn replay(&mut self, dead: NodeId, block: Block, diff: Arc<EncodedDiff>, cx: &mut Context) {
-        self.send(block, Sent::Replay(dead, diff), cx);
     }
 
     pub(super) fn send_unpublished(&mut self, block: Block, cx: &mut Context) {
         if let Some((diff, oldest)) = self.unpublished.take(block) {
             cx.counters.published_bytes += diff.len() as u64;
-            self.send(block, Sent::Publish { diff: Arc::new(diff), oldest, is_for_tag: false }, cx);
+            self.send(block, Sent::Publish { diff: Arc::new(diff), oldest }, cx);
         }
     }
 
@@ -289,17 +224,8 @@ impl PageUser {
     }
 
     /// Has the next publication send these bytes of a release to their pages, with the stamps that they have.
-    ///
-    /// A home tells no node of its own publication, so the frames must have them. The commit may be yet to come, or evicted since.
-    pub fn count_as_unlocked(&mut self, changes: Changes, lock: LockId, cx: &mut Context) {
-        let merged = &changes;
-        planted::bug!(StackBytesPublishedUnmerged => let merged = &Changes::default());
-        self.merge(merged, lock, cx);
-        for (page, diff) in changes.iter() {
-            if let Some(living) = cx.dead_bytes.living(page, diff) {
-                self.unpublished.add(page, living.into_owned());
-            }
-        }
+    pub fn count_as_unlocked(&mut self, changes: Changes) {
+        changes.into_iter().for_each(|(page, diff)| self.unpublished.add(page, diff));
     }
 
     /// Adds to a release the unpublished bytes of the pages that its section could have stored to, and gives the last

@@ -43,14 +43,6 @@ impl Sharers {
         self.union(|sharer| if sharer.node == node { sharer.writable } else { PageSet::NONE })
     }
 
-    /// The pages that the first of at least so many nodes all subscribe to.
-    pub fn subscribed_by(&self, nodes: usize) -> PageSet {
-        let subscriptions = self.0.iter().map(|sharer| sharer.subscribed).filter(|pages| !pages.is_empty());
-        let (count, pages) =
-            subscriptions.take(nodes).fold((0, PageSet::ALL), |(count, all), it| (count + 1, all & it));
-        if count == nodes { pages } else { PageSet::NONE }
-    }
-
     pub fn writers(&self) -> impl Iterator<Item = NodeId> {
         self.0.iter().filter(|sharer| !sharer.writable.is_empty()).map(|sharer| sharer.node)
     }
@@ -98,11 +90,6 @@ impl Sharers {
     /// A node wants only notices of these pages from now on.
     pub fn unsubscribe(&mut self, node: NodeId, pages: PageSet) {
         self.0.iter_mut().filter(|sharer| sharer.node == node).for_each(|sharer| sharer.subscribed &= !pages);
-    }
-
-    /// The same for all nodes.
-    pub fn end_subscriptions(&mut self, pages: PageSet) {
-        self.0.iter_mut().for_each(|sharer| sharer.subscribed &= !pages);
     }
 
     /// Some nodes no longer write these pages.

@@ -4,8 +4,7 @@
 //! would be sent back as this node's own write.
 
 use crate::Limits;
-use crate::context::Context;
-use lockclock_memory::{Block, EncodedDiff, Image, Page, PageBytes, PageDiff, PageSet, Stamp};
+use lockclock_memory::{Block, Image, Page, PageBytes, PageDiff, PageSet, Stamp};
 use std::collections::BTreeMap;
 
 #[derive(Default, getset::CopyGetters)]
@@ -58,22 +57,12 @@ impl Twins {
         twins.filter(|&(&page, twin)| !image.has(page, twin)).map(|(&page, _)| page).collect()
     }
 
-    /// With `--check`, records what workers have written to these pages. That must be passed on at once, or it would be recorded again.
-    pub fn record_writes(&self, block: Block, pages: PageSet, cx: &mut Context) {
-        if cx.job.is_checked {
-            let mut records = Vec::new();
-            for (&page, twin) in self.twins.iter().filter(|&(&page, _)| pages.contains(page)) {
-                let diff = PageDiff::diff(twin, &cx.image.busy_page(page), Stamp::ZERO);
-                records.extend(cx.record(page, &diff));
-            }
-            cx.send_records(block, records);
-        }
-    }
-
-    /// Gives what workers have written to these pages, and takes it into their twins. A store that it misses is found next time.
-    pub fn take_diff(&mut self, pages: PageSet, stamp: Stamp, image: &mut dyn Image) -> EncodedDiff {
-        let twins = self.twins.iter_mut().filter(|&(&page, _)| pages.contains(page)).take(pages.len());
-        EncodedDiff::of_writes(twins.map(|(&page, twin)| (page, &mut **twin)), stamp, image)
+    /// Gives what workers have written to a page, and takes it into the twin. A store that it misses is found next time.
+    pub fn take_diff(&mut self, page: Page, stamp: Stamp, image: &mut dyn Image) -> PageDiff {
+        let (twin, now) = (self.twins.get_mut(&page).expect("the page has a twin"), image.busy_page(page));
+        let diff = PageDiff::diff(twin, &now, stamp);
+        **twin = now;
+        diff
     }
 
     /// These pages could be written for as long as [`Self::patience`] allows, and did not change.

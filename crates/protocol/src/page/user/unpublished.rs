@@ -1,17 +1,14 @@
 //! Unlocked writes to homed pages that the node has found and stamped, and not yet sent to their homes.
 
 use crate::LockId;
-use lockclock_memory::{Address, Block, Changes, EncodedDiff, Page, PageDiff, PageSet, Stamp};
+use lockclock_memory::{Block, Changes, EncodedDiff, Page, PageDiff, PageSet, Stamp};
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 #[derive(Default)]
 struct Bytes {
     diff: PageDiff,
     /// How far each lock has already carried them.
     carried: BTreeMap<LockId, Stamp>,
-    /// They are all of this word, and its home has [served](crate::token) them.
-    served: Option<Range<Address>>,
 }
 
 #[derive(Default)]
@@ -20,26 +17,9 @@ pub(super) struct Unpublished(BTreeMap<Page, Bytes>);
 impl Unpublished {
     pub fn add(&mut self, page: Page, diff: PageDiff) {
         match self.0.get_mut(&page) {
-            Some(bytes) => (_, bytes.served) = (bytes.diff.merge(&diff), None),
-            None => _ = self.0.insert(page, Bytes { diff, ..Bytes::default() }),
+            Some(bytes) => _ = bytes.diff.merge(&diff),
+            None => _ = self.0.insert(page, Bytes { diff, carried: BTreeMap::new() }),
         }
-    }
-
-    pub fn add_served(&mut self, word: Range<Address>, diff: PageDiff) {
-        let bytes = self
-            .0
-            .entry(word.start.page())
-            .or_insert_with(|| Bytes { served: Some(word.clone()), ..Bytes::default() });
-        bytes.diff.merge(&diff);
-        bytes.served.take_if(|other| *other != word);
-    }
-
-    /// Whether a word's block has no bytes but those which were served for that word.
-    pub fn has_only_served(&self, word: &Range<Address>) -> bool {
-        let block = word.start.page().block();
-        self.0
-            .range(block.start()..block.next().start())
-            .all(|(_, bytes)| bytes.served.as_ref() == Some(word))
     }
 
     pub fn pages(&self, block: Block) -> PageSet {

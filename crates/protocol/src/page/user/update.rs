@@ -13,7 +13,7 @@ use super::state::State::{Fetching, Offered, Owned, Shared};
 use crate::NodeId;
 use crate::context::Context;
 use crate::wire::{ToSharer, Update};
-use lockclock_memory::{Block, PAGE_SIZE, PageSet};
+use lockclock_memory::{Block, EncodedDiff, PAGE_SIZE, PageSet};
 use std::borrow::Cow;
 
 impl PageUser {
@@ -26,9 +26,6 @@ impl PageUser {
         }
         cx.counters.pages_compared += pages.len() as u64;
         let changed = cached.twins.changed(pages, &mut *cx.image);
-        cached.twins.record_writes(block, changed, cx);
-        self.find_table(block, changed, cx);
-        let cached = self.blocks.entry(block).or_default();
         let written = changed | cached.twins.take_reopened(pages, &cx.job.limits);
         cached.subscription.note_write(written);
         let mut deliveries = Vec::new();
@@ -36,23 +33,22 @@ impl PageUser {
         cached.sharer_lists().for_each(|sharers| sharers.deliver(changed, written, &mut deliveries));
         let sent = deliveries.iter().fold(PageSet::NONE, |all, delivery| all | delivery.sent);
         let time = cx.next_stamp();
-        let mut diff = cached.twins.take_diff(sent, time, &mut *cx.image);
-        diff.within(contested).for_each(|page, diff| cached.rivals.note(page, cx.me, diff.clone()));
+        let take_diff = |page| (page, cached.twins.take_diff(page, time, &mut *cx.image));
+        let diffs: Vec<_> = block.pages(sent).map(take_diff).collect();
         cached.readers.iter_mut().for_each(|reader| reader.note_changed(changed));
         cached.twins.remove(pages & !(cached.writers() & cached.needs_twins()));
         cached.loans.overtake(changed & cached.states[Fetching], time);
 
-        let (all, mut deliveries) = (sent, deliveries.into_iter());
-        while let Some(Delivery { node, sent, unchanged, stale, is_contested }) = deliveries.next() {
-            let diff = match sent == all {
-                true if deliveries.len() == 0 => std::mem::take(&mut diff),
-                true => diff.clone(),
-                false => diff.within(sent),
-            };
+        for Delivery { node, sent, unchanged, stale, is_contested } in deliveries {
+            let diffs = diffs.iter().filter(|(page, _)| sent.contains(*page));
+            let diff = EncodedDiff::of(diffs.map(|(page, diff)| (*page, diff)));
             cx.counters.published_bytes += diff.len() as u64;
             let id = self.send(block, Sent::Update(node), cx);
             let update = Update { diff, unchanged, stale, is_contested, time };
             cx.tell_sharer(node, block, ToSharer::Update(id, update));
+        }
+        for (page, diff) in diffs.into_iter().filter(|&(page, _)| contested.contains(page)) {
+            self.block(block).rivals.note(page, cx.me, diff);
         }
     }
 

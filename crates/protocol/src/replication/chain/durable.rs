@@ -10,7 +10,7 @@ use crate::ShardId;
 use crate::context::Context;
 use crate::disk::{AfterSync, Entry, Kept, LogWriter};
 use crate::store::Op;
-use crate::wire::{Message, Pace, Seq, ToCopy};
+use crate::wire::{Message, Seq, ToCopy};
 use std::collections::BTreeMap;
 
 /// How far a shard's log is known in this epoch to be on disk.
@@ -92,7 +92,7 @@ impl Chains {
             let first = applied.0 + 1;
             for seq in first.max(confirmed.0 + 1)..=through.0 {
                 let op = self.replica(shard).log[(seq - first) as usize].0.clone();
-                self.confirm(shard, Seq(seq), &op, Pace::Prompt, cx);
+                self.confirm(shard, Seq(seq), &op, cx);
             }
         }
     }

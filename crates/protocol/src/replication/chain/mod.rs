@@ -2,9 +2,8 @@
 //!
 //! Why it is safe. A change flows from the primary to the last copy, which confirms it, and every copy
 //! applies a change only when it is confirmed. So a store holds nothing that one crash can take back, and
-//! every copy has all that is confirmed, so any may be the next primary. In a new epoch each copy takes the unconfirmed
-//! changes of the one before in place of its own, before it confirms or passes on any. Only a primary that has become a
-//! backup loses some that way. Nobody had been told of those, and their senders send them again.
+//! each copy's log is a prefix of the one before. Copies keep their order through every epoch, so a new
+//! primary has all that the others have, and each copy need only send its unconfirmed changes on again.
 
 mod durable;
 
@@ -13,7 +12,7 @@ use crate::disk::{Entry, Record};
 
 use crate::registry::Registry;
 use crate::store::{Effect, Key, LockState, Store};
-use crate::wire::{Message, Op, Pace, RequestId, Seq, ToCopy, ToLockUser};
+use crate::wire::{Message, Op, RequestId, Seq, ToCopy, ToLockUser};
 use crate::{LockId, NodeId, ShardId};
 use std::collections::{BTreeMap, VecDeque};
 use tracing::debug;
@@ -24,12 +23,6 @@ pub(crate) enum Then {
     Acknowledge(NodeId, RequestId),
     /// With the answer to a claim, unless the pages have moved.
     Owned(RequestId, Option<crate::wire::Claimed>),
-    /// With the lock whose bytes these are.
-    Pulled(crate::LockId),
-    /// An atomic access has been served, and needs no notices yet.
-    Serve,
-    /// The backup knows that a token may come to this machine.
-    Custody,
     WriteBack,
     Recover,
 }
@@ -58,10 +51,6 @@ struct Replica {
 impl Replica {
     fn received(&self) -> Seq {
         Seq(self.applied.0 + self.log.len() as u64)
-    }
-
-    fn next(&self) -> Seq {
-        Seq(self.received().0 + 1)
     }
 }
 
@@ -153,15 +142,12 @@ impl Chains {
             match place(shard, cx) {
                 None => *replica = None,
                 Some(Place { filled: false, .. }) => *replica = Some(Box::default()),
-                Some(Place { before, .. }) => {
+                Some(_) => {
                     let replica =
                         replica.as_mut().filter(|replica| replica.whole).expect("a filled copy is whole");
                     replica.log.iter_mut().for_each(|(_, then)| *then = None);
-                    if before.is_none() {
-                        self.resume(shard, cx);
-                    } else {
-                        replica.store.custody.clear();
-                    }
+                    self.resume(shard, cx);
+                    self.begin_filling(shard, cx);
                 }
             }
         }
@@ -177,67 +163,29 @@ impl Chains {
             let seed = ToCopy::Seed(replica.applied, Box::new(replica.store.registry.clone()));
             cx.send(next.node, Message::Copy(shard, seed));
         }
-        let ops = self.unconfirmed(shard).cloned().collect();
-        cx.send(next.node, Message::Copy(shard, ToCopy::Resume(replica.applied, ops)));
-        if replica.whole {
-            self.begin_filling(shard, cx);
+        for (seq, (op, _)) in (replica.applied.0 + 1..).zip(&replica.log) {
+            cx.send(next.node, Message::Copy(shard, ToCopy::Append(Seq(seq), op.clone())));
         }
-    }
-
-    /// Makes this copy's log that of the one before, which has these `ops` after what it has `applied`.
-    fn handle_resume(&mut self, shard: ShardId, applied: Seq, ops: Vec<Op>, cx: &mut Context) {
-        let replica = self.replica_mut(shard);
-        let agreed = applied.max(replica.applied);
-        let [mine, theirs] = [replica.applied, applied].map(|start| (agreed.0 - start.0) as usize);
-        let pairs = replica.log.iter().skip(mine).zip(ops.iter().skip(theirs));
-        let common = pairs.take_while(|((own, _), op)| own == *op).count();
-        planted::bug!(DemotedPrimaryKeepsItsLog => let common = replica.log.len() - mine);
-        assert!(
-            cx.log_writer.is_none() || replica.log.len() == mine + common,
-            "a change that is on a disk is never taken back"
-        );
-        replica.log.truncate(mine + common);
-        let missing = ops.into_iter().skip(theirs + common);
-        planted::bug!(NewCopyResumesEmpty => {
-            self.resume(shard, cx);
-            missing.for_each(|op| self.append(shard, op, None, cx));
-            return self.ripe.push(shard);
-        });
-        // The next copy drops whatever this one lacks, and a new one lacks all. So it is told only of the whole log.
-        missing.for_each(|op| self.log(Pace::Prompt, shard, op, None, cx));
-        self.resume(shard, cx);
-        self.ripe.push(shard);
     }
 
     /// Logs a change, and sends it down the chain.
     pub fn append(&mut self, shard: ShardId, op: Op, then: Option<Then>, cx: &mut Context) {
-        self.append_at(Pace::Prompt, shard, op, then, cx);
-    }
-
-    /// The same for a change that nobody may be waiting for.
-    pub fn append_at(&mut self, pace: Pace, shard: ShardId, op: Op, then: Option<Then>, cx: &mut Context) {
+        let seq = Seq(self.replica(shard).received().0 + 1);
         if let Some(next) = place(shard, cx).and_then(|place| place.after) {
-            let append = ToCopy::Append(self.replica(shard).next(), op.clone(), pace);
-            cx.send(next.node, Message::Copy(shard, append));
-        }
-        self.log(pace, shard, op, then, cx);
-    }
-
-    fn log(&mut self, pace: Pace, shard: ShardId, op: Op, then: Option<Then>, cx: &mut Context) {
-        let is_last = cx.view.chain(shard).copies.last().is_some_and(|last| last.node == cx.me);
-        if is_last && cx.log_writer.is_none() && has_enough_copies(shard, cx) {
-            self.confirm(shard, self.replica(shard).next(), &op, pace, cx);
+            cx.send(next.node, Message::Copy(shard, ToCopy::Append(seq, op.clone())));
+        } else if cx.log_writer.is_none() && has_enough_copies(shard, cx) {
+            self.confirm(shard, seq, &op, cx);
         }
         self.replica_mut(shard).log.push_back((op, then));
         self.record_change(shard, cx);
     }
 
     /// At the last copy. A releaser hears at once; the primary can usually wait.
-    fn confirm(&mut self, shard: ShardId, seq: Seq, op: &Op, pace: Pace, cx: &mut Context) {
+    fn confirm(&mut self, shard: ShardId, seq: Seq, op: &Op, cx: &mut Context) {
         self.replica_mut(shard).confirmed = seq;
         self.ripe.push(shard);
         if let Op::Save(lock, release_batch, releaser) = op {
-            cx.tell_lock_user(*releaser, *lock, ToLockUser::Saved(release_batch.through, pace));
+            cx.tell_lock_user(*releaser, *lock, ToLockUser::Saved(release_batch.through));
         }
         if op.is_urgent() {
             self.tell_confirmed(shard, cx);
@@ -279,8 +227,7 @@ impl Chains {
     pub fn expects(&self, shard: ShardId, message: &ToCopy) -> bool {
         let replica = self.replica(shard);
         match *message {
-            ToCopy::Append(seq, ..) => seq.0 <= replica.received().0 + 1,
-            ToCopy::Resume(applied, _) => applied <= replica.received(),
+            ToCopy::Append(seq, _) => seq.0 <= replica.received().0 + 1,
             ToCopy::Seed(..) => replica.received() == Seq(0) && !replica.whole,
             ToCopy::Fill { .. } => !replica.whole,
             // A confirmation takes a shorter way than the log, and may reach a new copy first.
@@ -291,10 +238,10 @@ impl Chains {
     pub fn handle_message(&mut self, shard: ShardId, message: ToCopy, cx: &mut Context) {
         let replica = self.replica_mut(shard);
         match message {
-            ToCopy::Append(seq, ..) if seq <= replica.received() => {}
-            ToCopy::Append(seq, op, pace) => {
+            ToCopy::Append(seq, _) if seq <= replica.received() => {}
+            ToCopy::Append(seq, op) => {
                 assert_eq!(seq.0, replica.received().0 + 1, "a log has no gaps");
-                self.append_at(pace, shard, op, None, cx);
+                self.append(shard, op, None, cx);
                 self.ripe.push(shard);
             }
             ToCopy::Confirmed(seq) => {
@@ -306,8 +253,8 @@ impl Chains {
                     log_writer.write(Record::Copy(shard, Entry::Seed(seq, registry.clone())));
                 }
                 (replica.applied, replica.store.registry) = (seq, *registry);
+                self.resume(shard, cx);
             }
-            ToCopy::Resume(applied, ops) => self.handle_resume(shard, applied, ops, cx),
             ToCopy::Fill { pieces, last } => {
                 pieces.iter().for_each(|piece| replica.store.absorb(piece));
                 replica.whole = last;

@@ -5,9 +5,9 @@ use super::owners::Owners;
 use super::recorder::PIECE_BYTES;
 use super::survey::Duty;
 use super::uncopied::reach;
-use super::{birth_of, look, stash};
+use super::{birth_of, look};
 use crate::launch::restart::process::hash_of;
-use lockclock_protocol::restart::{OldBytes, Peer, Place, Record, UndoLog, Was};
+use lockclock_protocol::restart::{Peer, Place, Record, UndoLog, Was};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
@@ -93,9 +93,7 @@ fn check_nothing_lacks(duty: &Duty) -> Result<(), String> {
     let mut pieces = BTreeMap::<&Path, Vec<Range<u64>>>::new();
     for record in &duty.records {
         if let Record::Bytes(place, offset, bytes, _) = record {
-            stash::load(bytes)
-                .map_err(|why| format!("{} cannot be put back: {why}", place.path().display()))?;
-            pieces.entry(place.path()).or_default().push(*offset..offset + bytes.length());
+            pieces.entry(place.path()).or_default().push(*offset..offset + bytes.len() as u64);
         }
     }
     let rewritten = duty.rewritten();
@@ -137,7 +135,7 @@ fn check_nothing_is_delivered(duty: &Duty) -> Result<(), String> {
                 }
             }
             Record::Bytes(place, offset, bytes, _) => {
-                pieces.entry(place.path()).or_default().push((*offset, bytes))
+                pieces.entry(place.path()).or_default().push((*offset, &bytes[..]))
             }
             _ => {}
         }
@@ -157,21 +155,17 @@ fn check_nothing_is_delivered(duty: &Duty) -> Result<(), String> {
 }
 
 /// Whether a file has nothing but holes and these pieces, as when an earlier attempt to go back has been cut short.
-fn is_partly_put_back(path: &Path, pieces: &[(u64, &OldBytes)]) -> io::Result<bool> {
-    const STEP: u64 = 128 * PIECE_BYTES;
+fn is_partly_put_back(path: &Path, pieces: &[(u64, &[u8])]) -> io::Result<bool> {
     let (file, mut now) = (File::open(path)?, Vec::new());
-    for offset in (0..file.metadata()?.len()).step_by(STEP as usize) {
+    for offset in (0..file.metadata()?.len()).step_by(PIECE_BYTES as usize) {
         now.clear();
-        (&file).take(STEP).read_to_end(&mut now)?;
-        for &(start, old) in
-            pieces.iter().filter(|(start, old)| *start < offset + STEP && offset < start + old.length())
+        (&file).take(PIECE_BYTES).read_to_end(&mut now)?;
+        let olds = Vec::from_iter(pieces.iter().filter(|it| it.0 == offset).map(|it| it.1));
+        if !now
+            .iter()
+            .enumerate()
+            .all(|(at, byte)| *byte == 0 || olds.iter().any(|old| old.get(at) == Some(byte)))
         {
-            let old = stash::load(old)?;
-            let overlap = now.iter_mut().skip(start.saturating_sub(offset) as usize);
-            let pairs = overlap.zip(&old[offset.saturating_sub(start) as usize..]);
-            pairs.filter(|(now, old)| *now == *old).for_each(|(explained, _)| *explained = 0);
-        }
-        if now.iter().any(|&byte| byte != 0) {
             return Ok(false);
         }
     }

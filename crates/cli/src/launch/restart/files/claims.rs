@@ -1,17 +1,13 @@
-//! Deciding who has won a claim, if the worker that was about to make it has been lost.
+//! Deciding whose a new file or directory is, if the worker that was about to make it has been lost.
 //!
-//! Why it is safe. The worker makes a new file or directory with [`CLAIM_MARK`], and takes that off only once every member has its [`Record::Won`].
+//! Why it is safe. The worker makes it with [`CLAIM_MARK`], and takes that off only once every member has its [`Record::Won`].
 //! So without that record, a thing that lacks the mark is another program's.
-//!
-//! A name that is gone bears no mark. If the log has no outcome of a [`Record::Taking`], either the name is still there, and the call
-//! was never made, or nobody can tell who has taken it, and the job does not go back. That needs a failure within the one round
-//! around the call, and a file that the job has not made.
 
+use super::look;
 use super::names::kind_of;
-use super::{TRUST_VARIABLE, birth_of, look};
-use lockclock_protocol::restart::{Attempt, Birth, Heritage, Peer, Place, Record, UndoLog, Was};
+use lockclock_protocol::restart::{Attempt, Peer, Place, Record, UndoLog, Was};
 use lockclock_sys::warden::CLAIM_MARK;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -47,56 +43,14 @@ pub fn lost_to_others(log: &UndoLog, me: Peer, members: &[Peer]) -> Vec<Attempt>
             _ => {}
         }
     }
+    let is_here = |disks| disks == me.disks || members.iter().all(|it| it.disks != disks);
     // NFS makes such a file with no mode at all, and gives it one in a second step.
     let lacks_mark = |mode: u32| mode & CLAIM_MARK == 0 && mode != libc::S_IFREG;
     doubtful.retain(|_, place| {
-        is_here(place, me, members) && matches!(look(place.path()), Ok(Some(now)) if lacks_mark(now.mode()))
+        place.disks.is_none_or(is_here)
+            && matches!(look(place.path()), Ok(Some(now)) if lacks_mark(now.mode()))
     });
     doubtful.into_keys().collect()
-}
-
-fn is_here(place: &Place, me: Peer, members: &[Peer]) -> bool {
-    place.disks.is_none_or(|disks| disks == me.disks || members.iter().all(|it| it.disks != disks))
-}
-
-/// The removals and renames of other programs' files whose outcome the log lacks.
-fn open_takings(Heritage { undo, manifest, .. }: &Heritage) -> BTreeMap<Attempt, (&Place, Birth)> {
-    let (mut open, mut won) = (BTreeMap::new(), BTreeSet::new());
-    let mut own = BTreeSet::from_iter(manifest.files.iter().filter(|it| it.1.is_own).map(|it| it.0.path()));
-    for record in undo.outstanding() {
-        match record {
-            Record::Taking(attempt, place, birth) => _ = open.insert(*attempt, (place, *birth)),
-            Record::Won(attempt) => {
-                won.extend(open.remove(attempt).map(|(place, birth)| (place.path(), birth)))
-            }
-            Record::Filled(path) => _ = own.insert(path.as_ref()),
-            _ => {}
-        }
-    }
-    // Another of the job's threads may have won the same race.
-    open.retain(|_, (place, birth)| !own.contains(place.path()) && !won.contains(&(place.path(), *birth)));
-    open
-}
-
-fn is_untaken(place: &Place, birth: Birth) -> bool {
-    matches!(look(place.path()), Ok(Some(now)) if birth.may_be(birth_of(&now)))
-}
-
-/// Those of them that have not been made. Their records must go, since another program may yet take the name.
-pub fn never_made(heritage: &Heritage, me: Peer, members: &[Peer]) -> Vec<Attempt> {
-    let mut open = open_takings(heritage);
-    open.retain(|_, (place, birth)| is_here(place, me, members) && is_untaken(place, *birth));
-    open.into_keys().collect()
-}
-
-/// Fails if any is left, once the attempts that were never made have been withdrawn.
-pub fn check_takings(heritage: &Heritage) -> Result<(), String> {
-    let Some((_, (place, _))) = open_takings(heritage).pop_first() else { return Ok(()) };
-    Err(format!(
-        "the failure came just as the program was removing or renaming {}, and it cannot be told whether another program has \
-         taken that first; the files are left as they are. If no other uses it, set {TRUST_VARIABLE}=1",
-        place.path().display()
-    ))
 }
 
 #[cfg(test)]
@@ -117,21 +71,5 @@ mod tests {
             lost_to_others(&log, Peer::default(), &[]) == [attempt]
         };
         assert!(is_lost(0o700, false) && !is_lost(0o700, true) && !is_lost(0o700 | CLAIM_MARK, false));
-    }
-
-    #[test]
-    fn a_removal_is_in_doubt_only_if_the_file_is_anothers_and_no_thread_has_won_it() {
-        let [first, second] = [0, 1].map(|number| Attempt { connection: 0, number });
-        let place = Place { disks: None, path: "/no such task".into() };
-        let taking = |attempt| Record::Taking(attempt, place.clone(), Birth { inode: 1, time: None });
-        let is_in_doubt = |later: &[Record]| {
-            let mut heritage = Heritage::default();
-            heritage.undo.add(CheckpointId::default(), [&[taking(first)], later].concat());
-            assert!(never_made(&heritage, Peer::default(), &[]).is_empty());
-            check_takings(&heritage).is_err()
-        };
-        assert!(is_in_doubt(&[]) && is_in_doubt(&[taking(second)]));
-        assert!(!is_in_doubt(&[Record::Won(first)]) && !is_in_doubt(&[taking(second), Record::Won(second)]));
-        assert!(!is_in_doubt(&[Record::Filled(place.path.clone())]));
     }
 }

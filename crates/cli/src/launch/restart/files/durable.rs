@@ -172,8 +172,7 @@ pub fn lengths(places: impl Iterator<Item = (Place, bool)>) -> Lengths {
         Ok(Some(it)) if it.is_file() => Some((place, Length { bytes: it.len(), is_own })),
         Ok(None) => None,
         // What is no file, or cannot be looked at, need only be there.
-        Ok(Some(_)) => Some((place, Length { bytes: 0, is_own })),
-        Err(_) => Some((place, Length { bytes: 0, is_own: false })),
+        _ => Some((place, Length { bytes: 0, is_own: false })),
     };
     places.filter_map(measure).collect()
 }

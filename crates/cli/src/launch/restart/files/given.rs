@@ -2,7 +2,7 @@
 //! again, whatever has become of their names. So they are compared through their descriptors. A checkpoint compares them itself.
 
 use super::own::Own;
-use crate::launch::versions::{begins_with, is_untouched, version_of};
+use super::versions::{begins_with, is_untouched, version_of};
 use lockclock_protocol::restart::{Peer, Record, UndoLog, Version};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{OFlags, fcntl_getfl};

@@ -5,7 +5,7 @@
 //! to run. Each link on the way to it is judged on its own too. A file that was never hashed whole has only its samples.
 
 use super::own::Own;
-use crate::launch::versions::{begins_with, is_untouched, recognise};
+use super::versions::{begins_with, is_untouched, recognise};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Peer, Reading, Record, UndoLog, Version};
 use std::collections::{BTreeMap, BTreeSet};
@@ -125,8 +125,8 @@ pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> boo
 
 #[cfg(test)]
 mod tests {
+    use super::super::versions::version_of;
     use super::*;
-    use crate::launch::versions::version_of;
     use lockclock_protocol::restart::{CheckpointId, Place, Seen, Traits, Was};
     use std::os::unix::fs::MetadataExt;
     use std::time::SystemTime;
@@ -169,7 +169,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let [path, copy] = ["model", "copy"].map(|name| folder.path().canonicalize().unwrap().join(name));
         [&path, &copy].into_iter().for_each(|path| fs::write(path, vec![1; 1 << 20]).unwrap());
-        let version = crate::launch::versions::hash_more(&path, &version_of(&path).unwrap()).unwrap();
+        let version = super::super::versions::hash_more(&path, &version_of(&path).unwrap()).unwrap();
         fs::rename(copy, &path).unwrap();
         assert_eq!(check(vec![read(&path, version)]), Ok(()));
         assert!(version.whole.is_some() && version_of(&path).unwrap().whole == version.whole);

@@ -1,7 +1,7 @@
 //! The symbolic links that the job has followed or read. Going back would follow them again, so they must lead where they did.
 
 use super::own::Own;
-use crate::launch::versions::stamp_of;
+use super::versions::stamp_of;
 use lockclock_protocol::restart::{Peer, Record, Seen, UndoLog};
 use lockclock_sys::warden::is_systems;
 use std::ffi::OsString;

@@ -218,7 +218,7 @@ mod tests {
 
     /// As on a machine with these disks, after the loss of one with disks 0.
     fn awaits_any(log: &UndoLog, disks: u64) -> bool {
-        let me = Peer { machine: 1, disks, ..Peer::default() };
+        let me = Peer { machine: 1, boot: 0, disks };
         in_the_way(log, CheckpointId::default(), me, &[me]).iter().any(|it| it.remains(me))
     }
 

@@ -1,7 +1,7 @@
 //! What the job has looked for, measured or listed, compared with what is there now.
 
 use super::own::Own;
-use crate::launch::versions::stamp_of;
+use super::versions::stamp_of;
 use lockclock_protocol::restart::{Answer, Difference, Look, Past, Question, UndoLog};
 use lockclock_sys::warden::{Inquiry, Manner, Measure};
 use rustix::fs::{Dir, Mode, OFlags};
@@ -58,10 +58,7 @@ pub fn list(path: &Path) -> io::Result<BTreeMap<OsString, u8>> {
     for entry in Dir::new(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)? {
         let entry = entry?;
         let (name, kind) = (OsStr::from_bytes(entry.file_name().to_bytes()), entry.file_type().as_raw_mode());
-        if name != "."
-            && name != ".."
-            && !name.as_bytes().starts_with(lockclock_sys::warden::STASH_PREFIX.as_bytes())
-        {
+        if name != "." && name != ".." {
             entries.insert(
                 name.into(),
                 if kind == libc::S_IFMT { libc::DT_UNKNOWN } else { (kind >> KIND_SHIFT) as u8 },

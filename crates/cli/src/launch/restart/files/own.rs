@@ -4,7 +4,7 @@
 //! has found are [`gone`]. One that is missing later was removed by another program.
 
 use super::aside::ChildTimes;
-use crate::launch::versions::stamp_of;
+use super::versions::stamp_of;
 use lockclock_protocol::restart::{Answer, Place, Record, UndoLog, Was};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, Metadata};

@@ -82,7 +82,7 @@ impl Duty {
 impl Survey {
     /// Leaves this member's markers, if any are needed.
     pub fn begin(
-        Heritage { undo, manifest, .. }: &Heritage,
+        Heritage { undo, manifest }: &Heritage,
         incarnation: &Incarnation,
         me: Peer,
         is_resuming: bool,
@@ -145,7 +145,7 @@ impl Survey {
     }
 
     /// What falls to this member. Every member must have begun, and none have dropped its survey.
-    pub fn conclude(&self, Heritage { undo, manifest, .. }: &Heritage) -> Result<Duty, String> {
+    pub fn conclude(&self, Heritage { undo, manifest }: &Heritage) -> Result<Duty, String> {
         let mut sharers = BTreeMap::new();
         for anchor in self.anchors.keys() {
             let is_seen = |member: &Peer| matches!(look(&self.marker(anchor, *member)), Ok(Some(_)));
@@ -252,7 +252,7 @@ mod tests {
     #[test]
     fn the_marker_of_a_machine_that_died_is_removed_by_the_next_survey() {
         let folder = tempfile::tempdir().unwrap();
-        let peers = [0, 1].map(|machine| Peer { machine, disks: machine.into(), ..Peer::default() });
+        let peers = [0, 1].map(|machine| Peer { machine, boot: 0, disks: machine.into() });
         let made = |disks| {
             Record::Name(Place { disks: Some(disks), path: folder.path().join("log").into() }, Was::Nothing)
         };
@@ -267,7 +267,7 @@ mod tests {
 
     #[test]
     fn a_file_that_another_machine_is_to_put_back_need_not_have_its_old_length_yet() {
-        let peers = [0, 1].map(|machine| Peer { machine, disks: machine.into(), ..Peer::default() });
+        let peers = [0, 1].map(|machine| Peer { machine, boot: 0, disks: machine.into() });
         let place = |disks| Place { disks: Some(disks), path: "/shared/log".into() };
         let mut heritage = Heritage::default();
         heritage.manifest.files.insert(place(0), Length { bytes: 6, is_own: true });

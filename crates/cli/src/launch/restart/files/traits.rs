@@ -39,7 +39,6 @@ fn attributes(path: &Path) -> io::Result<BTreeMap<OsString, ByteBuf>> {
     };
     let (names, mut found) = (fetch(&|list| rustix::fs::llistxattr(path, list))?, BTreeMap::new());
     let names = names.iter().flat_map(|names| names.split(|&byte| byte == 0));
-    let names = names.filter(|name| !name.starts_with(super::deferral::PREFIX.as_bytes()));
     for name in names.filter(|name| USERS_ATTRIBUTES.iter().any(|it| name.starts_with(it))) {
         let value = fetch(&|value| rustix::fs::lgetxattr(path, name, value))?;
         found.extend(value.map(|value| (OsStr::from_bytes(name).into(), value.into())));

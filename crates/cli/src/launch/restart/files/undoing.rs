@@ -244,10 +244,7 @@ fn refill(path: &Path, record: &Record, owners: &Owners) -> io::Result<()> {
         Record::Name(_, Was::File(length, _)) if fs::metadata(path)?.len() != *length => {
             open()?.set_len(*length)
         }
-        Record::Bytes(_, offset, old, _) => {
-            let bytes = super::stash::load(old)?;
-            if has(*offset, &bytes) { Ok(()) } else { open()?.write_all_at(&bytes, *offset) }
-        }
+        Record::Bytes(_, offset, bytes, _) if !has(*offset, bytes) => open()?.write_all_at(bytes, *offset),
         _ => Ok(()),
     }
 }

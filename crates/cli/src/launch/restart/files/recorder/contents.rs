@@ -1,8 +1,8 @@
 //! The records of what lay under a name, and in a file, before it is changed.
 
 use super::{Known, Recorder, SavedPieces};
-use crate::launch::restart::files::{birth_of, deferral, look, traits};
-use lockclock_protocol::restart::{OldBytes, Place, Record, Was};
+use crate::launch::restart::files::{birth_of, look, traits};
+use lockclock_protocol::restart::{Record, Was};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use std::fs::{self, File};
@@ -15,11 +15,9 @@ use std::sync::Arc;
 
 /// Files are recorded in pieces of this size.
 pub const PIECE_BYTES: u64 = 64 << 10;
-/// Between two checkpoints, one machine puts so many old bytes in the log itself, and the rest in a [stash](super::super::stash).
-const UNSTASHED_BYTES: u64 = 8 << 20;
-/// Where it cannot, the log takes up to so many. Beyond that, the job cannot go back until the next checkpoint.
+/// The most that one machine records between two checkpoints. Beyond that, the job cannot go back until the next.
 const MAX_BYTES: u64 = 1 << 30;
-/// A file that is renamed is copied only while no more than this has been.
+/// A file that is renamed is copied only while that leaves the rest of those for files that are overwritten or removed.
 pub(super) const MAX_BYTES_FOR_MOVES: u64 = MAX_BYTES / 4 * 3;
 
 impl Recorder {
@@ -37,10 +35,6 @@ impl Recorder {
         which
             .iter()
             .for_each(|it| self.give_up(format!("removed or renamed {}, which {it},", path.display())));
-        let lying = deferral::lying_in(path, self.deferral.secret());
-        let logged =
-            lying.map(|all| self.records.extend(all.into_iter().map(|it| Record::Deferred(it.into()))));
-        self.check(path, logged);
         self.save(path, bytes);
         if let (Some(known), Ok(it), false) =
             (self.known.get(path), fs::symlink_metadata(path), self.has_given_up)
@@ -103,35 +97,11 @@ impl Recorder {
     }
 
     fn check(&mut self, path: &Path, saved: io::Result<()>) {
-        if let Err(error) = saved.and_then(|()| self.stashes.sync()) {
+        if let Err(error) = saved {
             self.give_up(format!("changed {}, of which no copy could be made ({error}),", path.display()));
-        } else if self.unstashed_bytes > MAX_BYTES {
-            let size = MAX_BYTES >> 20;
-            self.give_up(format!(
-                "overwrote or removed more than {size} MB of files for which their disk had no room"
-            ));
+        } else if self.bytes > MAX_BYTES {
+            self.give_up(format!("overwrote or removed more than {} MB of files", MAX_BYTES >> 20));
         }
-    }
-
-    /// Records the bytes that a file has from this offset on.
-    fn keep_bytes(&mut self, place: &Place, offset: u64, bytes: Vec<u8>, inode: u64) {
-        let length = bytes.len() as u64;
-        self.bytes += length;
-        let earlier = match self.records.last_mut() {
-            Some(Record::Bytes(its, start, old, file))
-                if (&*its, *start + old.length(), *file) == (place, offset, inode) =>
-            {
-                Some(old)
-            }
-            _ => None,
-        };
-        let stashed =
-            (self.bytes > UNSTASHED_BYTES).then(|| self.stashes.keep(place.path(), &bytes, earlier));
-        let old = stashed.and_then(Result::ok).unwrap_or_else(|| {
-            self.unstashed_bytes += length;
-            Some(OldBytes::Kept(Arc::new(bytes.into())))
-        });
-        self.records.extend(old.map(|old| Record::Bytes(place.clone(), offset, old, inode)));
     }
 
     /// To follow [`Self::prepare`] for a write: an uncopied file may have been renamed while that looked for it by name.
@@ -156,10 +126,11 @@ impl Recorder {
         let file = File::open(source)?;
         let (now, place) = (file.metadata()?, self.place_of(path));
         for piece in pieces_of(bytes, now.len().min(needed)) {
-            if self.unstashed_bytes <= MAX_BYTES && note_piece(&mut self.saved_pieces, &now, piece) {
+            if self.bytes <= MAX_BYTES && note_piece(&mut self.saved_pieces, &now, piece) {
                 let offset = piece * PIECE_BYTES;
                 let old = read_from(&file, offset..now.len().min(offset + PIECE_BYTES))?;
-                self.keep_bytes(&place, offset, old, now.ino());
+                self.bytes += old.len() as u64;
+                self.records.push(Record::Bytes(place.clone(), offset, Arc::new(old.into()), now.ino()));
             }
         }
         Ok(())
@@ -179,29 +150,28 @@ impl Recorder {
             self.inodes.insert(traits.inode);
         }
         let (pieces, may_grow, appends) = Default::default();
-        let was_free = matches!(was, Was::Nothing);
-        self.known
-            .insert(path.into(), Known { place: place.clone(), was_free, length, pieces, may_grow, appends });
+        self.known.insert(path.into(), Known { place: place.clone(), length, pieces, may_grow, appends });
         self.records.push(Record::Name(place, was));
         Ok(())
     }
 
     fn save_pieces(&mut self, path: &Path, bytes: Range<u64>) -> io::Result<()> {
         let Some(known) = self.known.get_mut(path).filter(|_| !self.has_given_up) else { return Ok(()) };
-        let (place, length) = (known.place.clone(), known.length);
-        let pieces = Vec::from_iter(pieces_of(bytes, length).filter(|&piece| known.pieces.insert(piece)));
-        for offset in pieces.into_iter().map(|piece| piece * PIECE_BYTES) {
+        let pieces = pieces_of(bytes, known.length);
+        for offset in pieces.filter(|&piece| known.pieces.insert(piece)).map(|piece| piece * PIECE_BYTES) {
             // What another machine has cut off, removed or replaced meanwhile, it has recorded first.
-            let Some((piece, file)) = read_piece(path, offset..length.min(offset + PIECE_BYTES))? else {
+            let Some((piece, file)) = read_piece(path, offset..known.length.min(offset + PIECE_BYTES))?
+            else {
                 break;
             };
-            if self.unstashed_bytes > MAX_BYTES {
+            self.bytes += piece.len() as u64;
+            if self.bytes > MAX_BYTES {
                 break;
             }
             if piece.len() as u64 == PIECE_BYTES {
                 note_piece(&mut self.saved_pieces, &file, offset / PIECE_BYTES);
             }
-            self.keep_bytes(&place, offset, piece, file.ino());
+            self.records.push(Record::Bytes(known.place.clone(), offset, Arc::new(piece.into()), file.ino()));
         }
         Ok(())
     }

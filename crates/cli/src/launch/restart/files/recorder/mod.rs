@@ -9,14 +9,12 @@ mod tests;
 pub use contents::PIECE_BYTES;
 
 use super::appends::{Account, FLOOD_GAP};
-use super::deferral::{Deferral, is_observation};
 use super::locks::Locks;
 use super::names::{is_shared, resolve};
-use super::stash::Stashes;
 use super::uncopied::Roll;
 use super::{claims, sight};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Position, Reading, Record};
+use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record};
 use lockclock_sys::descriptor::passed_on;
 use lockclock_sys::warden::{Change, Name};
 use rustix::fs::{fstat, tell};
@@ -30,9 +28,6 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-/// The most names that a machine remembers as the job's own. Any more are treated as another program's.
-const MAX_OWN_NAMES: usize = 100_000;
-
 /// One machine's, in one incarnation.
 #[derive(Default)]
 pub struct Recorder {
@@ -42,7 +37,6 @@ pub struct Recorder {
     /// The files that take the job's own output, which going back must not touch.
     outputs: Vec<PathBuf>,
     reruns_children: bool,
-    pub deferral: Deferral,
     known: BTreeMap<PathBuf, Known>,
     /// The inodes of the files that lay under those names.
     inodes: BTreeSet<u64>,
@@ -55,8 +49,6 @@ pub struct Recorder {
     code: BTreeSet<OsString>,
     /// The files for which appends may have been claimed ahead.
     unsettled: BTreeSet<PathBuf>,
-    /// What the last change is to make or empty.
-    emptied: Option<PathBuf>,
     /// The one whose claim is on its way to the log.
     claiming: Option<PathBuf>,
     /// The files that have been read, as they last were then, each with those who have read that.
@@ -75,16 +67,11 @@ pub struct Recorder {
     promptly_hashed: u64,
     /// The names under which the log says that the job may put something.
     filled: BTreeSet<PathBuf>,
-    /// Those of earlier intervals, until the job takes them away.
-    own_names: BTreeSet<PathBuf>,
     /// The attempts that have records, and whose outcomes are not yet known.
     pending: BTreeMap<Attempt, Pending>,
     locks: Locks,
     looks: looks::Looks,
-    /// The old bytes that it has recorded, and those of them that are in no stash.
     bytes: u64,
-    unstashed_bytes: u64,
-    pub stashes: Stashes,
     has_spawned: bool,
     has_noted_given: bool,
     lacks_names_since: Option<SystemTime>,
@@ -99,8 +86,6 @@ type SavedPieces = BTreeMap<(u64, u64), BTreeSet<(u64, Birth)>>;
 /// A name that has been recorded.
 struct Known {
     place: Place,
-    /// Nothing lay there.
-    was_free: bool,
     /// Of its file then, and the pieces of that which have been recorded too.
     length: u64,
     pieces: BTreeSet<u64>,
@@ -113,8 +98,7 @@ struct Known {
 struct Pending {
     known: BTreeMap<PathBuf, Known>,
     bytes: u64,
-    /// Whether its success must be logged.
-    is_claim: bool,
+    is_marked: bool,
 }
 
 impl Recorder {
@@ -127,15 +111,7 @@ impl Recorder {
 
     /// Begins the next interval. It must have been settled.
     pub fn begin(&mut self, interval: CheckpointId) {
-        let mut own_names = std::mem::take(&mut self.own_names);
-        own_names.extend(std::mem::take(&mut self.filled).into_iter().take(MAX_OWN_NAMES - own_names.len()));
-        let (deferral, are_durable) = (self.deferral.successor(), self.stashes.are_durable);
-        *self = Self {
-            own_names,
-            deferral,
-            ..Self::new(interval, self.disks, &self.outputs, self.reruns_children)
-        };
-        self.stashes.are_durable = are_durable;
+        *self = Self::new(interval, self.disks, &self.outputs, self.reruns_children);
     }
 
     /// Whether the log says when this machine's children have run.
@@ -186,19 +162,17 @@ impl Recorder {
         }
         let (mut pending, mut is_any_tentative) = (Pending::default(), false);
         let mut records = self.prepare(worker, pid, change);
-        records.extend(self.taking(attempt, &records).inspect(|_| pending.is_claim = true));
         for record in &mut records {
             match &*record {
                 Record::Name(place, _) => pending.known.extend(self.known.remove_entry(place.path())),
                 Record::Bytes(place, offset, bytes, inode)
                     if pending.known.contains_key(place.path()) && !self.uncopied.has_inode(*inode) =>
                 {
-                    let pieces = offset / PIECE_BYTES..(offset + bytes.length()).div_ceil(PIECE_BYTES);
-                    pieces.for_each(|piece| _ = self.saved_pieces.remove(&(*inode, piece)));
-                    pending.bytes += bytes.length()
+                    self.saved_pieces.remove(&(*inode, offset / PIECE_BYTES));
+                    pending.bytes += bytes.len() as u64
                 }
                 Record::Grown(place) if pending.known.contains_key(place.path()) => {}
-                Record::Vacated { .. } | Record::Moved(..) | Record::Uncopied(..) | Record::Taking(..) => {}
+                Record::Vacated { .. } | Record::Moved(..) | Record::Uncopied(..) => {}
                 _ => continue,
             }
             *record = Record::Tentative(attempt, Box::new(record.clone()));
@@ -210,22 +184,11 @@ impl Recorder {
         records
     }
 
-    /// The further record that an attempt with these needs, if it takes away a name that this machine has not given.
-    fn taking(&mut self, attempt: Attempt, records: &[Record]) -> Option<Record> {
-        // A rename's source comes before what it replaces, and before the contents of a directory.
-        let (place, birth) = records.iter().find_map(|it| match it {
-            Record::Vacated { place, birth, .. } => Some((place, *birth)),
-            _ => None,
-        })?;
-        let is_own = self.own_names.remove(place.path()) || self.filled.contains(place.path());
-        (!is_own).then(|| Record::Taking(attempt, place.clone(), birth))
-    }
-
     /// The record by which an attempt that has been prepared becomes a [claim](super::claims), if it needs that and can.
     pub fn mark(&mut self, attempt: Attempt) -> Option<Record> {
         let pending = self.pending.get_mut(&attempt).filter(|_| !self.has_given_up)?;
         let (_, known) = pending.known.first_key_value().filter(|it| claims::keeps_mark(it.0))?;
-        pending.is_claim = true;
+        pending.is_marked = true;
         Some(Record::Claim(attempt, known.place.clone()))
     }
 
@@ -235,50 +198,19 @@ impl Recorder {
     }
 
     pub fn keep(&mut self, attempt: Attempt) -> Vec<Record> {
-        let Pending { known, is_claim, .. } = self.pending.remove(&attempt).unwrap_or_default();
+        let Pending { known, is_marked, .. } = self.pending.remove(&attempt).unwrap_or_default();
         known.into_iter().for_each(|(path, known)| _ = self.known.entry(path).or_insert(known));
-        self.locks.note_granted(attempt).into_iter().chain(is_claim.then_some(Record::Won(attempt))).collect()
+        self.locks
+            .note_granted(attempt)
+            .into_iter()
+            .chain(is_marked.then_some(Record::Won(attempt)))
+            .collect()
     }
 
     pub fn withdraw(&mut self, attempt: Attempt) -> Vec<Record> {
         let Some(pending) = self.pending.remove(&attempt) else { return self.locks.note_refused(attempt) };
         self.bytes -= pending.bytes;
         vec![Record::Withdrawn(attempt)]
-    }
-
-    /// Defers these records if they change only names that were free. Otherwise it gives them back.
-    pub fn defer(&mut self, position: Position, records: Vec<Record>) -> Vec<Record> {
-        let was_free = |place: &Place| {
-            let all = self.pending.values().map(|it| &it.known).chain([&self.known]);
-            all.filter_map(|known| known.get(place.path())).map(|it| it.was_free).min() == Some(true)
-        };
-        let may_wait = |record: &Record| match record.unwrapped() {
-            Record::Name(it, _) | Record::Grown(it) | Record::Appended { place: it, .. } => was_free(it),
-            // A directory would take what lies in it along.
-            Record::Vacated { place, .. } => was_free(place) && !place.path().is_dir(),
-            Record::Filled(_) | Record::Claim(..) | Record::Won(_) | Record::Deferring(_) => true,
-            record => is_observation(record),
-        };
-        if records.iter().all(may_wait) {
-            self.deferral.defer(self.interval, position, records)
-        } else {
-            records
-        }
-    }
-
-    /// Whether no write to this open file needs another record in this interval.
-    pub fn is_done_with(&self, pid: u32, file: RawFd) -> bool {
-        fs::read_link(format!("/proc/{pid}/fd/{file}")).is_ok_and(|path| self.is_done_with_name(&path))
-    }
-
-    fn is_done_with_name(&self, path: &Path) -> bool {
-        let is_new = |it: &Known| it.was_free && it.may_grow && self.uncopied.is_empty();
-        self.known.get(path).is_some_and(|it| self.has_given_up || is_new(it))
-    }
-
-    /// The same for the file that the last change makes or empties, if it does.
-    pub fn is_done_with_emptied(&self) -> bool {
-        self.emptied.as_ref().is_some_and(|path| self.is_done_with_name(path))
     }
 
     /// Whether it has records that may wait no longer.
@@ -355,11 +287,6 @@ impl Recorder {
             .collect()
     }
 
-    /// For a job that will never go back.
-    pub fn keep_no_bytes(&mut self) {
-        self.has_given_up = true;
-    }
-
     fn give_up(&mut self, what: String) {
         self.lacks_names_since.get_or_insert_with(SystemTime::now);
         if !std::mem::replace(&mut self.has_given_up, true) {
@@ -376,8 +303,6 @@ impl Recorder {
             |path: &PathBuf| fs::symlink_metadata(path).is_err_and(|it| it.kind() == ErrorKind::NotFound);
         let existing = |name: &Name| any(name).filter(|path| !is_free(path));
         let link = |file: RawFd| format!("/proc/{pid}/fd/{file}");
-        self.emptied = None;
-        let makes_directory = matches!(change, Change::Directory(_));
         match change {
             Change::Look(_) | Change::Follow(_) | Change::Lock(..) => {}
             Change::Read(name) => any(&name).iter().for_each(|path| self.note_read(worker, pid, &name, path)),
@@ -404,7 +329,6 @@ impl Recorder {
             Change::Creation(name) | Change::Directory(name) => any(&name).iter().for_each(|path| {
                 if fs::symlink_metadata(path).is_err() {
                     self.save(path, 0..0);
-                    self.records.extend(makes_directory.then(|| self.deferral.announce(path)).flatten());
                 }
                 self.note_filled(path);
             }),
@@ -414,7 +338,6 @@ impl Recorder {
                 self.save(path, 0..u64::MAX);
                 self.let_grow(path);
                 self.note_filled(path);
-                self.emptied = Some(path.clone());
             }),
             Change::Removal(name) => existing(&name).iter().for_each(|path| self.save_name(path)),
             Change::Move(from, to) => {

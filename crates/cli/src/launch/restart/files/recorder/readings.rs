@@ -3,8 +3,7 @@
 use super::Recorder;
 use crate::launch::restart::files::links::links_of;
 use crate::launch::restart::files::names::unresolved;
-use crate::launch::restart::files::{locks, sight};
-use crate::launch::versions;
+use crate::launch::restart::files::{locks, sight, versions};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Place, Reading, Record, Seen};
 use lockclock_sys::descriptor::FIRST_PRIVATE;

@@ -12,9 +12,7 @@ fn name(folder: &Path, last: &str) -> Name {
 /// How many pieces a machine records for a change.
 fn pieces_for(machine: &mut Recorder, change: Change) -> usize {
     let records = machine.prepare(WorkerId(0), std::process::id(), change);
-    crate::launch::restart::files::stash::remove(&machine.stashes.take_new());
-    let length = |it: &Record| if let Record::Bytes(_, _, old, _) = it { old.length() } else { 0 };
-    records.iter().map(|it| length(it).div_ceil(PIECE_BYTES) as usize).sum()
+    records.iter().filter(|it| matches!(it, Record::Bytes(..))).count()
 }
 
 #[test]

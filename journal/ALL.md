@@ -1,417 +1,0 @@
-# Every entry, by subject
-
-[The key decisions](README.md) are a shorter way in.
-
-## Foundations
-
-- [The baseline](01-baseline.md)
-- [Reliable links, and one recovery path](02-one-recovery-path.md)
-- [The node merges; the worker only diffs](03-one-copy-of-each-page.md) (partly replaced by [86](86-one-image-for-each-node.md))
-- [Patches: layers of masks over one buffer](10-patches.md)
-- [Stamps only where they matter](23-stamps-for-rivals-only.md)
-- [The field's words, and modules without cycles](80-words-and-layers.md)
-- [Fewer words of our own](99-words.md)
-- [Which mechanisms of pages and barriers stay](290-which-mechanisms-stay.md)
-- [Which mechanisms stay, on real machines](400-which-mechanisms-stay-on-real-machines.md)
-- [Three regimes](292-three-regimes.md)
-- [A shorter protocol](600-a-shorter-protocol.md)
-- [POSIX's answer by default](700-posix-by-default.md)
-- [Time crosses every hand-over, and reused memory is passed on](701-time-and-new-lives.md)
-- [Wrong answers of memory that are left, and why](702-what-is-left-of-memory.md)
-
-## The shared image
-
-- [One image for each node](86-one-image-for-each-node.md)
-- [Pages that a node owns, lends and yields](87-owned-pages.md) (partly replaced by [320](320-pages-that-several-nodes-write.md))
-- [A page that several nodes write stays with all of them](320-pages-that-several-nodes-write.md)
-- [Who shares a page is settled by use, in the first steps](520-sharing-by-use.md)
-- [Two ways of reading that the predictor mistook](660-a-scan-and-a-table.md)
-- [Five late bugs](661-five-late-bugs.md)
-- [One barrier](88-one-barrier.md) (continued in [90](90-meshes.md))
-- [A team's nodes meet among themselves](90-meshes.md) (continued in [170](170-regions-and-rounds-on-a-mesh.md))
-- [A halo's reader is its second copy](91-keepers.md) (replaced by [290](290-which-mechanisms-stay.md))
-- [Teams that share cores take turns](89-teams-take-turns.md)
-- [What a section costs, with an image](94-what-a-section-costs.md) (continued in [180](180-sections-again.md))
-- [Looking for the lost tenth](180-sections-again.md)
-- [One quiet section, counted](460-one-quiet-section.md)
-- [Deferring a round](92-deferring-a-round.md) (continued in [113](113-neighbours-share-a-home.md), and undone in [400](400-which-mechanisms-stay-on-real-machines.md))
-- [Sampling a seated team's pages](93-sampling-a-seated-team.md) (replaced by [291](291-marked-scratch.md))
-
-## Locks
-
-- [A plain mutex passes on unlocked writes](201-plain-mutexes.md)
-- [Which of the locks' mechanisms stay](202-which-lock-mechanisms-stay.md)
-- [What a large section costs](203-large-sections.md) (continued in [500](500-pages-that-follow-a-lock.md))
-- [Pages that follow a lock](500-pages-that-follow-a-lock.md)
-- [Handing on a busy lock](04-busy-locks.md)
-- [A busy lock whose writes move](116-writes-that-move.md) (undone in [202](202-which-lock-mechanisms-stay.md))
-- [Nothing but the section in a busy lock's turn](67-nothing-else-in-a-turn.md) (partly replaced by [86](86-one-image-for-each-node.md))
-- [Three rivals on the wire](05-rivals-on-the-wire.md)
-- [Packets that say next to nothing](68-packets-that-say-nothing.md)
-- [Two packets that a large job can do without](461-packets-among-many-nodes.md)
-- [Notices that leave together](631-notices-that-leave-together.md)
-- [Lending a page to the one lock that writes it](06-loans.md) (replaced by [290](290-which-mechanisms-stay.md))
-- [Loans from the start, and for good](09-early-loans.md) (replaced by [290](290-which-mechanisms-stay.md))
-- [A store that changes nothing](59-stores-that-change-nothing.md) (replaced by [86](86-one-image-for-each-node.md))
-- [A `trylock` that fails must have had to](65-tries-that-must-fail.md)
-- [Unlocks that run ahead](110-running-ahead.md)
-- [Keeping tokens, and asking ahead](111-asking-ahead.md)
-- [Biased locks](112-biased-locks.md)
-- [Neighbouring locks share a home, and rounds that nobody waits for](113-neighbours-share-a-home.md) (partly undone in [400](400-which-mechanisms-stay-on-real-machines.md))
-- [A witness, for tokens that stay](119-witnesses.md)
-- [Barriers made by hand](182-barriers-made-by-hand.md) (partly undone in [202](202-which-lock-mechanisms-stay.md))
-
-## Barriers and stencils
-
-- [What a stencil's step costs](22-halos-and-huge-pages.md) (replaced by [87](87-owned-pages.md) and [88](88-one-barrier.md))
-- [The main job is a race of small barriers](32-a-small-barrier.md) (replaced by [88](88-one-barrier.md))
-- [A halo need not wait for its barrier](60-halos-ahead.md) (replaced by [87](87-owned-pages.md) and [88](88-one-barrier.md))
-- [What a node spends on a page of halo](61-parcels.md) (partly replaced by [87](87-owned-pages.md))
-- [Sections between a stencil's planes](62-sections-in-a-stencil.md) (partly replaced by [86](86-one-image-for-each-node.md))
-- [A barrier in two hops](64-circles.md) (replaced by [88](88-one-barrier.md))
-- [Zeroes over zeroes](70-silent-stores.md) (replaced by [87](87-owned-pages.md))
-
-## Pages and memory
-
-- [Three cliffs: many locks, freed scratch and large blocks](115-three-cliffs.md)
-- [Dead memory is never moved](305-dead-memory.md)
-- [What a `free` waits for](481-giving-memory-back.md)
-- [Reading what nobody has written](306-blank-pages.md)
-- [What first touch costs](482-first-touch.md)
-- [An old copy of a page can still be written](51-old-copies.md) (partly replaced by [87](87-owned-pages.md))
-- [`malloc` and a page that died with its worker](53-lost-pages-and-malloc.md) (partly replaced by [87](87-owned-pages.md))
-- [What "barrier after barrier" means](71-barrier-after-barrier.md) (replaced by [291](291-marked-scratch.md))
-- [Forgetting locks and blocks](54-forgetting.md)
-- [Fresh huge pages](58-fresh-huge-pages.md)
-- [Reading a box of an array](114-boxes.md) (replaced by [321](321-one-predictor.md))
-- [One predictor](321-one-predictor.md)
-- [Rows by the byte, granted many at a time](480-rows-by-the-byte.md)
-- [A model too large for its first machine](117-spilling.md)
-- [One way to give memory back](441-one-way-to-give-memory-back.md)
-- [Rows that are dealt round a team](118-interleaved-rows.md) (replaced by [320](320-pages-that-several-nodes-write.md))
-- [The same wave in other shapes](183-other-shapes.md)
-- [A program says which memory may be lost](291-marked-scratch.md)
-
-## Failures and the network
-
-- [Writes that are held back](710-writes-that-are-held-back.md)
-- [Every barrier shows every save](711-every-barrier-shows-every-save.md)
-- [Which machine to drop](712-which-machine-to-drop.md)
-- [Binding a rank again](760-binding-a-rank-again.md)
-- [What a rank's other threads can see](790-what-a-ranks-other-threads-can-see.md)
-- [Going round a stalled path](08-detours.md)
-- [What piggybacks and detours pay](85-what-piggybacks-and-detours-pay.md) (partly undone in [202](202-which-lock-mechanisms-stay.md))
-- [Acknowledge lazily, until loss is proven](15-lazy-acknowledgements.md)
-- [Leases come from a majority of the voters, not from their leader](16-leases-from-a-majority.md)
-- [Send decrees, and let every node compute the view](17-decrees-not-views.md)
-- [A second thread says that a busy node is alive](18-busy-is-not-dead.md)
-- [A flooded machine is not a dead one](66-flooded-is-not-dead.md)
-- [Sealing: a three-hello handshake and 22 bytes a packet](25-sealing.md)
-- [Noise for the keys, and our own packets](81-noise.md)
-- [Hostile input, and what a killed launcher leaves](29-hostile-input.md)
-- [The two ends of an ssh connection](750-the-ends-of-a-connection.md)
-
-## Workers and their machine
-
-- [What a wake-up costs on one machine](07-waking.md)
-- [The line between a worker and its node](20-the-line.md)
-- [Living in somebody else's process](21-faults-and-system-calls.md) (partly replaced by [86](86-one-image-for-each-node.md))
-- [Starting workers without forking the node](26-starting-workers.md)
-- [One socket for a machine's output, not a pipe for each worker](27-one-output-socket.md)
-- [A launcher that is on no path, and never has the last word on safety](28-the-launcher.md)
-- [Waiting workers take turns on the spare cores](56-taking-turns.md)
-- [Ranks that share cores get the same addresses](57-one-layout.md)
-- [Code that is always cold](69-cold-code.md)
-- [Keeping neighbours together, and forming a job sooner](95-placing-workers.md)
-
-## Threads programs
-
-- [Seeing every system call of a threads program](40-trapping-system-calls.md)
-- [A heap without headers](41-the-shared-heap.md)
-- [Read-write locks from plain ones](42-read-write-locks.md)
-- [Workers' own counters beside each other](43-counters-in-the-heap.md) (partly replaced by [86](86-one-image-for-each-node.md))
-- [One thread's `dlopen`, in every thread](107-libraries-in-every-thread.md)
-- [Every library's globals](230-every-librarys-globals.md)
-- [A signal handler's lost writes](72-a-handlers-lost-writes.md) (partly replaced by [86](86-one-image-for-each-node.md))
-- [Where else a handler can run, and other hangs of the fault path](73-where-a-handler-can-run.md)
-- [System calls are made once, on private copies](74-system-calls-made-once.md)
-- [A shared mapping and its file](75-mappings-and-their-files.md)
-- [A descriptor's number says whose it is](76-whose-descriptor.md) (partly replaced by [105](105-errands.md))
-- [Errands in another thread's process](105-errands.md)
-- [Streams, units and mappings that threads share](106-streams-units-and-mappings.md)
-- [Handing data over from inside another lock](77-inner-mutexes.md) (partly replaced by [710](710-writes-that-are-held-back.md))
-- [A race that one machine forgives](160-serial-sections.md) (undone in [201](201-plain-mutexes.md))
-- [Saying what happened, and no more](78-deaths-and-warnings.md)
-- [Numbers that come round again](79-wrap-arounds.md)
-- [Two known traps, judged against the memory model](55-two-traps.md)
-- [Starting threads together](96-starting-threads-together.md) (undone in [400](400-which-mechanisms-stay-on-real-machines.md))
-- [What a process keeps for its threads](184-what-a-process-keeps.md)
-- [Right, or refused: what libc keeps for a process](240-right-or-refused.md)
-- [One list of duties, and layers](241-duties-and-layers.md)
-- [What the shortcuts of `preload` earn](242-what-preloads-shortcuts-earn.md)
-- [Writes that are sent ahead](243-writes-sent-ahead.md) (undone in [720](720-no-write-is-confirmed-early.md))
-- [No write is confirmed before it is made](720-no-write-is-confirmed-early.md)
-- [One ending](721-one-ending.md)
-- [One clock](741-one-clock.md)
-- [Bulk goes beside an errand](423-bulk-beside-an-errand.md)
-- [A handler's return unblocks too](420-a-handlers-return-unblocks.md)
-- [One of each in `preload`](421-one-of-each-in-preload.md)
-- [`preload` once more](610-preload-once-more.md)
-- [The shortcuts of `preload` again, on programs that others wrote](422-preloads-shortcuts-again.md)
-
-## OpenMP and atomics
-
-- [OpenMP's regions on one barrier](100-openmp-teams.md)
-- [Who runs a dynamic loop's chunks](101-dynamic-loops.md)
-- [OpenMP's locks must pass on everything](102-openmp-locks.md)
-- [Atomic instructions](103-atomics.md)
-- [Threads that spin](104-threads-that-spin.md)
-- [Halos that were compared for nothing](108-halos-compared-for-nothing.md)
-- [Runs of atomic instructions](109-runs-of-atomics.md)
-- [Threads that need not wait](185-threads-that-need-not-wait.md)
-- [A store that interrupts](215-a-store-that-interrupts.md)
-- [Which helps for atomics stay](216-which-helps-for-atomics-stay.md)
-- [Reductions without a lock](217-reductions-without-a-lock.md) (undone in [740](740-openmp-without-guesses.md))
-- [OpenMP without guesses](740-openmp-without-guesses.md)
-- [Ordered stores](742-ordered-stores.md)
-- [One writer at a time](810-one-writer-at-a-time.md)
-- [What a flag hands over, and handlers that need a page](811-what-a-flag-hands-over.md)
-- [Waits that are adjourned for a handler](910-waits-that-are-adjourned.md)
-- [What handlers still lack](911-what-handlers-still-lack.md)
-- [What a handler may interrupt](980-what-a-handler-may-interrupt.md)
-- [Scattered stores](812-scattered-stores.md)
-- [813](813-what-the-ordered-default-costs.md) What the ordered default costs
-- [Pages that nodes keep](900-pages-that-nodes-keep.md)
-- [Regions and rounds on a mesh](170-regions-and-rounds-on-a-mesh.md)
-- [The barriers of a fine-grained program](171-barriers-of-a-fine-grained-program.md)
-
-## Going back to a checkpoint
-
-- [Going back, from outside the job](120-going-back.md)
-- [What a checkpoint is](121-a-checkpoint.md)
-- [Files, input and output, when the job goes back](122-files-and-streams.md)
-- [Resuming from disk, and what checkpoints cost](123-resuming-and-costs.md)
-- [Two bugs in going back](124-two-bugs-in-going-back.md)
-- [Ranks go back too](125-ranks-go-back-too.md)
-- [Checkpoints in the simulator](126-checkpoints-in-the-simulator.md)
-- [Going back, on real machines](127-restart-on-real-machines.md)
-- [What a loss costs, in time and in memory](128-what-a-loss-costs.md)
-- [Going back, under review](181-going-back-under-review.md)
-- [Whose checkpoint, and what else went back in silence](256-whose-checkpoint.md)
-- [One consensus](257-one-consensus.md)
-- [Spreading a checkpoint, and when to take the first](258-shares.md)
-- [Going on under another kernel](440-another-kernel.md)
-- [The main job at its full size](442-the-full-size.md)
-- [What the mends cost](752-what-the-mends-cost.md)
-- [Going back without loss](730-going-back-without-loss.md)
-- [What may remove a checkpoint](731-what-may-remove-a-checkpoint.md)
-- [A list of what is known to be harmless](751-what-is-known-to-be-harmless.md)
-
-## Disks
-
-- [A checksummed log, not a storage library](45-a-log-not-a-tree.md)
-- [What waits for the disk](46-syncing-side-by-side.md)
-- [Which disk is right](47-which-disk-is-right.md)
-
-## Checking
-
-- [An oracle that makes programs race-free](11-the-oracle.md)
-- [What the simulator found, and what it took](12-what-the-simulator-found.md)
-- [The imaging job, and how it outlives a machine](30-imaging-job.md)
-- [Checking every answer without slowing the benchmark](31-checking-benchmarks.md)
-- [Checking records that may be missing](35-checking-records.md)
-- [Aiming the faults](36-aiming-faults.md)
-- [Runs of `lockclock chaos`](37-fault-runs.md)
-- [The independent check](50-independent-check.md)
-- [Reading the fast paths again](52-reading-the-fast-paths.md) (partly replaced by [86](86-one-image-for-each-node.md) and [88](88-one-barrier.md))
-- [Stories and planted bugs for a shared image](97-stories-for-a-shared-image.md)
-- [Invariants at each step, and what 50,000 seeds found](293-invariants.md)
-- [What a lost page may cost](98-what-a-lost-page-may-cost.md)
-- [A rank's death needs no round](630-a-death-without-a-round.md)
-- [Two deaths that a job went on after](255-deaths-that-end-a-job.md)
-- [Limits as settings, bugs as switches, and messages that cannot be right](84-limits-switches-and-refusals.md)
-- [The second independent check](130-the-second-independent-check.md)
-- [The third independent check](330-the-third-independent-check.md)
-- [The independent check of 0.3](650-the-check-of-0.3.md)
-- [A second reading of the tests that were weakened](770-a-second-reading.md)
-- [Where the documents disagreed](771-where-the-documents-disagreed.md)
-- [A handler's write that came late](218-a-handlers-write-that-came-late.md)
-- [Three wrong answers that needed no fault](200-three-wrong-answers.md)
-- [Two races of pages that several nodes write](633-two-races-of-pages-that-several-write.md)
-- [Random programs on real processes](270-random-programs.md)
-- [The figures of version 0.1](140-the-figures-of-0.1.md)
-- [The first figures of version 0.2](141-the-first-figures-of-0.2.md)
-
-## Tools and figures
-
-- [An emulated link](280-an-emulated-link.md)
-- [A profile](281-a-profile.md)
-- [A timeline and a log](83-timelines-and-logs.md)
-- [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)
-- [The figures of version 0.1](140-the-figures-of-0.1.md)
-- [The first figures of version 0.2](141-the-first-figures-of-0.2.md)
-- [The figures of version 0.2](142-the-figures-of-0.2.md)
-- [Programs that others wrote, on real machines](322-real-programs.md)
-- [Codes that deal shots to threads, on 16 machines](483-shots-on-real-machines.md)
-- [Several shots to a thread, and what is left on 16 machines](620-several-shots-to-a-thread.md)
-- [Programs that nobody tuned for](640-programs-that-nobody-tuned-for.md)
-- [The release on real machines](680-the-release-on-real-machines.md)
-- [The peak, and a machine lost in it](462-the-peak.md)
-- [Which workers wait, when arrivals are paced](632-which-workers-wait.md)
-- [The release against earlier commits](670-the-release-against-earlier-commits.md)
-- [Planted bugs that seeds find slowly](800-planted-bugs-that-seeds-find-slowly.md)
-- [What libc keeps for a process](830-libcs-state.md)
-- [What a child inherits](840-what-a-child-inherits.md)
-- [The program's own allocator](940-the-programs-allocator.md)
-- [Between `fork` and `exec`](941-between-fork-and-exec.md)
-- [Turns at the generator](942-turns-at-the-generator.md)
-- [Overlapping mappings stay apart](841-overlapping-mappings-stay-apart.md)
-- [Signals, flags and futexes between threads](831-signals-flags-and-futexes.md)
-- [Strings beside held-back bytes](795-strings-beside-held-back-bytes.md)
-- [Instructions that the runtime runs itself](820-instructions-that-the-runtime-runs.md)
-- [A try out of turn](821-a-try-out-of-turn.md)
-- [Stores over held-back bytes](822-stores-over-held-back-bytes.md)
-- [A child's files, or another job's](850-whose-files.md)
-- [What a job leaves behind: children, and unread input](851-what-a-job-leaves-behind.md)
-- [What others change while a job runs](852-what-others-change.md)
-- [Numbers that cannot be kept](853-numbers-that-cannot-be-kept.md)
-- [No random layout for each job](854-no-random-layout.md)
-- [Who may take a signal that its thread has blocked](870-who-may-take-a-signal.md)
-- [What SIGTERM has caused](860-what-sigterm-has-caused.md)
-- [Keeping the queue short](890-keeping-the-queue-short.md)
-- [Inputs, by name and by listing](930-inputs-by-name-and-by-listing.md)
-- [What is left of stopping and going back](931-what-is-left-of-restart.md)
-- [Claims that another program wins](960-claims.md)
-- [What was left of stopping and going back](961-what-was-left-of-restart.md)
-- [Interrupts and a rank's system calls](920-interrupts-and-a-ranks-system-calls.md)
-- [A rank's threads, and long inner sections](921-a-ranks-threads-and-long-sections.md)
-- [Release stores between ranks](922-release-stores-between-ranks.md)
-- [A listing shows what is there](970-a-listing-shows-what-is-there.md)
-- [Holds that end with their worker](950-holds-that-end-with-their-worker.md)
-- [Ordered stores that outlive their writers](951-ordered-stores-that-outlive-their-writers.md)
-- [Inputs, where they are read again](971-inputs-where-they-are-read-again.md)
-- [Margins for a mapping](891-margins-for-a-mapping.md)
-- [A library that begins anew](892-a-library-that-begins-anew.md)
-- [Keeping mappings in step with their files](990-mappings-in-step.md)
-- [An allowance for large mappings](1000-an-allowance-for-large-mappings.md)
-- [Two more ways to move a job's layout](1120-two-more-ways-to-move-a-layout.md)
-- [Renaming without a copy](1030-renaming-without-a-copy.md)
-- [Following private mappings after a child](1210-following-private-mappings.md)
-- [Jobs that follow each other](1190-jobs-that-follow-each-other.md)
-- [A lost machine's locks](1150-a-lost-machines-locks.md)
-
-## Marked code, and one rule for each family of bugs
-
-These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000, 1173 and 1210.
-
-- [How the compiler wrapper makes atomics calls](1300-making-atomics-calls.md)
-- [The verdict of a link](1301-the-verdict-of-a-link.md)
-- [Atomics as calls](1310-atomics-as-calls.md)
-- [A handler has its pages, as its thread does](1311-handlers-have-their-pages.md)
-- [Unknown code](1320-unknown-code.md)
-- [Trusted libraries](1321-trusted-libraries.md)
-- [Outages and lossy links under `restart`](1330-outages-and-lossy-links.md)
-- [A mapped file is the kernel's, or the job's](1340-a-mapped-file-is-the-kernels-or-the-jobs.md)
-- [Watching a mapped file](1341-watching-a-mapped-file.md)
-- [A store and its stamp are one step](1350-a-store-and-its-stamp.md)
-- [The runtime's locks within a section](1351-the-runtimes-locks-within-a-section.md)
-- [File locks are publications, made out of turn](1352-file-locks-out-of-turn.md)
-- [Locks in a checkpoint](1360-locks-in-a-checkpoint.md)
-- [Showing a job its past](1361-showing-the-past.md)
-- [Ids and users after going back](1362-ids-and-users-after-going-back.md)
-- [Marked claims](1363-marked-claims.md)
-- [SIGUSR1 and SIGUSR2](1370-user-signals.md)
-- [A returning command, or the next of a loop](1371-a-returning-command-or-the-next.md)
-- [Whose SIGTERM it is](1372-whose-sigterm.md)
-- [Output that stays a file](1373-output-that-stays-a-file.md)
-- [Pipelines under Slurm, and readers that stall](1374-pipelines-under-slurm.md)
-- [Counting libraries as libc does](1380-counting-libraries-as-libc-does.md)
-- [The main job by default](1381-the-main-job-by-default.md)
-- [One table of system calls](1382-one-table-of-system-calls.md)
-- [An initialiser within a section that dies](1410-an-initialiser-within-a-section.md)
-- [1440. Any call may tell a child](1440-any-call-may-tell-a-child.md)
-- [1441. Claims by removal](1441-claims-by-removal.md)
-- [An output file behind a socket](1450-an-output-file-behind-a-socket.md)
-- [A `signalfd` shows a signal once](1460-a-signalfd-shows-a-signal-once.md)
-- [What a loop can change between two commands](1470-what-a-loop-can-change.md)
-- [Pipes and sockets between ranks stop the job](1471-channels-between-ranks.md)
-- [The imaging codes on real machines, before and after tags](1480-imaging-on-real-machines.md)
-- [Tags](1400-tags.md)
-- [Pages that many locks share](1401-pages-that-many-locks-share.md)
-- [Seats where workers are outlived](1411-seats-where-workers-are-outlived.md)
-- [Budgets, rounds that remain, and memory over time](1412-budgets-rounds-and-soaks.md)
-- [Tokens for atomics](1420-tokens-for-atomics.md)
-- [Posted updates](1430-posted-updates.md)
-- [1442. Every stack is shared](1442-every-stack-is-shared.md)
-- [1443. Strict pages, as rights on top of the page protocol](1443-strict-pages-as-rights.md)
-- [Results that lie among each other](1451-results-that-lie-among-each-other.md)
-- [Sections that only count](1452-sections-that-only-count.md)
-- [Idle threads steal chunks](1461-idle-threads-steal-chunks.md)
-- [A lane of the heap for each thread](1462-a-lane-of-the-heap-for-each-thread.md)
-- [Draws from another thread's loan](1463-draws-from-anothers-loan.md)
-- [Threads halt together](1464-threads-halt-together.md)
-- [Each machine's own cores](1472-each-machines-own-cores.md)
-- [What a profile can know](1473-what-a-profile-can-know.md)
-- [The check of tags, tokens, posted updates and seats](1490-the-check-of-tags-and-tokens.md)
-- [Six suspected bugs, and a review of the tests that their authors changed](1500-suspects-and-changed-tests.md)
-- [What the imaging codes' faults cost](1510-what-a-fault-costs.md)
-- [`main`'s node gathers while it waits](1511-gathering.md)
-- [Large sections keep their copies](1512-sections-in-place.md)
-- [Restart by default](1520-restart-by-default.md)
-- [New files wait for nobody](1521-new-files-wait-for-nobody.md)
-- [Old bytes stay on their disk](1522-old-bytes-stay-on-their-disk.md)
-- [What a checkpoint costs](1523-what-a-checkpoint-costs.md)
-- [The pattern of a saved section](1530-the-pattern-of-a-saved-section.md)
-- [Pages that small sections do not use](1531-pages-that-small-sections-do-not-use.md)
-- [The roll call, and fewer handshakes](1540-the-roll-call.md)
-- [Suspension](1541-suspension.md)
-- [Relieving a slow machine](1542-relieving-a-slow-machine.md)
-- [Racks, and few fatal pairs](1550-racks.md)
-- [Wardens among a thousand machines](1551-monitors.md)
-- [A job that outlives its command](1552-attaching.md)
-- [Machines that come and go](1560-machines-that-come-and-go.md)
-- [Stragglers](1561-stragglers.md)
-- [More failures than copies](1562-more-failures-than-copies.md)
-- [The node borrows a waiting worker's core](1570-the-node-borrows-a-core.md)
-- [A halo's bytes, and a pool that lost](1571-a-halos-bytes.md)
-- [What a shot of `survey` loses](1580-what-a-shot-of-survey-loses.md)
-- [Lazy sections](1581-lazy-sections.md)
-- [Saved sections on 64 machines](1532-saved-sections-on-64-machines.md)
-- [The check of lazy sections, witnesses and the new default](1590-the-check-of-lazy-sections-and-the-new-default.md)
-- [A test that raced for its timer](893-a-test-that-raced-for-its-timer.md)
-- [What the release costs](894-what-the-release-costs.md)
-- [Locks that the kernel keeps](1170-locks-that-the-kernel-keeps.md)
-- [One lock for a rank's atomics, in every mode](1171-one-lock-for-a-ranks-atomics.md)
-- [Why a release store can still overtake its data under `auto`](1172-release-stores-under-auto.md)
-- [Handlers that ask for their pages](1173-handlers-that-ask-for-their-pages.md)
-- [Output that waits in Slurm](1250-output-that-waits-in-slurm.md)
-- [The check of marked code](1390-the-check-of-marked-code.md)
-
-## More programs, and the check of 0.4
-
-- [A command in doubt is a guest](1600-a-command-in-doubt-is-a-guest.md)
-- [Output that the program looks at](1601-output-that-the-program-looks-at.md)
-- [A process id after going back](1610-a-process-id-after-going-back.md)
-- [What Python's packages do](1611-what-pythons-packages-do.md)
-- [Generated code in shared memory](1612-generated-code-in-shared-memory.md)
-- [Devito on four machines](1613-devito-on-four-machines.md)
-- [A child that polls a mapped file](1620-a-child-that-polls-a-mapped-file.md)
-- [Wrappers, limits on addresses, and the doctor](1621-wrappers-limits-and-the-doctor.md)
-- [MKL and OpenBLAS](1622-mkl-and-openblas.md)
-- [One rank of MPI](1623-one-rank-of-mpi.md)
-- [LLVM's and Intel's OpenMP on the same core](1630-llvms-openmp-on-the-same-core.md)
-- [Tasks on all threads](1631-tasks-on-all-threads.md)
-- [Finding races by two Lamport times for each diff](1640-finding-races.md)
-- [Each feature through each interface](1641-each-feature-through-each-interface.md)
-- [A change that was logged twice](1650-a-change-logged-twice.md)
-- [Opening what earlier releases stored](1651-earlier-formats.md)
-- [A loan of `rand` for the whole node](1652-a-loan-for-the-whole-node.md)
-- [Stalls without a fault, and a hot lock's first seconds](1653-stalls-and-a-hot-lock.md)
-- [Four more programs that nobody tuned for](1660-four-more-programs.md)
-- [Batches of posted updates](1661-batches-of-posted-updates.md)
-- [Tables that are rewritten](1662-tables-that-are-rewritten.md)
-- [The check of 0.4](1670-the-check-of-0.4.md)
-- [Release 0.4 against earlier versions](1649-the-release-against-earlier-versions.md)
-- [Release 0.4 on real machines](1663-the-release-on-real-machines.md)
-- [One queue of tests](1680-one-queue-of-tests.md)
-- [The aims of 0.4, met and missed](1690-the-aims-of-0.4.md)

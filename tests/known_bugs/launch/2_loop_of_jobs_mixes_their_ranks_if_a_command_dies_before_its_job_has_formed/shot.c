@@ -1,1 +1,0 @@
-../../launch/2_loop_of_jobs_with_a_fresh_tmp_for_each_command_mixes_their_ranks/shot.c

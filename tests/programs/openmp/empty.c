@@ -1,8 +1,0 @@
-/* Starts a team, and ends. */
-#include "common.h"
-
-int main(void) {
-#pragma omp parallel
-    usleep(1);
-    return 0;
-}
