@@ -6,6 +6,8 @@ mod file_locks;
 mod looks;
 #[path = "revival/mapped_inputs.rs"]
 mod mapped_inputs;
+#[path = "revival/pauses.rs"]
+mod pauses;
 
 use lockclock_tests::{Running, Sandbox, Signal, eventually, is_alive, signal};
 use lockclock_workloads::chaos::Network;

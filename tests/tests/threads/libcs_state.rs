@@ -215,6 +215,11 @@ fn wrappers_of_malloc_may_count_in_a_global_and_keep_a_header() {
 }
 
 #[test]
+fn the_loader_starts_a_deputy_without_the_executables_stub_for_calloc() {
+    Program::with_flags("stubbed_calloc.c", &["-no-pie", "-fno-pie"]).compare_under(&["auto", "release"], "");
+}
+
+#[test]
 fn wrappers_of_malloc_may_list_their_blocks_and_libcs() {
     let program = Program::with_flags("listed_malloc.c", &["-fno-builtin"]);
     program.compare_under(&["auto", "release"], "");

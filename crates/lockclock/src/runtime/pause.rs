@@ -2,6 +2,9 @@
 //!
 //! A pause begins between calls, or where the program's one call is about to look for its answer. No ticket for a sleep
 //! is held there, so nothing refers to the line or to the image, and both can be replaced.
+//!
+//! None of the program's handlers runs within a pause. One that jumped out would leave it unfinished, and one that used shared memory
+//! could not adjourn the call beneath it. So the thread's signals are blocked around all of [`during`].
 
 use super::inside::{BENEATH_HANDLER, inside, serve_interrupts};
 use super::notes::note;
@@ -31,16 +34,16 @@ thread_local! {
     static AT_HANDLER: Cell<u32> = const { Cell::new(0) };
 }
 
-/// Has `stand_still` called for each pause, on a private stack, by the thread that was asked.
-pub fn on_pause(stand_still: fn()) {
-    ON_PAUSE.get_or_init(|| stand_still);
+/// Has `pause` called on a private stack by the thread that was asked to. It must block the program's signals, and then call [`during`].
+pub fn on_pause(pause: fn()) {
+    ON_PAUSE.get_or_init(|| pause);
 }
 
 /// For a signal's handler: pauses now, or at the thread's next chance within a call. Ask again if there is none.
 pub fn request() {
     IS_WANTED.set(true);
     if !is_busy() {
-        within(1, take_chance);
+        take();
     } else {
         runtime().news().wake();
     }
@@ -50,7 +53,7 @@ pub fn request() {
 /// hardly ever be found in between.
 pub fn catch_up() {
     if IS_WANTED.get() && !is_busy() {
-        on_private_stack(|| within(1, take_chance));
+        on_private_stack(take);
     }
 }
 
@@ -121,12 +124,25 @@ pub(super) fn within<T>(depth: u32, work: impl FnOnce() -> T) -> T {
 
 pub(super) fn take_chance() {
     if IS_WANTED.get() && DEPTH.get() == 1 {
-        let _paused = PAUSED.write().expect("never poisoned");
-        note(Note::Paused(true));
-        ON_PAUSE.get().inspect(|stand_still| forbidden(|| alarm::without(|| exempt::during(stand_still))));
-        note(Note::Paused(false));
-        IS_WANTED.set(false);
+        take();
     }
+}
+
+fn take() {
+    ON_PAUSE.get().inspect(|pause| pause());
+}
+
+/// Runs `stand_still` as the pause that was asked for, unless a signal's handler has taken that meanwhile.
+pub fn during(stand_still: impl FnOnce()) {
+    forbidden(|| {
+        if IS_WANTED.get() {
+            let _paused = PAUSED.write().expect("never poisoned");
+            note(Note::Paused(true));
+            alarm::without(|| exempt::during(stand_still));
+            note(Note::Paused(false));
+            IS_WANTED.set(false);
+        }
+    });
 }
 
 /// Takes the call in progress to its end, or to where it only waits for another worker.

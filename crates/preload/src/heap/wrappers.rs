@@ -25,7 +25,7 @@ use std::sync::OnceLock;
 type Block = *mut c_void;
 
 /// In the order of [`Functions`].
-const NAMES: [&CStr; 4] = [c"malloc", c"calloc", c"realloc", c"free"];
+const NAMES: [&CStr; 4] = image::ALLOCATOR;
 
 /// Parts of the names of libc's functions whose results the program may free, though they are not always handed or moved.
 const UNSEEN_RESULTS: [&str; 13] = [

@@ -21,10 +21,6 @@ static USERS: Record<List<WorkerId, MAX_USERS>> = unsafe { Record::at(Place::Use
 /// Where this thread's data lies, by the address of each library's first values for it.
 static PLACES: ProcessWide<BTreeMap<usize, usize>> = ProcessWide::new(BTreeMap::new());
 
-unsafe extern "C" {
-    fn __tls_get_addr(module_and_offset: &[usize; 2]) -> *mut u8;
-}
-
 /// An entry of glibc's *dynamic thread vector*, which has one for each module.
 #[repr(C)]
 struct Entry {
@@ -49,7 +45,7 @@ pub unsafe fn set_apart(library: &Object) {
     // SAFETY: the call makes this thread's entry, and the second word of its control block leads to the vector.
     unsafe {
         let (data, vector): (_, *mut Entry);
-        data = __tls_get_addr(&[module, 0]);
+        data = image::__tls_get_addr(&image::Index { module, offset: 0 });
         asm!("mov {}, fs:[8]", out(reg) vector, options(nostack, readonly));
         // A library that asks for it gets room beside the stack, where the executable's data lies.
         if layout::arena_use(data.addr()).is_some() {

@@ -23,8 +23,12 @@ interposers! {
     /// Every program starts here, once its libraries' constructors have run, and before its own.
     fn [__libc_start_main](
         main: Main, count: c_int, arguments: Strings, construct: Option<Constructor>, destruct: usize, unload: usize, stack_end: usize,
-    ) -> c_int as real where is_set(THREADS_VARIABLE) || is_set(lockclock_sys::warden::VARIABLE) => {
+    ) -> c_int as real => {
         unsafe extern "C" fn nothing(_: c_int, _: Strings, _: Strings) {}
+        image::use_static_tls();
+        if !is_set(THREADS_VARIABLE) && !is_set(lockclock_sys::warden::VARIABLE) {
+            return real(main, count, arguments, construct, destruct, unload, stack_end);
+        }
         Program::record(main, (count, arguments.addr()), libraries::startup::constructors(), construct);
         crate::trust::policy();
         dispatch::choose(handler::handle);

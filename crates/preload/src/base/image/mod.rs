@@ -3,12 +3,14 @@
 mod constructors;
 mod globals;
 mod namesakes;
+mod static_tls;
 mod stubs;
 
 pub use constructors::{Constructor, Withheld, constructors_in_order};
 pub use lockclock_marking::names::{file_name, stem};
 pub use namesakes::avoid_namesakes;
-pub use stubs::bypass_stubs;
+pub use static_tls::{__tls_get_addr, Index, own_record, use_static_tls};
+pub use stubs::{ALLOCATOR, bypass_stubs};
 
 use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Sym, c_int, c_void, dl_phdr_info};
 use lockclock_memory::PAGE_SIZE;
@@ -217,6 +219,12 @@ impl Object {
         let symbol = symbols.iter().find(is_it)?;
         let start = self.base + symbol.st_value as usize;
         Some(start..start + symbol.st_size as usize)
+    }
+
+    /// The stub by which an executable that is not position-independent stands for another file's function.
+    pub fn stub(&self, name: &CStr) -> Option<usize> {
+        let mut stubs = self.symbols().iter().filter(|it| it.st_shndx == 0 && it.st_value != 0);
+        stubs.find(|it| self.text(it.st_name as usize) == name).map(|it| self.base + it.st_value as usize)
     }
 
     /// The functions that it offers to other files, with their addresses.

@@ -2,12 +2,16 @@
 //!
 //! An executable that is not position-independent, such as Debian's Python, has a stub for each function whose address
 //! it takes, and the loader gives that address to every library. The stub jumps by way of a table that shares a page with
-//! the program's globals. So the runtime, which must never fault, would do so in `memcpy`, or in libc's call of `free`.
+//! the program's globals. So the runtime, which must never fault, would do so in `memcpy`, in libc's call of `free`, or in
+//! the loader's call of `calloc` for a new thread.
 
-use super::{Object, objects};
+use super::{Object, around, loaders_code, objects};
 use std::ffi::CStr;
 
-/// Has this library and libc call such functions directly. The process must have only this thread.
+/// The loader has looked these up by itself, and keeps their addresses in variables that have no symbols.
+pub const ALLOCATOR: [&CStr; 4] = [c"malloc", c"calloc", c"realloc", c"free"];
+
+/// Has this library, libc and the loader call such functions directly. The process must have only this thread.
 pub fn bypass_stubs() {
     let objects = objects();
     let (executable, code) = (&objects[0], objects[0].span(libc::PF_X));
@@ -22,6 +26,13 @@ pub fn bypass_stubs() {
                 }
             }
         }
+    }
+    let stubbed =
+        ALLOCATOR.into_iter().filter_map(|name| Some((executable.stub(name)?, definition(name, ours))));
+    let (stubs, functions): (Vec<_>, Vec<_>) = stubbed.unzip();
+    if let Some(loader) = around(loaders_code().start).filter(|_| !stubs.is_empty()) {
+        // SAFETY: each function does what its stub did, and the loader keeps those addresses only to call them.
+        unsafe { loader.replace_pointers(&stubs, &functions) };
     }
 }
 

@@ -56,8 +56,10 @@ pub fn greet() {
 /// To be called by the program's thread, before it runs.
 pub fn start() {
     if is_active() {
-        pause::on_pause(if is_rank() { || rank::take_pause(stand_still) } else { stand_still });
+        pause::on_pause(take_pause);
         actions::keep_signal(PAUSE_SIGNAL, handle, libc::SA_RESTART);
+        // A handler that ran within that one, and jumped out, could leave the signal blocked for good.
+        actions::change_action(PAUSE_SIGNAL, |action| action.blocked = Signals::ALL_BUT_TRAPS.0);
         termination::start();
         Signals::blocked().without(PAUSE_SIGNAL).block();
         runtime::privately(|| ask_control(&FromWorker::Running(signals::own_thread())));
@@ -86,10 +88,17 @@ extern "C" fn handle(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
         // A rank's other threads go on last in a copy, so they must hold nothing of the runtime's.
         false if is_rank() && pause::is_busy() => {}
         false => threads::halt(),
-        true if is_rank() || in_program() || runtime::inside() => pause::request(),
+        true if is_rank() || in_program() || runtime::inside() => runtime::leaving_deferred(pause::request),
         // Once its routine has returned, libc is taking the thread apart.
         true => {}
     }
+}
+
+/// The program's signals wait until the pause is wholly over. A repeated request that comes during it is answered by it.
+fn take_pause() {
+    Signals::ALL_BUT_TRAPS.without(PAUSE_SIGNAL).during(libc::SIG_BLOCK, || {
+        pause::during(|| if is_rank() { rank::take_pause(stand_still) } else { stand_still() })
+    });
 }
 
 /// Does what the warden says, until it says go.

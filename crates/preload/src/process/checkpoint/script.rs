@@ -53,7 +53,7 @@ pub fn run(blueprint: &Blueprint, socket: RawFd, handover: &[u8]) -> io::Result<
     let maximum = getrlimit(Resource::Stack).maximum;
     setrlimit(Resource::Stack, Rlimit { current: maximum, maximum })?;
     Signals(!0).block_exactly();
-    registrations::withdraw(threads::own_record())?;
+    registrations::withdraw(image::own_record())?;
     // SAFETY: the place is large enough. Nothing returns from the script.
     unsafe {
         (layout::SCRIPT.start as *mut u8).copy_from_nonoverlapping(handover.as_ptr(), handover.len());

@@ -4,7 +4,7 @@
 //! registers on its stack. All that is left to keep is a stack pointer, and where its thread-local data is.
 
 use super::registrations::Registrations;
-use crate::base::signal_set::Signals;
+use crate::base::image::own_record;
 use crate::base::system_call::SystemCall;
 use crate::base::{image, signals};
 use crate::trap::dispatch;
@@ -122,13 +122,6 @@ fn listed() -> &'static [Thread] {
     &THREADS[..COUNT.load(SeqCst).min(MAX_THREADS)]
 }
 
-pub fn own_record() -> usize {
-    let record;
-    // SAFETY: the first word of a thread's record is its address.
-    unsafe { asm!("mov {}, fs:0", out(reg) record, options(nostack, readonly)) };
-    record
-}
-
 /// Lists the calling thread, and runs `wait`. True if it has returned in a copy of the process.
 pub fn suspend(wait: &mut dyn FnMut()) -> bool {
     extern "C" fn run(work: &mut &mut dyn FnMut()) {
@@ -194,7 +187,8 @@ unsafe extern "C" fn resume(stack: usize) -> ! {
     )
 }
 
-/// For the signal's handler in any thread but the program's: waits until [`release`].
+/// For the signal's handler in any thread but the program's: waits until [`release`]. The program's signals are blocked there, or
+/// their handlers would change its memory while that is read.
 pub fn halt() {
     let round = ROUND.load(SeqCst);
     let mut wait = || {
@@ -205,9 +199,7 @@ pub fn halt() {
     if round.is_multiple_of(2) {
         return;
     }
-    // A handler of the program's would change its memory while that is read. The mask comes back with the return from ours.
     // No call here may go through libc: one that is trapped says that a child which was announced has been started.
-    Signals::ALL_BUT_TRAPS.change_mask(libc::SIG_BLOCK);
     PENDING.fetch_or(own_pending(), SeqCst);
     if suspend(&mut wait) {
         wait();

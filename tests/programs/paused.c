@@ -1,0 +1,105 @@
+// Scenes that a checkpoint's pause must not disturb. The first argument names one. Each says "at one", goes on until there is a file
+// of that name, and prints "right" if it ends as it would natively.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <pthread.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#define CHECK(condition) ((condition) ? (void)0 : (fprintf(stderr, "line %d: %m\n", __LINE__), exit(3)))
+
+// Shorter than a pause, so that nearly every pause has an alarm in it.
+enum { ALARM_MICROSECONDS = 2000 };
+
+static int is_over(void) { return access("one", F_OK) == 0; }
+
+static void *await_end(void *unused) {
+    while (!is_over()) usleep(10000);
+    return unused;
+}
+
+static pthread_t start_without_alarms(void *(*routine)(void *)) {
+    pthread_t thread;
+    sigset_t alarms;
+    sigemptyset(&alarms), sigaddset(&alarms, SIGALRM);
+    pthread_sigmask(SIG_BLOCK, &alarms, NULL);
+    CHECK(pthread_create(&thread, NULL, routine, NULL) == 0);
+    pthread_sigmask(SIG_UNBLOCK, &alarms, NULL);
+    return thread;
+}
+
+static sigjmp_buf way_out;
+
+static void jump(int signal) { siglongjmp(way_out, 1); }
+
+static void *sleep_for_good(void *unused) {
+    for (;;) sleep(1);
+    return unused;
+}
+
+// glibc lets nobody join a thread again whose join was left, so the first jump is from a join and the others are from sleeps.
+static void jumps(void) {
+    pthread_t thread = start_without_alarms(sleep_for_good);
+    signal(SIGALRM, jump);
+    if (!sigsetjmp(way_out, 1)) ualarm(300000, 0), pthread_join(thread, NULL);
+    fputs("at one\n", stderr);
+    while (!is_over())
+        if (!sigsetjmp(way_out, 1))
+            for (ualarm(ALARM_MICROSECONDS, 0);;) pause();
+}
+
+static atomic_int is_told, is_last;
+static pthread_barrier_t both;
+
+static void tell(int signal) { is_told = 1; }
+
+static void *await_flags(void *unused) {
+    do {
+        while (!is_told) usleep(200);
+        is_told = 0, is_last = is_over();
+        pthread_barrier_wait(&both);
+    } while (!is_last);
+    return unused;
+}
+
+// The barrier is not passed until the handler that has interrupted it has stored.
+static void flags(void) {
+    pthread_barrier_init(&both, NULL, 2);
+    pthread_t thread = start_without_alarms(await_flags);
+    signal(SIGALRM, tell);
+    fputs("at one\n", stderr);
+    do ualarm(ALARM_MICROSECONDS, 0), pthread_barrier_wait(&both);
+    while (!is_last);
+    CHECK(pthread_join(thread, NULL) == 0);
+}
+
+void *(*allocator)(size_t);
+
+// More libraries with thread-local data than a thread's vector of modules has spare places.
+static void plugins(void) {
+    allocator = malloc;
+    for (int index = 0; index < 24; index++) {
+        char name[32];
+        sprintf(name, "./plugin%d.so", index);
+        int (*count)(void) = dlsym(dlopen(name, RTLD_NOW), "count");
+        CHECK(count && count() == 1);
+    }
+    fputs("at one\n", stderr);
+    await_end(NULL);
+}
+
+int main(int argc, char **argv) {
+#define SCENE(name) {#name, name}
+    const struct {
+        const char *name;
+        void (*play)(void);
+    } scenes[] = {SCENE(jumps), SCENE(flags), SCENE(plugins)};
+    for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
+        if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;
+    return 2;
+}

@@ -1,0 +1,35 @@
+//! A checkpoint's pause disturbs nothing, and a process comes back from it whatever it has loaded.
+
+use super::*;
+
+const PAUSED: &str = "tests/programs/paused.c";
+
+/// Lets a scene of `paused.c` be paused many times, and go back.
+fn pause_often(options: &str, scene: &str) {
+    let play = Play::on(stage_of(PAUSED), options, scene);
+    for _ in 0..4 {
+        await_checkpoint(&play.sandbox);
+    }
+    play.go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
+fn no_handler_jumps_out_of_a_pause() {
+    pause_often(OFTEN, "jumps");
+}
+
+#[test]
+fn a_signal_that_comes_in_a_pause_may_set_a_flag_that_its_barrier_waits_for() {
+    pause_often(OFTEN, "flags");
+}
+
+#[test]
+fn an_executable_with_stubs_goes_back_after_loading_many_libraries_with_thread_local_data() {
+    let sandbox = Sandbox::new();
+    let plugin = sandbox.compile("tests/programs/counting_plugin.c", &["-shared", "-fPIC"]);
+    for index in 0..24 {
+        fs::copy(&plugin, sandbox.path(&format!("plugin{index}.so"))).unwrap();
+    }
+    fs::rename(sandbox.compile(PAUSED, &["-no-pie", "-fno-pie"]), sandbox.path("relapses")).unwrap();
+    Play::on(sandbox, OFTEN, "plugins").go_back_to_a_checkpoint().assert_right();
+}
