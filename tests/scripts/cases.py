@@ -15,6 +15,7 @@ from pathlib import Path
 
 TESTS = Path(__file__).resolve().parent.parent
 PATIENCE_S = 420
+SHOWN_LINES = 20
 RIGHT, SHOWS, UNCLEAR = "right", "SHOWS", "UNCLEAR"
 
 
@@ -31,7 +32,7 @@ def choose(folder, words, ranks):
     return [case for case in cases if (not words or names_of(case) & set(words)) and (not ranks or case.name[0] in ranks)]
 
 
-def judge(case, arguments):
+def judge(case, arguments, expected):
     began = time.monotonic()
     environment = {**os.environ, "PYTHONDONTWRITEBYTECODE": "1"}
     with tempfile.TemporaryFile() as log:
@@ -43,8 +44,9 @@ def judge(case, arguments):
             os.killpg(script.pid, signal.SIGKILL)
             verdict = UNCLEAR
         log.seek(0)
-        last_line = (log.read().decode(errors="replace").strip().splitlines() or [""])[-1]
-    print(f"{verdict:7} {case.parent.name}/{case.name} ({time.monotonic() - began:.0f} s): {last_line[:300]}", flush=True)
+        lines = log.read().decode(errors="replace").strip().splitlines() or [""]
+    shown = [line[:300] for line in lines[-(1 if verdict == expected else SHOWN_LINES):]]
+    print(f"{verdict:7} {case.parent.name}/{case.name} ({time.monotonic() - began:.0f} s): " + "\n    ".join(shown), flush=True)
     return verdict
 
 
@@ -62,12 +64,15 @@ def main():
 
     arguments = [options.lockclock.resolve(), *(["control"] if options.control else [])]
     cases = choose(TESTS / options.folder, options.words, options.ranks)
+    expected = SHOWS if options.folder == "known_bugs" and not options.control else RIGHT
+    if not cases:
+        sys.exit("no case was chosen")
     with ThreadPoolExecutor(options.jobs) as pool:
-        verdicts = list(pool.map(lambda case: judge(case, arguments), cases))
+        verdicts = list(pool.map(lambda case: judge(case, arguments, expected), cases))
     right, shown, unclear = map(verdicts.count, (RIGHT, SHOWS, UNCLEAR))
-    if options.folder == "known_bugs" and not options.control:
+    if expected == SHOWS:
         print(f"of {len(cases)} known bugs {shown} showed, as expected; {right} did not this time, and {unclear} could not tell")
-        return 0
+        return int(shown == 0)
     print(f"{options.folder}: {right} passed, {shown + unclear} failed")
     return int(right != len(cases))
 

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 /// How long anything may take before it counts as a hang. No test measures time with it.
 const HANG: Duration = Duration::from_secs(300);
+const SHOWN_BYTES: usize = 8000;
 
 /// Polls until `probe` gives something, and panics with `what` if it never does.
 #[track_caller]
@@ -59,10 +60,17 @@ impl Capture {
     fn text(&self) -> String {
         String::from_utf8_lossy(&self.bytes.lock().unwrap()).into_owned()
     }
+
+    /// As much of its end as a failed test shows.
+    fn end(&self) -> String {
+        let bytes = self.bytes.lock().unwrap();
+        String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(SHOWN_BYTES)..]).into_owned()
+    }
 }
 
-/// A process that a test started. It is killed when dropped.
+/// A process that a test started. It is killed when dropped, and shows what it had printed if the test has failed.
 pub struct Running {
+    command: String,
     child: Child,
     stdout: Capture,
     stderr: Capture,
@@ -75,7 +83,7 @@ impl Running {
         let mut child = spawned.unwrap_or_else(|error| panic!("{command:?}: {error}"));
         let stdout = Capture::of(child.stdout.take().unwrap());
         let stderr = Capture::of(child.stderr.take().unwrap());
-        Self { child, stdout, stderr }
+        Self { command: format!("{command:?}"), child, stdout, stderr }
     }
 
     /// Its process id.
@@ -93,21 +101,35 @@ impl Running {
         self.stderr.text()
     }
 
+    fn has_closed_output(&self) -> bool {
+        self.stdout.reader.is_finished() && self.stderr.reader.is_finished()
+    }
+
+    /// As [`eventually`], for what only this process can bring about. It panics as soon as that has ended.
+    #[track_caller]
+    pub fn eventually<T>(&self, what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
+        let outcome = poll(|| {
+            let has_ended = self.has_closed_output();
+            probe().map(Some).or(has_ended.then_some(None))
+        });
+        match outcome {
+            Some(Some(found)) => found,
+            Some(None) => panic!("the process ended before {what}"),
+            None => panic!("waited in vain for {what}"),
+        }
+    }
+
     /// Waits until it has printed `text`.
     #[track_caller]
     pub fn await_output(&self, text: &str) {
-        poll(|| (self.stdout.reader.is_finished() || self.stdout().contains(text)).then_some(()));
-        assert!(self.stdout().contains(text), "no {text:?} in:\n{}\n{}", self.stdout(), self.stderr());
+        self.eventually(&format!("{text:?}"), || self.stdout().contains(text).then_some(()));
     }
 
     /// Waits until it has ended, and so has everything that shares its output.
     #[track_caller]
     pub fn finish(mut self) -> Finished {
-        let closed = |capture: &Capture| capture.reader.is_finished();
-        let status =
-            poll(|| self.child.try_wait().unwrap().filter(|_| closed(&self.stdout) && closed(&self.stderr)));
-        let (stdout, stderr) = (self.stdout(), self.stderr());
-        let Some(status) = status else { panic!("the process hangs, having printed:\n{stdout}\n{stderr}") };
+        let status = poll(|| self.child.try_wait().unwrap().filter(|_| self.has_closed_output()));
+        let (status, stdout, stderr) = (status.expect("the process hangs"), self.stdout(), self.stderr());
         // Each plain build's job says this, so it is no remark on the program.
         let is_expected = |line: &str| crate::builds_are_plain() && line.contains("so the job is strict");
         let stderr = stderr.split_inclusive('\n').filter(|line| !is_expected(line)).collect();
@@ -117,6 +139,10 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
+        if thread::panicking() {
+            let (status, stdout, stderr) = (self.child.try_wait(), self.stdout.end(), self.stderr.end());
+            eprintln!("{}\nstatus: {status:?}\nstdout:\n{stdout}\nstderr:\n{stderr}", self.command);
+        }
         let _ = self.child.kill();
         let _ = self.child.wait();
     }

@@ -93,8 +93,17 @@ fn succeed(command: &mut Command) {
     assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
 }
 
-/// The working directory of one test, which any user can reach. It is removed when dropped.
+/// The working directory of one test, which any user can reach. It is removed when dropped, unless the test has failed.
 pub struct Sandbox(tempfile::TempDir);
+
+impl Drop for Sandbox {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("the test's files are kept in {}", self.0.path().display());
+        }
+    }
+}
 
 impl Default for Sandbox {
     fn default() -> Self {

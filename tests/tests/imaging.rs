@@ -41,7 +41,7 @@ impl Imaging {
         let job = self.start(&format!("--nodes {MACHINES} --on-failure continue {options}"), program);
         let node =
             eventually("the node to start", || self.sandbox.status()?["nodes"][machine]["pid"].as_u64());
-        eventually("the first shot", || job.stderr().contains("/12 shots").then_some(()));
+        job.eventually("the first shot", || job.stderr().contains("/12 shots").then_some(()));
         signal(node as u32, Signal::KILL);
         self.assert_right(job);
     }
@@ -75,7 +75,7 @@ fn ranks_make_the_same_image_though_all_are_killed_three_times() {
     let imaging = Imaging::new();
     for (ranks, resume) in [(4, ""), (6, "--resume"), (3, "--resume")] {
         let job = imaging.start(&format!("--ranks {ranks} --data data {resume}"), "./rtm --team 6");
-        eventually("a shot", || job.stderr().contains("/12 shots").then_some(()));
+        job.eventually("a shot", || job.stderr().contains("/12 shots").then_some(()));
         imaging.sandbox.black_out(job).failure();
     }
     imaging.assert_right(imaging.start("--ranks 4 --data data --resume", "./rtm --team 2"));

@@ -92,7 +92,7 @@ fn a_job_goes_back_though_its_limit_leaves_no_descriptor_above_its_own() {
         sandbox.compile("tests/programs/many_tables.c", &[]);
         let run = format!("./lockclock run --nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
         let job = sandbox.shell(&format!("ulimit -n {limit}; exec {run} -- ./many_tables 30"));
-        eventually("the mappings", || job.stderr().contains("mapped").then_some(()));
+        job.eventually("the mappings", || job.stderr().contains("mapped").then_some(()));
         for restarts in 0..2 {
             let begun = await_status(&sandbox, "it to run", |it| it["restarts"] == restarts);
             let before = begun["restart"]["checkpoints"].as_u64().unwrap_or(0);
@@ -286,7 +286,7 @@ fn sigterm_to_a_worker_that_has_paused_does_not_put_the_last_checkpoint_off() {
     sandbox.compile("tests/programs/patient.c", &[]);
     let options = format!("--name {} {RESTART} {NO_CHECKPOINTS} --data data", sandbox.job_name());
     let job = sandbox.start(&format!("run {options} -- ./patient"));
-    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    job.eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
     let main = await_status(&sandbox, "main to run", |_| true)["nodes"][0]["workers"][0].as_u64().unwrap();
     while is_alive(main as u32) {
         signal(main as u32, Signal::TERM);
@@ -301,7 +301,7 @@ fn a_word_that_only_looks_like_a_threads_id_is_left_alone() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/decoy.c", &[]);
     let job = sandbox.start(&format!("run --name {} {RESTART} {CHECKPOINTS} -- ./decoy", sandbox.job_name()));
-    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    job.eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
     let before =
         await_status(&sandbox, "main to run", |_| true)["restart"]["checkpoints"].as_u64().unwrap_or(0);
     let status = await_status(&sandbox, "checkpoints", |it| it["checkpoints"].as_u64() >= Some(before + 2));
@@ -314,7 +314,7 @@ fn harm_an_unflushed_thread(sandbox: &Sandbox, options: &str, harm: fn(u32)) -> 
     sandbox.compile("tests/programs/unflushed.c", &[]);
     let options = format!("--name {} --count-main {options}", sandbox.job_name());
     let job = sandbox.start(&format!("run {options} -- ./unflushed"));
-    eventually("the thread to begin", || job.stderr().contains("ready").then_some(()));
+    job.eventually("the thread to begin", || job.stderr().contains("ready").then_some(()));
     let thread = eventually("its process", || sandbox.status()?["nodes"][1]["workers"][0].as_u64()) as u32;
     signal(thread, Signal::STOP);
     eventually("it to stop", || field(thread, "State").starts_with('T').then_some(()));
@@ -362,7 +362,7 @@ fn killing_the_process_of_a_thread_that_has_ended_loses_nothing_that_was_written
         sandbox.compile("tests/programs/left_open.c", &[]);
         let name = sandbox.job_name();
         let job = sandbox.start(&format!("run --name {name} --count-main {options} -- ./left_open"));
-        eventually("main to write", || job.stderr().contains("ready").then_some(()));
+        job.eventually("main to write", || job.stderr().contains("ready").then_some(()));
         let thread =
             eventually("the process", || sandbox.status()?["nodes"][1]["workers"][0].as_u64()) as u32;
         signal(thread, Signal::KILL);
@@ -381,7 +381,7 @@ fn threads_that_only_write_to_anothers_file_stand_still_for_checkpoints() {
     sandbox.compile("tests/programs/scribe.c", &[]);
     let job =
         sandbox.start(&format!("run --name {} {RESTART} {CHECKPOINTS} -- ./scribe", sandbox.job_name()));
-    eventually("the threads to be created", || job.stderr().contains("ready").then_some(()));
+    job.eventually("the threads to be created", || job.stderr().contains("ready").then_some(()));
     let count = |status: &Value| status["checkpoints"].as_u64().unwrap_or(0);
     let before = count(&await_status(&sandbox, "main to run", |_| true)["restart"]);
     await_status(&sandbox, "checkpoints", |status| count(status) >= before + 5);
@@ -398,7 +398,7 @@ fn start_tethered(sandbox: &Sandbox, options: &str, what: &str) -> (Running, Val
     sandbox.compile("tests/programs/tethered.c", &[]);
     let job =
         sandbox.start(&format!("run --name {} {RESTART} {options} -- ./tethered {what}", sandbox.job_name()));
-    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    job.eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
     (job, await_status(sandbox, "main to run", |_| true))
 }
 
@@ -573,7 +573,7 @@ fn nor_is_an_inherited_pipe_read_again_by_a_job_that_is_resumed() {
         };
         let stop = || {
             let job = start("");
-            eventually("it to read", || job.stderr().contains("awaiting").then_some(()));
+            job.eventually("it to read", || job.stderr().contains("awaiting").then_some(()));
             // Only the command gets it, so the pipe's end is not put down to it.
             signal(job.pid(), Signal::TERM);
             job.finish()
@@ -1003,7 +1003,7 @@ fn lose_a_disk_after(setup: &str) -> Finished {
         );
         sandbox.shell(&format!("exec unshare -cmu --keep-caps sh -c '{enter} && exec {run}'"))
     });
-    eventually("the reading", || first.stderr().contains("awaiting ../killed").then_some(()));
+    first.eventually("the reading", || first.stderr().contains("awaiting ../killed").then_some(()));
     drop(first);
     eventually("the loss", || {
         (second.stderr().contains("was lost") || !is_alive(second.pid())).then_some(())
@@ -1073,9 +1073,9 @@ fn nor_is_an_input_that_the_job_had_polled_for() {
     sandbox.compile("tests/programs/set_back.c", &[]);
     let run = format!("../lockclock run --name {} {RESTART} {NO_CHECKPOINTS}", sandbox.job_name());
     let job = sandbox.shell(&format!("mkdir cluster; cd cluster; exec {run} -- ../set_back polled_input"));
-    eventually("the first try", || job.stderr().contains("awaiting ../saved").then_some(()));
+    job.eventually("the first try", || job.stderr().contains("awaiting ../saved").then_some(()));
     sandbox.shell("echo work > cluster/incoming; touch saved").finish().success();
-    eventually("the claim", || job.stderr().contains("awaiting ../killed").then_some(()));
+    job.eventually("the claim", || job.stderr().contains("awaiting ../killed").then_some(()));
     kill_mains_machine(&await_status(&sandbox, "main to run", |_| true));
     fs::write(sandbox.path("killed"), "").unwrap();
     job.finish().success();
@@ -1184,11 +1184,11 @@ fn a_machine_that_wakes_within_an_open_does_not_empty_the_file() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/set_back.c", &[]);
     let server = sandbox.shell("mkdir cluster; cd cluster; echo old > result; exec ../set_back lease");
-    eventually("the lease", || server.stderr().contains("leased").then_some(()));
+    server.eventually("the lease", || server.stderr().contains("leased").then_some(()));
     let run =
         format!("../lockclock run --count-main --name {} {RESTART} {NO_CHECKPOINTS}", sandbox.job_name());
     let job = sandbox.shell(&format!("cd cluster; exec {run} -- ../set_back late_open"));
-    eventually("the thread to wait", || server.stderr().contains("awaiting").then_some(()));
+    server.eventually("the thread to wait", || server.stderr().contains("awaiting").then_some(()));
     let thread = eventually("its process", || sandbox.status()?["nodes"][1]["workers"][0].as_u64()) as u32;
     let machine = [thread, parent(thread), parent(parent(thread))];
     machine.into_iter().for_each(|pid| signal(pid, Signal::STOP));
@@ -1197,7 +1197,7 @@ fn a_machine_that_wakes_within_an_open_does_not_empty_the_file() {
         |task: std::ffi::OsString| field(task.to_str().unwrap().parse().unwrap(), "State").starts_with('T');
     eventually("it to stop", || tasks().all(is_stopped).then_some(()));
     fs::write(sandbox.path("frozen"), "").unwrap();
-    eventually("the job to write it again", || job.stderr().contains("awaiting ../woken").then_some(()));
+    job.eventually("the job to write it again", || job.stderr().contains("awaiting ../woken").then_some(()));
     signal(thread, Signal::CONT);
     std::thread::sleep(std::time::Duration::from_millis(500));
     machine.into_iter().for_each(|pid| signal(pid, Signal::CONT));
@@ -1208,12 +1208,12 @@ fn a_machine_that_wakes_within_an_open_does_not_empty_the_file() {
 
 /// Lets `turns` be saved, and has `kill` end a machine after its second round.
 fn interrupt_turns(sandbox: &Sandbox, job: &Running, kill: impl FnOnce()) {
-    eventually("the first round", || job.stderr().contains("awaiting saved").then_some(()));
+    job.eventually("the first round", || job.stderr().contains("awaiting saved").then_some(()));
     let count = || sandbox.status()?["restart"]["checkpoints"].as_u64();
     let before = eventually("the job's status", count);
     eventually("checkpoints", || count().filter(|&count| count >= before + 2));
     fs::write(sandbox.path("saved"), "").unwrap();
-    eventually("the second round", || job.stderr().contains("awaiting killed").then_some(()));
+    job.eventually("the second round", || job.stderr().contains("awaiting killed").then_some(()));
     kill();
     eventually("a restart", || (job.stderr().contains("restart 1") || !is_alive(job.pid())).then_some(()));
     fs::write(sandbox.path("killed"), "").unwrap();
@@ -1435,7 +1435,7 @@ fn an_openmp_team_goes_back_into_a_loop_with_a_floating_update() {
     sandbox.compile("tests/programs/openmp/sources.c", &["-fopenmp"]);
     let options = format!("--nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
     let job = sandbox.start(&format!("run {options} -- ./sources"));
-    eventually("the loop", || job.stderr().contains("it has begun").then_some(()));
+    job.eventually("the loop", || job.stderr().contains("it has begun").then_some(()));
     let before = await_status(&sandbox, "its status", |_| true)["restart"]["checkpoints"].as_u64().unwrap();
     kill_mains_machine(&await_status(&sandbox, "checkpoints", |it| {
         it["checkpoints"].as_u64() >= Some(before + 3)

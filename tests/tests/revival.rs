@@ -52,7 +52,7 @@ fn await_checkpoint(sandbox: &Sandbox) -> Value {
 }
 
 fn await_words(job: &Running, words: &str) {
-    eventually(words, || job.stderr().contains(words).then_some(()));
+    job.eventually(words, || job.stderr().contains(words).then_some(()));
 }
 
 fn warden(status: &Value, slot: usize) -> u32 {
@@ -87,7 +87,7 @@ impl Play {
     }
 
     fn await_times(&self, words: &str, times: usize) {
-        eventually(words, || (self.job.stderr().matches(words).count() >= times).then_some(()));
+        self.job.eventually(words, || (self.job.stderr().matches(words).count() >= times).then_some(()));
     }
 
     fn open(&self, gate: &str) {
@@ -121,7 +121,7 @@ impl Play {
     #[track_caller]
     fn assert_cannot_go_back(self, words: &str) {
         self.kill_a_node();
-        eventually("the job's verdict", || self.job.stderr().contains(" back to ").then_some(()));
+        self.job.eventually("the job's verdict", || self.job.stderr().contains(" back to ").then_some(()));
         assert!(self.job.stderr().contains(words), "{}", self.job.stderr());
         assert_eq!(self.job.finish().status.code(), Some(70));
     }
@@ -453,7 +453,7 @@ fn a_handler_that_runs_just_before_fork_does_not_hide_the_child() {
     let play = Play::start(&format!("{OFTEN} --link 2ms"), "late_fork");
     await_checkpoint(&play.sandbox);
     play.open("one");
-    eventually("the child too", || (play.job.stderr().matches("at two").count() == 2).then_some(()));
+    play.job.eventually("the child too", || (play.job.stderr().matches("at two").count() == 2).then_some(()));
     play.assert_cannot_go_back("ran another program");
 }
 
@@ -669,7 +669,7 @@ fn ranks_whose_threads_fill_one_file_are_resumed() {
         let sandbox = Sandbox::new();
         sandbox.compile("tests/programs/late_writers.c", &[]);
         let job = sandbox.start(&format!("{run} -- ./late_writers"));
-        eventually("all to write", || (job.stderr().matches("writing").count() == 6).then_some(()));
+        job.eventually("all to write", || (job.stderr().matches("writing").count() == 6).then_some(()));
         signal(job.pid(), Signal::TERM);
         assert_eq!(job.finish().status.code(), Some(143));
         fs::write(sandbox.path("enough"), "").unwrap();
@@ -686,7 +686,7 @@ fn so_are_ranks_of_which_one_has_a_thread_that_empties_files() {
         sandbox.compile("tests/programs/emptier.c", &[]);
         sandbox.shell("truncate -s 16M old-{0..3}").finish().success();
         let job = sandbox.start(&format!("{run} -- ./emptier"));
-        eventually("it to begin", || job.stderr().contains("ready").then_some(()));
+        job.eventually("it to begin", || job.stderr().contains("ready").then_some(()));
         fs::write(sandbox.path("go"), "").unwrap();
         std::thread::sleep(delay);
         signal(job.pid(), Signal::TERM);

@@ -136,7 +136,8 @@ fn run_with_a_restart(options: &str, arguments: &str) -> Finished {
     let restart = "--on-failure restart --failure-timeout 20s --checkpoint-every 100ms";
     let job = sandbox
         .start(&format!("run --name {} {restart} {options} -- ./caller {arguments}", sandbox.job_name()));
-    let await_words = |job: &Running, words| eventually(words, || job.stderr().contains(words).then_some(()));
+    let await_words =
+        |job: &Running, words| job.eventually(words, || job.stderr().contains(words).then_some(()));
     let with_checkpoints = |least: u64| {
         let has_them = |status: &serde_json::Value| status["restart"]["checkpoints"].as_u64() >= Some(least);
         eventually("checkpoints", || {
@@ -167,7 +168,7 @@ fn a_job_is_resumed_only_with_the_trust_that_it_had() {
         sandbox.start(&format!("run {restart} {options} -- ./caller library late-beside-a-thread"))
     };
     let job = start("--trust plugin");
-    eventually("the gate", || job.stderr().contains("at the gate").then_some(()));
+    job.eventually("the gate", || job.stderr().contains("at the gate").then_some(()));
     signal(job.pid(), Signal::TERM);
     assert_eq!(job.finish().status.code(), Some(143));
     fs::write(sandbox.path("gate"), "").unwrap();

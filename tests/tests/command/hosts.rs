@@ -147,7 +147,7 @@ fn a_machine_that_is_late_is_waited_for_and_named() {
     let (sandbox, port) = (furnished(), free_ports());
     let start = |index| machine(&sandbox, port, index, "--key-file key --ranks 3 -- ./counter 10");
     let [first, second] = [0, 1].map(start);
-    eventually("the remark", || first.stderr().contains("still waiting for 127.0.0.3").then_some(()));
+    first.eventually("the remark", || first.stderr().contains("still waiting for 127.0.0.3").then_some(()));
     assert_eq!([start(2), second, first].map(|job| job.finish().success()), ["", "", "total 30\n"]);
 }
 
@@ -172,7 +172,7 @@ fn a_machine_that_cannot_rejoin_yet_waits_and_harms_nothing() {
     signal(third.pid(), Signal::TERM);
     third.finish();
     let again = start(2);
-    eventually("the remark", || again.stderr().contains("waiting to rejoin").then_some(()));
+    again.eventually("the remark", || again.stderr().contains("waiting to rejoin").then_some(()));
     assert_eq!(first.stderr(), "");
 }
 

@@ -92,7 +92,7 @@ fn the_file_is_that_of_one_run_though_mains_node_dies() {
     let sandbox = with_filter();
     let job = start_resting(&sandbox, "", "header", 9_000_016);
     signal(node_pid(&await_workers(&sandbox, 1), 0), Signal::KILL);
-    eventually("a restart", || job.stderr().contains("going back to checkpoint").then_some(()));
+    job.eventually("a restart", || job.stderr().contains("going back to checkpoint").then_some(()));
     fs::remove_file(sandbox.path("hold")).unwrap();
     job.finish().success();
     sandbox.shell("cmp native out").finish().success();

@@ -124,7 +124,7 @@ fn a_profile_goes_on_after_a_restart() {
     prepare(&sandbox, "sound", "// all the time");
     let options = format!("--name {} --on-failure restart --checkpoint-every 200ms", sandbox.job_name());
     let job = sandbox.start(&format!("run {options} --profile --report r.json -- ./sound 8"));
-    eventually("a checkpoint of all threads", || job.stderr().contains("step 2").then_some(()));
+    job.eventually("a checkpoint of all threads", || job.stderr().contains("step 2").then_some(()));
     signal(node_pid(&await_workers(&sandbox, 5), 0), Signal::KILL);
     let finished = job.finish();
     assert!(finished.stderr.contains("restart 1"), "{}", finished.stderr);

@@ -16,7 +16,7 @@ const LONG_STALL: Duration = Duration::from_secs(16);
 fn late(sandbox: &Sandbox, rest: &str) -> Running {
     sandbox.compile_ranks("tests/programs/late.c");
     let job = remote_shell(sandbox, &format!("exec ./lockclock run {REMOTE} --ranks 3 {rest}"));
-    eventually("the ranks", || (job.stderr().matches("ready").count() == 3).then_some(()));
+    job.eventually("the ranks", || (job.stderr().matches("ready").count() == 3).then_some(()));
     job
 }
 
@@ -84,7 +84,7 @@ fn adder(sandbox: &Sandbox, unread: &[u8]) -> (Running, UnixStream) {
     let job =
         Running::start(command.env("LOCKCLOCK_SSH", "bash remote_shell.sh").stdin(OwnedFd::from(theirs)));
     ours.write_all(b"7\n").unwrap();
-    eventually("the program to read", || job.stderr().contains("7 so far").then_some(()));
+    job.eventually("the program to read", || job.stderr().contains("7 so far").then_some(()));
     (job, ours)
 }
 
@@ -235,7 +235,7 @@ fn shut_down(sandbox: &Sandbox, options: &str, machines: &[usize]) -> Running {
         sandbox.job_name()
     );
     let job = remote_shell(sandbox, &run);
-    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    job.eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
     let status = await_workers(sandbox, 1);
     let nodes = machines.iter().map(|&machine| node_pid(&status, machine));
     let processes = Vec::from_iter(nodes.flat_map(|node| [parent(node), node]));
@@ -248,7 +248,7 @@ fn a_job_with_data_goes_on_when_one_machine_shuts_down() {
     for machine in [0, 2] {
         let sandbox = Sandbox::new();
         let job = shut_down(&sandbox, "", &[machine]);
-        eventually("the job's verdict", || job.stderr().contains(" checkpoint 1").then_some(()));
+        job.eventually("the job's verdict", || job.stderr().contains(" checkpoint 1").then_some(()));
         stop(&sandbox);
         let finished = job.finish();
         assert!(finished.stderr.contains("was lost; going back to checkpoint 1"), "{finished:?}");

@@ -59,7 +59,7 @@ fn a_job_that_restarts_outlives_the_first_machine_and_takes_a_last_checkpoint_wh
         site.run(&format!("srun -N4 --no-kill ./lockclock run {restart} {options} -- ./patient"))
     };
     let job = start("--checkpoint-every 1h --data data");
-    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    job.eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
     site.run("scancel --me").finish().success();
     let cancelled = job.finish();
     assert!(cancelled.stderr.contains("stopped at checkpoint 1;"), "{cancelled:?}");
@@ -82,7 +82,7 @@ fn a_line_that_is_unfinished_at_a_checkpoint_outlives_the_first_machine() {
     sandbox.compile("tests/programs/half_line.c", &[]);
     let options = format!("--on-failure restart --checkpoint-every 100ms --name {}", sandbox.job_name());
     let job = site.run(&format!("srun -N4 --no-kill ./lockclock run {options} -- ./half_line"));
-    eventually("the first line", || job.stdout().contains("begun").then_some(()));
+    job.eventually("the first line", || job.stdout().contains("begun").then_some(()));
     // Then every machine knows that this line has been shown.
     let count = || sandbox.status()?["restart"]["checkpoints"].as_u64();
     let first = eventually("a count", count);
@@ -91,7 +91,7 @@ fn a_line_that_is_unfinished_at_a_checkpoint_outlives_the_first_machine() {
     signal(warden, Signal::STOP);
     eventually("a restart", || job.stderr().contains("was lost; going back to checkpoint").then_some(()));
     stop(sandbox);
-    eventually("the last line", || job.stdout().contains("done").then_some(()));
+    job.eventually("the last line", || job.stdout().contains("done").then_some(()));
     signal(warden, Signal::KILL);
     assert_eq!(job.finish().stdout, "begun\nall is done\n");
 }
@@ -103,7 +103,7 @@ fn tasks_that_have_nothing_to_do_stay_as_long_as_the_job_and_a_wait_time_is_warn
     sandbox.compile("tests/programs/patient.c", &[]);
     let options = format!("--on-failure restart --failure-timeout 30s --name {}", sandbox.job_name());
     let job = site.run(&format!("srun -N4 -n8 --no-kill --wait=600 ./lockclock run {options} -- ./patient"));
-    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    job.eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
     let daemon = parent(parent(node_pid(&await_workers(sandbox, 1), 0)));
     let tasks = fs::read_to_string(format!("/proc/{daemon}/task/{daemon}/children")).unwrap();
     assert_eq!(tasks.split_whitespace().count(), 2);

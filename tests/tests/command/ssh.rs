@@ -193,7 +193,7 @@ fn a_job_outlives_sigterm_to_its_connections_and_is_resumed_only_by_its_own_prog
         site.shell(&format!("PATH=$PWD/{folder}:$PATH exec ./lockclock run {options} -- solver"))
     };
     let job = start("one", "");
-    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    job.eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
     let threads = fs::read_dir(format!("/proc/{}/task", job.pid())).unwrap().flatten();
     let clients: String = threads.flat_map(|it| fs::read_to_string(it.path().join("children"))).collect();
     clients
@@ -217,7 +217,7 @@ fn the_end_of_a_job_leaves_another_alone_though_the_user_shares_connections() {
         let run =
             format!("../lockclock run {HOSTS} --on-failure restart --failure-timeout 30s -- ../patient");
         let job = site.shell(&format!("mkdir {folder}; cd {folder}; ln -s ../ssh; exec {run}"));
-        eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+        job.eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
         job
     });
     for (job, gate) in [(first, "first/stop"), (second, "second/stop")] {

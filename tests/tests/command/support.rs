@@ -126,7 +126,7 @@ pub fn image_despite_a_death(
     let name = sandbox.job_name();
     let job = launch(&format!("--name {name} --on-failure continue {program} {SURVEY} --team 2 --progress"));
     let victim = victim(&await_workers(sandbox, workers));
-    eventually("the first shot", || job.stderr().contains("/12 shots").then_some(()));
+    job.eventually("the first shot", || job.stderr().contains("/12 shots").then_some(()));
     signal(victim, Signal::KILL);
     let finished = job.finish();
     assert!(finished.stderr.contains("lockclock: node"), "nothing died: {}", finished.stderr);

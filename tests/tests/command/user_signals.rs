@@ -11,7 +11,7 @@ pub fn with_programs(sandbox: &Sandbox) {
 }
 
 fn await_lines(job: &Running, line: &str, count: usize) {
-    eventually(line, || (job.stderr().matches(line).count() >= count).then_some(()));
+    job.eventually(line, || (job.stderr().matches(line).count() >= count).then_some(()));
 }
 
 /// Has `send` send SIGUSR1 three times and then SIGUSR2, to a job of so many ranks, or of 1 if it is one of threads.

@@ -177,7 +177,7 @@ fn nor_is_the_end_of_a_named_pipe_saved() {
         let running = job.start_and_rest(NO_CHECKPOINTS);
         let (writer, start) = (fs::File::create(job.sandbox.path("pipe")).unwrap(), Instant::now());
         drop(writer);
-        eventually("its end", || running.stderr().contains("it has ended").then_some(()));
+        running.eventually("its end", || running.stderr().contains("it has ended").then_some(()));
         signal_all(&running, Signal::TERM);
         let finished = running.finish();
         Some(finished).filter(|it| start.elapsed() < Duration::from_secs(2) || it.status.code() == Some(70))
@@ -230,7 +230,7 @@ fn stops_while_it_reads(stop: fn(&Running, &mut Option<PipeWriter>)) {
     let (reader, mut writer) = std::io::pipe().unwrap();
     let job = Running::start(sandbox.lockclock(&format!("{STACKER} -- ./stacker")).stdin(reader));
     writer.write_all(b"1\n").unwrap();
-    eventually("it to read", || job.stderr().contains("1 so far").then_some(()));
+    job.eventually("it to read", || job.stderr().contains("1 so far").then_some(()));
     let mut writer = Some(writer);
     stop(&job, &mut writer);
     let stopped = job.finish();
@@ -297,7 +297,7 @@ fn nor_is_the_failure_of_a_child_that_has_handled_it_first() {
             let named = || fs::read_to_string(job.sandbox.path("tidy")).ok()?.trim().parse().ok();
             let (command, start) = (eventually("the command to run", named), Instant::now());
             signal(command, Signal::TERM);
-            eventually("its failure", || running.stderr().contains("it has failed").then_some(()));
+            running.eventually("its failure", || running.stderr().contains("it has failed").then_some(()));
             family(running.pid()).into_iter().filter(is_worker).for_each(|it| signal(it, Signal::TERM));
             let finished = running.finish();
             let counts = start.elapsed() < Duration::from_secs(2) || finished.stderr.contains("checkpoint 0");

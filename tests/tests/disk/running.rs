@@ -14,7 +14,7 @@ fn assert_survives(harm: &str, words: &str) {
     let job = Running::start(bank.command(FORGIVING, "work").env("LD_PRELOAD", library));
     bank.await_progress(&job);
     bank.shell(harm);
-    eventually("the node to give up", || job.stderr().contains(words).then_some(()));
+    job.eventually("the node to give up", || job.stderr().contains(words).then_some(()));
     eventually("the job to be repaired", || {
         let status = bank.sandbox.status()?;
         (status["nodes"][1]["state"] == "down" && status["under_replicated"] == 0).then_some(())

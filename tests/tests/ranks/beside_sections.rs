@@ -53,12 +53,12 @@ fn a_second_thread_that_does_little_else_stands_still_for_a_checkpoint_and_comes
         "run --name {} {options} -- ./beside_sections beside_checkpoints",
         sandbox.job_name()
     ));
-    eventually("both threads", || (job.stderr().matches("ready").count() == 2).then_some(()));
+    job.eventually("both threads", || (job.stderr().matches("ready").count() == 2).then_some(()));
     let checkpoints = || sandbox.status()?["restart"]["checkpoints"].as_u64();
     let before = eventually("the status", checkpoints);
     eventually("a new checkpoint", || checkpoints().filter(|&count| count >= before + 2));
     signal(eventually("a node", || sandbox.status()?["nodes"][1]["pid"].as_u64()) as u32, Signal::KILL);
-    eventually("the restart", || job.stderr().contains("restart 1:").then_some(()));
+    job.eventually("the restart", || job.stderr().contains("restart 1:").then_some(()));
     std::fs::write(sandbox.path("told"), "").unwrap();
     assert_eq!(job.finish().success(), "ok\nok\n");
 }

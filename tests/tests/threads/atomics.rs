@@ -59,7 +59,7 @@ fn no_ticket_is_drawn_twice_when_a_machine_dies() {
     };
     draw_more();
     signal(sandbox.status().unwrap()["nodes"][1]["pid"].as_u64().unwrap() as u32, Signal::KILL);
-    eventually("the deaths", || job.stderr().contains("thread 5").then_some(()));
+    job.eventually("the deaths", || job.stderr().contains("thread 5").then_some(()));
     draw_more();
     std::fs::write(sandbox.path("enough"), "").unwrap();
 

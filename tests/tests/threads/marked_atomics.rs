@@ -67,7 +67,7 @@ fn a_section_does_not_wait_for_a_paused_holder_of_another_lock_on_its_page() {
     let holder = eventually("the holder's id", || job.stdout().strip_suffix('\n')?.parse().ok());
     signal(holder, Signal::STOP);
     std::fs::write(sandbox.path("go"), "").unwrap();
-    eventually("the other section", || job.stdout().contains("updated").then_some(()));
+    job.eventually("the other section", || job.stdout().contains("updated").then_some(()));
     signal(holder, Signal::CONT);
     job.finish().success();
 }

@@ -111,7 +111,12 @@ int main(int argc, char **argv) {
     }
     if (!strcmp(argv[1], "scatter")) pthread_create(&thread, NULL, count_keys, NULL);
     if (!strcmp(argv[1], "jump")) {
+        // The signal goes to the process, and only this thread may take the jump.
+        sigset_t ticks;
+        sigemptyset(&ticks), sigaddset(&ticks, SIGVTALRM);
+        pthread_sigmask(SIG_BLOCK, &ticks, NULL);
         pthread_create(&thread, NULL, answer_jump, NULL);
+        pthread_sigmask(SIG_UNBLOCK, &ticks, NULL);
         signal(SIGVTALRM, jump);
         if (!sigsetjmp(back, 1)) {
             setitimer(ITIMER_VIRTUAL, &(struct itimerval){.it_value.tv_usec = 30000}, NULL);
