@@ -24,6 +24,8 @@ mod memory;
 mod one_process;
 #[path = "threads/output_file.rs"]
 mod output_file;
+#[path = "threads/rebuilt.rs"]
+mod rebuilt;
 #[path = "threads/refused_calls.rs"]
 mod refused_calls;
 #[path = "threads/signals.rs"]

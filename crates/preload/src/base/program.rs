@@ -66,6 +66,15 @@ pub fn program() -> &'static Program {
     PROGRAM.get().expect("it is set before the program runs")
 }
 
+/// The name that the process was given, which is private. It is empty if the program's start was not seen.
+pub fn first_argument() -> &'static CStr {
+    // SAFETY: the list lies on the process's first stack, which stays.
+    PROGRAM
+        .get()
+        .and_then(|it| unsafe { strings(it.arguments.1 as *const *const c_char) }.next())
+        .unwrap_or_default()
+}
+
 /// The environment that the process began with, which is private.
 pub fn first_environment() -> impl Iterator<Item = &'static CStr> {
     let (count, arguments) = program().arguments;

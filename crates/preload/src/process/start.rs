@@ -97,7 +97,8 @@ fn check_files(expected: &[Identity]) {
     let pairs = || expected.iter().zip(&program().files);
     if let Some((theirs, _)) = pairs().find(|(theirs, ours)| theirs.build != ours.build) {
         stop(format_args!(
-            "found that {} differs between its machine and main's; install the same build on every machine",
+            "found that {} differs between its machine and main's; install the same build on every machine, and replace no \
+             library while a job that uses it runs",
             name(theirs)
         ));
     }

@@ -2,6 +2,7 @@
 
 use crate::base::context::is_alone;
 use crate::base::image::{self, Object};
+use crate::base::program::first_argument;
 use lockclock::runtime;
 use lockclock_marking::class::{Class, Unknown, classify};
 use lockclock_marking::note;
@@ -19,9 +20,12 @@ static POLICY: LazyLock<Policy> = LazyLock::new(|| {
 
 static EXECUTABLE: LazyLock<Class> = LazyLock::new(|| {
     // SAFETY: the kernel gives every process the name by which it was run.
-    let alias = unsafe { CStr::from_ptr(libc::getauxval(libc::AT_EXECFN) as _) }.to_string_lossy();
+    let run_as = unsafe { CStr::from_ptr(libc::getauxval(libc::AT_EXECFN) as _) };
+    // A node runs a program that has been replaced by a descriptor's name, which says nothing.
+    let alias =
+        if run_as.to_bytes().starts_with(b"/proc/") { first_argument() } else { run_as }.to_string_lossy();
     let path = std::env::current_exe().map_or(alias.to_string(), |path| path.to_string_lossy().into());
-    class_at(&path, Some(&alias), &image::objects()[0])
+    class_at(path.strip_suffix(" (deleted)").unwrap_or(&path), Some(&alias), &image::objects()[0])
 });
 
 /// `--strict` and `--trust`. The first call must come before the runtime's variables are hidden.

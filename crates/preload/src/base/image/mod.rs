@@ -78,9 +78,12 @@ pub fn objects() -> Vec<Object> {
         }
         0
     }
-    let mut objects = Vec::new();
+    let mut objects = Vec::<Object>::new();
     // SAFETY: `add` expects that vector.
     unsafe { libc::dl_iterate_phdr(Some(add), (&raw mut objects).cast()) };
+    // Once lockclock has been installed again, a node preloads the old library by a descriptor's name.
+    let by_descriptor = |it: &&mut Object| it.name.to_bytes().starts_with(b"/proc/") && it.is_this_library();
+    objects.iter_mut().filter(by_descriptor).for_each(|it| it.name = c"liblockclock.so");
     objects
 }
 

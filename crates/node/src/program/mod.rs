@@ -1,11 +1,14 @@
 //! The program that a node's workers run, and the surroundings that they run it in.
 
+mod pinned;
+
 use crate::version::build_of;
 use lockclock_marking::policy::Policy;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Plug;
 use lockclock_sys::process::{GUARD_VARIABLE, Layout, Process, Recipe, THREADS_VARIABLE};
+use pinned::Pinned;
 use rustix::fs::Access;
 use std::collections::BTreeMap;
 use std::env;
@@ -17,6 +20,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 const LIBRARY: &str = "liblockclock.so";
+const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
 /// Beside an installed library.
 const OWN_FOLDER: &str = "lockclock";
 /// OpenBLAS would start a thread for each core as soon as it is loaded, and those could not reach shared memory.
@@ -107,6 +111,9 @@ pub struct Program {
     arguments: Vec<CString>,
     environment: Vec<CString>,
     layout: Layout,
+    /// Of a threads program, whose workers start at any time.
+    executable: Option<Pinned>,
+    library: Option<Pinned>,
     pub(crate) is_rank: bool,
 }
 
@@ -122,6 +129,16 @@ fn name_to_preload(library: &Path) -> Result<&Path, ProgramError> {
         return Err(ProgramError::Unloadable(library.into()));
     }
     Ok(if path.contains(&b' ') { Path::new(LIBRARY) } else { library })
+}
+
+/// If this entry of an environment lists what is preloaded, has `library` take the first place's.
+fn preload_instead(entry: &mut CString, library: &Path) {
+    let name = format!("{PRELOAD_VARIABLE}=");
+    if let Some(list) = entry.as_bytes().strip_prefix(name.as_bytes()) {
+        let others = &list[list.iter().position(|&byte| byte == b':').unwrap_or(list.len())..];
+        *entry =
+            c_string(OsStr::from_bytes(&[name.as_bytes(), library.as_os_str().as_bytes(), others].concat()));
+    }
 }
 
 /// Where the loader is to look for the library. Whatever else lies there outranks the program's own libraries, so an
@@ -167,7 +184,7 @@ impl Program {
                     add("LD_LIBRARY_PATH", &folder, !has_other_libraries(&folder));
                 }
                 if let Some(name) = preloaded {
-                    add("LD_PRELOAD", name, true);
+                    add(PRELOAD_VARIABLE, name, true);
                     variables.extend(threads.then(|| (THREADS_VARIABLE.into(), "1".into())));
                     variables.insert(BLAS_THREADS_VARIABLE.into(), "1".into());
                 }
@@ -181,6 +198,8 @@ impl Program {
         }
         let entry = |(name, value)| c_string([name, value].join(OsStr::new("=")));
         Ok(Self {
+            executable: threads.then(|| Pinned::open(&path)).flatten(),
+            library: find_library().ok().filter(|_| threads).and_then(|it| Pinned::open(&it)),
             path: c_string(path),
             is_rank: !threads,
             arguments: command.iter().map(c_string).collect(),
@@ -199,9 +218,15 @@ impl Program {
     pub(crate) fn start(&self, worker: WorkerId, plug: &Plug, guard: Option<u64>) -> io::Result<Process> {
         let mut environment = [&self.environment[..], &[c_string(plug.variable())]].concat();
         environment.extend(guard.map(|guard| c_string(format!("{GUARD_VARIABLE}={guard}"))));
+        let substitute =
+            |file: &Option<Pinned>| file.as_ref().filter(|_| worker != WorkerId(0))?.substitute();
+        if let Some(library) = substitute(&self.library) {
+            environment.iter_mut().for_each(|entry| preload_instead(entry, &library));
+        }
+        let executable = substitute(&self.executable).map(c_string);
         let nothing = File::open("/dev/null")?;
         let recipe = Recipe {
-            path: &self.path,
+            path: executable.as_ref().unwrap_or(&self.path),
             arguments: &self.arguments,
             environment: &environment,
             input: (worker != WorkerId(0)).then(|| nothing.as_fd()),

@@ -1,0 +1,46 @@
+//! A job runs on with the files that it began with, though they are built or installed again.
+
+use super::Program;
+use lockclock_tests::{Sandbox, eventually};
+use std::fs;
+
+/// Has `change` done between the two shots of `two_shots.c`, and gives what the job has said.
+fn between_shots(program: Program, options: &str, change: impl FnOnce(&Sandbox)) -> String {
+    let job = program.sandbox.start(&format!("run --nodes 4 {options} -- ./two_shots"));
+    eventually("the first shot", || job.stderr().contains("waiting").then_some(()));
+    change(&program.sandbox);
+    fs::write(program.sandbox.path("go"), "").unwrap();
+    let job = job.finish();
+    let said = job.stderr.clone();
+    assert_eq!(job.success(), "total 6\n");
+    said
+}
+
+fn program() -> Program {
+    Program::with_flags("two_shots.c", &["-DSCALE=1"])
+}
+
+#[test]
+fn new_threads_run_the_program_that_main_runs() {
+    for options in ["", "--on-failure restart"] {
+        between_shots(program(), options, |sandbox| {
+            sandbox.compile("tests/programs/threads/two_shots.c", &["-DSCALE=100"]);
+        });
+    }
+}
+
+#[test]
+fn a_program_that_has_been_removed_is_still_trusted() {
+    let remove = |sandbox: &Sandbox| fs::remove_file(sandbox.path("two_shots")).unwrap();
+    let said = between_shots(Program::plain("two_shots.c", &["-DSCALE=1"]), "--trust two_shots", remove);
+    assert_eq!(said, "waiting\n");
+}
+
+#[test]
+fn new_threads_have_the_lockclock_that_main_has() {
+    let said = between_shots(program(), "", |sandbox| {
+        fs::remove_file(sandbox.path("liblockclock.so")).unwrap();
+        fs::write(sandbox.path("liblockclock.so"), "another release").unwrap();
+    });
+    assert_eq!(said.contains("strict"), lockclock_tests::builds_are_plain(), "{said}");
+}
