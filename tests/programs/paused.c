@@ -2,6 +2,7 @@
 // of that name, and prints "right" if it ends as it would natively.
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <poll.h>
 #include <pthread.h>
 #include <setjmp.h>
 #include <signal.h>
@@ -9,6 +10,8 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/select.h>
+#include <time.h>
 #include <unistd.h>
 
 #define CHECK(condition) ((condition) ? (void)0 : (fprintf(stderr, "line %d: %m\n", __LINE__), exit(3)))
@@ -93,12 +96,67 @@ static void plugins(void) {
     await_end(NULL);
 }
 
+static void *end_rightly(void *unused) {
+    fputs("at one\n", stderr);
+    await_end(NULL), puts("right");
+    return unused;
+}
+
+static void main_exits(void) { start_without_alarms(end_rightly), pthread_exit(NULL); }
+
+static int silent[2];
+
+static void *read_silence(void *unused) {
+    CHECK(read(silent[0], &(char){0}, 1) == 1);
+    return unused;
+}
+
+// A thread that is blocked on another's descriptor does not stand still, so the others do for a second at each attempt.
+static void with_long_pauses(void (*work)(void)) {
+    CHECK(pipe(silent) == 0);
+    pthread_t reader = start_without_alarms(read_silence);
+    fputs("at one\n", stderr);
+    work();
+    CHECK(write(silent[1], "", 1) == 1 && pthread_join(reader, NULL) == 0);
+}
+
+// If the pauses did not count, a sleep would take eleven times as long.
+enum { SLEEP_SECONDS = 3, TOO_LONG_SECONDS = 24 };
+
+static void *by_sleep(void *unused) { return (void *)(long)sleep(SLEEP_SECONDS); }
+static void *by_poll(void *unused) { return (void *)(long)poll(NULL, 0, 1000 * SLEEP_SECONDS); }
+static void *by_ppoll(void *unused) { return (void *)(long)ppoll(NULL, 0, &(struct timespec){SLEEP_SECONDS}, NULL); }
+static void *by_select(void *unused) { return (void *)(long)select(0, NULL, NULL, NULL, &(struct timeval){SLEEP_SECONDS}); }
+
+static double seconds(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec + now.tv_nsec / 1e9;
+}
+
+static void *time_sleep(void *way) {
+    double start = seconds();
+    CHECK(((void *(*)(void *))way)(NULL) == NULL);
+    double taken = seconds() - start;
+    CHECK(taken > SLEEP_SECONDS - 0.001 && taken < TOO_LONG_SECONDS);
+    return NULL;
+}
+
+static void sleep_in_every_way(void) {
+    void *ways[] = {by_sleep, by_poll, by_ppoll, by_select};
+    pthread_t threads[4];
+    for (int index = 0; index < 4; index++) CHECK(pthread_create(&threads[index], NULL, time_sleep, ways[index]) == 0);
+    for (int index = 0; index < 4; index++) CHECK(pthread_join(threads[index], NULL) == 0);
+}
+
+static void sleeps(void) { with_long_pauses(sleep_in_every_way); }
+
 int main(int argc, char **argv) {
 #define SCENE(name) {#name, name}
     const struct {
         const char *name;
         void (*play)(void);
-    } scenes[] = {SCENE(jumps), SCENE(flags), SCENE(plugins)};
+    } scenes[] = {SCENE(jumps), SCENE(flags), SCENE(plugins), SCENE(main_exits), SCENE(sleeps)};
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;
     return 2;

@@ -33,3 +33,15 @@ fn an_executable_with_stubs_goes_back_after_loading_many_libraries_with_thread_l
     fs::rename(sandbox.compile(PAUSED, &["-no-pie", "-fno-pie"]), sandbox.path("relapses")).unwrap();
     Play::on(sandbox, OFTEN, "plugins").go_back_to_a_checkpoint().assert_right();
 }
+
+#[test]
+fn the_time_in_a_pause_counts_as_slept() {
+    Play::on(stage_of(PAUSED), OFTEN, "sleeps").assert_right();
+}
+
+#[test]
+fn nobody_is_kept_waiting_for_a_main_that_has_called_pthread_exit() {
+    let play = Play::on(stage_of(PAUSED), OFTEN, "main_exits");
+    await_words(&play.job, "the main thread has called pthread_exit");
+    play.assert_right();
+}

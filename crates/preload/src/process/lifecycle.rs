@@ -183,6 +183,7 @@ fn outlive_threads(value: u64) -> ! {
     synchronisation::publish();
     stalled::note_held();
     join::announce_mains_end(value);
+    checkpoint::outlive_main();
     // Threads are numbered as they are created, so when all before a number have ended, none can take it.
     (1..).find(|&thread| join::await_worker(WorkerId(thread)) == Err(Refusal::NoSuchWorker));
     // SAFETY: it takes no pointer.

@@ -21,12 +21,18 @@ use lockclock::runtime::pause;
 use lockclock_sys::channel::LINE_VARIABLE;
 use lockclock_sys::warden;
 use lockclock_sys::warden::{FromWorker, PAUSE_SIGNAL, ToWorker, encode};
+use std::cell::Cell;
 use std::env;
 use std::ops::Range;
 use std::os::fd::RawFd;
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 use surroundings::Surroundings;
+
+thread_local! {
+    /// Whether this thread answers for a `main` that has called `pthread_exit`.
+    static OUTLIVES_MAIN: Cell<bool> = const { Cell::new(false) };
+}
 
 /// To be called before the process joins the job. It does not return if it is to be a worker of a checkpoint.
 pub fn greet() {
@@ -69,6 +75,15 @@ pub fn start() {
     }
 }
 
+/// To be called by the thread that waits for the others once `main` has ended. It cannot be saved, but must say so at each attempt, or
+/// all those would stand still for as long as the warden waits for an answer.
+pub fn outlive_main() {
+    if is_active() {
+        OUTLIVES_MAIN.set(true);
+        runtime::privately(|| ask_control(&FromWorker::Running(signals::own_thread())));
+    }
+}
+
 /// To be called when the worker will write no more shared memory. It never pauses after that.
 pub fn leave() {
     if is_active() {
@@ -81,7 +96,7 @@ pub fn leave() {
 extern "C" fn handle(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
     REQUESTS.fetch_add(1, Relaxed);
     let place = context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize;
-    match signals::is_programs_thread() {
+    match signals::is_programs_thread() || OUTLIVES_MAIN.get() {
         // It might go on under another kernel, and would under another id. It will be asked again.
         _ if image::VDSO.contains(&place)
             || threads::LOCKING_CODE.iter().any(|code| code.contains(&place)) => {}
@@ -109,11 +124,18 @@ fn stand_still() {
         while let ToWorker::LookAgain = order {
             order = ask_control(&FromWorker::Paused(runtime::ordering::settle()));
         }
-        if let ToWorker::Prepare = order {
-            prepare();
+        match order {
+            ToWorker::Prepare if OUTLIVES_MAIN.get() => refuse("has called pthread_exit".into()),
+            ToWorker::Prepare => prepare(),
+            _ => {}
         }
         blocked.block_exactly();
     });
+}
+
+/// Tells the warden why the worker cannot be saved, and returns when that says go.
+fn refuse(obstacle: String) {
+    ask_control(&FromWorker::Prepared(Err(obstacle)));
 }
 
 /// Halts the other threads, and gives what the kernel knows of the process.
@@ -136,7 +158,6 @@ fn capture(bell: RawFd) -> Result<(Surroundings, Descriptors), String> {
 fn prepare() {
     let bell = pause::bell();
     let wait = |ranges: Vec<Range<usize>>| {
-        let refuse = |obstacle| drop(ask_control(&FromWorker::Prepared(Err(obstacle))));
         let views = (!is_rank()).then(mappings::before_saving).transpose().map_err(refuse).ok()?;
         let left_out = views.iter().flat_map(|views| views.left_out.clone());
         let message = encode(&FromWorker::Prepared(Ok(left_out.chain(ranges).collect())));

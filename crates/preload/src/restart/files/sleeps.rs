@@ -9,21 +9,87 @@ use rustix::io::Errno;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-/// Has `make` make a sleep again for as long as only a pause or an interrupt ends it, with what is left of its time.
+/// How a call is given the length of its sleep, and in which argument.
+#[derive(Clone, Copy)]
+enum Timeout {
+    Milliseconds(usize),
+    /// A `timespec` that the kernel only reads.
+    Constant(usize),
+    /// Seconds and parts of so many nanoseconds, where the kernel leaves what is left for the program.
+    CountedDown(usize, u32),
+}
+
+impl Timeout {
+    /// `None` if the call has a deadline, or sleeps by a clock that a pause does not advance.
+    fn of(call: SystemCall) -> Option<Self> {
+        let [first, second, ..] = call.arguments.map(|it| it as c_int);
+        let is_real = [CLOCK_REALTIME, CLOCK_MONOTONIC, CLOCK_BOOTTIME, CLOCK_TAI].contains(&first);
+        Some(match call.number {
+            SYS_poll => Self::Milliseconds(2),
+            SYS_epoll_wait | SYS_epoll_pwait => Self::Milliseconds(3),
+            SYS_nanosleep => Self::Constant(0),
+            SYS_clock_nanosleep if second & TIMER_ABSTIME == 0 && is_real => Self::Constant(2),
+            SYS_rt_sigtimedwait => Self::Constant(2),
+            SYS_epoll_pwait2 => Self::Constant(3),
+            SYS_futex if second & FUTEX_CMD_MASK == FUTEX_WAIT => Self::Constant(3),
+            SYS_select => Self::CountedDown(4, 1000),
+            SYS_pselect6 => Self::CountedDown(4, 1),
+            SYS_ppoll => Self::CountedDown(2, 1),
+            _ => return None,
+        })
+    }
+
+    /// `None` if it has no end, or the kernel will refuse it.
+    fn length(self, call: SystemCall) -> Option<Duration> {
+        let (index, unit) = match self {
+            Self::Milliseconds(index) => {
+                return u64::try_from(call.arguments[index] as c_int).ok().map(Duration::from_millis);
+            }
+            Self::Constant(index) => (index, 1),
+            Self::CountedDown(index, unit) => (index, unit),
+        };
+        let [seconds, parts] = call.words(index)?;
+        Duration::from_secs(seconds).checked_add(Duration::from_nanos(parts.checked_mul(unit.into())?))
+    }
+
+    /// The same call with another length.
+    ///
+    /// # Safety
+    /// `room` must be good for as long as the result is used, and the call must have had a [length](Self::length).
+    unsafe fn set(self, call: SystemCall, left: Duration, room: *mut [u64; 2]) -> SystemCall {
+        let words = |unit: u32| [left.as_secs(), (left.subsec_nanos() / unit).into()];
+        // SAFETY: the caller's promise, and the kernel has written to a timeout that it counts down.
+        unsafe {
+            match self {
+                Self::Milliseconds(index) => call.with(index, left.as_nanos().div_ceil(1_000_000) as usize),
+                Self::Constant(index) => {
+                    room.write(words(1));
+                    call.with(index, room.expose_provenance())
+                }
+                Self::CountedDown(index, unit) => {
+                    call.places(index)
+                        .for_each(|it| it.copy_from_slice(words(unit).map(u64::to_ne_bytes).as_flattened()));
+                    call
+                }
+            }
+        }
+    }
+}
+
+/// Has `make` make a sleep again for as long as only a pause or an interrupt ends it. The time in a pause counts as slept.
 pub fn outlast_pauses(mut call: SystemCall, make: impl Fn(SystemCall) -> Emulated) -> Emulated {
-    let mut left = [0_u64; 2];
-    let left = &raw mut left;
-    let length = match call.number {
-        SYS_nanosleep => Some(0),
-        SYS_clock_nanosleep if call.arguments[1] == 0 => Some(2),
-        _ => None,
-    };
-    if let Some(index) = length.filter(|index| call.arguments[index + 1] == 0) {
+    let (mut room, start) = ([0_u64; 2], clock::now());
+    let room = &raw mut room;
+    let timeout = Timeout::of(call).and_then(|it| Some((it, it.length(call)?)));
+    let is_by_processor = call.number == SYS_clock_nanosleep
+        && timeout.is_none()
+        && call.arguments[1] as c_int & TIMER_ABSTIME == 0;
+    if is_by_processor && call.arguments[3] == 0 {
         // SAFETY: it has the form of a `timespec`, and outlives the call.
-        call = unsafe { call.with(index + 1, left.addr()) };
+        call = unsafe { call.with(3, room.expose_provenance()) };
     }
     loop {
-        let before = (REQUESTS.load(Relaxed), runtime::signals_relayed(), clock::now());
+        let before = (REQUESTS.load(Relaxed), runtime::signals_relayed());
         let result = make(call);
         if result != Some(Err(Errno::INTR))
             || REQUESTS.load(Relaxed) == before.0
@@ -31,39 +97,15 @@ pub fn outlast_pauses(mut call: SystemCall, make: impl Fn(SystemCall) -> Emulate
         {
             return result;
         }
-        // SAFETY: as above, and the kernel has written what is left of a sleep's length.
+        // SAFETY: as above, and the kernel has written what is left of a sleep by a processor's clock.
         call = unsafe {
-            match length {
-                Some(index) => call.with(index, call.arguments[index + 1]),
-                None => shortened(call, clock::now().saturating_sub(before.2), left),
+            match timeout {
+                Some((timeout, length)) => {
+                    timeout.set(call, length.saturating_sub(clock::now().saturating_sub(start)), room)
+                }
+                None if is_by_processor => call.with(2, call.arguments[3]),
+                None => call,
             }
         };
-    }
-}
-
-/// Takes the time that has been `spent` off a timeout that the kernel does not count down.
-///
-/// # Safety
-/// `left` must be good for as long as the result is used, since the new timeout may lie there.
-unsafe fn shortened(call: SystemCall, spent: Duration, left: *mut [u64; 2]) -> SystemCall {
-    let index = match call.number {
-        SYS_poll | SYS_rt_sigtimedwait => 2,
-        SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2 => 3,
-        SYS_futex if call.arguments[1] as c_int & FUTEX_CMD_MASK == FUTEX_WAIT => 3,
-        _ => return call,
-    };
-    // SAFETY: the caller's promise.
-    unsafe {
-        match (call.words(index), call.arguments[index] as c_int) {
-            (Some([seconds, part]), _) => {
-                let rest = Duration::new(seconds, part as u32).saturating_sub(spent);
-                left.write([rest.as_secs(), rest.subsec_nanos().into()]);
-                call.with(index, left.addr())
-            }
-            (None, milliseconds @ 1..) => {
-                call.with(index, (milliseconds as usize).saturating_sub(spent.as_millis() as usize))
-            }
-            (None, _) => call,
-        }
     }
 }
