@@ -34,6 +34,11 @@ fn pythons_own_threads_work() {
 }
 
 #[test]
+fn threads_share_the_locks_of_multiprocessing() {
+    compare("/usr/bin/python3", "tests/programs/python/pool.py", &[]);
+}
+
+#[test]
 fn a_child_runs_python_before_its_exec() {
     compare("/usr/bin/python3", "tests/programs/python/children.py", &[]);
 }

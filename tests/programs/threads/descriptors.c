@@ -87,6 +87,13 @@ int main(int argc, char **argv) {
         all_numbers_differ();
         return 0;
     }
+    if (!strcmp(argv[1], "semaphore")) {
+        /* The descriptor stands for another process that has it open. */
+        char file[64];
+        sprintf(file, "/dev/shm/sem.%s", name + 1);
+        CHECK((named = sem_open(name, O_CREAT, 0600, 1)) != SEM_FAILED);
+        CHECK(open(file, O_RDWR) >= 0 && sem_unlink(name) == 0);
+    }
     pthread_barrier_init(&barrier, NULL, 2);
     start(open_and_stay, NULL);
     pthread_barrier_wait(&barrier);

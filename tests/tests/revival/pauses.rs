@@ -1,6 +1,7 @@
 //! A checkpoint's pause disturbs nothing, and a process comes back from it whatever it has loaded.
 
 use super::*;
+use lockclock_tests::{installed, repository};
 
 const PAUSED: &str = "tests/programs/paused.c";
 
@@ -44,4 +45,24 @@ fn nobody_is_kept_waiting_for_a_main_that_has_called_pthread_exit() {
     let play = Play::on(stage_of(PAUSED), OFTEN, "main_exits");
     await_words(&play.job, "the main thread has called pthread_exit");
     play.assert_right();
+}
+
+#[test]
+fn a_lock_of_pythons_multiprocessing_is_saved_and_need_not_be_undone() {
+    const PYTHON: &str = "/usr/bin/python3";
+    for options in [OFTEN, NEVER].into_iter().filter(|_| installed(&[PYTHON])) {
+        let sandbox = Sandbox::new();
+        fs::copy(repository().join("tests/programs/python/held_lock.py"), sandbox.path("script.py")).unwrap();
+        let job = sandbox.start(&format!(
+            "run --name {} {RESTART} {options} -- {PYTHON} -B script.py",
+            sandbox.job_name()
+        ));
+        await_words(&job, "at one");
+        let play = Play { job, sandbox };
+        if options == OFTEN {
+            await_checkpoint(&play.sandbox);
+        }
+        play.go_back();
+        play.assert_right();
+    }
 }

@@ -70,6 +70,7 @@ pub enum Place {
     OptionScan,
     SystemLog,
     AccountLists,
+    Semaphores,
     /// Only a lock, like the next.
     StandardOutput,
     StandardError,

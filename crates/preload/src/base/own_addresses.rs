@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// Each range starts at a multiple of this, which is what huge pages need and the most that linkers ask for.
-const ALIGNMENT: usize = 2 << 20;
+pub const ALIGNMENT: usize = 2 << 20;
 
 /// The start of some for one worker alone. `None` for a size that is absurd, which the kernel is left to refuse.
 pub fn for_attachment(bytes: usize) -> Option<usize> {

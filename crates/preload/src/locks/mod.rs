@@ -13,6 +13,7 @@ mod rwlock;
 mod semaphore;
 mod spin;
 pub mod stalled;
+mod unlinked;
 
 pub use barrier::new_instance;
 
@@ -61,9 +62,9 @@ macro_rules! waits {
     };
     (@one $type:ty, $knows_holder:expr, $wait:ident, $name:ident($($parameter:ident: $kind:ty),*), $patience:expr) => {
         interposers! {
-            fn [$name](object: *mut $type, $($parameter: $kind),*) -> c_int as real => match is_shared(object) {
-                true => $wait(name_of(object), $patience).err().unwrap_or(0),
-                false => {
+            fn [$name](object: *mut $type, $($parameter: $kind),*) -> c_int as real => match super::unlinked::resolve(object) {
+                object if is_shared(object) => $wait(name_of(object), $patience).err().unwrap_or(0),
+                object => {
                     let take = || super::inherited::by_libc(object, || real(object, $($parameter),*));
                     let result = $crate::restart::owners::taking($knows_holder(object), take);
                     if super::is_named(object) {

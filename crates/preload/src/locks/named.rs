@@ -1,6 +1,6 @@
 //! Named semaphores between the ranks of one machine. They are libc's, but [pass a region's unlocked writes on](kernel_locks), as any semaphore must.
 
-use crate::base::context::{ACTIVE, Flag, ProcessWide};
+use crate::base::context::{ACTIVE, Flag, ProcessWide, in_program};
 use crate::base::interposers::interposers;
 use libc::{c_char, c_int, c_uint, sem_t};
 use lockclock::interpose::kernel_locks;
@@ -31,6 +31,9 @@ pub(super) fn after_wait(object: usize) {
 interposers! {
     /// Its last two arguments may be missing, and their registers are then passed on as they are.
     fn [sem_open](name: *const c_char, flags: c_int, mode: c_uint, value: c_uint) -> *mut sem_t as real => {
+        if in_program() {
+            return super::unlinked::open(std::ffi::CStr::from_ptr(name), flags, || real(name, flags, mode, value));
+        }
         let semaphore = real(name, flags, mode, value);
         if !ACTIVE.get() && semaphore != libc::SEM_FAILED {
             OPENED.with(|opened| opened.insert(semaphore.addr()));

@@ -1,6 +1,7 @@
 //! Unnamed semaphores in shared memory: a count, under a lock and a condition variable at its own address.
 
 use super::inherited::by_libc;
+use super::unlinked::resolve;
 use super::{is_named, is_shared, name_of, waits};
 use crate::base::context::is_child;
 use crate::base::interposers::interposers;
@@ -100,10 +101,11 @@ interposers! {
         0
     };
     fn [sem_destroy](semaphore: *mut sem_t) -> c_int where is_shared(semaphore) => 0;
-    fn [sem_post](semaphore: *mut sem_t) -> c_int as real => if is_shared(semaphore) {
-        post(name_of(semaphore))
-    } else {
-        if is_named(semaphore) {
+    fn [sem_post](semaphore: *mut sem_t) -> c_int as real => {
+        let semaphore = resolve(semaphore);
+        if is_shared(semaphore) {
+            return post(name_of(semaphore));
+        } else if is_named(semaphore) {
             synchronisation::publish_in_passing();
             if outsiders::may_share() {
                 outsiders::keep_in_step(outsiders::Moment::Telling);
@@ -112,8 +114,8 @@ interposers! {
         super::named::before_post(semaphore.addr());
         by_libc(semaphore, || real(semaphore))
     };
-    fn [sem_getvalue](semaphore: *mut sem_t, value: *mut c_uint) -> c_int where is_shared(semaphore) => {
-        value.write(with_count(name_of(semaphore), |count| count.read_volatile()));
+    fn [sem_getvalue](semaphore: *mut sem_t, value: *mut c_uint) -> c_int where is_shared(resolve(semaphore)) => {
+        value.write(with_count(name_of(resolve(semaphore)), |count| count.read_volatile()));
         0
     };
 }

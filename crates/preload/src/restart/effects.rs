@@ -57,12 +57,24 @@ static SPAWNERS: AtomicUsize = AtomicUsize::new(0);
 thread_local! {
     static IS_SPAWNING: Cell<bool> = const { Cell::new(false) };
     static SPAWNS_IN_HANDLER: Cell<bool> = const { Cell::new(false) };
+    static IS_UNRECORDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `work`, whose changes need not be undone.
+pub fn unrecorded<R>(work: impl FnOnce() -> R) -> R {
+    runtime::holding_handlers(|| {
+        let before = IS_UNRECORDED.replace(true);
+        let result = work();
+        IS_UNRECORDED.set(before);
+        result
+    })
 }
 
 /// Whether the call may change anything that outlives the process, or that a checkpoint cannot keep.
 pub fn may_matter(call: SystemCall) -> bool {
     let [_, request, _, _, address, _] = call.arguments;
     match system_calls::row(call.number).effect {
+        _ if IS_UNRECORDED.get() => false,
         Effect::Repeatable if FOLLOWERS.contains(&call.number) => !runtime::inside() || is_deputy(),
         Effect::Repeatable if locks::may_try(call) => !runtime::inside() || is_deputy(),
         Effect::Repeatable => HIDES.get() && LOOKS.iter().any(|it| it.0 == call.number) && !runtime::inside(),
@@ -207,7 +219,11 @@ pub fn mapping(call: SystemCall) -> Option<Change> {
     let [_, _, _, flags, file, _] = call.arguments;
     let is_shared = call.number == SYS_mmap && flags as c_int & (MAP_SHARED | MAP_ANONYMOUS) == MAP_SHARED;
     let may_write = || fcntl_getfl(borrow(file as RawFd)).is_ok_and(|flags| flags.contains(OFlags::RDWR));
-    if is_shared && may_write() { irreversible("mapped a file that it may write") } else { None }
+    if is_shared && !IS_UNRECORDED.get() && may_write() {
+        irreversible("mapped a file that it may write")
+    } else {
+        None
+    }
 }
 
 /// Whether the kernel would end the call early for a signal, though its handler asks for calls to be made again.
