@@ -8,6 +8,8 @@ pub enum Bug {
     DiffWidenedToWords,
     /// A new copy counts as filled though it was sent nothing, and later serves what it does not have.
     EmptyNodeServes,
+    /// A log goes on after a frame that it can read, though the sync of that frame may have failed.
+    PageCacheTrusted,
     /// In a job that outlives its workers, a node owns pages that it has not marked as scratch.
     UnmarkedPageOwned,
     /// A node merges a lock's bytes into a page that has been discarded since they were written.

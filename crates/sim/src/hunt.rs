@@ -47,6 +47,7 @@ const MESSAGES: &[(Bug, &str)] = &[
     (Bug::AbsentHolderGivenUp, "whose holders were only cut off"),
     (Bug::FirstMajorityGoesOn, "dropped for an outage of the whole network"),
     (Bug::ListenerBlamed, "dropped in place of a bad one"),
+    (Bug::PageCacheTrusted, "a torn write was taken for damage"),
     (Bug::SpareForgetsShares, "whose missing share a spare had"),
 ];
 
@@ -172,6 +173,7 @@ fn failure_of(case: Case) -> Option<String> {
 /// The kinds of run that take turns in a bug's hunt.
 fn kinds_for(bug: Bug) -> Vec<(Trial, Scale)> {
     let trials: &[Trial] = match bug {
+        Bug::PageCacheTrusted => &[Trial::Disks],
         _ if NEED_RESTARTS.contains(&bug) => &[Trial::Restarts],
         // With the usual limits, such a seed takes six times as long.
         _ if NEED_STACKS.contains(&bug) => return vec![(Trial::Stacks, Scale::Shrunk)],

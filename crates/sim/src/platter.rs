@@ -1,4 +1,4 @@
-//! A simulated data folder: it loses unsynced writes, tears them, fails, and can be spoiled.
+//! A simulated data folder: it loses unsynced writes, tears them, fails, forgets what a failed sync had, and can be spoiled.
 
 use crate::Dice;
 use lockclock_protocol::disk::Folder;
@@ -15,6 +15,18 @@ struct File {
     bytes: Vec<u8>,
     /// From where on it is not synced, and what the disk has there.
     unsynced: Option<(usize, Vec<u8>)>,
+    /// The same for each part whose sync has failed. As under Linux, it can be read, and no later sync writes it.
+    forgotten: Vec<(usize, Vec<u8>)>,
+}
+
+impl File {
+    /// Gives up what is not synced.
+    fn forget(&mut self) {
+        if let Some((from, mut old)) = self.unsynced.take() {
+            old.resize(self.bytes.len() - from, 0);
+            self.forgotten.push((from, old));
+        }
+    }
 }
 
 /// All that is on one node's disk.
@@ -25,7 +37,10 @@ impl Contents {
     /// Each unsynced sector is left new, old, or as rubbish.
     pub fn lose_power(&mut self, dice: &mut Dice) {
         let survival = dice.pick(&[0, 50, 95, 100]);
-        for File { bytes, unsynced } in self.0.values_mut() {
+        for File { bytes, unsynced, forgotten } in self.0.values_mut() {
+            for (from, old) in forgotten.drain(..).rev() {
+                bytes[from..][..old.len()].copy_from_slice(&old);
+            }
             let Some((from, mut old)) = unsynced.take() else { continue };
             old.resize(bytes.len() - from, 0);
             for (sector, old) in bytes[from..].chunks_mut(SECTOR).zip(old.chunks(SECTOR)) {
@@ -37,6 +52,15 @@ impl Contents {
             }
             let lengths = [bytes.len(), bytes.len() + 100, from + dice.index(old.len() + 1)];
             bytes.resize(dice.pick(&lengths), 0);
+        }
+    }
+
+    /// Gives every segment the header of format 13, whose records are read as today's are.
+    pub fn backdate(&mut self) {
+        for (number, File { bytes, .. }) in &mut self.0 {
+            bytes[8..12].copy_from_slice(&13_u32.to_le_bytes());
+            let checksum = crc32fast::hash(&[&number.to_le_bytes(), &[0; 8], &bytes[..20]].concat());
+            bytes[20..24].copy_from_slice(&checksum.to_le_bytes());
         }
     }
 
@@ -57,9 +81,11 @@ impl Contents {
 /// A handle on a disk, for its node's log and for fate.
 #[derive(Clone, Default)]
 pub struct Platter {
-    pub contents: Rc<RefCell<Contents>>,
+    pub(crate) contents: Rc<RefCell<Contents>>,
     /// Changes that still succeed, if it is failing.
     pub fuse: Rc<Cell<Option<u64>>>,
+    /// Whether a sync that it refuses has failed, or has only been cut short by the end of its node.
+    pub forgets: Rc<Cell<bool>>,
     /// Changes that it has been asked to make.
     pub changes: Rc<Cell<u64>>,
 }
@@ -91,12 +117,12 @@ impl Folder for Platter {
 
     fn create(&mut self, file: u64, bytes: &[u8]) -> io::Result<()> {
         self.change(|files| {
-            assert!(files.insert(file, File { bytes: bytes.into(), unsynced: None }).is_none())
+            assert!(files.insert(file, File { bytes: bytes.into(), ..File::default() }).is_none())
         })
     }
 
     fn write(&mut self, file: u64, offset: u64, new: &[u8]) -> io::Result<()> {
-        self.edit(file, |File { bytes, unsynced }| {
+        self.edit(file, |File { bytes, unsynced, .. }| {
             let (start, end) = (offset as usize, offset as usize + new.len());
             let (from, _) = unsynced.get_or_insert_with(|| (start, bytes[start..].to_vec()));
             assert!(*from <= start, "a log is written in order");
@@ -106,13 +132,19 @@ impl Folder for Platter {
     }
 
     fn sync(&mut self, file: u64) -> io::Result<()> {
-        self.edit(file, |file| file.unsynced = None)
+        let outcome = self.edit(file, |file| file.unsynced = None);
+        if outcome.is_err() && self.forgets.get() {
+            self.contents.borrow_mut().0.entry(file).and_modify(File::forget);
+        }
+        outcome
     }
 
     fn truncate(&mut self, file: u64, length: u64) -> io::Result<()> {
         self.edit(file, |file| {
             file.bytes.truncate(length as usize);
             file.unsynced = None;
+            file.forgotten.retain(|(from, _)| *from < length as usize);
+            file.forgotten.iter_mut().for_each(|(from, old)| old.truncate(length as usize - *from));
         })
     }
 

@@ -59,6 +59,10 @@ impl Saga {
 
     /// Runs a job for at most so many disk tasks, and gives the verdict on its ending.
     fn next_run(&mut self, fuse: u64) -> Tally {
+        // Every third run is the first of a new release.
+        if !self.is_spoiled && self.archive.len() % 3 == 1 {
+            self.platters.iter().for_each(|platter| platter.contents.borrow_mut().backdate());
+        }
         self.spoil();
         let mut world = self.start(fuse);
         if let Some(refusal) = refusal(&world) {

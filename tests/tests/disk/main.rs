@@ -6,6 +6,7 @@ mod locks;
 mod readers;
 mod refusals;
 mod rejoining;
+mod releases;
 mod resuming;
 mod running;
 mod senders;

@@ -21,8 +21,17 @@ pub(crate) struct Kept {
 }
 
 /// A record that cannot follow those before it.
-#[derive(Debug)]
-pub struct OutOfOrder;
+#[derive(Debug, thiserror::Error)]
+pub enum OutOfOrder {
+    #[error("change {} of shard {} after change {}", .1.0, .0.0, .2.0)]
+    Change(ShardId, Seq, Seq),
+    #[error("{} of shard {}, which has no copy", .1, .0.0)]
+    NoCopy(ShardId, String),
+    #[error("a part of a checkpoint that has not begun")]
+    NoCheckpoint,
+    #[error("a change before any view")]
+    NoView,
+}
 
 #[derive(Default, getset::CopyGetters)]
 pub(crate) struct Image {
@@ -60,7 +69,7 @@ impl Image {
                 }
             }
             Record::Covered(shard) => {
-                self.uncovered.as_mut().ok_or(OutOfOrder)?.retain(|other| other != shard)
+                self.uncovered.as_mut().ok_or(OutOfOrder::NoCheckpoint)?.retain(|other| other != shard)
             }
             Record::Complete => (self.is_complete, self.uncovered) = (true, None),
             Record::Attempt => self.filling.clear(),
@@ -69,7 +78,7 @@ impl Image {
                 self.filling.clear();
             }
             Record::Restart(discarded) => {
-                let Label { job, .. } = self.standing.label.as_ref().ok_or(OutOfOrder)?;
+                let Label { job, .. } = self.standing.label.as_ref().ok_or(OutOfOrder::NoView)?;
                 for (&shard, kept) in &mut self.whole {
                     kept.store.restart(shard, job, discarded);
                     kept.recent.clear();
@@ -84,6 +93,7 @@ impl Image {
     fn replay_entry(&mut self, shard: ShardId, entry: &Entry) -> Result<(), OutOfOrder> {
         let is_whole = self.is_complete && !self.filling.contains_key(&shard);
         let kept = self.filling.get_mut(&shard).or(self.whole.get_mut(&shard));
+        let no_copy = |what: &str| OutOfOrder::NoCopy(shard, what.into());
         match entry {
             Entry::Seed(seq, registry) => {
                 let mut kept = Kept { seq: *seq, ..Kept::default() };
@@ -91,17 +101,28 @@ impl Image {
                 self.filling.insert(shard, kept);
             }
             Entry::Append { seq, op, unconfirmed } => {
-                let kept = kept.filter(|kept| kept.seq.0 + 1 == seq.0).ok_or(OutOfOrder)?;
-                kept.store.apply(*seq, op, is_whole, &self.standing.label.as_ref().ok_or(OutOfOrder)?.job);
+                let kept = kept.ok_or_else(|| no_copy(&format!("change {}", seq.0)))?;
+                if kept.seq.0 + 1 != seq.0 {
+                    return Err(OutOfOrder::Change(shard, *seq, kept.seq));
+                }
+                kept.store.apply(
+                    *seq,
+                    op,
+                    is_whole,
+                    &self.standing.label.as_ref().ok_or(OutOfOrder::NoView)?.job,
+                );
                 kept.seq = *seq;
                 kept.recent.push_back(op.clone());
                 kept.recent.drain(..kept.recent.len().saturating_sub(*unconfirmed));
             }
             Entry::Pieces(pieces) => {
-                let store = &mut kept.ok_or(OutOfOrder)?.store;
+                let store = &mut kept.ok_or_else(|| no_copy("pieces"))?.store;
                 pieces.iter().for_each(|piece| store.absorb(piece));
             }
-            Entry::Whole => drop(self.whole.insert(shard, self.filling.remove(&shard).ok_or(OutOfOrder)?)),
+            Entry::Whole => {
+                let filled = self.filling.remove(&shard).ok_or_else(|| no_copy("the end of the filling"))?;
+                self.whole.insert(shard, filled);
+            }
         }
         Ok(())
     }

@@ -1,17 +1,20 @@
 //! Saved writes on disk: `--data` and `--resume`. docs/DISKS.md tells the whole story.
 //!
 //! Each node keeps one [`Log`] of `record`s, in checksummed `frame`s. While the job runs, its `log_writer` gathers
-//! records into batches. When a job starts, each log is replayed into an `image`, a `census` of them all
-//! chooses the copies to start from, and `replication::startup` takes each to where it belongs.
+//! records into batches. When a job starts, a `reader`, which knows the `formats` of earlier releases too, replays
+//! each log into an `image`. A `census` of them all chooses the copies to start from, and `replication::startup` takes each to where it belongs.
 //!
 //! A node does no I/O for this. It hands its driver one [`DiskTask`] at a time, for [`Log::perform`].
 
+mod audit;
 pub(crate) mod census;
+mod formats;
 mod frame;
 pub(crate) mod image;
 mod log;
 mod log_size;
 pub(crate) mod log_writer;
+mod reader;
 pub(crate) mod record;
 mod scratch;
 
@@ -48,8 +51,10 @@ pub(crate) enum Progress {
 /// Why a node cannot use its folder.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Failure {
-    #[error("was written by another version of lockclock; use that version, or give --data another folder")]
-    Version,
+    #[error(
+        "was written by another version of lockclock, in format {0}; use that version, or give --data another folder"
+    )]
+    Version(u32),
     #[error("cannot be written: {0}")]
     Unwritable(#[from] std::io::Error),
 }

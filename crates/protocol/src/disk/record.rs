@@ -1,4 +1,5 @@
-//! What a node writes to its disk. Any change to these types, or to those in them, needs a new `frame::FORMAT`.
+//! What a node writes to its disk. Any change to these types, or to those in them, needs a new `frame::FORMAT`,
+//! and a way to read the old one in `formats`.
 
 use crate::registry::Registry;
 use crate::store::{Op, Piece, Seq};
@@ -126,6 +127,18 @@ pub enum Entry {
     Pieces(Vec<Piece>),
     /// The new copy is whole, and replaces any earlier one.
     Whole,
+}
+
+impl Record {
+    /// Whether a replay can start from it. Such a record is the first of its segment.
+    pub fn begins_checkpoint(&self) -> bool {
+        matches!(self, Self::Blank(_) | Self::Head(..))
+    }
+
+    /// Adds it to `bytes`.
+    pub fn encode(&self, bytes: Vec<u8>) -> Vec<u8> {
+        postcard::to_extend(self, bytes).expect("a record can be encoded")
+    }
 }
 
 impl Label {

@@ -5,6 +5,7 @@
 //! kept, so a question that is put again after a failure gets the same answer and has no second effect.
 
 mod barriers;
+pub(crate) mod format_11;
 mod roster;
 
 pub use roster::Roster;

@@ -32,8 +32,11 @@ pub(super) struct Disks {
 
 impl Disks {
     pub fn new(data: Data, resume: bool) -> Self {
-        let logs =
-            data.platters.iter().map(|platter| (Log::new(platter.clone(), data.slack), None)).collect();
+        let logs = data
+            .platters
+            .iter()
+            .map(|platter| (Log::new(platter.clone(), data.slack).audited(), None))
+            .collect();
         Self { resume, data, logs }
     }
 }
@@ -76,12 +79,15 @@ impl World {
     pub(super) fn stop_disk(&mut self, slot: Slot) {
         let Some(Disks { data, logs, .. }) = &mut self.disks else { return };
         let platter = &data.platters[slot.index()];
-        let fresh = (Log::new(platter.clone(), data.slack), None);
+        let fresh = (Log::new(platter.clone(), data.slack).audited(), None);
         if let (mut log, Some(disk_task)) = std::mem::replace(&mut logs[slot.index()], fresh) {
             platter.fuse.set(Some(self.dice.pick(&[0, 1, 1, 1, 2, 2, 3, 4, 5, 6, 7, 8, 9])));
+            // If it ends at a sync, the failure of that may be what has ended it.
+            platter.forgets.update(|is_failing| is_failing || self.dice.chance(50));
             log.perform(disk_task);
         }
         platter.fuse.set(None);
+        platter.forgets.set(false);
         if self.dice.chance(70) {
             platter.contents.borrow_mut().lose_power(&mut self.dice);
         }
@@ -92,7 +98,9 @@ impl World {
         self.note_fault(format_args!("the disks of {machine:?} fill up"));
         for slot in self.slots_of(machine) {
             let disks = self.disks.as_ref().expect("the job has disks");
-            disks.data.platters[slot.index()].fuse.set(Some(self.dice.roll(0..=6)));
+            let platter = &disks.data.platters[slot.index()];
+            platter.fuse.set(Some(self.dice.roll(0..=6)));
+            platter.forgets.set(true);
         }
     }
 

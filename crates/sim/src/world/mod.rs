@@ -14,7 +14,7 @@ mod station;
 mod watch;
 
 pub(crate) use agenda::Agenda;
-pub(crate) use disks::Data;
+pub use disks::Data;
 pub use memory::SharedImage;
 pub use network::Weather;
 pub(crate) use revival::{Lineage, Moment};

@@ -4,6 +4,7 @@ mod ahead;
 mod conditions;
 mod detours;
 mod discards;
+mod disks;
 mod failures;
 mod found;
 mod golden;

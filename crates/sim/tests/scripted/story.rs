@@ -47,6 +47,18 @@ impl Story {
     }
 
     pub fn with(machines: u16, ranks: u32, adjust: impl FnOnce(&mut Setup)) -> Self {
+        let mut setup = Self::setup(machines, ranks);
+        adjust(&mut setup);
+        Self::formed(World::new(setup, Dice::new(0), Box::new(|_| None)), ranks)
+    }
+
+    pub fn formed(world: World, ranks: u32) -> Self {
+        let mut story = Self { world };
+        story.until("the job forms", |world| world.workers().count() == ranks as usize && world.is_healthy());
+        story
+    }
+
+    pub fn setup(machines: u16, ranks: u32) -> Setup {
         let job = Job {
             machines,
             nodes_per_host: 1,
@@ -61,7 +73,7 @@ impl Story {
             cache: None,
             limits: lockclock_protocol::Limits { neighbourhood_bits: 0, ..Default::default() },
         };
-        let mut setup = Setup {
+        Setup {
             job,
             weather: Weather::STILL,
             packet_limit: 1400,
@@ -70,11 +82,7 @@ impl Story {
             signals: 0,
             unshareable: Vec::new(),
             mortal: true,
-        };
-        adjust(&mut setup);
-        let mut story = Self { world: World::new(setup, Dice::new(0), Box::new(|_| None)) };
-        story.until("the job forms", |world| world.is_healthy() && world.workers().count() == ranks as usize);
-        story
+        }
     }
 
     pub fn until(&mut self, what: &str, done: impl FnMut(&World) -> bool) {

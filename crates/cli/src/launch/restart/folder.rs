@@ -107,10 +107,8 @@ impl Folder {
             file => BufReader::new(file.inspect_err(warn).ok()?),
         };
         let header = next::<(Label, u64)>(&mut file);
-        let origin = header.map(|(label, origin)| match self.label.difference(&label) {
-            Some(what) => Err(format!("--data holds a job that had {what}, in {}", claim.path().display())),
-            None => Ok(origin),
-        });
+        let origin =
+            header.map(|(label, origin)| self.label.objection(&label, claim.path()).map_or(Ok(origin), Err));
         let read = match origin {
             Err(error) => Err(error),
             Ok(origin) if *self.origin.get_or_init(|| origin.clone()) != origin => {

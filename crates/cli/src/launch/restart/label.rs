@@ -5,6 +5,17 @@ use lockclock_node::program::{find_library, find_program_on};
 use lockclock_node::seal::fingerprint;
 use lockclock_node::version::{Version, build_of};
 use serde::{Deserialize, Serialize};
+use std::path::Path;
+
+const BUILD: &str = "another build of lockclock";
+/// Later releases look for this name, so it must never change.
+const RELEASE: &str = "another release of lockclock";
+/// The releases whose labels had only the version of their protocol, with which the value of [`BUILD`] began.
+const UNNAMED_RELEASES: [(&str, &str); 3] = [
+    ("(Version { protocol: 3,", "0.3.0"),
+    ("(Version { protocol: 4,", "0.3.1"),
+    ("(Version { protocol: 5,", "0.3.1"),
+];
 
 /// Each thing that must be the same, as a message names it, with its value.
 #[derive(Serialize, Deserialize)]
@@ -18,7 +29,7 @@ impl Label {
         let [library, program] = [find_library(), find_program_on(&search, &command[0])]
             .map(|path| path.ok().map(|path| build_of(&path)));
         let items = [
-            ("another build of lockclock", format!("{:?}", (Version::own(), library))),
+            (BUILD, format!("{:?}", (Version::own(), library))),
             ("another program, or another build of it", format!("{program:?}")),
             ("other arguments", format!("{:?}", &command[1..])),
             ("another working directory", format!("{:?}", std::env::current_dir().ok())),
@@ -27,6 +38,7 @@ impl Label {
             ("another --memory", job.memory.to_string()),
             ("other --nodes-per-host", job.nodes_per_host.to_string()),
             ("other --trust or --strict", setting.policy.encode()),
+            (RELEASE, env!("CARGO_PKG_VERSION").into()),
         ];
         Self(items.map(|(name, value)| (name.into(), value)).into())
     }
@@ -36,8 +48,25 @@ impl Label {
         fingerprint(format!("{:?}", &self.0[..2]).as_bytes())
     }
 
-    /// The first thing that is not the same.
-    pub fn difference(&self, other: &Self) -> Option<&str> {
-        self.0.iter().find(|item| !other.0.contains(item)).map(|(name, _)| &**name)
+    /// Why this job cannot use a `folder` that has the `saved` label, if it cannot.
+    pub fn objection(&self, saved: &Self, folder: &Path) -> Option<String> {
+        let (what, _) = self.0.iter().find(|item| !saved.0.contains(item))?;
+        let remedy = saved.release().filter(|_| what == BUILD).map(|release| {
+            format!(
+                "; it is a checkpoint of lockclock {release}, and only the build that took it can resume it"
+            )
+        });
+        Some(format!(
+            "--data holds a job that had {what}, in {}{}",
+            folder.display(),
+            remedy.unwrap_or_default()
+        ))
+    }
+
+    fn release(&self) -> Option<&str> {
+        let value = |name| self.0.iter().find(|item| item.0 == name).map(|item| &*item.1);
+        let unnamed =
+            UNNAMED_RELEASES.iter().find(|it| value(BUILD).is_some_and(|build| build.starts_with(it.0)));
+        value(RELEASE).or(unnamed.map(|it| it.1))
     }
 }

@@ -31,7 +31,9 @@ impl Chains {
     pub fn restore(&mut self, copies: BTreeMap<ShardId, Kept>) {
         self.replicas.fill_with(|| None);
         for (shard, Kept { store, seq, .. }) in copies {
-            let replica = Replica { store, applied: seq, confirmed: seq, whole: true, ..Replica::default() };
+            let mut replica =
+                Replica { store, applied: seq, confirmed: seq, whole: true, ..Replica::default() };
+            replica.recorded = Some(seq);
             self.replicas[usize::from(shard.0)] = Some(Box::new(replica));
         }
     }
@@ -50,6 +52,9 @@ impl Chains {
     pub(super) fn record_change(&mut self, shard: ShardId, cx: &mut Context) {
         let Some(log_writer) = &mut cx.log_writer else { return };
         let replica = self.replica_mut(shard);
+        // One node's failure costs less than a log that no later job can read.
+        let next = replica.recorded.replace(replica.received()).map(|last| Seq(last.0 + 1));
+        assert_eq!(next, replica.recorded, "a copy's changes go to disk once each, in order, after its seed");
         let (op, _) = replica.log.back().expect("a change was just appended");
         if log_writer.append(shard, replica.received(), op, replica.log.len()) {
             replica.synced.owed = replica.received();

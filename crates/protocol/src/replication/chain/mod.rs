@@ -46,6 +46,8 @@ struct Replica {
     /// What the next copy has yet to be sent, while this one fills it.
     unsent: Vec<Key>,
     synced: durable::Synced,
+    /// With `--data`, once the copy is seeded: the last change in the node's log.
+    recorded: Option<Seq>,
 }
 
 impl Replica {
@@ -251,6 +253,7 @@ impl Chains {
             ToCopy::Seed(seq, registry) => {
                 if let Some(log_writer) = &mut cx.log_writer {
                     log_writer.write(Record::Copy(shard, Entry::Seed(seq, registry.clone())));
+                    replica.recorded = Some(seq);
                 }
                 (replica.applied, replica.store.registry) = (seq, *registry);
                 self.resume(shard, cx);

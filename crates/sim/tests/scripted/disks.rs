@@ -1,0 +1,58 @@
+//! Jobs with `--data`.
+
+use crate::story::{Story, TIMEOUT, write};
+use lockclock_protocol::Machine;
+use lockclock_protocol::disk::USUAL_SLACK;
+use lockclock_sim::{Data, Dice, Oracle, Platter, World};
+use std::cell::Cell;
+use std::rc::Rc;
+
+/// Three machines with slow disks, and two ranks that are not on the last.
+fn with_disks(platters: &[Platter; 3], earlier: Option<Oracle>) -> Story {
+    let data = Data {
+        platters: platters.into(),
+        earlier,
+        slack: USUAL_SLACK,
+        latency: TIMEOUT / 100,
+        fuse: u64::MAX,
+    };
+    Story::formed(World::with_data(Story::setup(3, 2), Dice::new(0), Box::new(|_| None), Some(data)), 2)
+}
+
+/// Random programs have mostly ended when a machine comes back. Here both copies have unsynced changes then.
+#[test]
+fn a_machine_that_joins_while_disks_are_busy_leaves_every_log_readable() {
+    for missing in 0..3 {
+        let mut platters = <[Platter; 3]>::default();
+        let mut story = with_disks(&platters, None);
+        let places = [[2, 0], [1, 2]].map(|chain| {
+            let x = story.page_at(&chain);
+            (story.lock_at(&chain, x), x)
+        });
+        story.crash(2);
+        story.world.run_for(TIMEOUT * 3);
+        let is_over = Rc::new(Cell::new(false));
+        let writers = [0, 1].map(|rank| {
+            let (is_over, (lock, x)) = (is_over.clone(), places[rank]);
+            story.starts(rank as u32, async move |t| {
+                let mut count = 0;
+                while !is_over.get() {
+                    count += 1;
+                    write(&t, lock, x, count).await;
+                }
+                count
+            })
+        });
+        story.world.restart(Machine(2));
+        story.until("the machine is back", |world| world.is_healthy());
+        story.world.run_for(TIMEOUT);
+        is_over.set(true);
+        let counts = writers.map(|writer| story.finishes(writer));
+        assert!(places.iter().any(|it| story.chain_of(story.view().shard_of_lock(it.0)).contains(&2)));
+
+        platters[missing] = Platter::default();
+        let mut story = with_disks(&platters, Some(story.world.into_oracle()));
+        assert_eq!(story.world.tally().damaged_disks, 0);
+        assert_eq!(places.map(|(lock, x)| story.reads(1, lock, x)), counts);
+    }
+}
