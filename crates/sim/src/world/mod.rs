@@ -127,7 +127,8 @@ impl World {
         Self::with_data(setup, dice, main, None)
     }
 
-    pub(crate) fn with_data(setup: Setup, dice: Dice, main: Main, data: Option<Data>) -> Self {
+    /// The same with `--data`.
+    pub fn with_data(setup: Setup, dice: Dice, main: Main, data: Option<Data>) -> Self {
         let mut world = Self::switched_off(setup, dice, main, data);
         world.machines().for_each(|machine| world.restart(machine));
         world

@@ -19,18 +19,28 @@ fn with_disks(platters: &[Platter; 3], earlier: Option<Oracle>) -> Story {
     Story::formed(World::with_data(Story::setup(3, 2), Dice::new(0), Box::new(|_| None), Some(data)), 2)
 }
 
+fn without_the_last_machine(platters: &[Platter; 3]) -> Story {
+    let mut story = with_disks(platters, None);
+    story.crash(2);
+    story.world.run_for(TIMEOUT * 3);
+    story
+}
+
 /// Random programs have mostly ended when a machine comes back. Here both copies have unsynced changes then.
 #[test]
 fn a_machine_that_joins_while_disks_are_busy_leaves_every_log_readable() {
+    // A rehearsal shows which shards the joiner takes over, as their primary and as their backup.
+    let mut story = without_the_last_machine(&Default::default());
+    story.world.restart(Machine(2));
+    story.until("the machine is back", |world| world.is_healthy());
+    story.world.run_for(TIMEOUT);
+    let places = [[2, 0], [1, 2]].map(|chain| {
+        let x = story.page_at(&chain);
+        (story.lock_at(&chain, x), x)
+    });
     for missing in 0..3 {
         let mut platters = <[Platter; 3]>::default();
-        let mut story = with_disks(&platters, None);
-        let places = [[2, 0], [1, 2]].map(|chain| {
-            let x = story.page_at(&chain);
-            (story.lock_at(&chain, x), x)
-        });
-        story.crash(2);
-        story.world.run_for(TIMEOUT * 3);
+        let mut story = without_the_last_machine(&platters);
         let is_over = Rc::new(Cell::new(false));
         let writers = [0, 1].map(|rank| {
             let (is_over, (lock, x)) = (is_over.clone(), places[rank]);
@@ -48,7 +58,7 @@ fn a_machine_that_joins_while_disks_are_busy_leaves_every_log_readable() {
         story.world.run_for(TIMEOUT);
         is_over.set(true);
         let counts = writers.map(|writer| story.finishes(writer));
-        assert!(places.iter().any(|it| story.chain_of(story.view().shard_of_lock(it.0)).contains(&2)));
+        assert!(places.iter().all(|it| story.chain_of(story.view().shard_of_lock(it.0)).contains(&2)));
 
         platters[missing] = Platter::default();
         let mut story = with_disks(&platters, Some(story.world.into_oracle()));
