@@ -1,0 +1,27 @@
+/* Each shot has a new team, and the same barrier. One thread of the last team is killed before it arrives. `main` joins with a deadline. */
+#include "common.h"
+
+static pthread_barrier_t halfway;
+
+static void *work(void *is_killed) {
+    if (is_killed) die();
+    return (void *)(long)pthread_barrier_wait(&halfway);
+}
+
+int main(int argc, char **argv) {
+    lockclock_handles_deaths();
+    pthread_barrier_init(&halfway, 0, 3);
+    for (int shot = IS_CONTROL; shot < 2; shot++) {
+        pthread_t team[3];
+        for (int i = 0; i < 3; i++) team[i] = spawn(work, shot == 1 && i == 0);
+        for (int i = 0; i < 3; i++) {
+            void *outcome = 0;
+            if (pthread_timedjoin_np(team[i], &outcome, &(struct timespec){time(0) + 25}) == ETIMEDOUT) {
+                ANSWER(0, "a survivor is still at the barrier 25 s after the death was known");
+                exit(0);
+            }
+            NEED(shot == 0 || i == 0 || (long)outcome == EOWNERDEAD);
+        }
+    }
+    ANSWER(1, "the survivors got EOWNERDEAD");
+}
