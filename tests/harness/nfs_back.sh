@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # A job that restarts, on three machines with a mount each. They trust a file's attributes for 60 s, as NFS does for one that has been idle.
 # The program says "at one" and "at two". A checkpoint is taken at the first, and a node is killed at the second. In the control all have one mount.
 . "$HERE/back.sh"
