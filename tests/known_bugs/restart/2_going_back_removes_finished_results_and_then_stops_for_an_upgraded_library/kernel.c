@@ -1,0 +1,1 @@
+long kernel(long shot) { return shot * VERSION; }
