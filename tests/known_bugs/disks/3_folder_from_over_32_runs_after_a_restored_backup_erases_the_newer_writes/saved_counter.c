@@ -1,0 +1,1 @@
+../../../harness/saved_counter.c
