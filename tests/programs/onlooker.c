@@ -56,7 +56,16 @@ int main(int argc, char **argv) {
         if (flock(open("producing", O_RDONLY), LOCK_SH | LOCK_NB)) list(), gate("one");
     } else if (!strcmp(argv[1], "demand")) {
         if (access("override", F_OK)) return 3;
+    } else if (!strcmp(argv[1], "often")) {
+        int found = 0;
+        for (int shot = 0; shot < 20000; shot++) found += !access("override", F_OK);
+        printf("%d found\n", found);
+        gate("one");
     } else {
+        if (!strcmp(argv[1], "flock")) assert(!flock(open("producing", O_RDONLY), LOCK_EX));
+        if (!strcmp(argv[1], "lockf")) assert(!lockf(open("producing", O_WRONLY), F_LOCK, 0));
+        if (!strcmp(argv[1], "excl")) assert(open("claim", O_WRONLY | O_CREAT | O_EXCL, 0600) >= 0);
+        if (!strcmp(argv[1], "mkdir")) assert(!mkdir("claim", 0700));
         describe(NULL);
         if (!strcmp(argv[1], "child")) assert(system("true") == 0);
         gate("one");

@@ -81,6 +81,8 @@ pub enum FromWorker {
     Inquiry(Inquiry),
     /// Not answered: it has looked at the present, and has found this or nothing.
     Found(Inquiry, Option<Measure>),
+    /// It is about to try for a file's lock, or to take or free a name. Answered by a lease.
+    Contending,
     /// All that it has told of is to be in the log. Answered by a lease.
     Flush,
     /// The program has asked for its process id, and must keep that. Answered by [`ToWorker::Go`].

@@ -114,3 +114,19 @@ fn python_goes_back_in_a_folder_that_has_gained_files() {
         assert_eq!(go_back_to_an_open_gate(Play { job, sandbox }), "[] False\n['next.shot', 'own.shot'] 2\n");
     }
 }
+
+#[test]
+fn no_past_is_shown_to_a_job_that_has_a_lock_or_a_claim() {
+    for scene in ["flock", "lockf", "excl", "mkdir"] {
+        let play = Play::on(survey(), NEVER, scene);
+        deliver(&play.sandbox);
+        assert_eq!(go_back_to_an_open_gate(play), [NOW, NOW].concat(), "{scene}");
+    }
+}
+
+#[test]
+fn a_name_that_was_looked_for_again_and_again_is_missing_as_often() {
+    let play = Play::on(survey(), NEVER, "often");
+    deliver(&play.sandbox);
+    assert_eq!(go_back_to_an_open_gate(play), format!("0 found\n{NOW}"));
+}

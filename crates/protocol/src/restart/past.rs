@@ -6,8 +6,13 @@
 //! A thing that a worker [polls](super::Record::Polled) is never owed, since the number of its looks depends on timing. It is shown as
 //! it was when the next owed look was made, so that the program takes its old way there.
 //!
-//! Why it is safe. Each answer was once true, and the moment that is shown only moves forward. No checkpoint is taken while a look is
-//! owed, so none is forgotten. If one is not made again in time, the present is shown, and making it after that stops the job.
+//! Why it is safe. The present is always right: a native run that was paused would find it. An old answer was once true, and the
+//! moment that is shown only moves forward. But a lock or a claim is there to keep an answer true, and others may have had it since.
+//! So the past ends for the whole job before it [contends](super::Record::Contending) for one, or starts a child, which sees the present.
+//! A job that had a lock at a checkpoint is shown no past at all.
+//!
+//! No checkpoint is taken while a look is owed, so none is forgotten. If one is not made again in time, the present is shown, and
+//! making it after that stops the job.
 
 use super::{Place, Record, Seen, UndoLog};
 use serde::{Deserialize, Serialize};
@@ -20,6 +25,8 @@ use std::time::{Duration, SystemTime};
 /// The job may take so many times as long as it did to come to its last owed look, and so much more.
 const SLOWDOWN: u32 = 4;
 const GRACE: Duration = Duration::from_secs(60);
+/// The log must have each of the last so many looks at a thing before it is answered.
+const LAST_TURNS: usize = 1024;
 
 /// What a call asks about a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,7 +72,7 @@ pub struct Look {
     pub times: u32,
     /// Where and when the first was made.
     pub seen: Seen,
-    /// How long the job had run by then, since it had last stood still.
+    /// How long the job had run by then, since its last whole checkpoint or longer.
     pub age: Duration,
 }
 
@@ -97,6 +104,10 @@ struct Subject {
     /// For each that is to be made again, its index there.
     turns: Vec<usize>,
     repeated: usize,
+    /// From this turn on, all have one answer.
+    first_steady: usize,
+    /// So many of those may have been made here, and not be in the log.
+    unlogged: usize,
     /// After this moment the job had changed it, and had found there what going back has restored.
     until: Option<SystemTime>,
     /// If it is on this machine's own disks, those. Other machines' namesakes do not count.
@@ -144,8 +155,10 @@ impl Subject {
             Vec::from_iter(looks.flat_map(|(index, it)| std::iter::repeat_n(index, it.0.times as usize)))
         };
         let turns = (0..runs.len()).map(turns_of).max_by_key(Vec::len)?;
+        let changes = |pair: &[usize]| all[pair[0]].0.answer != all[pair[1]].0.answer;
+        let first_steady = turns.windows(2).rposition(changes).map_or(0, |it| it + 1);
         let history = all.into_iter().map(|(look, difference, _)| (look.clone(), difference)).collect();
-        Some(Self { history, turns, repeated: 0, until: None, disks })
+        Some(Self { history, turns, first_steady, disks, ..Self::default() })
     }
 
     fn turn(&self, number: usize) -> Option<&Look> {
@@ -183,6 +196,7 @@ impl Past {
                 }
                 Record::PutBack => (run, changed) = (run + 1, BTreeSet::new()),
                 Record::Failed => all.clear(),
+                Record::Held(_) => return Self::default(),
                 _ => {}
             }
         }
@@ -205,6 +219,14 @@ impl Past {
     /// Whether anything but the present may be shown for this.
     pub fn concerns(&self, path: &Path, question: Question) -> bool {
         self.subjects.contains_key(&(path.into(), question))
+    }
+
+    /// Whether the next look at this may be logged later, since many more are to find the same.
+    pub fn may_log_later(&mut self, path: &Path, question: Question) -> bool {
+        let Some(it) = self.subjects.get_mut(&(path.into(), question)) else { return true };
+        let may = it.repeated >= it.first_steady && it.repeated + it.unlogged + LAST_TURNS < it.turns.len();
+        it.unlogged = if may { it.unlogged + 1 } else { 0 };
+        may
     }
 
     /// A name at which the job must look again before a checkpoint is taken.
@@ -239,12 +261,14 @@ impl Past {
 
     /// Takes in what the job has done since. The log only grows meanwhile, since no checkpoint is taken.
     fn follow(&mut self, log: &UndoLog, now: Duration) {
-        if self.is_overdue || self.is_over() {
+        if self.is_over() {
             return;
         }
         for record in log.records().skip(self.position) {
             self.position += 1;
             match record {
+                Record::Contending | Record::Spawned(..) => return self.subjects.clear(),
+                _ if self.is_overdue => {}
                 Record::Looked(look) => self.repeat(&look.place, look.question, look.times as usize),
                 Record::Polled(place, question) => self.repeat(place, *question, usize::MAX),
                 Record::Name(Place { path, .. }, _) | Record::Filled(path) => {
@@ -252,6 +276,9 @@ impl Past {
                 }
                 _ => {}
             }
+        }
+        if self.is_overdue {
+            return;
         }
         self.is_overdue = now > *self.deadline.get_or_insert(now + self.patience);
         self.subjects.retain(|(_, question), it| {
@@ -362,6 +389,32 @@ mod tests {
         [("a", 1), ("a", 2), ("b", 3)].into_iter().for_each(|it| job.sees(it.0, it.1));
         job.goes_back();
         assert_eq!(["b", "a"].map(|name| job.looks(name).unwrap()), [3, 2]);
+    }
+
+    #[test]
+    fn the_past_ends_before_the_job_contends_with_others_or_starts_a_child() {
+        for record in [Record::Contending, Record::Spawned((0, 1), SystemTime::UNIX_EPOCH)] {
+            let mut job = Job::default();
+            ["a", "b"].into_iter().for_each(|name| job.sees(name, 1));
+            job.goes_back();
+            assert_eq!(job.looks("a"), Some(1));
+            job.add(record);
+            assert_eq!(job.looks("b"), Some(9));
+            assert!(job.past.is_over());
+        }
+    }
+
+    #[test]
+    fn only_looks_that_cannot_be_the_last_of_their_answer_are_logged_later() {
+        let mut job = Job::default();
+        job.sees("a", 1);
+        (0..LAST_TURNS + 2).for_each(|_| job.sees("a", 2));
+        job.goes_back();
+        let may = |job: &mut Job| job.past.may_log_later("a".as_ref(), Question::Target);
+        assert!(!may(&mut job));
+        assert_eq!(job.looks("a"), Some(1));
+        assert!(job.past.owed(&job.log, job.now).is_some());
+        assert_eq!([(); 3].map(|()| may(&mut job)), [true, true, false]);
     }
 
     #[test]

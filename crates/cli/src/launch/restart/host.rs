@@ -181,7 +181,8 @@ impl Machine {
         if let Some(next) = next {
             let records = [recorder.settle(), recorder.strike_off_locks()].concat();
             complete(term.log(recorder.interval, records))?;
-            recorder.begin(next);
+            let last = term.with(|state| state.logic.heritage.as_ref().map(|it| it.manifest.id))?;
+            recorder.begin(next, last.expect("it has been recovered"));
             let written = term.with(|state| {
                 let places = |it: &Heritage| {
                     it.undo.places().into_iter().chain(it.manifest.files.keys().cloned()).collect::<Vec<_>>()

@@ -11,13 +11,14 @@ use std::path::Path;
 /// Decides what the worker is to find. That is recorded too, unless it is for the worker to tell.
 pub fn answer(term: &Term, worker: WorkerId, inquiry: &Inquiry) -> Result<Showing, Over> {
     let (path, question) = (Path::new(&inquiry.path), looks::question_of(inquiry));
-    let (is_concerned, is_over) = term.with(|state| {
-        let past = &state.run.workers.past;
-        (past.concerns(path, question), past.is_over())
+    let (is_concerned, is_over, may_log_later) = term.with(|state| {
+        let past = &mut state.run.workers.past;
+        (past.concerns(path, question), past.is_over(), past.may_log_later(path, question))
     })?;
+    let records_of = if may_log_later { Recorder::take_records } else { Recorder::settle };
     let mut view = View::Present;
     if is_concerned {
-        record(term, Recorder::settle)?;
+        record(term, records_of)?;
         view = term.with(|state| {
             let log = &state.logic.heritage.as_ref().expect("it has been recovered").undo;
             state.run.workers.past.view(log, term.warden.now(), path, question)
@@ -31,9 +32,13 @@ pub fn answer(term: &Term, worker: WorkerId, inquiry: &Inquiry) -> Result<Showin
         ))),
         View::Past(answer, difference) => {
             let showing = describe(&answer, difference);
+            let answer = match &showing {
+                Showing::Entries(changes) => looks::list_with(path, changes).map_or(answer, Answer::Entries),
+                _ => answer,
+            };
             record(term, |recorder| {
                 recorder.note_look(worker, inquiry, answer);
-                recorder.settle()
+                records_of(recorder)
             })?;
             Ok(showing)
         }

@@ -205,6 +205,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 recorder.lock().expect("a panic aborts").note_look(id, &inquiry, looks::answer_of(found));
                 settle_looks()?
             }
+            FromWorker::Contending => record(term, |_| vec![Record::Contending]).and_then(|_| grant())?,
             FromWorker::Flush => record(term, Recorder::flush_readings).and_then(|_| grant())?,
             FromWorker::KnowsId => unless_id_is_known(term, Record::KnowsId).and_then(|()| go())?,
             FromWorker::OffersId(id) => unless_id_is_known(term, Record::NewId(id)).and_then(|()| go())?,

@@ -14,6 +14,7 @@ use lockclock_sys::warden::{self, FromWorker, Inquiry, Manner, Measure, PAUSE_SI
 use rustix::fs::{AtFlags, CWD, statat, tell};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
+use std::cell::Cell;
 use std::ffi::{CStr, OsStr};
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
@@ -22,11 +23,17 @@ use std::time::{Duration, SystemTime};
 
 /// Whether the warden has said that it has no past to show.
 static IS_IN_PRESENT: Flag = Flag::new();
+/// Whether it has been told since the checkpoint that this worker [contends] with other programs.
+static HAS_CONTENDED: Flag = Flag::new();
 /// Whether it has been told of looks that may not be in the log yet.
 static HAS_UNLOGGED: Flag = Flag::new();
 /// Whether the program has asked in vain for a lock or for input since the checkpoint. Going back cannot repeat that answer,
 /// so the program may then skip any look that it makes meanwhile.
 static IS_KEPT_WAITING: Flag = Flag::new();
+
+thread_local! {
+    static LAST_CALL_CONTENDED: Cell<bool> = const { Cell::new(false) };
+}
 
 /// How a call looks, and the place of its path. A directory comes before that.
 fn manner_of(call: SystemCall) -> Option<(Manner, usize)> {
@@ -47,6 +54,21 @@ fn manner_of(call: SystemCall) -> Option<(Manner, usize)> {
         SYS_getdents64 => (Manner::List, 1),
         _ => return None,
     })
+}
+
+/// Whether it is a call by which programs keep each other out: one for a lock, or one that only the first to make it can make.
+fn contends(call: SystemCall) -> bool {
+    let [_, second, third, ..] = call.arguments.map(|it| it as c_int);
+    match call.number {
+        SYS_flock => second & LOCK_UN == 0,
+        SYS_fcntl => [F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW].contains(&second),
+        SYS_open => second & O_EXCL != 0,
+        SYS_openat => third & O_EXCL != 0,
+        SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_link | SYS_linkat => true,
+        SYS_symlink | SYS_symlinkat | SYS_rename | SYS_renameat | SYS_renameat2 => true,
+        SYS_unlink | SYS_unlinkat | SYS_rmdir => true,
+        _ => false,
+    }
 }
 
 /// Whether a call must be made by way of [`make`]. It follows no pointer.
@@ -189,9 +211,17 @@ pub(super) fn note_wait(call: SystemCall, result: Result<usize, Errno>) {
 
 /// To be told of each of the program's calls. Whoever reads what it prints may go on to change what it has looked at.
 pub fn before_call(call: SystemCall) {
+    if !is_active() || runtime::inside() || is_child() {
+        return;
+    }
     let prints = [SYS_write, SYS_writev].contains(&call.number) && [1, 2].contains(&call.arguments[0]);
-    if prints && !runtime::inside() && !is_child() && HAS_UNLOGGED.replace(false) {
+    if prints && HAS_UNLOGGED.replace(false) {
         tell_warden(&FromWorker::Flush);
+    }
+    // A checkpoint may have come within the last call, as in a wait for a lock.
+    let is_contending = LAST_CALL_CONTENDED.replace(contends(call)) || contends(call);
+    if is_contending && !HAS_CONTENDED.replace(true) {
+        tell_warden(&FromWorker::Contending);
     }
 }
 
@@ -199,6 +229,7 @@ pub fn before_call(call: SystemCall) {
 pub fn before_checkpoint() {
     IS_KEPT_WAITING.set(false);
     IS_IN_PRESENT.set(false);
+    HAS_CONTENDED.set(false);
     if HAS_UNLOGGED.replace(false) {
         query(&FromWorker::Flush);
     }

@@ -12,6 +12,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 /// A `d_type` is the kind of a mode, shifted by this.
 const KIND_SHIFT: u32 = 12;
@@ -66,6 +67,17 @@ pub fn list(path: &Path) -> io::Result<BTreeMap<OsString, u8>> {
         }
     }
     Ok(entries)
+}
+
+/// The same as a worker finds it that is [shown](lockclock_sys::warden::Showing::Entries) these changes.
+pub fn list_with(
+    path: &Path,
+    changes: &BTreeMap<OsString, Option<u8>>,
+) -> io::Result<Arc<BTreeMap<OsString, u8>>> {
+    let mut entries = list(path)?;
+    entries.retain(|name, _| !changes.contains_key(name));
+    entries.extend(changes.iter().filter_map(|(name, kind)| Some((name.clone(), (*kind)?))));
+    Ok(entries.into())
 }
 
 /// What a machine with these disks has to show. The job's own changes must have been undone.

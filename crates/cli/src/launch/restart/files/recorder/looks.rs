@@ -9,16 +9,16 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Instant;
 
-/// A worker that asks the same more often between two checkpoints is polling, though it never sleeps.
-const MAX_REPEATS: u32 = 64;
-/// So is one that asks it again after more waits than this.
+/// A worker that asks the same again after more waits than this is polling.
 const MAX_WAITS: u32 = 1;
 /// So many entries of a listing count as one reading.
 const ENTRIES_PER_READING: usize = 4;
 
 /// Those of one machine in one interval.
 pub(super) struct Looks {
+    /// When this interval began, and when the last did that is known to follow a whole checkpoint.
     start: Instant,
+    origin: Instant,
     subjects: BTreeMap<(PathBuf, Question), Subject>,
     /// The records that the log lacks, and how many have been taken before them.
     unsent: Vec<Record>,
@@ -34,10 +34,9 @@ struct Subject {
     is_polled: bool,
 }
 
-/// How often one worker has asked, and how often it had waited since the time before.
+/// How often one worker has asked after a wait, and its count of waits when it last asked.
 #[derive(Default)]
 struct Asker {
-    repeats: u32,
     waits: u32,
     last: Option<u64>,
 }
@@ -46,19 +45,24 @@ impl Asker {
     /// Counts a look with these [`Inquiry::waits`], and tells whether the worker is polling.
     fn polls(&mut self, waits: Option<u64>) -> bool {
         let Some(waits) = waits else { return true };
-        self.repeats += 1;
         self.waits += u32::from(self.last.replace(waits).is_some_and(|last| last != waits));
-        self.repeats > MAX_REPEATS || self.waits > MAX_WAITS
+        self.waits > MAX_WAITS
     }
 }
 
 impl Default for Looks {
     fn default() -> Self {
-        Self { start: Instant::now(), subjects: BTreeMap::new(), unsent: Vec::new(), taken: 0 }
+        let start = Instant::now();
+        Self { start, origin: start, subjects: BTreeMap::new(), unsent: Vec::new(), taken: 0 }
     }
 }
 
 impl Looks {
+    /// Those of the next interval. This one `was_whole` if its checkpoint has been committed.
+    pub(super) fn next(&self, was_whole: bool) -> Self {
+        Self { origin: if was_whole { self.start } else { self.origin }, ..Self::default() }
+    }
+
     pub(super) fn take(&mut self) -> Vec<Record> {
         self.taken += self.unsent.len();
         std::mem::take(&mut self.unsent)
@@ -87,7 +91,7 @@ impl Looks {
         let size = 1 + if let Answer::Entries(all) = &answer { all.len() / ENTRIES_PER_READING } else { 0 };
         subject.last = Some((answer.clone(), self.taken + self.unsent.len()));
         let (place, target, age) =
-            (subject.place.clone(), subject.target.clone().into(), self.start.elapsed());
+            (subject.place.clone(), subject.target.clone().into(), self.origin.elapsed());
         self.unsent.push(Record::Looked(Look { place, target, question, answer, times, seen, age }.into()));
         size
     }

@@ -109,9 +109,10 @@ impl Recorder {
         Self { interval, disks, outputs: outputs.into(), reruns_children, ..Self::default() }
     }
 
-    /// Begins the next interval. It must have been settled.
-    pub fn begin(&mut self, interval: CheckpointId) {
-        *self = Self::new(interval, self.disks, &self.outputs, self.reruns_children);
+    /// Begins the next interval. It must have been settled. The `last` whole checkpoint has that id.
+    pub fn begin(&mut self, interval: CheckpointId, last: CheckpointId) {
+        let looks = self.looks.next(last == self.interval);
+        *self = Self { looks, ..Self::new(interval, self.disks, &self.outputs, self.reruns_children) };
     }
 
     /// Whether the log says when this machine's children have run.
