@@ -66,6 +66,7 @@ int main(int argc, char **argv) {
         if (!strcmp(argv[1], "lockf")) assert(!lockf(open("producing", O_WRONLY), F_LOCK, 0));
         if (!strcmp(argv[1], "excl")) assert(open("claim", O_WRONLY | O_CREAT | O_EXCL, 0600) >= 0);
         if (!strcmp(argv[1], "mkdir")) assert(!mkdir("claim", 0700));
+        if (!strcmp(argv[1], "scratch")) assert(!mkdir("claim", 0700) && !rmdir("claim"));
         describe(NULL);
         if (!strcmp(argv[1], "child")) assert(system("true") == 0);
         gate("one");

@@ -44,11 +44,25 @@ pub fn since_boot() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().expect("it is never negative")
 }
 
-/// Whether a file is the system's, which may change under any program, and is no input of the job's.
+/// Whether a file is the kernel's, or one that the loader or the name service rewrites by itself. That is no input of the job's.
 pub fn is_systems(path: &Path) -> bool {
-    const FOLDERS: [&str; 10] =
-        ["/proc", "/sys", "/dev", "/etc", "/run", "/usr", "/lib", "/lib64", "/var/lib", "/var/cache"];
-    !path.starts_with("/dev/shm") && FOLDERS.iter().any(|folder| path.starts_with(folder))
+    const KERNELS: [&str; 4] = ["/proc", "/sys", "/dev", "/etc/mtab"];
+    const TABLES: [&str; 5] =
+        ["/etc/ld.so.cache", "/etc/passwd", "/etc/group", "/etc/hosts", "/etc/resolv.conf"];
+    const SERVICES: [&str; 5] =
+        ["/run/systemd", "/run/nscd", "/var/run/nscd", "/var/cache/nscd", "/var/lib/sss"];
+    !path.starts_with("/dev/shm")
+        && KERNELS.iter().chain(&TABLES).chain(&SERVICES).any(|it| path.starts_with(it))
+}
+
+/// Whether it is that, or a part of the operating system's installation, of which each machine has its own version.
+pub fn is_installed(path: &Path) -> bool {
+    const TOPS: [&str; 4] = ["/etc", "/lib", "/lib64", "/var/cache"];
+    const IN_USR: [&str; 8] = ["etc", "bin", "sbin", "lib", "lib64", "libexec", "include", "share"];
+    let in_usr = path.strip_prefix("/usr/local").or(path.strip_prefix("/usr"));
+    is_systems(path)
+        || TOPS.iter().any(|it| path.starts_with(it))
+        || in_usr.is_ok_and(|rest| IN_USR.iter().any(|it| rest.starts_with(it)))
 }
 
 /// A barrier's address, and the number of workers that fill it.
@@ -81,8 +95,8 @@ pub enum FromWorker {
     Inquiry(Inquiry),
     /// Not answered: it has looked at the present, and has found this or nothing.
     Found(Inquiry, Option<Measure>),
-    /// It is about to try for a file's lock, or to take or free a name. Answered by a lease.
-    Contending,
+    /// It is about to try for a file's lock, or to take or free a name. Answered by [`ToWorker::Show`], with the present.
+    Contending(Contest),
     /// All that it has told of is to be in the log. Answered by a lease.
     Flush,
     /// The program has asked for its process id, and must keep that. Answered by [`ToWorker::Go`].
@@ -265,6 +279,17 @@ pub enum Manner {
     Open,
     /// It begins a listing.
     List,
+}
+
+/// A call by which programs keep each other out.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Contest {
+    /// It makes this absolute name, unless that is taken.
+    Make(OsString),
+    /// It removes that.
+    Remove(OsString),
+    /// Any other.
+    Lasting,
 }
 
 /// What `stat` says of a thing.

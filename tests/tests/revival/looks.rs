@@ -125,6 +125,13 @@ fn no_past_is_shown_to_a_job_that_has_a_lock_or_a_claim() {
 }
 
 #[test]
+fn a_claim_that_has_been_given_up_does_not_end_the_past() {
+    let play = Play::on(survey(), NEVER, "scratch");
+    deliver(&play.sandbox);
+    assert_eq!(go_back_to_an_open_gate(play), [THEN, NOW].concat());
+}
+
+#[test]
 fn a_name_that_was_looked_for_again_and_again_is_missing_as_often() {
     let play = Play::on(survey(), NEVER, "often");
     deliver(&play.sandbox);

@@ -47,7 +47,7 @@ pub use lapses::beat_gap;
 pub use local_checkpoint::LocalCheckpoint;
 pub use member::serve;
 pub use notes::{Cost, Heritage, Manifest, Note, Order, Report, Termination};
-pub use past::{Answer, Difference, Look, Past, Question, View};
+pub use past::{Answer, Difference, Look, Past, Question, Stake, View};
 pub use rewrite::Rewrite;
 pub use shares::{Contents, Piece, Share, Shares, Size};
 pub use state::{Run, Saved, State};

@@ -8,8 +8,8 @@
 //!
 //! Why it is safe. The present is always right: a native run that was paused would find it. An old answer was once true, and the
 //! moment that is shown only moves forward. But a lock or a claim is there to keep an answer true, and others may have had it since.
-//! So the past ends for the whole job before it [contends](super::Record::Contending) for one, or starts a child, which sees the present.
-//! A job that had a lock at a checkpoint is shown no past at all.
+//! So the past ends for the whole job before it looks at a changed thing while it may have a [`Stake`], and before it starts a child,
+//! which sees the present. A job that had a lock at a checkpoint is shown no past at all.
 //!
 //! No checkpoint is taken while a look is owed, so none is forgotten. If one is not made again in time, the present is shown, and
 //! making it after that stops the job.
@@ -76,6 +76,17 @@ pub struct Look {
     pub age: Duration,
 }
 
+/// What a worker is about to try for, by which programs keep each other out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stake {
+    /// To make this name, which only the first to try can do.
+    Make(OsString),
+    /// To remove it. That gives up the job's own claim, or else is one.
+    Remove(OsString),
+    /// A lock, or another whose end is not followed.
+    Lasting,
+}
+
 /// How an old answer differs from the present.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Difference {
@@ -92,6 +103,8 @@ pub enum View {
     Present,
     /// This answer, as far as it differs.
     Past(Answer, Difference),
+    /// The same, but the job may have a claim, so the log must first have a [`Stake::Lasting`].
+    Claimed,
     /// Neither: the look is owed, but the job has been shown the present meanwhile.
     Overdue,
 }
@@ -124,6 +137,8 @@ pub struct Past {
     shown: Option<SystemTime>,
     /// The names that the job has changed since it went back.
     changed: BTreeSet<PathBuf>,
+    /// Those that it has tried to claim since, and has not removed.
+    claims: BTreeSet<OsString>,
     patience: Duration,
     deadline: Option<Duration>,
     is_overdue: bool,
@@ -239,7 +254,9 @@ impl Past {
     pub fn view(&mut self, log: &UndoLog, now: Duration, path: &Path, question: Question) -> View {
         self.follow(log, now);
         let Some(subject) = self.subjects.get(&(path.into(), question)) else { return View::Present };
-        if self.is_overdue {
+        if !self.claims.is_empty() {
+            return View::Claimed;
+        } else if self.is_overdue {
             return View::Overdue;
         }
         let next = || self.subjects.values().filter_map(Subject::owed).map(|it| it.seen.time).min();
@@ -267,7 +284,9 @@ impl Past {
         for record in log.records().skip(self.position) {
             self.position += 1;
             match record {
-                Record::Contending | Record::Spawned(..) => return self.subjects.clear(),
+                Record::Contending(Stake::Make(name)) => _ = self.claims.insert(name.clone()),
+                Record::Contending(Stake::Remove(name)) if self.claims.remove(name) => {}
+                Record::Contending(_) | Record::Spawned(..) => return self.subjects.clear(),
                 _ if self.is_overdue => {}
                 Record::Looked(look) => self.repeat(&look.place, look.question, look.times as usize),
                 Record::Polled(place, question) => self.repeat(place, *question, usize::MAX),
@@ -393,7 +412,8 @@ mod tests {
 
     #[test]
     fn the_past_ends_before_the_job_contends_with_others_or_starts_a_child() {
-        for record in [Record::Contending, Record::Spawned((0, 1), SystemTime::UNIX_EPOCH)] {
+        let stakes = [Stake::Lasting, Stake::Remove("token".into())].map(Record::Contending);
+        for record in stakes.into_iter().chain([Record::Spawned((0, 1), SystemTime::UNIX_EPOCH)]) {
             let mut job = Job::default();
             ["a", "b"].into_iter().for_each(|name| job.sees(name, 1));
             job.goes_back();
@@ -402,6 +422,17 @@ mod tests {
             assert_eq!(job.looks("b"), Some(9));
             assert!(job.past.is_over());
         }
+    }
+
+    #[test]
+    fn it_goes_on_once_the_job_has_given_its_claim_up() {
+        let mut job = Job::default();
+        job.sees("a", 1);
+        job.goes_back();
+        job.add(Record::Contending(Stake::Make("claim".into())));
+        assert_eq!(job.past.view(&job.log, job.now, "a".as_ref(), Question::Target), View::Claimed);
+        job.add(Record::Contending(Stake::Remove("claim".into())));
+        assert_eq!(job.looks("a"), Some(1));
     }
 
     #[test]

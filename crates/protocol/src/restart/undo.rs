@@ -209,7 +209,7 @@ pub enum Record {
     /// A worker keeps asking this, and so waits for the answer to change.
     Polled(Place, Question),
     /// A worker is about to try for a file's lock, or to take or free a name, as other programs may.
-    Contending,
+    Contending(super::Stake),
     /// The program has failed by itself. Its user may mend what it has looked at, and resume it.
     Failed,
     /// The job had found something under this name, and nothing was there when a child had ended.
@@ -304,7 +304,7 @@ impl Record {
             Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
-            Self::KnowsId | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending => None,
+            Self::KnowsId | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,
             Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
         }

@@ -4,8 +4,8 @@ use super::files::{Recorder, looks};
 use super::logging::record;
 use super::state::Term;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Answer, Difference, Driver, Over, View};
-use lockclock_sys::warden::{Inquiry, Manner, Measure, Showing};
+use lockclock_protocol::restart::{Answer, Difference, Driver, Over, Record, Stake, View};
+use lockclock_sys::warden::{Contest, Inquiry, Manner, Measure, Showing};
 use std::path::Path;
 
 /// Decides what the worker is to find. That is recorded too, unless it is for the worker to tell.
@@ -42,7 +42,10 @@ pub fn answer(term: &Term, worker: WorkerId, inquiry: &Inquiry) -> Result<Showin
             })?;
             Ok(showing)
         }
-        View::Present => {
+        View::Present | View::Claimed => {
+            if view == View::Claimed {
+                note_stake(term, Contest::Lasting)?;
+            }
             // What cannot be listed by its name here cannot be compared later either.
             if let Some(Ok(entries)) = (inquiry.manner == Manner::List).then(|| looks::list(path)) {
                 record(term, |recorder| {
@@ -65,6 +68,19 @@ fn describe(answer: &Answer, difference: Difference) -> Showing {
         }
         _ => Showing::Thing(None),
     }
+}
+
+/// Returns once every machine knows of it. Others may still have a past to show, though this one has none.
+pub fn note_stake(term: &Term, contest: Contest) -> Result<Showing, Over> {
+    let has_past = !term.with(|state| state.run.workers.past.is_over())?;
+    let stake = match contest {
+        Contest::Make(name) if has_past => Stake::Make(name),
+        Contest::Remove(name) if has_past => Stake::Remove(name),
+        _ => Stake::Lasting,
+    };
+    let is_for_good = stake == Stake::Lasting;
+    record(term, |_| vec![Record::Contending(stake)])?;
+    Ok(Showing::Present { is_for_good })
 }
 
 /// Why no checkpoint may be taken yet.

@@ -205,7 +205,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 recorder.lock().expect("a panic aborts").note_look(id, &inquiry, looks::answer_of(found));
                 settle_looks()?
             }
-            FromWorker::Contending => record(term, |_| vec![Record::Contending]).and_then(|_| grant())?,
+            FromWorker::Contending(stake) => {
+                let showing = inquiries::note_stake(term, stake)?;
+                warden::send(socket, &encode(&ToWorker::Show(showing))).map_err(|_| Over)?
+            }
             FromWorker::Flush => record(term, Recorder::flush_readings).and_then(|_| grant())?,
             FromWorker::KnowsId => unless_id_is_known(term, Record::KnowsId).and_then(|()| go())?,
             FromWorker::OffersId(id) => unless_id_is_known(term, Record::NewId(id)).and_then(|()| go())?,

@@ -4,7 +4,7 @@ use super::file_locks::Locks;
 use crate::base::system_call::borrow;
 use crate::remote::identity::Identity;
 use lockclock_sys::file_locks::FileLock;
-use lockclock_sys::warden::is_systems;
+use lockclock_sys::warden::is_installed;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{Dir, FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
 use std::ffi::{CStr, OsStr};
@@ -108,7 +108,8 @@ fn is_input(number: RawFd, path: &CStr, locks: &Locks) -> bool {
         flags & OFlags::RWMODE == OFlags::RDONLY
             || locks.has(FileLock::is_whole) && !flags.contains(OFlags::APPEND)
     };
-    fcntl_getfl(borrow(number)).is_ok_and(relies) && !is_systems(OsStr::from_bytes(path.to_bytes()).as_ref())
+    fcntl_getfl(borrow(number)).is_ok_and(relies)
+        && !is_installed(OsStr::from_bytes(path.to_bytes()).as_ref())
 }
 
 /// Another file may have been given the first of these, but not the second.

@@ -2,7 +2,7 @@
 //! it may have them find that again.
 
 use super::line::{notify, query, tell_warden};
-use super::listings;
+use super::{listings, stakes};
 use crate::base::context::{Flag, is_child, is_deputy};
 use crate::base::patience::WAITS;
 use crate::base::signal_set::Signals;
@@ -14,7 +14,6 @@ use lockclock_sys::warden::{self, FromWorker, Inquiry, Manner, Measure, PAUSE_SI
 use rustix::fs::{AtFlags, CWD, statat, tell};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
-use std::cell::Cell;
 use std::ffi::{CStr, OsStr};
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
@@ -23,17 +22,11 @@ use std::time::{Duration, SystemTime};
 
 /// Whether the warden has said that it has no past to show.
 static IS_IN_PRESENT: Flag = Flag::new();
-/// Whether it has been told since the checkpoint that this worker [contends] with other programs.
-static HAS_CONTENDED: Flag = Flag::new();
 /// Whether it has been told of looks that may not be in the log yet.
 static HAS_UNLOGGED: Flag = Flag::new();
 /// Whether the program has asked in vain for a lock or for input since the checkpoint. Going back cannot repeat that answer,
 /// so the program may then skip any look that it makes meanwhile.
 static IS_KEPT_WAITING: Flag = Flag::new();
-
-thread_local! {
-    static LAST_CALL_CONTENDED: Cell<bool> = const { Cell::new(false) };
-}
 
 /// How a call looks, and the place of its path. A directory comes before that.
 fn manner_of(call: SystemCall) -> Option<(Manner, usize)> {
@@ -56,43 +49,34 @@ fn manner_of(call: SystemCall) -> Option<(Manner, usize)> {
     })
 }
 
-/// Whether it is a call by which programs keep each other out: one for a lock, or one that only the first to make it can make.
-fn contends(call: SystemCall) -> bool {
-    let [_, second, third, ..] = call.arguments.map(|it| it as c_int);
-    match call.number {
-        SYS_flock => second & LOCK_UN == 0,
-        SYS_fcntl => [F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW].contains(&second),
-        SYS_open => second & O_EXCL != 0,
-        SYS_openat => third & O_EXCL != 0,
-        SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_link | SYS_linkat => true,
-        SYS_symlink | SYS_symlinkat | SYS_rename | SYS_renameat | SYS_renameat2 => true,
-        SYS_unlink | SYS_unlinkat | SYS_rmdir => true,
-        _ => false,
-    }
-}
-
 /// Whether a call must be made by way of [`make`]. It follows no pointer.
 pub(super) fn concerns(call: SystemCall) -> bool {
     is_active() && manner_of(call).is_some() && (!runtime::inside() || is_deputy()) && !is_child()
 }
 
-/// Nothing, for a name that is the system's or that the warden could not use.
-fn inquiry_of(call: SystemCall) -> Option<Inquiry> {
-    let (manner, index) = manner_of(call)?;
-    let directory = if index == 0 { AT_FDCWD } else { call.arguments[0] as RawFd };
+/// The absolute form of a name that is relative to the call's first argument, if that comes before its `index`.
+pub(super) fn absolute(call: SystemCall, index: usize, name: &CStr) -> Option<PathBuf> {
     let as_path = |text: &CStr| PathBuf::from(OsStr::from_bytes(text.to_bytes()));
-    let mut path = as_path(if manner == Manner::List { c"" } else { call.text(index)? });
-    // With a slash at its end, a name is followed and must be a directory's.
-    if path.as_os_str().as_bytes().ends_with(b"/") && manner == Manner::NoFollow {
-        return None;
-    } else if path.is_relative() {
-        let start = match directory {
+    let mut path = as_path(name);
+    if path.is_relative() {
+        let start = match if index == 0 { AT_FDCWD } else { call.arguments[0] as RawFd } {
             AT_FDCWD => rustix::process::getcwd(Vec::new()),
-            _ => rustix::fs::readlink(format!("/proc/self/fd/{directory}"), Vec::new()),
+            directory => rustix::fs::readlink(format!("/proc/self/fd/{directory}"), Vec::new()),
         };
         path = as_path(&start.ok()?).join(path);
     }
-    let path = PathBuf::from_iter(path.components());
+    Some(PathBuf::from_iter(path.components()))
+}
+
+/// Nothing, for a name that is the system's or that the warden could not use.
+fn inquiry_of(call: SystemCall) -> Option<Inquiry> {
+    let (manner, index) = manner_of(call)?;
+    let name = if manner == Manner::List { c"" } else { call.text(index)? };
+    // With a slash at its end, a name is followed and must be a directory's.
+    if name.to_bytes().ends_with(b"/") && manner == Manner::NoFollow {
+        return None;
+    }
+    let path = absolute(call, index, name)?;
     let time = SystemTime::UNIX_EPOCH + Duration::try_from(clock_gettime(ClockId::Realtime)).ok()?;
     let waits = (!IS_KEPT_WAITING.get()).then(|| WAITS.get());
     (path.is_absolute() && !warden::is_systems(&path)).then(|| Inquiry {
@@ -218,18 +202,14 @@ pub fn before_call(call: SystemCall) {
     if prints && HAS_UNLOGGED.replace(false) {
         tell_warden(&FromWorker::Flush);
     }
-    // A checkpoint may have come within the last call, as in a wait for a lock.
-    let is_contending = LAST_CALL_CONTENDED.replace(contends(call)) || contends(call);
-    if is_contending && !HAS_CONTENDED.replace(true) {
-        tell_warden(&FromWorker::Contending);
-    }
+    stakes::before_call(call);
 }
 
 /// To be called as the worker prepares for a checkpoint or leaves the job, so that none of its looks is taken for a later one.
 pub fn before_checkpoint() {
     IS_KEPT_WAITING.set(false);
     IS_IN_PRESENT.set(false);
-    HAS_CONTENDED.set(false);
+    stakes::before_checkpoint();
     if HAS_UNLOGGED.replace(false) {
         query(&FromWorker::Flush);
     }

@@ -9,6 +9,7 @@ mod listings;
 mod looks;
 pub mod process_id;
 mod sleeps;
+mod stakes;
 
 pub use line::{copies, forget_socket, hold_lease, socket};
 pub use looks::{before_call, before_checkpoint};
@@ -49,6 +50,7 @@ impl SystemCall {
             looks::note_wait(call, result);
             result
         };
+        stakes::before_making(self);
         let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
         if is_walk(self) { folders::follow(self, make) } else { make(self) }
     }

@@ -28,14 +28,13 @@ pub fn describe(machine: u16) -> Vec<Record> {
 
 fn has_changed(own: &Own, path: &Path, then: &Version) -> io::Result<bool> {
     let status = fs::metadata(path)?;
-    if !status.is_file() || is_untouched(&status, then) || own.has_file(&status) {
+    if !status.is_file() || is_untouched(&status, then) || own.has_linked(&status) {
         return Ok(false);
     }
-    Ok(status.len() != then.length
-        || !begins_with(path, then)?.unwrap_or(status.modified()? == then.modified))
+    Ok(status.len() != then.length || begins_with(path, then)? != Some(true))
 }
 
-/// Fails if one that this machine has too is not as it was at the start, unless the job or a child may have changed it.
+/// Fails if one that this machine has too is not as it was at the start, unless the job has changed it.
 pub fn check(log: &UndoLog, me: Peer) -> Result<(), String> {
     let own = Own::of(log);
     for record in log.records() {

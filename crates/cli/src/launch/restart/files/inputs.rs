@@ -1,13 +1,15 @@
 //! Files that the job has only read. Going back would read them again, so they must be as they were, wherever that is done.
 //!
 //! Why it is safe. A file passes only if it is known to hold the same bytes, by being untouched or by a hash of all of it, or
-//! if that very file may have been changed by the job or a child. It is compared where it was read, and where its reader is
-//! to run. Each link on the way to it is judged on its own too. A file that was never hashed whole has only its samples.
+//! if the job has changed it, or a child that runs again had made what was read. What a child changes later is not undone, so that
+//! is no excuse. It is compared where it was read, and where its reader is to run. Each link on the way to it is judged on its
+//! own too. Samples pass only another machine's copy of a file that was never hashed whole, or one that keeps growing.
 
 use super::own::Own;
 use super::versions::{begins_with, is_untouched, recognise};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Peer, Reading, Record, UndoLog, Version};
+use lockclock_sys::warden::is_installed;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs;
@@ -22,7 +24,7 @@ const CACHES: [&str; 2] = ["__pycache__", ".cache"];
 enum State {
     AsRead,
     Changed,
-    /// It has another time and the same samples, and had not been hashed whole.
+    /// It has been touched or replaced, has the same samples, and had not been hashed whole.
     Doubtful,
 }
 
@@ -40,26 +42,24 @@ fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::
     // A child that had put it there will do so again.
     let is_childs = own.children.has(then.stamp.1);
     let is_cached = target.iter().chain(reading.place.path()).any(|part| CACHES.iter().any(|it| part == *it));
-    if !is_here && (is_childs || is_cached)
+    if !is_here && (is_childs || is_cached || is_installed(target) || is_installed(reading.place.path()))
         || !is_rerouted && target.ancestors().any(|it| it.is_symlink() && has_name(it))
     {
         return Ok(State::AsRead);
     }
     let status = match fs::metadata(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            return Ok(if is_childs || has_name(path) || is_own_way {
-                State::AsRead
-            } else {
-                State::Changed
-            });
+            let is_own = path.ancestors().any(|it| own.has_logged(it)) || is_cached && has_name(path);
+            return Ok(if is_childs || is_own || is_own_way { State::AsRead } else { State::Changed });
         }
         status => status?,
     };
     let is_same_name = path.canonicalize()? == target;
+    let is_own_file = || own.has_linked(&status) || (is_childs || is_cached) && own.has_file(&status);
     if is_untouched(&status, then) {
         recognise(&status, then);
         return Ok(State::AsRead);
-    } else if !status.is_file() || (is_same_name || !is_here) && own.has_file(&status) {
+    } else if !status.is_file() || (is_same_name || !is_here) && is_own_file() {
         return Ok(State::AsRead);
     } else if status.len() < then.length || status.len() > then.length && !is_followed {
         return Ok(State::Changed);
@@ -72,12 +72,11 @@ fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::
         Some(false) => State::Changed,
         // Each machine's copy has a time of its own, and what keeps growing is never hashed whole.
         None if !is_here || status.len() > then.length => State::AsRead,
-        None if is_same_name && status.modified()? == then.modified => State::AsRead,
         None => State::Doubtful,
     })
 }
 
-/// Fails if a file is not as the job has read it, unless the job or a child may have changed it. This member judges those on
+/// Fails if a file is not as the job has read it, unless the job has changed it or a child had made it. This member judges those on
 /// its disks, and its own copies of those whose reader `runs_here` now.
 pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> bool) -> Result<(), String> {
     if let Some(Record::TooManyReadings(limit)) =
@@ -113,8 +112,8 @@ pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> boo
                  would read it again; every machine needs the same file".into(),
             Ok(State::Changed) => "has changed since the program read it, and would be read again; the files are left as they are".into(),
             Ok(State::Doubtful) => format!(
-                "has changed its time since the program read it, and was too large to be compared; the files are left as they \
-                 are. If only times change, set {}=1",
+                "has been touched or replaced since the program read it, and was too large to be compared; the files are left as \
+                 they are. If its bytes never change, set {}=1",
                 super::TRUST_VARIABLE
             ),
         };

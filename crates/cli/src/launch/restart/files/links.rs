@@ -3,7 +3,7 @@
 use super::own::Own;
 use super::versions::stamp_of;
 use lockclock_protocol::restart::{Peer, Record, Seen, UndoLog};
-use lockclock_sys::warden::is_systems;
+use lockclock_sys::warden::{is_installed, is_systems};
 use std::ffi::OsString;
 use std::fs;
 use std::io::ErrorKind;
@@ -56,7 +56,8 @@ pub fn check_links(log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), Stri
         // Machines may have links of their own under one name, but a new one shows that the lost machine had shared it.
         let is_new =
             || fs::symlink_metadata(link).is_ok_and(|it| it.is_symlink() && stamp_of(&it).1 > seen.time);
-        let is_here = disks.is_none_or(|disks| disks == me.disks) || is_lost && is_new();
+        let is_here =
+            disks.is_none_or(|disks| disks == me.disks) || is_lost && !is_installed(link) && is_new();
         if is_here && !is_systems(link) && is_turned(link, text.as_ref()) && !own.has_name(link) {
             return Err(format!(
                 "the link {} has changed since the program followed it to {}, and would be followed again; the files are left as they are",

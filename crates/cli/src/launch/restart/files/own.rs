@@ -120,9 +120,14 @@ impl<'a> Own<'a> {
         }
     }
 
-    pub fn has_file(&self, status: &Metadata) -> bool {
-        // The job may have changed it by another name. A file with one name has only been given that inode again.
+    /// Whether the job may have changed a file by another name. One with a single name has only been given that inode again.
+    pub fn has_linked(&self, status: &Metadata) -> bool {
         status.nlink() > 1 && self.inodes.contains(&status.ino())
+    }
+
+    /// The same, or a child may have changed it.
+    pub fn has_file(&self, status: &Metadata) -> bool {
+        self.has_linked(status)
             || status.modified().is_ok_and(|time| self.children.has(time))
             || self.children.may_have_made(status)
     }

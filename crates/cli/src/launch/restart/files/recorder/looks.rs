@@ -126,3 +126,16 @@ impl Recorder {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_attempt_at_a_checkpoint_that_fails_makes_no_look_younger() {
+        let first = Looks::default();
+        let third = first.next(true).next(false);
+        assert_eq!(third.origin, first.start);
+        assert_eq!(third.next(true).origin, third.start);
+    }
+}
