@@ -55,6 +55,11 @@ impl Barriers {
         }
     }
 
+    /// Another may take the place of a worker that has finished.
+    pub fn forget(&mut self, worker: WorkerId) {
+        self.some.values_mut().for_each(|gathering| _ = gathering.users.remove(&worker));
+    }
+
     /// Tells whether the worker was waiting.
     pub fn withdraw(&mut self, worker: WorkerId) -> bool {
         let was_waiting = self.waiters().any(|waiter| waiter == worker);
@@ -151,8 +156,10 @@ impl Registry {
             let gathering = &self.barriers.some[barrier];
             // More threads may yet be created, but there will be no more ranks.
             let too_few = job.mode != Mode::Threads && self.living < count(*barrier);
-            let missing =
-                if too_few && gathering.has_strangers(*barrier) { self.deaths } else { gathering.dead };
+            // The dead need not have been its members, so only that many are sure never to come.
+            let lacking =
+                if too_few && gathering.has_strangers(*barrier) { count(*barrier) - self.living } else { 0 };
+            let missing = lacking.max(gathering.dead);
             gathering.waiting.len() + missing >= count(*barrier)
                 || gathering.given_up
                     && (self.living < count(*barrier) || gathering.lacked_at == Some(self.workers.len()))

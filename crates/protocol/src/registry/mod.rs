@@ -492,6 +492,7 @@ impl Registry {
             Life::Left(value) => {
                 debug!(worker = worker.0, living = self.living, "a worker has left");
                 self.facts.push(Fact::Left(worker, value));
+                self.barriers.forget(worker);
                 Ok(Answer::Joined(value))
             }
             Life::Dead(exit) => {
