@@ -4,4 +4,4 @@
 - **Showed as** a stop with status 70, though the job had taken no longer than before.
 - **Cause.** A look's age, from which the job's allowance is made, began anew at each attempt at a checkpoint.
 - **Fix.** It counts from an attempt that is known to have become whole.
-- **Test.** `an_attempt_at_a_checkpoint_that_fails_makes_no_look_younger` in `crates/cli/src/launch/restart/files/recorder/looks.rs`. The first case took 145 s, and was not kept.
+- **Test.** `an_attempt_at_a_checkpoint_that_fails_makes_no_look_younger` in `crates/cli/src/launch/restart/files/recorder/looks.rs`. Also `tests/privileged/restart/2_look_is_too_late…`.

@@ -548,8 +548,13 @@ static void link_for_a_child_to_turn(void) {
 // A child makes the parameters, and another removes them.
 static void passing_parameters(void) {
     CHECK(system("cp -p one parameters") == 0 && close(open("parameters", O_RDONLY)) == 0);
+    CHECK(system("rm -f parameters") == 0);
+    be_killed();
+}
+
+static void consumed_parameters(void) {
     close(open("once", O_RDONLY));
-    CHECK(system("rm -f parameters once") == 0);
+    CHECK(system("rm -f once") == 0);
     be_killed();
 }
 

@@ -939,7 +939,7 @@ fn an_inputs_old_time_and_length_do_not_excuse_other_bytes() {
 }
 
 #[test]
-fn a_missing_input_is_put_down_to_a_child_only_if_one_has_run_since_it_was_read() {
+fn a_missing_input_is_put_down_to_a_child_only_if_one_had_made_it() {
     // The pause only keeps the inputs clear of the child's time.
     let (options, setup) =
         (format!("{NO_CHECKPOINTS} --rerun-children"), "echo 1 | tee one once parameters; sleep 0.1");
@@ -947,6 +947,9 @@ fn a_missing_input_is_put_down_to_a_child_only_if_one_has_run_since_it_was_read(
     let job = set_back_after(&sandbox, &options, setup, "parameters_after_a_child", "rm cluster/parameters");
     assert!(job.finish().failure().contains("parameters has changed"));
     ends_as_natively(&options, setup, "passing_parameters");
+    let sandbox = Sandbox::new();
+    let job = set_back_after(&sandbox, &options, setup, "consumed_parameters", ":");
+    assert!(job.finish().failure().contains("once has changed"));
 }
 
 const TWO_JOBS: &str =

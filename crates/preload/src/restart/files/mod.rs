@@ -46,11 +46,11 @@ impl SystemCall {
     /// Makes it, from where it is not trapped.
     pub fn make(self) -> Result<usize, Errno> {
         let make = |call: Self| {
+            stakes::before_making(call);
             let result = if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
             looks::note_wait(call, result);
             result
         };
-        stakes::before_making(self);
         let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
         if is_walk(self) { folders::follow(self, make) } else { make(self) }
     }
