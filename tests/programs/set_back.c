@@ -878,6 +878,7 @@ int main(int count, char **arguments) {
     SCENE(link_to_turn);
     SCENE(link_for_a_child_to_turn);
     SCENE(passing_parameters);
+    SCENE(consumed_parameters);
     SCENE(local_parameters);
     SCENE(parameters_after_a_child);
     SCENE(parameters_beside_a_child);
