@@ -20,4 +20,4 @@ These were reasoned through, and not built. Ending the past at every claim was b
 
 **What is left.** A program that skips a look because of the time of day, and then makes the same one, gets the old answer once.
 
-**Cost.** A worker's first lock or claim after each checkpoint waits for one more round of the log. Files under `/usr` and `/etc` are now logged and hashed as other inputs are.
+**Cost.** A worker's first lock or claim after each checkpoint asks its warden, and in a job that has gone back waits for one more round of the log. Files under `/usr` and `/etc` are now logged and hashed as other inputs are.

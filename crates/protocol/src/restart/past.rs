@@ -131,6 +131,8 @@ struct Subject {
 #[derive(Default)]
 pub struct Past {
     subjects: BTreeMap<(PathBuf, Question), Subject>,
+    /// Whether the log had any look, so that other machines may have subjects.
+    has_looked: bool,
     /// How many of the log's records have been taken in.
     position: usize,
     /// The latest moment that has been shown.
@@ -215,6 +217,7 @@ impl Past {
                 _ => {}
             }
         }
+        let has_looked = !all.is_empty();
         let subjects = BTreeMap::from_iter(all.into_iter().filter_map(|((path, question), runs)| {
             let subject = Subject::of(runs.into_values().collect(), disks)?;
             let until =
@@ -223,12 +226,17 @@ impl Past {
         }));
         let ages = subjects.values().filter_map(|it| Some(it.turn(it.turns.len().checked_sub(1)?)?.age));
         let patience = ages.max().unwrap_or_default() * SLOWDOWN + GRACE;
-        Self { subjects, position: log.records().count(), patience, ..Self::default() }
+        Self { subjects, has_looked, position: log.records().count(), patience, ..Self::default() }
     }
 
     /// Whether only the present is shown from now on.
     pub fn is_over(&self) -> bool {
         self.subjects.is_empty()
+    }
+
+    /// Whether any machine may have had a past to show in this incarnation.
+    pub fn may_be_anywhere(&self) -> bool {
+        self.has_looked
     }
 
     /// Whether anything but the present may be shown for this.

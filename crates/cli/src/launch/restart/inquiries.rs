@@ -70,9 +70,13 @@ fn describe(answer: &Answer, difference: Difference) -> Showing {
     }
 }
 
-/// Returns once every machine knows of it. Others may still have a past to show, though this one has none.
+/// Returns once every machine that needs to knows of it. Others may still have a past to show, though this one has none.
 pub fn note_stake(term: &Term, contest: Contest) -> Result<Showing, Over> {
-    let has_past = !term.with(|state| state.run.workers.past.is_over())?;
+    let (has_past, may_be_anywhere) =
+        term.with(|state| (!state.run.workers.past.is_over(), state.run.workers.past.may_be_anywhere()))?;
+    if !may_be_anywhere {
+        return Ok(Showing::Present { is_for_good: true });
+    }
     let stake = match contest {
         Contest::Make(name) if has_past => Stake::Make(name),
         Contest::Remove(name) if has_past => Stake::Remove(name),
