@@ -14,7 +14,7 @@ mod station;
 mod watch;
 
 pub(crate) use agenda::Agenda;
-pub(crate) use disks::Data;
+pub use disks::Data;
 pub use memory::SharedImage;
 pub use network::Weather;
 pub(crate) use revival::{Lineage, Moment};
@@ -127,7 +127,8 @@ impl World {
         Self::with_data(setup, dice, main, None)
     }
 
-    pub(crate) fn with_data(setup: Setup, dice: Dice, main: Main, data: Option<Data>) -> Self {
+    /// The same with `--data`.
+    pub fn with_data(setup: Setup, dice: Dice, main: Main, data: Option<Data>) -> Self {
         let mut world = Self::switched_off(setup, dice, main, data);
         world.machines().for_each(|machine| world.restart(machine));
         world
