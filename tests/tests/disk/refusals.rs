@@ -104,6 +104,21 @@ fn a_folder_from_before_a_restore_does_not_overrule_the_newer_ones() {
 }
 
 #[test]
+fn nor_does_one_that_is_too_many_runs_ahead_to_remember_where_they_parted() {
+    let bank = Bank::new();
+    let work = |options: &str| bank.run(&format!("--nodes 2 --ranks 1 {options}"), "work 1").success();
+    work("");
+    bank.shell("cp -r data monday");
+    (0..34).for_each(|_| _ = work("--resume"));
+    bank.shell("mv data tuesday; mv monday data");
+    work("--resume");
+    bank.shell("rm -r data/node-0; mv tuesday/node-0 data");
+    assert_refused(&bank, "--nodes 2 --resume --ranks 1", "machine 0 and those of machine 1");
+    bank.shell("rm -r data/node-0");
+    assert_eq!(bank.count("--nodes 2"), 2);
+}
+
+#[test]
 fn an_old_disk_of_the_same_run_does_not_stand_in_for_a_missing_one() {
     let bank = Bank::used();
     let job = bank.start("--resume --ranks 3", "work");

@@ -70,8 +70,8 @@ pub enum Refusal {
     )]
     Foreign(String),
     #[error(
-        "the data folders of {0} and those of {1} have gone separate ways, as when a backup is restored, so nothing \
-         was resumed or changed; move away those that are not wanted"
+        "the data folders of {0} and those of {1} have gone separate ways, as when a backup is restored, or are many \
+         runs apart, so nothing was resumed or changed; move away those that are not wanted"
     )]
     Forked(String, String),
     #[error("the data folder of node {0} was written by node {1}; put each folder back under its own name")]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// So many runs back, a folder of another history is told from one that is merely old.
+/// So many runs back, a folder that is merely old is told from one of another history. Beyond, it counts as the latter.
 const FORERUNNERS: usize = 32;
 
 /// Names a job that began with empty folders, and all that resume it.
@@ -48,11 +48,11 @@ impl Run {
         }
     }
 
-    /// False if the two are known to be of different histories, as they are on either side of a backup that has been restored.
+    /// False if the two are of different histories, as on either side of a backup that has been restored, or are too far apart to tell.
     pub fn may_follow(&self, earlier: &Self) -> bool {
         match self.number.checked_sub(earlier.number) {
             Some(gap @ 1..) => {
-                self.forerunners.get(gap as usize - 1).is_none_or(|it| [0, earlier.mark()].contains(it))
+                self.forerunners.get(gap as usize - 1).is_some_and(|it| [0, earlier.mark()].contains(it))
             }
             _ => self == earlier,
         }

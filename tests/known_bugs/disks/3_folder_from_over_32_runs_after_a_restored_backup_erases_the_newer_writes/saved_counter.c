@@ -1,1 +1,0 @@
-../../../harness/saved_counter.c
