@@ -266,7 +266,7 @@ pub fn tell_of_code() {
     let objects = crate::base::image::objects();
     let libraries = objects.iter().skip(1).filter(|it| !it.is_this_library()).map(|it| it.path());
     for path in libraries.chain([std::ffi::OsStr::from_bytes(program.to_bytes()).as_ref()]) {
-        if !warden::is_systems(path) && path.canonicalize().is_ok_and(|real| real != path) {
+        if !warden::is_installed(path) && path.canonicalize().is_ok_and(|real| real != path) {
             let name = Name { directory: AT_FDCWD, path: path.into(), follows: true };
             tell_warden(&FromWorker::Change(Change::Follow(name)));
         }
