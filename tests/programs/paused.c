@@ -2,6 +2,7 @@
 // of that name, and prints "right" if it ends as it would natively.
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <poll.h>
 #include <pthread.h>
 #include <setjmp.h>
@@ -151,12 +152,29 @@ static void sleep_in_every_way(void) {
 
 static void sleeps(void) { with_long_pauses(sleep_in_every_way); }
 
+static volatile sig_atomic_t alarms;
+
+static void count(int signal) { alarms++; }
+
+// Most of the alarms come in a pause. One can also come between two reads, but seldom does.
+static void time_reads_out(void) {
+    enum { READS = 6, MOST_MISSED = 4, PERIOD_MICROSECONDS = 300000 };
+    int ends[2];
+    CHECK(pipe(ends) == 0 && sigaction(SIGALRM, &(struct sigaction){.sa_handler = count}, NULL) == 0);
+    ualarm(PERIOD_MICROSECONDS, PERIOD_MICROSECONDS);
+    for (int turn = 0; turn < READS; turn++) CHECK(read(ends[0], &(char){0}, 1) < 0 && errno == EINTR);
+    ualarm(0, 0);
+    CHECK(alarms <= READS + MOST_MISSED);
+}
+
+static void timed_reads(void) { with_long_pauses(time_reads_out); }
+
 int main(int argc, char **argv) {
 #define SCENE(name) {#name, name}
     const struct {
         const char *name;
         void (*play)(void);
-    } scenes[] = {SCENE(jumps), SCENE(flags), SCENE(plugins), SCENE(main_exits), SCENE(sleeps)};
+    } scenes[] = {SCENE(jumps), SCENE(flags), SCENE(plugins), SCENE(main_exits), SCENE(sleeps), SCENE(timed_reads)};
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;
     return 2;

@@ -2,12 +2,16 @@
 
 #[path = "revival/file_locks.rs"]
 mod file_locks;
+#[path = "revival/given_id.rs"]
+mod given_id;
 #[path = "revival/looks.rs"]
 mod looks;
 #[path = "revival/mapped_inputs.rs"]
 mod mapped_inputs;
 #[path = "revival/pauses.rs"]
 mod pauses;
+#[path = "revival/surroundings.rs"]
+mod surroundings;
 
 use lockclock_tests::{Running, Sandbox, Signal, eventually, is_alive, signal};
 use lockclock_workloads::chaos::Network;

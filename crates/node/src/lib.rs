@@ -103,7 +103,7 @@ fn prepare(
         let folder = plan.data.as_ref().map(|data| DataFolder::claim(&data.path, slot)).transpose();
         launcher.tell(
             match (
-                Program::new(command, plan.job.mode, &plan.policy),
+                Program::new(command, plan.job.mode, &plan.policy, &plan.earlier),
                 folder,
                 Network::bind(slot, &plan, poll.registry()),
             ) {

@@ -1,6 +1,7 @@
 //! What a node is told of its job before it listens.
 
 use crate::emulation::EmulatedNetwork;
+use crate::program::Earlier;
 use crate::seal::JobKey;
 use lockclock_marking::policy::Policy;
 use lockclock_protocol::job::Job;
@@ -43,6 +44,8 @@ pub struct Plan {
     pub profile: bool,
     /// With `--data`.
     pub data: Option<Data>,
+    /// In a job that has gone back: what its workers had before.
+    pub earlier: Earlier,
 }
 
 /// Where a job keeps what it saves.

@@ -606,7 +606,9 @@ mod tests {
         };
         let (poll, worker) = (mio::Poll::new().unwrap(), WorkerId(1));
         let waker = Arc::new(Waker::new(poll.registry(), Source::Thread.into()).unwrap());
-        let program = Program::new(&["sleep".into(), "300".into()], job.mode, &Default::default()).unwrap();
+        let program =
+            Program::new(&["sleep".into(), "300".into()], job.mode, &Default::default(), &Default::default())
+                .unwrap();
         let mut workers = Workers::new(
             program,
             &ImageFile::create().unwrap(),

@@ -4,11 +4,15 @@
 //! and then makes each of the node's pages fault once. Here the child borrows the caller's memory until
 //! it calls `execve`, and only the calling thread waits.
 
+use rustix::fs::Mode;
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{Pid, Signal, WaitOptions, getpid, getppid, set_parent_process_death_signal, waitpid};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
+use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::io;
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 /// Set for the workers of a threads program, whose library then takes over from `main`.
@@ -49,6 +53,50 @@ pub struct Recipe<'a> {
     pub layout: Layout,
     /// Whether it starts with SIGUSR1 and SIGUSR2 blocked.
     pub blocks_user_signals: bool,
+    /// What it has in the place of the caller's.
+    pub attributes: Option<Attributes>,
+    /// The id that it is to have, if that is free and the caller has the privilege.
+    pub id: Option<libc::pid_t>,
+}
+
+/// The limits that users set for their programs' sake. Those on memory, time and processes are left out: a login node's are often small
+/// on purpose.
+const LIMITS: [Resource; 2] = [Resource::Stack, Resource::Core];
+
+/// The `umask` of a shell, and its soft limits on the stack and on cores.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attributes {
+    umask: u32,
+    limits: [Option<u64>; LIMITS.len()],
+}
+
+impl Attributes {
+    /// This process's.
+    pub fn own() -> Self {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let shown =
+            status.lines().find_map(|line| u32::from_str_radix(line.strip_prefix("Umask:")?.trim(), 8).ok());
+        // Otherwise the mask can only be read by setting it. Nothing that is made meanwhile is open to others.
+        let by_setting = || {
+            let mask = umask(Mode::RWXG | Mode::RWXO);
+            umask(mask);
+            mask.bits()
+        };
+        Self {
+            umask: shown.unwrap_or_else(by_setting),
+            limits: LIMITS.map(|resource| getrlimit(resource).current),
+        }
+    }
+
+    /// Makes them this process's, as far as its hard limits allow, and tells whether that on the stack has. It allocates nothing.
+    pub fn adopt(&self) -> io::Result<bool> {
+        umask(Mode::from_bits_truncate(self.umask));
+        for (resource, wanted) in LIMITS.into_iter().zip(self.limits) {
+            let maximum = getrlimit(resource).maximum;
+            setrlimit(resource, Rlimit { current: wanted.into_iter().chain(maximum).min(), maximum })?;
+        }
+        Ok(getrlimit(Resource::Stack).current == self.limits[0])
+    }
 }
 
 /// Whether a process's addresses are randomised. Containers often do not allow that to be turned off.
@@ -102,12 +150,16 @@ impl Recipe<'_> {
         let (arguments, environment) = (pointers(self.arguments), pointers(self.environment));
         let mut birth = Birth { recipe: self, parent: getpid(), arguments, environment, error: None };
         let mut stack = Box::<[u128]>::new_uninit_slice(CHILD_STACK_BYTES / size_of::<u128>());
-        let top: *mut MaybeUninit<u128> = stack.as_mut_ptr_range().end;
+        let stack = stack.as_mut_ptr_range();
         let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::CLONE_PIDFD | libc::SIGCHLD;
         let mut handle: c_int = -1;
         // SAFETY: this thread sleeps until the child has left our memory, so `birth` and the stack are the
         // child's alone meanwhile. The child makes system calls and neither allocates nor takes a lock.
-        let pid = unsafe { libc::clone(child, top.cast(), flags, (&raw mut birth).cast(), &raw mut handle) };
+        let pid = unsafe {
+            let birth = (&raw mut birth).cast();
+            let chosen = self.id.and_then(|id| clone_as(id, flags, stack.clone(), birth, &raw mut handle));
+            chosen.unwrap_or_else(|| libc::clone(child, stack.end.cast(), flags, birth, &raw mut handle))
+        };
         let pid = Pid::from_raw(checked(pid)?).expect("a child's id is positive");
         if handle < 0 {
             return Err(io::Error::other("the kernel has no pidfd; Linux 5.3 or later is needed"));
@@ -122,6 +174,56 @@ impl Recipe<'_> {
             }
         }
     }
+}
+
+/// As libc's `clone` of [`child`], but for a process with this `id`. Only `clone3` takes one, and libc has no function for that.
+///
+/// # Safety
+/// As for `clone`.
+unsafe fn clone_as(
+    id: libc::pid_t,
+    flags: c_int,
+    stack: Range<*mut MaybeUninit<u128>>,
+    birth: *mut c_void,
+    handle: *mut c_int,
+) -> Option<libc::pid_t> {
+    let arguments = libc::clone_args {
+        flags: (flags & !libc::CSIGNAL) as u64,
+        exit_signal: (flags & libc::CSIGNAL) as u64,
+        pidfd: handle as u64,
+        stack: stack.start as u64,
+        stack_size: stack.end as u64 - stack.start as u64,
+        set_tid: (&raw const id) as u64,
+        set_tid_size: 1,
+        child_tid: 0,
+        parent_tid: 0,
+        tls: 0,
+        cgroup: 0,
+    };
+    let result: i64;
+    // SAFETY: the caller's promise. The child begins on its own stack, with these registers, and never leaves this block.
+    unsafe {
+        std::arch::asm!(
+            "syscall",
+            "test rax, rax",
+            "jnz 2f",
+            "mov rdi, rdx",
+            "call {child}",
+            "mov edi, eax",
+            "mov eax, {exit}",
+            "syscall",
+            "2:",
+            child = sym child,
+            exit = const libc::SYS_exit,
+            inout("rax") libc::SYS_clone3 => result,
+            in("rdi") &raw const arguments,
+            in("rsi") size_of_val(&arguments),
+            in("rdx") birth,
+            out("rcx") _,
+            out("r11") _,
+        );
+    }
+    (result > 0).then_some(result as libc::pid_t)
 }
 
 /// From now on the calling thread, and every process that it starts, waits for a core when it wakes instead
@@ -144,6 +246,9 @@ impl Birth<'_> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         if getppid() != Some(self.parent) {
             return Err(Errno::SRCH.into());
+        }
+        if let Some(attributes) = recipe.attributes {
+            attributes.adopt()?;
         }
         for file in recipe.inherited {
             fcntl_setfd(file, FdFlags::empty())?;

@@ -33,6 +33,20 @@ pub const CLAIM_MARK: u32 = libc::S_ISVTX;
 /// How the names of the memory files begin that a worker shares with its node.
 pub const NODES_FILES: &str = "/memfd:lockclock";
 
+/// A file's device and inode.
+pub type Numbers = (u64, u64);
+
+/// A file that was open at the checkpoint, and has other numbers now that the job has gone back.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Renumbered {
+    /// Its name.
+    pub path: OsString,
+    /// Those that it has on the machine of the worker that has opened it again.
+    pub real: Numbers,
+    /// Those that the program knows it by.
+    pub shown: Numbers,
+}
+
 /// Sends [`PAUSE_SIGNAL`] to a thread of a process.
 pub fn ask_to_pause(process: u32, thread: i32) {
     // SAFETY: it takes no pointer.
@@ -99,12 +113,16 @@ pub enum FromWorker {
     Contending(Contest),
     /// All that it has told of is to be in the log. Answered by a lease.
     Flush,
-    /// The program has asked for its process id, and must keep that. Answered by [`ToWorker::Go`].
-    KnowsId,
+    /// The program has asked for its process id, and must keep this. Answered by [`ToWorker::Go`].
+    KnowsId(i32),
     /// It is `main`, has been brought back, and has this process id. Answered by [`ToWorker::Go`].
     OffersId(i32),
     /// Answered by [`ToWorker::Id`].
     AskId,
+    /// It has been brought back, and has these open. Answered by [`ToWorker::Go`].
+    Renumbered(Vec<Renumbered>),
+    /// Answered by [`ToWorker::Renumbered`].
+    AskRenumbered,
     /// Its lease has run out before it could make its change. Answered by another.
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
@@ -156,6 +174,8 @@ pub enum ToWorker {
     Hidden,
     /// The program's new process id, unless it keeps its old one.
     Id(Option<i32>),
+    /// What all workers have said of that since the job went back.
+    Renumbered(Vec<Renumbered>),
     /// What it is to find.
     Show(Showing),
     /// The files that going back has made anew, each with its old inode and its new.

@@ -41,6 +41,11 @@ fn the_time_in_a_pause_counts_as_slept() {
 }
 
 #[test]
+fn a_signal_that_comes_in_a_pause_ends_the_read_that_it_would_have_ended() {
+    Play::on(stage_of(PAUSED), OFTEN, "timed_reads").assert_right();
+}
+
+#[test]
 fn nobody_is_kept_waiting_for_a_main_that_has_called_pthread_exit() {
     let play = Play::on(stage_of(PAUSED), OFTEN, "main_exits");
     await_words(&play.job, "the main thread has called pthread_exit");

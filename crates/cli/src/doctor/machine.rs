@@ -50,6 +50,8 @@ fn processes() -> Finding {
         let input = Some(std::os::fd::AsFd::as_fd(&nothing));
         let recipe = Recipe {
             blocks_user_signals: false,
+            attributes: None,
+            id: None,
             path: &path,
             arguments: &arguments,
             environment: &[],

@@ -9,6 +9,7 @@ use anyhow::{Context, anyhow, ensure};
 use lockclock_marking::policy::Policy;
 use lockclock_node::emulation::EmulatedNetwork;
 use lockclock_node::plan::{Data, Plan};
+use lockclock_node::program::Earlier;
 use lockclock_node::seal::{JobKey, fingerprint, random};
 use lockclock_protocol::job::{Job, Mode};
 use lockclock_protocol::restart::Incarnation;
@@ -54,6 +55,7 @@ pub struct Setting {
     pub environment: Option<Vec<(OsString, OsString)>>,
     /// In a job that restarts: which incarnation this is, and where its nodes listen.
     incarnation: Option<(u32, Vec<SocketAddr>)>,
+    earlier: Earlier,
     fill_cores: bool,
     key: JobKey,
     /// Tells this job from any other with the same key file, where one command starts all its machines.
@@ -122,6 +124,7 @@ impl Setting {
             ends: Ends::default(),
             environment: None,
             incarnation: None,
+            earlier: Earlier::default(),
             fill_cores: options.workers_per_node.is_none() && !cluster.is_emulated(),
             salt: if cluster.own_machine().is_none() { random() } else { [0; 16] },
             cluster,
@@ -191,6 +194,7 @@ impl Setting {
             trace: self.trace,
             profile: self.profile,
             data: self.data.clone(),
+            earlier: self.earlier.clone(),
         })
     }
 
@@ -273,6 +277,11 @@ impl Setting {
     #[must_use]
     pub fn with_environment(self, environment: Vec<(OsString, OsString)>) -> Self {
         Self { environment: Some(environment), ..self }
+    }
+
+    #[must_use]
+    pub fn with_earlier(self, earlier: Earlier) -> Self {
+        Self { earlier, ..self }
     }
 
     /// The ordinary job that is one incarnation, for the member in this place. Any failure ends that, so its saved

@@ -2,36 +2,26 @@
 
 use crate::terminal::say;
 use anyhow::Context;
-use rustix::fs::Mode;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
+use lockclock_sys::process::Attributes;
 use serde::{Deserialize, Serialize};
 use std::env;
 use std::ffi::OsString;
-
-/// The limits that users set for their programs' sake, with `ulimit`'s letters. Those on memory, time and processes
-/// are left out: a login node's are often small on purpose.
-const LIMITS: [(Resource, char); 2] = [(Resource::Stack, 's'), (Resource::Core, 'c')];
 
 /// The head's, for the far end of a connection.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Surroundings {
     directory: OsString,
     environment: Vec<(OsString, OsString)>,
-    umask: u32,
-    limits: [Option<u64>; LIMITS.len()],
+    attributes: Attributes,
 }
 
 impl Surroundings {
     /// This process's, with the workers' `environment`.
     pub fn own(environment: Vec<(OsString, OsString)>) -> anyhow::Result<Self> {
-        // The mask can only be read by setting it. Nothing that is made meanwhile is open to others.
-        let mask = umask(Mode::RWXG | Mode::RWXO);
-        umask(mask);
         Ok(Self {
             directory: env::current_dir().context("the working directory is gone")?.into(),
             environment,
-            umask: mask.bits(),
-            limits: LIMITS.map(|(resource, _)| getrlimit(resource).current),
+            attributes: Attributes::own(),
         })
     }
 
@@ -41,15 +31,8 @@ impl Surroundings {
             let directory = self.directory.display();
             format!("the working directory must exist on every machine, and {directory} does not")
         })?;
-        umask(Mode::from_bits_truncate(self.umask));
-        for ((resource, letter), wanted) in LIMITS.into_iter().zip(self.limits) {
-            let maximum = getrlimit(resource).maximum;
-            let current = wanted.into_iter().chain(maximum).min();
-            setrlimit(resource, Rlimit { current, maximum })
-                .with_context(|| format!("cannot set `ulimit -{letter}`"))?;
-            if resource == Resource::Stack && current != wanted {
-                say("a machine's hard limit on the stack is below your `ulimit -s`, and holds there");
-            }
+        if !self.attributes.adopt().context("cannot set `ulimit -s` and `ulimit -c`")? {
+            say("a machine's hard limit on the stack is below your `ulimit -s`, and holds there");
         }
         Ok(self.environment)
     }

@@ -246,7 +246,7 @@ fn undivert(context: &mut libc::ucontext_t) {
 }
 
 /// If the kernel has stepped back to make a call again that was waiting, has that fail with `EINTR` instead.
-fn interrupt_call(context: &mut libc::ucontext_t) {
+pub fn interrupt_call(context: &mut libc::ucontext_t) {
     use libc::*;
     const SYSCALL: [u8; 2] = [0x0f, 0x05];
     #[rustfmt::skip]

@@ -1,13 +1,16 @@
 //! The program that a node's workers run, and the surroundings that they run it in.
 
 mod pinned;
+mod surroundings;
+
+pub use surroundings::{Earlier, Surroundings};
 
 use crate::version::build_of;
 use lockclock_marking::policy::Policy;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Plug;
-use lockclock_sys::process::{GUARD_VARIABLE, Layout, Process, Recipe, THREADS_VARIABLE};
+use lockclock_sys::process::{Attributes, GUARD_VARIABLE, Layout, Process, Recipe, THREADS_VARIABLE};
 use pinned::Pinned;
 use rustix::fs::Access;
 use std::collections::BTreeMap;
@@ -110,6 +113,9 @@ pub struct Program {
     path: CString,
     arguments: Vec<CString>,
     environment: Vec<CString>,
+    /// Those of the workers that have first run under other commands, with their other attributes.
+    inherited: Vec<(Vec<WorkerId>, Vec<CString>, Attributes)>,
+    mains_id: Option<i32>,
     layout: Layout,
     /// Of a threads program, whose workers start at any time.
     executable: Option<Pinned>,
@@ -157,54 +163,81 @@ fn has_other_libraries(folder: &Path) -> bool {
     folder.read_dir().is_ok_and(|entries| entries.flatten().any(|entry| is_other(entry.file_name())))
 }
 
+/// Whether workers have the library loaded into them.
+fn preloads(mode: Mode) -> bool {
+    mode == Mode::Threads || env::var_os(lockclock_sys::warden::VARIABLE).is_some()
+}
+
+/// What a worker is given, if its user has these variables.
+fn environment(
+    mut variables: BTreeMap<OsString, OsString>,
+    mode: Mode,
+    policy: &Policy,
+) -> Result<Vec<CString>, ProgramError> {
+    let (threads, preloads) = (mode == Mode::Threads, preloads(mode));
+    variables.insert(Policy::VARIABLE.into(), policy.encode().into());
+    let mut add = |name: &str, ours: &Path, is_first: bool| {
+        let theirs = variables.remove(OsStr::new(name)).filter(|theirs| !theirs.is_empty());
+        let mut list = Vec::from_iter(theirs);
+        list.insert(if is_first { 0 } else { list.len() }, ours.into());
+        variables.insert(name.into(), list.join(OsStr::new(":")));
+    };
+    match find_library() {
+        Ok(library) => {
+            if preloads && !is_whole(&library).unwrap_or(false) {
+                return Err(ProgramError::Damaged(library));
+            }
+            let preloaded = preloads.then(|| name_to_preload(&library)).transpose()?;
+            // A library that is preloaded by its path also serves a program that was linked with it, but not a
+            // rank's child, which may load it too.
+            if preloaded != Some(&library) || !threads {
+                let folder = folder_to_search(&library);
+                add("LD_LIBRARY_PATH", &folder, !has_other_libraries(&folder));
+            }
+            if let Some(name) = preloaded {
+                add(PRELOAD_VARIABLE, name, true);
+                variables.extend(threads.then(|| (THREADS_VARIABLE.into(), "1".into())));
+                variables.insert(BLAS_THREADS_VARIABLE.into(), "1".into());
+            }
+        }
+        // A Rust program of ranks carries the runtime inside it.
+        Err(error) if preloads => return Err(error),
+        Err(_) => {}
+    }
+    if threads && std::fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.is_file()) {
+        variables.insert(FORTRAN_STREAMS_VARIABLE.into(), "y".into());
+    }
+    let entry = |(name, value)| c_string([name, value].join(OsStr::new("=")));
+    Ok(variables.into_iter().map(entry).collect())
+}
+
 impl Program {
     /// Finds the program and, for threads or checkpoints, the library to load into it.
-    pub fn new(command: &[OsString], mode: Mode, policy: &Policy) -> Result<Self, ProgramError> {
+    pub fn new(
+        command: &[OsString],
+        mode: Mode,
+        policy: &Policy,
+        earlier: &Earlier,
+    ) -> Result<Self, ProgramError> {
         let path = find_program(&command[0])?;
         let threads = mode == Mode::Threads;
-        let mut variables: BTreeMap<OsString, OsString> = env::vars_os().collect();
-        variables.insert(Policy::VARIABLE.into(), policy.encode().into());
-        let preloads = threads || variables.contains_key(OsStr::new(lockclock_sys::warden::VARIABLE));
-        let mut add = |name: &str, ours: &Path, is_first: bool| {
-            let theirs = variables.remove(OsStr::new(name)).filter(|theirs| !theirs.is_empty());
-            let mut list = Vec::from_iter(theirs);
-            list.insert(if is_first { 0 } else { list.len() }, ours.into());
-            variables.insert(name.into(), list.join(OsStr::new(":")));
+        let inherit = |(surroundings, workers): &(Surroundings, Vec<WorkerId>)| {
+            Ok((
+                workers.clone(),
+                environment(surroundings.variables_here(), mode, policy)?,
+                surroundings.attributes,
+            ))
         };
-        match find_library() {
-            Ok(library) => {
-                if preloads && !is_whole(&library).unwrap_or(false) {
-                    return Err(ProgramError::Damaged(library));
-                }
-                let preloaded = preloads.then(|| name_to_preload(&library)).transpose()?;
-                // A library that is preloaded by its path also serves a program that was linked with it, but not a
-                // rank's child, which may load it too.
-                if preloaded != Some(&library) || !threads {
-                    let folder = folder_to_search(&library);
-                    add("LD_LIBRARY_PATH", &folder, !has_other_libraries(&folder));
-                }
-                if let Some(name) = preloaded {
-                    add(PRELOAD_VARIABLE, name, true);
-                    variables.extend(threads.then(|| (THREADS_VARIABLE.into(), "1".into())));
-                    variables.insert(BLAS_THREADS_VARIABLE.into(), "1".into());
-                }
-            }
-            // A Rust program of ranks carries the runtime inside it.
-            Err(error) if preloads => return Err(error),
-            Err(_) => {}
-        }
-        if threads && std::fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.is_file()) {
-            variables.insert(FORTRAN_STREAMS_VARIABLE.into(), "y".into());
-        }
-        let entry = |(name, value)| c_string([name, value].join(OsStr::new("=")));
         Ok(Self {
             executable: threads.then(|| Pinned::open(&path)).flatten(),
             library: find_library().ok().filter(|_| threads).and_then(|it| Pinned::open(&it)),
             path: c_string(path),
             is_rank: !threads,
             arguments: command.iter().map(c_string).collect(),
-            environment: variables.into_iter().map(entry).collect(),
-            layout: if preloads { Layout::Fixed } else { Layout::Random },
+            environment: environment(env::vars_os().collect(), mode, policy)?,
+            inherited: earlier.starts.iter().map(inherit).collect::<Result<_, _>>()?,
+            mains_id: earlier.mains_id,
+            layout: if preloads(mode) { Layout::Fixed } else { Layout::Random },
         })
     }
 
@@ -216,7 +249,10 @@ impl Program {
 
     /// Starts one worker. Only the first gets the job's input.
     pub(crate) fn start(&self, worker: WorkerId, plug: &Plug, guard: Option<u64>) -> io::Result<Process> {
-        let mut environment = [&self.environment[..], &[c_string(plug.variable())]].concat();
+        let model = if self.is_rank { worker } else { WorkerId(0) };
+        let inherited = self.inherited.iter().find(|it| it.0.contains(&model));
+        let mut environment =
+            [&inherited.map_or(&self.environment, |it| &it.1)[..], &[c_string(plug.variable())]].concat();
         environment.extend(guard.map(|guard| c_string(format!("{GUARD_VARIABLE}={guard}"))));
         let substitute =
             |file: &Option<Pinned>| file.as_ref().filter(|_| worker != WorkerId(0))?.substitute();
@@ -233,6 +269,8 @@ impl Program {
             inherited: &plug.descriptors(),
             niceness: NICENESS,
             layout: self.layout,
+            attributes: inherited.map(|it| it.2),
+            id: self.mains_id.filter(|_| worker == WorkerId(0)),
             // Until a thread has its creator's mask and handlers, one that is sent to every process would kill it.
             blocks_user_signals: !self.is_rank && worker != WorkerId(0),
         };

@@ -16,6 +16,13 @@ pub struct Action {
     pub blocked: u64,
 }
 
+impl Action {
+    /// Whether a system call that the signal has interrupted fails with `EINTR`.
+    pub fn ends_calls(&self) -> bool {
+        self.handler > libc::SIG_IGN && self.flags & libc::SA_RESTART as usize == 0
+    }
+}
+
 /// Has the kernel itself call `handler` for a signal that is not the program's.
 pub fn keep_signal(
     signal: c_int,

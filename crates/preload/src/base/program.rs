@@ -82,6 +82,12 @@ pub fn first_environment() -> impl Iterator<Item = &'static CStr> {
     unsafe { strings((arguments as *const *const c_char).add(count as usize + 1)) }
 }
 
+/// The value of one of its variables.
+pub fn first_variable(name: &[u8]) -> Option<&'static CStr> {
+    let value = |entry: &'static CStr| entry.to_bytes_with_nul().strip_prefix(name)?.strip_prefix(b"=");
+    CStr::from_bytes_with_nul(first_environment().find_map(value)?).ok()
+}
+
 /// The strings of a list that ends with null.
 ///
 /// # Safety

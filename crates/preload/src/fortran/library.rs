@@ -5,7 +5,6 @@ use crate::base::image::{self, Object};
 use crate::base::interposers::interposers;
 use crate::base::program;
 use crate::heap::malloc;
-use crate::restart::{self, aliases};
 use libc::{c_char, c_int, c_void};
 use lockclock::interpose::Next;
 use lockclock::{next, runtime};
@@ -93,9 +92,7 @@ fn library() -> Option<&'static CStr> {
         // A wheel brings an old one for its own OpenBLAS, which reads and writes nothing. Another was loaded by a library that needs it.
         let library = copies.min_by_key(|object| !object.file_name().starts_with(b"libgfortran.so"))?;
         use_own_streams(&library);
-        if restart::is_active() {
-            show_old_inodes(&library);
-        }
+        image::bypass_stubs_of(&library);
         Some(library.name.to_owned())
     };
     LIBRARY.get().or_else(|| find().map(|name| LIBRARY.get_or_init(|| name))).map(CString::as_c_str)
@@ -107,35 +104,6 @@ fn use_own_streams(library: &Object) {
     let find =
         |name| libc.as_ref().filter(|_| [c"stdin", c"stdout", c"stderr"].contains(&name))?.symbol(name);
     // SAFETY: libc's own variables still lead to the standard streams.
-    unsafe { library.rebind(find) };
-}
-
-/// See [`aliases`].
-fn show_old_inodes(library: &Object) {
-    /// # Safety
-    /// If the call has succeeded, it has filled `status`.
-    unsafe fn renumber(result: c_int, status: *mut libc::stat) -> c_int {
-        if result == 0 {
-            // SAFETY: the caller's promise.
-            let status = unsafe { &mut *status };
-            (status.st_dev, status.st_ino) = aliases::shown((status.st_dev, status.st_ino));
-        }
-        result
-    }
-    unsafe extern "C" fn stat(path: *const c_char, status: *mut libc::stat) -> c_int {
-        // SAFETY: the library has promised what that asks.
-        unsafe { renumber(libc::stat(path, status), status) }
-    }
-    unsafe extern "C" fn fstat(file: c_int, status: *mut libc::stat) -> c_int {
-        // SAFETY: likewise.
-        unsafe { renumber(libc::fstat(file, status), status) }
-    }
-    let find = |name: &CStr| match name.to_bytes() {
-        b"stat" | b"stat64" => Some((stat as *const ()).addr()),
-        b"fstat" | b"fstat64" => Some((fstat as *const ()).addr()),
-        _ => None,
-    };
-    // SAFETY: each does what libc's does.
     unsafe { library.rebind(find) };
 }
 
@@ -179,8 +147,6 @@ pub fn flush_units() {
 interposers! {
     /// The library looks for the folder of scratch files. The environment is shared, so a deputy is shown the first one.
     fn [secure_getenv](name: *const c_char) -> *const c_char where is_deputy() => {
-        let name = CStr::from_ptr(name).to_bytes();
-        let value = |entry: &'static CStr| entry.to_bytes().strip_prefix(name)?.strip_prefix(b"=");
-        program::first_environment().find_map(value).map_or(std::ptr::null(), |value| value.as_ptr().cast())
+        program::first_variable(CStr::from_ptr(name).to_bytes()).map_or(std::ptr::null(), CStr::as_ptr)
     };
 }

@@ -18,6 +18,7 @@ pub use options::Options;
 use crate::base::commons::{Place, Record};
 use crate::base::context::{MAIN, in_program, me};
 use crate::base::interposers::routed;
+use crate::base::program::first_variable;
 use crate::base::stop;
 use crate::remote::{self, Carried, mapped};
 use crate::services::streams;
@@ -32,7 +33,10 @@ use std::sync::OnceLock;
 /// The units of the standard input, output and error. The library lets the environment choose others.
 fn standard_units() -> [c_int; 3] {
     static UNITS: OnceLock<[c_int; 3]> = OnceLock::new();
-    let chosen = |name| std::env::var(name).ok().filter(|text| !text.starts_with('+'))?.parse().ok();
+    // A deputy may be the first to ask, and the present environment is shared.
+    let chosen = |name: &str| {
+        first_variable(name.as_bytes())?.to_str().ok().filter(|text| !text.starts_with('+'))?.parse().ok()
+    };
     let usual = [("GFORTRAN_STDIN_UNIT", 5), ("GFORTRAN_STDOUT_UNIT", 6), ("GFORTRAN_STDERR_UNIT", 0)];
     *UNITS.get_or_init(|| runtime::privately(|| usual.map(|(name, unit)| chosen(name).unwrap_or(unit))))
 }

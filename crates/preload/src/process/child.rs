@@ -15,6 +15,7 @@ use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::heap::malloc::HAS_CHILD_ALLOCATED;
 use crate::remote::descriptors;
+use crate::restart::lost_id;
 use crate::trap::dispatch;
 use libc::{c_int, c_void};
 use lockclock::runtime;
@@ -54,6 +55,8 @@ enum Request {
     Changed(usize, bool),
     /// It has work of its own, and ends.
     Refused,
+    /// It would have passed on the [`lost_id`], and ends.
+    LostId,
 }
 
 struct Child {
@@ -161,6 +164,7 @@ pub fn serve(child: &OwnedFd, process: libc::pid_t) -> Vec<Change> {
                 let pages = receive_page().zip(receive_page());
                 changes.extend(pages.map(|(before, after)| Change { address, may_dangle, before, after }));
             }
+            Request::LostId => lost_id::refuse(),
             Request::Refused => refuse_fork(),
         }
     }
@@ -347,8 +351,13 @@ pub fn watch(call: SystemCall) -> Emulated {
         SYS_execve | SYS_execveat => {
             let lists = if call.number == SYS_execve { 1..3 } else { 2..4 };
             // SAFETY: the call's pointers are null or good. Measuring a string makes it present.
-            let texts = call.arguments[lists].iter().flat_map(|&list| unsafe { strings(list as _) });
-            texts.for_each(|text| _ = std::hint::black_box(text));
+            let texts =
+                || call.arguments[lists.clone()].iter().flat_map(|&list| unsafe { strings(list as _) });
+            texts().for_each(|text| _ = std::hint::black_box(text));
+            if lost_id::is_among(texts()) {
+                child.tell(Request::LostId);
+                runtime::at_once(EXIT_FAILURE)
+            }
             child.send_changes();
             child.tell(Request::Exec);
         }

@@ -9,11 +9,13 @@ use super::inheritance::Inheritance;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
+use crate::base::program::strings;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{layout, locales, signals, stack, unlisted_children};
 use crate::remote::descriptors;
 use crate::remote::handover::lift;
 use crate::remote::mapped;
+use crate::restart::lost_id;
 use crate::services::{mappings, output, random, settings};
 use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
 use crate::synchronisation;
@@ -159,11 +161,13 @@ interposers! {
     fn [fork]() -> pid_t where in_program() => fork_handlers::around(|| fork_for_program(None));
     fn [system](command: *const c_char) -> c_int as real => {
         let command = command.as_ref().map(|text| CStr::from_ptr(text).to_owned());
-        unlisted_children::counting(|| running_shell(move || real(command.as_deref().map_or(null(), CStr::as_ptr))))
+        let command = command.as_deref().map_or(null(), CStr::as_ptr);
+        unlisted_children::counting(|| running_shell(command, move || real(command)))
     };
     fn [posix_spawn, posix_spawnp](
         child: *mut pid_t, path: *const c_char, actions: Actions, attributes: Attributes, arguments: Texts, environment: Texts,
     ) -> c_int as real => starting(|| {
+        lost_id::keep_from_child(strings(arguments).chain(strings(environment)));
         if in_program() {
             mappings::transfers::before_spawn();
         }

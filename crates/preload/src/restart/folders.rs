@@ -3,15 +3,16 @@
 //! copy, or be seen from another machine. So that one `fstat` is given the numbers that the `lstat` gave.
 //!
 //! Why it is safe. It is done only if the job has gone back since the `lstat`, and only for a descriptor that is known to be of
-//! what has that very name. Every other call gets the real numbers, so those that are taken after going back agree.
+//! what has that very name. Every other call gets the present numbers, so those that are taken after going back agree.
 
 use super::REVIVALS;
-use super::aliases::Numbers;
+use super::aliases::shown;
 use super::inherited::identity;
 use crate::base::context::is_deputy;
 use crate::base::system_call::{SystemCall, borrow};
 use libc::*;
 use lockclock::runtime::{self, pause};
+use lockclock_sys::warden::Numbers;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{AtFlags, fstat, statat};
 use rustix::io::Errno;
@@ -97,9 +98,9 @@ pub fn follow(
                 (result as RawFd, if directory < 0 { rustix::fs::CWD } else { borrow(directory) });
             let has_name = || {
                 let look_again =
-                    || statat(directory, name, AtFlags::SYMLINK_NOFOLLOW).map(|it| identity(&it));
+                    || statat(directory, name, AtFlags::SYMLINK_NOFOLLOW).map(|it| shown(identity(&it)));
                 let named = if is_before_restart(look) { look_again() } else { Ok(look.numbers) };
-                named.is_ok() && named == fstat(borrow(file)).map(|it| identity(&it))
+                named.is_ok() && named == fstat(borrow(file)).map(|it| shown(identity(&it)))
             };
             let name = pause::forbidden(has_name).then(|| name_of(file)).flatten();
             LAST.set(name.map(|name| Look { name, is_open: true, ..look }));

@@ -10,12 +10,15 @@ use rustix::io::{FdFlags, fcntl_getfd, ioctl_fionread, retry_on_intr};
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The job's three streams, and any pipes and sockets of its launcher's, as the process had them from the start. A copy has its own in their place.
 static STREAMS: Mutex<Vec<(RawFd, Identity)>> = Mutex::new(Vec::new());
 /// The files, pipes and sockets besides the three streams that the job's command was given, and whether there are any.
 static EXTRAS: Mutex<Vec<(RawFd, Identity)>> = Mutex::new(Vec::new());
 static HAS_EXTRAS: Flag = Flag::new();
+/// The inode of standard input, if that is a pipe, or else zero.
+static INPUT_PIPE: AtomicU64 = AtomicU64::new(0);
 /// Which command gave them.
 static COMMAND: Mutex<String> = Mutex::new(String::new());
 
@@ -50,6 +53,7 @@ pub fn note() {
         .filter(|(number, status)| *number <= libc::STDERR_FILENO || is_stream(status));
     *STREAMS.lock().expect("never poisoned") =
         files.map(|(number, status)| (number, identity(&status))).collect();
+    INPUT_PIPE.store(pipe_inode(libc::STDIN_FILENO).unwrap_or(0), Relaxed);
     let is_extra = |(number, status): &(RawFd, Stat)| {
         let name = rustix::fs::readlink(format!("/proc/self/fd/{number}"), Vec::new());
         let is_nodes = name.is_ok_and(|name| name.to_bytes().starts_with(NODES_FILES.as_bytes()));
@@ -61,6 +65,16 @@ pub fn note() {
         open_files().into_iter().filter(is_extra).map(|it| (it.0, identity(&it.1))).collect();
     HAS_EXTRAS.set(!extras.is_empty());
     *EXTRAS.lock().expect("never poisoned") = extras;
+}
+
+fn pipe_inode(file: RawFd) -> Option<u64> {
+    fstat(borrow(file)).ok().filter(|it| FileType::from_raw_mode(it.st_mode).is_fifo()).map(|it| it.st_ino)
+}
+
+/// Whether a descriptor is standard input, or another for its pipe, as `/dev/stdin` gives.
+pub fn is_input(file: RawFd) -> bool {
+    let input = INPUT_PIPE.load(Relaxed);
+    file == libc::STDIN_FILENO || input != 0 && pipe_inode(file) == Some(input)
 }
 
 /// Whether this command has resumed the job of the one that is known.

@@ -9,9 +9,11 @@ pub mod former_ids;
 mod identity;
 pub mod inherited;
 mod locks;
+pub mod lost_id;
 pub mod owners;
 mod producers;
 mod reaping;
+pub mod renumbered;
 mod senders;
 pub mod termination;
 

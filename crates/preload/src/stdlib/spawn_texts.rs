@@ -3,7 +3,7 @@
 use crate::base::context::in_program;
 use crate::base::program::{environ, strings};
 use crate::base::single_thread::IS_RUNNING_SHELL;
-use crate::restart::files;
+use crate::restart::{files, lost_id};
 use crate::services::{mappings, settings};
 use libc::c_char;
 use lockclock::runtime;
@@ -11,7 +11,13 @@ use std::ffi::{CStr, CString};
 use std::ptr::null;
 
 /// Runs a function of libc's that spawns a shell, with nothing for that child to read in shared memory.
-pub fn running_shell<R>(run: impl FnOnce() -> R) -> R {
+///
+/// # Safety
+/// `command` must be a string, or null.
+pub unsafe fn running_shell<R>(command: *const c_char, run: impl FnOnce() -> R) -> R {
+    // SAFETY: the caller's promise. The environment is a list of strings.
+    let texts = unsafe { strings(environ.cast()).chain(command.as_ref().map(|it| CStr::from_ptr(it))) };
+    lost_id::keep_from_child(texts);
     if !in_program() {
         return run();
     }

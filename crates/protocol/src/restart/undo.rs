@@ -231,8 +231,8 @@ pub enum Record {
     Unlocked(Lock),
     /// A worker had this lock as the interval began, and takes it again if the job goes back to there.
     Held(Lock),
-    /// A threads program has asked for its process id. This outlasts every checkpoint.
-    KnowsId,
+    /// A threads program has asked for its process id, which is this. It outlasts every checkpoint.
+    KnowsId(i32),
     /// Its `main` has been brought back with this one.
     NewId(i32),
     /// The offset of a descriptor that the job's command was given, by its number.
@@ -273,6 +273,13 @@ pub enum Record {
     Won(Attempt),
     /// A worker's working directory had this name and this inode.
     Workplace(OsString, u64, Seen),
+    /// What the command with this [boot](super::Peer::boot) gives a worker, encoded. This outlasts every checkpoint.
+    Surroundings(u64, Arc<ByteBuf>),
+    /// This rank, or `main`, has first been started by that command. So does this.
+    Began(WorkerId, u64),
+    /// A worker's open files that have other inodes or devices than at the checkpoint, encoded. It lasts as long as the incarnation whose
+    /// first interval this is.
+    Renumbered(CheckpointId, Arc<ByteBuf>),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -304,9 +311,19 @@ impl Record {
             Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
-            Self::KnowsId | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,
+            Self::Surroundings(..) | Self::Began(..) | Self::Renumbered(..) => None,
+            Self::KnowsId(_) | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,
             Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
+        }
+    }
+
+    /// Whether it is kept as it is when this later checkpoint is whole.
+    fn outlasts(&self, checkpoint: CheckpointId) -> bool {
+        match self {
+            Self::KnowsId(_) | Self::Surroundings(..) | Self::Began(..) => true,
+            Self::Renumbered(first, _) => *first == CheckpointId { attempt: first.attempt, ..checkpoint },
+            _ => false,
         }
     }
 
@@ -338,7 +355,7 @@ impl UndoLog {
         planted::bug!(CommitForgetsLaterChanges => return self.0.clear());
         let (mut spared, mut copies, mut draws) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for (interval, record) in
-            self.0.extract_if(.., |(interval, it)| *interval < checkpoint && !matches!(it, Record::KnowsId))
+            self.0.extract_if(.., |(interval, it)| *interval < checkpoint && !it.outlasts(checkpoint))
         {
             match record {
                 Record::Spared(place) => _ = spared.insert(place, interval),
@@ -405,9 +422,9 @@ impl UndoLog {
         self.0.iter().map(|(_, record)| record.unwrapped())
     }
 
-    /// Whether it has a [`Record::KnowsId`].
-    pub fn knows_id(&self) -> bool {
-        self.records().any(|it| matches!(it, Record::KnowsId))
+    /// The process id that the program [knows](Record::KnowsId).
+    pub fn known_id(&self) -> Option<i32> {
+        self.records().rev().find_map(|it| if let Record::KnowsId(id) = it { Some(*id) } else { None })
     }
 
     /// The process id that the program is to take, now that it has gone back.

@@ -9,6 +9,7 @@
 //! | `network` | the connections to other wardens |
 //! | `host`, `nodes`, `workers` | the running of this machine's nodes, and the talk with their workers |
 //! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
+//! | `beginnings` | what a worker that starts or comes back is given of its earlier runs |
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
 //! | `user_signals` | SIGUSR1 and SIGUSR2, until a checkpoint has what the program made of them |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
@@ -17,6 +18,7 @@
 //! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |
 //! | `folder`, `label`, `writes` | with `--data`, this machine's part of the checkpoint on disk, which job's that is, and whether the disk hangs |
 
+mod beginnings;
 mod budget;
 mod connections;
 mod dismissals;

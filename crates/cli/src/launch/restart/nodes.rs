@@ -3,11 +3,11 @@
 //! The usual supervisor answers `status` for them, and finds deadlocks. It is not told of failures: at the first sign
 //! of one, the incarnation is over.
 
-use super::input;
 use super::run::{Phase, Run};
 use super::state::{State, Term, Warden};
 use super::streams::{Streams, Up, tell};
 use super::workers::Door;
+use super::{beginnings, input};
 use crate::launch::event::{Event, News};
 use crate::launch::nodes::console::write_output;
 use crate::launch::nodes::leftovers::Leftovers;
@@ -61,7 +61,11 @@ pub fn pass_query(state: &State, asker: UnixStream) {
 impl Running {
     /// Starts them. `main` is to read standard input from `input_read` on.
     pub fn start(term: &Term, input_read: usize) -> anyhow::Result<Self> {
-        let setting = term.warden.setting.for_incarnation(&term.incarnation, term.place())?;
+        let setting = term
+            .warden
+            .setting
+            .for_incarnation(&term.incarnation, term.place())?
+            .with_earlier(beginnings::earlier(term));
         let (door, (sender, events)) = (Door::open(term)?, mpsc::channel());
         let asked = term.warden.clone();
         let lasting = socket::Lasting::listen(term.incarnation.origin, move |asker| {

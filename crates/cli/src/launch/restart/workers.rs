@@ -1,13 +1,13 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
 use super::files::{Recorder, looks, own, resolve};
-use super::inquiries;
 use super::logging::record;
 use super::network::ACCEPT_GAP;
 use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
 use super::state::{Term, complete};
 use super::vdso;
+use super::{beginnings, inquiries};
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Draw, Driver, Over, Place, Record, Was};
@@ -210,8 +210,17 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 warden::send(socket, &encode(&ToWorker::Show(showing))).map_err(|_| Over)?
             }
             FromWorker::Flush => record(term, Recorder::flush_readings).and_then(|_| grant())?,
-            FromWorker::KnowsId => unless_id_is_known(term, Record::KnowsId).and_then(|()| go())?,
-            FromWorker::OffersId(id) => unless_id_is_known(term, Record::NewId(id)).and_then(|()| go())?,
+            FromWorker::KnowsId(id) => {
+                record_id(term, Record::KnowsId(id), |known| known != id).and_then(|()| go())?
+            }
+            FromWorker::OffersId(id) => {
+                record_id(term, Record::NewId(id), |known| known == id).and_then(|()| go())?
+            }
+            FromWorker::Renumbered(files) => beginnings::note_renumbered(term, &files).and_then(|()| go())?,
+            FromWorker::AskRenumbered => {
+                warden::send(socket, &encode(&ToWorker::Renumbered(beginnings::renumbered(term)?)))
+                    .map_err(|_| Over)?
+            }
             FromWorker::AskId => {
                 let id = term.with(|state| state.logic.heritage.as_ref()?.undo.new_id())?;
                 warden::send(socket, &encode(&ToWorker::Id(id))).map_err(|_| Over)?
@@ -283,6 +292,7 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
     let Some(share) = share else {
         // A checkpoint has these hashes itself. What cannot be read here has been replaced, or is of a process that has died.
         if term.with(|state| state.logic.heritage.as_ref().is_some_and(|it| it.manifest.roster.is_none()))? {
+            beginnings::note_start(term, id)?;
             record(term, |recorder| recorder.note_given(term.me().machine))?;
             let paths = process::code_of(pid).unwrap_or_default();
             record(term, |recorder| {
@@ -332,10 +342,10 @@ fn note_reaping(term: &Term, pid: u32) -> Result<(), Over> {
     record(term, |_| [gone, vec![Record::Reaped(parent, end)]].concat()).map(drop)
 }
 
-/// Logs a record, unless the log says that the program knows its process id.
-fn unless_id_is_known(term: &Term, new: Record) -> Result<(), Over> {
-    let is_known = term.with(|state| state.logic.heritage.iter().any(|it| it.undo.knows_id()))?;
-    record(term, |_| if is_known { Vec::new() } else { vec![new] }).map(drop)
+/// Logs a record, if the program knows no process id, or one for which it `is_due`.
+fn record_id(term: &Term, new: Record, is_due: impl FnOnce(i32) -> bool) -> Result<(), Over> {
+    let known = term.with(|state| state.logic.heritage.as_ref()?.undo.known_id())?;
+    record(term, |_| Vec::from_iter(known.is_none_or(is_due).then_some(new))).map(drop)
 }
 
 /// Hashes the large files that the job reads, until the incarnation is over.

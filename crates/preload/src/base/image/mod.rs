@@ -10,7 +10,7 @@ pub use constructors::{Constructor, Withheld, constructors_in_order};
 pub use lockclock_marking::names::{file_name, stem};
 pub use namesakes::avoid_namesakes;
 pub use static_tls::{__tls_get_addr, Index, own_record, use_static_tls};
-pub use stubs::{ALLOCATOR, bypass_stubs};
+pub use stubs::{ALLOCATOR, bypass_stubs, bypass_stubs_of};
 
 use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Sym, c_int, c_void, dl_phdr_info};
 use lockclock_memory::PAGE_SIZE;

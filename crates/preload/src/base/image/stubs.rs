@@ -14,19 +14,12 @@ pub const ALLOCATOR: [&CStr; 4] = [c"malloc", c"calloc", c"realloc", c"free"];
 /// Has this library, libc and the loader call such functions directly. The process must have only this thread.
 pub fn bypass_stubs() {
     let objects = objects();
-    let (executable, code) = (&objects[0], objects[0].span(libc::PF_X));
-    let ours = objects.iter().find(|object| object.is_this_library()).expect("this code is loaded");
-    for library in objects.iter().filter(|object| object.link_name() == b"libc.so.6").chain([ours]) {
-        for (name, slot) in library.address_slots() {
-            // SAFETY: the slot is a word of the library's, and the function does what its stub did.
-            unsafe {
-                if code.contains(&*slot) && executable.symbol(name).is_none() {
-                    let function = definition(name, ours);
-                    library.unsealed(|| slot.write_volatile(function));
-                }
-            }
-        }
-    }
+    let (executable, ours) = (&objects[0], own(&objects));
+    objects
+        .iter()
+        .filter(|object| object.link_name() == b"libc.so.6")
+        .chain([ours])
+        .for_each(bypass_stubs_of);
     let stubbed =
         ALLOCATOR.into_iter().filter_map(|name| Some((executable.stub(name)?, definition(name, ours))));
     let (stubs, functions): (Vec<_>, Vec<_>) = stubbed.unzip();
@@ -34,6 +27,25 @@ pub fn bypass_stubs() {
         // SAFETY: each function does what its stub did, and the loader keeps those addresses only to call them.
         unsafe { loader.replace_pointers(&stubs, &functions) };
     }
+}
+
+/// Has one library do so, whose code the runtime's threads run.
+pub fn bypass_stubs_of(library: &Object) {
+    let objects = objects();
+    let (executable, code) = (&objects[0], objects[0].span(libc::PF_X));
+    for (name, slot) in library.address_slots() {
+        // SAFETY: the slot is a word of the library's, and the function does what its stub did.
+        unsafe {
+            if code.contains(&*slot) && executable.symbol(name).is_none() {
+                let function = definition(name, own(&objects));
+                library.unsealed(|| slot.write_volatile(function));
+            }
+        }
+    }
+}
+
+fn own(objects: &[Object]) -> &Object {
+    objects.iter().find(|object| object.is_this_library()).expect("this code is loaded")
 }
 
 /// Where a stub leads. This library comes next after the executable.

@@ -9,10 +9,10 @@ use crate::base::signals;
 use crate::base::system_call::{SystemCall, borrow};
 use crate::remote::descriptors;
 use crate::remote::identity::Identity;
-use crate::restart::aliases::{self, Numbers};
+use crate::restart::aliases;
 use crate::restart::inherited::{self, identity, open_files};
 use lockclock_sys::descriptor::FIRST_PRIVATE;
-use lockclock_sys::warden::NODES_FILES;
+use lockclock_sys::warden::{NODES_FILES, Numbers, Renumbered};
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
 use rustix::io::{DupFlags, Errno, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
 use rustix::process::{Pid, getpid, getppid};
@@ -222,7 +222,12 @@ impl Descriptors {
                     {
                         copies.push((OsStr::from_bytes(path.to_bytes()).into(), [old.inode, now.st_ino]));
                     }
-                    renumbered.extend(numbers.map(|then| ((now.st_dev, now.st_ino), then)));
+                    let (path, real) = (OsStr::from_bytes(path.to_bytes()).into(), identity(&now));
+                    renumbered.extend(numbers.filter(|&it| it != real).map(|shown| Renumbered {
+                        path,
+                        real,
+                        shown,
+                    }));
                     aside(file.as_fd())?
                 }
                 Source::Removed(removed) => {
@@ -234,7 +239,7 @@ impl Descriptors {
             // SAFETY: the number is the program's, and it is not closed here.
             dup3(file, &mut ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(*number) }), flags)?;
         }
-        aliases::replace(&renumbered);
+        aliases::replace(renumbered);
         drop(extras);
         for (number, _, source, locks) in &self.0 {
             match source {

@@ -7,10 +7,10 @@
 //! All this holds for a `rank` too.
 
 use crate::base::context::{MAIN, in_program, is_rank, me};
-use crate::base::signal_set::Signals;
+use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::{actions, image, signals};
 use crate::restart::{CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, connect, files, is_active};
-use crate::restart::{former_ids, inherited, termination};
+use crate::restart::{former_ids, inherited, renumbered, termination};
 use crate::services::mappings;
 use crate::trap::{dispatch, strays};
 use crate::{atomics, remote};
@@ -68,6 +68,7 @@ pub fn start() {
         actions::change_action(PAUSE_SIGNAL, |action| action.blocked = Signals::ALL_BUT_TRAPS.0);
         termination::start();
         Signals::blocked().without(PAUSE_SIGNAL).block();
+        runtime::privately(renumbered::adopt);
         runtime::privately(|| ask_control(&FromWorker::Running(signals::own_thread())));
         if is_rank() || me() == MAIN {
             runtime::privately(files::tell_of_code);
@@ -103,9 +104,20 @@ extern "C" fn handle(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
         // A rank's other threads go on last in a copy, so they must hold nothing of the runtime's.
         false if is_rank() && pause::is_busy() => {}
         false => threads::halt(),
-        true if is_rank() || in_program() || runtime::inside() => runtime::leaving_deferred(pause::request),
+        true if is_rank() || in_program() || runtime::inside() => {
+            runtime::leaving_deferred(pause::request);
+            end_call_for_other_signals(context);
+        }
         // Once its routine has returned, libc is taking the thread apart.
         true => {}
+    }
+}
+
+/// The kernel is to make the call again that the request has interrupted. But a signal that has come since would have ended it.
+fn end_call_for_other_signals(context: &mut ucontext_t) {
+    let waiting = Signals(Signals::pending().0 & !Signals::from(context.uc_sigmask).0);
+    if SIGNALS.filter(|&signal| waiting.has(signal)).any(|signal| actions::action_of(signal).ends_calls()) {
+        runtime::interrupt_call(context);
     }
 }
 
@@ -179,8 +191,10 @@ fn prepare() {
         remote::forget_nodes();
         atomics::spinning::restart();
         files::process_id::offer();
+        renumbered::offer();
         drop(ask_control(&FromWorker::Running(signals::own_thread())));
         files::process_id::adopt();
+        renumbered::adopt();
         files::tell_of_readers();
         if is_rank() {
             threads::release();

@@ -16,7 +16,7 @@ pub use looks::{before_call, before_checkpoint};
 pub use sleeps::outlast_pauses;
 
 use super::{
-    close_untrapped, effects, folders, inherited, is_active, locks, producers, reaping, termination,
+    aliases, close_untrapped, effects, folders, inherited, is_active, locks, producers, reaping, termination,
 };
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
@@ -52,13 +52,14 @@ impl SystemCall {
             result
         };
         let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
+        let make = |call| if aliases::concerns(call) { aliases::make(call, make) } else { make(call) };
         if is_walk(self) { folders::follow(self, make) } else { make(self) }
     }
 }
 
 /// Whether a call must be made by [`SystemCall::make`].
 pub fn concerns(call: SystemCall) -> bool {
-    needs_care(call) || is_walk(call) || looks::concerns(call)
+    needs_care(call) || is_walk(call) || looks::concerns(call) || aliases::concerns(call)
 }
 
 fn is_walk(call: SystemCall) -> bool {
@@ -81,7 +82,7 @@ fn needs_care(call: SystemCall) -> bool {
 }
 
 fn is_input(call: SystemCall) -> bool {
-    [SYS_read, SYS_readv].contains(&call.number) && call.arguments[0] == 0
+    [SYS_read, SYS_readv].contains(&call.number) && inherited::is_input(call.arguments[0] as RawFd)
 }
 
 /// Reads standard input. The warden must know of that, in case it has no more to give.

@@ -1,5 +1,7 @@
 //! The process id of a threads program that has gone back. If any of its threads had asked for that, all keep the old one, since
 //! files may be named after it. Otherwise they take the one that `main`'s process has now, by which other programs can reach it.
+//!
+//! `main`'s node asks the kernel for a kept id. If that is refused, the id is [lost](crate::restart::lost_id) to other programs.
 
 use super::line::query;
 use crate::base::context::{MAIN, is_rank, me};
@@ -9,7 +11,7 @@ use lockclock_sys::warden::{FromWorker, ToWorker};
 /// To be called before a worker is saved, or leaves the job.
 pub fn keep_if_known() {
     if !is_rank() && KNOWS_ITS_ID.replace(false) {
-        query(&FromWorker::KnowsId);
+        query(&FromWorker::KnowsId(signals::mains_process()));
     }
 }
 
