@@ -67,6 +67,18 @@ impl FileLock {
         }
     }
 
+    /// Takes it, and waits for that.
+    pub fn take(self, file: BorrowedFd) -> io::Result<()> {
+        let take = || match self.bytes {
+            None if self.is_exclusive => flock(file, FlockOperation::LockExclusive),
+            None => flock(file, FlockOperation::LockShared),
+            Some(bytes) => self
+                .control(file, if self.is_posix { libc::F_SETLKW } else { libc::F_OFD_SETLKW }, bytes)
+                .map(drop),
+        };
+        Ok(rustix::io::retry_on_intr(take)?)
+    }
+
     /// Whether another has one that conflicts with it. If not, `file` may have it afterwards.
     pub fn is_refused(self, file: BorrowedFd) -> io::Result<bool> {
         match self.bytes {

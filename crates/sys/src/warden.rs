@@ -64,7 +64,11 @@ pub enum FromWorker {
     Hello,
     /// It is about to do this, once it has a [`ToWorker::Lease`].
     Change(Change),
-    /// The same for a call that fails if another program takes or frees the name first, or has the lock.
+    /// The same for a change to one file, whose outcome this thread will tell. If the call writes one buffer, with its address.
+    Write(Change, i32, Option<u64>),
+    /// Not answered: that thread's call is over. If it went by a descriptor, this is how it has left the file.
+    Wrote(i32, Option<Outcome>),
+    /// The same as [`Self::Change`] for a call that fails if another program takes or frees the name first, or has the lock.
     Attempt {
         /// Tells it from the worker's others.
         number: u64,
@@ -230,6 +234,14 @@ pub enum Change {
 }
 
 impl Change {
+    /// Whether it can set the time of a file that keeps its name, and so is to be told of as a [`FromWorker::Write`].
+    pub fn is_write(&self) -> bool {
+        matches!(
+            self,
+            Self::Bytes(..) | Self::Append(..) | Self::Mode(_) | Self::Removal(Name { follows: true, .. })
+        )
+    }
+
     /// Whether it is to be told of as a [`FromWorker::Attempt`].
     pub fn is_contestable(&self) -> bool {
         match self {
@@ -237,6 +249,17 @@ impl Change {
             other => matches!(other, Self::Move(..) | Self::Lock(..)),
         }
     }
+}
+
+/// A file just after a call has changed it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Outcome {
+    /// In bytes.
+    pub length: u64,
+    /// When it was last modified.
+    pub modified: SystemTime,
+    /// Whether the call may have written elsewhere than was announced, since another thread had moved the descriptor's offset.
+    pub has_strayed: bool,
 }
 
 /// A call that looks for a name, measures a file or lists a directory.

@@ -141,9 +141,12 @@ impl<D: Driver> Initiator<'_, D> {
             }
             verdict => _ = verdict.map_err(stop)?,
         }
-        let reports = self.ask(Order::Recover).await?.map_err(stop)?;
+        self.ask(Order::Recover).await?.map_err(stop)?;
         if incarnation.number > 0 {
             if self.manifest.ending.is_none() {
+                // No file is changed until every member has all else that it needs.
+                term.log(incarnation.attempt(0), vec![Record::Undoing]).await?;
+                let reports = self.ask(Order::Undo).await?.map_err(stop)?;
                 let mut records = vec![Record::PutBack];
                 for Report { spared, copies, .. } in reports {
                     let hide = |it: Place| [Record::Spared(it.clone()), Record::Name(it, Was::Nothing)];

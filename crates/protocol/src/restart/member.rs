@@ -49,7 +49,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         let outcome = match self.term.until(|state| state.run.orders.pop_front()).await? {
             Order::Inspect => self.inspect(&mut report).await,
             Order::Verify(unmade) => self.verify(&unmade).await,
-            Order::Recover => self.recover(&mut report).await,
+            Order::Recover => self.recover().await,
+            Order::Undo => self.host.undo(&self.heritage(Heritage::clone).await?, &mut report).await,
             Order::Launch => self.launch().await,
             Order::Revive => self.host.revive().await,
             Order::Go => Ok(self.host.go()?),
@@ -106,7 +107,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.host.verify(&self.heritage(Heritage::clone).await?)
     }
 
-    async fn recover(&mut self, report: &mut Report) -> Result<(), Failure> {
+    async fn recover(&mut self) -> Result<(), Failure> {
         let (term, me) = (self.term, self.term.me());
         let (incarnation, heritage) = (term.incarnation(), self.heritage(Heritage::clone).await?);
         let shares = || (0..).map(|index| (incarnation.checkpoint, index)).zip(&incarnation.shares);
@@ -129,11 +130,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
                 self.await_share(id).await?;
             }
         }
-        term.keep(Entry::Heritage(&heritage)).map_err(Failure::Obstacle)?;
-        if heritage.manifest.ending.is_some() {
-            return Ok(());
-        }
-        self.host.undo(&heritage, report).await
+        term.keep(Entry::Heritage(&heritage)).map_err(Failure::Obstacle)
     }
 
     async fn launch(&mut self) -> Result<(), Failure> {

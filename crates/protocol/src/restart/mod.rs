@@ -13,6 +13,7 @@
 //! compiler makes the state machines. They reach the world only through a [`Driver`] and a [`Host`].
 
 mod agreement;
+mod bursts;
 mod chores;
 mod custody;
 mod cut;
@@ -35,6 +36,7 @@ mod tests;
 mod undo;
 
 pub use agreement::{Agreement, Beat};
+pub use bursts::{Burst, BurstEnd, Stamp};
 pub use chores::{Chore, Chores, Findings};
 pub use custody::Keeping;
 pub use cut::{BarrierName, Census, Deal, Masters, Written, barrier_of, doubles_of, note_pass};

@@ -63,8 +63,10 @@ pub enum Order {
     Inspect,
     /// Withdraw the records of these calls, and see that your files can be put back. Change none yet.
     Verify(Vec<Attempt>),
-    /// Get what you must hold of the checkpoint, and put your files back.
+    /// Get what you must hold of the checkpoint.
     Recover,
+    /// Put your files back.
+    Undo,
     /// Start your nodes, and load the checkpoint's pages.
     Launch,
     /// Bring back the checkpoint's workers.

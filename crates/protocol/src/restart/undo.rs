@@ -6,7 +6,7 @@
 //! But another program may change a name between the record and the call, as when two jobs claim one task. Going back must not
 //! undo that, so the records of an [`Attempt`] are withdrawn if its call has failed or was never made.
 
-use super::{CheckpointId, Look, Question};
+use super::{Burst, BurstEnd, CheckpointId, Look, Question, Stamp};
 use crate::WorkerId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -186,6 +186,14 @@ pub enum Record {
         /// So many more may be appended.
         claimed: u64,
     },
+    /// A thread begins to change a file.
+    Writing(Box<Burst>),
+    /// It has paused.
+    Wrote(Box<BurstEnd>),
+    /// The file that is about to lose this name.
+    Found(Place, Stamp),
+    /// The job may make a file under this name by a call that would as well open one that is there.
+    Shareable(Place),
     /// This file or directory is about to get that other name.
     Moved(Place, Birth, OsString),
     /// This file is about to be renamed, and is too large to be copied for that. Its bytes are recorded as they are
@@ -252,6 +260,8 @@ pub enum Record {
     },
     /// Something that cannot be put back. The text follows "the program".
     Irreversible(String),
+    /// Every member has found that its files can be put back. From now on their times and bytes may be those of that undoing.
+    Undoing,
     /// Every file is as it was at the checkpoint again, so what came before is not to be undone a second time.
     PutBack,
     /// But for this directory, which the job had made and in which another program has files. The program is to be
@@ -294,12 +304,16 @@ impl Record {
             | Self::Vacated { place, .. }
             | Self::Appended { place, .. }
             | Self::Uncopied(place, ..)
+            | Self::Found(place, _)
+            | Self::Shareable(place)
             | Self::Moved(place, ..) => Some(place),
+            Self::Writing(burst) => Some(&burst.place),
+            Self::Wrote(end) => Some(&end.place),
             Self::Spawned(..) | Self::Reaped(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => {
                 None
             }
             Self::Link(..) | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
-            Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
+            Self::Undoing | Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
             Self::KnowsId | Self::NewId(_) | Self::Claim(..) | Self::Won(_) => None,

@@ -1,7 +1,8 @@
 //! This machine's nodes, workers and files, as a member's orders reach them.
 
 use super::budget::{self, Budget};
-use super::files::{self, Aside, Duty, Recorder, Survey, locks};
+use super::files::guards::{Guards, Wanted};
+use super::files::{self, Aside, Duty, Recorder, Survey, Undoing, Users, locks};
 use super::inquiries;
 use super::logging::record;
 use super::nodes::Running;
@@ -9,6 +10,7 @@ use super::process;
 use super::run::{Phase, Run, Worker};
 use super::state::{State, Term, complete};
 use super::streams::Streams;
+use super::workers::bears_mark;
 use crate::status::picture::Picture;
 use crate::terminal::say;
 use lockclock_memory::{PageMap, runs};
@@ -47,12 +49,14 @@ struct Machine {
     /// While it goes back: what it has left for others to find, and then what falls to it.
     survey: Option<Survey>,
     duty: Duty,
+    guards: Guards,
 }
 
 /// Serves as a member. Returns when the incarnation is over, and nothing of it runs here, with the last picture of it.
 pub fn serve(term: Term) -> Option<Picture> {
-    let (nodes, image, survey, duty) = Default::default();
-    let mut machine = Machine { term: term.clone(), nodes, image, budget: Budget::new(1), survey, duty };
+    let (nodes, image, survey, duty, guards) = Default::default();
+    let mut machine =
+        Machine { term: term.clone(), nodes, image, budget: Budget::new(1), survey, duty, guards };
     let (me, incarnation) = (term.warden.me, term.incarnation.clone());
     if term.warden.streams == Streams::Own && [incarnation.founder, incarnation.heirs[0]].contains(&me) {
         let term = term.clone();
@@ -234,27 +238,61 @@ impl Machine {
         }
     }
 
-    /// Waits until the locks are free that the workers of an earlier incarnation may have had on files.
-    fn await_locks(&self, heritage: &Heritage) -> Result<(), Failure> {
-        let (term, start, mut has_remarked) = (&self.term, self.term.now(), false);
-        for lock in
-            locks::in_the_way(&heritage.undo, heritage.manifest.id, term.me(), &term.incarnation.members)
-        {
-            let what = format!(
-                "{} is still locked, by a machine that was lost or by another program",
-                lock.path().display()
-            );
-            while lock.remains(term.me()) {
-                let is_stopped =
-                    term.wait_for(file_locks::POLL, |state| state.has_had_sigterm().then_some(()))?;
-                if is_stopped.is_some() || term.now() - start > file_locks::PATIENCE {
-                    return Err(Failure::Obstacle(format!("{what}; end the process that has the lock")));
-                } else if term.now() - start > LOCK_REMARK && !std::mem::replace(&mut has_remarked, true) {
-                    say(format_args!("{what}; waiting up to {} s for it", file_locks::PATIENCE.as_secs()));
-                }
+    /// Waits for as long as `obstacle` finds something in the way of going back. If that lasts, it fails with that and this advice.
+    fn outlast(
+        &self,
+        advice: &str,
+        mut obstacle: impl FnMut() -> Result<Option<String>, Failure>,
+    ) -> Result<(), Failure> {
+        let (term, start, mut told) = (&self.term, self.term.now(), None);
+        while let Some(what) = obstacle()? {
+            let is_stopped =
+                term.wait_for(file_locks::POLL, |state| state.has_had_sigterm().then_some(()))?;
+            if is_stopped.is_some() || term.now() - start > file_locks::PATIENCE {
+                return Err(Failure::Obstacle(format!("{what}; {advice}")));
+            } else if term.now() - start > LOCK_REMARK && told.as_ref() != Some(&what) {
+                say(format_args!("{what}; waiting up to {} s for it", file_locks::PATIENCE.as_secs()));
+                told = Some(what);
             }
         }
         Ok(())
+    }
+
+    /// The same while `locked` finds a file.
+    fn outlast_lock(
+        &self,
+        mut locked: impl FnMut() -> Result<Option<PathBuf>, Failure>,
+    ) -> Result<(), Failure> {
+        let describe = |path: PathBuf| {
+            format!("{} is still locked, by a machine that was lost or by another program", path.display())
+        };
+        self.outlast("end the process that has the lock", || Ok(locked()?.map(describe)))
+    }
+
+    /// Waits until the locks are free that the workers of an earlier incarnation may have had on files, and takes those under which
+    /// they have written. A thread waits for these in the kernel, since a busy one is never found free.
+    fn await_locks(&self, heritage: &Heritage) -> Result<Guards, Failure> {
+        let (me, members, wanted) =
+            (self.term.me(), &self.term.incarnation.members, Wanted::of(&heritage.undo));
+        let mut all = locks::in_the_way(&heritage.undo, heritage.manifest.id, me, members);
+        self.outlast_lock(|| {
+            all.retain(|lock| !wanted.has(lock.path()) && lock.remains(me));
+            Ok(all.first().map(|lock| lock.path().into()))
+        })?;
+        let wanted = wanted.part_of(me, members);
+        let (sender, awaited) = std::sync::mpsc::channel();
+        let taker = thread::spawn(move || wanted.take(|path| _ = sender.send(path.to_owned())));
+        let mut last = awaited.recv().ok();
+        self.outlast_lock(|| {
+            last = awaited.try_iter().last().or(last.take());
+            Ok(last.clone().filter(|_| !taker.is_finished()))
+        })?;
+        Ok(taker.join().expect("a panic aborts")?)
+    }
+
+    fn is_own_process(&self) -> impl Fn(u32) -> bool + use<> {
+        let (_, founder) = self.term.command();
+        move |pid| bears_mark(pid, founder)
     }
 
     /// Sees to what going back has set aside, given the names that the job has `changed` since the last checkpoint.
@@ -308,6 +346,10 @@ impl Host for Machine {
         if let Some(what) = heritage.undo.irreversible() {
             return Err(Failure::Obstacle(format!("the program {what} since then, which cannot be undone")));
         }
+        if term.warden.setting.variable(files::TRUST_VARIABLE).is_none() {
+            // The files are looked at after this, since they may change during a long wait.
+            self.guards = self.await_locks(heritage)?;
+        }
         let lost = files::claims::lost_to_others(&heritage.undo, term.me(), &incarnation.members);
         term.with(|state| state.logic.unmade.extend(lost))?;
         self.survey = Some(Survey::begin(heritage, incarnation, term.me(), term.rules().is_resuming));
@@ -317,14 +359,15 @@ impl Host for Machine {
     fn verify(&mut self, heritage: &Heritage) -> Result<(), Failure> {
         let (Some(survey), incarnation) = (&self.survey, &self.term.incarnation) else { return Ok(()) };
         let is_trusted = self.term.warden.setting.variable(files::TRUST_VARIABLE).is_some();
-        // The files are looked at after this, since they may change during a long wait.
-        if !is_trusted {
-            self.await_locks(heritage)?;
-        }
         let verify = || {
             let duty = survey.conclude(heritage)?;
-            files::verify(&duty)?;
             let is_resumed = heritage.manifest.id.founder != incarnation.founder.boot;
+            files::verify(
+                &duty,
+                &Users::new(&heritage.undo, &self.is_own_process()),
+                &self.guards,
+                is_trusted,
+            )?;
             // A machine that has been started again has the old name for its disks, but perhaps not the old files.
             let mut neighbours = incarnation.members.iter().filter(|it| it.disks == self.term.me().disks);
             let has_new_disks = !neighbours.any(|it| heritage.manifest.savers.contains(it));
@@ -369,7 +412,20 @@ impl Host for Machine {
         let await_lease = || term.wait(|state| state.logic.agreement.lease_left(term.now())).map(drop);
         let aside = Aside::new(term.incarnation.origin, term.me().disks);
         let was_there = aside.path().exists();
-        report.spared = files::undo(&duty, &heritage.undo, &aside, await_lease)?;
+        let (is_own, mut guards) = (self.is_own_process(), std::mem::take(&mut self.guards));
+        let users = Users::new(&heritage.undo, &is_own);
+        let undoing = Undoing::new(&duty, &users, &aside);
+        // The log may have the only copy of some files, and would end with the job.
+        self.outlast("some files may be neither as they were nor as the program has left them", || {
+            match undoing.run(&heritage.undo, &mut guards, await_lease) {
+                Ok(spared) => report.spared = spared,
+                Err(Failure::Obstacle(what)) if undoing.may_succeed_later() => return Ok(Some(what)),
+                Err(failure) => return Err(failure),
+            }
+            Ok(None)
+        })?;
+        // Other members may have yet to put back what these guard.
+        self.guards = guards;
         report.copies = files::copies(&duty);
         if !was_there && aside.path().exists() {
             say(format_args!(
@@ -383,6 +439,7 @@ impl Host for Machine {
     }
 
     async fn start(&mut self, shares: Vec<Share>, input_read: usize) -> Result<(), Failure> {
+        (self.guards, self.survey) = Default::default();
         let term = &self.term;
         let (interval, setting, disks) =
             (term.incarnation.attempt(0), &term.warden.setting, term.warden.me.disks);

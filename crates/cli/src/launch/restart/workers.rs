@@ -98,13 +98,24 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
         let is_settled = recorder.lock().expect("a panic aborts").is_settled();
         settle(is_settled)
     };
+    let write = |change: Change, thread| {
+        let bytes =
+            if let Change::Bytes(file, bytes) = &change { Some((*file, bytes.clone())) } else { None };
+        let is_settled = record(term, |recorder| recorder.prepare_burst(id, pid, change, thread))?;
+        if let Some((file, bytes)) = bytes {
+            record(term, |recorder| recorder.prepare_write(pid, file, bytes))?;
+        }
+        grant().map(|()| is_settled)
+    };
     let (machine, founder) = term.command();
     let draw = |number, has_ended| Draw { machine, number, founder, has_ended };
     let (mut is_watching, connection) = (false, u64::from_le_bytes(random()));
     loop {
         match warden::receive(socket).map_err(|_| Over)? {
             FromWorker::Hello => greet(term, id, pid, socket)?,
-            FromWorker::Change(change) | FromWorker::Attempt { change, .. }
+            FromWorker::Change(change)
+            | FromWorker::Write(change, ..)
+            | FromWorker::Attempt { change, .. }
                 if hides && is_hidden(term, pid, &change)? =>
             {
                 warden::send(socket, &encode(&ToWorker::Hidden)).map_err(|_| Over)?
@@ -113,6 +124,12 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 if hides && remake(term, pid, &name)? =>
             {
                 warden::send(socket, &encode(&ToWorker::Made)).map_err(|_| Over)?
+            }
+            FromWorker::Write(change, thread, address) => write(change, Some((thread, address))).map(drop)?,
+            FromWorker::Change(change) if change.is_write() => settle(write(change, None)?)?,
+            FromWorker::Wrote(thread, outcome) => {
+                recorder.lock().expect("a panic aborts").note_outcome(pid, thread, outcome);
+                settle_looks()?
             }
             FromWorker::Change(Change::Reaped) if has_orphans(term)? => grant()?,
             FromWorker::Change(change) => {
@@ -124,15 +141,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 {
                     note_reaping(term, pid)?;
                 }
-                let write = if let Change::Bytes(file, bytes) = &change {
-                    Some((*file, bytes.clone()))
-                } else {
-                    None
-                };
                 let is_settled = record(term, |recorder| recorder.prepare(id, pid, change))?;
-                if let Some((file, bytes)) = write {
-                    record(term, |recorder| recorder.prepare_write(pid, file, bytes))?;
-                }
                 grant()?;
                 settle(is_settled)?;
             }
@@ -256,7 +265,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
 }
 
 /// Whether a process was started as a node or worker of the job that has this `founder`, by any warden under this kernel.
-fn bears_mark(pid: u32, founder: u64) -> bool {
+pub fn bears_mark(pid: u32, founder: u64) -> bool {
     let (start, end) = (format!("{}=", warden::COMMAND_VARIABLE), format!(" {founder}"));
     let is_mark =
         |variable: &[u8]| variable.starts_with(start.as_bytes()) && variable.ends_with(end.as_bytes());
@@ -347,12 +356,15 @@ fn hash_inputs(term: &Term) -> Result<(), Over> {
     }
 }
 
-/// Tells the log of the locks that have been given up, until the incarnation is over.
+/// Tells the log of the locks that have been given up and the bursts that have ended, until the incarnation is over.
 fn watch_locks(term: &Term) -> Result<(), Over> {
     loop {
         let recorder = term.with(|state| state.run.workers.recorder.clone())?;
         if recorder.lock().expect("a panic aborts").has_locks() {
             record(term, Recorder::strike_off_locks)?;
+        }
+        if !recorder.lock().expect("a panic aborts").is_settled() {
+            record(term, Recorder::end_idle_bursts)?;
         }
         thread::sleep(LOCKS_POLL);
     }

@@ -9,6 +9,7 @@ mod listings;
 mod looks;
 pub mod process_id;
 mod sleeps;
+mod writes;
 
 pub use line::{copies, forget_socket, hold_lease, socket};
 pub use looks::{before_call, before_checkpoint};
@@ -125,13 +126,14 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         }
         let read = || is_programs.then(|| reading(call)).flatten();
         let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
-        let (mut attempt, mut marked) = (None, None);
+        let (mut attempt, mut marked, mut write) = (None, None, None);
         let announce = |change: Change| match change.is_contestable() {
             true => {
                 marked = claims::marked(call, &change);
                 let number = *attempt.insert(ATTEMPTS.fetch_add(1, Relaxed));
                 ask_for_lease(&FromWorker::Attempt { number, change, can_mark: marked.is_some() })
             }
+            false if change.is_write() => write.insert(writes::Write::of(call, &change)).announce(change),
             false => announce(change),
         };
         match runtime::privately(|| changes().map(announce).last()) {
@@ -144,6 +146,9 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         hold_lease();
         let call = marked.unwrap_or(call);
         let result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
+        if let Some(write) = write {
+            runtime::privately(|| write.conclude(result));
+        }
         if let Some(number) = attempt {
             runtime::privately(|| conclude(number, call, result));
         }

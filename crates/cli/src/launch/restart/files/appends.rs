@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 /// So many appends in a row, none further from the last than this, are a flood.
-const FLOOD_APPENDS: u32 = 32;
+pub const FLOOD_APPENDS: u32 = 32;
 pub const FLOOD_GAP: Duration = Duration::from_millis(20);
 const MAX_AHEAD: u64 = 64 << 20;
 

@@ -1,11 +1,13 @@
 //! What must be true before any file is put back. If it is not, the job stops, and has changed nothing.
 
 use super::aside::ChildTimes;
+use super::guards::Guards;
 use super::owners::Owners;
 use super::recorder::PIECE_BYTES;
 use super::survey::Duty;
 use super::uncopied::reach;
-use super::{birth_of, look};
+use super::users::Users;
+use super::{birth_of, foreign, look, room};
 use crate::launch::restart::process::hash_of;
 use lockclock_protocol::restart::{Peer, Place, Record, UndoLog, Was};
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,12 +47,47 @@ fn describe_lack(path: &Path, now: Option<u64>, then: u64) -> String {
 }
 
 /// Fails unless going back can give each file all its old bytes, and takes away none but the job's.
-pub fn verify(duty: &Duty) -> Result<(), String> {
+pub fn verify(duty: &Duty, users: &Users, guards: &Guards, is_trusted: bool) -> Result<(), String> {
     check_nothing_has_moved(duty)?;
     check_no_name_is_a_strangers(duty)?;
     check_nothing_lacks(duty)?;
     check_nothing_is_delivered(duty)?;
-    if duty.has_spawned() { Ok(()) } else { check_nothing_is_added(duty) }
+    if !duty.has_spawned() {
+        check_nothing_is_added(duty)?;
+    }
+    if duty.is_begun() {
+        return Ok(());
+    } else if !is_trusted {
+        foreign::check(duty)?;
+        check_nothing_is_in_use(duty, users, guards)?;
+    }
+    room::check(duty)
+}
+
+/// Fails if another program uses a file that the job has made, and that going back can neither remove nor leave.
+fn check_nothing_is_in_use(duty: &Duty, users: &Users, guards: &Guards) -> Result<(), String> {
+    let (shareable, mut vacated, mut moved) = (duty.shareable(), BTreeSet::new(), BTreeSet::new());
+    for record in &duty.records {
+        if let Record::Moved(from, birth, _) = record {
+            vacated.insert(from.path());
+            moved.insert(*birth);
+        }
+    }
+    for (path, was) in duty.earliest() {
+        if (!matches!(was, Was::File(..)) || vacated.contains(path))
+            && !(shareable.contains(path) || guards.has(path))
+            && let Ok(Some(now)) = look(path)
+            && now.is_file()
+            && !moved.contains(&birth_of(&now))
+            && users.has_other(path, &now, false)
+        {
+            return Err(format!(
+                "another program has locked {} or is writing to it, and going back would remove it; the files are left as they are",
+                path.display()
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// No logged name led through a link. One that another program has made since would stay, and lead to files that are not put back.

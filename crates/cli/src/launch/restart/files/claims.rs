@@ -4,31 +4,10 @@
 //! So without that record, a thing that lacks the mark is another program's.
 
 use super::look;
-use super::names::kind_of;
 use lockclock_protocol::restart::{Attempt, Peer, Place, Record, UndoLog, Was};
 use lockclock_sys::warden::CLAIM_MARK;
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-
-/// The kinds of file system that keep the mark: ext4, XFS, Btrfs, ZFS, tmpfs, overlayfs, NFS, Lustre, GPFS, Ceph and BeeGFS.
-const MARKING_KINDS: [i64; 11] = [
-    0xef53,
-    0x5846_5342,
-    0x9123_683e,
-    0x2fc1_2fc1,
-    0x0102_1994,
-    0x794c_7630,
-    0x6969,
-    0x0bd0_0bd0,
-    0x4750_4653,
-    0x00c3_6400,
-    0x1983_0326,
-];
-
-pub fn keeps_mark(path: &Path) -> bool {
-    kind_of(path).is_some_and(|kind| MARKING_KINDS.contains(&kind))
-}
 
 /// The attempts whose outcome the log lacks, and whose names another program has taken.
 pub fn lost_to_others(log: &UndoLog, me: Peer, members: &[Peer]) -> Vec<Attempt> {

@@ -155,24 +155,29 @@ impl Obstacle<'_> {
     }
 }
 
+/// The locks that the log does not know to have been given up.
+pub(super) fn lost_with_machines(log: &UndoLog) -> BTreeSet<&Lock> {
+    let mut locks = BTreeSet::new();
+    for record in log.outstanding() {
+        match record {
+            Record::Locked(lock) | Record::Held(lock) => _ = locks.insert(lock),
+            Record::Unlocked(lock) => _ = locks.remove(lock),
+            _ => {}
+        }
+    }
+    locks
+}
+
 /// The locks that a lost machine may have, and that this member is to wait for.
 ///
 /// The holder of one that was taken on other disks cannot be told from a rival. Many jobs may share a lock on an input for as long
 /// as they run, so a shared one of those counts only if the job has wanted that file for itself too.
 fn left_behind<'a>(log: &'a UndoLog, me: Peer, members: &[Peer]) -> BTreeSet<&'a Lock> {
-    let (mut locks, mut wanted) = (BTreeSet::new(), BTreeSet::new());
-    for record in log.outstanding() {
-        match record {
-            Record::Locked(lock) => {
-                wanted.extend(lock.is_exclusive.then_some(lock.inode));
-                locks.insert(lock);
-            }
-            Record::Held(lock) => _ = locks.insert(lock),
-            Record::Unlocked(lock) => _ = locks.remove(lock),
-            _ => {}
-        }
-    }
-    // Going back removes a file that the job has made, and the program will lock another.
+    let tried =
+        log.outstanding().filter_map(|it| if let Record::Locked(lock) = it { Some(lock) } else { None });
+    let wanted = BTreeSet::from_iter(tried.filter(|it| it.is_exclusive).map(|it| it.inode));
+    let mut locks = lost_with_machines(log);
+    // Going back removes a file that only the job uses and that it has made, and the program will lock another.
     let (mut made, mut old) = (BTreeSet::new(), BTreeSet::new());
     for (place, was) in log.earliest() {
         match was {
@@ -189,12 +194,12 @@ fn left_behind<'a>(log: &'a UndoLog, me: Peer, members: &[Peer]) -> BTreeSet<&'a
 }
 
 /// Another file of that name is a later one, or this machine's own. Opening a pipe or a device could change it.
-fn has_its_name(lock: &Lock) -> bool {
+pub(super) fn has_its_name(lock: &Lock) -> bool {
     fs::metadata(&lock.path).is_ok_and(|it| it.ino() == lock.inode && (it.is_file() || it.is_dir()))
 }
 
 /// Whether a lock on the same bytes of the same file would be refused.
-fn is_refused(lock: &Lock, is_exclusive: bool) -> bool {
+pub(super) fn is_refused(lock: &Lock, is_exclusive: bool) -> bool {
     let open = |access| rustix::fs::open(&lock.path, access | OFlags::CLOEXEC, Mode::empty());
     // NFS gives an exclusive `flock` only to a writer, but closing one's file tells a watcher that it has been written.
     let access = if lock.bytes.is_none() && is_exclusive { OFlags::RDWR } else { OFlags::RDONLY };

@@ -24,8 +24,19 @@ pub fn is_shared(path: &Path) -> bool {
     kind_of(path).is_some_and(|kind| SHARED_KINDS.contains(&kind))
 }
 
+/// Whether it is on a kind that only this kernel uses: ext4, XFS, Btrfs, ZFS, tmpfs or overlayfs.
+pub fn is_local(path: &Path) -> bool {
+    const KINDS: [i64; 6] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
+    kind_of(path).is_some_and(|kind| KINDS.contains(&kind))
+}
+
+/// Whether it is on a kind that is known to keep modes, times and inodes as POSIX says: those, NFS, Lustre, GPFS, Ceph or BeeGFS.
+pub fn is_posix(path: &Path) -> bool {
+    is_local(path) || kind_of(path).is_some_and(|kind| SHARED_KINDS[..5].contains(&kind))
+}
+
 /// The kind of the file system that it is on.
-pub fn kind_of(path: &Path) -> Option<i64> {
+fn kind_of(path: &Path) -> Option<i64> {
     path.ancestors().find_map(|it| rustix::fs::statfs(it).ok()).map(|it| it.f_type)
 }
 

@@ -64,9 +64,31 @@ impl Duty {
 
     /// The files whose contents the job may have changed. It has changed only the mode or the time of the others.
     pub(super) fn rewritten(&self) -> BTreeSet<&Path> {
-        let of_contents =
-            self.records.iter().filter(|it| !matches!(it, Record::Name(..) | Record::Vacated { .. }));
+        use Record::{Appended, Bytes, Grown, Moved, Uncopied};
+        let of_contents = self
+            .records
+            .iter()
+            .filter(|it| matches!(it, Bytes(..) | Grown(_) | Appended { .. } | Moved(..) | Uncopied(..)));
         of_contents.filter_map(Record::place).map(Place::path).collect()
+    }
+
+    /// The free names under which the job has opened a file that another program may have opened too, and that it has left there.
+    pub(super) fn shareable(&self) -> BTreeSet<&Path> {
+        let (earliest, mut names) = (self.earliest(), BTreeSet::new());
+        for record in &self.records {
+            match record {
+                Record::Shareable(place) => _ = names.insert(place.path()),
+                Record::Vacated { place, .. } => _ = names.remove(place.path()),
+                _ => {}
+            }
+        }
+        names.retain(|path| matches!(earliest[path], Was::Nothing));
+        names
+    }
+
+    /// Whether an earlier attempt to go back may have changed its files.
+    pub(super) fn is_begun(&self) -> bool {
+        self.records.iter().any(|it| matches!(it, Record::Undoing))
     }
 
     pub(super) fn has_spawned(&self) -> bool {
@@ -186,7 +208,10 @@ impl Survey {
         }
         let is_own = |record: &&Record| {
             record.place().map_or(
-                matches!(record, Record::Spawned(..) | Record::Reaped(..) | Record::Filled(_)),
+                matches!(
+                    record,
+                    Record::Spawned(..) | Record::Reaped(..) | Record::Filled(_) | Record::Undoing
+                ),
                 |it| own.contains(it),
             )
         };

@@ -1,13 +1,20 @@
 //! Putting one machine's part of the files back. It may be interrupted anywhere, and begun again.
+//!
+//! Why it is safe. What the job has made may be the only copy of what it has removed, but for the log. So the old bytes are on the
+//! disk before anything is cut off or removed that is not in their way.
 
 use super::aside::{Aside, ChildTimes};
+use super::guards::Guards;
 use super::owners::Owners;
 use super::survey::Duty;
 use super::uncopied::{self, Uncopied};
+use super::users::Users;
 use super::{birth_of, look, make_private_directory, traits};
 use lockclock_protocol::restart::{Birth, Failure, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{Access, SeekFrom, seek};
+use rustix::io::Errno;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind};
@@ -16,88 +23,251 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-/// Undoes a duty that has been verified, and puts this warden's inherited descriptors back at their offsets. Gives the
-/// directories that it has spared, since other programs have files in them.
-pub fn undo(
-    duty: &Duty,
-    log: &UndoLog,
-    aside: &Aside,
-    await_lease: impl Fn() -> Result<(), Over>,
-) -> Result<Vec<Place>, Failure> {
-    let (earliest, children) = (duty.earliest(), ChildTimes::of(&duty.records));
-    let rewritten = &duty.rewritten() | &removed_from_moved(duty);
-    let owners = Owners::of(&duty.records);
-    let put_back = |path: &Path, change: &dyn Fn(&Path) -> io::Result<()>| {
-        await_lease()?;
-        change(path)
-            .map_err(|error| Failure::Obstacle(format!("{} cannot be put back: {error}", path.display())))
-    };
-    earliest.keys().try_for_each(|path| put_back(path, &open_directory))?;
-    let is_uncopied = uncopied::may_have_any(&duty.uncopied);
-    for record in duty.records.iter().rev() {
-        if let Record::Moved(from, birth, to) = record {
-            put_back(from.path(), &|from| {
-                move_back(from, *birth, to.as_ref(), &earliest, &is_uncopied, &owners)
-            })?;
+/// Makes one change to what is under a name, if the warden still has its lease.
+type PutBack<'a> = &'a dyn Fn(&Path, &dyn Fn(&Path) -> io::Result<()>) -> Result<(), Failure>;
+
+/// The undoing of a duty that has been verified.
+pub struct Undoing<'a> {
+    duty: &'a Duty,
+    users: &'a Users<'a>,
+    aside: &'a Aside,
+    earliest: BTreeMap<&'a Path, &'a Was>,
+    rewritten: BTreeSet<&'a Path>,
+    children: ChildTimes,
+    owners: Owners<'a>,
+    /// The error that has ended the last attempt.
+    error: Cell<Option<Errno>>,
+}
+
+impl<'a> Undoing<'a> {
+    pub fn new(duty: &'a Duty, users: &'a Users, aside: &'a Aside) -> Self {
+        let (children, owners) = (ChildTimes::of(&duty.records), Owners::of(&duty.records));
+        let (earliest, rewritten) = (duty.earliest(), &duty.rewritten() | &removed_from_moved(duty));
+        Self { duty, users, aside, earliest, rewritten, children, owners, error: Cell::new(None) }
+    }
+
+    /// Whether the last attempt has failed for a state of the disk or its server, which may pass.
+    pub fn may_succeed_later(&self) -> bool {
+        let passing = [
+            Errno::IO,
+            Errno::STALE,
+            Errno::TIMEDOUT,
+            Errno::NOTCONN,
+            Errno::ROFS,
+            Errno::NOMEM,
+            Errno::NFILE,
+        ];
+        self.is_full() || self.error.get().is_some_and(|it| passing.contains(&it))
+    }
+
+    fn is_full(&self) -> bool {
+        matches!(self.error.get(), Some(Errno::NOSPC | Errno::DQUOT))
+    }
+
+    /// Puts the files back, and this warden's inherited descriptors back at their offsets. Gives the directories that it has spared,
+    /// since other programs have files in them.
+    pub fn run(
+        &self,
+        log: &UndoLog,
+        guards: &mut Guards,
+        await_lease: impl Fn() -> Result<(), Over>,
+    ) -> Result<Vec<Place>, Failure> {
+        self.error.set(None);
+        let put_back: PutBack = &|path, change| {
+            await_lease()?;
+            change(path).map_err(|error| {
+                self.error.set(Errno::from_io_error(&error));
+                Failure::Obstacle(format!("{} cannot be put back: {error}", path.display()))
+            })
+        };
+        self.earliest.keys().try_for_each(|path| put_back(path, &open_directory))?;
+        self.undo_renames(put_back)?;
+        // Only if the disk has no room for both does what the job has added go before the old bytes are back.
+        let is_back = match self.bring_back(put_back, |path| !self.is_in_new_directory(path)) {
+            Err(_) if self.is_full() => false,
+            outcome => outcome.map(|()| true)?,
+        };
+        self.cut(put_back)?;
+        self.remove_new(put_back, guards)?;
+        // What a child has made is logged only when the job changes it. If its directory was new and is gone, so is it.
+        let is_new_and_gone =
+            |it: &Path| matches!((self.earliest.get(it), look(it)), (Some(Was::Nothing), Ok(None)));
+        let has_spawned = self.duty.has_spawned();
+        let is_wanted = |path: &Path| !(has_spawned && path.ancestors().skip(1).any(is_new_and_gone));
+        self.bring_back(put_back, |path| is_wanted(path) && (!is_back || self.is_in_new_directory(path)))?;
+        // Of a file's two names, the one that was logged first has its old mode. Directories are closed last, from within.
+        let others = self.earliest.keys().rev().copied().filter(|path| !self.was_file(path));
+        for path in self.files().into_iter().rev().chain(others).filter(|it| is_wanted(it)) {
+            put_back(path, &|path| seal(path, self.earliest[path]))?;
         }
+        for record in log.records().rev() {
+            if let Record::Offset(number, offset) = *record {
+                await_lease()?;
+                set_offset(number, offset)?;
+            }
+        }
+        let is_spared = |place: &&Place| {
+            matches!(self.earliest[place.path()], Was::Nothing)
+                && look(place.path()).is_ok_and(|it| it.is_some_and(|it| it.is_dir()))
+        };
+        let spared = self.duty.records.iter().filter_map(Record::place).filter(is_spared);
+        Ok(BTreeMap::from_iter(spared.map(|it| (it.path(), it.clone()))).into_values().collect())
     }
-    for (path, file) in &duty.uncopied {
-        put_back(path, &|path| fetch(path, file, &earliest, &is_uncopied, &owners))?;
+
+    fn was_file(&self, path: &Path) -> bool {
+        matches!(self.earliest.get(path), Some(Was::File(..)))
     }
-    for (path, was) in earliest.iter().rev() {
+
+    fn is_in_new_directory(&self, path: &Path) -> bool {
+        path.ancestors().skip(1).any(|it| matches!(self.earliest.get(it), Some(Was::Nothing)))
+    }
+
+    /// The names that files had, in the order in which they were logged.
+    fn files(&self) -> Vec<&'a Path> {
+        let (logged, mut seen) =
+            (self.duty.records.iter().filter_map(Record::place).map(Place::path), BTreeSet::new());
+        logged.filter(|&path| self.was_file(path) && seen.insert(path)).collect()
+    }
+
+    fn undo_renames(&self, put_back: PutBack) -> Result<(), Failure> {
+        let (Self { duty, earliest, owners, .. }, is_uncopied) =
+            (self, uncopied::may_have_any(&self.duty.uncopied));
+        for record in duty.records.iter().rev() {
+            if let Record::Moved(from, birth, to) = record {
+                put_back(from.path(), &|from| {
+                    move_back(from, *birth, to.as_ref(), earliest, &is_uncopied, owners)
+                })?;
+            }
+        }
+        for (path, file) in &duty.uncopied {
+            put_back(path, &|path| fetch(path, file, earliest, &is_uncopied, owners))?;
+        }
+        Ok(())
+    }
+
+    /// Removes what is under a name unless that is of the kind that was there. A new directory stays if it is not empty.
+    fn clear(&self, put_back: PutBack, path: &Path, was: &Was) -> Result<(), Failure> {
         if !matches!(was, Was::Directory(_)) && look(path).is_ok_and(|it| it.is_some_and(|it| it.is_dir())) {
-            put_back(path, &|path| aside.take(path, &children))?;
+            put_back(path, &|path| self.aside.take(path, &self.children))?;
         }
         put_back(path, &|path| match clear(path, was) {
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && matches!(was, Was::Nothing) => {
                 Ok(())
             }
             outcome => outcome,
-        })?;
+        })
     }
-    let is_spared = |place: &&Place| {
-        matches!(earliest[place.path()], Was::Nothing)
-            && look(place.path()).is_ok_and(|it| it.is_some_and(|it| it.is_dir()))
-    };
-    let spared: BTreeMap<_, _> = duty
-        .records
-        .iter()
-        .filter_map(Record::place)
-        .filter(is_spared)
-        .map(|it| (it.path(), it.clone()))
-        .collect();
-    // What a child has made is logged only when the job changes it. If its directory was new and is gone, so is it.
-    let is_new_and_gone = |it: &Path| matches!((earliest.get(it), look(it)), (Some(Was::Nothing), Ok(None)));
-    let has_spawned = duty.has_spawned();
-    let is_childs = |path: &Path| has_spawned && path.ancestors().skip(1).any(is_new_and_gone);
-    let earliest =
-        BTreeMap::from_iter(earliest.iter().map(|(&path, &was)| (path, was)).filter(|it| !is_childs(it.0)));
-    for (path, was) in &earliest {
-        put_back(path, &|path| remake(path, was, rewritten.contains(path), &owners))?;
-    }
-    let is_file = |path: &Path| matches!(earliest.get(path), Some(Was::File(..)));
-    for record in duty.records.iter().rev() {
-        if let Record::Name(place, _) | Record::Bytes(place, ..) = record
-            && is_file(place.path())
-            && rewritten.contains(place.path())
+
+    /// Gives those of the names that are `chosen` what they had, and syncs it. It removes only what is in the way of that.
+    fn bring_back(&self, put_back: PutBack, chosen: impl Fn(&Path) -> bool) -> Result<(), Failure> {
+        let old = self.earliest.iter().filter(|(path, was)| !matches!(was, Was::Nothing) && chosen(path));
+        let old = BTreeMap::from_iter(old.map(|(&path, &was)| (path, was)));
+        let is_in_the_way = |path: &Path| {
+            path.ancestors().any(|it| matches!(old.get(it), Some(Was::File(..) | Was::Link(_))))
+        };
+        for (path, was) in
+            self.earliest.iter().rev().filter(|it| old.contains_key(it.0) || is_in_the_way(it.0))
         {
-            put_back(place.path(), &|path| refill(path, record, &owners))?;
+            self.clear(put_back, path, was)?;
         }
-    }
-    // Of a file's two names, the one that was logged first has its old mode. Directories are closed last, from within.
-    let mut seen = BTreeSet::new();
-    let logged = duty.records.iter().filter_map(Record::place).map(|it| it.path());
-    let files = Vec::from_iter(logged.filter(|&path| is_file(path) && seen.insert(path)));
-    for path in files.into_iter().rev().chain(earliest.keys().rev().copied().filter(|path| !is_file(path))) {
-        put_back(path, &|path| seal(path, earliest[path]))?;
-    }
-    for record in log.records().rev() {
-        if let Record::Offset(number, offset) = *record {
-            await_lease()?;
-            set_offset(number, offset)?;
+        for (path, was) in &old {
+            put_back(path, &|path| remake(path, was, self.rewritten.contains(path), &self.owners))?;
         }
+        let is_filled =
+            |path: &Path| old.contains_key(path) && self.rewritten.contains(path) && self.was_file(path);
+        let lengths = self.old_lengths(put_back, is_filled)?;
+        let grown = RefCell::new(BTreeSet::new());
+        for (&path, &length) in &lengths {
+            put_back(path, &|_| {
+                if fs::metadata(path)?.len() < length {
+                    grown.borrow_mut().insert(path);
+                    open_to_write(path, &self.owners)?.set_len(length)?;
+                }
+                Ok(())
+            })?;
+        }
+        for record in self.duty.records.iter().rev() {
+            if let Record::Bytes(place, offset, bytes, _) = record
+                && let Some(length) = lengths.get(place.path())
+            {
+                let bytes = &bytes[..bytes.len().min(length.saturating_sub(*offset) as usize)];
+                put_back(place.path(), &|path| refill(path, *offset, bytes, &self.owners))?;
+            }
+        }
+        // A file server tells only now that it is full.
+        grown
+            .into_inner()
+            .into_iter()
+            .try_for_each(|path| put_back(path, &|path| File::open(path)?.sync_all()))
     }
-    Ok(spared.into_values().collect())
+
+    /// The lengths that those of the files had which are `chosen` and are there. Of a file's two names, the one that was logged
+    /// first has that.
+    fn old_lengths(
+        &self,
+        put_back: PutBack,
+        chosen: impl Fn(&Path) -> bool,
+    ) -> Result<BTreeMap<&'a Path, u64>, Failure> {
+        let found = RefCell::new((BTreeMap::new(), BTreeMap::new()));
+        for path in self.files().into_iter().filter(|it| chosen(it)) {
+            put_back(path, &|_| {
+                if let (Some(now), Was::File(length, _)) =
+                    (look(path)?.filter(|it| it.is_file()), self.earliest[path])
+                {
+                    let (by_name, by_inode) = &mut *found.borrow_mut();
+                    by_name.insert(path, *by_inode.entry((now.dev(), now.ino())).or_insert(*length));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(found.into_inner().0)
+    }
+
+    /// Cuts off what the job has added to old files.
+    fn cut(&self, put_back: PutBack) -> Result<(), Failure> {
+        for (path, length) in self.old_lengths(put_back, |path| self.rewritten.contains(path))? {
+            put_back(path, &|path| self.shorten(path, length))?;
+        }
+        Ok(())
+    }
+
+    fn shorten(&self, path: &Path, length: u64) -> io::Result<()> {
+        if fs::metadata(path)?.len() > length {
+            lend(path, Access::WRITE_OK)?;
+            open_to_write(path, &self.owners)?.set_len(length)?;
+        }
+        Ok(())
+    }
+
+    /// Removes what the job has made, but only empties a file that [another program uses](super::users).
+    fn remove_new(&self, put_back: PutBack, guards: &mut Guards) -> Result<(), Failure> {
+        let shareable = self.duty.shareable();
+        let mut new = Vec::from_iter(
+            self.earliest.iter().rev().filter(|it| matches!(it.1, Was::Nothing)).map(|it| *it.0),
+        );
+        // A lock is held until all that it may guard is back.
+        new.sort_by_cached_key(|path| {
+            (look(path).is_ok_and(|it| it.is_some_and(|it| it.is_dir())), guards.has(path))
+        });
+        for path in new {
+            if let Ok(Some(now)) = look(path)
+                && now.is_file()
+                && shareable.contains(path)
+            {
+                let was_guard = guards.has(path);
+                if was_guard {
+                    put_back(path, &|path| self.shorten(path, 0))?;
+                    guards.release(path);
+                }
+                if self.users.has_other(path, &now, was_guard) {
+                    put_back(path, &|path| if was_guard { Ok(()) } else { self.shorten(path, 0) })?;
+                    continue;
+                }
+            }
+            self.clear(put_back, path, &Was::Nothing)?;
+        }
+        Ok(())
+    }
 }
 
 /// The names that the job has taken away in directories which it has renamed. Such a directory may come back with a later
@@ -230,22 +400,17 @@ fn remake(path: &Path, was: &Was, is_rewritten: bool, owners: &Owners) -> io::Re
     }
 }
 
+fn open_to_write(path: &Path, owners: &Owners) -> io::Result<File> {
+    let file = OpenOptions::new().write(true).custom_flags(libc::O_NOFOLLOW).open(path)?;
+    owners.check(path, &file.metadata()?).map(|()| file)
+}
+
 /// Writes only what differs. A file that was only renamed, or that the program failed to open, may be another user's.
-fn refill(path: &Path, record: &Record, owners: &Owners) -> io::Result<()> {
-    let open = || {
-        let file = OpenOptions::new().write(true).custom_flags(libc::O_NOFOLLOW).open(path)?;
-        owners.check(path, &file.metadata()?).map(|()| file)
-    };
-    let has = |offset: u64, bytes: &[u8]| {
-        let mut now = vec![0; bytes.len()];
-        File::open(path).and_then(|file| file.read_exact_at(&mut now, offset)).is_ok() && now == bytes
-    };
-    match record {
-        Record::Name(_, Was::File(length, _)) if fs::metadata(path)?.len() != *length => {
-            open()?.set_len(*length)
-        }
-        Record::Bytes(_, offset, bytes, _) if !has(*offset, bytes) => open()?.write_all_at(bytes, *offset),
-        _ => Ok(()),
+fn refill(path: &Path, offset: u64, bytes: &[u8], owners: &Owners) -> io::Result<()> {
+    let mut now = vec![0; bytes.len()];
+    match File::open(path).and_then(|file| file.read_exact_at(&mut now, offset)).is_ok() && now == bytes {
+        true => Ok(()),
+        false => open_to_write(path, owners)?.write_all_at(bytes, offset),
     }
 }
 

@@ -1,7 +1,7 @@
 //! The records of what lay under a name, and in a file, before it is changed.
 
 use super::{Known, Recorder, SavedPieces};
-use crate::launch::restart::files::{birth_of, look, traits};
+use crate::launch::restart::files::{birth_of, foreign, look, traits};
 use lockclock_protocol::restart::{Record, Was};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
@@ -40,6 +40,7 @@ impl Recorder {
             (self.known.get(path), fs::symlink_metadata(path), self.has_given_up)
         {
             let (place, birth) = (known.place.clone(), birth_of(&it));
+            self.records.extend(it.is_file().then(|| Record::Found(place.clone(), foreign::stamp_of(&it))));
             self.records.push(Record::Vacated { place, birth, has_bytes: it.is_file() && it.len() > 0 });
         }
     }

@@ -1,5 +1,6 @@
 //! Finding what the undo log must have before each change on one machine.
 
+mod bursts;
 mod contents;
 mod looks;
 mod readings;
@@ -10,13 +11,13 @@ pub use contents::PIECE_BYTES;
 
 use super::appends::{Account, FLOOD_GAP};
 use super::locks::Locks;
-use super::names::{is_shared, resolve};
+use super::names::{is_posix, is_shared, resolve};
+use super::sight;
 use super::uncopied::Roll;
-use super::{claims, sight};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record};
 use lockclock_sys::descriptor::passed_on;
-use lockclock_sys::warden::{Change, Name};
+use lockclock_sys::warden::{Change, Name, Outcome};
 use rustix::fs::{fstat, tell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsString;
@@ -69,6 +70,7 @@ pub struct Recorder {
     filled: BTreeSet<PathBuf>,
     /// The attempts that have records, and whose outcomes are not yet known.
     pending: BTreeMap<Attempt, Pending>,
+    bursts: bursts::Bursts,
     locks: Locks,
     looks: looks::Looks,
     bytes: u64,
@@ -130,6 +132,11 @@ impl Recorder {
 
     /// The records that a change by this worker needs.
     pub fn prepare(&mut self, worker: WorkerId, pid: u32, change: Change) -> Vec<Record> {
+        self.note_change(worker, pid, change);
+        self.take_records()
+    }
+
+    fn note_change(&mut self, worker: WorkerId, pid: u32, change: Change) {
         if !self.has_given_up
             && let Some(obstacle) = sight::obstacle(pid, &change)
         {
@@ -146,10 +153,59 @@ impl Recorder {
             _ => {}
         }
         self.record(worker, pid, change);
+    }
+
+    /// The same for a change to one file. A `thread` that makes it is to [tell its outcome](Self::note_outcome), and may have said
+    /// where it has the new bytes.
+    pub fn prepare_burst(
+        &mut self,
+        worker: WorkerId,
+        pid: u32,
+        change: Change,
+        thread: Option<(i32, Option<u64>)>,
+    ) -> Vec<Record> {
+        let open = |file: &RawFd| {
+            let link = PathBuf::from(format!("/proc/{pid}/fd/{file}"));
+            Some((fs::read_link(&link).ok()?, link))
+        };
+        let named = |name| resolve(pid, name).map(|path| (path.clone(), path));
+        let (file, bytes) = match &change {
+            // It may make the file longer.
+            Change::Bytes(file, bytes) if bytes.is_empty() => (open(file), u64::MAX - 1..u64::MAX),
+            Change::Bytes(file, bytes) => (open(file), bytes.clone()),
+            Change::Append(file, bytes) => (open(file), bytes.start..u64::MAX),
+            Change::Removal(name) => (named(name), bursts::ALL_BYTES),
+            Change::Mode(name) => (named(name), 0..0),
+            _ => (None, 0..0),
+        };
+        self.note_change(worker, pid, change);
+        if let Some((path, source)) = file.filter(|_| !self.has_given_up) {
+            // An open file may have been renamed meanwhile.
+            if source != path {
+                self.save(&path, 0..0);
+            }
+            match (self.known.get(&path).map(|it| it.place.clone()), thread) {
+                (Some(place), Some((thread, address))) => {
+                    let call = bursts::Call { thread: (pid, thread), place, source: &source, bytes, address };
+                    self.records.extend(self.bursts.prepare(self.disks, call));
+                }
+                (Some(place), None) => self.records.extend(self.bursts.prepare_untold(place, &source)),
+                (None, _) => {}
+            }
+        }
         self.take_records()
     }
 
-    /// The same for an attempt, which is then to be [kept](Self::keep) or [withdrawn](Self::withdraw).
+    pub fn note_outcome(&mut self, pid: u32, thread: i32, outcome: Option<Outcome>) {
+        self.bursts.note_outcome((pid, thread), outcome);
+    }
+
+    /// The ends of the bursts whose threads have turned to something else.
+    pub fn end_idle_bursts(&mut self) -> Vec<Record> {
+        self.bursts.end(Instant::now() - Self::SETTLING_TIME)
+    }
+
+    /// The same as [`Self::prepare`] for an attempt, which is then to be [kept](Self::keep) or [withdrawn](Self::withdraw).
     pub fn prepare_attempt(
         &mut self,
         attempt: Attempt,
@@ -161,6 +217,8 @@ impl Recorder {
             return self.locks.prepare(attempt, (self.disks, pid), file, how).into_iter().collect();
         }
         let (mut pending, mut is_any_tentative) = (Pending::default(), false);
+        // This call may hand the job's files over to another program, as by removing a lock file.
+        self.records.extend(self.bursts.end(Instant::now()));
         let mut records = self.prepare(worker, pid, change);
         for record in &mut records {
             match &*record {
@@ -172,7 +230,7 @@ impl Recorder {
                     pending.bytes += bytes.len() as u64
                 }
                 Record::Grown(place) if pending.known.contains_key(place.path()) => {}
-                Record::Vacated { .. } | Record::Moved(..) | Record::Uncopied(..) => {}
+                Record::Vacated { .. } | Record::Found(..) | Record::Moved(..) | Record::Uncopied(..) => {}
                 _ => continue,
             }
             *record = Record::Tentative(attempt, Box::new(record.clone()));
@@ -187,7 +245,7 @@ impl Recorder {
     /// The record by which an attempt that has been prepared becomes a [claim](super::claims), if it needs that and can.
     pub fn mark(&mut self, attempt: Attempt) -> Option<Record> {
         let pending = self.pending.get_mut(&attempt).filter(|_| !self.has_given_up)?;
-        let (_, known) = pending.known.first_key_value().filter(|it| claims::keeps_mark(it.0))?;
+        let (_, known) = pending.known.first_key_value().filter(|it| is_posix(it.0))?;
         pending.is_marked = true;
         Some(Record::Claim(attempt, known.place.clone()))
     }
@@ -267,7 +325,7 @@ impl Recorder {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.unsettled.is_empty() && self.unsent_since.is_none()
+        self.unsettled.is_empty() && self.unsent_since.is_none() && !self.bursts.can_end()
     }
 
     /// The records that give back what has been claimed ahead, and those of reads.
@@ -282,6 +340,7 @@ impl Recorder {
             .into_iter()
             .filter_map(give_back)
             .chain(self.records.drain(..))
+            .chain(self.bursts.end(Instant::now()))
             .chain(self.unsent.drain(..))
             .chain(self.looks.take())
             .collect()
@@ -329,6 +388,7 @@ impl Recorder {
             Change::Creation(name) | Change::Directory(name) => any(&name).iter().for_each(|path| {
                 if fs::symlink_metadata(path).is_err() {
                     self.save(path, 0..0);
+                    self.note_shareable(path, &name);
                 }
                 self.note_filled(path);
             }),
@@ -338,6 +398,9 @@ impl Recorder {
                 self.save(path, 0..u64::MAX);
                 self.let_grow(path);
                 self.note_filled(path);
+                if is_free(path) {
+                    self.note_shareable(path, &name);
+                }
             }),
             Change::Removal(name) => existing(&name).iter().for_each(|path| self.save_name(path)),
             Change::Move(from, to) => {
@@ -386,6 +449,12 @@ impl Recorder {
         if !self.has_given_up && self.filled.insert(path.into()) {
             self.records.push(Record::Filled(path.into()));
         }
+    }
+
+    /// Only an `open` without `O_EXCL` follows a link to make a file.
+    fn note_shareable(&mut self, path: &Path, name: &Name) {
+        let known = self.known.get(path).filter(|_| name.follows && !self.has_given_up);
+        self.records.extend(known.map(|it| Record::Shareable(it.place.clone())));
     }
 
     fn is_jobs(&self, path: &Path) -> bool {

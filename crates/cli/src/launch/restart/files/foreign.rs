@@ -1,0 +1,316 @@
+//! Whether another program has written to a file that going back would change or remove.
+//!
+//! Why it is safe. Every write sets its file's time of modification. The job looks at that before each of its own changes, and after
+//! each write, and the log has all that it saw as [bursts](Burst). So a time that is later than any which the job has left, and which no
+//! burst under way can have set, is another program's. An earlier one is not, since a lost machine's writes may be lost too.
+//!
+//! A write that comes during one of the job's calls, or after the last on a machine that is then lost, hides behind that call's time.
+//! Two programs that write at once without a lock keep to their own bytes, so all outside the bursts' ranges must be as it was.
+//! With a lock they may share bytes, and then the last write has checksums.
+
+use super::aside::ChildTimes;
+use super::names::is_posix;
+use super::survey::Duty;
+use super::{birth_of, look, versions};
+use lockclock_protocol::restart::{Birth, Burst, BurstEnd, Record, Stamp, Was};
+use rangemap::RangeSet;
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{File, Metadata};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+/// A write that is cut short, or that a lost machine had flushed only in part, has changed whole pages.
+const PAGE_BYTES: u64 = 4 << 10;
+/// The most that is read at once.
+const READ_BYTES: u64 = 256 * PAGE_BYTES;
+
+pub fn stamp_of(status: &Metadata) -> Stamp {
+    let (modified, changed) = (status.modified().expect("Linux has it"), versions::stamp_of(status).1);
+    Stamp { birth: birth_of(status), length: status.len(), modified, changed }
+}
+
+/// Cuts some bytes wherever their offset is a multiple of `step`.
+fn cut(bytes: &Range<u64>, step: u64) -> impl Iterator<Item = Range<u64>> + use<> {
+    let Range { start, end } = *bytes;
+    let parts =
+        (start / step..end.div_ceil(step)).map(move |it| start.max(it * step)..end.min((it + 1) * step));
+    parts.filter(|it| !it.is_empty())
+}
+
+/// So many bytes from this offset on, with zeroes for those beyond the file's end.
+fn read_padded(file: &File, offset: u64, length: u64) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut filled) = (vec![0; length as usize], 0);
+    while let count @ 1.. = file.read_at(&mut bytes[filled..], offset + filled as u64)? {
+        filled += count;
+    }
+    Ok(bytes)
+}
+
+/// A checksum for each page's part of these `bytes` of a file, which `source` has from `start` on.
+pub fn page_checksums(source: &File, start: u64, bytes: &Range<u64>) -> io::Result<Vec<u32>> {
+    let mut checksums = Vec::new();
+    for run in cut(bytes, READ_BYTES) {
+        let read = read_padded(source, start + (run.start - bytes.start), run.end - run.start)?;
+        let within = |page: Range<u64>| (page.start - run.start) as usize..(page.end - run.start) as usize;
+        checksums.extend(cut(&run, PAGE_BYTES).map(|page| crc32fast::hash(&read[within(page)])));
+    }
+    Ok(checksums)
+}
+
+/// What the job has done to one file.
+struct History<'a> {
+    birth: Birth,
+    /// Its length when the job first saw it.
+    first_length: u64,
+    /// The latest time that a write of the job's has left, and the most bytes that it had with that time.
+    latest: (SystemTime, u64),
+    /// The most that it has been seen to have.
+    longest: u64,
+    written: RangeSet<u64>,
+    /// The bursts whose ends the log lacks.
+    endless: Vec<&'a Burst>,
+}
+
+/// What the records so far account for.
+struct Ledger<'a> {
+    /// By inode. A file that is given the inode of one that is gone takes its place.
+    files: BTreeMap<u64, History<'a>>,
+    /// The lengths and times that files had at the checkpoint, or that the job has given them. A backup has no more than these.
+    stamps: BTreeSet<(u64, SystemTime)>,
+    /// The names that have had a burst without an end. Machines need not agree on inodes.
+    endless: BTreeSet<&'a Path>,
+    children: ChildTimes,
+    /// The parents whose children run, and the names that have been seen since the last child ended.
+    parents: BTreeSet<(u64, u32)>,
+    seen: BTreeSet<&'a Path>,
+}
+
+impl<'a> Ledger<'a> {
+    fn history(&self, stamp: &Stamp) -> Option<&History<'a>> {
+        self.files.get(&stamp.birth.inode).filter(|it| it.birth.may_be(stamp.birth))
+    }
+
+    /// Whether a file is as the job or a child has left it. An empty one has nothing to lose.
+    fn is_as_left(&self, path: &Path, now: &Stamp) -> bool {
+        let may_be_childs = (!self.parents.is_empty() || !self.seen.contains(path))
+            && [Some(now.modified), Some(now.changed), now.birth.time]
+                .into_iter()
+                .flatten()
+                .any(|it| self.children.has(it));
+        let is_no_later = |it: &History| {
+            // Other kinds may set the time when the file is closed or its cache is flushed.
+            (now.modified, now.length) <= it.latest || now.length <= it.longest && !is_posix(path)
+        };
+        now.length == 0
+            || self.stamps.contains(&(now.length, now.modified))
+            || may_be_childs
+            || self.history(now).is_some_and(is_no_later)
+            || self.history(now).is_none() && !is_posix(path) && self.files.values().any(is_no_later)
+    }
+
+    fn is_being_written(&self, path: &Path, now: &Stamp) -> bool {
+        self.history(now).is_some_and(|it| !it.endless.is_empty())
+            || self.endless.contains(path) && !is_posix(path)
+    }
+
+    /// Takes in a file that the job has seen, and tells whether that is accounted for.
+    fn note_sight(&mut self, path: &'a Path, found: &Stamp) -> bool {
+        let is_known = self.is_as_left(path, found) || self.is_being_written(path, found);
+        if self.history(found).is_none() {
+            let (latest, written, endless) = ((SystemTime::UNIX_EPOCH, 0), RangeSet::new(), Vec::new());
+            let history = History {
+                birth: found.birth,
+                first_length: found.length,
+                latest,
+                longest: found.length,
+                written,
+                endless,
+            };
+            self.files.insert(found.birth.inode, history);
+        }
+        self.stamps.insert((found.length, found.modified));
+        self.seen.extend(self.parents.is_empty().then_some(path));
+        is_known
+    }
+
+    /// To follow the sight of its file.
+    fn note_burst(&mut self, burst: &'a Burst, end: Option<&BurstEnd>) {
+        let history = self.files.get_mut(&burst.found.birth.inode).expect("it has been sighted");
+        let Some(end) = end else {
+            history.written.extend(Some(burst.bytes.clone()).filter(|it| !it.is_empty()));
+            history.endless.push(burst);
+            self.endless.insert(burst.place.path());
+            return;
+        };
+        history.written.extend(end.bytes.iter().cloned());
+        history.longest = history.longest.max(end.length);
+        // A call that writes nothing may have set any time.
+        if !burst.bytes.is_empty() {
+            history.latest = history.latest.max((end.modified, end.length));
+        }
+        self.stamps.insert((end.length, end.modified));
+    }
+
+    /// Whether the bursts that have no end can have made a file what it is.
+    fn may_have_been_written(&self, path: &Path, file: &File, now: &Stamp) -> io::Result<bool> {
+        match self.history(now).map_or(&[][..], |it| &it.endless) {
+            [Burst { found, bytes, pages, .. }] if !pages.is_empty() && is_last(self.history(now), found) => {
+                let is_either = |(now, pair): (u32, &[u32; 2])| pair.contains(&now);
+                Ok(now.length <= found.length.max(bytes.end)
+                    && page_checksums(file, bytes.start, bytes)?.into_iter().zip(pages).all(is_either))
+            }
+            _ => Ok(self.is_being_written(path, now)),
+        }
+    }
+}
+
+/// Whether no burst has ended with a later time than this.
+fn is_last(history: Option<&History>, found: &Stamp) -> bool {
+    history.is_some_and(|it| it.latest.0 <= found.modified)
+}
+
+/// Whether these bytes of a file are all zero.
+fn is_blank(file: &File, mut bytes: Range<u64>) -> io::Result<bool> {
+    while !bytes.is_empty() {
+        bytes.start = match seek(file, SeekFrom::Data(bytes.start)) {
+            Err(Errno::NXIO) => break,
+            start => start?,
+        };
+        let length = READ_BYTES.min(bytes.end.saturating_sub(bytes.start));
+        if read_padded(file, bytes.start, length)?.iter().any(|&byte| byte != 0) {
+            return Ok(false);
+        }
+        bytes.start += length;
+    }
+    Ok(true)
+}
+
+/// Whether all that the job has not written is as it was, where going back would cut it off or put these `pieces` over it.
+fn is_rest_unchanged(
+    file: &File,
+    now: &Stamp,
+    history: &History,
+    pieces: &[(u64, &[u8])],
+) -> io::Result<bool> {
+    for gap in history.written.gaps(&(history.first_length.min(now.length)..now.length)) {
+        if !is_blank(file, gap)? {
+            return Ok(false);
+        }
+    }
+    for &(offset, old) in pieces {
+        for gap in history.written.gaps(&(offset..offset + old.len() as u64)) {
+            let old = &old[(gap.start - offset) as usize..(gap.end - offset) as usize];
+            if read_padded(file, gap.start, gap.end - gap.start)? != old {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
+}
+
+fn refusal(path: &Path) -> String {
+    format!(
+        "another program has written to {} since then, and going back would erase that; the files are left as they are",
+        path.display()
+    )
+}
+
+/// Goes through the records. Fails if the job has found a file changed that is `at_stake`.
+fn audit<'a>(duty: &'a Duty, at_stake: &BTreeSet<&Path>) -> Result<Ledger<'a>, String> {
+    let stamp = |was: &Was| {
+        let Was::File(length, traits) = was else { return None };
+        let (seconds, nanoseconds) =
+            (Duration::from_secs(traits.modified.0.unsigned_abs()), traits.modified.1 as u64);
+        let time = if traits.modified.0 < 0 {
+            SystemTime::UNIX_EPOCH - seconds
+        } else {
+            SystemTime::UNIX_EPOCH + seconds
+        };
+        Some((*length, time + Duration::from_nanos(nanoseconds)))
+    };
+    let (stamps, children) =
+        (duty.earliest().into_values().filter_map(stamp).collect(), ChildTimes::of(&duty.records));
+    let (files, endless, parents, seen) = Default::default();
+    let mut ledger = Ledger { files, stamps, endless, children, parents, seen };
+    let ends = duty
+        .records
+        .iter()
+        .filter_map(|it| if let Record::Wrote(end) = it { Some((end.id, &**end)) } else { None });
+    let ends = BTreeMap::from_iter(ends);
+    for record in &duty.records {
+        let (place, found) = match record {
+            Record::Found(place, found) => (place, found),
+            Record::Writing(burst) => (&burst.place, &burst.found),
+            &Record::Spawned(parent, _) => {
+                ledger.parents.insert(parent);
+                ledger.seen.clear();
+                continue;
+            }
+            Record::Reaped(parent, _) => {
+                ledger.parents.remove(parent);
+                continue;
+            }
+            _ => continue,
+        };
+        if !ledger.note_sight(place.path(), found) && at_stake.contains(place.path()) {
+            return Err(refusal(place.path()));
+        }
+        if let Record::Writing(burst) = record {
+            ledger.note_burst(burst, ends.get(&burst.id).copied());
+        }
+    }
+    Ok(ledger)
+}
+
+/// Fails if going back would erase what another program has written.
+pub fn check(duty: &Duty) -> Result<(), String> {
+    let mut at_stake = duty.rewritten();
+    at_stake.extend(duty.earliest().into_iter().filter(|it| !matches!(it.1, Was::File(..))).map(|it| it.0));
+    let ledger = audit(duty, &at_stake)?;
+    // Only the earliest piece counts, and only while its file has kept its name.
+    let mut pieces = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for record in duty.records.iter().rev() {
+        if let Record::Bytes(place, offset, bytes, inode) = record {
+            pieces.entry((place.path(), *inode)).or_default().insert(*offset, &bytes[..]);
+        }
+    }
+    for record in &duty.records {
+        if let Record::Vacated { place, birth, .. } = record {
+            pieces.remove(&(place.path(), birth.inode));
+        }
+    }
+    let is_jobs = |path: &Path| {
+        if look(path)?.is_none_or(|it| !it.is_file()) {
+            return Ok(true);
+        }
+        // Opening it makes a file server's client ask for the present time and length.
+        let file = File::open(path)?;
+        let now = stamp_of(&file.metadata()?);
+        let pieces = Vec::from_iter(
+            pieces.get(&(path, now.birth.inode)).into_iter().flatten().map(|(at, old)| (*at, *old)),
+        );
+        let ranges = ledger.history(&now).filter(|_| now.length > 0 && !duty.has_spawned() && is_posix(path));
+        Ok((ledger.is_as_left(path, &now) || ledger.may_have_been_written(path, &file, &now)?)
+            && ranges.map_or(Ok(true), |history| is_rest_unchanged(&file, &now, history, &pieces))?)
+    };
+    for path in at_stake {
+        let verdict = is_jobs(path).or_else(|error: io::Error| match (error.kind(), look(path)) {
+            // The program has closed the file, or a directory on the way.
+            (ErrorKind::PermissionDenied, now) => Ok(now
+                .ok()
+                .flatten()
+                .map(|it| stamp_of(&it))
+                .is_none_or(|now| ledger.is_as_left(path, &now) || ledger.is_being_written(path, &now))),
+            _ => Err(format!("{} cannot be read: {error}", path.display())),
+        })?;
+        if !verdict {
+            return Err(refusal(path));
+        }
+    }
+    Ok(())
+}

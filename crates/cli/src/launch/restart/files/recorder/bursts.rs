@@ -1,0 +1,185 @@
+//! Gathering one machine's calls on files into [bursts](lockclock_protocol::restart::Burst).
+//!
+//! Each beginning takes a round of all machines, and with `--data` a sync. So a burst goes on while its thread finds the file as it
+//! has left it, and a flood claims more bytes each time that it outgrows its claim.
+
+use crate::launch::restart::files::appends::{FLOOD_APPENDS, FLOOD_GAP};
+use crate::launch::restart::files::foreign::{page_checksums, stamp_of};
+use crate::launch::restart::files::locks;
+use lockclock_node::seal::random;
+use lockclock_protocol::restart::{Birth, Burst, BurstEnd, Place, Record, Stamp};
+use lockclock_sys::warden::Outcome;
+use rangemap::RangeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::Path;
+use std::time::{Instant, SystemTime};
+
+/// The most bytes that a burst claims beyond the write that begins it.
+const MAX_AHEAD: u64 = 64 << 20;
+pub const ALL_BYTES: Range<u64> = 0..u64::MAX;
+
+/// A worker's process id, and the id of one of its threads.
+pub type Thread = (u32, i32);
+
+/// A call that is about to change a file.
+pub struct Call<'a> {
+    pub thread: Thread,
+    pub place: Place,
+    /// Leads to the file.
+    pub source: &'a Path,
+    /// Those that it may write.
+    pub bytes: Range<u64>,
+    /// Where the worker has them, if they lie in one piece.
+    pub address: Option<u64>,
+}
+
+/// Those whose ends have yet to be recorded.
+#[derive(Default)]
+pub struct Bursts {
+    open: BTreeMap<(Thread, Birth), Open>,
+    /// The file of each call whose outcome has yet to come.
+    calls: BTreeMap<Thread, Birth>,
+    /// The files that have a burst which never ends.
+    endless: BTreeSet<Birth>,
+}
+
+struct Open {
+    id: u64,
+    place: Place,
+    claimed: Range<u64>,
+    /// Whether the log has the checksums of its one write.
+    is_exact: bool,
+    written: RangeSet<u64>,
+    /// The most that the file's length has been seen to be.
+    longest: u64,
+    /// The file's length and time after the last call, and when that was told. None while a call is under way.
+    left: Option<((u64, SystemTime), Instant)>,
+    /// How many bursts came before it with no rest between, and when the last began because the file had changed.
+    streak: u32,
+    disturbed_at: Option<Instant>,
+}
+
+impl Open {
+    /// Nothing, if the outcome of its last call is unknown.
+    fn end(self) -> Option<Record> {
+        let (((length, modified), _), Self { id, place, written, longest, .. }) = (self.left?, self);
+        let bytes = written.overlapping(&(0..longest)).map(|it| it.start..it.end.min(longest)).collect();
+        Some(Record::Wrote(Box::new(BurstEnd { id, place, length, modified, bytes })))
+    }
+
+    fn is_disturbed(&self, found: &Stamp) -> bool {
+        self.left.is_none_or(|(left, _)| left != (found.length, found.modified))
+    }
+
+    /// Threads that flood one file disturb each other at every call. One sight in a while is enough to show whether that is all.
+    fn can_take(&self, found: &Stamp, bytes: &Range<u64>) -> bool {
+        let is_sighted = self.disturbed_at.is_some_and(|it| it.elapsed() < FLOOD_GAP);
+        let is_claimed = self.claimed.start <= bytes.start && bytes.end <= self.claimed.end;
+        self.left.is_some() && !self.is_exact && is_claimed && (is_sighted || !self.is_disturbed(found))
+    }
+
+    /// What the next burst is to claim, if it begins with these bytes.
+    fn next_claim(&self, bytes: &Range<u64>) -> Range<u64> {
+        let ahead = (self.claimed.end - self.claimed.start).saturating_mul(4).min(MAX_AHEAD);
+        match self.written.last() {
+            Some(last) if last.end == bytes.start => bytes.start..bytes.end.saturating_add(ahead),
+            _ if self.streak < FLOOD_APPENDS => bytes.clone(),
+            _ => 0..self.claimed.end.max(bytes.end.saturating_add(ahead)),
+        }
+    }
+
+    fn note_call(&mut self, found: &Stamp, bytes: Range<u64>) {
+        self.written.extend(Some(bytes).filter(|it| !it.is_empty()));
+        (self.left, self.longest) = (None, self.longest.max(found.length));
+    }
+}
+
+/// What cannot be looked at, or is no file, has no contents to be told apart.
+fn sight(source: &Path) -> Option<Stamp> {
+    fs::metadata(source).ok().filter(fs::Metadata::is_file).map(|it| stamp_of(&it))
+}
+
+/// For [`Burst::pages`]. Nothing if either cannot be read, as when the call is about to fail.
+fn checksums_of(call: &Call) -> Option<Vec<[u32; 2]>> {
+    let (address, memory) = (call.address?, File::open(format!("/proc/{}/mem", call.thread.0)).ok()?);
+    let before = page_checksums(&File::open(call.source).ok()?, call.bytes.start, &call.bytes).ok()?;
+    let after = page_checksums(&memory, address, &call.bytes).ok()?;
+    Some(before.into_iter().zip(after).map(Into::into).collect())
+}
+
+impl Bursts {
+    /// The records that a call needs on a machine with these disks. Its outcome is then to be [told](Self::note_outcome).
+    pub fn prepare(&mut self, disks: u64, call: Call) -> Vec<Record> {
+        let Some(found) = sight(call.source) else { return Vec::new() };
+        let key = (call.thread, found.birth);
+        // If a signal's handler has come between a call and its outcome, that call's burst never ends.
+        if let Some(birth) = self.calls.insert(call.thread, found.birth) {
+            self.open.remove(&(call.thread, birth));
+        }
+        if let Some(open) = self.open.get_mut(&key).filter(|it| it.can_take(&found, &call.bytes)) {
+            open.note_call(&found, call.bytes);
+            return Vec::new();
+        }
+        let last = self.open.remove(&key);
+        let streak = last.as_ref().map_or(0, |it| it.streak.saturating_add(1));
+        let mut guards = Vec::from_iter(locks::held_by((disks, call.thread.0)).into_iter().map(|it| it.1));
+        guards.retain(|it| it.is_exclusive);
+        let is_guarded = !guards.is_empty() && streak < FLOOD_APPENDS;
+        let pages = is_guarded.then(|| checksums_of(&call)).flatten().unwrap_or_default();
+        let claimed = last
+            .as_ref()
+            .filter(|_| pages.is_empty())
+            .map_or(call.bytes.clone(), |it| it.next_claim(&call.bytes));
+        let (id, place) = (u64::from_le_bytes(random()), call.place);
+        let mut open = Open {
+            id,
+            place: place.clone(),
+            claimed: claimed.clone(),
+            is_exact: !pages.is_empty(),
+            written: RangeSet::new(),
+            longest: 0,
+            left: None,
+            streak,
+            disturbed_at: last.as_ref().is_some_and(|it| it.is_disturbed(&found)).then(Instant::now),
+        };
+        open.note_call(&found, call.bytes);
+        self.open.insert(key, open);
+        let burst = Burst { id, place, found, bytes: claimed, guards, pages };
+        last.and_then(Open::end).into_iter().chain([Record::Writing(Box::new(burst))]).collect()
+    }
+
+    /// The record for a change of which no outcome will be told, such as a store through a mapping.
+    pub fn prepare_untold(&mut self, place: Place, source: &Path) -> Option<Record> {
+        let found = sight(source).filter(|it| self.endless.insert(it.birth))?;
+        let (id, guards, pages) = (u64::from_le_bytes(random()), Vec::new(), Vec::new());
+        Some(Record::Writing(Box::new(Burst { id, place, found, bytes: ALL_BYTES, guards, pages })))
+    }
+
+    /// Takes the outcome of a thread's call. A worker does not look at a file that it has changed by name.
+    pub fn note_outcome(&mut self, thread: Thread, outcome: Option<Outcome>) {
+        let Some(birth) = self.calls.remove(&thread) else { return };
+        let Some(open) = self.open.get_mut(&(thread, birth)) else { return };
+        let by_name =
+            || sight(open.place.path()).filter(|it| it.birth == birth).map(|it| (it.length, it.modified));
+        match outcome.map(|it| (it.length, it.modified)).or_else(by_name) {
+            Some(left) => {
+                (open.left, open.longest) = (Some((left, Instant::now())), open.longest.max(left.0));
+                open.written.extend(outcome.is_some_and(|it| it.has_strayed).then_some(ALL_BYTES));
+            }
+            None => _ = self.open.remove(&(thread, birth)),
+        }
+    }
+
+    /// Whether [`Self::end`] would find any.
+    pub fn can_end(&self) -> bool {
+        self.open.values().any(|it| it.left.is_some())
+    }
+
+    /// The ends of those whose last call was over by this time.
+    pub fn end(&mut self, time: Instant) -> Vec<Record> {
+        let over = self.open.extract_if(.., |_, it| it.left.is_some_and(|(_, since)| since <= time));
+        over.filter_map(|(_, it)| it.end()).collect()
+    }
+}

@@ -1,0 +1,77 @@
+//! Whether another program uses a file that the job has made. If going back removed that, the other would write to a file without a
+//! name, or hold a lock that keeps nobody out.
+//!
+//! A file that the job has made without `O_EXCL` stays, empty, as if the other had come first. For any other the job stops.
+//!
+//! On a machine's own disk the kernel knows who has a file open, and tells by refusing a lease. A file server knows only of locks.
+//! There a writer on another machine gets an error once the file is gone.
+
+use super::locks::{is_refused, lost_with_machines};
+use super::names::is_local;
+use super::sight::descriptors_of;
+use lockclock_protocol::restart::{Lock, UndoLog};
+use std::collections::BTreeSet;
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+/// Chooses the signal by which the holder of a lease hears of another's `open`.
+const F_SETSIG: libc::c_int = 10;
+
+pub struct Users<'a> {
+    /// The inodes on which a lost machine may have left a lock.
+    stale: BTreeSet<u64>,
+    /// Whether a process is the job's, as on a machine that shares this kernel and is frozen.
+    is_own: &'a dyn Fn(u32) -> bool,
+}
+
+/// Whether a lease of this kind is refused since another has the file open. Nothing, if it cannot be asked for.
+fn is_lease_refused(path: &Path, kind: libc::c_int) -> Option<bool> {
+    let file =
+        File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOFOLLOW).open(path).ok()?;
+    // SAFETY: neither takes a pointer. That signal is ignored, and the lease ends with `file`.
+    let is_granted = unsafe {
+        libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG) == 0
+            && libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, kind) == 0
+    };
+    (is_granted || io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock).then_some(!is_granted)
+}
+
+impl<'a> Users<'a> {
+    pub fn new(log: &UndoLog, is_own: &'a dyn Fn(u32) -> bool) -> Self {
+        Self { stale: lost_with_machines(log).into_iter().map(|it| it.inode).collect(), is_own }
+    }
+
+    /// Whether another program has this file locked, or open for writing. One that `was_guard` may have waiters too.
+    pub fn has_other(&self, path: &Path, now: &Metadata, was_guard: bool) -> bool {
+        let is_locked = || {
+            let lock = |bytes| Lock {
+                holder: (0, 0),
+                path: path.into(),
+                inode: now.ino(),
+                bytes,
+                is_exclusive: true,
+            };
+            [None, Some([0, u64::MAX])].into_iter().any(|bytes| is_refused(&lock(bytes), true))
+        };
+        let is_used = match is_local(path).then(|| is_lease_refused(path, libc::F_WRLCK)).flatten() {
+            Some(false) => false,
+            Some(true) => was_guard || is_lease_refused(path, libc::F_RDLCK) == Some(true) || is_locked(),
+            None => was_guard || !self.stale.contains(&now.ino()) && is_locked(),
+        };
+        is_used && !self.has_only_own(now)
+    }
+
+    /// Whether some processes can be seen to have it open, and all those are the job's.
+    fn has_only_own(&self, file: &Metadata) -> bool {
+        let has_it = |pid: &u32| {
+            let status = |number| fs::metadata(format!("/proc/{pid}/fd/{number}")).ok();
+            descriptors_of(*pid).filter_map(status).any(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
+        };
+        let all = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let users = Vec::from_iter(all.filter_map(|it| it.file_name().to_str()?.parse().ok()).filter(has_it));
+        !users.is_empty() && users.into_iter().all(self.is_own)
+    }
+}

@@ -1,0 +1,52 @@
+//! Telling the warden how a call has left a file. That is looked at before the program goes on, and so before it gives up any lock.
+
+use super::line::{Verdict, ask_for_lease, notify};
+use crate::base::signals::own_thread;
+use crate::base::system_call::{SystemCall, borrow};
+use libc::*;
+use lockclock_sys::warden::{Change, FromWorker, Outcome};
+use rustix::fs::{fstat, tell};
+use rustix::io::Errno;
+use std::os::fd::RawFd;
+use std::time::{Duration, SystemTime};
+
+/// A call that changes one file.
+pub(super) struct Write {
+    /// Unless it goes by name.
+    file: Option<RawFd>,
+    /// The descriptor's offset as it has been announced, if the call writes there.
+    offset: Option<u64>,
+    address: Option<u64>,
+}
+
+impl Write {
+    pub(super) fn of(call: SystemCall, change: &Change) -> Self {
+        let (file, start) = match change {
+            Change::Bytes(file, bytes) => (Some(*file), Some(bytes.start)),
+            Change::Append(file, _) => (Some(*file), None),
+            _ => (None, None),
+        };
+        let offset = start.filter(|_| call.target().is_some_and(|it| it.offset.is_none()));
+        let has_buffer = start.is_some() && [SYS_write, SYS_pwrite64].contains(&call.number);
+        Self { file, offset, address: has_buffer.then_some(call.arguments[1] as u64) }
+    }
+
+    pub(super) fn announce(&self, change: Change) -> Verdict {
+        ask_for_lease(&FromWorker::Write(change, own_thread(), self.address))
+    }
+
+    pub(super) fn conclude(self, result: Result<usize, Errno>) {
+        let outcome = |file| {
+            let status = fstat(borrow(file)).ok()?;
+            let age = Duration::new(status.st_mtime.try_into().ok()?, status.st_mtime_nsec as u32);
+            let end = self.offset.zip(result.ok()).map(|(start, count)| start + count as u64);
+            let has_strayed = end.is_some_and(|end| tell(borrow(file)) != Ok(end));
+            Some(Outcome {
+                length: status.st_size as u64,
+                modified: SystemTime::UNIX_EPOCH + age,
+                has_strayed,
+            })
+        };
+        notify(&FromWorker::Wrote(own_thread(), self.file.and_then(outcome)));
+    }
+}

@@ -1,0 +1,55 @@
+//! The undo log's account of when and where the job has written, by which another program's writes are told from its own.
+//!
+//! A *burst* is a run of one thread's calls on one file, between which nothing else has changed that file. Its beginning is in
+//! the log before its first call is made. Its end follows within a few hundredths of a second, unless the machine is lost.
+
+use super::{Birth, Lock, Place};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::time::SystemTime;
+
+/// What `stat` has said of a file at some moment.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Which file.
+    pub birth: Birth,
+    /// In bytes.
+    pub length: u64,
+    /// When its contents last changed.
+    pub modified: SystemTime,
+    /// When anything of it did.
+    pub changed: SystemTime,
+}
+
+/// The beginning of a burst.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Burst {
+    /// Tells it from all others.
+    pub id: u64,
+    /// The file's name then.
+    pub place: Place,
+    /// The file before its first call.
+    pub found: Stamp,
+    /// It writes nothing outside these.
+    pub bytes: Range<u64>,
+    /// The exclusive locks that its process had on any files.
+    pub guards: Vec<Lock>,
+    /// If it is one write of exactly those bytes under such a lock: for each page of the file that it touches, the checksums of its
+    /// part before and after. The lock passes to another program as soon as the worker dies.
+    pub pages: Vec<[u32; 2]>,
+}
+
+/// The end of one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BurstEnd {
+    /// As in [`Burst::id`].
+    pub id: u64,
+    /// As in [`Burst::place`].
+    pub place: Place,
+    /// The file's length after its last call.
+    pub length: u64,
+    /// Its time of modification then.
+    pub modified: SystemTime,
+    /// What it may have written.
+    pub bytes: Vec<Range<u64>>,
+}
