@@ -6,6 +6,8 @@ mod file_locks;
 mod looks;
 #[path = "revival/mapped_inputs.rs"]
 mod mapped_inputs;
+#[path = "revival/shared_files.rs"]
+mod shared_files;
 
 use lockclock_tests::{Running, Sandbox, Signal, eventually, is_alive, signal};
 use lockclock_workloads::chaos::Network;

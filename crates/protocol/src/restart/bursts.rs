@@ -34,8 +34,17 @@ pub struct Burst {
     pub bytes: Range<u64>,
     /// The exclusive locks that its process had on any files.
     pub guards: Vec<Lock>,
-    /// If it is one write of exactly those bytes under such a lock: for each page of the file that it touches, the checksums of its
-    /// part before and after. The lock passes to another program as soon as the worker dies.
+    /// If it is a single write that another program's may follow at once: an append, or one under such a lock, which passes on as
+    /// soon as the worker dies.
+    pub exact: Option<ExactWrite>,
+}
+
+/// What one write changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExactWrite {
+    /// Where it goes, if no other comes first.
+    pub bytes: Range<u64>,
+    /// For each page of the file that it touches, the checksums of its part before and after.
     pub pages: Vec<[u32; 2]>,
 }
 

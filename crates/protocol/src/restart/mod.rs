@@ -36,7 +36,7 @@ mod tests;
 mod undo;
 
 pub use agreement::{Agreement, Beat};
-pub use bursts::{Burst, BurstEnd, Stamp};
+pub use bursts::{Burst, BurstEnd, ExactWrite, Stamp};
 pub use chores::{Chore, Chores, Findings};
 pub use custody::Keeping;
 pub use cut::{BarrierName, Census, Deal, Masters, Written, barrier_of, doubles_of, note_pass};

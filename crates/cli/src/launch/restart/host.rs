@@ -290,6 +290,12 @@ impl Machine {
         Ok(taker.join().expect("a panic aborts")?)
     }
 
+    /// Whether the user vouches for the files that a stopped job has written, which may have been copied since.
+    fn trusts_written(&self, heritage: &Heritage) -> bool {
+        heritage.manifest.id.founder != self.term.incarnation.founder.boot
+            && self.term.warden.setting.variable(files::TRUST_VARIABLE).is_some()
+    }
+
     fn is_own_process(&self) -> impl Fn(u32) -> bool + use<> {
         let (_, founder) = self.term.command();
         move |pid| bears_mark(pid, founder)
@@ -362,12 +368,7 @@ impl Host for Machine {
         let verify = || {
             let duty = survey.conclude(heritage)?;
             let is_resumed = heritage.manifest.id.founder != incarnation.founder.boot;
-            files::verify(
-                &duty,
-                &Users::new(&heritage.undo, &self.is_own_process()),
-                &self.guards,
-                is_trusted,
-            )?;
+            files::verify(&duty)?;
             // A machine that has been started again has the old name for its disks, but perhaps not the old files.
             let mut neighbours = incarnation.members.iter().filter(|it| it.disks == self.term.me().disks);
             let has_new_disks = !neighbours.any(|it| heritage.manifest.savers.contains(it));
@@ -387,6 +388,13 @@ impl Host for Machine {
                     files::given::check(&heritage.undo, me)?;
                 }
                 files::check_links(&heritage.undo, me, &incarnation.members)?;
+            }
+            if !self.trusts_written(heritage) {
+                files::check_others(
+                    &duty,
+                    &Users::new(&heritage.undo, &self.is_own_process()),
+                    &self.guards,
+                )?;
             }
             files::check_code(&heritage.undo, self.term.me(), &incarnation.members).map(|()| duty)
         };
@@ -414,6 +422,10 @@ impl Host for Machine {
         let was_there = aside.path().exists();
         let (is_own, mut guards) = (self.is_own_process(), std::mem::take(&mut self.guards));
         let users = Users::new(&heritage.undo, &is_own);
+        if !self.trusts_written(heritage) {
+            // The checkpoint may have taken long to copy.
+            files::check_others(&duty, &users, &guards).map_err(Failure::Obstacle)?;
+        }
         let undoing = Undoing::new(&duty, &users, &aside);
         // The log may have the only copy of some files, and would end with the job.
         self.outlast("some files may be neither as they were nor as the program has left them", || {

@@ -27,7 +27,7 @@ impl Write {
             _ => (None, None),
         };
         let offset = start.filter(|_| call.target().is_some_and(|it| it.offset.is_none()));
-        let has_buffer = start.is_some() && [SYS_write, SYS_pwrite64].contains(&call.number);
+        let has_buffer = file.is_some() && [SYS_write, SYS_pwrite64].contains(&call.number);
         Self { file, offset, address: has_buffer.then_some(call.arguments[1] as u64) }
     }
 

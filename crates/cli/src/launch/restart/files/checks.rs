@@ -47,21 +47,21 @@ fn describe_lack(path: &Path, now: Option<u64>, then: u64) -> String {
 }
 
 /// Fails unless going back can give each file all its old bytes, and takes away none but the job's.
-pub fn verify(duty: &Duty, users: &Users, guards: &Guards, is_trusted: bool) -> Result<(), String> {
+pub fn verify(duty: &Duty) -> Result<(), String> {
     check_nothing_has_moved(duty)?;
     check_no_name_is_a_strangers(duty)?;
     check_nothing_lacks(duty)?;
     check_nothing_is_delivered(duty)?;
-    if !duty.has_spawned() {
-        check_nothing_is_added(duty)?;
-    }
-    if duty.is_begun() {
-        return Ok(());
-    } else if !is_trusted {
+    check_nothing_is_added(duty)?;
+    if duty.is_begun { Ok(()) } else { room::check(duty) }
+}
+
+/// Fails if going back would erase what another program has written, or take a file from under it.
+pub fn check_others(duty: &Duty, users: &Users, guards: &Guards) -> Result<(), String> {
+    if !duty.is_begun {
         foreign::check(duty)?;
-        check_nothing_is_in_use(duty, users, guards)?;
     }
-    room::check(duty)
+    check_nothing_is_in_use(duty, users, guards)
 }
 
 /// Fails if another program uses a file that the job has made, and that going back can neither remove nor leave.
@@ -222,9 +222,18 @@ fn check_nothing_is_added(duty: &Duty) -> Result<(), String> {
         let bound: &mut u64 = bounds.entry(key(path)).or_default();
         *bound = (*bound).max(if let Was::File(length, _) = was { *length } else { 0 });
     }
+    // A child may have added to any that was logged before it ended.
+    let (mut parents, mut logged) = (BTreeSet::new(), Vec::new());
     for record in &duty.records {
-        if let Record::Grown(place) = record {
-            bounds.remove(&key(place.path()));
+        match record {
+            Record::Grown(place) => _ = bounds.remove(&key(place.path())),
+            Record::Name(place, _) => logged.push(place.path()),
+            Record::Spawned(parent, _) => _ = parents.insert(parent),
+            Record::Reaped(parent, _) => _ = parents.remove(parent),
+            _ => {}
+        }
+        if !parents.is_empty() {
+            logged.drain(..).for_each(|path| _ = bounds.remove(&key(path)));
         }
     }
     let refusal = |path: &Path| {

@@ -6,13 +6,13 @@
 //!
 //! A write that comes during one of the job's calls, or after the last on a machine that is then lost, hides behind that call's time.
 //! Two programs that write at once without a lock keep to their own bytes, so all outside the bursts' ranges must be as it was.
-//! With a lock they may share bytes, and then the last write has checksums.
+//! With a lock or by appending they may reach the same bytes, and then the last write has checksums.
 
 use super::aside::ChildTimes;
 use super::names::is_posix;
 use super::survey::Duty;
 use super::{birth_of, look, versions};
-use lockclock_protocol::restart::{Birth, Burst, BurstEnd, Record, Stamp, Was};
+use lockclock_protocol::restart::{Birth, Burst, BurstEnd, ExactWrite, Record, Stamp, Was};
 use rangemap::RangeSet;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
@@ -159,7 +159,9 @@ impl<'a> Ledger<'a> {
     /// Whether the bursts that have no end can have made a file what it is.
     fn may_have_been_written(&self, path: &Path, file: &File, now: &Stamp) -> io::Result<bool> {
         match self.history(now).map_or(&[][..], |it| &it.endless) {
-            [Burst { found, bytes, pages, .. }] if !pages.is_empty() && is_last(self.history(now), found) => {
+            [Burst { found, exact: Some(ExactWrite { bytes, pages }), .. }]
+                if is_last(self.history(now), found) =>
+            {
                 let is_either = |(now, pair): (u32, &[u32; 2])| pair.contains(&now);
                 Ok(now.length <= found.length.max(bytes.end)
                     && page_checksums(file, bytes.start, bytes)?.into_iter().zip(pages).all(is_either))
@@ -169,9 +171,9 @@ impl<'a> Ledger<'a> {
     }
 }
 
-/// Whether no burst has ended with a later time than this.
+/// Whether no burst has left a file with a later time than this, or longer.
 fn is_last(history: Option<&History>, found: &Stamp) -> bool {
-    history.is_some_and(|it| it.latest.0 <= found.modified)
+    history.is_some_and(|it| it.latest <= (found.modified, found.length))
 }
 
 /// Whether these bytes of a file are all zero.

@@ -11,8 +11,11 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+/// As in [`Lock::bytes`].
+type Bytes = Option<[u64; 2]>;
+
 /// For each file, one of its locks and the bytes of all.
-pub struct Wanted(BTreeMap<PathBuf, (Lock, BTreeSet<Option<[u64; 2]>>)>);
+pub struct Wanted(BTreeMap<PathBuf, (Lock, BTreeSet<Bytes>)>);
 
 /// Dropping this gives them up.
 #[derive(Default)]

@@ -31,7 +31,7 @@ mod versions;
 mod workplaces;
 
 pub use aside::{Aside, Watch};
-pub use checks::{TRUST_VARIABLE, check_code, check_written, verify};
+pub use checks::{TRUST_VARIABLE, check_code, check_others, check_written, verify};
 pub use durable::{lengths, note_sound_disks, paths_in, sync, sync_all_disks};
 pub use inputs::check_inputs;
 pub use links::check_links;

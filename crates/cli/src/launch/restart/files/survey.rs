@@ -44,6 +44,8 @@ pub struct Duty {
     pub(super) uncopied: BTreeMap<PathBuf, Uncopied>,
     /// The files that the job had written by the checkpoint.
     pub written: Lengths,
+    /// Whether an earlier attempt to go back may have changed its files.
+    pub(super) is_begun: bool,
 }
 
 enum Owner {
@@ -84,11 +86,6 @@ impl Duty {
         }
         names.retain(|path| matches!(earliest[path], Was::Nothing));
         names
-    }
-
-    /// Whether an earlier attempt to go back may have changed its files.
-    pub(super) fn is_begun(&self) -> bool {
-        self.records.iter().any(|it| matches!(it, Record::Undoing))
     }
 
     pub(super) fn has_spawned(&self) -> bool {
@@ -208,14 +205,12 @@ impl Survey {
         }
         let is_own = |record: &&Record| {
             record.place().map_or(
-                matches!(
-                    record,
-                    Record::Spawned(..) | Record::Reaped(..) | Record::Filled(_) | Record::Undoing
-                ),
+                matches!(record, Record::Spawned(..) | Record::Reaped(..) | Record::Filled(_)),
                 |it| own.contains(it),
             )
         };
         duty.records = undo.outstanding().filter(is_own).cloned().collect();
+        duty.is_begun = undo.outstanding().any(|it| matches!(it, Record::Undoing));
         duty.uncopied = uncopied::sort_out(&mut duty.records, undo);
         Ok(duty)
     }

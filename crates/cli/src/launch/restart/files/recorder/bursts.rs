@@ -7,7 +7,7 @@ use crate::launch::restart::files::appends::{FLOOD_APPENDS, FLOOD_GAP};
 use crate::launch::restart::files::foreign::{page_checksums, stamp_of};
 use crate::launch::restart::files::locks;
 use lockclock_node::seal::random;
-use lockclock_protocol::restart::{Birth, Burst, BurstEnd, Place, Record, Stamp};
+use lockclock_protocol::restart::{Birth, Burst, BurstEnd, ExactWrite, Place, Record, Stamp};
 use lockclock_sys::warden::Outcome;
 use rangemap::RangeSet;
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +31,8 @@ pub struct Call<'a> {
     pub source: &'a Path,
     /// Those that it may write.
     pub bytes: Range<u64>,
+    /// Whether it writes as many at the file's end instead.
+    pub appends: bool,
     /// Where the worker has them, if they lie in one piece.
     pub address: Option<u64>,
 }
@@ -84,6 +86,7 @@ impl Open {
     fn next_claim(&self, bytes: &Range<u64>) -> Range<u64> {
         let ahead = (self.claimed.end - self.claimed.start).saturating_mul(4).min(MAX_AHEAD);
         match self.written.last() {
+            _ if bytes.end == u64::MAX => bytes.clone(),
             Some(last) if last.end == bytes.start => bytes.start..bytes.end.saturating_add(ahead),
             _ if self.streak < FLOOD_APPENDS => bytes.clone(),
             _ => 0..self.claimed.end.max(bytes.end.saturating_add(ahead)),
@@ -101,60 +104,67 @@ fn sight(source: &Path) -> Option<Stamp> {
     fs::metadata(source).ok().filter(fs::Metadata::is_file).map(|it| stamp_of(&it))
 }
 
-/// For [`Burst::pages`]. Nothing if either cannot be read, as when the call is about to fail.
-fn checksums_of(call: &Call) -> Option<Vec<[u32; 2]>> {
-    let (address, memory) = (call.address?, File::open(format!("/proc/{}/mem", call.thread.0)).ok()?);
-    let before = page_checksums(&File::open(call.source).ok()?, call.bytes.start, &call.bytes).ok()?;
-    let after = page_checksums(&memory, address, &call.bytes).ok()?;
-    Some(before.into_iter().zip(after).map(Into::into).collect())
+impl Call<'_> {
+    /// The bytes that it may change. Another append may come first.
+    fn reach(&self) -> Range<u64> {
+        self.bytes.start..if self.appends { u64::MAX } else { self.bytes.end }
+    }
+
+    /// Nothing if the file or the new bytes cannot be read, as when the call is about to fail.
+    fn exactly(&self, found: &Stamp) -> Option<ExactWrite> {
+        let (address, memory) = (self.address?, File::open(format!("/proc/{}/mem", self.thread.0)).ok()?);
+        let start = if self.appends { found.length } else { self.bytes.start };
+        let bytes = start..start.checked_add(self.bytes.end - self.bytes.start)?;
+        let after = page_checksums(&memory, address, &bytes).ok()?;
+        let before = page_checksums(&File::open(self.source).ok()?, start, &bytes).ok()?;
+        Some(ExactWrite { bytes, pages: before.into_iter().zip(after).map(Into::into).collect() })
+    }
 }
 
 impl Bursts {
     /// The records that a call needs on a machine with these disks. Its outcome is then to be [told](Self::note_outcome).
     pub fn prepare(&mut self, disks: u64, call: Call) -> Vec<Record> {
         let Some(found) = sight(call.source) else { return Vec::new() };
-        let key = (call.thread, found.birth);
+        let (key, reach) = ((call.thread, found.birth), call.reach());
         // If a signal's handler has come between a call and its outcome, that call's burst never ends.
         if let Some(birth) = self.calls.insert(call.thread, found.birth) {
             self.open.remove(&(call.thread, birth));
         }
-        if let Some(open) = self.open.get_mut(&key).filter(|it| it.can_take(&found, &call.bytes)) {
-            open.note_call(&found, call.bytes);
+        if let Some(open) = self.open.get_mut(&key).filter(|it| it.can_take(&found, &reach)) {
+            open.note_call(&found, reach);
             return Vec::new();
         }
         let last = self.open.remove(&key);
         let streak = last.as_ref().map_or(0, |it| it.streak.saturating_add(1));
         let mut guards = Vec::from_iter(locks::held_by((disks, call.thread.0)).into_iter().map(|it| it.1));
         guards.retain(|it| it.is_exclusive);
-        let is_guarded = !guards.is_empty() && streak < FLOOD_APPENDS;
-        let pages = is_guarded.then(|| checksums_of(&call)).flatten().unwrap_or_default();
-        let claimed = last
-            .as_ref()
-            .filter(|_| pages.is_empty())
-            .map_or(call.bytes.clone(), |it| it.next_claim(&call.bytes));
+        let is_exposed = (call.appends || !guards.is_empty()) && streak < FLOOD_APPENDS;
+        let exact = is_exposed.then(|| call.exactly(&found)).flatten();
+        let claimed =
+            last.as_ref().filter(|_| exact.is_none()).map_or(reach.clone(), |it| it.next_claim(&reach));
         let (id, place) = (u64::from_le_bytes(random()), call.place);
         let mut open = Open {
             id,
             place: place.clone(),
             claimed: claimed.clone(),
-            is_exact: !pages.is_empty(),
+            is_exact: exact.is_some(),
             written: RangeSet::new(),
             longest: 0,
             left: None,
             streak,
             disturbed_at: last.as_ref().is_some_and(|it| it.is_disturbed(&found)).then(Instant::now),
         };
-        open.note_call(&found, call.bytes);
+        open.note_call(&found, reach);
         self.open.insert(key, open);
-        let burst = Burst { id, place, found, bytes: claimed, guards, pages };
+        let burst = Burst { id, place, found, bytes: claimed, guards, exact };
         last.and_then(Open::end).into_iter().chain([Record::Writing(Box::new(burst))]).collect()
     }
 
     /// The record for a change of which no outcome will be told, such as a store through a mapping.
     pub fn prepare_untold(&mut self, place: Place, source: &Path) -> Option<Record> {
         let found = sight(source).filter(|it| self.endless.insert(it.birth))?;
-        let (id, guards, pages) = (u64::from_le_bytes(random()), Vec::new(), Vec::new());
-        Some(Record::Writing(Box::new(Burst { id, place, found, bytes: ALL_BYTES, guards, pages })))
+        let (id, guards, exact) = (u64::from_le_bytes(random()), Vec::new(), None);
+        Some(Record::Writing(Box::new(Burst { id, place, found, bytes: ALL_BYTES, guards, exact })))
     }
 
     /// Takes the outcome of a thread's call. A worker does not look at a file that it has changed by name.

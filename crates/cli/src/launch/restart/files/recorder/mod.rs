@@ -172,12 +172,12 @@ impl Recorder {
         let (file, bytes) = match &change {
             // It may make the file longer.
             Change::Bytes(file, bytes) if bytes.is_empty() => (open(file), u64::MAX - 1..u64::MAX),
-            Change::Bytes(file, bytes) => (open(file), bytes.clone()),
-            Change::Append(file, bytes) => (open(file), bytes.start..u64::MAX),
+            Change::Bytes(file, bytes) | Change::Append(file, bytes) => (open(file), bytes.clone()),
             Change::Removal(name) => (named(name), bursts::ALL_BYTES),
             Change::Mode(name) => (named(name), 0..0),
             _ => (None, 0..0),
         };
+        let appends = matches!(change, Change::Append(..));
         self.note_change(worker, pid, change);
         if let Some((path, source)) = file.filter(|_| !self.has_given_up) {
             // An open file may have been renamed meanwhile.
@@ -186,7 +186,14 @@ impl Recorder {
             }
             match (self.known.get(&path).map(|it| it.place.clone()), thread) {
                 (Some(place), Some((thread, address))) => {
-                    let call = bursts::Call { thread: (pid, thread), place, source: &source, bytes, address };
+                    let call = bursts::Call {
+                        thread: (pid, thread),
+                        place,
+                        source: &source,
+                        bytes,
+                        appends,
+                        address,
+                    };
                     self.records.extend(self.bursts.prepare(self.disks, call));
                 }
                 (Some(place), None) => self.records.extend(self.bursts.prepare_untold(place, &source)),

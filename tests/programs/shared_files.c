@@ -1,0 +1,68 @@
+// Scenes in which another program may use the job's files. Each does its work, says "at one", and waits for a file of that name.
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#define NEED(condition) ((condition) || (perror(#condition), exit(3), 0))
+enum { THREADS = 4, LINES = 300 };
+
+static int shared;
+
+static void gate(void) {
+    // The log has the ends of all writes before any name is taken.
+    NEED(!mkdir("flushed", 0700) && !rmdir("flushed"));
+    fputs("at one\n", stderr);
+    while (access("one", F_OK)) usleep(10000);
+}
+
+// Adds one to the digit in `data`, under the lock of `guard`.
+static void add(void) {
+    int guard = open("guard", O_RDWR | O_CREAT, 0600), data = open("data", O_RDWR);
+    char digit;
+    NEED(!flock(guard, LOCK_EX) && pread(data, &digit, 1, 0) == 1);
+    digit++;
+    NEED(pwrite(data, &digit, 1, 0) == 1 && !close(data) && !close(guard));
+}
+
+// The threads race for one offset, and for the same bytes and the time of another file.
+static void *scribble(void *unused) {
+    for (int line = 0; line < LINES; line++) {
+        int data = open("data", O_WRONLY | (line % 50 ? 0 : O_TRUNC));
+        NEED(write(shared, "line\n", 5) == 5 && pwrite(data, "same", 4, 0) == 4);
+        NEED((line % 70 || !futimens(data, (struct timespec[]){{1}, {1}})) && !close(data));
+    }
+    return unused;
+}
+
+int main(int argc, char **argv) {
+    const char *scene = argv[1];
+    if (!strcmp(scene, "add")) {
+        add();
+    } else if (!strcmp(scene, "add_twice")) {
+        add();
+        fputs("at half\n", stderr);
+        while (access("half", F_OK)) usleep(10000);
+        add();
+    } else if (!strcmp(scene, "own_part")) {
+        NEED(pwrite(open("data", O_WRONLY), "1", 1, 0) == 1);
+    } else if (!strcmp(scene, "exclusive")) {
+        NEED(open("made", O_WRONLY | O_CREAT | O_EXCL, 0600) >= 0);
+    } else if (!strcmp(scene, "new")) {
+        NEED(access("made", F_OK) && write(open("made", O_WRONLY | O_CREAT, 0600), "1", 1) == 1);
+    } else if (!strcmp(scene, "scribble")) {
+        pthread_t threads[THREADS];
+        struct stat status;
+        shared = open("made", O_WRONLY | O_CREAT, 0600);
+        for (int it = 0; it < THREADS; it++) pthread_create(&threads[it], NULL, scribble, NULL);
+        for (int it = 0; it < THREADS; it++) pthread_join(threads[it], NULL);
+        NEED(!fstat(shared, &status) && status.st_size == THREADS * LINES * 5);
+    }
+    gate();
+    puts("right");
+}
