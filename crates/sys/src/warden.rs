@@ -64,8 +64,8 @@ pub enum FromWorker {
     Hello,
     /// It is about to do this, once it has a [`ToWorker::Lease`].
     Change(Change),
-    /// The same for a change to one file, whose outcome this thread will tell. If the call writes one buffer, with its address.
-    Write(Change, i32, Option<u64>),
+    /// The same for a change to one file, whose outcome it will tell.
+    Write(Change, Writer),
     /// Not answered: that thread's call is over. If it went by a descriptor, this is how it has left the file.
     Wrote(i32, Option<Outcome>),
     /// The same as [`Self::Change`] for a call that fails if another program takes or frees the name first, or has the lock.
@@ -249,6 +249,17 @@ impl Change {
             other => matches!(other, Self::Move(..) | Self::Lock(..)),
         }
     }
+}
+
+/// Who is about to change a file.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Writer {
+    /// The id of the thread.
+    pub thread: i32,
+    /// Where it has the new bytes, if they lie in one piece.
+    pub address: Option<u64>,
+    /// Whether its process has ever asked for a lock on a file.
+    pub may_have_locks: bool,
 }
 
 /// A file just after a call has changed it.

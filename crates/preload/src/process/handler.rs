@@ -41,6 +41,7 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
         runtime::note_programs_stack(registers[libc::REG_RSP as usize] as usize);
     }
     files::before_call(call);
+    crate::restart::locks::note_call(call);
     effects::note_call(number, registers[libc::REG_RSP as usize] as usize);
     if number == libc::SYS_sched_yield && !is_watched() && atomics::is_worker() {
         spinning::note_yield(context);

@@ -1,11 +1,36 @@
 //! The calls that try to lock a file. After going back, such a call would be refused by the job's own lock on a machine that is
 //! frozen or cut off. So the warden hears of each.
 
+use crate::base::context::Flag;
 use crate::base::system_call::{SystemCall, borrow};
 use libc::*;
 use lockclock_sys::file_locks::FileLock;
 use lockclock_sys::warden::Change;
 use rustix::fs::{fstat, tell};
+
+static HAS_ASKED: Flag = Flag::new();
+
+/// Whether it is a call that may take a lock, with or without waiting.
+pub fn may_take(call: SystemCall) -> bool {
+    let command = call.arguments[1] as c_int;
+    match call.number {
+        SYS_flock => command & LOCK_UN == 0,
+        SYS_fcntl => [F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW].contains(&command),
+        _ => false,
+    }
+}
+
+/// To be told of each of the process's calls.
+pub fn note_call(call: SystemCall) {
+    if may_take(call) {
+        HAS_ASKED.set(true);
+    }
+}
+
+/// Whether the process has ever made such a call. If not, its warden need not look through its descriptors for locks.
+pub fn has_asked() -> bool {
+    HAS_ASKED.get()
+}
 
 /// Whether it is a call that takes or gives up a lock, and does not wait.
 pub fn may_try(call: SystemCall) -> bool {

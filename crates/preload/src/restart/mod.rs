@@ -8,7 +8,7 @@ mod folders;
 pub mod former_ids;
 mod identity;
 pub mod inherited;
-mod locks;
+pub mod locks;
 pub mod owners;
 mod producers;
 mod reaping;

@@ -98,10 +98,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
         let is_settled = recorder.lock().expect("a panic aborts").is_settled();
         settle(is_settled)
     };
-    let write = |change: Change, thread| {
+    let write = |change: Change, writer| {
         let bytes =
             if let Change::Bytes(file, bytes) = &change { Some((*file, bytes.clone())) } else { None };
-        let is_settled = record(term, |recorder| recorder.prepare_burst(id, pid, change, thread))?;
+        let is_settled = record(term, |recorder| recorder.prepare_burst(id, pid, change, writer))?;
         if let Some((file, bytes)) = bytes {
             record(term, |recorder| recorder.prepare_write(pid, file, bytes))?;
         }
@@ -125,7 +125,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             {
                 warden::send(socket, &encode(&ToWorker::Made)).map_err(|_| Over)?
             }
-            FromWorker::Write(change, thread, address) => write(change, Some((thread, address))).map(drop)?,
+            FromWorker::Write(change, writer) => write(change, Some(writer)).map(drop)?,
             FromWorker::Change(change) if change.is_write() => settle(write(change, None)?)?,
             FromWorker::Wrote(thread, outcome) => {
                 recorder.lock().expect("a panic aborts").note_outcome(pid, thread, outcome);

@@ -3,8 +3,9 @@
 use super::line::{Verdict, ask_for_lease, notify};
 use crate::base::signals::own_thread;
 use crate::base::system_call::{SystemCall, borrow};
+use crate::restart::locks;
 use libc::*;
-use lockclock_sys::warden::{Change, FromWorker, Outcome};
+use lockclock_sys::warden::{Change, FromWorker, Outcome, Writer};
 use rustix::fs::{fstat, tell};
 use rustix::io::Errno;
 use std::os::fd::RawFd;
@@ -32,7 +33,9 @@ impl Write {
     }
 
     pub(super) fn announce(&self, change: Change) -> Verdict {
-        ask_for_lease(&FromWorker::Write(change, own_thread(), self.address))
+        let writer =
+            Writer { thread: own_thread(), address: self.address, may_have_locks: locks::has_asked() };
+        ask_for_lease(&FromWorker::Write(change, writer))
     }
 
     pub(super) fn conclude(self, result: Result<usize, Errno>) {

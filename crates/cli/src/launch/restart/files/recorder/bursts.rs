@@ -8,13 +8,13 @@ use crate::launch::restart::files::foreign::{page_checksums, stamp_of};
 use crate::launch::restart::files::locks;
 use lockclock_node::seal::random;
 use lockclock_protocol::restart::{Birth, Burst, BurstEnd, ExactWrite, Place, Record, Stamp};
-use lockclock_sys::warden::Outcome;
+use lockclock_sys::warden::{Outcome, Writer};
 use rangemap::RangeSet;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::Path;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 /// The most bytes that a burst claims beyond the write that begins it.
 const MAX_AHEAD: u64 = 64 << 20;
@@ -25,7 +25,8 @@ pub type Thread = (u32, i32);
 
 /// A call that is about to change a file.
 pub struct Call<'a> {
-    pub thread: Thread,
+    pub pid: u32,
+    pub writer: Writer,
     pub place: Place,
     /// Leads to the file.
     pub source: &'a Path,
@@ -33,8 +34,6 @@ pub struct Call<'a> {
     pub bytes: Range<u64>,
     /// Whether it writes as many at the file's end instead.
     pub appends: bool,
-    /// Where the worker has them, if they lie in one piece.
-    pub address: Option<u64>,
 }
 
 /// Those whose ends have yet to be recorded.
@@ -112,7 +111,7 @@ impl Call<'_> {
 
     /// Nothing if the file or the new bytes cannot be read, as when the call is about to fail.
     fn exactly(&self, found: &Stamp) -> Option<ExactWrite> {
-        let (address, memory) = (self.address?, File::open(format!("/proc/{}/mem", self.thread.0)).ok()?);
+        let (address, memory) = (self.writer.address?, File::open(format!("/proc/{}/mem", self.pid)).ok()?);
         let start = if self.appends { found.length } else { self.bytes.start };
         let bytes = start..start.checked_add(self.bytes.end - self.bytes.start)?;
         let after = page_checksums(&memory, address, &bytes).ok()?;
@@ -125,10 +124,11 @@ impl Bursts {
     /// The records that a call needs on a machine with these disks. Its outcome is then to be [told](Self::note_outcome).
     pub fn prepare(&mut self, disks: u64, call: Call) -> Vec<Record> {
         let Some(found) = sight(call.source) else { return Vec::new() };
-        let (key, reach) = ((call.thread, found.birth), call.reach());
+        let thread = (call.pid, call.writer.thread);
+        let (key, reach) = ((thread, found.birth), call.reach());
         // If a signal's handler has come between a call and its outcome, that call's burst never ends.
-        if let Some(birth) = self.calls.insert(call.thread, found.birth) {
-            self.open.remove(&(call.thread, birth));
+        if let Some(birth) = self.calls.insert(thread, found.birth) {
+            self.open.remove(&(thread, birth));
         }
         if let Some(open) = self.open.get_mut(&key).filter(|it| it.can_take(&found, &reach)) {
             open.note_call(&found, reach);
@@ -136,8 +136,9 @@ impl Bursts {
         }
         let last = self.open.remove(&key);
         let streak = last.as_ref().map_or(0, |it| it.streak.saturating_add(1));
-        let mut guards = Vec::from_iter(locks::held_by((disks, call.thread.0)).into_iter().map(|it| it.1));
-        guards.retain(|it| it.is_exclusive);
+        let held =
+            call.writer.may_have_locks.then(|| locks::held_by((disks, call.pid))).into_iter().flatten();
+        let guards = Vec::from_iter(held.map(|it| it.1).filter(|it| it.is_exclusive));
         let is_exposed = (call.appends || !guards.is_empty()) && streak < FLOOD_APPENDS;
         let exact = is_exposed.then(|| call.exactly(&found)).flatten();
         let claimed =
@@ -182,14 +183,19 @@ impl Bursts {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.open.len()
+    }
+
     /// Whether [`Self::end`] would find any.
     pub fn can_end(&self) -> bool {
         self.open.values().any(|it| it.left.is_some())
     }
 
-    /// The ends of those whose last call was over by this time.
-    pub fn end(&mut self, time: Instant) -> Vec<Record> {
-        let over = self.open.extract_if(.., |_, it| it.left.is_some_and(|(_, since)| since <= time));
+    /// The ends of those whose last call has been over for so long.
+    pub fn end(&mut self, rest: Duration) -> Vec<Record> {
+        let over =
+            self.open.extract_if(.., |_, it| it.left.is_some_and(|(_, since)| since.elapsed() >= rest));
         over.filter_map(|(_, it)| it.end()).collect()
     }
 }

@@ -17,7 +17,7 @@ use super::uncopied::Roll;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record};
 use lockclock_sys::descriptor::passed_on;
-use lockclock_sys::warden::{Change, Name, Outcome};
+use lockclock_sys::warden::{Change, Name, Outcome, Writer};
 use rustix::fs::{fstat, tell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsString;
@@ -28,6 +28,9 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
+
+/// A burst waits for its next call no longer than if so many files were being written.
+const MOST_TURNS: usize = 50;
 
 /// One machine's, in one incarnation.
 #[derive(Default)]
@@ -155,14 +158,13 @@ impl Recorder {
         self.record(worker, pid, change);
     }
 
-    /// The same for a change to one file. A `thread` that makes it is to [tell its outcome](Self::note_outcome), and may have said
-    /// where it has the new bytes.
+    /// The same for a change to one file. A `writer` is to [tell its outcome](Self::note_outcome).
     pub fn prepare_burst(
         &mut self,
         worker: WorkerId,
         pid: u32,
         change: Change,
-        thread: Option<(i32, Option<u64>)>,
+        writer: Option<Writer>,
     ) -> Vec<Record> {
         let open = |file: &RawFd| {
             let link = PathBuf::from(format!("/proc/{pid}/fd/{file}"));
@@ -184,16 +186,9 @@ impl Recorder {
             if source != path {
                 self.save(&path, 0..0);
             }
-            match (self.known.get(&path).map(|it| it.place.clone()), thread) {
-                (Some(place), Some((thread, address))) => {
-                    let call = bursts::Call {
-                        thread: (pid, thread),
-                        place,
-                        source: &source,
-                        bytes,
-                        appends,
-                        address,
-                    };
+            match (self.known.get(&path).map(|it| it.place.clone()), writer) {
+                (Some(place), Some(writer)) => {
+                    let call = bursts::Call { pid, writer, place, source: &source, bytes, appends };
                     self.records.extend(self.bursts.prepare(self.disks, call));
                 }
                 (Some(place), None) => self.records.extend(self.bursts.prepare_untold(place, &source)),
@@ -207,9 +202,9 @@ impl Recorder {
         self.bursts.note_outcome((pid, thread), outcome);
     }
 
-    /// The ends of the bursts whose threads have turned to something else.
+    /// The ends of the bursts whose threads have turned to something else. One that takes turns on many files comes back to each later.
     pub fn end_idle_bursts(&mut self) -> Vec<Record> {
-        self.bursts.end(Instant::now() - Self::SETTLING_TIME)
+        self.bursts.end(Self::SETTLING_TIME * self.bursts.count().min(MOST_TURNS) as u32)
     }
 
     /// The same as [`Self::prepare`] for an attempt, which is then to be [kept](Self::keep) or [withdrawn](Self::withdraw).
@@ -225,7 +220,7 @@ impl Recorder {
         }
         let (mut pending, mut is_any_tentative) = (Pending::default(), false);
         // This call may hand the job's files over to another program, as by removing a lock file.
-        self.records.extend(self.bursts.end(Instant::now()));
+        self.records.extend(self.bursts.end(Duration::ZERO));
         let mut records = self.prepare(worker, pid, change);
         for record in &mut records {
             match &*record {
@@ -347,7 +342,7 @@ impl Recorder {
             .into_iter()
             .filter_map(give_back)
             .chain(self.records.drain(..))
-            .chain(self.bursts.end(Instant::now()))
+            .chain(self.bursts.end(Duration::ZERO))
             .chain(self.unsent.drain(..))
             .chain(self.looks.take())
             .collect()
