@@ -17,6 +17,8 @@ None of the losers was built.
 A time that is later than all the job's, at any sight or at going back, is another program's. A burst without an end excuses any time, so two more things are asked. All outside the logged ranges must be as it was, which covers programs that write at once to their own parts.
 And a write under an exclusive lock has a checksum of each page before and after, since the rival gets that lock the moment that the worker dies. So has an append, or another's line could pass for one that the job had only announced.
 
+The first version compared times of modification, and stopped a job whose one thread set its file's time while another wrote. The time of change only grows.
+
 **Why the job stops,** though two jobs' parts are apart. Say that it has written bytes 0 to 100 of a new file, and another program 100 to 200. It may have chosen its offset by the file's length. Done again, it would write at 200 and leave a hole, which no native run has. The log cannot tell that from a fixed offset.
 
 **Locks.** A rival may have read the job's sum and not yet have written its own. So going back takes the locks under which the job has written, and only then looks. It waits in the kernel, since a poll never finds a busy lock free.

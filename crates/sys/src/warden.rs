@@ -269,6 +269,8 @@ pub struct Outcome {
     pub length: u64,
     /// When it was last modified.
     pub modified: SystemTime,
+    /// When its inode last changed.
+    pub changed: SystemTime,
     /// Whether the call may have written elsewhere than was announced, since another thread had moved the descriptor's offset.
     pub has_strayed: bool,
 }

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 
 fn stage_with_data() -> Sandbox {
     let sandbox = stage_of("tests/programs/shared_files.c");
-    fs::write(sandbox.path("data"), "0000").unwrap();
+    sandbox.shell("printf 0000 > data").finish().success();
     sandbox
 }
 

@@ -55,10 +55,8 @@ pub struct BurstEnd {
     pub id: u64,
     /// As in [`Burst::place`].
     pub place: Place,
-    /// The file's length after its last call.
-    pub length: u64,
-    /// Its time of modification then.
-    pub modified: SystemTime,
+    /// The file after its last call.
+    pub left: Stamp,
     /// What it may have written.
     pub bytes: Vec<Range<u64>>,
 }

@@ -41,12 +41,15 @@ impl Write {
     pub(super) fn conclude(self, result: Result<usize, Errno>) {
         let outcome = |file| {
             let status = fstat(borrow(file)).ok()?;
-            let age = Duration::new(status.st_mtime.try_into().ok()?, status.st_mtime_nsec as u32);
+            let time = |seconds: i64, rest| {
+                Some(SystemTime::UNIX_EPOCH + Duration::new(seconds.try_into().ok()?, rest as u32))
+            };
             let end = self.offset.zip(result.ok()).map(|(start, count)| start + count as u64);
             let has_strayed = end.is_some_and(|end| tell(borrow(file)) != Ok(end));
             Some(Outcome {
                 length: status.st_size as u64,
-                modified: SystemTime::UNIX_EPOCH + age,
+                modified: time(status.st_mtime, status.st_mtime_nsec)?,
+                changed: time(status.st_ctime, status.st_ctime_nsec)?,
                 has_strayed,
             })
         };

@@ -1,8 +1,9 @@
 //! Whether another program has written to a file that going back would change or remove.
 //!
-//! Why it is safe. Every write sets its file's time of modification. The job looks at that before each of its own changes, and after
+//! Why it is safe. Every write sets its file's time of change, which no program can set back. The job looks at that before each of its own changes, and after
 //! each write, and the log has all that it saw as [bursts](Burst). So a time that is later than any which the job has left, and which no
-//! burst under way can have set, is another program's. An earlier one is not, since a lost machine's writes may be lost too.
+//! burst under way can have set, is another program's. But not if it has a length and a time of modification that the job knows, as after a
+//! rename. Nor is an earlier one, since a lost machine's writes may be lost too.
 //!
 //! A write that comes during one of the job's calls, or after the last on a machine that is then lost, hides behind that call's time.
 //! Two programs that write at once without a lock keep to their own bytes, so all outside the bursts' ranges must be as it was.
@@ -67,7 +68,7 @@ struct History<'a> {
     birth: Birth,
     /// Its length when the job first saw it.
     first_length: u64,
-    /// The latest time that a write of the job's has left, and the most bytes that it had with that time.
+    /// The latest time of change that a call of the job's has left, and the most bytes that it had with that time.
     latest: (SystemTime, u64),
     /// The most that it has been seen to have.
     longest: u64,
@@ -104,7 +105,8 @@ impl<'a> Ledger<'a> {
                 .any(|it| self.children.has(it));
         let is_no_later = |it: &History| {
             // Other kinds may set the time when the file is closed or its cache is flushed.
-            (now.modified, now.length) <= it.latest || now.length <= it.longest && !is_posix(path)
+            (now.changed, now.length) <= (it.latest.0, it.longest)
+                || now.length <= it.longest && !is_posix(path)
         };
         now.length == 0
             || self.stamps.contains(&(now.length, now.modified))
@@ -148,12 +150,10 @@ impl<'a> Ledger<'a> {
             return;
         };
         history.written.extend(end.bytes.iter().cloned());
-        history.longest = history.longest.max(end.length);
-        // A call that writes nothing may have set any time.
-        if !burst.bytes.is_empty() {
-            history.latest = history.latest.max((end.modified, end.length));
-        }
-        self.stamps.insert((end.length, end.modified));
+        history.longest =
+            end.bytes.iter().map(|it| it.end).fold(history.longest.max(end.left.length), u64::max);
+        history.latest = history.latest.max((end.left.changed, end.left.length));
+        self.stamps.insert((end.left.length, end.left.modified));
     }
 
     /// Whether the bursts that have no end can have made a file what it is.
@@ -173,7 +173,7 @@ impl<'a> Ledger<'a> {
 
 /// Whether no burst has left a file with a later time than this, or longer.
 fn is_last(history: Option<&History>, found: &Stamp) -> bool {
-    history.is_some_and(|it| it.latest <= (found.modified, found.length))
+    history.is_some_and(|it| it.latest <= (found.changed, found.length))
 }
 
 /// Whether these bytes of a file are all zero.

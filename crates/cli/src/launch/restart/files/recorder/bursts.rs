@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::Path;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 /// The most bytes that a burst claims beyond the write that begins it.
 const MAX_AHEAD: u64 = 64 << 20;
@@ -55,8 +55,8 @@ struct Open {
     written: RangeSet<u64>,
     /// The most that the file's length has been seen to be.
     longest: u64,
-    /// The file's length and time after the last call, and when that was told. None while a call is under way.
-    left: Option<((u64, SystemTime), Instant)>,
+    /// The file after the last call, and when that was told. None while a call is under way.
+    left: Option<(Stamp, Instant)>,
     /// How many bursts came before it with no rest between, and when the last began because the file had changed.
     streak: u32,
     disturbed_at: Option<Instant>,
@@ -65,13 +65,18 @@ struct Open {
 impl Open {
     /// Nothing, if the outcome of its last call is unknown.
     fn end(self) -> Option<Record> {
-        let (((length, modified), _), Self { id, place, written, longest, .. }) = (self.left?, self);
-        let bytes = written.overlapping(&(0..longest)).map(|it| it.start..it.end.min(longest)).collect();
-        Some(Record::Wrote(Box::new(BurstEnd { id, place, length, modified, bytes })))
+        let ((left, _), Self { id, place, written, longest, .. }) = (self.left?, self);
+        let bytes = written.into_iter().map(|it| if it.end == u64::MAX { it.start..longest } else { it });
+        Some(Record::Wrote(Box::new(BurstEnd {
+            id,
+            place,
+            left,
+            bytes: bytes.filter(|it| !it.is_empty()).collect(),
+        })))
     }
 
     fn is_disturbed(&self, found: &Stamp) -> bool {
-        self.left.is_none_or(|(left, _)| left != (found.length, found.modified))
+        self.left.is_none_or(|(left, _)| left != *found)
     }
 
     /// Threads that flood one file disturb each other at every call. One sight in a while is enough to show whether that is all.
@@ -172,11 +177,11 @@ impl Bursts {
     pub fn note_outcome(&mut self, thread: Thread, outcome: Option<Outcome>) {
         let Some(birth) = self.calls.remove(&thread) else { return };
         let Some(open) = self.open.get_mut(&(thread, birth)) else { return };
-        let by_name =
-            || sight(open.place.path()).filter(|it| it.birth == birth).map(|it| (it.length, it.modified));
-        match outcome.map(|it| (it.length, it.modified)).or_else(by_name) {
+        let by_name = || sight(open.place.path()).filter(|it| it.birth == birth);
+        let told = |Outcome { length, modified, changed, .. }| Stamp { birth, length, modified, changed };
+        match outcome.map(told).or_else(by_name) {
             Some(left) => {
-                (open.left, open.longest) = (Some((left, Instant::now())), open.longest.max(left.0));
+                (open.left, open.longest) = (Some((left, Instant::now())), open.longest.max(left.length));
                 open.written.extend(outcome.is_some_and(|it| it.has_strayed).then_some(ALL_BYTES));
             }
             None => _ = self.open.remove(&(thread, birth)),
