@@ -1,9 +1,9 @@
 //! Whether another program has written to a file that going back would change or remove.
 //!
-//! Why it is safe. Every write sets its file's time of change, which no program can set back. The job looks at that before each of its own changes, and after
-//! each write, and the log has all that it saw as [bursts](Burst). So a time that is later than any which the job has left, and which no
-//! burst under way can have set, is another program's. But not if it has a length and a time of modification that the job knows, as after a
-//! rename. Nor is an earlier one, since a lost machine's writes may be lost too.
+//! Why it is safe. Every write sets its file's time of change, which no program can set back. The job looks at that before each of
+//! its own changes and after each write, and the log has all that it saw as [bursts](Burst). So a time that is later than any which
+//! the job has left, and which no burst under way can have set, is another program's. That is no write if the length and the time of
+//! modification are ones that the job knows, as after a rename. An earlier time means only that a lost machine's writes are lost too.
 //!
 //! A write that comes during one of the job's calls, or after the last on a machine that is then lost, hides behind that call's time.
 //! Two programs that write at once without a lock keep to their own bytes, so all outside the bursts' ranges must be as it was.
