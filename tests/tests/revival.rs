@@ -10,6 +10,8 @@ mod looks;
 mod mapped_inputs;
 #[path = "revival/pauses.rs"]
 mod pauses;
+#[path = "revival/shared_files.rs"]
+mod shared_files;
 #[path = "revival/surroundings.rs"]
 mod surroundings;
 
