@@ -11,4 +11,6 @@ The two users of the number are served instead: mappings are tied to the copy, a
 - In a process namespace of the job's own any id can be had, but an operator outside it could use none, even before a failure. Many clusters also forbid user namespaces.
 - A stand-in that has the id from the start and passes signals on dies with `main`'s machine. And `/proc/PID` would describe the stand-in in every job, to mend those few that have failed.
 
+[1610](1610-a-process-id-after-going-back.md) has since built the first, and [1712](1712-inodes-after-going-back.md) shows the old inodes to all of the program.
+
 These were reasoned through, and not built. `lockclock status` gives the ids that workers have now.
