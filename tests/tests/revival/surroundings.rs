@@ -72,7 +72,8 @@ fn a_checkpoint_comes_back_on_a_machine_that_has_another_limit_on_the_stack() {
 #[test]
 fn a_reader_of_dev_stdin_is_told_that_its_input_is_lost() {
     let (others, _sandbox) =
-        Machines::start(OFTEN, "named_input", "< <(echo 1; exec sleep 1000)").lose_the_first();
+        Machines::start(OFTEN, "named_input", "< <(echo 1; exec tail -s 0.1 --pid $$ -f /dev/null)")
+            .lose_the_first();
     let said = String::from_iter(others.into_iter().map(|command| command.finish().failure()));
     assert!(said.contains("standard input was lost"), "{said}");
 }

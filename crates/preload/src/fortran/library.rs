@@ -1,6 +1,6 @@
 //! libgfortran's own functions, and what it takes for a deputy to run them: nothing that they use may be shared.
 
-use crate::base::context::is_deputy;
+use crate::base::context::{ACTIVE, is_deputy};
 use crate::base::image::{self, Object};
 use crate::base::interposers::interposers;
 use crate::base::program;
@@ -9,7 +9,7 @@ use libc::{c_char, c_int, c_void};
 use lockclock::interpose::Next;
 use lockclock::{next, runtime};
 use serde::{Deserialize, Serialize};
-use std::ffi::{CStr, CString};
+use std::ffi::CStr;
 use std::sync::OnceLock;
 
 /// All that is used here takes at most four integers or pointers.
@@ -48,8 +48,8 @@ macro_rules! procedures {
 }
 pub(super) use procedures;
 
-/// The library's name, once it is loaded. A wheel's copy has another, and is not in the loader's global scope.
-static LIBRARY: OnceLock<CString> = OnceLock::new();
+/// The library, once it is loaded. A wheel's copy has another name, and is not in the loader's global scope.
+static LIBRARY: OnceLock<Object> = OnceLock::new();
 
 impl Function {
     pub fn reference(&'static self) -> Reference {
@@ -79,23 +79,35 @@ impl Function {
 impl Reference {
     /// For a deputy. `None` unless the library is of the version whose parameters are known.
     pub fn find(self) -> Option<Real> {
-        library().filter(|library| library.to_string_lossy().contains(".so.5"))?;
+        library().filter(|library| library.name.to_string_lossy().contains(".so.5"))?;
         // SAFETY: it is a static's address, which is the same in every worker.
         unsafe { &*(self.0 as *const Function) }.find()
     }
 }
 
-fn library() -> Option<&'static CStr> {
+fn library() -> Option<&'static Object> {
     let find = || {
         let copies =
             image::objects().into_iter().filter(|object| object.file_name().starts_with(b"libgfortran"));
         // A wheel brings an old one for its own OpenBLAS, which reads and writes nothing. Another was loaded by a library that needs it.
         let library = copies.min_by_key(|object| !object.file_name().starts_with(b"libgfortran.so"))?;
+        keep_loaded(&library);
         use_own_streams(&library);
         image::bypass_stubs_of(&library);
-        Some(library.name.to_owned())
+        Some(library)
     };
-    LIBRARY.get().or_else(|| find().map(|name| LIBRARY.get_or_init(|| name))).map(CString::as_c_str)
+    LIBRARY.get().or_else(|| find().map(|library| LIBRARY.get_or_init(|| library)))
+}
+
+/// Its functions' addresses are kept, so no `dlclose` may unload it. That of a threads program never unloads anything.
+fn keep_loaded(library: &Object) {
+    if !ACTIVE.get() {
+        let open = next!(fn dlopen(*const c_char, c_int) -> *mut c_void);
+        // SAFETY: the name is a C string, and the library is loaded already.
+        lockclock::interpose::keeping_dlerror(|| unsafe {
+            open(library.name.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD)
+        });
+    }
 }
 
 /// The library flushes C's stream before it uses a standard unit. If the executable names that variable, it lies on a shared page.
@@ -107,13 +119,9 @@ fn use_own_streams(library: &Object) {
     unsafe { library.rebind(find) };
 }
 
+/// A deputy cannot ask the loader, since `dlopen` reads `environ`, which may lie on one of the executable's shared pages.
 fn look_up(name: &CStr) -> Option<*mut c_void> {
-    // SAFETY: both are C strings, and the library is loaded already.
-    lockclock::interpose::keeping_dlerror(|| unsafe {
-        let open = next!(fn dlopen(*const c_char, c_int) -> *mut c_void);
-        let library = open(library()?.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD).as_mut()?;
-        Some(libc::dlsym(library, name.as_ptr()))
-    })
+    Some(library()?.symbol(name)? as *mut c_void)
 }
 
 /// The library's destructors, which close the units. The loader would run them while other threads still use those.
