@@ -1,6 +1,6 @@
 //! The options that describe a job, shared by every subcommand that starts one.
 
-use crate::units::{parse_duration, parse_link, parse_size};
+use crate::units::{parse_duration, parse_link, parse_size, parse_size_or_zero};
 use anyhow::ensure;
 use clap::{Args, ValueEnum, value_parser};
 use lockclock_marking::policy::Policy;
@@ -52,7 +52,7 @@ pub struct RunOptions {
     /// Run N copies of main, which share named regions, instead of spreading one main's threads
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_RANKS))]
     pub ranks: Option<u32>,
-    /// What an unlock passes on to the mutex's next holder [default: release; auto with --ranks or continue]
+    /// What an unlock passes on to the mutex's next holder [default: release; auto with --ranks]
     #[arg(long, value_enum, overrides_with = "consistency")]
     pub consistency: Option<Consistency>,
     /// This executable, library or Python package hands nothing between threads by atomic loads and stores;
@@ -88,7 +88,7 @@ pub struct RunOptions {
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub cache: Option<u64>,
     /// With less of a machine's memory free, its node passes pages on to others [default: a sixteenth; more with restart or continue]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size_or_zero)]
     pub keep_free: Option<u64>,
     /// Machines that hold each saved write; with restart, each checkpoint
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
@@ -223,13 +223,12 @@ impl RunOptions {
         Ok(Regime::OutliveWorkers(on_failure))
     }
 
-    /// A program that was written for one machine relies on all that POSIX promises. Ranks and programs that handle deaths
-    /// were written for this memory model.
+    /// A program that was written for one machine relies on all that POSIX promises. Ranks were written for this memory model.
     fn consistency(&self) -> job::Consistency {
         match self.consistency {
             Some(Consistency::Entry) => job::Consistency::Entry,
             Some(Consistency::Auto) => job::Consistency::Auto,
-            None if self.ranks.is_some() || self.on_failure == OnFailure::Continue => job::Consistency::Auto,
+            None if self.ranks.is_some() => job::Consistency::Auto,
             Some(Consistency::Release) | None => job::Consistency::Release,
         }
     }

@@ -19,6 +19,11 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     }
 }
 
+/// The same, or `0`.
+pub fn parse_size_or_zero(text: &str) -> Result<u64, String> {
+    if text == "0" { Ok(0) } else { parse_size(text) }
+}
+
 /// Reads `500ms`, `1s`, `2m`, or a bare number of seconds.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
     let span = match text.parse() {

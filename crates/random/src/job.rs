@@ -126,7 +126,6 @@ impl Display for Job {
         out.write_str(match self.consistency {
             Consistency::Entry => " --consistency entry",
             Consistency::Auto => " --consistency auto",
-            Consistency::Release if self.mode == Mode::Continue => " --consistency release",
             Consistency::Release => "",
         })?;
         self.others.iter().try_for_each(|option| write!(out, " {option}"))

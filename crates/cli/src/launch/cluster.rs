@@ -129,7 +129,9 @@ pub fn step_of(options: &RunOptions) -> Option<slurm::Step> {
 fn host_names(list: &str) -> anyhow::Result<Vec<String>> {
     let text = match list.strip_prefix('@') {
         Some(file) => {
-            std::fs::read_to_string(file).with_context(|| format!("cannot read the host file {file}"))?
+            let bytes = std::fs::read(file).with_context(|| format!("cannot read the host file {file}"))?;
+            // That heeds a byte order mark. A comment may be in any other encoding.
+            encoding_rs::UTF_8.decode(&bytes).0.into_owned()
         }
         None => list.to_owned(),
     };
@@ -137,6 +139,10 @@ fn host_names(list: &str) -> anyhow::Result<Vec<String>> {
     let words = lines.flat_map(|line| line.split(|c: char| c == ',' || c.is_whitespace()));
     let names: Vec<String> = words.filter(|word| !word.is_empty()).map(String::from).collect();
     ensure!(!names.is_empty(), "--hosts names no machine");
+    // The resolver would take a bare number for an address.
+    if let Some(word) = names.iter().find(|it| it.contains('=') || it.parse::<u16>().is_ok()) {
+        anyhow::bail!("--hosts has {word:?}, which is no host's name; give counts by --workers-per-node");
+    }
     Ok(names)
 }
 

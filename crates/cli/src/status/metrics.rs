@@ -1,19 +1,19 @@
 //! `lockclock metrics`: a job's picture in Prometheus's text format, once or over HTTP.
 
-use super::Choice;
 use super::picture::{NodePicture, Picture, WaitPicture};
+use super::{Choice, http};
 use anyhow::{anyhow, ensure};
+use httparse::Header;
 use lockclock_node::seal::fingerprint;
 use prometheus_client::encoding::prometheus_text::{CONTENT_TYPE, encode};
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::{MetricType, TypedMetric, counter::ConstCounter, gauge::ConstGauge};
 use prometheus_client::registry::Registry;
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
-use tiny_http::{Header, Request, Response, Server};
 
 /// The upper bounds of the histograms' buckets, in microseconds.
 const BOUNDS: [u64; 8] = [10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000];
@@ -55,9 +55,9 @@ fn read_token(path: &Path) -> anyhow::Result<[u8; 32]> {
     Ok(fingerprint(token))
 }
 
-fn has_token(request: &Request, token: &[u8; 32]) -> bool {
-    let credentials = request.headers().iter().filter(|it| it.field.equiv("Authorization"));
-    let mut credentials = credentials.filter_map(|it| it.value.as_str().split_once(' '));
+fn has_token(headers: &[Header], token: &[u8; 32]) -> bool {
+    let credentials = headers.iter().filter(|it| it.name.eq_ignore_ascii_case("Authorization"));
+    let mut credentials = credentials.filter_map(|it| str::from_utf8(it.value).ok()?.split_once(' '));
     credentials.any(|(scheme, its)| {
         scheme.eq_ignore_ascii_case("Bearer") && fingerprint(its.trim().as_bytes()) == *token
     })
@@ -71,21 +71,20 @@ impl MetricsOptions {
             "--listen needs --token-file, or --open to show the job's figures and hosts to anyone who can connect"
         );
         let token = self.token_file.as_deref().map(read_token).transpose()?;
-        let challenge = Header::from_bytes("WWW-Authenticate", "Bearer").expect("it is ASCII");
-        let server = Server::http(address).map_err(|error| anyhow!("cannot listen at {address}: {error}"))?;
-        crate::terminal::say(format_args!("serving http://{}/metrics", server.server_addr()));
-        let format = Header::from_bytes("Content-Type", CONTENT_TYPE).expect("it is ASCII");
-        for request in server.incoming_requests() {
-            let is_admitted = token.as_ref().is_none_or(|token| has_token(&request, token));
-            // An asker that has gone needs no answer.
-            let _ = request.respond(match is_admitted.then(|| self.choice.picture()) {
-                None => Response::from_string("a token is needed\n")
-                    .with_status_code(401)
-                    .with_header(challenge.clone()),
-                Some(Ok(picture)) => Response::from_string(render(&picture)).with_header(format.clone()),
-                Some(Err(error)) => Response::from_string(format!("{error}\n")).with_status_code(503),
-            });
-        }
+        let listener =
+            TcpListener::bind(address).map_err(|error| anyhow!("cannot listen at {address}: {error}"))?;
+        crate::terminal::say(format_args!("serving http://{}/metrics", listener.local_addr()?));
+        http::serve(&listener, |headers| {
+            let is_admitted = token.as_ref().is_none_or(|token| has_token(headers, token));
+            let (status, header, body) = match is_admitted.then(|| self.choice.picture()) {
+                None => ("401 Unauthorized", ("WWW-Authenticate", "Bearer"), "a token is needed\n".into()),
+                Some(Ok(picture)) => ("200 OK", ("Content-Type", CONTENT_TYPE), render(&picture)),
+                Some(Err(error)) => {
+                    ("503 Service Unavailable", ("Content-Type", "text/plain"), format!("{error}\n"))
+                }
+            };
+            http::Response { status, header, body }
+        });
         Ok(0)
     }
 }

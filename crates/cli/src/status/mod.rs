@@ -1,5 +1,6 @@
 //! `lockclock status`: a running job's nodes, and who holds and who waits for what.
 
+mod http;
 pub mod metrics;
 pub mod picture;
 pub mod socket;

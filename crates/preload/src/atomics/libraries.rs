@@ -6,12 +6,14 @@
 use super::calls::with_site;
 use super::operations::{self, Order};
 use super::word::Word;
-use super::{is_jobs, is_worker, lock_of, publish, ranks, with_word};
+use super::{is_jobs, is_worker, publish, ranks, with_word};
 use crate::base::context::ACTIVE;
 use crate::base::interposers::interposers;
 use crate::base::layout;
 use crate::synchronisation::insist;
 use lockclock::runtime;
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use std::ptr::null;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
@@ -20,8 +22,8 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 /// The lock of all such objects that stay within this process. It is held for a few instructions.
 static IS_HELD: AtomicBool = AtomicBool::new(false);
-/// One lock of the job's serves `std::atomic_load` and its relatives for every `shared_ptr`, and is named after this.
-const POINTERS: usize = layout::COMMONS.start;
+/// One lock of the job's serves `std::atomic_load` and its relatives for every `shared_ptr`. It is no word's, since counts change under it.
+const POINTERS: LockId = LockId(Address(layout::COMMONS.start as u64 + 3));
 
 fn lock_locally() {
     while IS_HELD.swap(true, Acquire) {
@@ -84,14 +86,14 @@ fn lock_pointers() {
         return lock_locally();
     }
     publish();
-    insist(Call::Lock(lock_of(POINTERS)));
+    insist(Call::Lock(POINTERS));
 }
 
 fn unlock_pointers() {
     if !is_worker() {
         return unlock_locally();
     }
-    insist(Call::UnlockOwn(lock_of(POINTERS)));
+    insist(Call::UnlockOwn(POINTERS));
     publish();
 }
 

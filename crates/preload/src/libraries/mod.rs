@@ -50,10 +50,23 @@ fn is_runtime(path: &[u8]) -> bool {
 /// Whether each worker has its own globals of the library at this path. OpenBLAS keeps only a pool of work buffers
 /// there. Were that shared, every call would take a lock of the job's, and fetch a buffer from another machine.
 fn is_private(path: &[u8], library: &Object) -> bool {
+    is_runtime(path) || is_openblas(path, library)
+}
+
+fn is_openblas(path: &[u8], library: &Object) -> bool {
     let is_its_own = |(name, _): (&CStr, _)| name.to_string_lossy().contains("openblas_set_num_threads");
-    let is_openblas = String::from_utf8_lossy(image::file_name(path)).contains("openblas")
-        && library.functions().any(is_its_own);
-    is_runtime(path) || is_openblas
+    String::from_utf8_lossy(image::file_name(path)).contains("openblas")
+        && library.functions().any(is_its_own)
+}
+
+/// To be called as a thread ends. The buffers of its own pools are shared memory, which would outlast its process.
+pub fn before_leaving() {
+    for library in image::objects().into_iter().filter(|it| is_openblas(it.file_name(), it)) {
+        for (_, shutdown) in library.functions().filter(|(name, _)| *name == c"blas_shutdown") {
+            // SAFETY: it takes no argument, and this thread will not call the library again.
+            unsafe { std::mem::transmute::<usize, extern "C" fn()>(shutdown)() };
+        }
+    }
 }
 
 /// Whether `address` lies in the executable, or in a library whose globals are shared.

@@ -136,6 +136,7 @@ fn disown_thread() {
 fn leave(value: u64) -> ! {
     // What is left in the streams is written as the program would write it, since some of it must go to `main`.
     adopt_thread();
+    crate::libraries::before_leaving();
     duties::before(&Call::Ask(Question::Leave { value }));
     streams::retire();
     stand_ins::before_leaving();
