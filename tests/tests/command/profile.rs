@@ -123,7 +123,7 @@ fn a_profile_goes_on_after_a_restart() {
     let sandbox = Sandbox::new();
     prepare(&sandbox, "sound", "// all the time");
     let options = format!("--name {} --on-failure restart --checkpoint-every 200ms", sandbox.job_name());
-    let job = sandbox.start(&format!("run {options} --profile --report r.json -- ./sound 8"));
+    let job = sandbox.start(&format!("run {options} --profile --report r.json -- ./sound 8 25"));
     job.eventually("a checkpoint of all threads", || job.stderr().contains("step 2").then_some(()));
     signal(node_pid(&await_workers(&sandbox, 5), 0), Signal::KILL);
     let finished = job.finish();

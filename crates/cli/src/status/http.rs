@@ -60,9 +60,10 @@ fn converse(mut stream: &TcpStream, answer: impl Fn(&[Header]) -> Response) -> i
         if let Status::Complete(_) = request.parse(&head[..length]).map_err(io::Error::other)? {
             let Response { status, header: (name, value), body } = answer(request.headers);
             let (bytes, body) = (body.len(), if request.method == Some("HEAD") { "" } else { &body });
+            let version = request.version.expect("the head is whole");
             stream.set_write_timeout(Some(PATIENCE))?;
             let head = format!(
-                "HTTP/1.1 {status}\r\n{name}: {value}\r\nContent-Length: {bytes}\r\nConnection: close"
+                "HTTP/1.{version} {status}\r\n{name}: {value}\r\nContent-Length: {bytes}\r\nConnection: close"
             );
             return stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes());
         } else if length == MAX_HEAD_BYTES {
