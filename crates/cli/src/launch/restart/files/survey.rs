@@ -44,6 +44,8 @@ pub struct Duty {
     pub(super) uncopied: BTreeMap<PathBuf, Uncopied>,
     /// The files that the job had written by the checkpoint.
     pub written: Lengths,
+    /// Whether an earlier attempt to go back may have changed its files.
+    pub(super) is_begun: bool,
 }
 
 enum Owner {
@@ -64,9 +66,26 @@ impl Duty {
 
     /// The files whose contents the job may have changed. It has changed only the mode or the time of the others.
     pub(super) fn rewritten(&self) -> BTreeSet<&Path> {
-        let of_contents =
-            self.records.iter().filter(|it| !matches!(it, Record::Name(..) | Record::Vacated { .. }));
+        use Record::{Appended, Bytes, Grown, Moved, Uncopied};
+        let of_contents = self
+            .records
+            .iter()
+            .filter(|it| matches!(it, Bytes(..) | Grown(_) | Appended { .. } | Moved(..) | Uncopied(..)));
         of_contents.filter_map(Record::place).map(Place::path).collect()
+    }
+
+    /// The free names under which the job has opened a file that another program may have opened too, and that it has left there.
+    pub(super) fn shareable(&self) -> BTreeSet<&Path> {
+        let (earliest, mut names) = (self.earliest(), BTreeSet::new());
+        for record in &self.records {
+            match record {
+                Record::Shareable(place) => _ = names.insert(place.path()),
+                Record::Vacated { place, .. } => _ = names.remove(place.path()),
+                _ => {}
+            }
+        }
+        names.retain(|path| matches!(earliest[path], Was::Nothing));
+        names
     }
 
     pub(super) fn has_spawned(&self) -> bool {
@@ -191,6 +210,7 @@ impl Survey {
             )
         };
         duty.records = undo.outstanding().filter(is_own).cloned().collect();
+        duty.is_begun = undo.outstanding().any(|it| matches!(it, Record::Undoing));
         duty.uncopied = uncopied::sort_out(&mut duty.records, undo);
         Ok(duty)
     }
